@@ -18,6 +18,8 @@ pub(crate) enum Label {
     Notice,
     NoticeSalt,
     NoticeKey,
+    NoticeBody,
+    EntryMark,
 }
 
 impl Label {
@@ -37,6 +39,8 @@ impl Label {
             Self::Notice => "lanternshelf 1 notice",
             Self::NoticeSalt => "lanternshelf 1 notice salt",
             Self::NoticeKey => "lanternshelf 1 notice key",
+            Self::NoticeBody => "lanternshelf 2 notice body",
+            Self::EntryMark => "lanternshelf 2 entry mark",
         });
         for part in parts {
             hasher.update(part);

@@ -4,7 +4,7 @@
 //! are still current, and has named no feed and no date.
 
 use serde::{Deserialize, Serialize};
-use shelf_format::feed::FeedId;
+use shelf_format::feed::{FeedId, Notice};
 
 /// Feeds are split over this many checklists, so that each is a short answer.
 pub const PARTS: u8 = 16;
@@ -24,6 +24,12 @@ pub struct Checklist {
 /// The checklist that has the notice of `feed`.
 pub fn part_of(feed: FeedId) -> u8 {
     feed.0[0] / (u8::MAX / PARTS + 1)
+}
+
+/// What a checklist has of a feed with these heads, in any order.
+pub fn digest_of<'a>(heads: impl IntoIterator<Item = &'a Notice>) -> [u8; 32] {
+    let digests = heads.into_iter().map(Notice::digest);
+    digests.fold([0; 32], |sum, digest| std::array::from_fn(|at| sum[at] ^ digest[at]))
 }
 
 impl Checklist {

@@ -1,6 +1,6 @@
 //! How clients and servers talk about feeds: errands, news and editions.
 //!
-//! Every holder keeps every feed's newest notice. [`crate::proposals`] puts posts in order.
+//! Every holder keeps the heads of every feed. [`crate::proposals`] confirms and numbers posts.
 
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ const PERIOD_MAX: Duration = Duration::from_secs(10 * 60);
 pub enum FeedErrand {
     /// The notices of all feeds that have appeared lately. Answer: [`News`].
     News(Since),
-    /// One feed's newest notice that has appeared. Answer: an `Option<Notice>`.
+    /// One feed's heads, of the notices that have appeared. Answer: a `Vec<Notice>`.
     Lookup(FeedId),
     /// A step of a post or a closing.
     Propose(PostErrand),
@@ -69,19 +69,13 @@ pub fn holders(roster: &Roster) -> Vec<Member> {
     HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house)).copied().collect()
 }
 
-/// How many holders there would be if none were silent.
-pub fn admitted_holders(roster: &Roster) -> usize {
-    HOLDER_HOUSES.iter().map(|house| roster.admitted_in(*house).len()).sum()
-}
-
-/// Whether over half of them are present. Otherwise the silent ones may know of newer notices.
-pub fn has_most_holders(roster: &Roster) -> bool {
-    2 * holders(roster).len() > admitted_holders(roster)
-}
-
-/// What a pass stamps to let a notice in.
+/// What a pass stamps to let a notice in. In version 2 that is its feed, so that a closing needs no
+/// stamp of its own.
 pub fn subject(notice: &Notice) -> StripeName {
-    StripeName(notice.digest())
+    match notice.is_first_version() {
+        true => StripeName(notice.digest()),
+        false => StripeName(blake3::derive_key("lanternshelf 5 stamped feed", &notice.feed().0)),
+    }
 }
 
 /// What a token pays for: one [share](Notice::shares) of a feed's room, counted from 0.

@@ -122,13 +122,6 @@ impl Seats {
         (deputies.len() >= 2).then_some(Self { members, id, quorum })
     }
 
-    /// The same seats, if they stand for `present` of `admitted` servers and a quorum must stand
-    /// for most of the admitted ones.
-    pub fn speaking_for(self, present: usize, admitted: usize) -> Self {
-        let most = self.members.len() * admitted / (2 * present).max(1) + 1;
-        Self { quorum: self.quorum.max(most.min(self.members.len())), ..self }
-    }
-
     fn among<'a>(holders: impl Iterator<Item = &'a Member>, group: Group, count: usize) -> Self {
         let mut best: Vec<(u64, &Member)> = Vec::with_capacity(count + 1);
         for member in holders {
@@ -184,7 +177,7 @@ pub fn lot(member: &Member) -> u64 {
 }
 
 /// Rendezvous hashing with SplitMix64's mixer. It need not resist search, since the lot is drawn.
-fn rank(member: &Member, group: Group) -> u64 {
+pub(crate) fn rank(member: &Member, group: Group) -> u64 {
     let step = 0x9e37_79b9_7f4a_7c15_u64.wrapping_mul(group.0.into());
     let mut mixed = lot(member).wrapping_add(step);
     mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

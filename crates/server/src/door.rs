@@ -24,12 +24,11 @@ use crate::{
 const CALL_CONNECTIONS_MAX: usize = 8192;
 
 /// The kinds of the holder's calls, of repair's, and of those about notices, parcels and picks.
-const BLOCK_CALLS: [RangeInclusive<u8>; 8] =
-    [10..=19, 50..=59, 60..=69, 70..=79, 100..=100, 103..=103, 115..=115, 131..=131];
+const BLOCK_CALLS: [RangeInclusive<u8>; 7] =
+    [10..=19, 50..=59, 60..=69, 70..=79, 103..=103, 115..=115, 131..=131];
 /// A guard hands in the blocks that it held before, and says whether it has any left.
 const DRAIN: u8 = 57;
-/// Holders that know of no feed also ask it for the notices that it had.
-const DRAINING: [u8; 4] = [58, 62, 63, 100];
+const DRAINED: u8 = 58;
 
 /// Whether this server answers a call of this kind from `peer`. Calls about blocks run between
 /// holders only, because a guard could match them to its clients (R10).
@@ -40,7 +39,7 @@ pub fn allows(node: &Node, peer: &ServerId, kind: u8) -> bool {
     let roster = node.directory.current();
     match [&node.id, peer].map(|id| roster.admitted(id).map(|member| member.house)) {
         [_, None] => false,
-        [Some(House::Guard), Some(house)] => DRAINING.contains(&kind) && house != House::Guard,
+        [Some(House::Guard), Some(house)] => kind == DRAINED && house != House::Guard,
         [_, Some(house)] => house != House::Guard || kind == DRAIN,
     }
 }

@@ -1,6 +1,6 @@
 //! A holder that has retired tells the stewards, who revoke it once it is switched off.
 //!
-//! Otherwise it would count as silent for a month, and feeds wait for silent holders.
+//! Otherwise it would count as silent for a month.
 
 use std::{future::ready, sync::Arc, time::Duration};
 

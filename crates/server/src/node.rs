@@ -1,8 +1,7 @@
 //! What the parts of one server share.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{Arc, OnceLock, Weak, atomic::AtomicBool};
 
-use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use shelf_net::{
     host::Host,
@@ -12,10 +11,7 @@ use shelf_net::{
 };
 
 use crate::{
-    courier::SpareReads,
-    displaced::Displaced,
-    notices::{Board, Checklists},
-    retirement::Retirement,
+    courier::SpareReads, displaced::Displaced, notices::Notices, retirement::Retirement,
     throttle::Throttle,
 };
 
@@ -44,8 +40,7 @@ pub struct Node {
     /// Holds all calls, outgoing and answered, to [`Limits::call_rate`].
     pub(crate) throttle: Throttle,
     /// The notices of feeds, which the holder keeps and the courier reads.
-    pub(crate) board: Mutex<Board>,
-    pub(crate) checklists: Checklists,
+    pub(crate) notices: OnceLock<Weak<Notices>>,
     pub(crate) displaced: Displaced,
     pub(crate) retirement: Retirement,
 }
@@ -100,8 +95,7 @@ impl Node {
             lane_rates,
             spare_reads: Arc::default(),
             throttle,
-            board: Mutex::default(),
-            checklists: Checklists::default(),
+            notices: OnceLock::new(),
             displaced: Displaced::default(),
             retirement: Retirement::default(),
         })

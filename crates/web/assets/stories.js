@@ -30,7 +30,8 @@ async function load() {
   const signal = nextLoad();
   isLoading = true;
   try {
-    show(await call("stories", filter(), { signal }));
+    const inView = !document.hidden && !byId("stories").hidden;
+    show(await call("stories", { ...filter(), inView }, { signal }));
   } finally {
     if (!signal.aborted) isLoading = false;
   }
@@ -120,6 +121,10 @@ new MutationObserver(() => {
   if (byId("stories").contains(byId("item"))) byId("way-back").scrollIntoView();
   reload();
 }).observe(byId("item"), { attributeFilter: ["hidden"] });
+
+// Stories that were never on the screen are still new after a restart.
+document.addEventListener("visibilitychange", reload);
+new MutationObserver(reload).observe(byId("stories"), { attributeFilter: ["hidden"] });
 
 addLevel(() => chosen !== ALL && !byId("stories").hidden, () => choose(ALL));
 arrowKeys(list);

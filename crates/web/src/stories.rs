@@ -32,6 +32,8 @@ pub struct Filter {
     only_new: bool,
     /// How often the reader has asked for older stories.
     more: usize,
+    /// Whether the timeline is on the screen.
+    in_view: bool,
 }
 
 #[derive(Deserialize)]
@@ -51,6 +53,8 @@ pub async fn list(site: Shared, Json(filter): Json<Filter>) -> Json<Value> {
         let rows = timeline::rows(&stories);
         let matches = filter.apply(&rows, &site.read);
         let count = filter.more.saturating_add(1).saturating_mul(ROWS_PER_PAGE);
+        let seen = matches.iter().take(count).filter(|_| filter.in_view);
+        site.service.feeds().mark_listed(seen.flat_map(|row| row.versions()));
         let shown = matches.iter().take(count).map(|row| view(row, &site));
         json!({
             "feeds": feed_views(&site, &rows), "matches": matches.len(),

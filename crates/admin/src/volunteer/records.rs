@@ -30,7 +30,8 @@ struct NoDisk(u64);
 
 impl Folder {
     pub(super) fn open_notices(&self, settings: &Settings, identity: &Identity) -> Result<Records> {
-        self.open_records(NOTICES, settings.capacity.map(notices_bytes), identity)
+        let store = self.file(&settings.blocks).metadata().map_or(0, |it| it.len());
+        self.open_records(NOTICES, settings.notices_bytes_beside(store), identity)
     }
 
     pub(super) fn open_spent(&self, settings: &Settings, identity: &Identity) -> Result<Records> {
@@ -52,7 +53,7 @@ impl Folder {
     }
 
     /// A missing file is made empty, since other holders refill it. With no capacity, a file stays
-    /// as it is: holders may still ask a guard what it knew as a holder.
+    /// as it is, since a guard hands over what it kept as a holder.
     fn open_records(&self, name: &str, size: Option<u64>, identity: &Identity) -> Result<Records> {
         let key = StoreKey::derive(identity);
         let size = size.unwrap_or_else(|| self.file(name).metadata().map_or(0, |it| it.len()));
@@ -149,7 +150,7 @@ pub(super) fn keep_probing(files: [RecordsHealth; 2]) -> io::Result<()> {
 
 /// It comes out of what the block store leaves of `capacity`. The largest holds 50,000 feeds.
 pub(super) fn notices_bytes(capacity: u64) -> u64 {
-    (capacity / 40).clamp(128 << 10, 52 << 20) / STEP_BYTES * STEP_BYTES
+    (capacity / 40).clamp(128 << 10, 128 << 20) / STEP_BYTES * STEP_BYTES
 }
 
 /// The largest holds 1.6 million tokens.
@@ -276,7 +277,7 @@ mod tests {
     }
 
     #[test]
-    fn the_spent_tokens_take_only_the_room_that_a_store_of_version_0_3_leaves() {
+    fn the_records_take_only_the_room_that_an_older_store_leaves() {
         let (temp, identity) = (tempfile::tempdir().unwrap(), Identity::from_seed([1; 32]));
         let folder = Folder::new(temp.path());
         let settings = Settings::new(([127, 0, 0, 1], 1).into(), 4 << 30);
@@ -285,7 +286,16 @@ mod tests {
             folder.open_spent(&settings, &identity).unwrap();
             folder.file(SPENT).metadata().unwrap().len()
         };
-        let others = settings.store_bytes_max() + notices_bytes(4 << 30) + (8 << 20);
+        let notices_beside = |store_bytes| settings.notices_bytes_beside(store_bytes).unwrap();
+        // Version 0.5 made the largest store that is allowed, which need not shrink.
+        for (store, notices) in
+            [(settings.store_bytes(), 1638 << 16), (settings.store_bytes_allowed(), 52 << 20)]
+        {
+            assert_eq!(notices_beside(store), notices);
+            assert!(store + notices + spent_beside(store) + (8 << 20) <= 4 << 30);
+        }
+        let others =
+            settings.store_bytes_max() + notices_beside(settings.store_bytes_max()) + (8 << 20);
         assert!(others + spent_beside(settings.store_bytes_max()) <= 4 << 30);
         assert_eq!(spent_beside(settings.store_bytes()), spent_bytes(4 << 30));
     }

@@ -25,6 +25,8 @@ const BANDWIDTH_MIN: u64 = 125_000;
 const SMALL_FILES_MAX: u64 = 64 << 20;
 /// How much of the file of spent tokens fits among those.
 const SPENT_AMONG_SMALL_FILES: u64 = 4 << 20;
+/// And of the notices.
+const NOTICES_AMONG_SMALL_FILES: u64 = 52 << 20;
 /// What the notices and the spent tokens leave of those.
 const LOG_AND_ROSTER_BYTES: u64 = 8 << 20;
 const CAPACITY_PER_CACHE_BYTE: u64 = 32;
@@ -138,7 +140,9 @@ impl Settings {
     /// The size of the block store. The rest is for the log, the roster and the small files.
     pub fn store_bytes(&self) -> u64 {
         let spent = self.capacity.map_or(0, spent_bytes);
-        self.store_bytes_beside(spent.saturating_sub(SPENT_AMONG_SMALL_FILES))
+        let notices = self.capacity.map_or(0, notices_bytes);
+        let notices = notices.saturating_sub(NOTICES_AMONG_SMALL_FILES);
+        self.store_bytes_beside(spent.saturating_sub(SPENT_AMONG_SMALL_FILES) + notices)
     }
 
     /// The size that version 0.3 gave the block store, which left no room for spent tokens.
@@ -148,9 +152,18 @@ impl Settings {
 
     /// The largest block store beside which the other files fit.
     pub fn store_bytes_allowed(&self) -> u64 {
-        let records = self.capacity.map_or(0, |it| notices_bytes(it) + spent_bytes(it));
+        let least = |it| notices_bytes(it).min(NOTICES_AMONG_SMALL_FILES) + spent_bytes(it);
+        let records = self.capacity.map_or(0, least);
         let left = self.allowance().saturating_sub(records + LOG_AND_ROSTER_BYTES);
         left.clamp(self.store_bytes(), self.store_bytes_max())
+    }
+
+    /// The size of the file of notices. A store of version 0.5 or earlier leaves it less than planned.
+    pub(super) fn notices_bytes_beside(&self, store_bytes: u64) -> Option<u64> {
+        let planned = notices_bytes(self.capacity?);
+        let excess = store_bytes.saturating_sub(self.store_bytes());
+        let left = planned.saturating_sub(excess.next_multiple_of(STEP_BYTES));
+        Some(left.max(planned.min(NOTICES_AMONG_SMALL_FILES)))
     }
 
     /// The size of the file of spent tokens. It makes up for a store of version 0.3 that is too full

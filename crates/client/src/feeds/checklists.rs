@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use shelf_format::feed::{FeedId, Notice};
 use shelf_net::{
-    checklist::{Checklist, PARTS, part_of},
+    checklist::{Checklist, PARTS, digest_of, part_of},
     identity::ServerId,
     notices::FeedErrand,
     wire,
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{COURIERS, Shared, call, copies::Reply};
 use crate::carrier::{Carrier, CircuitHandle};
 
-/// Past this many couriers, a part is no longer asked for. Those of version 0.3 refuse.
+/// Past this many couriers, a part is no longer asked for. One that has just started refuses.
 const ASKED_MAX: usize = 2 * COURIERS;
 /// Feeds with news since the checklists. Past this many, the checklists are of no more use.
 const CHANGED_MAX: usize = 1 << 16;
@@ -47,7 +47,7 @@ enum Answer {
     List(Checklist),
 }
 
-/// What the checklists say of a notice.
+/// What the checklists say of a feed's heads.
 #[derive(Clone, Copy)]
 pub(super) enum Finding {
     /// None has come yet.
@@ -62,11 +62,12 @@ pub(super) enum Finding {
 }
 
 impl Checklists {
-    pub(super) fn check(&self, notice: Option<&Notice>) -> Finding {
+    pub(super) fn check(&self, heads: &[Notice]) -> Finding {
         let is_covered =
             |it: &&Notice| self.changed.len() < CHANGED_MAX && !self.changed.contains(&it.feed());
-        let Some(notice) = notice.filter(is_covered) else { return Finding::Unknown };
-        let (answers, digest) = (&self.parts[usize::from(part_of(notice.feed()))], notice.digest());
+        let Some(notice) = heads.first().filter(is_covered) else { return Finding::Unknown };
+        let (answers, digest) =
+            (&self.parts[usize::from(part_of(notice.feed()))], digest_of(heads));
         let (mut having, mut lacking, mut is_awaited) = (0, 0, answers.is_empty());
         for (_, answer) in answers {
             match answer {

@@ -56,6 +56,13 @@ impl Copies {
         Self { failures: copy, held: Some(held), is_whole: true, ..Self::new(keys) }
     }
 
+    /// The one copy so far has turned out to be the first of `keys`.
+    pub(super) fn add_keys(&mut self, keys: &[FileKey]) {
+        if keys.len() > 1 {
+            (self.count, self.failures, self.retry_at) = (keys.len(), 0, None);
+        }
+    }
+
     /// The copy that has arrived, or else the one to try.
     pub(super) fn current(&self) -> usize {
         self.failures % self.count

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use shelf_format::{
     FileKey,
-    feed::{Address, Entry, Link, Notice, Page},
+    feed::{Address, CLOSINGS_MAX, Entry, Headlines, Link, Notice, Page, Pointer, heads},
 };
+use shelf_net::wire;
 use tokio::time::Instant;
 
 use super::{
@@ -17,27 +19,33 @@ use super::{
 };
 
 /// Different entries that are kept under one number.
-const VERSIONS_MAX: u8 = 4;
+const VERSIONS_MAX: u8 = 8;
 /// Pages that wait to be read. Only a feed whose pages cannot be found has more than a few.
 const UNREAD_MAX: usize = 64;
+/// Pages that are remembered as read: the newest.
+const READ_MAX: usize = 2 * ENTRIES_MAX;
 
 /// An entry's number, and which of the versions seen under it this is.
 pub(super) type Place = (u64, u8);
+/// Names the content of one of several closings that differ.
+pub(super) type Closer = [u8; 16];
+/// A page's last number, and a hash of its key and of the closing that it was read for.
+pub(super) type PageName = (u64, [u8; 16]);
 
 pub(super) struct Feed {
     pub(super) address: Address,
     pub(super) name: Option<String>,
-    /// The genuine notice of the highest rank so far.
-    pub(super) notice: Option<Notice>,
-    /// The newest page that has been read.
-    pub(super) newest_read: Option<Link>,
+    /// Of the genuine notices so far, highest first.
+    pub(super) heads: Vec<Notice>,
+    /// Empty unless closings differ. An entry then stands only if each of them leads to it.
+    closers: BTreeSet<Closer>,
+    pub(super) read: BTreeSet<PageName>,
     /// When a notice came whose page is still unread, unless the feed was only catching up.
     pub(super) heard_at: Option<Instant>,
-    pub(super) forked: bool,
+    /// A notice has left out entries of one that it names.
+    pub(super) has_dropped: bool,
     pub(super) items: BTreeMap<Place, Item>,
     pub(super) unread: Vec<Unread>,
-    /// The numbers of the mirrored pages that have been read.
-    mirrored_read: BTreeSet<u64>,
     pub(super) lookups: Lookups,
     /// The stories to fetch ahead, most urgent first.
     pub(super) queue: Vec<(Rank, Place)>,
@@ -49,6 +57,13 @@ pub(super) struct Feed {
 
 pub(super) struct Item {
     pub(super) entry: Entry,
+    /// It is known only from a notice that may have left copies out.
+    pub(super) is_headline: bool,
+    /// The closings that lead to it.
+    pub(super) closers: BTreeSet<Closer>,
+    /// It was new when the client last stopped, and no list had shown it.
+    pub(super) was_missed: bool,
+    pub(super) is_listed: bool,
     /// When its notice came, unless the feed was only catching up.
     pub(super) heard_at: Option<Instant>,
     /// Whether it is among the stories that are fetched ahead.
@@ -60,14 +75,20 @@ pub(super) struct Item {
 pub(super) struct Unread {
     pub(super) link: Link,
     pub(super) reason: Reason,
+    pub(super) closer: Option<Closer>,
     pub(super) copies: Copies,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Reason {
+    /// A head leads to it, and has not all of its news.
     Newest,
+    /// It was, and may still be the only way to its entries.
+    Outdated,
     /// It leads to the entry of this number.
     Earlier(u64),
+    /// It is of another branch.
+    Merged,
     /// It has several copies, so it may be found where the ordinary links break off.
     Mirrored,
 }
@@ -77,13 +98,13 @@ impl Feed {
         Self {
             address,
             name: None,
-            notice: None,
-            newest_read: None,
+            heads: Vec::new(),
+            closers: BTreeSet::new(),
+            read: BTreeSet::new(),
             heard_at: None,
-            forked: false,
+            has_dropped: false,
             items: BTreeMap::new(),
             unread: Vec::new(),
-            mirrored_read: BTreeSet::new(),
             lookups,
             queue: Vec::new(),
             known_through: None,
@@ -94,83 +115,131 @@ impl Feed {
     /// Takes a notice from anyone. Says whether it was genuine and new. `heard_at` is set if it
     /// has just been announced, and not if the feed is only catching up.
     pub(super) fn hear(&mut self, notice: &Notice, heard_at: Option<Instant>) -> bool {
-        // Only a thief and a lying courier together can show a closing with other content.
-        // Version 0.3 encrypted the same content afresh.
-        if let Some(known) = self.notice.as_ref().filter(|known| known.rivals(notice))
-            && let Ok(pointer) = notice.open(&self.address)
-        {
-            self.forked |= known.open(&self.address).is_ok_and(|it| it != pointer);
-        }
-        if self.notice.as_ref().is_some_and(|known| known.rank() >= notice.rank()) {
+        let heads = heads(self.heads.iter().chain([notice]));
+        if self.heads.contains(notice) || !heads.contains(&notice) {
             return false;
         }
-        let Ok(pointer) = notice.open(&self.address) else { return false };
-        self.notice = Some(notice.clone());
-        self.forked |= notice.closed.is_none() && pointer.last() < self.last();
-        // An outdated newest page may still be the only way to its entries.
-        for unread in self.unread.iter_mut().filter(|unread| unread.reason == Reason::Newest) {
-            unread.reason = Reason::Earlier(unread.link.number);
+        let open = |it: &Notice| it.open(&self.address).ok();
+        let Some(own) = open(notice) else { return false };
+        let replaced = self.heads.iter().filter(|it| it.closed.is_none() && notice.includes(it));
+        self.has_dropped |= replaced.filter_map(open).any(|it| it.last() > own.last());
+        let gone = self.heads.iter().filter(|it| !heads.contains(it));
+        let outdated = Vec::from_iter(gone.filter_map(|it| open(it)?.newest));
+        let opened = Vec::from_iter(heads.iter().filter_map(|it| Some((open(it)?, (*it).clone()))));
+        self.heads = heads.into_iter().cloned().collect();
+
+        // Version 0.3 encrypted one content afresh for each closing.
+        let closer = |it: &Pointer| short_hash(&wire::encode(it));
+        self.closers = opened.iter().map(|(it, _)| closer(it)).collect();
+        if self.closers.len() == 1 || self.closed().is_none_or(|last| last == 0) {
+            self.closers.clear();
         }
-        let is_read =
-            |link: &Link| self.newest_read.as_ref().is_some_and(|it| it.keys == link.keys);
-        let newest = pointer.newest.filter(|link| !is_read(link));
-        if newest.is_some() {
+        for unread in self.unread.iter_mut().filter(|it| outdated.contains(&it.link)) {
+            unread.reason = Reason::Outdated;
+        }
+        for (pointer, head) in opened {
+            let (closer, last) = (self.closers.get(&closer(&pointer)).copied(), pointer.last());
+            let headlines = head.headlines(&self.address);
+            // A page is then read only for what came before them.
+            let whole = headlines.as_ref().filter(|it| it.is_whole && pointer.merged.is_empty());
+            let reason = whole.map_or(Reason::Newest, |it| Reason::Earlier(it.first - 1));
+            if let Some(Headlines { name, first, entries, is_whole }) = headlines {
+                self.name = if is_whole { Some(name) } else { self.name.take().or(Some(name)) };
+                self.known_through = self.known_through.or(is_whole.then_some(last));
+                for (number, entry) in (first..).zip(entries) {
+                    let heard_at = heard_at.filter(|_| is_recent(&entry, head.edition));
+                    self.add_entry(number, entry, !is_whole, heard_at);
+                }
+            }
+            self.want(pointer.newest, reason, closer);
+            self.want(pointer.merged, Reason::Merged, closer);
+            self.want(pointer.mirrored, Reason::Mirrored, closer);
+        }
+        if self.unread.iter().any(|it| it.reason == Reason::Newest) {
             self.heard_at = self.heard_at.or(heard_at);
         }
-        self.want(newest, Reason::Newest);
-        self.want(pointer.mirrored, Reason::Mirrored);
         true
     }
 
     /// Takes the page that `link` names.
     pub(super) fn add_page(&mut self, link: &Link, page: Page) {
-        let is_newest = |it: &Unread| it.link == *link && it.reason == Reason::Newest;
+        let wanted = Vec::from_iter(self.unread.extract_if(.., |it| it.link == *link));
         let mut heard_at = None;
-        if self.unread.iter().any(is_newest) {
-            heard_at = self.heard_at.take();
-            self.newest_read = Some(link.clone());
-            self.name = None;
+        if wanted.iter().any(|it| it.reason == Reason::Newest) {
+            (heard_at, self.name) = (self.heard_at.take(), None);
             self.known_through.get_or_insert(link.number);
         }
-        self.unread.retain(|unread| unread.link != *link);
-        if link.keys.len() > 1 {
-            self.mirrored_read.insert(link.number);
-        }
+        self.name.get_or_insert_with(|| page.name.clone());
         for (number, entry) in page.numbered() {
-            // The page also repeats older entries, which are no news even to a newcomer.
-            let is_recent = link.edition.saturating_sub(entry.edition) <= FRESH_FOR.as_secs();
-            self.add_entry(number, entry.clone(), heard_at.filter(|_| is_recent));
+            let heard_at = heard_at.filter(|_| is_recent(entry, link.edition));
+            if let Some(item) = self.add_entry(number, entry.clone(), false, heard_at) {
+                item.closers.extend(wanted.iter().filter_map(|it| it.closer));
+            }
         }
-        self.name.get_or_insert(page.name);
-        self.want(page.earlier, Reason::Earlier(page.first - 1));
-        self.want(page.mirrored, Reason::Mirrored);
+        for Unread { closer, .. } in wanted {
+            self.read.insert(page_name(link, closer));
+            self.want(page.earlier.clone(), Reason::Earlier(page.first - 1), closer);
+            self.want(page.merged.clone(), Reason::Merged, closer);
+            self.want(page.mirrored.clone(), Reason::Mirrored, closer);
+        }
+        while self.read.len() > READ_MAX {
+            self.read.pop_first();
+        }
     }
 
     /// Keeps every version of an entry, so that a fork hides nothing (R18).
-    pub(super) fn add_entry(&mut self, number: u64, entry: Entry, heard_at: Option<Instant>) {
-        if self.versions(number).any(|item| item.entry.is_same(&entry)) {
-            return;
+    pub(super) fn add_entry(
+        &mut self,
+        number: u64,
+        entry: Entry,
+        is_headline: bool,
+        heard_at: Option<Instant>,
+    ) -> Option<&mut Item> {
+        let is_it = |it: &Item| match is_headline || it.is_headline {
+            true => it.entry.is_like(&entry),
+            false => it.entry.is_same(&entry),
+        };
+        if let Some(place) = { self.versions(number).find(|it| is_it(it.1)).map(|it| *it.0) } {
+            let item = self.items.get_mut(&place)?;
+            if item.is_headline && !is_headline {
+                item.copies.add_keys(&entry.keys);
+                (item.entry, item.is_headline) = (entry, false);
+            }
+            return Some(item);
         }
-        let version = self.versions(number).count() as u8;
-        self.forked |= version > 0;
-        if version < VERSIONS_MAX {
-            let item = Item { copies: Copies::new(&entry.keys), entry, heard_at, is_wanted: false };
-            self.items.insert((number, version), item);
+        let mut later = self.items.range((number + 1, 0)..);
+        if later.any(|((to, _), it)| it.entry.is_move_of(*to, &entry, number)) {
+            return None;
         }
-        if self.items.len() > ENTRIES_MAX
-            && let Some(((oldest, _), _)) = self.items.pop_first()
-        {
-            self.mirrored_read.remove(&oldest);
+        let place =
+            (0..VERSIONS_MAX).map(|it| (number, it)).find(|it| !self.items.contains_key(it))?;
+        let mut item = Item::new(entry, is_headline, heard_at);
+        let moved =
+            self.items.extract_if(.., |(at, _), it| item.entry.is_move_of(number, &it.entry, *at));
+        if let Some((_, old)) = moved.last().filter(|(_, old)| old.entry.keys == item.entry.keys) {
+            item.copies = old.copies;
         }
+        self.items.insert(place, item);
+        if self.items.len() > ENTRIES_MAX {
+            self.items.pop_first();
+        }
+        self.items.get_mut(&place)
     }
 
-    /// Queues a page, and drops those that can add nothing.
-    pub(super) fn want(&mut self, link: Option<Link>, reason: Reason) {
+    /// Queues pages, and drops those that can add nothing.
+    pub(super) fn want(
+        &mut self,
+        links: impl IntoIterator<Item = Link>,
+        reason: Reason,
+        closer: Option<Closer>,
+    ) {
         let mut unread = std::mem::take(&mut self.unread);
-        let is_queued =
-            |link: &Link| unread.iter().any(|it| it.link == *link && it.reason == reason);
-        let new = link.filter(|link| !is_queued(link));
-        unread.extend(new.map(|link| Unread { copies: Copies::new(&link.keys), link, reason }));
+        for link in links {
+            if !unread.iter().any(|it| (&it.link, it.reason, it.closer) == (&link, reason, closer))
+            {
+                unread.push(Unread { copies: Copies::new(&link.keys), link, reason, closer });
+            }
+        }
         unread.retain(|unread| self.needs(unread));
         // The newest page first, then the mirrored ones, since nothing else leads to those.
         unread.sort_by_key(|it| {
@@ -185,30 +254,54 @@ impl Feed {
         self.items.last_key_value().map_or(0, |((number, _), _)| *number)
     }
 
-    /// The number of the last entry that the owner stands by, if the feed is closed.
+    /// The number of the last entry that the owner may stand by, if the feed is closed.
     pub(super) fn closed(&self) -> Option<u64> {
-        self.notice.as_ref()?.closed
+        let last = self.heads.first()?.closed?;
+        Some(if self.heads.len() < CLOSINGS_MAX { last } else { 0 })
     }
 
     pub(super) fn is_checking(&self) -> bool {
-        self.lookups.is_behind() || self.unread.iter().any(|it| it.reason == Reason::Newest)
+        let is_awaited = |it: &Unread| it.reason == Reason::Newest || it.closer.is_some();
+        self.lookups.is_behind() || self.unread.iter().any(is_awaited)
+    }
+
+    pub(super) fn is_forked(&self) -> bool {
+        self.has_dropped || self.items.keys().any(|(number, _)| self.is_shared(*number))
+    }
+
+    /// Whether no page has shown an entry of this number.
+    pub(super) fn lacks(&self, number: u64) -> bool {
+        self.versions(number).all(|(_, it)| it.is_headline)
     }
 
     /// Each item with its time, newest first. No entry counts as newer than one after it.
     pub(super) fn timeline(&self) -> impl Iterator<Item = (u64, Place, &Item)> {
-        let mut time = self.notice.as_ref().map_or(u64::MAX, |notice| notice.edition);
+        let mut time = self.heads.iter().map(|notice| notice.edition).max().unwrap_or(u64::MAX);
         self.items.iter().rev().map(move |(place, item)| {
             time = time.min(item.entry.edition);
             (time, *place, item)
         })
     }
 
+    /// Whether it was posted after the client last ran, or after the feed was followed.
+    pub(super) fn is_new(&self, edition: u64, number: u64, item: &Item) -> bool {
+        item.was_missed
+            || self.known_through.is_some_and(|known| number > known)
+            || self.followed_at.is_some_and(|time| edition > time)
+    }
+
     /// The stories, newest first. With `key`, only those that list it.
     pub(super) fn stories(&self, key: Option<&FileKey>) -> Vec<Story> {
-        let is_disowned = |number: u64| self.closed().is_some_and(|trusted| number > trusted);
-        let standing = self.items.iter().filter(|((number, _), _)| !is_disowned(*number));
+        let standing = self.items.iter().filter(|((number, _), it)| !self.disowns(*number, it));
         let corrections =
             super::replacements(standing.map(|((number, _), item)| (*number, item.entry.replaces)));
+        // A correction from one branch is not of the other's entry with that number.
+        let is_replaced = |number, item: &Item, by| {
+            let applies = |it: &Entry| {
+                it.replaces.is_some_and(|old| old != number) || it.corrects(&item.entry, number)
+            };
+            !self.is_shared(number) || self.versions(by).any(|(_, it)| applies(&it.entry))
+        };
         let listed = self
             .timeline()
             .filter(|(.., item)| key.is_none_or(|key| item.entry.keys.contains(key)));
@@ -228,36 +321,62 @@ impl Feed {
             },
             is_coming: item.is_wanted && !item.is_ready() && !item.copies.is_failing(),
             is_failing: item.copies.is_failing(),
-            is_new: self.known_through.is_some_and(|known| number > known)
-                || self.followed_at.is_some_and(|time| edition > time),
+            is_new: self.is_new(edition, number, item),
             replaces: item.entry.replaces,
-            replaced_by: corrections.get(&number).copied(),
-            disowned: is_disowned(number),
-            forked: self.versions(number).nth(1).is_some(),
+            replaced_by: corrections
+                .get(&number)
+                .copied()
+                .filter(|by| is_replaced(number, item, *by)),
+            disowned: self.disowns(number, item),
+            forked: self.is_shared(number),
         };
         listed.map(story).collect()
     }
 
-    fn versions(&self, number: u64) -> impl Iterator<Item = &Item> {
-        self.items.range((number, 0)..=(number, u8::MAX)).map(|(_, item)| item)
+    /// A closing that does not lead to an entry disowns it, unless a page that may is on its way.
+    fn disowns(&self, number: u64, item: &Item) -> bool {
+        let may_come = |closer: &Closer| {
+            let mut pages = self.unread.iter().filter(|it| it.closer == Some(*closer));
+            pages.any(|it| it.link.number >= number && !it.copies.is_failing())
+        };
+        self.closed().is_some_and(|last| number > last)
+            || !self.closers.difference(&item.closers).all(may_come)
     }
 
-    fn needs(&self, unread: &Unread) -> bool {
+    fn is_shared(&self, number: u64) -> bool {
+        self.versions(number).nth(1).is_some()
+    }
+
+    fn versions(&self, number: u64) -> impl Iterator<Item = (&Place, &Item)> {
+        self.items.range((number, 0)..=(number, u8::MAX))
+    }
+
+    /// Numbers cannot tell branches apart, so every page that is linked to is read once.
+    fn needs(&self, Unread { link, reason, closer, .. }: &Unread) -> bool {
         let oldest = self.items.first_key_value().filter(|_| self.items.len() >= ENTRIES_MAX);
-        let oldest = oldest.map_or(1, |((number, _), _)| *number);
-        let lacks = |number: u64| number >= oldest && !self.items.contains_key(&(number, 0));
-        match unread.reason {
+        let forgotten = self.read.first().filter(|_| self.read.len() >= READ_MAX);
+        let oldest = oldest.map_or(1, |(it, _)| it.0).max(forgotten.map_or(1, |it| it.0 + 1));
+        let is_needed = match *reason {
             Reason::Newest => true,
-            Reason::Earlier(number) => lacks(number),
-            Reason::Mirrored => {
-                !self.mirrored_read.contains(&unread.link.number)
-                    && (oldest..=unread.link.number).rev().any(lacks)
-            }
-        }
+            Reason::Earlier(number) => number >= oldest,
+            Reason::Merged => link.number >= oldest,
+            Reason::Mirrored if closer.is_some() => link.number >= oldest,
+            Reason::Outdated => link.number >= oldest && self.lacks(link.number),
+            Reason::Mirrored => (oldest..=link.number).rev().any(|it| self.lacks(it)),
+        };
+        is_needed
+            && !self.read.contains(&page_name(link, *closer))
+            && closer.is_none_or(|it| self.closers.contains(&it))
     }
 }
 
 impl Item {
+    fn new(entry: Entry, is_headline: bool, heard_at: Option<Instant>) -> Self {
+        let (copies, closers) = (Copies::new(&entry.keys), BTreeSet::new());
+        let (was_missed, is_listed, is_wanted) = (false, false, false);
+        Self { entry, is_headline, closers, was_missed, is_listed, heard_at, is_wanted, copies }
+    }
+
     /// The copy that has arrived, or else the next to try.
     pub(super) fn key(&self) -> &FileKey {
         &self.entry.keys[self.copies.current()]
@@ -266,4 +385,17 @@ impl Item {
     pub(super) fn is_ready(&self) -> bool {
         self.copies.arrived().is_some()
     }
+}
+
+pub(super) fn page_name(link: &Link, closer: Option<Closer>) -> PageName {
+    (link.number, short_hash(&wire::encode(&(link.keys[0].expose_text(), closer))))
+}
+
+fn short_hash(bytes: &[u8]) -> [u8; 16] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// A page also repeats older entries, which are no news even to a newcomer.
+fn is_recent(entry: &Entry, edition: u64) -> bool {
+    edition.saturating_sub(entry.edition) <= FRESH_FOR.as_secs()
 }

@@ -10,7 +10,7 @@ use std::{
 use rand::Rng;
 use shelf_format::{
     FileKey,
-    feed::{Address, FeedId, Notice},
+    feed::{Address, CLOSINGS_MAX, FeedId, HEADS_MAX, Notice},
     layout::PIECE_BYTES,
 };
 use shelf_net::identity::ServerId;
@@ -129,10 +129,11 @@ impl Library {
 
     /// Takes a courier's news of any feeds. Says whether a followed feed had some.
     pub(super) fn announced(&mut self, notices: &[Notice]) -> bool {
-        let (mut heard, mut seen) = (false, BTreeSet::new());
+        let (mut heard, mut seen) = (false, BTreeMap::new());
         // Only followed feeds' notices are verified. Hundreds of forged ones for a single feed
         // would take long enough to show the courier that follow (R20).
-        for notice in notices.iter().rev().filter(|notice| seen.insert(notice.feed())) {
+        let mut count = |feed| *seen.entry(feed).and_modify(|it| *it += 1).or_insert(1);
+        for notice in notices.iter().rev().filter(|notice| count(notice.feed()) <= HEADS_MAX) {
             // A repeated or forged notice must not make the checklists worthless.
             let mut is_old = false;
             for (_, feed) in self.feeds.range_mut(addresses(notice.feed())) {
@@ -153,19 +154,15 @@ impl Library {
     }
 
     /// Takes a courier's answer to a lookup.
-    pub(super) fn looked_up(
-        &mut self,
-        address: &Address,
-        found: Option<Notice>,
-        courier: ServerId,
-    ) {
+    pub(super) fn looked_up(&mut self, address: &Address, found: Vec<Notice>, courier: ServerId) {
         let recheck = self.recheck();
         let Some(feed) = self.feeds.get_mut(address) else { return };
         feed.lookups.answered(courier, Instant::now(), recheck);
-        match found {
-            Some(notice) if feed.hear(&notice, None) => self.allot_memory(),
-            None if feed.notice.is_none() => feed.known_through = Some(0),
-            _ => {}
+        if found.is_empty() && feed.heads.is_empty() {
+            feed.known_through = Some(0);
+        }
+        if found.iter().take(CLOSINGS_MAX).filter(|notice| feed.hear(notice, None)).count() > 0 {
+            self.allot_memory();
         }
         self.weigh_checklists(|feed| feed == address.id());
     }
@@ -183,7 +180,7 @@ impl Library {
     /// Decides again which of the `chosen` feeds need a lookup.
     pub(super) fn weigh_checklists(&mut self, chosen: impl Fn(FeedId) -> bool) {
         for feed in self.feeds.values_mut().filter(|feed| chosen(feed.address.id())) {
-            feed.lookups.weigh(self.checklists.check(feed.notice.as_ref()), Instant::now());
+            feed.lookups.weigh(self.checklists.check(&feed.heads), Instant::now());
         }
     }
 
@@ -197,9 +194,9 @@ impl Library {
             name: feed.name.clone(),
             is_front_page: self.is_front_page(&feed.address),
             closed: feed.closed().is_some(),
-            forked: feed.forked,
+            forked: feed.is_forked(),
             checking: feed.is_checking(),
-            is_found: feed.notice.is_some(),
+            is_found: !feed.heads.is_empty(),
         };
         self.feeds.values().map(view).collect()
     }
@@ -209,6 +206,15 @@ impl Library {
         // Stable, so one feed's entries of one edition stay in order.
         stories.sort_by_key(|story| Reverse(story.edition));
         stories
+    }
+
+    pub(super) fn mark_listed(&mut self, story: &Story) {
+        let places = (story.number, 0)..=(story.number, u8::MAX);
+        let items = self.feeds.get_mut(&story.address).map(|it| it.items.range_mut(places));
+        items
+            .into_iter()
+            .flatten()
+            .for_each(|(_, it)| it.is_listed |= it.entry.title == story.title);
     }
 
     /// The stories that have a claim to room, newest first, each with its time and the index of its

@@ -14,6 +14,7 @@ mod feed;
 mod library;
 mod lookups;
 mod news;
+mod old_snapshots;
 mod post;
 mod snapshot;
 mod tasks;
@@ -39,6 +40,7 @@ use tokio::sync::watch;
 use self::{copies::Reply, library::Library, post::Poster};
 pub use self::{
     corrections::replacements,
+    old_snapshots::{OldFollow, OldSnapshot},
     post::{Closing, Post, PostError, Posted, Preview},
     snapshot::{Arrived, KEPT_PAGE_BYTES, KEPT_PART_BYTES, Snapshot, StoryName},
 };
@@ -79,7 +81,7 @@ pub struct Feeds {
 #[derive(Clone)]
 pub struct Followed {
     pub address: Address,
-    /// Known once a page has been read.
+    /// Known once a title is.
     pub name: Option<String>,
     pub is_front_page: bool,
     /// Its owner has closed it, so nothing more will come.
@@ -115,12 +117,12 @@ pub struct Story {
     pub is_coming: bool,
     /// Fetching it ahead has failed at several couriers. It is tried again now and then.
     pub is_failing: bool,
-    /// It was posted after the client last ran, or after the feed was followed.
+    /// It was posted after the feed was followed, and was not listed when the client last ran.
     pub is_new: bool,
     pub replaces: Option<u64>,
     /// The newest entry that corrects this one.
     pub replaced_by: Option<u64>,
-    /// The feed was closed, and its owner does not stand by this entry.
+    /// The feed was closed, and some closing does not stand by this entry.
     pub disowned: bool,
     /// The feed has shown another entry under the same number.
     pub forked: bool,
@@ -188,6 +190,13 @@ impl Feeds {
     /// The entries of all followed feeds, newest first, corrected ones included.
     pub fn stories(&self) -> Vec<Story> {
         self.shared.library.lock().stories(None)
+    }
+
+    /// Notes that a list has shown `stories`. Others that are new stay so past a restart. Opening a
+    /// story must not lead here, since this reaches the disk (R21).
+    pub fn mark_listed<'a>(&self, stories: impl IntoIterator<Item = &'a Story>) {
+        let mut library = self.shared.library.lock();
+        stories.into_iter().for_each(|story| library.mark_listed(story));
     }
 
     /// The entries that list `key`.

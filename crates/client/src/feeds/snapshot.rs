@@ -10,12 +10,11 @@ use shelf_format::{
     FileKey,
     feed::{Address, Entry, Link, Notice},
 };
-use shelf_net::wire;
 
 use super::{
     FollowError, Story,
     copies::Copies,
-    feed::{Feed, Reason},
+    feed::{Closer, Feed, PageName, Reason},
     library::Library,
 };
 use crate::transfer::Prefetched;
@@ -28,16 +27,9 @@ pub const KEPT_PART_BYTES: usize = 4043;
 /// What a client knows of its feeds. It does not say which stories have arrived or were opened.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
-    follows: Vec<Kept>,
+    pub(super) follows: Vec<Kept>,
     /// Set if the front page is followed only because the roster names it.
-    front_page: Option<Kept>,
-    /// The feeds of which it was not yet known whether they have entries. The encoding, which
-    /// version 0.4 must read too, leaves it out.
-    #[serde(skip)]
-    pub unchecked: BTreeSet<Address>,
-    /// When those were followed, if that is known. The encoding leaves it out too.
-    #[serde(skip)]
-    pub followed_at: BTreeMap<Address, u64>,
+    pub(super) front_page: Option<Kept>,
 }
 
 /// Names one feed's copy of a story.
@@ -50,48 +42,52 @@ pub struct Arrived {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Kept {
-    address: Address,
-    name: Option<String>,
-    notice: Option<Notice>,
-    newest_read: Option<Link>,
-    forked: bool,
-    entries: Vec<(u64, Entry)>,
-    /// Older pages that were still to be read, each with the entry that it leads to.
-    unread: Vec<(Link, Option<u64>)>,
+pub(super) struct Kept {
+    pub address: Address,
+    pub name: Option<String>,
+    pub heads: Vec<Notice>,
+    pub read: BTreeSet<PageName>,
+    pub has_dropped: bool,
+    pub entries: Vec<KeptEntry>,
+    /// Older pages that were still to be read.
+    pub unread: Vec<(Link, Reason, Option<Closer>)>,
+    /// Whether it was known if the feed has entries. If not, when it was followed, if that is known.
+    pub is_checked: bool,
+    pub followed_at: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct KeptEntry {
+    pub number: u64,
+    pub entry: Entry,
+    pub closers: BTreeSet<Closer>,
+    /// It was new, and no list had shown it.
+    pub is_missed: bool,
 }
 
 impl Snapshot {
-    /// Reads a snapshot that version 0.3 encoded.
-    pub fn decode_first_version(bytes: &[u8]) -> Option<Self> {
-        Some(Self { follows: wire::decode(bytes).ok()?, ..Self::default() })
-    }
-
     /// Adds a follow, of which at most the `time` is known, in seconds since 1970.
     pub fn follow(&mut self, address: Address, time: Option<u64>) {
         if self.follows.iter().all(|kept| kept.address != address) {
-            if self.front_page.as_ref().is_none_or(|kept| kept.address != address) {
-                self.unchecked.insert(address.clone());
-                self.followed_at.extend(time.map(|time| (address.clone(), time)));
-            }
-            self.follows.push(Kept {
+            let known = self.front_page.take_if(|kept| kept.address == address);
+            self.follows.push(known.unwrap_or(Kept {
                 address,
                 name: None,
-                notice: None,
-                newest_read: None,
-                forked: false,
+                heads: Vec::new(),
+                read: BTreeSet::new(),
+                has_dropped: false,
                 entries: Vec::new(),
                 unread: Vec::new(),
-            });
+                is_checked: false,
+                followed_at: time,
+            }));
         }
     }
 
     /// The number and the first copy of each entry.
     pub fn entries(&self) -> impl Iterator<Item = (u64, StoryName)> {
         self.follows.iter().chain(&self.front_page).flat_map(|kept| {
-            let entries = kept.entries.iter();
-            entries
-                .filter_map(|(number, it)| Some((*number, name(&kept.address, it.keys.first()?))))
+            kept.entries.iter().map(|it| (it.number, name(&kept.address, &it.entry.keys[0])))
         })
     }
 
@@ -99,7 +95,6 @@ impl Snapshot {
     pub fn unfollow(&mut self, address: &Address) {
         self.follows.retain(|kept| kept.address != *address);
         self.front_page.take_if(|kept| kept.address == *address);
-        self.followed_at.remove(address);
     }
 }
 
@@ -124,28 +119,11 @@ impl Arrived {
 
 impl Library {
     pub(super) fn snapshot(&self) -> Snapshot {
-        let keep = |feed: &Feed| Kept {
-            address: feed.address.clone(),
-            name: feed.name.clone(),
-            notice: feed.notice.clone(),
-            newest_read: feed.newest_read.clone(),
-            forked: feed.forked,
-            entries: feed.items.iter().map(|(place, item)| (place.0, item.entry.clone())).collect(),
-            unread: Vec::from_iter(feed.unread.iter().filter_map(|it| match it.reason {
-                Reason::Newest => None,
-                Reason::Earlier(number) => Some((it.link.clone(), Some(number))),
-                Reason::Mirrored => Some((it.link.clone(), None)),
-            })),
-        };
         let is_borrowed =
             |kept: &Kept| self.is_front_page_borrowed && self.is_front_page(&kept.address);
         let (mut borrowed, follows): (Vec<_>, _) =
-            self.feeds.values().map(keep).partition(is_borrowed);
-        let unchecked = self.feeds.values().filter(|feed| feed.known_through.is_none());
-        let times = unchecked.clone().filter_map(|it| Some((it.address.clone(), it.followed_at?)));
-        let followed_at = times.collect();
-        let unchecked = unchecked.map(|feed| feed.address.clone()).collect();
-        Snapshot { follows, front_page: borrowed.pop(), unchecked, followed_at }
+            self.feeds.values().map(Feed::kept).partition(is_borrowed);
+        Snapshot { follows, front_page: borrowed.pop() }
     }
 
     pub(super) fn arrived(&self) -> Vec<Arrived> {
@@ -173,11 +151,9 @@ impl Library {
         // Follows that were made before the passphrase must not lock the kept ones out.
         self.follow(&addresses, usize::MAX)?;
         for kept in snapshot.follows.into_iter().chain(snapshot.front_page) {
-            let Some(feed) = self.feeds.get_mut(&kept.address) else { continue };
-            let was_checked = !snapshot.unchecked.contains(&kept.address);
-            feed.followed_at =
-                snapshot.followed_at.get(&kept.address).copied().or(feed.followed_at);
-            feed.restore(kept, was_checked);
+            if let Some(feed) = self.feeds.get_mut(&kept.address) {
+                feed.restore(kept);
+            }
         }
         let feeds = Vec::from_iter(self.feeds.values());
         let early = self.ready().into_iter().map(|(_, index, place)| (index, place));
@@ -208,16 +184,46 @@ impl Library {
 }
 
 impl Feed {
-    fn restore(&mut self, kept: Kept, was_checked: bool) {
+    /// Entries that may lack keys are left out, since the heads have them.
+    fn kept(&self) -> Kept {
+        let items = self.timeline().filter(|(.., item)| !item.is_headline);
+        let mut entries = Vec::from_iter(items.map(|(edition, (number, _), item)| KeptEntry {
+            number,
+            entry: item.entry.clone(),
+            closers: item.closers.clone(),
+            is_missed: self.is_new(edition, number, item) && !item.is_listed,
+        }));
+        entries.reverse();
+        let unread = self.unread.iter().filter(|it| it.reason != Reason::Newest);
+        Kept {
+            address: self.address.clone(),
+            name: self.name.clone(),
+            heads: self.heads.clone(),
+            read: self.read.clone(),
+            has_dropped: self.has_dropped,
+            entries,
+            unread: unread.map(|it| (it.link.clone(), it.reason, it.closer)).collect(),
+            is_checked: self.known_through.is_some(),
+            followed_at: self.followed_at.filter(|_| self.known_through.is_none()),
+        }
+    }
+
+    fn restore(&mut self, mut kept: Kept) {
         self.name = self.name.take().or(kept.name);
-        self.newest_read = self.newest_read.take().or(kept.newest_read);
-        self.forked |= kept.forked;
-        let last = kept.entries.last().map(|(number, _)| *number);
-        self.known_through = last.or(was_checked.then_some(0)).or(self.known_through);
-        kept.notice.iter().for_each(|notice| _ = self.hear(notice, None));
-        kept.entries.into_iter().for_each(|(number, entry)| self.add_entry(number, entry, None));
-        for (link, number) in kept.unread {
-            self.want(Some(link), number.map_or(Reason::Mirrored, Reason::Earlier));
+        self.read.append(&mut kept.read);
+        self.has_dropped |= kept.has_dropped;
+        let last = kept.entries.last().map(|it| it.number);
+        self.known_through = last.or(kept.is_checked.then_some(0)).or(self.known_through);
+        self.followed_at = kept.followed_at.or(self.followed_at);
+        for KeptEntry { number, entry, closers, is_missed } in kept.entries {
+            if let Some(item) = self.add_entry(number, entry, false, None) {
+                item.closers.extend(closers);
+                item.was_missed |= is_missed;
+            }
+        }
+        kept.heads.iter().for_each(|notice| _ = self.hear(notice, None));
+        for (link, reason, closer) in kept.unread {
+            self.want([link], reason, closer);
         }
     }
 }

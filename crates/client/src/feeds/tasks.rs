@@ -137,6 +137,10 @@ impl Feed {
             let link = &unread.link;
             let urgency = match unread.reason {
                 Reason::Newest => Urgency::NewestPage(Age::of(self.heard_at, link.edition)),
+                // Only a long fork can have other entries with these numbers.
+                Reason::Earlier(number) if !self.lacks(number) && unread.closer.is_none() => {
+                    Urgency::OldPage(Reverse(link.edition))
+                }
                 _ if link.number.saturating_add(TITLES_FIRST) > self.last() => {
                     Urgency::RecentPage(Reverse(link.edition))
                 }

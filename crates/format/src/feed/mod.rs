@@ -1,37 +1,47 @@
 //! Feeds: numbered series of entries, signed by one key. `docs/reference/feeds.md` specifies the bytes.
 //!
-//! An [`Address`] finds and decrypts a feed's newest [`Notice`]. The notice holds the key of a
-//! [`Page`], which is an ordinary file that lists the latest entries and links to older pages.
-//! Every link is a file key, so the notice's signature covers every entry (R18).
+//! An [`Address`] finds and decrypts a feed's [`heads`]: its newest [`Notice`], or several after a
+//! fork. A notice holds the key of a [`Page`], which is an ordinary file that lists the latest
+//! entries and links to other pages. Every link is a file key, so the notice's signature covers
+//! every entry (R18).
 
 mod address;
+mod lineage;
 mod notice;
 mod page;
+pub mod v1;
 
 pub use address::{Address, AddressError, FeedId, FeedSecret, NAME_BYTES_MAX, SecretError};
-pub use notice::{Author, Ballot, NOTICE_BYTES_MAX, Notice, Pointer};
+pub use lineage::{CLOSINGS_MAX, HEADS_MAX, Rank, heads, parents};
+pub use notice::{Author, Headlines, NOTICE_BYTES_MAX, Notice};
 pub use page::{
-    COPIES_MAX, Entry, Keys, Link, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, TITLE_BYTES_MAX,
+    COPIES_MAX, Entry, Keys, Link, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer, TITLE_BYTES_MAX,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::layout::OpenError;
 
-/// The first byte of a page, and of the plain text in a notice.
-const VERSION: u8 = 1;
+/// The first byte of a page, and of the plain texts in a notice.
+const VERSION: u8 = 2;
 
 fn encode(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
-    Zeroizing::new(postcard::to_stdvec(&(VERSION, value)).expect("every length is known"))
+    encode_as(VERSION, value)
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, OpenError> {
-    match bytes.split_first() {
-        Some((&VERSION, rest)) => match postcard::take_from_bytes(rest) {
-            Ok((value, [])) => Ok(value),
-            _ => Err(OpenError::Malformed),
-        },
-        Some((version, _)) if *version > VERSION => Err(OpenError::Newer),
-        _ => Err(OpenError::Malformed),
-    }
+fn encode_as(version: u8, value: &impl Serialize) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new(postcard::to_stdvec(&(version, value)).expect("every length is known"))
+}
+
+/// Reads a `T`, or the `Old` that version 1 had in its place.
+fn decode<Old: DeserializeOwned + Into<T>, T: DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, OpenError> {
+    let taken = match bytes.split_first() {
+        Some((1, rest)) => postcard::take_from_bytes::<Old>(rest).map(|(it, end)| (it.into(), end)),
+        Some((&VERSION, rest)) => postcard::take_from_bytes(rest),
+        Some((version, _)) if *version > VERSION => return Err(OpenError::Newer),
+        _ => return Err(OpenError::Malformed),
+    };
+    taken.ok().filter(|(_, end)| end.is_empty()).map(|(it, _)| it).ok_or(OpenError::Malformed)
 }

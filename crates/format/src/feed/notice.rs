@@ -1,36 +1,36 @@
-//! The notice, which leads from an address to a feed's newest page.
+//! The notice, which leads from an address to a feed's newest page and carries its newest titles.
 
-use std::{cmp::Reverse, fmt};
+use std::fmt;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Address, FeedId, FeedSecret, Link, address::half, decode, encode};
+use super::{
+    Address, Entry, FeedId, FeedSecret, NAME_BYTES_MAX, Page, Pointer, VERSION, address::half,
+    decode, encode, encode_as, lineage::Lineage, page::is_sound, v1,
+};
 use crate::{
     hashing::Label,
     layout::OpenError,
     signing::{PublicKey, Signature},
 };
 
-/// The longest encoded notice. One whose page has a single copy takes under 300 bytes.
-pub const NOTICE_BYTES_MAX: usize = 3584;
+/// The longest encoded notice. One with a single headline takes about 650 bytes.
+pub const NOTICE_BYTES_MAX: usize = 3936;
 
-const SEALED_BYTES_MAX: usize = NOTICE_BYTES_MAX - 160;
+pub(super) const POINTER_BYTES_MAX: usize = 3424 - TAG_BYTES;
+const TAG_BYTES: usize = 16;
 const SHARE_BYTES: usize = 320;
-/// The version byte, two absent links and the cipher's tag.
-const SEALED_BYTES_EMPTY: usize = 1 + 2 + 16;
+/// Room for the longest name and title, or for about six usual titles.
+const HEADLINE_BYTES_MAX: usize = 1408;
+/// Headlines are padded to a multiple of this, to blur a title's length.
+const HEADLINE_STEP_BYTES: usize = 32;
+/// A notice repeats the titles of this many seconds before its edition.
+const HEADLINE_SECONDS: u64 = 12 * 3600;
 const NOTICE_LABEL: &str = "lanternshelf 1 feed notice";
 const PROPOSAL_LABEL: &str = "lanternshelf 4 feed proposal";
-
-/// Orders the attempts to post to one feed, as in Paxos.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ballot {
-    pub round: u64,
-    /// Random, so that two machines never use one ballot.
-    pub draw: [u8; 8],
-}
 
 /// A feed's signature on a request to the servers that order its posts.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,27 +39,39 @@ pub struct Author {
     signature: Signature,
 }
 
-/// A feed's state. Anyone can check its signature, and only the address decrypts it.
+/// One state of a feed. Anyone can check its signature, and only the address decrypts it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     pub key: PublicKey,
-    pub ballot: Ballot,
+    /// Above that of every notice that its poster had read, and at least its edition.
+    pub round: u64,
     /// When servers may show it, in seconds since 1970.
     pub edition: u64,
     /// Set if the feed is closed: the number of the last entry that its owner stands by.
     pub closed: Option<u64>,
-    salt: [u8; 16],
-    sealed: Bytes,
-    signature: Signature,
+    pub(super) salt: [u8; 16],
+    /// The [`Pointer`].
+    pub(super) sealed: Bytes,
+    pub(super) form: Form,
+    pub(super) signature: Signature,
 }
 
-/// What a notice holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pointer {
-    /// `None` for a feed that was closed before its first entry.
-    pub newest: Option<Link>,
-    /// The latest page that has several copies, unless that is `newest`.
-    pub mirrored: Option<Link>,
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Form {
+    First { draw: [u8; 8] },
+    Second { lineage: Lineage, headlines: Bytes },
+}
+
+/// The last entries of a notice's page, each with only its first key.
+#[derive(Serialize, Deserialize)]
+pub struct Headlines {
+    /// The feed's name. Any text at all.
+    pub name: String,
+    /// The number of the first of `entries`.
+    pub first: u64,
+    pub entries: Vec<Entry>,
+    /// They lack no key, and the page adds only entries with lower numbers.
+    pub is_whole: bool,
 }
 
 impl FeedSecret {
@@ -68,36 +80,61 @@ impl FeedSecret {
         Author { key: self.key.public(), signature: self.key.sign(PROPOSAL_LABEL, statement) }
     }
 
-    /// Signs a closing notice with the very content of `last`.
-    pub fn closing(&self, ballot: Ballot, edition: u64, number: u64, last: &Notice) -> Notice {
-        self.signed(Notice { ballot, edition, closed: Some(number), ..last.clone() })
-    }
-
-    /// Encrypts and signs a notice.
+    /// Signs the state that follows `parents`. `pointer` must lead to all that theirs do, and `page`
+    /// is its newest.
     pub fn notice(
         &self,
-        ballot: Ballot,
+        parents: &[Notice],
         edition: u64,
-        closed: Option<u64>,
         pointer: &Pointer,
+        page: Option<&Page>,
     ) -> Notice {
-        // Two texts never share a salt, and so never a cipher key.
-        let salt = half(Label::NoticeSalt, &encode(&(self.key.expose_seed(), ballot, pointer)));
-        let mut sealed = encode(pointer).to_vec();
-        let (cipher, nonce) = cipher(&self.address(), &salt);
-        cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).expect("it is short");
-        self.signed(Notice {
-            key: self.key.public(),
-            ballot,
-            edition,
-            closed,
-            salt,
-            sealed: sealed.into(),
-            signature: Signature([[0; 32]; 2]),
-        })
+        let round = parents.iter().map(|it| it.round.saturating_add(1)).fold(edition, u64::max);
+        let (text, lineage) = (encode(&pointer.fitted()), Lineage::after(parents));
+        let form = |headlines| Form::Second { lineage: lineage.clone(), headlines };
+        let bare = self.sealed(round, edition, None, [0; 16], &text, form(Bytes::new()));
+        // Their length takes another byte.
+        let room = NOTICE_BYTES_MAX.saturating_sub(bare.encoded_bytes() + 1 + TAG_BYTES);
+        let titles = page.and_then(|it| Headlines::text(it, edition, room.min(HEADLINE_BYTES_MAX)));
+        let salt = self.salt(&(round, &*text, titles.as_deref()));
+        let bare = self.sealed(round, edition, None, salt, &text, form(Bytes::new()));
+        let headlines = titles.map(|it| seal(&self.address(), &bare.body(), &it));
+        self.signed(Notice { form: form(headlines.unwrap_or_default()), ..bare })
     }
 
-    fn signed(&self, notice: Notice) -> Notice {
+    /// Signs a closing after entry `number`. Any machine makes one content of one `pointer`.
+    pub fn closing(&self, edition: u64, number: u64, pointer: &Pointer) -> Notice {
+        let text = encode(&pointer.fitted());
+        let notice = self.sealed(0, edition, None, self.salt(&&*text), &text, Form::closing());
+        self.closing_like(edition, number, &notice)
+    }
+
+    /// Signs a closing with the very content of `other`.
+    pub fn closing_like(&self, edition: u64, number: u64, other: &Notice) -> Notice {
+        let (closed, form) = (Some(number), Form::closing());
+        self.signed(Notice { round: 0, edition, closed, form, ..other.clone() })
+    }
+
+    /// Two texts never share a salt, and so never a cipher key.
+    pub(super) fn salt(&self, texts: &impl Serialize) -> [u8; 16] {
+        half(Label::NoticeSalt, &encode(&(self.key.expose_seed(), texts)))
+    }
+
+    /// A notice that is not signed yet.
+    pub(super) fn sealed(
+        &self,
+        round: u64,
+        edition: u64,
+        closed: Option<u64>,
+        salt: [u8; 16],
+        pointer: &[u8],
+        form: Form,
+    ) -> Notice {
+        let (sealed, signature) = (seal(&self.address(), &salt, pointer), Signature([[0; 32]; 2]));
+        Notice { key: self.key.public(), round, edition, closed, salt, sealed, form, signature }
+    }
+
+    pub(super) fn signed(&self, notice: Notice) -> Notice {
         Notice { signature: self.key.sign(NOTICE_LABEL, &notice.statement()), ..notice }
     }
 }
@@ -114,6 +151,12 @@ impl Author {
     }
 }
 
+impl Form {
+    fn closing() -> Self {
+        Self::Second { lineage: Lineage::default(), headlines: Bytes::new() }
+    }
+}
+
 impl Notice {
     /// The feed that it is for.
     pub fn feed(&self) -> FeedId {
@@ -122,85 +165,97 @@ impl Notice {
 
     /// Whether the feed's owner made it, and it is no longer than a notice may be.
     pub fn is_signed(&self) -> bool {
-        self.sealed.len() <= SEALED_BYTES_MAX
+        /// Its key, numbers, signature and longest lineage.
+        const FIXED_BYTES: usize = 360;
+        let bytes_max = self.sealed.len() + HEADLINE_BYTES_MAX + TAG_BYTES + FIXED_BYTES;
+        self.sealed.len() <= POINTER_BYTES_MAX + TAG_BYTES
+            && self.encoded_bytes() <= bytes_max.min(NOTICE_BYTES_MAX)
             && self.key.signed(NOTICE_LABEL, &self.statement(), &self.signature)
     }
 
-    /// How many tokens pay for the room that it takes. One covers a page with two copies, and
-    /// closing a feed needs no more.
+    /// How many tokens pay for the room that its pointer takes. One covers a page with two copies.
     pub fn shares(&self) -> u8 {
-        self.sealed.len().min(SEALED_BYTES_MAX).div_ceil(SHARE_BYTES).max(1) as u8
+        self.sealed.len().min(NOTICE_BYTES_MAX).div_ceil(SHARE_BYTES).max(1) as u8
     }
 
     /// Names the notice. It covers everything but the signature.
     pub fn digest(&self) -> [u8; 32] {
-        Label::Notice.hash(&[&self.statement()])
+        match &self.form {
+            Form::First { .. } => Label::Notice.hash(&[&self.statement()]),
+            // The statement's hash of the rest is too short to bind the secret's holder.
+            Form::Second { .. } => Label::Notice.hash(&[&self.statement(), &self.rest()]),
+        }
     }
 
-    /// The notice of the highest rank is the feed's state. A closing one outranks every other,
-    /// and the one that stands by the fewest entries wins, so a thief cannot undo either.
-    pub fn rank(&self) -> impl Ord + use<> {
-        (self.closed.map(Reverse), self.ballot, self.edition, self.salt)
-    }
-
-    /// Whether it would change what the closing notice `earlier` stands by. A later closing may
-    /// stand by fewer of the same entries, or withdraw them all, but it cannot bring others.
-    pub fn contradicts(&self, earlier: &Self) -> bool {
-        let withdraws = self.closed == Some(0) && self.sealed.len() <= SEALED_BYTES_EMPTY;
-        let is_alike = (self.salt, &self.sealed) == (earlier.salt, &earlier.sealed);
-        self.closed.is_some() && earlier.closed.is_some() && !is_alike && !withdraws
-    }
-
-    /// Whether it closes the feed as `closing` does, after the same entry or an earlier one.
-    pub fn closes_as(&self, closing: &Self) -> bool {
-        self.closed.is_some() && self.closed <= closing.closed && !self.contradicts(closing)
-    }
-
-    /// Whether both are closings, and neither may follow the other.
-    pub fn rivals(&self, other: &Self) -> bool {
-        self.contradicts(other) && other.contradicts(self)
-    }
-
-    /// Checks the notice against `address`, and decrypts it.
+    /// Checks the notice against `address`, and decrypts its pointer.
     pub fn open(&self, address: &Address) -> Result<Pointer, OpenError> {
         if self.feed() != address.id() || !self.is_signed() {
             return Err(OpenError::Wrong);
         }
-        let mut text = Zeroizing::new(self.sealed.to_vec());
-        let (cipher, nonce) = cipher(address, &self.salt);
-        let plain = cipher.open_in_place(nonce, Aad::empty(), &mut text);
-        match plain.map_err(|_| OpenError::Malformed).and_then(|plain| decode(plain)) {
+        let text = unseal(address, &self.salt, &self.sealed).ok_or(OpenError::Malformed);
+        match text.and_then(|text| decode::<v1::Pointer, _>(&text)) {
+            _ if self.closed == Some(0) => Ok(Pointer::default()),
             // Nothing can replace a closing, so one with a thief's noise in it must still close.
             Err(_) if self.closed.is_some() => Ok(Pointer::default()),
             opened => opened,
         }
     }
 
+    /// The headlines of a notice that has been [opened](Self::open), if it has any.
+    pub fn headlines(&self, address: &Address) -> Option<Headlines> {
+        let Form::Second { headlines, .. } = &self.form else { return None };
+        let text = unseal(address, &self.body(), headlines).filter(|_| self.closed.is_none())?;
+        let (mut found, _padding): (Headlines, _) =
+            postcard::take_from_bytes(text.strip_prefix(&[VERSION])?).ok()?;
+        found.entries.iter_mut().for_each(|it| it.date(self.edition));
+        (found.name.len() <= NAME_BYTES_MAX && is_sound(found.first, &found.entries))
+            .then_some(found)
+    }
+
+    /// In version 2, headlines can be checked and decrypted with only the [`Self::body`] of the rest.
     fn statement(&self) -> Zeroizing<Vec<u8>> {
-        encode(&(self.key, self.ballot, self.edition, self.closed, self.salt, &self.sealed))
+        let Self { key, round, edition, closed, salt, sealed, .. } = self;
+        match &self.form {
+            Form::First { draw } => {
+                encode_as(1, &(key, round, draw, edition, closed, salt, sealed))
+            }
+            Form::Second { headlines, .. } => {
+                encode(&(key, edition, closed, self.body(), headlines))
+            }
+        }
+    }
+
+    fn body(&self) -> [u8; 16] {
+        half(Label::NoticeBody, &self.rest())
+    }
+
+    fn rest(&self) -> Zeroizing<Vec<u8>> {
+        encode(&(self.round, self.lineage(), self.salt, &self.sealed))
+    }
+
+    fn encoded_bytes(&self) -> usize {
+        encode(self).len() - 1
     }
 }
 
-impl Pointer {
-    /// The number of the newest entry.
-    pub fn last(&self) -> u64 {
-        self.newest.as_ref().map_or(0, |link| link.number)
-    }
-
-    /// Whether readers would accept a page that follows the newest.
-    pub fn can_advance(&self) -> bool {
-        self.last() < super::page::NUMBER_MAX - 1
-    }
-
-    /// The latest page that has several copies.
-    pub fn latest_mirrored(&self) -> Option<&Link> {
-        self.newest.as_ref().filter(|link| link.keys.len() > 1).or(self.mirrored.as_ref())
-    }
-
-    /// The pointer after `page` is added.
-    pub fn advanced(&self, page: Link) -> Self {
-        let mirrored = self.latest_mirrored().filter(|_| page.keys.len() == 1).cloned();
-        Self { newest: Some(page), mirrored }
+impl Headlines {
+    /// The padded text of as many of the page's last entries as are recent and fit in `room`.
+    fn text(page: &Page, edition: u64, room: usize) -> Option<Zeroizing<Vec<u8>>> {
+        let is_old =
+            |it: &Entry| (1..edition.saturating_sub(HEADLINE_SECONDS)).contains(&it.edition);
+        let old = page.entries.iter().rposition(is_old).map_or(0, |at| at + 1);
+        let short = |it: &Entry| Entry { keys: it.keys[0].clone().into(), ..it.clone() };
+        (old.min(page.entries.len() - 1)..page.entries.len()).find_map(|from| {
+            let entries = page.entries[from..].iter().map(short).collect();
+            let first = page.first + from as u64;
+            let is_whole = page.entries[from..].iter().all(|it| it.keys.len() == 1)
+                && page.merged.is_empty()
+                && (first > 1 || page.earlier.is_none());
+            let mut text = encode(&Self { name: page.name.clone(), first, entries, is_whole });
+            let padded = text.len().next_multiple_of(HEADLINE_STEP_BYTES);
+            text.resize(padded, 0);
+            (padded <= room).then_some(text)
+        })
     }
 }
 
@@ -214,6 +269,19 @@ impl fmt::Debug for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Notice")
     }
+}
+
+fn seal(address: &Address, salt: &[u8; 16], text: &[u8]) -> Bytes {
+    let ((cipher, nonce), mut sealed) = (cipher(address, salt), text.to_vec());
+    cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).expect("it is short");
+    sealed.into()
+}
+
+fn unseal(address: &Address, salt: &[u8; 16], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+    let ((cipher, nonce), mut text) = (cipher(address, salt), Zeroizing::new(sealed.to_vec()));
+    let bytes = cipher.open_in_place(nonce, Aad::empty(), &mut text).ok()?.len();
+    text.truncate(bytes);
+    Some(text)
 }
 
 fn cipher(address: &Address, salt: &[u8; 16]) -> (LessSafeKey, Nonce) {

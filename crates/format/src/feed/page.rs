@@ -6,8 +6,8 @@ use std::{fmt, ops::Deref};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use super::{NAME_BYTES_MAX, Pointer, decode, encode};
-use crate::{FileKey, layout::OpenError};
+use super::{NAME_BYTES_MAX, decode, encode, notice::POINTER_BYTES_MAX, v1};
+use crate::{FileKey, hashing::Label, layout::OpenError};
 
 /// The longest title, in bytes of UTF-8.
 pub const TITLE_BYTES_MAX: usize = 1000;
@@ -16,12 +16,14 @@ pub const COPIES_MAX: usize = 24;
 /// The most entries in a page.
 pub const PAGE_ENTRIES_MAX: usize = 20;
 /// The longest page.
-pub const PAGE_BYTES_MAX: usize = 96 * 1024;
+pub const PAGE_BYTES_MAX: usize = 160 * 1024;
 
 /// A page repeats older entries only up to this size, since a slow lane must upload it.
 const REPEAT_BYTES_MAX: usize = 8 * 1024;
 /// Keeps arithmetic on numbers and editions far from overflow.
-pub(super) const NUMBER_MAX: u64 = 1 << 48;
+const NUMBER_MAX: u64 = 1 << 48;
+/// The most links to other branches in a page or a pointer.
+const MERGED_MAX: usize = 20;
 
 /// The keys of one to [`COPIES_MAX`] copies of the same content.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,8 +32,6 @@ pub struct Keys(Vec<FileKey>);
 /// One story in a feed. `Debug` leaves out the title (R15).
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    /// Random. It lets a poster recognise its entry after an answer was lost.
-    pub id: [u8; 16],
     /// Any text at all: it is not yet safe for a page or a terminal.
     pub title: String,
     pub keys: Keys,
@@ -42,6 +42,10 @@ pub struct Entry {
     /// When it appeared, in seconds since 1970. The page that adds it stores 0, and the link to
     /// that page has the time, so that no page shows how long its upload took.
     pub edition: u64,
+    /// The [mark](Self::mark) of the entry that it corrects, since a fork can give two one number.
+    pub replaced_mark: Option<[u8; 4]>,
+    /// The number that it had first, unconfirmed, if another entry turned out to have that too.
+    pub moved_from: Option<u64>,
 }
 
 /// The way to a page.
@@ -66,6 +70,19 @@ pub struct Page {
     pub earlier: Option<Link>,
     /// In a page with several copies, the last such page before it.
     pub mirrored: Option<Link>,
+    /// The pages of other branches, whose numbers may be these entries' too.
+    pub merged: Vec<Link>,
+}
+
+/// The ways to all of a feed's pages, which a notice holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pointer {
+    /// `None` for a feed that was closed before its first entry.
+    pub newest: Option<Link>,
+    /// The latest page that has several copies, unless that is `newest`.
+    pub mirrored: Option<Link>,
+    /// The pages of other branches, until a page links to them.
+    pub merged: Vec<Link>,
 }
 
 impl Keys {
@@ -75,11 +92,66 @@ impl Keys {
     }
 }
 
+impl Pointer {
+    /// The pointer that leads to all that `pointers` do. Numbers go on from the longest branch.
+    pub fn merging(mut pointers: Vec<Self>) -> Self {
+        pointers.sort_by_key(|it| std::cmp::Reverse(it.last()));
+        let mut this = pointers.first().cloned().unwrap_or_default();
+        let newest = pointers.iter().flat_map(|it| it.newest.iter().chain(&it.merged));
+        for link in newest.chain(pointers.iter().flat_map(|it| &it.mirrored)) {
+            if this.links().all(|it| it.keys[0] != link.keys[0]) {
+                this.merged.push(link.clone());
+            }
+        }
+        this
+    }
+
+    /// The number of the newest entry.
+    pub fn last(&self) -> u64 {
+        self.newest.as_ref().map_or(0, |link| link.number)
+    }
+
+    /// Whether readers would accept a page that follows it.
+    pub fn can_advance(&self) -> bool {
+        self.last() < NUMBER_MAX - 1
+            && self.merged.len() <= MERGED_MAX
+            && self.links().all(|it| it.number <= self.last())
+    }
+
+    /// The latest page that has several copies.
+    pub fn latest_mirrored(&self) -> Option<&Link> {
+        self.newest.as_ref().filter(|link| link.keys.len() > 1).or(self.mirrored.as_ref())
+    }
+
+    /// The pointer to `page`, which was made [after](Page::after) this one.
+    pub fn advanced(&self, page: Link) -> Self {
+        let mirrored = self.latest_mirrored().filter(|_| page.keys.len() == 1).cloned();
+        Self { newest: Some(page), mirrored, merged: Vec::new() }
+    }
+
+    /// The same, less as many copies as a notice has no room for. Only branches make it too long.
+    pub(super) fn fitted(&self) -> Self {
+        let mut this = self.clone();
+        while encode(&this).len() > POINTER_BYTES_MAX {
+            let Self { newest, mirrored, merged } = &mut this;
+            let links = newest.iter_mut().chain(mirrored).chain(merged);
+            let copied = links.map(|it| &mut it.keys.0).filter(|it| it.len() > 1);
+            let Some(most) = copied.max_by_key(|it| it.len()) else { break };
+            most.pop();
+        }
+        this
+    }
+
+    fn links(&self) -> impl Iterator<Item = &Link> {
+        self.newest.iter().chain(&self.mirrored).chain(&self.merged)
+    }
+}
+
 impl Page {
     /// The page that adds one to [`PAGE_ENTRIES_MAX`] `entries` to a feed whose state is
     /// `pointer`. `newest` is the page that it points to, if that can be read.
-    pub fn after(name: &str, pointer: &Pointer, newest: Option<Self>, entries: &[Entry]) -> Self {
-        let (old, earlier) = newest.map_or((Vec::new(), None), |page| (page.entries, page.earlier));
+    pub fn after(name: &str, pointer: &Pointer, newest: Option<&Self>, entries: &[Entry]) -> Self {
+        let old = newest.map_or(&[][..], |page| &page.entries);
         let mut bytes = encode(&entries).len();
         let fits = |entry: &&Entry| {
             bytes += encode(entry).len();
@@ -88,15 +160,17 @@ impl Page {
         let room = PAGE_ENTRIES_MAX.saturating_sub(entries.len());
         let repeated = old.iter().rev().take(room).take_while(fits).count();
         let first = pointer.last() + 1 - repeated as u64;
-        // An old link is kept while it leaves no gap, so that walking back skips pages.
-        let earlier = earlier.filter(|link| link.number + 1 >= first).or(pointer.newest.clone());
+        // The newest page is skipped while its own link leaves no gap, and it has no branches.
+        let skipped = newest.filter(|it| it.merged.is_empty()).map(|it| it.earlier.clone());
+        let skipped = skipped.filter(|link| link.as_ref().map_or(0, |it| it.number) + 1 >= first);
         let is_mirrored = entries.iter().any(|entry| entry.keys.len() > 1);
         Self {
             name: name.to_owned(),
             first,
             entries: [&old[old.len() - repeated..], entries].concat(),
-            earlier: earlier.filter(|_| first > 1),
+            earlier: skipped.unwrap_or_else(|| pointer.newest.clone()),
             mirrored: pointer.latest_mirrored().filter(|_| is_mirrored).cloned(),
+            merged: pointer.merged.clone(),
         }
     }
 
@@ -107,17 +181,15 @@ impl Page {
 
     /// Reads the content of the file that `link` names.
     pub fn decode(bytes: &[u8], link: &Link) -> Result<Self, OpenError> {
-        let mut page: Self = decode(bytes)?;
+        let mut page: Self = decode::<v1::Page, _>(bytes)?;
+        let mut links = page.earlier.iter().chain(&page.mirrored).chain(&page.merged);
         let is_sound = page.name.len() <= NAME_BYTES_MAX
-            && (1..NUMBER_MAX).contains(&page.first)
-            && (1..=PAGE_ENTRIES_MAX).contains(&page.entries.len())
+            && is_sound(page.first, &page.entries)
             && page.last() == link.number
+            && page.merged.len() <= MERGED_MAX
             // So every walk back ends.
-            && page.earlier.iter().chain(&page.mirrored).all(|older| older.number < link.number)
-            && page.numbered().all(|(number, entry)| entry.is_sound(number));
-        for entry in page.entries.iter_mut().filter(|entry| entry.edition == 0) {
-            entry.edition = link.edition;
-        }
+            && links.all(|older| older.number < link.number);
+        page.entries.iter_mut().for_each(|entry| entry.date(link.edition));
         if is_sound { Ok(page) } else { Err(OpenError::Malformed) }
     }
 
@@ -133,15 +205,61 @@ impl Page {
 }
 
 impl Entry {
-    /// Whether both are one entry. A post that was tried again may appear in two editions.
-    pub fn is_same(&self, other: &Self) -> bool {
-        *self == Self { edition: self.edition, ..other.clone() }
+    /// One that corrects nothing, as the page that adds it has it.
+    pub fn new(title: String, keys: Keys, size: u64) -> Self {
+        Self {
+            title,
+            keys,
+            size,
+            replaces: None,
+            edition: 0,
+            replaced_mark: None,
+            moved_from: None,
+        }
     }
 
-    fn is_sound(&self, number: u64) -> bool {
-        self.title.len() <= TITLE_BYTES_MAX
-            && self.replaces.is_none_or(|old| (1..number).contains(&old))
+    /// Whether both are one entry. A post that was tried again may appear in two editions.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.is_like(other) && self.keys == other.keys
     }
+
+    /// The same, but for their further copies.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.title, &self.keys[0], self.size, self.replaces)
+            == (&other.title, &other.keys[0], other.size, other.replaces)
+    }
+
+    /// Whether this, as entry `number`, is where `old` has moved to from `old_number`.
+    pub fn is_move_of(&self, number: u64, old: &Self, old_number: u64) -> bool {
+        self.moved_from.is_some_and(|from| (from..number).contains(&old_number))
+            && self.is_like(old)
+    }
+
+    /// Whether it corrects `old`, whose number is `old_number`.
+    pub fn corrects(&self, old: &Self, old_number: u64) -> bool {
+        self.replaces == Some(old_number) && self.replaced_mark.is_none_or(|it| it == old.mark())
+    }
+
+    /// Tells it from another entry with its number.
+    pub fn mark(&self) -> [u8; 4] {
+        let hash = Label::EntryMark.hash(&[&self.keys[0].body()[..], self.title.as_bytes()]);
+        *hash.first_chunk().expect("a hash has 32 bytes")
+    }
+
+    pub(super) fn date(&mut self, edition: u64) {
+        self.edition = if self.edition == 0 { edition } else { self.edition };
+    }
+}
+
+/// Whether `entries` can be those from number `first` on.
+pub(super) fn is_sound(first: u64, entries: &[Entry]) -> bool {
+    let is_sound = |(number, entry): (u64, &Entry)| {
+        entry.title.len() <= TITLE_BYTES_MAX
+            && entry.replaces.is_none_or(|old| (1..number).contains(&old))
+    };
+    (1..NUMBER_MAX).contains(&first)
+        && (1..=PAGE_ENTRIES_MAX).contains(&entries.len())
+        && (first..).zip(entries).all(is_sound)
 }
 
 impl From<FileKey> for Keys {

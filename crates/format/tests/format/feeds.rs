@@ -7,14 +7,13 @@ use proptest::{prelude::*, test_runner::RngSeed};
 use shelf_format::{
     FileKey,
     feed::{
-        Address, AddressError, Ballot, COPIES_MAX, Entry, FeedSecret, Keys, Link, NAME_BYTES_MAX,
-        NOTICE_BYTES_MAX, Notice, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer, SecretError,
-        TITLE_BYTES_MAX,
+        Address, AddressError, CLOSINGS_MAX, COPIES_MAX, Entry, FeedSecret, HEADS_MAX, Keys, Link,
+        NAME_BYTES_MAX, NOTICE_BYTES_MAX, Notice, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer,
+        SecretError, TITLE_BYTES_MAX, heads, parents, v1,
     },
     layout::OpenError,
 };
 
-const BALLOT: Ballot = Ballot { round: 300, draw: [2; 8] };
 const EDITION: u64 = 1_800_000_000;
 
 fn secret(seed: u8) -> FeedSecret {
@@ -27,8 +26,7 @@ fn keys(copies: usize) -> Keys {
 }
 
 fn entry(title: &str, copies: usize) -> Entry {
-    let (title, keys) = (title.to_owned(), keys(copies));
-    Entry { id: [3; 16], title, keys, size: 14, replaces: None, edition: 0 }
+    Entry::new(title.to_owned(), keys(copies), 14)
 }
 
 fn link(number: u64, copies: usize) -> Link {
@@ -40,7 +38,7 @@ fn post_all(entries: impl IntoIterator<Item = Entry>) -> (Vec<Page>, Pointer) {
     let (mut pages, mut pointer) = (Vec::<Page>::new(), Pointer::default());
     for entry in entries {
         let copies = entry.keys.len();
-        let page = Page::after("name", &pointer, pages.last().cloned(), &[entry]);
+        let page = Page::after("name", &pointer, pages.last(), &[entry]);
         let link = link(page.last(), copies);
         pages.push(Page::decode(&page.encode(), &link).unwrap());
         pointer = pointer.advanced(link);
@@ -54,16 +52,35 @@ fn the_pinned_vectors_still_hold() {
     let mut line = |name: &str, value: &str| writeln!(found, "{name} {value}").unwrap();
     let pointer = Pointer::default().advanced(link(1, 1));
     let correction = Entry { replaces: Some(1), ..entry("Noon, not midnight", 1) };
-    let notice = secret.notice(BALLOT, EDITION, None, &pointer);
+    let page = Page::after(secret.name(), &pointer, None, &[correction]);
+    let first = secret.notice(&[], EDITION, &pointer, None);
+    let notice = secret.notice(&[first], EDITION, &pointer.advanced(link(2, 1)), Some(&page));
     line("secret", &secret.expose_text());
     line("address", &secret.address().expose_text());
     line("fingerprint", &secret.address().fingerprint());
     line("author", &HEXLOWER.encode(&postcard::to_stdvec(&secret.author(b"text")).unwrap()));
     line("notice", &HEXLOWER.encode(&postcard::to_stdvec(&notice).unwrap()));
     line("notice.digest", &HEXLOWER.encode(&notice.digest()));
-    let page = Page::after(secret.name(), &pointer, None, &[correction]);
+    let closing = secret.closing(EDITION, 1, &pointer);
+    line("closing", &HEXLOWER.encode(&postcard::to_stdvec(&closing).unwrap()));
     line("page", &HEXLOWER.encode(&page.encode()));
     assert!(found == include_str!("../feed-vectors.txt"), "the vectors are now:\n{found}");
+}
+
+#[test]
+fn what_version_0_5_wrote_opens_and_keeps_its_digest() {
+    let mut lines =
+        include_str!("../feed-vectors-1.txt").lines().filter_map(|it| it.split_once(' '));
+    let mut bytes =
+        |name| HEXLOWER.decode(lines.find(|it| it.0 == name).unwrap().1.as_bytes()).unwrap();
+    let notice: Notice = postcard::from_bytes::<v1::Notice>(&bytes("notice")).unwrap().into();
+    assert_eq!(notice.digest().to_vec(), bytes("notice.digest"));
+    assert_eq!(notice.open(&secret(1).address()), Ok(Pointer::default().advanced(link(1, 1))));
+    let page = Page::decode(&bytes("page"), &link(2, 1)).unwrap();
+    assert!(
+        page.entries[0].is_same(&Entry { replaces: Some(1), ..entry("Noon, not midnight", 1) })
+    );
+    assert_eq!((page.first, page.earlier), (2, Some(link(1, 1))));
 }
 
 #[test]
@@ -98,7 +115,11 @@ fn a_secret_keeps_its_name_and_refuses_a_bad_one() {
 #[test]
 fn a_notice_opens_only_whole_and_only_for_its_address() {
     let (address, pointer) = (secret(1).address(), Pointer::default().advanced(link(7, 1)));
-    let notice = secret(1).notice(BALLOT, EDITION, None, &pointer);
+    let page = Page::after("name", &pointer, None, &[entry("Title", 1)]);
+    let notice = secret(1).notice(&chain(&[], 1), EDITION, &pointer, Some(&page));
+    assert!(
+        notice.headlines(&address).is_some() && notice.headlines(&secret(2).address()).is_none()
+    );
     assert_eq!(notice.open(&address), Ok(pointer));
     assert_eq!(notice.open(&secret(2).address()), Err(OpenError::Wrong));
     let mut id_alone = address.to_bytes();
@@ -106,7 +127,6 @@ fn a_notice_opens_only_whole_and_only_for_its_address() {
     assert_eq!(notice.open(&Address::from_bytes(&id_alone)), Err(OpenError::Malformed));
 
     let bytes = postcard::to_stdvec(&notice).unwrap();
-    assert!(bytes.len() < 300, "{}", bytes.len());
     for at in 0..bytes.len() {
         let mut altered = bytes.clone();
         altered[at] ^= 1;
@@ -115,60 +135,113 @@ fn a_notice_opens_only_whole_and_only_for_its_address() {
     }
 }
 
-#[test]
-fn the_strictest_closing_notice_outranks_every_other() {
-    let rank = |round, closed| {
-        secret(1).notice(Ballot { round, ..BALLOT }, EDITION, closed, &Pointer::default()).rank()
-    };
-    assert!([rank(1, None), rank(u64::MAX, None), rank(9, Some(5)), rank(1, Some(4))].is_sorted());
+/// `count` notices, of which the first follows `parents` and each other the one before it.
+fn chain(parents: &[Notice], count: usize) -> Vec<Notice> {
+    let next = |parents: &[Notice]| secret(1).notice(parents, EDITION, &Pointer::default(), None);
+    std::iter::successors(Some(next(parents)), |it| Some(next(std::slice::from_ref(it))))
+        .take(count)
+        .collect()
 }
 
 #[test]
-fn a_later_closing_keeps_the_content_or_withdraws_it_all() {
-    let (secret, later) = (secret(1), Ballot { round: 400, ..BALLOT });
+fn a_notice_names_at_least_sixteen_ancestors_and_hides_all_the_others() {
+    let line = chain(&[], 100);
+    for (at, notice) in line.iter().enumerate() {
+        assert!(line[at.saturating_sub(16)..=at].iter().all(|it| notice.includes(it)));
+        assert!(
+            line[..at].iter().all(|it| heads([it, notice]) == [notice] && !it.includes(notice))
+        );
+    }
+    assert_eq!(parents([&line[0], &line[90], &line[99]]), [&line[99], &line[0]]);
+    // Merging one that was long left behind costs no names.
+    assert!(chain(&[line[99].clone(), line[40].clone()], 1)[0].includes(&line[85]));
+}
+
+#[test]
+fn a_post_that_knew_nothing_of_a_long_feed_hides_nothing_and_is_not_hidden() {
+    let (line, afresh) =
+        (chain(&[], 100), secret(1).notice(&[], EDITION + 200, &Pointer::default(), None));
+    assert_eq!(heads(line.iter().chain([&afresh])), [&afresh, &line[99]]);
+}
+
+#[test]
+fn notices_of_version_1_form_one_line_which_a_later_notice_continues() {
+    let old = [1, 2, 3]
+        .map(|round| v1::Notice::new(&secret(1), (round, 1), None, &Pointer::default()).into());
+    let next = chain(&old[1..2], 1).remove(0);
+    assert_eq!(heads(&old), [&old[2]]);
+    assert_eq!(heads(old.iter().chain([&next])), [&next, &old[2]]);
+}
+
+#[test]
+fn a_closing_includes_only_laxer_ones_of_its_content_unless_it_withdraws_all() {
+    let (secret, open) = (secret(1), chain(&[], 1).remove(0));
     let [own, other] = [7, 8].map(|number| Pointer::default().advanced(link(number, 1)));
-    let open = secret.notice(BALLOT, EDITION, None, &own);
-    let closing = secret.closing(BALLOT, EDITION, 7, &open);
-    assert_eq!(closing.open(&secret.address()), Ok(own));
-    assert!(!secret.closing(later, EDITION + 1, 3, &closing).contradicts(&closing));
-    let again = |number, pointer| secret.notice(later, EDITION, Some(number), pointer);
-    assert!([7, 3, 0].iter().all(|number| again(*number, &other).contradicts(&closing)));
-    let empty = Pointer::default();
-    assert!(again(3, &empty).contradicts(&closing) && !again(0, &empty).contradicts(&closing));
-    assert!(!again(7, &other).contradicts(&open));
+    let [first, stricter] = [7, 3].map(|number| secret.closing(EDITION, number, &own));
+    let (repeat, rival) =
+        (secret.closing(EDITION + 1, 7, &own), secret.closing(EDITION, 2, &other));
+    assert_eq!(heads([&open, &repeat, &first]), [&first]);
+    assert_eq!(heads([&first, &stricter, &rival]), [&rival, &stricter]);
+    let withdrawal = secret.closing(EDITION, 0, &other);
+    assert_eq!(heads([&first, &rival, &withdrawal]), [&withdrawal]);
+    assert_eq!(withdrawal.open(&secret.address()), Ok(Pointer::default()));
+    let flood =
+        (1..20).map(|it| secret.closing(EDITION, 1, &Pointer::default().advanced(link(it, 1))));
+    assert_eq!(heads(&Vec::from_iter(flood)).len(), CLOSINGS_MAX);
+}
+
+#[test]
+fn headlines_are_the_last_twelve_hours_titles_as_far_as_they_fit() {
+    let (address, title) = (secret(1).address(), "x".repeat(70));
+    let (pages, pointer) = post_all(vec![entry(&title, 1); 20]);
+    let notice = |edition, page| secret(1).notice(&chain(&[], 24)[23..], edition, &pointer, page);
+    let bytes = |notice: Notice| postcard::to_stdvec(&notice).unwrap().len();
+    let first = |edition| notice(edition, pages.last()).headlines(&address).unwrap().first;
+    assert_eq!([0, 12 * 3600 + 18, 99 * 3600].map(|it| first(EDITION + it)), [15, 18, 20]);
+    // The sizes that docs/reference/feeds.md gives.
+    assert_eq!([bytes(notice(EDITION, None)), bytes(notice(EDITION, pages.first()))], [392, 633]);
 }
 
 #[test]
 fn the_largest_notice_and_page_are_within_their_limits() {
-    let far = |copies| Link { number: u64::MAX, edition: u64::MAX, keys: keys(copies) };
-    let pointer = Pointer { newest: Some(far(1)), mirrored: Some(far(COPIES_MAX)) };
-    let ballot = Ballot { round: u64::MAX, ..BALLOT };
-    let notice = secret(1).notice(ballot, u64::MAX, Some(u64::MAX), &pointer);
-    assert!(notice.is_signed() && postcard::to_stdvec(&notice).unwrap().len() <= NOTICE_BYTES_MAX);
-
+    let far = |copies| Link { number: 1 << 48, edition: u64::MAX, keys: keys(copies) };
     let entries = vec![entry(&"x".repeat(TITLE_BYTES_MAX), COPIES_MAX); PAGE_ENTRIES_MAX];
-    let pointer = Pointer::default().advanced(link(9, COPIES_MAX));
+    let mut pointer = Pointer::default().advanced(link(9, COPIES_MAX));
+    pointer.merged = vec![far(COPIES_MAX); 20];
     let page = Page::after(&"x".repeat(NAME_BYTES_MAX), &pointer, None, &entries);
     assert!(page.encode().len() <= PAGE_BYTES_MAX);
+
+    let mut last = chain(&[], 32).split_off(31);
+    last.push(secret(1).notice(&[], u64::MAX - 1, &Pointer::default(), None));
+    for (mirrored, merged) in [(1, 0), (COPIES_MAX, 0), (COPIES_MAX, 20)] {
+        let (newest, merged) = (Some(far(1)), vec![far(COPIES_MAX); merged]);
+        let pointer = Pointer { newest, mirrored: Some(far(mirrored)), merged };
+        let notice = secret(1).notice(&last, u64::MAX, &pointer, Some(&page));
+        assert!(
+            notice.is_signed() && postcard::to_stdvec(&notice).unwrap().len() <= NOTICE_BYTES_MAX
+        );
+        assert_eq!(notice.headlines(&secret(1).address()).is_some(), mirrored == 1);
+    }
 }
 
 #[test]
 fn a_hostile_page_is_refused() {
     let sound = post_all([entry("a", 1), entry("b", 1)]).0.remove(1);
-    let flaws: [fn(&mut Page); 6] = [
+    let flaws: [fn(&mut Page); 7] = [
         |page| page.first = u64::MAX,
         |page| page.first = 2,
         |page| page.entries.clear(),
         |page| page.entries[0].replaces = Some(1),
         |page| page.entries[0].title = "x".repeat(TITLE_BYTES_MAX + 1),
         |page| page.earlier = Some(link(2, 1)),
+        |page| page.merged = vec![link(2, 1)],
     ];
     for flaw in flaws {
         let mut page = sound.clone();
         flaw(&mut page);
         assert_eq!(Page::decode(&page.encode(), &link(2, 1)), Err(OpenError::Malformed));
     }
-    assert_eq!(Page::decode(&[2], &link(2, 1)), Err(OpenError::Newer));
+    assert_eq!(Page::decode(&[3], &link(2, 1)), Err(OpenError::Newer));
 }
 
 #[test]
@@ -193,6 +266,28 @@ fn one_page_has_the_latest_twenty_and_a_walk_back_skips_the_pages_between() {
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 24, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    /// Each notice follows any few of those before it.
+    #[test]
+    fn no_notice_is_a_head_beside_its_descendant(
+        picks in prop::collection::vec(prop::collection::vec(prop_oneof![4 => 0..3usize, 1 => 0..60usize], 1..=2 * HEADS_MAX), 60),
+    ) {
+        let (mut all, mut ancestors) = (chain(&[], 1), vec![std::collections::BTreeSet::new()]);
+        for picks in picks {
+            let places = Vec::from_iter(picks.iter().map(|back| all.len().saturating_sub(back + 1)));
+            let parents = Vec::from_iter(places.iter().map(|at| all[*at].clone()));
+            let notice = secret(1).notice(&parents, EDITION + all.len() as u64, &Pointer::default(), None);
+            let own = places.iter().flat_map(|at| ancestors[*at].iter().chain([at])).copied().collect();
+            ancestors.push(own);
+            for (at, other) in all.iter().enumerate() {
+                let is_ancestor = ancestors[all.len()].contains(&at);
+                prop_assert!(is_ancestor || !notice.includes(other));
+ prop_assert!(!is_ancestor || heads([other, &notice]) == [&notice]);
+            }
+            prop_assert!(notice.is_signed() && parents.iter().all(|it| notice.includes(it)));
+            all.push(notice);
+        }
+    }
 
     #[test]
     fn links_lead_to_every_entry_and_mirrored_ones_alone_to_every_mirrored_entry(

@@ -113,7 +113,10 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
         {
             bail!(service.status().trouble())
         }
-        FeedRequest::Follow(addresses) => service.follow_all(addresses).await?,
+        FeedRequest::Follow(addresses) => match service.follow_all(addresses).await {
+            Err(KeepError::Locked) => bail!("nothing was followed, because {LOCKED}"),
+            outcome => outcome?,
+        },
         FeedRequest::Unfollow(address) => match service.unfollow(&address).await {
             Err(KeepError::Locked) => bail!(LOCKED),
             was_followed => ensure!(
@@ -130,8 +133,11 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
             return Ok(FeedReply::Follows(rows, service.keeping()));
         }
         FeedRequest::Stories { only_new } => {
-            let stories = feeds.stories().into_iter().filter(|story| story.is_new || !only_new);
-            let rows = stories.map(|story| StoryRow::new(service.is_kept(&story), story));
+            let mut stories = feeds.stories();
+            stories.retain(|story| story.is_new || !only_new);
+            feeds.mark_listed(&stories);
+            let rows =
+                stories.into_iter().map(|story| StoryRow::new(service.is_kept(&story), story));
             return Ok(FeedReply::Stories(rows.collect(), service.keeping()));
         }
         FeedRequest::Post { feed, title, key, replaces, copies, stand_out } => {

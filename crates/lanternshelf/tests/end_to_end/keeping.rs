@@ -315,15 +315,14 @@ fn known_bug_b85_what_0_4_kept_under_lost_letters_opens_with_no_other_words() {
 }
 
 #[test]
-#[should_panic(expected = "K49:")]
-fn known_bug_k49_a_follow_is_kept_while_a_file_of_version_0_3_is_locked() {
+fn a_follow_that_could_not_be_kept_is_refused_while_a_file_of_version_0_3_is_locked() {
     let net = Net::shared();
     let reader = net.reader("--offline");
     let [address] = addresses(&reader);
     // Of a locked file, only the version is read.
     restart_with_follows(&reader, &[1; 1000]);
-    reader.run("follow").input(address).ok();
-    assert!(reader.path.join("kept-changes").exists(), "K49: the follow is only in memory");
+    reader.run("follow").input(address).fails_with(&["nothing was followed", "lanternshelf keep"]);
+    assert!(followed(&reader).is_empty());
 }
 
 #[test]

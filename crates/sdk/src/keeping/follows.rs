@@ -2,8 +2,7 @@
 //!
 //! It is a version byte, a salt, a public key and the sealed, padded contents. Argon2id turns the
 //! passphrase and the salt into the key. Version 1 had no public key, and held only the follows.
-//! The padding begins with the unchecked feeds and then the times of their follows, where version
-//! 0.4 wrote zeros and reads nothing.
+//! Version 2 had an [`OldSnapshot`], and its padding began with two more parts of that.
 
 use std::{
     fs::{self, File},
@@ -12,7 +11,7 @@ use std::{
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use serde::{Deserialize, Serialize};
-use shelf_client::feeds::Snapshot;
+use shelf_client::feeds::{OldSnapshot, Snapshot};
 use shelf_net::wire;
 use shelf_runtime::{files, random};
 use zeroize::Zeroizing;
@@ -22,7 +21,7 @@ use crate::home::Home;
 
 pub(super) const PASSPHRASE_CHARS_MIN: usize = 8;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const SALT_BYTES: usize = 16;
 const HEADER_BYTES: usize = 1 + SALT_BYTES + 32;
 /// The second choice of RFC 9106: 64 MiB, three passes and four lanes.
@@ -55,7 +54,9 @@ pub(super) fn public_key(home: &Home) -> io::Result<Option<Vec<u8>>> {
     let mut header = [0; HEADER_BYTES];
     match File::open(home.follows_path()).and_then(|mut file| file.read_exact(&mut header)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        read => read.map(|()| (header[0] == VERSION).then(|| header[1 + SALT_BYTES..].to_vec())),
+        read => read.map(|()| {
+            (2..=VERSION).contains(&header[0]).then(|| header[1 + SALT_BYTES..].to_vec())
+        }),
     }
 }
 
@@ -76,7 +77,7 @@ impl FollowsFile {
         };
         let header_bytes = match file.first() {
             Some(1) => 1 + SALT_BYTES,
-            Some(&VERSION) => HEADER_BYTES,
+            Some(2..=VERSION) => HEADER_BYTES,
             Some(version) if *version > VERSION => return Err(KeepError::Newer),
             _ => return Err(KeepError::Wrong),
         };
@@ -85,20 +86,26 @@ impl FollowsFile {
         let cipher = derive(passphrase, salt)?;
         if header[0] == 1 {
             let text = cipher.open(&[], sealed).and_then(unpad);
-            let snapshot = text.and_then(Snapshot::decode_first_version).ok_or(KeepError::Wrong)?;
-            return Ok((Self::new(salt, cipher), snapshot));
+            let follows = text.and_then(|it| wire::decode(it).ok()).ok_or(KeepError::Wrong)?;
+            let old = OldSnapshot { follows, front_page: None };
+            return Ok((Self::new(salt, cipher), old.upgraded(&[].into(), &[].into())));
         }
         let padded = cipher.open(header, sealed).ok_or(KeepError::Wrong)?;
         let text = unpad(padded).ok_or(KeepError::Wrong)?;
-        let (secrets, mut snapshot): (_, Snapshot) =
-            wire::decode(text).map_err(|_| KeepError::Wrong)?;
-        let rest = &padded[4 + text.len()..];
-        let unchecked = unpad(rest).unwrap_or_default();
-        let times = rest.get(4 + unchecked.len()..).and_then(unpad).unwrap_or_default();
-        snapshot.unchecked = wire::decode(unchecked).unwrap_or_default();
-        snapshot.followed_at = wire::decode(times).unwrap_or_default();
-        let saved = Some(blake3::hash(text));
-        Ok((Self { header: header.to_vec(), cipher, secrets, saved, bytes: 0 }, snapshot))
+        let upgraded = |(secrets, old): (_, OldSnapshot)| {
+            let rest = &padded[4 + text.len()..];
+            let unchecked = unpad(rest).unwrap_or_default();
+            let times = rest.get(4 + unchecked.len()..).and_then(unpad).unwrap_or_default();
+            let (unchecked, times) = (wire::decode(unchecked), wire::decode(times));
+            (secrets, old.upgraded(&unchecked.unwrap_or_default(), &times.unwrap_or_default()))
+        };
+        let decoded =
+            if header[0] == 2 { wire::decode(text).map(upgraded) } else { wire::decode(text) };
+        let (secrets, snapshot) = decoded.map_err(|_| KeepError::Wrong)?;
+        // An older file that cannot be replaced is up to date until something changes.
+        let saved = Some(blake3::hash(&Zeroizing::new(wire::encode(&(&secrets, &snapshot)))));
+        let header = [&[VERSION], &header[1..]].concat();
+        Ok((Self { header, cipher, secrets, saved, bytes: 0 }, snapshot))
     }
 
     fn new(salt: &[u8], cipher: Cipher) -> Self {
@@ -112,12 +119,8 @@ impl FollowsFile {
     /// Replaces the file, whole or not at all. A failure that leaves it up to date is none.
     pub(super) fn save(&mut self, home: &Home, snapshot: &Snapshot) -> anyhow::Result<()> {
         let encoded = Zeroizing::new(wire::encode(&(&self.secrets, snapshot)));
-        let unchecked = Zeroizing::new(wire::encode(&snapshot.unchecked));
-        let times = Zeroizing::new(wire::encode(&snapshot.followed_at));
-        let lengths = [&encoded, &unchecked, &times].map(|it| (it.len() as u32).to_le_bytes());
-        let parts = [&lengths[0][..], &encoded, &lengths[1], &unchecked, &lengths[2], &times];
-        let bytes: usize = parts.iter().map(|part| part.len()).sum();
-        self.bytes = bytes.next_power_of_two().max(PADDED_BYTES_MIN);
+        let parts = [&(encoded.len() as u32).to_le_bytes()[..], &encoded];
+        self.bytes = (4 + encoded.len()).next_power_of_two().max(PADDED_BYTES_MIN);
         let sealed = self.cipher.seal(&self.header, &parts, self.bytes);
         let hash = Some(blake3::hash(&encoded));
         let written =

@@ -57,7 +57,7 @@ pub enum Keeping {
     No,
     /// The home has kept ones, which wait for the passphrase.
     Locked {
-        /// Whether new follows are kept meanwhile. Not if version 0.3 was the last to unlock them.
+        /// Whether feeds can be followed meanwhile. Not if version 0.3 was the last to unlock them.
         takes_follows: bool,
     },
     /// They are kept.
@@ -84,7 +84,7 @@ pub enum KeepError {
     /// A newer program wrote the file.
     #[error("the follows were kept by a newer Lanternshelf. Update the program")]
     Newer,
-    /// Only the passphrase can tell whether the feed is followed.
+    /// Only the passphrase can tell whether the feed is followed, or keep a new follow.
     #[error("the kept follows are locked. Give their passphrase first")]
     Locked,
     /// The size for stories is over [`KEPT_STORY_BYTES_MAX`].
@@ -230,6 +230,10 @@ impl Keeper {
 
     fn follow(&self, addresses: Vec<Address>) -> Result<(), KeepError> {
         let mut files = self.files.lock();
+        // Such a file has no key to seal the follow to, so it would be lost at a stop.
+        if *self.state.borrow() == (Keeping::Locked { takes_follows: false }) {
+            return Err(KeepError::Locked);
+        }
         self.feeds.follow_all(&addresses)?;
         self.record(&mut files, &Change::Follow(addresses.into_iter().collect()))
     }

@@ -6,19 +6,21 @@ use shelf_net::{
     wire,
 };
 
+use super::Notices;
 use crate::Node;
 
 /// Runs one errand.
 pub(crate) async fn answer(node: &Node, errand: FeedErrand) -> Answer {
+    let notices = Notices::of(node).ok_or(Refusal::Busy)?;
     let encoded = match errand {
         // Those go to the forwarder.
         FeedErrand::Propose(_) => return Err(Refusal::Malformed),
-        _ if !node.board.lock().is_caught_up => return Err(Refusal::Busy),
-        FeedErrand::Checklist(part) => return super::checklists::answer(node, part).await,
-        FeedErrand::Lookup(feed) => wire::encode(&node.board.lock().shown(&feed)),
-        FeedErrand::News(since) => {
-            wire::encode(&node.board.lock().news(since, node.host.unix_time().as_secs()))
+        FeedErrand::Checklist(part) => return notices.checklist(part).await,
+        FeedErrand::Lookup(feed) => {
+            let board = notices.board.lock();
+            wire::encode(&Vec::from_iter(board.holding(&feed).notices(|it| it.is_shown)))
         }
+        FeedErrand::News(since) => wire::encode(&notices.board.lock().news(since, notices.now())),
     };
     Ok(encoded.into())
 }

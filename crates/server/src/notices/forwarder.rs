@@ -1,11 +1,15 @@
 //! A courier's part in a post: it holds each proposal until its moment, and gathers the votes.
 //!
-//! Nothing that a poster does makes it call an acceptor at any other time. So a guard that
-//! stalls its client cannot find the stalls again at an acceptor.
+//! Nothing that a poster does makes it call a voter at any other time. So a guard that
+//! stalls its client cannot find the stalls again at a voter.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
-use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
+use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shelf_format::feed::FeedId;
@@ -13,7 +17,7 @@ use shelf_net::{
     errand::{Answer, Refusal},
     host::{Pool, Task},
     notices::Editions,
-    proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Tally, VoterRole},
+    proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Step, Tally, VoterRole},
     roster::{House, Member},
     rpc::{Call, Router},
     wire,
@@ -23,7 +27,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::{Attest, Propose, acceptor::check, missed};
+use super::{Attest, Notices, Propose, voting::check};
 use crate::Node;
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -75,14 +79,12 @@ impl Forwarder {
 
     /// Runs one errand.
     pub(crate) async fn answer(&self, errand: PostErrand) -> Answer {
-        self.node.directory.current().require_switched_over().map_err(|_| Refusal::Busy)?;
         match errand {
             PostErrand::Peek(author) if !author.signed(PEEK) => Err(Refusal::Malformed),
             PostErrand::Peek(author) => {
-                let board = self.node.board.lock();
-                let newest =
-                    board.is_caught_up.then(|| wire::encode(&board.newest(&author.feed())));
-                newest.map(Into::into).ok_or(Refusal::Busy)
+                let notices = Notices::of(&self.node).ok_or(Refusal::Busy)?;
+                let board = notices.board.lock();
+                Ok(wire::encode(&Vec::from_iter(board.holding(&author.feed()).heads())).into())
             }
             PostErrand::Clock => Ok(wire::encode(&self.node.host.unix_time()).into()),
             PostErrand::Submit(proposal) => self.hold(*proposal).map(|()| Vec::new().into()),
@@ -118,7 +120,9 @@ impl Forwarder {
 
     fn hold(&self, proposal: Proposal) -> Result<(), Refusal> {
         // Checked here too, so that a stranger's errand costs no calls.
-        check(&self.node, &proposal)?;
+        let notices = self.node.notices.get().and_then(Weak::upgrade);
+        let shares = |feed: &FeedId| notices.as_ref().map_or(0, |it| it.shares(feed));
+        check(&self.node, &proposal, shares(&proposal.feed()))?;
         let (feed, nonce, moment) = (proposal.feed(), proposal.nonce, proposal.moment);
         let editions = Editions::of(&self.node.directory.network(), feed);
         let mut held = self.held.lock();
@@ -131,9 +135,8 @@ impl Forwarder {
         let wait = wait.filter(|it| *it <= 2 * (editions.moment_gap() + LEAD_MAX));
         let wait = wait.filter(|_| editions.next_moment(moment) == moment).ok_or(Refusal::Busy)?;
         if held.len() >= HELD_MAX {
-            let (feeds, board) = (held.values().map(|it| it.feed), self.node.board.lock());
-            let loser = makes_way(feeds, feed, |it| board.knows(it)).ok_or(Refusal::Busy)?;
-            drop(board);
+            let feeds = held.values().map(|it| it.feed);
+            let loser = makes_way(feeds, feed, |it| shares(it) > 0).ok_or(Refusal::Busy)?;
             let evicted = held.iter().find(|(_, it)| it.feed == loser).map(|(nonce, _)| *nonce);
             evicted.and_then(|nonce| held.remove(&nonce));
         }
@@ -142,16 +145,7 @@ impl Forwarder {
         let task = self.node.host.spawn_owned(Pool::Work, async move {
             sleep(wait).await;
             let _turn = running.acquire().await;
-            let answer = forward(&node, &proposal).await;
-            let seats = proposal.voters(VoterRole::Acceptor, &node.directory.current());
-            // Its poster may do better once it has a newer roster.
-            let is_misaddressed =
-                answer == Err(Refusal::Unreachable) && seats.id() != proposal.seats;
-            sender.send_replace(Some(if is_misaddressed {
-                Err(Refusal::Malformed)
-            } else {
-                answer
-            }));
+            sender.send_replace(Some(forward(&node, &proposal).await));
         });
         let until = Instant::now() + wait + KEPT_FOR;
         held.insert(nonce, Held { feed, until, answer, _task: task });
@@ -173,65 +167,67 @@ fn makes_way(
     first.map(|(id, _)| id).filter(|id| *id != newcomer)
 }
 
+/// A tally that has too few votes is returned too. It shows whether the poster's roster is at fault.
 async fn forward(node: &Node, proposal: &Proposal) -> Answer {
-    let mut tally = Tally::default();
-    let votes = gather(node, VoterRole::Acceptor, proposal, &mut tally);
-    if proposal.step.notice().is_some() {
-        if votes.await? {
-            gather(node, VoterRole::Sample, proposal, &mut tally).await?;
-        }
-    } else if let (true, found) = try_join(votes, missed::ask_sample(node, proposal)).await?
-        && missed::tell_acceptors(node, proposal, found, tally.notices()).await
-    {
-        tally = Tally::default();
-        gather(node, VoterRole::Acceptor, proposal, &mut tally).await?;
+    let tally = Mutex::new(Tally::new(proposal, &node.directory.current()));
+    let [seats, sample] =
+        [VoterRole::Seat, VoterRole::Sample].map(|it| gather(node, it, proposal, &tally));
+    if proposal.step.notice().is_none() {
+        // The seats may all have missed a post, which most holders have.
+        let (seats, sample) = join(seats, sample).await;
+        seats?;
+        sample?.ok_or(Refusal::Unreachable)?;
+    } else if seats.await? == Some(true) {
+        sample.await?;
     }
-    Ok(wire::encode(&tally).into())
+    Ok(wire::encode(&*tally.lock()).into())
 }
 
-/// Adds the votes of those in `role` to `tally`, and says whether a quorum agreed.
+/// Adds the votes of those in `role` to `tally`. If a quorum has voted, says whether one agreed.
 async fn gather(
     node: &Node,
     role: VoterRole,
     proposal: &Proposal,
-    tally: &mut Tally,
-) -> Result<bool, Refusal> {
+    tally: &Mutex<Tally>,
+) -> Result<Option<bool>, Refusal> {
     let voters = proposal.voters(role, &node.directory.current());
-    let quorum = voters.quorum();
-    let ask = |Member { contact, .. }: Member| async move {
+    let ask = |voter: Member| async move {
+        let (peers, to, proposal) = (&node.peers, &voter.contact, proposal.clone());
         let reply = match role {
-            VoterRole::Acceptor => {
-                node.peers.call(&contact, &Propose(proposal.clone()), VOTE_TIMEOUT).await
-            }
-            VoterRole::Sample => {
-                node.peers.call(&contact, &Attest(proposal.clone()), VOTE_TIMEOUT).await
-            }
+            VoterRole::Seat => peers.call(to, &Propose(proposal), VOTE_TIMEOUT).await,
+            VoterRole::Sample => peers.call(to, &Attest(proposal), VOTE_TIMEOUT).await,
         };
-        (contact.id, reply)
+        (voter, reply)
     };
-    let mut replies: FuturesUnordered<_> = voters.members().iter().copied().map(ask).collect();
+    // A courier that is cut off must not keep a notice, which would appear when it returns.
+    let is_late = |it: &Member| it.id() == node.id && proposal.step.notice().is_some();
+    let (mut own, others): (Vec<_>, Vec<_>) = voters.0.iter().copied().partition(is_late);
+    let mut replies: FuturesUnordered<_> = others.into_iter().map(ask).collect();
 
-    let (mut counts, mut refusals) = ([0; 2], Vec::new());
+    let (mut said, mut hoped) = ([Vec::new(), Vec::new()], voters.0.clone());
     let mut deadline = Instant::now() + VOTE_TIMEOUT;
     while let Ok(Some((voter, reply))) = timeout_at(deadline, replies.next()).await {
+        // Nor may one that was frozen keep a closing that the others have seen overtaken.
+        let is_overtaken = matches!(proposal.step, Step::Close(_))
+            && matches!(&reply, Ok(Ok(vote)) if vote.outcome() == Outcome::Refused);
+        replies.extend(own.pop_if(|_| reply.is_ok() && !is_overtaken).map(ask));
         match reply {
-            Ok(Ok(vote)) if vote.holds(&voter, role, proposal) => {
-                counts[usize::from(vote.verdict.outcome == Outcome::Agreed)] += 1;
-                tally.add(&voter, role, vote);
+            Ok(Ok(vote)) => {
+                let agrees = usize::from(vote.outcome().consents());
+                let is_genuine = tally.lock().add(&voter.id(), role, proposal, vote);
+                said[agrees].extend(is_genuine.then_some(voter));
             }
-            Ok(Err(refusal)) => refusals.push(refusal),
+            Ok(Err(Refusal::BadPass)) => hoped.retain(|it| *it != voter),
             _ => {}
         }
-        if counts.iter().any(|count| *count >= quorum) {
+        if said.iter().any(|it| voters.are_quorum(it)) {
             deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
         }
     }
-    let bad_pass = refusals.iter().filter(|it| **it == Refusal::BadPass).count();
-    match counts[0] + counts[1] >= quorum {
-        true => Ok(counts[1] >= quorum),
-        false if bad_pass + quorum > voters.members().len() => Err(Refusal::BadPass),
-        false => Err(Refusal::Unreachable),
+    if voters.are_quorum(&voters.0) && !voters.are_quorum(&hoped) {
+        return Err(Refusal::BadPass);
     }
+    Ok(voters.are_quorum(&said.concat()).then(|| voters.are_quorum(&said[1])))
 }
 
 #[cfg(test)]

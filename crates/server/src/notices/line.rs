@@ -1,7 +1,7 @@
-//! The line of posters that wait for a feed, as one acceptor sees it. It reads no clock.
+//! The line of posters that wait for a feed, as one seat sees it. It reads no clock.
 //!
 //! A page names its entries' numbers, so it is wasted if another machine posts while it is being
-//! published. Taking turns prevents that. It is kept in memory, as the ballots alone keep order.
+//! published. Taking turns prevents that. It is only advice, so it is kept in memory.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,7 @@ struct Poster {
     moment: u64,
     /// When it loses its place, in seconds since 1970.
     until: u64,
-    /// Whether this acceptor has given it the turn.
+    /// Whether this seat has given it the turn.
     has_turn: bool,
 }
 
@@ -31,7 +31,7 @@ impl Lines {
     pub(super) fn join(&mut self, feed: FeedId, place: Place, moment: u64, now: u64, until: u64) {
         self.make_room(now);
         let line = self.0.entry(feed).or_default();
-        // A poster that waits gives up a turn that too few acceptors gave it.
+        // A poster that waits gives up a turn that too few seats gave it.
         let joined = Poster { place, moment, until, has_turn: false };
         match line.iter().position(|it| it.place.poster == place.poster) {
             Some(at) if line[at].moment < moment => line[at] = joined,

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng};
 use shelf_format::{Stamp, feed::Notice};
-use shelf_net::{rpc::Peers, wire};
-use shelf_server::notices::{Stamped, Tell};
+use shelf_net::rpc::Peers;
+use shelf_server::{
+    notices::{Notices, Stamped, Stored, stored},
+    spread::{Arrival, Tell},
+};
 use shelf_store::Records;
 
 use super::SimServer;
@@ -24,7 +27,7 @@ pub struct HeldNotice {
 impl HeldNotice {
     /// Whether this is `other`, or takes its place.
     pub fn includes(&self, other: &Notice) -> bool {
-        self.notice.feed() == other.feed() && self.notice.rank() >= other.rank()
+        self.notice.feed() == other.feed() && self.notice.includes(other)
     }
 }
 
@@ -33,23 +36,21 @@ impl SimServer {
     pub fn notices_on_disk(&self) -> Vec<HeldNotice> {
         let disk = SimDisk::new(self.notice_disk.snapshot(), StdRng::from_seed([0; 32]));
         let records = Records::open(disk, &self.store_key(), [0; 32]).expect("the disk is sound");
-        let notices = records.iter().filter_map(|it| wire::decode(it.strip_prefix(&[0])?).ok());
-        let held = notices.map(|Stamped { notice, stamp }| HeldNotice {
+        let held = |Stored { notice, stamp, is_head, is_pin }| HeldNotice {
             notice,
             stamp,
-            is_head: true,
-            is_pin: true,
-        });
-        let all = Vec::from_iter(held);
-        let is_newest = |it: &&HeldNotice| {
-            all.iter().all(|other| other.notice == it.notice || !other.includes(&it.notice))
+            is_head,
+            is_pin,
         };
-        all.iter().filter(is_newest).cloned().collect()
+        stored(&records).into_iter().map(held).collect()
     }
 
     /// Tells `holder` of a notice, as if it were new.
     pub async fn replay_notice(&self, holder: &SimServer, held: &HeldNotice) {
-        let tell = Tell(vec![Stamped { notice: held.notice.clone(), stamp: held.stamp }]);
+        let tell = Tell::<Notices>(
+            vec![Stamped { notice: held.notice.clone(), stamp: held.stamp }],
+            Arrival::Pushed,
+        );
         let peers = Peers::new(self.machine.host(), self.id());
         let _ = peers.call(&holder.member.contact, &tell, Duration::from_secs(5)).await;
     }

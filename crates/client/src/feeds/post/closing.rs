@@ -1,7 +1,7 @@
 //! Closing a feed: first a look at what it holds, then a notice that fixes exactly that.
 
 use serde::{Deserialize, Serialize};
-use shelf_format::feed::{Ballot, Entry, FeedSecret, Notice, Pointer};
+use shelf_format::feed::{CLOSINGS_MAX, Entry, FeedSecret, HEADS_MAX, Notice, Pointer, heads};
 use shelf_net::{
     notices::feed_subject,
     proposals::{Outcome, Step},
@@ -20,8 +20,8 @@ pub struct Closing {
     pub number: u64,
     /// The number of the feed's newest entry.
     pub last: u64,
-    /// The feed's newest notice, unless it has none.
-    seen: Option<Notice>,
+    /// The feed's heads, highest first.
+    seen: Vec<Notice>,
 }
 
 impl Closing {
@@ -32,16 +32,19 @@ impl Closing {
         trusted: Option<u64>,
     ) -> Result<Self, PostError> {
         let mut delivery = Delivery::new(client, secret);
-        delivery.needs_pass = delivery.peek().await?.is_none();
+        delivery.needs_pass = delivery.peek().await?.is_empty();
         if delivery.needs_pass && !client.has_pass() {
             return Err(PostError::Unknown);
         }
-        let seen = delivery.put(|_| Step::Look).await?.0.newest;
-        let last =
-            seen.as_ref().and_then(|it| it.open(&secret.address()).ok()).map_or(0, |it| it.last());
-        // No later closing may stand by more than an earlier one did.
-        let most = seen.as_ref().and_then(|it| it.closed).unwrap_or(u64::MAX);
-        Ok(Self { number: trusted.unwrap_or(last).min(most), last, seen })
+        let found = delivery.put(|_| Step::Look).await?.notices;
+        let mut this =
+            Self { number: 0, last: 0, seen: heads(&found).into_iter().cloned().collect() };
+        this.last = this.contents(secret).iter().map(Pointer::last).max().unwrap_or(0);
+        // No later closing may stand by more than the earlier ones did.
+        let most = this.earlier().and_then(|it| it.closed).unwrap_or(u64::MAX);
+        this.number = trusted.unwrap_or(this.last).min(most);
+        this.number *= u64::from(this.seen.len() < CLOSINGS_MAX);
+        Ok(this)
     }
 
     /// The entries that it stands by, of the newest that followers keep, as far as they can be read.
@@ -50,10 +53,16 @@ impl Closing {
         client: &Client,
         secret: &FeedSecret,
     ) -> Vec<(u64, Entry)> {
-        let Some(pointer) = self.content(secret) else { return Vec::new() };
-        let from = self.last.saturating_sub(ENTRIES_MAX as u64) + 1;
-        let entries = History::read(client, &pointer, from).await.entries.into_iter();
-        entries.filter(|(number, _)| *number <= self.number).collect()
+        let (from, mut common) = (self.last.saturating_sub(ENTRIES_MAX as u64) + 1, None::<Vec<_>>);
+        for pointer in self.contents(secret).iter().filter(|_| self.number > 0) {
+            let mut own = History::read(client, pointer, from).await.entries;
+            own.retain(|(number, entry)| {
+                let is_it = |it: &(u64, Entry)| it.0 == *number && it.1.is_same(entry);
+                *number <= self.number && common.as_ref().is_none_or(|all| all.iter().any(is_it))
+            });
+            common = Some(own);
+        }
+        common.unwrap_or_default()
     }
 
     pub(in crate::feeds) async fn make(
@@ -62,12 +71,12 @@ impl Closing {
         secret: &FeedSecret,
     ) -> Result<Posted, PostError> {
         let mut delivery = Delivery::new(client, secret);
-        delivery.needs_pass = self.seen.is_none();
+        delivery.needs_pass = self.seen.is_empty();
         let outcome = self.announce(client, secret, &mut delivery).await;
         outcome.map_err(|error| match error {
             PostError::NoQuorum if delivery.has_sent_notice => PostError::Unconfirmed,
             // It needs one only if a thief has made the feed's notice shorter than the one seen.
-            PostError::Publish(PublishError::PassRefused) if self.seen.is_some() => {
+            PostError::Publish(PublishError::PassRefused) if !self.seen.is_empty() => {
                 PostError::Changed
             }
             error => error,
@@ -80,45 +89,50 @@ impl Closing {
         secret: &FeedSecret,
         delivery: &mut Delivery<'_>,
     ) -> Result<Posted, PostError> {
-        let round = self.seen.as_ref().map_or(0, |it| it.ballot.round).saturating_add(1);
-        let ballot = Ballot { round, draw: client.carrier().host().random() };
-        let (editions, kept) = (delivery.editions, self.content(secret).and(self.seen.as_ref()));
-        let own = |moment| match kept {
-            Some(seen) => secret.closing(ballot, editions.next(moment), self.number, seen),
-            None => {
-                secret.notice(ballot, editions.next(moment), Some(self.number), &Pointer::default())
-            }
+        let (editions, contents) = (delivery.editions, self.contents(secret));
+        // A repeat keeps the content of the closing before it, so that the two cannot disagree.
+        let own = |moment| match (editions.next(moment), self.earlier()) {
+            (edition, _) if self.number == 0 => secret.closing(edition, 0, &Pointer::default()),
+            (edition, Some(earlier)) => secret.closing_like(edition, self.number, earlier),
+            (edition, None) => secret.closing(edition, self.number, &contents[0]),
         };
-        let mut newest = self.seen.clone();
         for _ in 0..ATTEMPTS_MAX {
-            let earlier = newest.filter(|it| it.closed.is_some());
-            if earlier.as_ref().is_some_and(|it| own(0).contradicts(it)) {
-                return Err(PostError::Changed);
-            }
-            // One that does as much only needs to be confirmed.
-            let earlier = earlier.filter(|it| it.closed <= Some(self.number));
-            let notice = |moment| earlier.clone().unwrap_or_else(|| own(moment));
-            let (verdict, moment) = delivery.put(|moment| Step::Close(notice(moment))).await?;
-            match verdict.outcome {
+            let answer = delivery.put(|moment| Step::Close(own(moment))).await?;
+            let (sent, closings) = (own(answer.moment), answer.notices.iter());
+            let mut closings = closings.filter(|it| it.closed.is_some());
+            match answer.outcome {
                 Outcome::Agreed => {
-                    let Notice { closed, edition, .. } = notice(moment);
-                    return Ok(Posted { number: closed.unwrap_or(self.number), edition });
+                    let standing = closings.find(|it| it.includes(&sent)).unwrap_or(&sent);
+                    let number = standing.closed.unwrap_or(self.number);
+                    return Ok(Posted { number, edition: standing.edition });
                 }
-                Outcome::Unpaid if self.seen.is_none() => {
+                Outcome::Unpaid if self.seen.is_empty() => {
                     let subject = feed_subject(secret.address().id(), 0);
                     delivery.vouchers.insert(0, client.voucher(subject).await?);
                 }
                 Outcome::Full => return Err(PostError::Full),
-                Outcome::Unpaid => return Err(PostError::Changed),
-                Outcome::Refused => {}
+                Outcome::Refused if self.number == 0 || closings.all(|it| it.is_alike(&sent)) => {}
+                _ => return Err(PostError::Changed),
             }
-            newest = verdict.newest;
         }
         Err(PostError::Unconfirmed)
     }
 
-    /// What it leads followers to. With nothing to stand by, it withdraws every entry.
-    fn content(&self, secret: &FeedSecret) -> Option<Pointer> {
-        self.seen.as_ref().filter(|_| self.number > 0)?.open(&secret.address()).ok()
+    /// The strictest closing that the feed has already.
+    fn earlier(&self) -> Option<&Notice> {
+        self.seen.first().filter(|it| it.closed.is_some())
+    }
+
+    /// What each earlier closing leads followers to, or else the one way to all open heads.
+    fn contents(&self, secret: &FeedSecret) -> Vec<Pointer> {
+        let opened = self.seen.iter().filter_map(|it| it.open(&secret.address()).ok()).collect();
+        if self.earlier().is_some() {
+            return opened;
+        }
+        // A closing is free only while it takes little more room than one head.
+        let mut all = Pointer::merging(opened);
+        all.merged.truncate(HEADS_MAX);
+        all.merged.iter_mut().for_each(|link| link.keys = link.keys[0].clone().into());
+        vec![all]
     }
 }

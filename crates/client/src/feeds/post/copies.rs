@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, io};
 use futures::TryStreamExt;
 use shelf_format::{
     FileKey, StripeName,
-    feed::{Ballot, COPIES_MAX, FeedSecret, Keys, Link, PAGE_ENTRIES_MAX, Page, Pointer},
+    feed::{COPIES_MAX, FeedSecret, Keys, Link, PAGE_ENTRIES_MAX, Page, Pointer},
     layout::{About, Kind},
 };
 use shelf_net::wire;
@@ -97,7 +97,7 @@ impl Pages {
         let keys = Keys::new(vec![any.clone(); self.0.len()]).ok_or(PostError::Copies)?;
         let number = base.last() + PAGE_ENTRIES_MAX as u64;
         let next = base.advanced(Link { number, edition: u32::MAX.into(), keys });
-        Ok(secret.notice(Ballot { round: 0, draw: [0; 8] }, 0, None, &next).shares())
+        Ok(secret.notice(&[], 0, &next, None).shares())
     }
 
     pub(super) async fn keys(

@@ -1,4 +1,4 @@
-//! Gets a proposal to a feed's acceptors, through a courier that holds it until the next moment.
+//! Gets a proposal to a feed's seats, through a courier that holds it until the next moment.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -6,18 +6,14 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use shelf_format::{
     Pass,
-    feed::{FeedSecret, Notice},
+    feed::{FeedSecret, Notice, heads, parents},
 };
 use shelf_net::{
     errand::{Errand, Refusal},
     identity::ServerId,
     lane::Direction,
     notices::{Editions, FeedErrand},
-    proposals::{
-        LEAD_MAX, PEEK, PostErrand, Proposal, Step, Tally, Verdict, acceptors,
-        acceptors_with_deputies,
-    },
-    seats::SeatsId,
+    proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Step, Tally},
     token::witness::Voucher,
     wire,
 };
@@ -32,7 +28,7 @@ use crate::{
 /// A step fails once it has been tried this often, and for this long.
 const TRIES_MIN: u32 = 6;
 const STEP_TIME_MIN: Duration = Duration::from_secs(60);
-/// It is tried for this long while couriers say that its seats are not theirs. After an absence,
+/// It is tried for this long while couriers ask other voters than its roster has. After an absence,
 /// the roster can take many minutes to come.
 const ROSTER_WAIT: Duration = Duration::from_secs(3600);
 /// Beyond its upload, one errand may take this long before another courier is asked.
@@ -60,8 +56,14 @@ pub(super) struct Delivery<'a> {
     clock: Option<(Duration, Instant)>,
     /// The courier of the last try, if that failed.
     failed: Option<ServerId>,
-    /// Whether to ask the acceptors' deputies too, if they have any. Those of version 0.4 refuse.
-    asks_deputies: bool,
+}
+
+/// What a quorum said to a step.
+pub(super) struct Verdict {
+    pub(super) outcome: Outcome,
+    /// What a post must merge, highest first. The step's own notice is left out.
+    pub(super) notices: Vec<Notice>,
+    pub(super) moment: u64,
 }
 
 /// Why a try brought no verdict: the courier's refusal, if it gave one.
@@ -80,40 +82,32 @@ impl<'a> Delivery<'a> {
             has_sent_notice: false,
             clock: None,
             failed: None,
-            asks_deputies: false,
         }
     }
 
-    /// The newest notice that the client's couriers have. It takes no moment, but proves nothing.
-    pub(super) async fn peek(&self) -> Result<Option<Notice>, PostError> {
+    /// The heads that the client's couriers have. It takes no moment, but proves nothing.
+    pub(super) async fn peek(&self) -> Result<Vec<Notice>, PostError> {
         let (started, feed) = (Instant::now(), self.secret.address().id());
         while self.client.carrier().awake_since(started) < STEP_TIME_MIN {
-            self.check_rules()?;
             let peek = |courier| self.ask(courier, PostErrand::Peek(self.secret.author(PEEK)));
             let answers = join_all(self.client.carrier().couriers().into_iter().map(peek)).await;
-            let answers: Vec<Option<Notice>> = answers.into_iter().flatten().collect();
+            let answers: Vec<Vec<Notice>> = answers.into_iter().flatten().collect();
             if !answers.is_empty() {
-                let named = answers.into_iter().flatten();
-                return Ok(named
-                    .filter(|it| it.feed() == feed && it.is_signed())
-                    .max_by_key(Notice::rank));
+                let genuine =
+                    answers.iter().flatten().filter(|it| it.feed() == feed && it.is_signed());
+                return Ok(heads(genuine).into_iter().cloned().collect());
             }
             sleep(RETRY_WAIT).await;
         }
         Err(self.silence())
     }
 
-    /// Puts the step that `make` gives for a moment to the acceptors, until a quorum has answered.
-    /// Returns their verdict and that moment.
-    pub(super) async fn put(
-        &mut self,
-        make: impl Fn(u64) -> Step,
-    ) -> Result<(Verdict, u64), PostError> {
+    /// Puts the step that `make` gives for a moment to the seats, until a quorum has answered.
+    pub(super) async fn put(&mut self, make: impl Fn(u64) -> Step) -> Result<Verdict, PostError> {
         let first_try = Instant::now();
         let (mut started, mut tries, mut refusals) = (first_try, 0, 0);
         let patience = |refusals| if refusals > 0 { KEY_CHANGE_TIME } else { STEP_TIME_MIN };
         while tries < TRIES_MIN || self.client.carrier().awake_since(started) < patience(refusals) {
-            self.check_rules()?;
             let pass = match self.needs_pass {
                 true => self.client.permit_key().await?,
                 false => Arc::new(Pass::from_seed(self.client.carrier().host().random())),
@@ -123,15 +117,14 @@ impl<'a> Delivery<'a> {
             let lead = (upload * (1 << (tries / 2).min(6))).min(upload + LEAD_MAX);
             let Some((courier, moment, due)) = self.choose(lead).await else { break };
             let nonce = self.client.carrier().host().random();
-            let keys = (self.secret, &*pass);
-            let mut proposal = Proposal::new(keys, self.seats(), make(moment), moment, nonce);
+            let mut proposal = Proposal::new(self.secret, &pass, make(moment), moment, nonce);
             let needed = self.vouchers.range(..proposal.step.shares());
             proposal.vouchers = needed.map(|(share, it)| (*share, it.clone())).collect();
             self.has_sent_notice |= proposal.step.notice().is_some();
             let miss = match self.try_once(courier, &proposal, due).await {
                 Ok(verdict) => {
                     self.failed = None;
-                    return Ok((verdict, moment));
+                    return Ok(verdict);
                 }
                 Err(miss) => miss,
             };
@@ -141,8 +134,6 @@ impl<'a> Delivery<'a> {
             {
                 (started, tries) = (Instant::now(), 0);
             }
-            // Only a courier's word changes the seats, or a guard could mark its client's steps.
-            self.asks_deputies ^= miss == Some(Refusal::Unreachable);
             refusals = if miss == Some(Refusal::BadPass) { refusals + 1 } else { 0 };
             if refusals >= REFUSALS_MIN && self.client.wallet().is_none() {
                 break;
@@ -155,15 +146,8 @@ impl<'a> Delivery<'a> {
         })
     }
 
-    fn seats(&self) -> SeatsId {
-        let (roster, feed) =
-            (self.client.carrier().directory().current(), self.secret.address().id());
-        let wider = acceptors_with_deputies(&roster, feed).filter(|_| self.asks_deputies);
-        wider.unwrap_or_else(|| acceptors(&roster, feed)).id()
-    }
-
     /// A courier, the first moment that is `lead` away, and when that comes. It is the short-lived
-    /// circuit's, since a change of the other would show the acceptors when that circuit ended.
+    /// circuit's, since a change of the other would show the seats when that circuit ended.
     async fn choose(&mut self, lead: Duration) -> Option<(ServerId, u64, Instant)> {
         let (carrier, started) = (self.client.carrier(), Instant::now());
         while carrier.awake_since(started) < STEP_TIME_MIN {
@@ -193,7 +177,7 @@ impl<'a> Delivery<'a> {
         None
     }
 
-    /// A guard can end circuits at will. That must not make the acceptors see a step twice, so the
+    /// A guard can end circuits at will. That must not make the seats see a step twice, so the
     /// tally is fetched by whatever circuit there is.
     async fn try_once(
         &self,
@@ -220,7 +204,13 @@ impl<'a> Delivery<'a> {
                 .await
             {
                 Ok(tally) => {
-                    return tally.count(proposal, &carrier.directory().current()).ok_or(None);
+                    let roster = carrier.directory().current();
+                    let Some(outcome) = tally.count(proposal, &roster) else {
+                        let is_stale = tally.is_of_other_roster(proposal, &roster);
+                        return Err(is_stale.then_some(Refusal::Malformed));
+                    };
+                    let notices = parents(&tally.notices).into_iter().cloned().collect();
+                    return Ok(Verdict { outcome, notices, moment: proposal.moment });
                 }
                 Err(Some(Refusal::Busy)) => is_held = true,
                 Err(None) if !carrier.couriers().contains(&via) => {}
@@ -254,15 +244,6 @@ impl<'a> Delivery<'a> {
         let (lane, vouchers) = (self.client.carrier().lane(), self.vouchers.range(..step.shares()));
         let bytes = wire::encode(&(step, vouchers.collect::<Vec<_>>())).len() + AROUND_STEP_BYTES;
         timing::round_trip(lane) + timing::transfer_time(lane, Direction::Up, bytes)
-    }
-
-    fn check_rules(&self) -> Result<(), PostError> {
-        let carrier = self.client.carrier();
-        // A client that has no circuit may have no roster either, and is only offline.
-        if !carrier.couriers().is_empty() {
-            carrier.directory().current().require_switched_over()?;
-        }
-        Ok(())
     }
 
     fn silence(&self) -> PostError {

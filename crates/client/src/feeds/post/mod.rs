@@ -1,7 +1,8 @@
 //! Posting: wait for the feed's turn, publish a page that adds the entry, and announce its notice.
 //!
 //! Machines that post at once take turns, in the order that they came. So each gets its own number,
-//! and pays for one page. One that loses its turn through a fault builds on the winner's page.
+//! and pays for one page. One that loses its turn through a fault builds on the winner's page, and
+//! if its entry got in under the winner's number, moves it to a new one.
 
 mod closing;
 mod copies;
@@ -16,12 +17,12 @@ use parking_lot::Mutex;
 use shelf_format::{
     FileKey,
     feed::{
-        COPIES_MAX, Entry, FeedId, FeedSecret, Link, Notice, PAGE_ENTRIES_MAX, Page, Pointer,
+        COPIES_MAX, Entry, FeedId, FeedSecret, Link, PAGE_ENTRIES_MAX, Page, Pointer,
         TITLE_BYTES_MAX,
     },
     printable::is_blank,
 };
-use shelf_net::{roster::NotSwitchedOver, wire};
+use shelf_net::wire;
 use tokio::time::{Instant, sleep};
 
 pub use self::{closing::Closing, order::Preview};
@@ -29,7 +30,7 @@ use self::{
     delivery::Delivery,
     history::History,
     order::{Placed, PlannedPosts},
-    proposer::{Proposer, base},
+    proposer::{Base, Proposer},
 };
 use crate::{Client, FetchError, PublishError};
 
@@ -82,6 +83,11 @@ pub enum PostError {
          that entry"
     )]
     FewerCopies(u64),
+    #[error(
+        "this is entry {number} already, and entry {by} corrects it, so nothing was posted. To \
+         bring it back, post it as a correction of entry {by}"
+    )]
+    Corrected { number: u64, by: u64 },
     #[error("the feed is closed. Create a new one")]
     Closed,
     #[error(
@@ -101,7 +107,9 @@ pub enum PostError {
          was said, so nothing was posted. Post it again: what it has paid for still counts"
     )]
     Dearer,
-    #[error("the servers have no room for another feed. Tell a steward")]
+    #[error(
+        "the servers have no room for another feed, or for more copies in this one. Tell a steward"
+    )]
     Full,
     #[error(
         "the servers did not confirm it, but it may still appear. Run the same command again, \
@@ -114,8 +122,6 @@ pub enum PostError {
         "someone else with the feed's secret has just changed it. Look at it and close it again"
     )]
     Changed,
-    #[error(transparent)]
-    NotSwitchedOver(#[from] NotSwitchedOver),
     #[error("cannot read the story")]
     Story(#[from] FetchError),
     #[error(transparent)]
@@ -127,7 +133,7 @@ pub(super) struct Poster {
     turns: Mutex<BTreeMap<FeedId, PostLock>>,
 }
 
-/// One client's posts to a feed go one at a time. It holds the name in the acceptors' line of a post
+/// One client's posts to a feed go one at a time. It holds the name in the seats' line of a post
 /// that did not finish, so that the next one need not wait for that place to lapse.
 type PostLock = Arc<tokio::sync::Mutex<Option<[u8; 16]>>>;
 
@@ -140,8 +146,8 @@ struct Attempts<'a> {
     history: History,
     /// The order and its entries. A repeated post needs none.
     paid: Option<(Placed<'a>, Vec<Entry>)>,
-    /// The page that was last published, and the state that it builds on.
-    draft: Option<(Link, Pointer)>,
+    /// The page that was last published, its link, and the state that it builds on.
+    draft: Option<(Page, Link, Pointer)>,
     /// The lowest number that the first entry has been announced under.
     announced_from: Option<u64>,
 }
@@ -159,13 +165,13 @@ impl Poster {
     ) -> Result<Posted, PostError> {
         let client = self.client.standing_out(may_stand_out);
         let _pace = client.carrier().steady_pace();
-        let (mut attempts, newest) = Attempts::begin(&client, secret, &posts).await?;
+        let (mut attempts, base) = Attempts::begin(&client, secret, &posts).await?;
         if attempts.find_own().is_none() {
-            attempts.pay(newest.as_ref()).await?;
+            attempts.pay(&base).await?;
         }
         let mut turn = self.turn(secret).lock_owned().await;
-        let poster = *turn.get_or_insert(name(secret, &posts, Named::Poster));
-        let mut proposer = Proposer::new(&self.client, secret, poster, newest);
+        let poster = *turn.get_or_insert(poster_name(secret, &posts));
+        let mut proposer = Proposer::new(&self.client, secret, poster);
         let posted = attempts.run(&mut proposer).await.map_err(|error| match error {
             PostError::Closed => error,
             _ if proposer.may_have_announced() => PostError::Unconfirmed,
@@ -184,15 +190,15 @@ impl Poster {
         // The post that follows would come sooner if its preview did (R23).
         let _pace = self.client.carrier().steady_pace();
         let posts = std::slice::from_ref(post);
-        let (attempts, newest) = Attempts::begin(&self.client, secret, posts).await?;
-        let mut preview = attempts.order(newest.as_ref()).await?.preview();
+        let (attempts, base) = Attempts::begin(&self.client, secret, posts).await?;
+        let mut preview = attempts.order(&base).await?.preview();
         if attempts.find_own().is_some() {
             preview.plan = Default::default();
         }
         let pointer = &attempts.history.pointer;
         if let Some(number) = post.replaces.filter(|it| pointer.last() - it < SEARCHED_ENTRIES) {
             let history = History::read(&self.client, pointer, number).await;
-            preview.corrects = history.entries.get(&number).map(|entry| entry.title.clone());
+            preview.corrects = history.at(number).next().map(|entry| entry.title.clone());
         }
         Ok(preview)
     }
@@ -201,14 +207,13 @@ impl Poster {
         &self,
         secret: &FeedSecret,
     ) -> Result<Vec<(u64, Entry)>, PostError> {
-        let newest = Delivery::new(&self.client, secret).peek().await?;
-        let pointer = base(secret, newest.as_ref())?;
+        let pointer = Base::of(secret, Delivery::new(&self.client, secret).peek().await?)?.pointer;
         let from = pointer.last().saturating_sub(SEARCHED_ENTRIES) + 1;
-        let mut history = History::read(&self.client, &pointer, from).await;
-        if history.is_in_doubt && history.newest.is_none() {
+        let history = History::read(&self.client, &pointer, from).await;
+        if history.in_doubt.is_some() && history.newest.is_none() {
             return Err(PostError::Unread);
         }
-        Ok(history.entries.split_off(&from).into_iter().collect())
+        Ok(history.entries.into_iter().filter(|(number, _)| *number >= from).collect())
     }
 
     fn turn(&self, secret: &FeedSecret) -> PostLock {
@@ -245,51 +250,43 @@ impl Post {
 }
 
 impl<'a> Attempts<'a> {
-    /// Checks the posts, and reads the feed as the couriers have it. Also returns its notice.
+    /// Checks the posts, and reads the feed as the couriers have it.
     async fn begin(
         client: &'a Client,
         secret: &'a FeedSecret,
         posts: &'a [Post],
-    ) -> Result<(Self, Option<Notice>), PostError> {
+    ) -> Result<(Self, Base), PostError> {
         if !(1..=PAGE_ENTRIES_MAX).contains(&posts.len()) {
             return Err(PostError::Entries);
         }
         posts.iter().try_for_each(Post::check)?;
         client.has_pass().then_some(()).ok_or(PublishError::NoPass)?;
-        let newest = Delivery::new(client, secret).peek().await?;
+        let base = Base::of(secret, Delivery::new(client, secret).peek().await?)?;
         let history = History::default();
         let mut this =
             Self { client, secret, posts, history, paid: None, draft: None, announced_from: None };
-        this.read(&base(secret, newest.as_ref())?).await?;
-        Ok((this, newest))
+        this.read(&base.pointer).await?;
+        Ok((this, base))
     }
 
     /// Copies cost room for good, so a post that is sure to fail must fail here.
-    async fn order(&self, newest: Option<&Notice>) -> Result<PlannedPosts<'a>, PostError> {
-        check_corrections(
-            self.posts.iter().map(|post| post.replaces),
-            self.history.pointer.last(),
-        )?;
+    async fn order(&self, base: &Base) -> Result<PlannedPosts<'a>, PostError> {
+        check_corrections(self.posts.iter().map(|post| post.replaces), base.pointer.last())?;
         let is_short =
             |entry| self.posts.iter().any(|it| it.repeats(entry) && !it.is_met_by(entry));
-        let short = self.history.entries.iter().rfind(|(at, it)| is_short(it) && self.stands(**at));
+        let short = self.history.entries.iter().rfind(|(at, it)| is_short(it) && self.stands(*at));
         if let (Some((number, _)), None) = (short, self.find_own()) {
             return Err(PostError::FewerCopies(*number));
         }
-        PlannedPosts::new(self.client, self.secret, self.posts, newest).await
+        PlannedPosts::new(self.client, self.secret, self.posts, base).await
     }
 
     /// Checks the whole cost, and makes the entries with their copies.
-    async fn pay(&mut self, newest: Option<&Notice>) -> Result<(), PostError> {
-        let placed = self.order(newest).await?.place().await?;
+    async fn pay(&mut self, base: &Base) -> Result<(), PostError> {
+        let placed = self.order(base).await?.place().await?;
         let entry = |(post, (keys, size)): (&Post, _)| Entry {
-            // So a repeated post makes the same page, which is paid for.
-            id: name(self.secret, std::slice::from_ref(post), Named::Entry),
-            title: post.title.clone(),
-            keys,
-            size,
             replaces: post.replaces,
-            edition: 0,
+            ..Entry::new(post.title.clone(), keys, size)
         };
         let entries = self.posts.iter().zip(placed.stories().await?).map(entry).collect();
         self.paid = Some((placed, entries));
@@ -300,52 +297,63 @@ impl<'a> Attempts<'a> {
 
     async fn run(&mut self, proposer: &mut Proposer<'_>) -> Result<Posted, PostError> {
         for _ in 0..ATTEMPTS_MAX {
-            let pointer = proposer.claim(self.placed()).await?;
-            let newest = proposer.newest.clone();
+            let base = proposer.claim(self.placed()).await?;
             let own = tokio::select! {
                 biased;
-                own = self.prepare(&pointer, newest.as_ref()) => own?,
+                own = self.prepare(&base) => own?,
                 never = proposer.keep_turn() => match never {},
             };
-            let number = own.map_or(pointer.last() + 1, |own| own.number);
+            let number = own.map_or(base.pointer.last() + 1, |own| own.number);
             self.announced_from = Some(number.min(self.announced_from.unwrap_or(number)));
             // An entry that is there already may have reached too few servers, so it is announced too.
-            let page = self.draft.as_ref().filter(|_| own.is_none()).map(|(page, _)| page);
-            let next = |edition| match page {
-                Some(page) => pointer.advanced(Link { edition, ..page.clone() }),
-                None => pointer.clone(),
+            let draft = self.draft.as_ref().filter(|_| own.is_none());
+            let next = |edition| match draft {
+                Some((_, link, _)) => base.pointer.advanced(Link { edition, ..link.clone() }),
+                None => base.pointer.clone(),
             };
-            if let Some(edition) = proposer.announce(self.placed(), next).await? {
+            let page = draft.map(|(page, ..)| page).or(self.history.newest.as_ref());
+            if let Some(edition) = proposer.announce(self.placed(), &base, page, next).await? {
                 return Ok(own.unwrap_or(Posted { number, edition }));
             }
         }
         Err(PostError::Contended)
     }
 
-    /// Finds the posts in the state `pointer`, or else sees to it that `draft` adds them to that.
-    async fn prepare(
-        &mut self,
-        pointer: &Pointer,
-        newest: Option<&Notice>,
-    ) -> Result<Option<Posted>, PostError> {
-        if self.draft.as_ref().is_some_and(|(_, base)| base == pointer) {
+    /// Finds the posts in `base` under numbers of their own, or else sees to it that `draft` adds them.
+    async fn prepare(&mut self, base: &Base) -> Result<Option<Posted>, PostError> {
+        let pointer = &base.pointer;
+        if self.draft.as_ref().is_some_and(|(.., built_on)| built_on == pointer) {
             return Ok(None);
         }
         self.read(pointer).await?;
-        if let Some(own) = self.find_own() {
-            return Ok(Some(own));
+        let own = self.find_own();
+        let is_alone = |number| self.history.at(number).nth(1).is_none();
+        if own.is_some_and(|own| (own.number..).take(self.posts.len()).all(is_alone)) {
+            return Ok(own);
         }
         if self.paid.is_none() {
-            self.pay(newest).await?;
+            self.pay(base).await?;
         }
         let (placed, entries) = self.paid.as_ref().expect("it has just been paid for");
         check_corrections(entries.iter().map(|entry| entry.replaces), pointer.last())?;
-        placed.check_cost(newest)?;
+        placed.check_cost(base)?;
+        let mut entries = entries.clone();
+        for (at, entry) in (0..).zip(&mut entries) {
+            let mut replaced = entry.replaces.into_iter().flat_map(|it| self.history.at(it));
+            entry.replaced_mark =
+                replaced.next().filter(|_| replaced.next().is_none()).map(Entry::mark);
+            // The other entry with its number may have been confirmed.
+            if let Some(number) = own.map(|own| own.number + at) {
+                let old = self.history.at(number).find(|it| it.is_like(entry));
+                entry.moved_from = old.and_then(|it| it.moved_from).or(Some(number));
+            }
+        }
         // If the newest page cannot be found, the new one only links to it. Otherwise whoever
         // took that page's holders would stop the feed for good.
-        let page = Page::after(self.secret.name(), pointer, self.history.newest.clone(), entries);
-        let keys = placed.page(&page, pointer).await?;
-        self.draft = Some((Link { number: page.last(), edition: 0, keys }, pointer.clone()));
+        let page = Page::after(self.secret.name(), pointer, self.history.newest.as_ref(), &entries);
+        let link =
+            Link { number: page.last(), edition: 0, keys: placed.page(&page, pointer).await? };
+        self.draft = Some((page, link, pointer.clone()));
         Ok(None)
     }
 
@@ -364,40 +372,60 @@ impl<'a> Attempts<'a> {
             let own = self.find_own().map(|it| it.number);
             let link = own.and_then(|own| self.history.missing_link(own));
             let is_plain = self.posts.iter().all(|post| post.replaces.is_none());
-            match link {
-                _ if own.is_some() && is_plain => return Ok(()),
-                _ if self.history.is_in_doubt => {
+            match (own, link) {
+                // Another branch may have its number too.
+                (Some(own), _) if own < from => from = own,
+                (Some(_), _) if is_plain && self.history.in_doubt < own => {
+                    return self.check_repeat();
+                }
+                _ if self.history.in_doubt.is_some() => {
                     if self.client.carrier().awake_since(started) >= PAGE_PATIENCE {
                         return Err(PostError::Unread);
                     }
                     sleep(PAGE_RETRY).await;
                 }
-                Some(link) => from = link,
-                None if own.is_some() || self.history.is_whole_from(announced) => return Ok(()),
-                None => return Err(PostError::Unconfirmed),
+                (_, Some(link)) => from = link,
+                _ if own.is_some() || self.history.is_whole_from(announced) => return Ok(()),
+                _ => return Err(PostError::Unconfirmed),
             }
             is_fresh = false;
         }
     }
 
+    /// Followers would not take a repeat of a corrected entry for news.
+    fn check_repeat(&self) -> Result<(), PostError> {
+        let number = self.find_own().map_or(0, |it| it.number);
+        let old = self.history.at(number).find(|it| self.posts[0].is_met_by(it));
+        let corrects = |it: &&(u64, Entry)| old.is_some_and(|old| it.1.corrects(old, number));
+        let later =
+            self.history.entries.iter().filter(|it| it.0 >= number + self.posts.len() as u64);
+        match later.rev().find(corrects) {
+            Some((by, _)) if !self.has_announced(number) => {
+                Err(PostError::Corrected { number, by: *by })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// What this very command got in is posted, whatever has followed it.
+    fn has_announced(&self, number: u64) -> bool {
+        self.announced_from.is_some_and(|from| number >= from)
+    }
+
     /// Whether entry `number` counts as an earlier post of the same thing.
     fn stands(&self, number: u64) -> bool {
-        // What this very command got in is posted, whatever has followed it.
-        self.announced_from.is_some_and(|from| number >= from)
-            || !self.history.is_superseded(number)
+        self.has_announced(number) || !self.history.is_superseded(number)
     }
 
     /// Where the posts are in the feed as it was last read.
     fn find_own(&self) -> Option<Posted> {
-        let entries = &self.history.entries;
-        let starts_at = |first: u64| {
-            let is_at =
-                |(at, post): (u64, &Post)| entries.get(&at).is_some_and(|it| post.is_met_by(it));
-            (first..).zip(self.posts).all(is_at)
+        let is_at = |(at, post): (u64, &Post)| self.history.at(at).any(|it| post.is_met_by(it));
+        let is_own = |(first, entry): &&(u64, Entry)| {
+            self.posts[0].is_met_by(entry)
+                && (*first..).zip(self.posts).all(is_at)
+                && self.stands(first + self.posts.len() as u64 - 1)
         };
-        let is_own =
-            |first: u64| starts_at(first) && self.stands(first + self.posts.len() as u64 - 1);
-        let (number, entry) = entries.iter().rev().find(|(number, _)| is_own(**number))?;
+        let (number, entry) = self.history.entries.iter().rev().find(is_own)?;
         Some(Posted { number: *number, edition: entry.edition })
     }
 
@@ -406,15 +434,10 @@ impl<'a> Attempts<'a> {
     }
 }
 
-enum Named {
-    Entry,
-    Poster,
-}
-
 /// A name that the same posts to the same feed always get, and that only its secret can work out.
-fn name(secret: &FeedSecret, posts: &[Post], named: Named) -> [u8; 16] {
+fn poster_name(secret: &FeedSecret, posts: &[Post]) -> [u8; 16] {
     let asked = posts.iter().map(|it| (&it.title, it.key.expose_text(), it.replaces));
-    let ticket = copies::ticket(secret, &wire::encode(&asked.collect::<Vec<_>>()), named as usize);
+    let ticket = copies::ticket(secret, &wire::encode(&asked.collect::<Vec<_>>()), 1);
     *ticket.first_chunk().expect("a name is shorter")
 }
 

@@ -4,12 +4,13 @@ use std::{collections::BTreeSet, ops::Range};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shelf_format::feed::{FeedSecret, Keys, Notice, Page, Pointer};
+use shelf_format::feed::{FeedSecret, Keys, Page, Pointer};
 use shelf_net::{notices::feed_subject, token::witness::Voucher};
 
 use super::{
     Post, PostError,
     copies::{Pages, Story, all_tickets, room_ticket},
+    proposer::Base,
 };
 use crate::{About, Client, Plan, Work};
 
@@ -43,17 +44,17 @@ pub(super) struct Placed<'a> {
 }
 
 impl<'a> PlannedPosts<'a> {
-    /// `newest` is the feed's notice, unless the feed is new. `posts` must not be empty.
+    /// `posts` must not be empty.
     pub(super) async fn new(
         client: &'a Client,
         secret: &'a FeedSecret,
         posts: &'a [Post],
-        newest: Option<&Notice>,
+        base: &Base,
     ) -> Result<Self, PostError> {
         let stories = posts.iter().map(|it| Story::open(client, secret, it.key.clone(), it.copies));
         let (stories, mut plan) = (try_join_all(stories).await?, Plan::default());
         stories.iter().for_each(|story| story.plan(&mut plan));
-        let (pages, shares) = needs(secret, posts, newest)?;
+        let (pages, shares) = needs(secret, posts, base)?;
         let for_feed = pages.count() + shares.len();
         pages.plan(&mut plan);
         shares.for_each(|share| plan.add_voucher(room_ticket(secret, share)));
@@ -82,11 +83,11 @@ impl Placed<'_> {
         try_join_all(copies).await
     }
 
-    /// Refuses to go on if the posts cost more after `newest` than was planned, as they do
+    /// Refuses to go on if the posts cost more after `base` than was planned, as they do
     /// after another machine's post with more copies.
-    pub(super) fn check_cost(&self, newest: Option<&Notice>) -> Result<(), PostError> {
+    pub(super) fn check_cost(&self, base: &Base) -> Result<(), PostError> {
         let PlannedPosts { client, secret, posts, for_feed, .. } = self.order;
-        let (pages, needed) = needs(secret, posts, newest)?;
+        let (pages, needed) = needs(secret, posts, base)?;
         let mut shares = self.shares.lock().clone();
         shares.extend(needed);
         let is_dearer = client.wallet().is_some() && pages.count() + shares.len() > for_feed;
@@ -108,16 +109,15 @@ impl Placed<'_> {
     }
 }
 
-/// The pages that add `posts` after `newest`, and the shares of room that the feed lacks for that.
+/// The pages that add `posts` after `base`, and the shares of room that the feed lacks for that.
 fn needs(
     secret: &FeedSecret,
     posts: &[Post],
-    newest: Option<&Notice>,
+    base: &Base,
 ) -> Result<(Pages, Range<u8>), PostError> {
-    let base = newest.and_then(|it| it.open(&secret.address()).ok()).unwrap_or_default();
-    let pages = Pages::new(secret, posts, &base);
-    let shares = pages.shares(secret, &base, &posts[0].key)?;
-    Ok((pages, newest.map_or(0, Notice::shares)..shares))
+    let pages = Pages::new(secret, posts, &base.pointer);
+    let shares = pages.shares(secret, &base.pointer, &posts[0].key)?;
+    Ok((pages, base.shares()..shares))
 }
 
 /// Removes the checkpoints of `posts`, once they are confirmed from entry `number` on. They need no

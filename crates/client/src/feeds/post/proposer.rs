@@ -1,12 +1,15 @@
-//! The proposer of Paxos: waits its turn for a ballot, and announces a notice under it.
+//! A poster's steps at the feed's seats: waiting for its turn, and announcing a notice.
 
 use std::{convert::Infallible, ops::Range, time::Duration};
 
 use shelf_format::{
-    feed::{Ballot, FeedSecret, Notice, Pointer},
+    feed::{FeedSecret, Notice, Page, Pointer},
     layout::OpenError,
 };
-use shelf_net::proposals::{Outcome, Place, Step, Verdict, place_kept_for};
+use shelf_net::{
+    notices::feed_subject,
+    proposals::{Outcome, Place, Step, place_kept_for},
+};
 use tokio::time::{Instant, sleep};
 
 use super::{PostError, delivery::Delivery, order::Placed};
@@ -22,35 +25,38 @@ pub(super) struct Proposer<'a> {
     poster: [u8; 16],
     /// That of its place in line, once it has one.
     since: Option<u64>,
-    /// The highest round that the acceptors have seen, as far as it knows.
-    round: u64,
-    ballot: Ballot,
-    /// The feed's newest notice, as of the last claim.
-    pub(super) newest: Option<Notice>,
 }
 
-/// The state that a post can build on, given the feed's newest notice.
-pub(super) fn base(secret: &FeedSecret, newest: Option<&Notice>) -> Result<Pointer, PostError> {
-    let Some(newest) = newest else { return Ok(Pointer::default()) };
-    match newest.open(&secret.address()) {
-        _ if newest.closed.is_some() => Err(PostError::Closed),
-        Ok(pointer) if pointer.can_advance() && newest.ballot.round < u64::MAX => Ok(pointer),
-        Err(OpenError::Newer) => Err(PostError::Newer),
-        _ => Err(PostError::Spoiled),
+/// What a post builds on.
+pub(super) struct Base {
+    parents: Vec<Notice>,
+    /// Leads to all their pages.
+    pub(super) pointer: Pointer,
+}
+
+impl Base {
+    /// `parents` are highest first.
+    pub(super) fn of(secret: &FeedSecret, parents: Vec<Notice>) -> Result<Self, PostError> {
+        let open = |parent: &Notice| match parent.open(&secret.address()) {
+            _ if parent.closed.is_some() => Err(PostError::Closed),
+            Ok(pointer) if parent.round < u64::MAX => Ok(pointer),
+            Err(OpenError::Newer) => Err(PostError::Newer),
+            _ => Err(PostError::Spoiled),
+        };
+        let pointer = Pointer::merging(parents.iter().map(open).collect::<Result<_, _>>()?);
+        if pointer.can_advance() { Ok(Self { parents, pointer }) } else { Err(PostError::Spoiled) }
+    }
+
+    /// The shares of room that the feed has paid for.
+    pub(super) fn shares(&self) -> u8 {
+        shelf_format::feed::heads(&self.parents).into_iter().map(Notice::shares).max().unwrap_or(0)
     }
 }
 
 impl<'a> Proposer<'a> {
-    /// `poster` names it in the line, and `newest` is the feed's notice as far as is known.
-    pub(super) fn new(
-        client: &'a Client,
-        secret: &'a FeedSecret,
-        poster: [u8; 16],
-        newest: Option<Notice>,
-    ) -> Self {
-        let round = newest.as_ref().map_or(0, |it| it.ballot.round);
-        let (delivery, ballot) = (Delivery::new(client, secret), Ballot { round, draw: [0; 8] });
-        Self { client, secret, delivery, poster, since: None, round, ballot, newest }
+    /// `poster` names it in the line.
+    pub(super) fn new(client: &'a Client, secret: &'a FeedSecret, poster: [u8; 16]) -> Self {
+        Self { client, secret, delivery: Delivery::new(client, secret), poster, since: None }
     }
 
     /// Whether a notice has left this client, so that it may yet appear.
@@ -58,36 +64,24 @@ impl<'a> Proposer<'a> {
         self.delivery.has_sent_notice
     }
 
-    /// Waits for its turn and wins a ballot. Returns the feed's state.
-    pub(super) async fn claim(
-        &mut self,
-        placed: Option<&Placed<'_>>,
-    ) -> Result<Pointer, PostError> {
+    /// Waits for its turn, and reads the feed.
+    pub(super) async fn claim(&mut self, placed: Option<&Placed<'_>>) -> Result<Base, PostError> {
         let started = Instant::now();
         while self.client.carrier().awake_since(started) < WAIT_MAX {
-            let round = self.round.checked_add(1).ok_or(PostError::Spoiled)?;
-            let (draw, editions) = (self.client.carrier().host().random(), self.delivery.editions);
-            // Acceptors forget promises. A notice of a forgotten ballot must still rank below ours.
-            let ballot_at = |moment| Ballot { round: round.max(editions.next(moment)), draw };
             let (since, poster) = (self.since, self.poster);
-            let claim = |moment| Step::Claim {
-                ballot: ballot_at(moment),
-                place: Place { since: since.unwrap_or(moment), poster },
-            };
-            let (Verdict { outcome, promised, newest }, moment) = self.delivery.put(claim).await?;
-            let (pointer, ballot) = (base(self.secret, newest.as_ref())?, ballot_at(moment));
-            let newest_round = newest.as_ref().map_or(0, |it| it.ballot.round);
-            self.round = ballot.round.max(promised).max(newest_round);
-            (self.ballot, self.newest) = (ballot, newest);
-            self.since.get_or_insert(moment);
-            match outcome {
-                Outcome::Agreed if self.newest.as_ref().is_none_or(|it| it.ballot < ballot) => {
+            let claim = |moment| Step::Claim(Place { since: since.unwrap_or(moment), poster });
+            let answer = self.delivery.put(claim).await?;
+            let base = Base::of(self.secret, answer.notices)?;
+            self.since.get_or_insert(answer.moment);
+            match answer.outcome {
+                Outcome::Agreed => {
                     self.since = Some(0);
-                    return Ok(pointer);
+                    // If a new feed cannot be paid for, no page should be.
+                    self.pay(placed, base.shares()..1).await?;
+                    return Ok(base);
                 }
-                Outcome::Agreed | Outcome::Refused => {}
-                Outcome::Unpaid => self.pay(placed, 0..1).await?,
                 Outcome::Full => return Err(PostError::Full),
+                Outcome::Refused | Outcome::Unpaid | Outcome::Unsaved => {}
             }
         }
         Err(PostError::Contended)
@@ -95,41 +89,35 @@ impl<'a> Proposer<'a> {
 
     /// Keeps the turn for as long as it runs. If that fails, the announcement will show it.
     pub(super) async fn keep_turn(&mut self) -> Infallible {
-        let claim =
-            Step::Claim { ballot: self.ballot, place: Place { since: 0, poster: self.poster } };
-        let editions = self.delivery.editions;
+        let (place, editions) = (Place { since: 0, poster: self.poster }, self.delivery.editions);
         loop {
             // That leaves time for a claim to miss a moment.
             sleep((place_kept_for(editions) / 2).saturating_sub(editions.moment_gap())).await;
-            let _ = self.delivery.put(|_| claim.clone()).await;
+            let _ = self.delivery.put(|_| Step::Claim(place)).await;
         }
     }
 
-    /// Announces the state that `next` gives for an edition. Returns that edition if it is saved.
+    /// Announces the pointer that `next` gives for an edition, whose newest page is `page`. Returns
+    /// that edition if it is confirmed.
     pub(super) async fn announce(
         &mut self,
         placed: Option<&Placed<'_>>,
+        base: &Base,
+        page: Option<&Page>,
         next: impl Fn(u64) -> Pointer,
     ) -> Result<Option<u64>, PostError> {
-        let (secret, ballot, poster) = (self.secret, self.ballot, self.poster);
-        let (editions, after) = (self.delivery.editions, self.newest.as_ref().map(|it| it.ballot));
+        let (secret, poster, editions) = (self.secret, self.poster, self.delivery.editions);
         let announce = |moment| {
             let edition = editions.next(moment);
-            Step::Announce {
-                notice: secret.notice(ballot, edition, None, &next(edition)),
-                after,
-                poster,
-            }
+            let notice = secret.notice(&base.parents, edition, &next(edition), page);
+            Step::Announce { notice, poster }
         };
-        let shares = announce(u32::MAX.into()).shares();
-        if self.client.wallet().is_some() {
-            self.pay(placed, self.newest.as_ref().map_or(1, Notice::shares)..shares).await?;
-        }
-        let (verdict, moment) = self.delivery.put(announce).await?;
-        match verdict.outcome {
-            Outcome::Agreed => Ok(Some(editions.next(moment))),
-            // Acceptors that ask for more have not heard of the notice before this one yet.
-            Outcome::Refused | Outcome::Unpaid => Ok(None),
+        self.pay(placed, base.shares().max(1)..announce(u32::MAX.into()).shares()).await?;
+        let answer = self.delivery.put(announce).await?;
+        match answer.outcome {
+            Outcome::Agreed => Ok(Some(editions.next(answer.moment))),
+            // Seats that ask for more have not heard of the notice before this one yet.
+            Outcome::Refused | Outcome::Unpaid | Outcome::Unsaved => Ok(None),
             Outcome::Full => Err(PostError::Full),
         }
     }
@@ -139,10 +127,15 @@ impl<'a> Proposer<'a> {
         placed: Option<&Placed<'_>>,
         shares: Range<u8>,
     ) -> Result<(), PostError> {
-        for share in shares {
-            // Only a repeated post has no order, and its room is paid for.
-            let Some(placed) = placed else { break };
-            self.delivery.vouchers.insert(share, placed.voucher(share).await?);
+        for share in shares.filter(|_| self.client.wallet().is_some()) {
+            // Only a repeated post has no order. It needs more room only to join branches.
+            let voucher = match placed {
+                Some(placed) => placed.voucher(share).await?,
+                None => {
+                    self.client.voucher(feed_subject(self.secret.address().id(), share)).await?
+                }
+            };
+            self.delivery.vouchers.insert(share, voucher);
         }
         Ok(())
     }

@@ -34,7 +34,7 @@ pub struct ListArgs {
 pub struct StoriesArgs {
     #[command(flatten)]
     list: ListArgs,
-    /// Only those posted since the client last ran, or since their feed was followed
+    /// Only those posted since their feed was followed, and not listed when the client last ran
     #[arg(long)]
     new: bool,
 }
@@ -49,11 +49,8 @@ pub fn follow(home: &Home) -> Result<()> {
         [only] => format!("the feed {}", only.fingerprint()),
         all => format!("{} feeds", all.len()),
     };
-    let reply = ask(home, FeedRequest::Follow(addresses))?;
+    ask(home, FeedRequest::Follow(addresses))?;
     eprintln!("Following {what}. `lanternshelf stories` lists what has come.");
-    if matches!(reply, FeedReply::Done(Keeping::Locked { takes_follows: false })) {
-        eprintln!("warning: this lasts past a stop only once `lanternshelf keep` has been run");
-    }
     Ok(())
 }
 

@@ -1,26 +1,31 @@
-//! Proposals that no client would make, handed straight to a courier.
+//! Proposals, calls and disks that no client or holder of this version would make.
 
 use std::{sync::Arc, time::Duration};
 
 use rand::Rng;
 use shelf_format::{
     Pass,
-    feed::{Ballot, FeedSecret, Pointer},
+    feed::{FeedSecret, Notice, Pointer, v1},
 };
 use shelf_net::{
     errand::{Errand, Refusal},
     identity::ServerId,
-    notices::{Editions, FeedErrand},
-    proposals::{
-        Outcome, Place, PostErrand, Proposal, Step, Tally, Verdict, acceptors,
-        acceptors_with_deputies,
-    },
-    roster::Roster,
+    notices::{Editions, FeedErrand, subject},
+    proposals::{Outcome, Place, PostErrand, Proposal, Step, Tally},
+    roster::{Directory, House},
+    rpc::Peers,
     wire,
 };
-use shelf_server::courier::Courier;
-use shelf_sim::Cluster;
+use shelf_server::{
+    courier::Courier,
+    notices::{Notices, Stamped, Stored, stored},
+    spread::{Arrival, Tell},
+};
+use shelf_sim::{Cluster, cluster::SimServer};
+use shelf_store::Records;
 use tokio::time::sleep;
+
+use super::SECOND;
 
 #[derive(Clone)]
 pub struct ByHand<'a> {
@@ -29,30 +34,78 @@ pub struct ByHand<'a> {
     pub pass: &'a Pass,
     pub editions: Editions,
     pub courier: Arc<Courier>,
-    /// The id of that courier.
-    pub via: ServerId,
-    pub asks_deputies: bool,
+    /// The id of that courier, and the roster by which votes are counted.
+    via: (ServerId, Directory),
 }
 
-pub fn claim(round: u64) -> Step {
-    Step::Claim {
-        ballot: Ballot { round, draw: [0; 8] },
-        place: Place { since: 0, poster: [0; 16] },
-    }
+pub fn claim(_edition: u64) -> Step {
+    Step::Claim(Place { since: 0, poster: [0; 16] })
+}
+
+pub fn announce(notice: Notice) -> Step {
+    Step::Announce { notice, poster: [0; 16] }
+}
+
+pub fn holders(cluster: &Cluster) -> Vec<&SimServer> {
+    cluster.servers.iter().filter(|it| it.member.house != House::Guard).collect()
+}
+
+/// Has `from` push `notice` to `to`, with the stamp of `pass`.
+pub async fn tell(from: &SimServer, to: &SimServer, pass: &Pass, notice: &Notice) {
+    let stamped = Stamped { stamp: pass.stamp(&subject(notice)), notice: notice.clone() };
+    let (peers, tell) = (
+        Peers::new(from.machine.host(), from.id()),
+        Tell::<Notices>(vec![stamped], Arrival::Pushed),
+    );
+    peers.call(&to.member.contact, &tell, 5 * SECOND).await.unwrap();
+}
+
+/// What `holder` tells followers.
+pub async fn look_up(holder: &SimServer, feed: &FeedSecret) -> Result<Vec<Notice>, Refusal> {
+    let courier = holder.with(|it| it.courier().clone()).unwrap();
+    let answer = courier.answer(Errand::Feed(FeedErrand::Lookup(feed.address().id()))).await?;
+    Ok(wire::decode(&answer).unwrap())
+}
+
+pub fn on_disk(holder: &SimServer) -> Vec<Stored> {
+    stored(&open(holder))
+}
+
+/// Stops `holder`, and adds a record as version 0.5 wrote it: of kind 0 for a notice, or 2 for a pledge.
+pub fn give_old_record(holder: &SimServer, kind: u8, pass: &Pass, notice: &v1::Notice) {
+    holder.kill();
+    let stamp = pass.stamp(&subject(&notice.clone().into()));
+    open(holder).put(vec![wire::encode(&(kind, notice, stamp)).into()]).unwrap();
+}
+
+fn open(holder: &SimServer) -> Records {
+    Records::open(holder.notice_disk.clone(), &holder.store_key(), [1; 32]).unwrap()
 }
 
 impl<'a> ByHand<'a> {
+    /// Goes through a courier that keeps no notices.
     pub fn new(cluster: &'a Cluster, feed: &'a FeedSecret) -> Self {
+        Self::with(cluster, feed, cluster.courier(), &cluster.servers[2])
+    }
+
+    pub fn through(cluster: &'a Cluster, feed: &'a FeedSecret, server: &SimServer) -> Self {
+        Self::with(cluster, feed, server.with(|it| it.courier().clone()).unwrap(), server)
+    }
+
+    fn with(
+        cluster: &'a Cluster,
+        feed: &'a FeedSecret,
+        courier: Arc<Courier>,
+        via: &SimServer,
+    ) -> Self {
         let editions = Editions::of(&cluster.network.network, feed.address().id());
-        let (pass, courier) = (&cluster.pass, cluster.courier());
         Self {
             cluster,
             feed,
-            pass,
+            pass: &cluster.pass,
             editions,
             courier,
-            via: cluster.servers[2].id(),
-            asks_deputies: false,
+            via: (via.id(), via.directory()),
         }
     }
 
@@ -66,41 +119,36 @@ impl<'a> ByHand<'a> {
 
     /// Puts the step that `make` gives for the coming edition.
     pub async fn put(&self, make: impl Fn(u64) -> Step) -> Result<Outcome, Refusal> {
-        let roster = self.cluster.servers[2].directory().current();
-        Ok(self.put_among(&roster, make).await?.outcome)
+        Ok(self.vote(make(self.editions.next(self.next_moment()))).await?.0)
     }
 
-    /// The same for the holders in `roster`, with all that their quorum said.
-    pub async fn put_among(
-        &self,
-        roster: &Roster,
-        make: impl Fn(u64) -> Step,
-    ) -> Result<Verdict, Refusal> {
+    /// What a post would have to merge.
+    pub async fn look(&self) -> Result<Vec<Notice>, Refusal> {
+        Ok(self.vote(Step::Look).await?.1)
+    }
+
+    /// Announces `pointer` after whatever the feed has. Returns its notice if that is confirmed.
+    pub async fn try_overwrite(&self, pointer: &Pointer) -> Result<Notice, Refusal> {
+        let parents = self.look().await?;
+        let notice =
+            self.feed.notice(&parents, self.editions.next(self.next_moment()), pointer, None);
+        let (outcome, _) = self.vote(announce(notice.clone())).await?;
+        if outcome == Outcome::Agreed { Ok(notice) } else { Err(Refusal::Busy) }
+    }
+
+    pub async fn overwrite(&self, pointer: &Pointer) -> Notice {
+        self.try_overwrite(pointer).await.unwrap()
+    }
+
+    async fn vote(&self, step: Step) -> Result<(Outcome, Vec<Notice>), Refusal> {
         let (moment, nonce) = (self.next_moment(), self.cluster.world.rng().random());
-        let step = make(self.editions.next(moment));
-        let seats = match self.asks_deputies {
-            true => acceptors_with_deputies(roster, self.feed.address().id()).unwrap(),
-            false => acceptors(roster, self.feed.address().id()),
-        };
-        let proposal = Proposal::new((self.feed, self.pass), seats.id(), step, moment, nonce);
+        let proposal = Proposal::new(self.feed, self.pass, step, moment, nonce);
         let ask = |errand| self.courier.answer(Errand::Feed(FeedErrand::Propose(errand)));
         ask(PostErrand::Submit(proposal.clone().into())).await?;
-        sleep(Duration::from_secs(proposal.moment).saturating_sub(self.now())).await;
+        sleep(Duration::from_secs(moment).saturating_sub(self.now())).await;
         let tally: Tally =
-            wire::decode(&ask(PostErrand::Collect { courier: self.via, nonce }).await?).unwrap();
-        tally.count(&proposal, roster).ok_or(Refusal::Unreachable)
-    }
-
-    /// Makes `pointer` the feed's state, whatever it was.
-    pub async fn overwrite(&self, pointer: &Pointer) {
-        let ballot = Ballot { round: self.now().as_secs() + 1000, draw: [0; 8] };
-        assert_eq!(self.put(|_| claim(ballot.round)).await, Ok(Outcome::Agreed));
-        let notice = |edition| self.feed.notice(ballot, edition, None, pointer);
-        let step = |edition| Step::Announce {
-            notice: notice(edition),
-            after: Some(ballot),
-            poster: [0; 16],
-        };
-        assert_eq!(self.put(step).await, Ok(Outcome::Agreed));
+            wire::decode(&ask(PostErrand::Collect { courier: self.via.0, nonce }).await?).unwrap();
+        let outcome = tally.count(&proposal, &self.via.1.current()).ok_or(Refusal::Unreachable)?;
+        Ok((outcome, tally.notices))
     }
 }

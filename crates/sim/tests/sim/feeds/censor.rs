@@ -14,7 +14,7 @@ use shelf_net::{
     lane::Lane,
     notices::FeedErrand,
     placement,
-    proposals::acceptors,
+    proposals::seats,
     roster::{self, House, Member, Network, Roster},
     wire,
 };
@@ -167,8 +167,8 @@ async fn survives(world: World, servers: usize, copies: usize, goes_for_page: bo
         .flow()
         .call(Errand::Feed(FeedErrand::Lookup(address.id())), Default::default())
         .await;
-    let notice: Option<shelf_format::feed::Notice> = wire::decode(&lookup.unwrap().bytes).unwrap();
-    let pointer = notice.unwrap().open(&address).unwrap();
+    let heads: Vec<shelf_format::feed::Notice> = wire::decode(&lookup.unwrap().bytes).unwrap();
+    let pointer = heads[0].open(&address).unwrap();
     let pages = pointer.newest.iter().chain(&pointer.mirrored).flat_map(|link| link.keys.to_vec());
     let keys: Vec<FileKey> =
         if goes_for_page { pages.collect() } else { reporter.feeds.stories()[1].keys.clone() };
@@ -187,7 +187,7 @@ async fn survives(world: World, servers: usize, copies: usize, goes_for_page: bo
         .map(|count| search(&targets[..count], ids.len(), &mut rng))
         .find(|set| set.len() <= servers / 10);
     let mut victims: BTreeSet<_> = affordable.unwrap().into_iter().map(|at| ids[at]).collect();
-    for id in acceptors(&roster, address.id()).members().iter().map(Member::id).chain(ids.clone()) {
+    for id in seats(&roster, address.id()).0.iter().map(Member::id).chain(ids.clone()) {
         if victims.len() < servers / 10 {
             victims.insert(id);
         }

@@ -2,38 +2,24 @@
 
 use futures::future::join_all;
 use shelf_client::feeds::{Post, PostError};
-use shelf_format::{
-    FileKey,
-    feed::{Ballot, Entry, FeedSecret, Link, Page, Pointer},
-};
-use shelf_net::{
-    lane::Lane,
-    notices::subject,
-    proposals::{Outcome, Step},
-    roster::House,
-    rpc::Peers,
-};
-use shelf_server::notices::{Stamped, Tell};
-use shelf_sim::{Cluster, World};
-use tokio::time::sleep;
+use shelf_format::feed::{CLOSINGS_MAX, Entry, Link, Page, Pointer};
+use shelf_net::proposals::{Outcome, Step};
 
 use super::{
-    SECOND, User,
-    by_hand::{ByHand, claim},
-    new_feed, post, start, wait_for,
+    by_hand::{ByHand, announce, holders, look_up, tell},
+    *,
 };
 
 /// The state of a feed whose only entry is "False".
 async fn false_history(thief: &User, key: &FileKey) -> Pointer {
-    let (title, keys) = ("False".into(), key.clone().into());
-    let entry = Entry { id: [7; 16], title, keys, size: 1000, replaces: None, edition: 0 };
+    let entry = Entry::new("False".into(), key.clone().into(), 1000);
     let page = Page::after("Lantern", &Pointer::default(), None, &[entry]);
     let page = thief.client.publish_bytes("", page.encode().into()).await.unwrap();
     Pointer::default().advanced(Link { number: 1, edition: 1, keys: page.into() })
 }
 
 /// Each title that a new follower lists, and whether it is disowned.
-async fn seen_by_newcomer(cluster: &Cluster, feed: &FeedSecret) -> Vec<(String, bool)> {
+pub async fn seen_by_newcomer(cluster: &Cluster, feed: &FeedSecret) -> Vec<(String, bool)> {
     sleep(cluster.plan.grace + SECOND).await;
     let reader = User::reader(cluster).await;
     reader.follow(feed);
@@ -55,10 +41,13 @@ fn the_owner_can_close_a_feed_whatever_a_thief_has_done() {
         wait_for("both", 90 * SECOND, || reader.titles().len() == 2).await;
         assert_eq!(reader.feeds.stories()[1].replaced_by, Some(2));
 
-        assert_eq!(
-            ByHand::new(&cluster, &feed).put(|_| claim(u64::MAX)).await,
-            Ok(Outcome::Agreed)
-        );
+        // No post can follow a notice of the last round.
+        let hand = ByHand::new(&cluster, &feed);
+        let mut parents = hand.look().await.unwrap();
+        let pointer = parents[0].open(&feed.address()).unwrap();
+        parents.push(feed.notice(&[], u64::MAX - 1, &pointer, None));
+        let last = |edition| announce(feed.notice(&parents, edition, &pointer, None));
+        assert_eq!(hand.put(last).await, Ok(Outcome::Agreed));
         assert_eq!(thief.feeds.close(&feed, None).await.unwrap().number, 2);
         assert_eq!(owner.feeds.close(&feed, Some(1)).await.unwrap().number, 1);
         assert_eq!(thief.feeds.close(&feed, Some(2)).await.unwrap().number, 1);
@@ -78,34 +67,90 @@ fn the_owner_can_close_a_feed_whatever_a_thief_has_done() {
     });
 }
 
+/// A thief can withdraw every entry anyway, so it gains nothing if the true ones are disowned too.
 #[test]
-fn a_thief_cannot_close_a_feed_again_with_another_page_even_through_a_holder() {
-    World::run(4, async |world| {
+fn a_thief_cannot_make_another_page_stand_by_closing_again_even_through_a_holder() {
+    for rivals in [1, 2 * CLOSINGS_MAX as u64] {
+        World::run(4, async |world| {
+            let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+            let owner = User::reporter(&cluster, Lane::Desk).await;
+            let key = owner.publish(&world, 1000).await;
+            let mut pointer = false_history(&owner, &key).await;
+            owner
+                .feeds
+                .post_all(&feed, vec![post("True", &key), post("Also", &key)])
+                .await
+                .unwrap();
+            let edition = owner.feeds.close(&feed, None).await.unwrap().edition;
+            for number in [2, 1] {
+                let closing = |edition| Step::Close(feed.closing(edition, number, &pointer));
+                assert_eq!(ByHand::new(&cluster, &feed).put(closing).await, Ok(Outcome::Refused));
+            }
+            assert_eq!(owner.feeds.close(&feed, Some(1)).await.unwrap().number, 1);
+            let seen = seen_by_newcomer(&cluster, &feed).await;
+            assert_eq!(seen, [("Also".into(), true), ("True".into(), false)]);
+
+            for rival in 0..rivals {
+                pointer.newest.as_mut().unwrap().edition = rival;
+                let closing = feed.closing(edition - 20, 1, &pointer);
+                tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, &closing).await;
+            }
+            let seen = seen_by_newcomer(&cluster, &feed).await;
+            assert!(
+                !seen.is_empty() && seen.iter().all(|(_, is_disowned)| *is_disowned),
+                "{seen:?}"
+            );
+        });
+    }
+}
+
+/// Each machine has seen another state, as after a split.
+#[test]
+fn closings_that_differ_disown_only_what_they_disagree_on_however_often_they_are_repeated() {
+    World::run(8, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let owner = User::reporter(&cluster, Lane::Desk).await;
-        let key = owner.publish(&world, 1000).await;
-        let pointer = false_history(&owner, &key).await;
-        owner.feeds.post_all(&feed, vec![post("True", &key), post("Also", &key)]).await.unwrap();
+        let (key, hand) = (owner.publish(&world, 1000).await, ByHand::new(&cluster, &feed));
+        owner.follow(&feed);
+        let batch = (0..20).map(|at| post(&format!("Old {at}"), &key));
+        owner.feeds.post_all(&feed, batch.collect()).await.unwrap();
+        owner.post(&feed, "Common", &key).await;
+        let common = hand.look().await.unwrap()[0].open(&feed.address()).unwrap();
+        let page = Page::after(
+            "Lantern",
+            &common,
+            None,
+            &[Entry::new("There".into(), key.clone().into(), 1000)],
+        );
+        let keys = owner.client.publish_bytes("", page.encode().into()).await.unwrap().into();
+        let there = common.advanced(Link { number: 22, edition: 1, keys });
+        owner.post(&feed, "Here", &key).await;
         let edition = owner.feeds.close(&feed, None).await.unwrap().edition;
+        let rival = feed.closing(edition, 22, &there);
+        tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, &rival).await;
 
-        let (ballot, rogue) = (Ballot { round: 1 << 40, draw: [0; 8] }, &cluster.servers[1]);
-        let peers = Peers::new(rogue.machine.host(), rogue.id());
-        for number in [2, 1, 0] {
-            let closing = |edition| feed.notice(ballot, edition, Some(number), &pointer);
-            let notice = closing(edition - 20);
-            let tell = Tell(vec![Stamped { stamp: cluster.pass.stamp(&subject(&notice)), notice }]);
-            for courier in cluster.house(House::Courier) {
-                peers.call(&courier.member.contact, &tell, 5 * SECOND).await.unwrap();
-            }
-            let hand = ByHand::new(&cluster, &feed);
-            assert_eq!(
-                hand.put(|edition| Step::Close(closing(edition))).await,
-                Ok(Outcome::Refused)
-            );
+        for _ in 0..=CLOSINGS_MAX {
+            let other = User::reader(&cluster).await;
+            let closing = other.feeds.prepare_closing(&feed, None).await.unwrap();
+            assert_eq!(other.feeds.endorsed(&feed, &closing).await.len(), 21);
+            assert_eq!(other.feeds.close_as(&feed, &closing).await.unwrap().number, 22);
+            other.client.machine.kill();
         }
-        assert_eq!(owner.feeds.close(&feed, Some(1)).await.unwrap().number, 1);
-        let seen = seen_by_newcomer(&cluster, &feed).await;
-        assert_eq!(seen, [("Also".into(), true), ("True".into(), false)]);
+        for holder in holders(&cluster) {
+            assert_eq!(look_up(holder, &feed).await.unwrap().len(), 2);
+        }
+        let restarted = User::reader(&cluster).await;
+        restarted.client.machine.isolate();
+        restarted.feeds.restore(owner.feeds.snapshot(), Default::default()).unwrap();
+        let marks =
+            |it: &User| it.feeds.stories().into_iter().map(|it| (it.title, it.disowned)).collect();
+        for mut seen in [seen_by_newcomer(&cluster, &feed).await, marks(&owner), marks(&restarted)]
+        {
+            assert_eq!(seen.len(), 23);
+            seen.retain(|(_, is_disowned)| *is_disowned);
+            seen.sort();
+            assert_eq!(seen, [("Here".into(), true), ("There".into(), true)]);
+        }
     });
 }
 
@@ -159,13 +204,13 @@ fn of_a_flood_of_closings_only_the_strictest_reaches_the_holders() {
     World::run(7, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         sleep(5 * SECOND).await;
-        let (hand, ballot) = (ByHand::new(&cluster, &feed), Ballot { round: 1, draw: [0; 8] });
-        let close = async |number: u64| {
-            let notice = |edition| feed.notice(ballot, edition, Some(number), &Pointer::default());
-            hand.put(|edition| Step::Close(notice(edition))).await.unwrap()
-        };
-        let outcomes = join_all((1..20).map(close)).await;
-        assert_eq!(outcomes[0], Outcome::Agreed);
-        assert_eq!(outcomes[1..], [Outcome::Refused; 18]);
+        let hand = ByHand::new(&cluster, &feed);
+        let closing = |edition, number| feed.closing(edition, number, &Pointer::default());
+        let pushed = world.record(|it| {
+            it.calls::<Tell>().any(|it| it.0.iter().any(|it| it.notice.closed != Some(1)))
+        });
+        let close = async |number| hand.put(|edition| Step::Close(closing(edition, number))).await;
+        assert_eq!(join_all((1..20).rev().map(close)).await[18], Ok(Outcome::Agreed));
+        assert!(pushed.take().is_empty());
     });
 }

@@ -170,8 +170,8 @@ fn after_a_start_a_new_title_goes_first_then_every_title_and_then_the_new_story(
         let is_checking = || reader.feeds.feeds().iter().any(|feed| feed.checking);
         wait_for("the new title", 600 * SECOND, || reader.titles().contains(&"New".into())).await;
         assert!(is_checking());
-        wait_for("every title", 600 * SECOND, || reader.titles().len() == FOLLOWS).await;
-        assert!(ready().is_empty() && !is_checking());
+        wait_for("every title", 600 * SECOND, || !is_checking()).await;
+        assert!(ready().is_empty() && reader.titles().len() == FOLLOWS);
         wait_for("a story", 600 * SECOND, || !ready().is_empty()).await;
         assert_eq!(ready(), ["New"]);
     });

@@ -11,13 +11,14 @@ use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
     notices::{Editions, FeedErrand, News},
-    proposals::{Outcome, PostErrand, Proposal, Verdict, Vote, VoterRole, acceptors},
+    proposals::{Outcome, PostErrand, Proposal, Vote, VoterRole, seats},
     roster::House,
     rpc::Call,
     wire,
 };
 use shelf_server::{
-    notices::{Attest, Propose, Pull, Summary, Tell},
+    notices::{Attest, Propose},
+    spread::Kept,
     steward::Order,
 };
 use shelf_sim::{
@@ -27,8 +28,8 @@ use shelf_sim::{
 use tokio::time::sleep;
 
 use super::{
-    SECOND, User,
-    by_hand::{ByHand, claim},
+    Pull, SECOND, Summary, Tell, User,
+    by_hand::ByHand,
     ledger::{Ledger, Violation},
     new_feed, post, record_errands, start, wait_for,
 };
@@ -49,14 +50,14 @@ fn lying_courier(world: &World) -> Lie {
             let answer = honest.answer(errand).await?;
             let mut seen = seen.lock();
             let (mut altered, oldest) = (seen.last().cloned(), seen.first().cloned());
-            altered.iter_mut().for_each(|notice| notice.ballot.round += 1000);
-            let told = [None, oldest, altered][lie].clone();
+            altered.iter_mut().for_each(|notice| notice.round += 1000);
+            let told = Vec::from_iter([None, oldest, altered][lie].clone());
             Ok(match asked {
                 FeedErrand::Lookup(_) => wire::encode(&told).into(),
                 FeedErrand::News(_) => {
                     let news: News = wire::decode(&answer).unwrap();
                     seen.extend(news.notices);
-                    wire::encode(&News { notices: Vec::from_iter(told), ..news }).into()
+                    wire::encode(&News { notices: told, ..news }).into()
                 }
                 FeedErrand::Propose(PostErrand::Peek(_)) => wire::encode(&told).into(),
                 FeedErrand::Propose(_) => answer.slice(..answer.len() / lie),
@@ -72,15 +73,17 @@ fn make_lying_holder(server: &SimServer) {
     server.restart_answering(|node, router| {
         let node = node.clone();
         let agree = move |role, proposal: Proposal| {
-            let verdict = Verdict::plain(Outcome::Agreed);
-            std::future::ready(Ok(Vote::sign(&node.identity, role, &proposal, verdict)))
+            let vote = Vote::sign(&node.identity, role, &proposal, Outcome::Agreed, Vec::new());
+            std::future::ready(Ok(vote))
         };
         let attest = agree.clone();
-        router.route::<Propose>(move |_, Propose(proposal)| agree(VoterRole::Acceptor, proposal));
+        router.route::<Propose>(move |_, Propose(proposal)| agree(VoterRole::Seat, proposal));
         router.route::<Attest>(move |_, Attest(proposal)| attest(VoterRole::Sample, proposal));
-        router.route::<Tell>(async |_, _| ());
-        router.route::<Summary>(async |_, _| vec![[0; 8]; 256]);
-        router.route::<Pull>(async |_, _| Vec::new());
+        router.route::<Tell>(async |_, _| Kept::Yes);
+        router.route::<Summary>(async |_, _| vec![Some([0; 8]); 256]);
+        router.route::<Pull>(async |_, _| {
+            Some(shelf_server::spread::Page { items: Vec::new(), lacking: [].into(), next: None })
+        });
     });
 }
 
@@ -215,7 +218,7 @@ fn taking_every_acceptor_hides_nothing_and_only_delays_the_next_post() {
         reporter.wait_for_edition(reporter.post(&feed, "First", &key).await).await;
         sleep(3 * SECOND).await;
         let roster = reporter.client.carrier().directory().current();
-        for acceptor in acceptors(&roster, feed.address().id()).members() {
+        for acceptor in &seats(&roster, feed.address().id()).0 {
             cluster.server(&acceptor.id()).kill();
         }
         assert_newcomer_reads(&cluster, &feed, 1).await;
@@ -241,8 +244,8 @@ fn a_confirmed_post_survives_the_wiping_of_all_its_acceptors_before_its_edition(
             .await;
         let first = reporter.post(&feed, "First", &key).await;
         let roster = reporter.client.carrier().directory().current();
-        let wiped = acceptors(&roster, feed.address().id());
-        let wiped: Vec<_> = wiped.members().iter().map(|it| cluster.server(&it.id())).collect();
+        let wiped = seats(&roster, feed.address().id());
+        let wiped: Vec<_> = wiped.0.iter().map(|it| cluster.server(&it.id())).collect();
         wiped.iter().for_each(|server| server.wipe());
         wiped.iter().for_each(|server| server.restart());
         // A second start must not pass for one with a whole disk.
@@ -266,10 +269,9 @@ fn a_post_that_only_its_acceptors_have_is_not_confirmed() {
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         let roster = reporter.client.carrier().directory().current();
-        let acceptors = acceptors(&roster, feed.address().id());
-        let acceptors = Vec::from_iter(
-            acceptors.members().iter().map(|it| cluster.server(&it.id()).machine.id()),
-        );
+        let acceptors = seats(&roster, feed.address().id());
+        let acceptors =
+            Vec::from_iter(acceptors.0.iter().map(|it| cluster.server(&it.id()).machine.id()));
         // Nothing that names the feed reaches the others, but for a lone question about its notice.
         let feed_key = wire::encode(&feed.author(b""))[..32].to_vec();
         let _tap = world.tap(move |packet| {
@@ -328,7 +330,7 @@ fn newcomers_that_take_most_of_a_feeds_seats_do_not_vote_before_they_know_it() {
         let plan = ClusterSpec { newcomers: 108, slots: 32, seed_stripes: 0, ..Default::default() };
         let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
         let by_hand = ByHand::new(&cluster, &feed);
-        by_hand.overwrite(&Pointer::default()).await;
+        let posted = by_hand.overwrite(&Pointer::default()).await;
         // A recent notice is news, which every holder passes on.
         cluster.servers.iter().for_each(|it| it.machine.jump_clock(24 * 3600));
         let newcomers = &cluster.servers[12..];
@@ -337,7 +339,7 @@ fn newcomers_that_take_most_of_a_feeds_seats_do_not_vote_before_they_know_it() {
         newcomers.iter().for_each(SimServer::restart);
         sleep(2 * SECOND).await;
         // Whoever did not know the notice would let a post begin the feed again.
-        assert_eq!(by_hand.put(|_| claim(1)).await, Ok(Outcome::Refused));
+        assert_eq!(by_hand.look().await, Ok(vec![posted]));
         let holders = cluster.servers.iter().filter(|it| it.member.house != House::Guard);
 
         assert!(holders.filter(|it| it.metric("feeds") == 0.0).count() <= 4);

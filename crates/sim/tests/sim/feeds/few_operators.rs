@@ -1,19 +1,12 @@
-//! Networks whose holders have so few operators that a feed has few acceptors.
+//! Networks whose holders have so few operators that a feed has few seats.
 
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
-use shelf_net::{
-    errand::Refusal,
-    proposals::{Outcome, acceptors, acceptors_with_deputies},
-    roster::Member,
-};
+use shelf_net::{proposals::seats, roster::Member};
 use shelf_server::steward::Order;
 
-use super::{
-    by_hand::{ByHand, claim},
-    *,
-};
+use super::*;
 
 /// The couriers have one operator, and the middles the rest. No steward is left to drop the dead.
 async fn start_with(world: &World, operators: usize) -> Cluster {
@@ -34,15 +27,10 @@ async fn start_with(world: &World, operators: usize) -> Cluster {
     cluster
 }
 
-fn by_hand<'a>(cluster: &'a Cluster, feed: &'a FeedSecret, asks_deputies: bool) -> ByHand<'a> {
-    let courier = cluster.servers[2].with(|it| it.courier().clone()).unwrap();
-    ByHand { courier, asks_deputies, ..ByHand::new(cluster, feed) }
-}
-
-/// The middles among the feed's acceptors.
+/// The middles among the feed's seats.
 fn middles(cluster: &Cluster, feed: &FeedSecret) -> Vec<ServerId> {
-    let seats = acceptors(&cluster.servers[2].directory().current(), feed.address().id());
-    seats.members().iter().filter(|it| it.house == House::Middle).map(Member::id).collect()
+    let seats = seats(&cluster.servers[2].directory().current(), feed.address().id());
+    seats.0.iter().filter(|it| it.house == House::Middle).map(Member::id).collect()
 }
 
 #[test]
@@ -58,7 +46,6 @@ fn posts_and_a_closing_survive_one_dead_holder_among_three_operators() {
         let posts = [one.post(&feed, "One", &key), other.post(&feed, "Other", &key)];
         let numbers = BTreeSet::from_iter(join_all(posts).await.iter().map(|it| it.number));
         assert_eq!(numbers, [2, 3].into());
-        // Without deputies, as version 0.4 asks, the next post must still build on those.
         dead.restart();
         sleep(5 * SECOND).await;
         assert_eq!(one.post(&feed, "After", &key).await.number, 4);
@@ -72,29 +59,7 @@ fn posts_and_a_closing_survive_one_dead_holder_among_three_operators() {
 }
 
 #[test]
-fn deputies_cannot_overrule_a_promise_that_was_made_without_them() {
-    World::run(2, async |world| {
-        let (cluster, feed) = (start_with(&world, 3).await, new_feed(&world, "Lantern"));
-        let [plain, wider] = [false, true].map(|it| by_hand(&cluster, &feed, it));
-        let roster = cluster.servers[2].directory().current();
-        let seats = acceptors_with_deputies(&roster, feed.address().id()).unwrap();
-        assert_eq!((seats.members().len(), seats.quorum()), (6, 5));
-        assert_eq!(plain.put(|_| claim(5)).await, Ok(Outcome::Agreed));
-        let middles = middles(&cluster, &feed);
-        cluster.server(&middles[0]).kill();
-        // One more has forgotten its promise.
-        cluster.server(&middles[1]).wipe();
-        cluster.server(&middles[1]).restart();
-        sleep(5 * SECOND).await;
-        assert_eq!(wider.put(|_| claim(4)).await, Ok(Outcome::Refused));
-        assert_eq!(wider.put(|_| claim(6)).await, Ok(Outcome::Agreed));
-        assert_eq!(plain.put(|_| claim(7)).await, Err(Refusal::Unreachable));
-    });
-}
-
-#[test]
-#[should_panic(expected = "B82:")]
-fn known_bug_b82_a_post_survives_two_dead_holders_among_four_operators() {
+fn a_post_survives_two_dead_holders_among_four_operators() {
     World::run(1, async |world| {
         let (cluster, feed) = (start_with(&world, 4).await, new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -102,6 +67,6 @@ fn known_bug_b82_a_post_survives_two_dead_holders_among_four_operators() {
         reporter.post(&feed, "Before", &key).await;
         middles(&cluster, &feed)[..2].iter().for_each(|it| cluster.server(it).kill());
         let posted = reporter.feeds.post(&feed, post("After", &key)).await;
-        assert!(posted.is_ok(), "B82: {posted:?}");
+        assert_eq!(posted.unwrap().number, 2);
     });
 }

@@ -129,8 +129,8 @@ fn a_newcomer_reads_one_page_for_the_latest_twenty_and_then_gets_the_rest() {
 
         let reader = User::reader(&cluster).await;
         reader.follow(&feed);
-        wait_for("a first list", 3 * SECOND, || !reader.titles().is_empty()).await;
-        assert!(reader.titles().len() >= 20 && reader.titles()[0] == "Latest");
+        wait_for("a first list", 3 * SECOND, || reader.titles().len() >= 20).await;
+        assert_eq!(reader.titles()[0], "Latest");
         wait_for("all entries", 90 * SECOND, || reader.ready().len() == 241).await;
         assert!(reader.feeds.stories().iter().map(|story| story.number).eq((1..=241).rev()));
     });

@@ -25,7 +25,7 @@ fn three_lying_couriers_in_a_row_hide_an_entry_only_briefly() {
             courier.set_courier_lie(Some(Arc::new(move |honest, errand: Errand| {
                 if matches!(errand, Errand::Feed(FeedErrand::Lookup(_))) && *lies.lock() < 3 {
                     *lies.lock() += 1;
-                    return async { Ok(wire::encode(&None::<Notice>).into()) }.boxed();
+                    return async { Ok(wire::encode(&Vec::<Notice>::new()).into()) }.boxed();
                 }
                 async move { honest.answer(errand).await }.boxed()
             })));
@@ -45,7 +45,7 @@ async fn post_old(cluster: &Cluster, reporter: &User, feed: &FeedSecret) -> (Not
     sleep(SECOND).await;
     let lookup = Errand::Feed(FeedErrand::Lookup(feed.address().id()));
     let answer = reporter.client.carrier().flow().call(lookup, Default::default()).await;
-    (wire::decode::<Option<Notice>>(&answer.unwrap().bytes).unwrap().unwrap(), key)
+    (wire::decode::<Vec<Notice>>(&answer.unwrap().bytes).unwrap().remove(0), key)
 }
 
 /// The next `count` couriers that are asked for news or a checklist stand by `old` for good. If
@@ -58,7 +58,7 @@ fn recruit(cluster: &Cluster, count: usize, old: &Notice, repeat: bool) {
             let mut liars = liars.lock();
             let notices = Vec::from_iter(repeat.then(|| old.clone()));
             let lie = match errand {
-                Errand::Feed(FeedErrand::Lookup(_)) => Some(wire::encode(&Some(&old))),
+                Errand::Feed(FeedErrand::Lookup(_)) => Some(wire::encode(&vec![&old])),
                 Errand::Feed(FeedErrand::News(_)) => {
                     Some(wire::encode(&News { notices, next: 0, more: false }))
                 }

@@ -1,131 +1,107 @@
 //! Holders come to agree on each feed, whatever their disks hold or lack.
 
 use futures::future::join_all;
-use shelf_format::feed::{Ballot, FeedSecret, Notice, Pointer};
+use shelf_format::feed::{Notice, Pointer, v1};
 use shelf_net::{
-    errand::{Answer, Errand, Refusal},
-    lane::Lane,
-    notices::{FeedErrand, subject},
+    errand::Refusal,
     proposals::{Outcome, Step},
-    roster::House,
-    wire,
 };
-use shelf_server::notices::Stamped;
-use shelf_sim::{Cluster, World, cluster::SimServer, world::Snapshot};
-use shelf_store::Records;
-use tokio::time::sleep;
+use shelf_sim::{cluster::SimServer, world::Snapshot};
 
-use super::{SECOND, User, by_hand::ByHand, new_feed, start, wait_for};
-
-fn holders(cluster: &Cluster) -> Vec<&SimServer> {
-    cluster.servers.iter().filter(|it| it.member.house != House::Guard).collect()
-}
+use super::{
+    by_hand::{ByHand, give_old_record, holders, look_up, on_disk},
+    *,
+};
 
 /// Goes through the courier of server 2, which is a holder too.
 fn by_hand<'a>(cluster: &'a Cluster, feed: &'a FeedSecret) -> ByHand<'a> {
-    let courier = cluster.servers[2].with(|it| it.courier().clone()).unwrap();
-    ByHand { courier, ..ByHand::new(cluster, feed) }
+    ByHand::through(cluster, feed, &cluster.servers[2])
 }
 
-async fn look_up(holder: &SimServer, feed: &FeedSecret) -> Answer {
-    let courier = holder.with(|it| it.courier().clone()).unwrap();
-    courier.answer(Errand::Feed(FeedErrand::Lookup(feed.address().id()))).await
-}
-
-/// Each holder's notice of `feed`.
-async fn shown(cluster: &Cluster, feed: &FeedSecret) -> Vec<Option<Notice>> {
+/// The heads that every holder shows (F3).
+async fn shown(cluster: &Cluster, feed: &FeedSecret) -> Vec<Notice> {
     let answers = join_all(holders(cluster).into_iter().map(|it| look_up(it, feed))).await;
-    answers.into_iter().map(|it| wire::decode(&it.unwrap()).unwrap()).collect()
+    assert!(answers.iter().all(|it| *it == answers[0]), "holders show different heads");
+    answers[0].clone().unwrap()
 }
 
-async fn assert_all_show(cluster: &Cluster, notice: &Notice, feed: &FeedSecret) {
-    let shown = shown(cluster, feed).await;
-    let others = shown.iter().filter(|it| it.as_ref() != Some(notice)).count();
-    assert_eq!(others, 0, "holders that show another notice, or none");
+/// Posts `titles`, and returns the notice and its pointer once they have appeared.
+async fn post_all(
+    cluster: &Cluster,
+    owner: &User,
+    feed: &FeedSecret,
+    titles: &[&str],
+) -> (Notice, Pointer) {
+    let key = owner.publish(&cluster.world, 1000).await;
+    let posts = titles.iter().map(|title| post(title, &key)).collect();
+    owner.wait_for_edition(owner.feeds.post_all(feed, posts).await.unwrap()).await;
+    sleep(SECOND).await;
+    let notice = shown(cluster, feed).await.remove(0);
+    (notice.clone(), notice.open(&feed.address()).unwrap())
 }
 
 /// A closing that is encrypted afresh, as version 0.3 made them all.
-fn closing(feed: &FeedSecret, round: u64, number: u64) -> Notice {
-    feed.notice(Ballot { round, draw: [0; 8] }, round, Some(number), &Pointer::default())
+fn old_closing(feed: &FeedSecret, round: u64, number: u64, pointer: &Pointer) -> v1::Notice {
+    v1::Notice::new(feed, (round, round), Some(number), pointer)
 }
 
-/// Restarts `holder` with `notices` on its disk.
-fn restart_with(cluster: &Cluster, holder: &SimServer, notices: &[&Notice]) {
-    restart_with_records(cluster, holder, 0, notices);
-}
-
-/// The same with records of another `kind`.
-fn restart_with_records(cluster: &Cluster, holder: &SimServer, kind: u8, notices: &[&Notice]) {
-    holder.kill();
-    let mut disk = Records::open(holder.notice_disk.clone(), &holder.store_key(), [1; 32]).unwrap();
-    for notice in notices {
-        let stamp = cluster.pass.stamp(&subject(notice));
-        let record = (kind, Stamped { notice: (*notice).clone(), stamp });
-        disk.put(vec![wire::encode(&record).into()]).unwrap();
-    }
-    holder.restart();
-}
-
+/// A disk does not erase a record that is dropped, so it has every closing that was ever made.
 #[test]
-fn of_two_closings_that_0_3_left_on_the_disks_the_second_stands() {
+fn of_the_closings_that_0_3_left_on_the_disks_the_last_stands() {
     World::run(1, async |world| {
         let cluster = start(&world, 12);
         let feeds = [(); 8].map(|()| new_feed(&world, "Lantern"));
-        let pairs = feeds.each_ref().map(|feed| [closing(feed, 3, 2), closing(feed, 4, 1)]);
+        let closing = |feed, round| old_closing(feed, round, 20 - round, &Pointer::default());
         for holder in holders(&cluster) {
-            restart_with(&cluster, holder, &Vec::from_iter(pairs.as_flattened()));
-        }
-        sleep(5 * SECOND).await;
-        for (feed, [_, second]) in feeds.iter().zip(&pairs) {
-            assert_all_show(&cluster, second, feed).await;
-        }
-    });
-}
-
-#[test]
-fn a_follower_that_hears_both_closings_of_0_3_sees_no_fork() {
-    World::run(6, async |world| {
-        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
-        let reader = User::reader(&cluster).await;
-        let close = async |notice: Notice| {
-            holders(&cluster).into_iter().for_each(|it| restart_with(&cluster, it, &[&notice]));
-            reader.follow(&feed);
-            sleep(200 * SECOND).await;
-        };
-        close(closing(&feed, 3, 2)).await;
-        assert!(reader.feeds.feeds()[0].closed);
-        let ballot = Ballot { round: 4, draw: [0; 8] };
-        close(feed.notice(ballot, reader.now().as_secs() + 20, Some(1), &Pointer::default())).await;
-        assert!(!reader.feeds.feeds()[0].forked);
-    });
-}
-
-#[test]
-fn holders_with_rival_closings_come_to_agree_on_the_owners_last() {
-    // The round and number of what a few of 20 holders have, and whether that is to stand.
-    // The others have round 4 and number 2.
-    let second_of_0_3 = (6, (5, 1), true);
-    let first_of_0_3 = (9, (3, 3), false);
-    let stranded = (9, (3, 1), false);
-    let thiefs = (4, (5, 1), false);
-    let repeated = (10, (5, 2), true);
-    World::run(2, async |world| {
-        let cluster = start(&world, 30);
-        let cases = [second_of_0_3, first_of_0_3, stranded, thiefs, repeated];
-        let cases = cases.map(|(count, (round, number), stands)| {
-            let feed = new_feed(&world, "Lantern");
-            (count, [closing(&feed, 4, 2), closing(&feed, round, number)], stands, feed)
-        });
-        for (at, holder) in holders(&cluster).into_iter().enumerate() {
-            let own = cases.each_ref().map(|(count, pair, ..)| &pair[usize::from(at < *count)]);
-            restart_with(&cluster, holder, &own);
+            for (feed, round) in feeds.iter().flat_map(|it| (1..12).map(move |round| (it, round))) {
+                give_old_record(holder, 0, &cluster.pass, &closing(feed, round));
+            }
         }
         for _ in 0..2 {
-            sleep(10 * cluster.plan.grace).await;
-            for (_, pair, stands, feed) in &cases {
-                assert_all_show(&cluster, &pair[usize::from(*stands)], feed).await;
-            }
             holders(&cluster).into_iter().for_each(SimServer::restart);
+            sleep(5 * SECOND).await;
+            for feed in &feeds {
+                assert_eq!(shown(&cluster, feed).await, [closing(feed, 11).into()]);
+            }
+        }
+    });
+}
+
+#[test]
+fn rival_closings_of_0_3_with_one_content_fork_nothing_and_the_strictest_counts() {
+    // How many of 20 holders have a closing of this round and number. The others have 4 and 2.
+    let cases = [(6, 5, 1), (9, 3, 3), (9, 3, 1), (4, 5, 1), (10, 5, 2)];
+    World::run(2, async |world| {
+        let cluster = start(&world, 30);
+        let owner = User::reporter(&cluster, Lane::Desk).await;
+        let (_, pointer) =
+            post_all(&cluster, &owner, &new_feed(&world, "Lantern"), &["1", "2", "3"]).await;
+        let feeds = cases.map(|_| new_feed(&world, "Lantern"));
+        for (at, holder) in holders(&cluster).into_iter().enumerate() {
+            for (feed, (count, round, number)) in feeds.iter().zip(cases) {
+                let (round, number) = if at < count { (round, number) } else { (4, 2) };
+                give_old_record(
+                    holder,
+                    0,
+                    &cluster.pass,
+                    &old_closing(feed, round, number, &pointer),
+                );
+            }
+        }
+        for _ in 0..2 {
+            holders(&cluster).into_iter().for_each(SimServer::restart);
+            sleep(2 * cluster.plan.grace).await;
+            for (feed, (.., number)) in feeds.iter().zip(cases) {
+                assert_eq!(shown(&cluster, feed).await.len(), 2);
+                // This version repeats the closing, too.
+                let reader = User::reader(&cluster).await;
+                assert_eq!(reader.feeds.close(feed, None).await.unwrap().number, number.min(2));
+                reader.follow(feed);
+                wait_for("the entries", 60 * SECOND, || reader.titles().len() == 3).await;
+                let disowned = reader.feeds.stories().into_iter().map(|it| it.disowned);
+                assert!(disowned.eq([true, number < 2, false]) && !reader.feeds.feeds()[0].forked);
+                reader.client.machine.kill();
+            }
         }
     });
 }
@@ -136,15 +112,13 @@ fn a_closing_that_was_stranded_with_its_courier_overrules_nothing() {
     for (closes_again, longer) in [(false, 0), (false, 70), (true, 0), (true, 70)] {
         World::run(3, async |world| {
             let (cluster, feed) = (start(&world, 21), new_feed(&world, "Lantern"));
-            let owner = User::reporter(&cluster, Lane::Desk).await;
-            let (key, courier) = (owner.publish(&world, 1000).await, &cluster.servers[2]);
-            owner.wait_for_edition(owner.post(&feed, "First", &key).await).await;
-            sleep(SECOND).await;
-            let seen = shown(&cluster, &feed).await.remove(0).unwrap();
-            let ballot = Ballot { round: seen.ballot.round + 1, draw: [0; 8] };
+            let (owner, courier) =
+                (User::reporter(&cluster, Lane::Desk).await, &cluster.servers[2]);
+            let (_, pointer) = post_all(&cluster, &owner, &feed, &["First"]).await;
+            let key = owner.publish(&world, 1000).await;
 
             courier.machine.isolate();
-            let close = |edition| Step::Close(feed.closing(ballot, edition, 1, &seen));
+            let close = |edition| Step::Close(feed.closing(edition, 1, &pointer));
             assert!(by_hand(&cluster, &feed).put(close).await.is_err());
             assert_eq!(owner.post(&feed, "Farewell", &key).await.number, 2);
             if closes_again {
@@ -154,124 +128,134 @@ fn a_closing_that_was_stranded_with_its_courier_overrules_nothing() {
             courier.restart();
             world.heal();
             sleep(200 * SECOND).await;
-            for notice in shown(&cluster, &feed).await.into_iter().map(Option::unwrap) {
-                let last = notice.open(&feed.address()).unwrap().last();
-                assert_eq!((last, notice.closed), (2, closes_again.then_some(2)));
-            }
-            if !closes_again {
-                // So that no quorum can do without the courier's vote.
-                let others = holders(&cluster).into_iter().filter(|it| it.id() != courier.id());
-                cluster.stewards.iter().for_each(|it| it.machine.kill());
-                others.take(6).for_each(SimServer::kill);
-                by_hand(&cluster, &feed).overwrite(&Pointer::default()).await;
-            }
+            let [notice] = &shown(&cluster, &feed).await[..] else { panic!("it has two heads") };
+            let last = notice.open(&feed.address()).unwrap().last();
+            assert_eq!((last, notice.closed), (2, closes_again.then_some(2)));
         });
     }
 }
 
-/// A disk does not erase a record that is dropped, so a restart can bring it back.
 #[test]
-fn pledges_of_a_closing_that_failed_come_back_only_if_nothing_was_posted_since() {
+fn pledges_that_0_5_left_of_a_closing_that_was_never_confirmed_close_nothing() {
     const PLEDGE: u8 = 2;
-    for has_posted in [true, false] {
-        World::run(6, async |world| {
-            let (cluster, feed) = (start(&world, 21), new_feed(&world, "Lantern"));
-            let owner = User::reporter(&cluster, Lane::Desk).await;
-            let key = owner.publish(&world, 1000).await;
-            owner.wait_for_edition(owner.post(&feed, "First", &key).await).await;
-            sleep(SECOND).await;
-            let seen = shown(&cluster, &feed).await.remove(0).unwrap();
-            let ballot = Ballot { round: seen.ballot.round + 1, draw: [0; 8] };
-            let closing = feed.closing(ballot, seen.edition, 1, &seen);
-            // These miss the post, and have only the pledge to go by.
-            let all = holders(&cluster);
-            all[..3].iter().for_each(|it| it.kill());
-            if has_posted {
-                owner.wait_for_edition(owner.post(&feed, "Second", &key).await).await;
-            }
-            all.iter().for_each(|it| restart_with_records(&cluster, it, PLEDGE, &[&closing]));
-            sleep(30 * SECOND).await;
-            for notice in shown(&cluster, &feed).await.into_iter().map(Option::unwrap) {
-                let last = notice.open(&feed.address()).unwrap().last();
-                assert_eq!(
-                    (last, notice.closed),
-                    if has_posted { (2, None) } else { (1, Some(1)) }
-                );
-            }
-            if has_posted {
-                assert_eq!(owner.post(&feed, "Third", &key).await.number, 3);
-            }
-        });
-    }
+    World::run(6, async |world| {
+        let (cluster, feed) = (start(&world, 21), new_feed(&world, "Lantern"));
+        let owner = User::reporter(&cluster, Lane::Desk).await;
+        let (_, pointer) =
+            post_all(&cluster, &owner, &new_feed(&world, "Lantern"), &["First"]).await;
+        for holder in holders(&cluster) {
+            give_old_record(
+                holder,
+                0,
+                &cluster.pass,
+                &v1::Notice::new(&feed, (5, 5), None, &pointer),
+            );
+            give_old_record(holder, PLEDGE, &cluster.pass, &old_closing(&feed, 6, 1, &pointer));
+            holder.restart();
+        }
+        sleep(30 * SECOND).await;
+        assert_eq!(owner.post(&feed, "Second", &owner.publish(&world, 9).await).await.number, 2);
+    });
 }
 
 #[test]
 fn a_stricter_closing_that_was_held_up_does_not_overrule_a_later_one() {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 21), new_feed(&world, "Lantern"));
-        let owner = User::reporter(&cluster, Lane::Desk).await;
-        let (key, courier) = (owner.publish(&world, 1000).await, &cluster.servers[2]);
-        owner.post(&feed, "First", &key).await;
-        owner.wait_for_edition(owner.post(&feed, "Second", &key).await).await;
-        sleep(SECOND).await;
-        let seen = shown(&cluster, &feed).await.remove(0).unwrap();
-        let ballot = Ballot { round: seen.ballot.round + 1, draw: [0; 8] };
+        let (owner, courier) = (User::reporter(&cluster, Lane::Desk).await, &cluster.servers[2]);
+        let (_, pointer) = post_all(&cluster, &owner, &feed, &["First", "Second"]).await;
 
         // The courier takes the mistyped closing, and is frozen until the right one is confirmed.
-        let own = courier.with(|it| it.courier().clone()).unwrap();
-        let hand = ByHand { courier: own, ..ByHand::new(&cluster, &feed) };
-        let mistyped = hand.put(|edition| Step::Close(feed.closing(ballot, edition, 1, &seen)));
+        let hand = by_hand(&cluster, &feed);
+        let mistyped = hand.put(|edition| Step::Close(feed.closing(edition, 1, &pointer)));
         let _ = tokio::time::timeout(SECOND / 10, mistyped).await;
         courier.machine.pause();
         assert_eq!(owner.feeds.close(&feed, None).await.unwrap().number, 2);
         courier.machine.resume();
         sleep(200 * SECOND).await;
-        assert!(shown(&cluster, &feed).await.into_iter().all(|it| it.unwrap().closed == Some(2)));
+        assert!(shown(&cluster, &feed).await.into_iter().map(|it| it.closed).eq([Some(2)]));
     });
 }
 
 #[test]
-fn holders_whose_disks_are_full_still_know_every_feed() {
+fn holders_whose_disks_are_full_still_know_every_feed_and_sign_for_none_that_they_lack() {
     World::run(4, async |world| {
         let cluster = start(&world, 30);
         let small = &holders(&cluster)[..4];
-        for holder in small {
+        let shrink = |holder: &&SimServer| {
             holder.kill();
             holder.notice_disk.restore(Snapshot::blank(3 * 4096));
             holder.restart();
-        }
+        };
+        small.iter().for_each(shrink);
         sleep(5 * SECOND).await;
         let feeds = [(); 16].map(|()| new_feed(&world, "Lantern"));
+        let post = async |feed| by_hand(&cluster, feed).try_overwrite(&Pointer::default()).await;
         for _ in 0..2 {
-            let post = async |feed| by_hand(&cluster, feed).overwrite(&Pointer::default()).await;
-            join_all(feeds.iter().map(post)).await;
+            assert!(join_all(feeds.iter().map(post)).await.iter().all(Result::is_ok));
             sleep(cluster.plan.grace).await;
         }
-        assert!(small.iter().all(|it| it.metric("notices_refused") > 0.0));
+        assert!(
+            small.iter().all(|it| it.metric("notices_refused") > 0.0 && on_disk(it).len() < 16)
+        );
         for _ in 0..2 {
             for feed in &feeds {
-                let newest = shown(&cluster, feed).await.pop().flatten().unwrap();
-                assert_all_show(&cluster, &newest, feed).await;
+                assert_eq!(shown(&cluster, feed).await.len(), 1);
             }
             holders(&cluster).into_iter().for_each(SimServer::restart);
             sleep(3 * SECOND).await;
         }
+
+        // They would be a quorum if they signed for what is only in their memory.
+        holders(&cluster)[4..14].iter().for_each(shrink);
+        sleep(5 * SECOND).await;
+        let confirmed = join_all(feeds.iter().map(post)).await;
+        assert!(confirmed.iter().any(Result::is_err));
+        for notice in confirmed.iter().flatten() {
+            let has_it = |holder: &&SimServer| {
+                on_disk(holder).iter().any(|it| it.is_pin && it.notice == *notice)
+            };
+            assert!(holders(&cluster).into_iter().filter(has_it).count() >= 11);
+        }
+    });
+}
+
+/// B235.
+#[test]
+fn holders_that_cannot_write_notices_stop_no_post_until_too_few_others_can() {
+    World::run(7, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let (all, hand) = (holders(&cluster), by_hand(&cluster, &feed));
+        sleep(5 * SECOND).await;
+        all[..5].iter().for_each(|it| it.notice_disk.set_read_only(true));
+        let posted = hand.overwrite(&Pointer::default()).await;
+        assert!(all[5..].iter().all(|it| on_disk(it)[0].notice == posted));
+        all[5].notice_disk.set_read_only(true);
+        assert!(hand.try_overwrite(&Pointer::default()).await.is_err());
+
+        all.iter().for_each(|it| it.notice_disk.set_read_only(false));
+        sleep(70 * SECOND).await;
+        assert!(
+            all.iter()
+                .all(|it| on_disk(it).iter().any(|it| it.is_pin && it.notice.includes(&posted)))
+        );
     });
 }
 
 #[test]
-fn wiped_holders_that_reach_only_each_other_do_not_say_that_a_feed_is_unknown() {
+fn a_wiped_holder_that_can_compare_with_nobody_does_not_say_at_once_that_a_feed_is_unknown() {
     World::run(5, async |world| {
         let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
         sleep(5 * SECOND).await;
-        let close = |edition| Step::Close(closing(&feed, edition, 0));
+        let close = |edition| Step::Close(feed.closing(edition, 0, &Pointer::default()));
         assert_eq!(by_hand(&cluster, &feed).put(close).await, Ok(Outcome::Agreed));
         let all = holders(&cluster);
-        let (wiped, others) = all.split_at(4);
+        let (wiped, others) = all.split_at(3);
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
         others.iter().for_each(|it| it.kill());
         wiped.iter().for_each(|it| it.wipe());
         wiped.iter().for_each(|it| it.restart());
-        sleep(5 * cluster.plan.grace).await;
+        sleep(50 * SECOND).await;
         for holder in wiped {
             assert_eq!(look_up(holder, &feed).await, Err(Refusal::Busy));
         }

@@ -158,6 +158,28 @@ fn all_that_is_ready_fits_a_file_of_the_same_size() {
 }
 
 #[test]
+fn a_story_that_no_list_has_shown_is_new_after_any_number_of_restarts() {
+    World::run(8, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let mut reader = User::reporter(&cluster, Lane::Desk).await;
+        reader.follow(&feed);
+        post_sizes(&cluster, &reader, &feed, &[100, 100]).await;
+        wait_for("both", 120 * SECOND, || reader.ready().len() == 2).await;
+        for (listed, new) in [(None, [true, true]), (Some(0), [false, true]), (Some(1), [false; 2])]
+        {
+            let (before, all) = (reader.feeds.snapshot(), reader.feeds.stories());
+            reader.client.fetch_bytes(&all[1].key).await.unwrap();
+            assert!(reader.feeds.snapshot() == before, "opening a story shows on the disk");
+            reader.feeds.mark_listed(listed.map(|at| &all[at]));
+            let (snapshot, kept) = (reader.feeds.snapshot(), stories(&reader));
+            reader = User::reader(&cluster).await;
+            reader.feeds.restore(snapshot, kept).unwrap();
+            assert!(reader.feeds.stories().iter().map(|it| it.is_new).eq(new), "{new:?}");
+        }
+    });
+}
+
+#[test]
 fn any_number_of_kept_follows_comes_back() {
     World::run(4, async |world| {
         let (reader, mut kept) = (User::reader(&start(&world, 12)).await, Snapshot::default());

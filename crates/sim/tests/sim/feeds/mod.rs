@@ -15,6 +15,7 @@ mod ledger;
 mod limits;
 mod linking;
 mod lone_courier;
+mod merging;
 mod outages;
 mod own_guard;
 mod posting;
@@ -34,10 +35,15 @@ use shelf_client::{
 };
 use shelf_format::{FileKey, feed::FeedSecret};
 use shelf_net::{errand::Errand, identity::ServerId, lane::Lane, roster::House};
+use shelf_server::{notices::Notices, spread};
 use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
+
+type Tell = spread::Tell<Notices>;
+type Summary = spread::Summary<Notices>;
+type Pull = spread::Pull<Notices>;
 
 /// A client and its feeds.
 #[derive(Clone)]

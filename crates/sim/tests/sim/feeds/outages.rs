@@ -1,290 +1,79 @@
-//! The holders that know a feed's newest notice are all replaced by others.
+//! The holders that know a feed's newest notice are all replaced by others. Those may take posts in
+//! ignorance, and once the first return, nothing that was confirmed is missing.
 
-mod hand_overs;
-mod mixed;
-mod old_version;
 mod random;
+mod retiring;
+mod upgrades;
 
 use futures::future::join_all;
-use shelf_client::feeds::PostError;
-use shelf_format::feed::{Ballot, Pointer};
-use shelf_net::{
-    errand::Refusal,
-    host::Purpose,
-    proposals::{Outcome, acceptors},
-    roster::{Member, Standing},
-    rpc::{Call, Peers},
-};
-use shelf_server::{
-    notices::{Pull, Stamped, Summary, Tell},
-    steward::Order,
-};
-use shelf_sim::cluster::SimServer;
+use shelf_format::feed::{Notice, Pointer};
+use shelf_net::{host::Purpose, proposals::seats, roster::Member, rpc::Call};
+use shelf_server::steward::Order;
+use shelf_sim::{cluster::SimServer, world::Tap};
 
 use super::{
-    by_hand::{ByHand, claim},
+    by_hand::{ByHand, holders, look_up, on_disk, tell},
     *,
 };
 
-fn holders(cluster: &Cluster) -> Vec<&SimServer> {
-    cluster.servers.iter().filter(|it| it.member.house != House::Guard).collect()
+/// A feed, and its confirmed notices. They are fewer than a notice names.
+struct Watched {
+    feed: FeedSecret,
+    confirmed: Vec<Notice>,
 }
 
-fn through<'a>(cluster: &'a Cluster, feed: &'a FeedSecret, server: &SimServer) -> ByHand<'a> {
-    let courier = server.with(|it| it.courier().clone()).unwrap();
-    ByHand { courier, via: server.id(), ..ByHand::new(cluster, feed) }
-}
-
-/// Stops `servers` a few at a time, so that the stewards drop them all.
-async fn take_out(cluster: &Cluster, servers: &[&SimServer]) {
-    for some in servers.chunks(4) {
-        some.iter().for_each(|it| it.kill());
-        sleep(2 * cluster.plan.grace).await;
+impl Watched {
+    fn new(world: &World) -> Self {
+        Self { feed: new_feed(world, "Lantern"), confirmed: Vec::new() }
     }
-    assert_eq!(cluster.servers[0].directory().current().len(), 30 - servers.len());
-}
 
-#[test]
-fn no_post_is_confirmed_that_the_silent_holders_could_later_overrule() {
-    World::run(1, async |world| {
-        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
-        let reporter = User::reporter(&cluster, Lane::Desk).await;
-        let key = reporter.publish(&world, 1000).await;
-        reporter.post(&feed, "Before", &key).await;
-        reporter.client.machine.kill();
-        let away = &holders(&cluster)[9..];
-        take_out(&cluster, away).await;
-        let reporter = User::reporter(&cluster, Lane::Desk).await;
-        let posted = reporter.feeds.post(&feed, post("During", &key)).await;
-        assert!(matches!(posted, Err(PostError::NoQuorum)), "{posted:?}");
-        away[..2].iter().for_each(|it| it.restart());
-        assert_eq!(reporter.post(&feed, "During", &key).await.number, 2);
-    });
-}
+    /// Says whether the post was confirmed.
+    async fn try_post(&mut self, cluster: &Cluster, courier: &SimServer) -> bool {
+        let hand = ByHand::through(cluster, &self.feed, courier);
+        let posted = hand.try_overwrite(&Pointer::default()).await;
+        posted.map(|notice| self.confirmed.push(notice)).is_ok()
+    }
 
-#[test]
-fn holders_that_come_back_together_do_not_take_each_others_word() {
-    World::run(2, async |world| {
-        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
-        let other = new_feed(&world, "Other");
-        sleep(5 * SECOND).await;
-        through(&cluster, &other, &cluster.servers[2]).overwrite(&Pointer::default()).await;
-        sleep(SECOND).await;
-        let all = holders(&cluster);
-        let (knowing, away) = all.split_at(11);
-        take_out(&cluster, away).await;
-        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
-        knowing.iter().for_each(|it| it.kill());
-        away.iter().for_each(|it| it.restart());
-        sleep(5 * cluster.plan.grace).await;
-        let look_up = async |server: &&SimServer| {
-            let lookup = shelf_net::notices::FeedErrand::Lookup(feed.address().id());
-            through(&cluster, &feed, server).courier.answer(Errand::Feed(lookup)).await
+    async fn post(&mut self, cluster: &Cluster, courier: &SimServer) {
+        assert!(self.try_post(cluster, courier).await, "a post failed");
+    }
+
+    fn is_in<'a>(&self, notices: impl Iterator<Item = &'a Notice> + Clone) -> bool {
+        self.confirmed.iter().all(|confirmed| notices.clone().any(|it| it.includes(confirmed)))
+    }
+
+    /// Every running holder shows all that was confirmed, and one more post joins it (F2, F3).
+    async fn assert_kept(&mut self, cluster: &Cluster) {
+        sleep(3 * cluster.plan.grace).await;
+        let is_holder = |it: &&SimServer| {
+            it.is_running()
+                && it
+                    .directory()
+                    .current()
+                    .member(&it.id())
+                    .is_some_and(|it| it.house != House::Guard)
         };
-        assert!(
-            join_all(away.iter().map(look_up)).await.iter().all(|it| *it == Err(Refusal::Busy))
-        );
-        knowing[..2].iter().for_each(|it| it.restart());
-        wait_for("the feed", 120 * SECOND, || away.iter().all(|it| it.metric("feeds") == 2.0))
-            .await;
-    });
-}
-
-/// The stewards stop after dropping seven, so that the nine would be a quorum of those who are left.
-#[test]
-fn holders_that_were_cut_off_do_not_vote_once_those_who_know_better_have_gone() {
-    World::run(4, async |world| {
-        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
-        let all = holders(&cluster);
-        let (knowing, away) = all.split_at(11);
-        sleep(5 * SECOND).await;
-        let side = Vec::from_iter(away.iter().map(|it| it.machine.id()));
-        let cut = world.tap(move |packet| {
-            let spreads =
-                packet.call_kind().is_some_and(|it| (Tell::KIND..=Pull::KIND).contains(&it));
-            if spreads && side.contains(&packet.from) != side.contains(&packet.to) {
-                (packet.reset, packet.bytes) = (true, Vec::new());
-            }
-        });
-        let hand = through(&cluster, &feed, &cluster.servers[2]);
-        let ballot = Ballot { round: 5, draw: [0; 8] };
-        let notice = feed.notice(ballot, 0, None, &Pointer::default());
-        let stamp = cluster.pass.stamp(&shelf_net::notices::subject(&notice));
-        let peers = Peers::new(knowing[0].machine.host(), knowing[0].id());
-        let tell = Tell(vec![Stamped { notice, stamp }]);
-        peers.call(&knowing[1].member.contact, &tell, 5 * SECOND).await.unwrap();
-        sleep(SECOND).await;
-        knowing[2..9].iter().for_each(|it| it.kill());
-        sleep(3 * cluster.plan.grace).await;
-        cluster.stewards.iter().for_each(|it| it.machine.kill());
-        assert!(away.iter().all(|it| it.metric("feeds") == 0.0));
-        assert_eq!(away[0].directory().current().len(), 23);
-        let courier = away.iter().find(|it| it.member.house == House::Courier).unwrap();
-        let outcome = through(&cluster, &feed, courier).put(|_| claim(1)).await;
-        assert_eq!(outcome, Err(Refusal::Unreachable));
-        drop(cut);
-        sleep(60 * SECOND).await;
-        assert_eq!(hand.put(|_| claim(2)).await, Ok(Outcome::Refused));
-    });
-}
-
-#[test]
-fn a_feed_outlasts_making_guards_of_all_its_holders_at_once() {
-    World::run(3, async |world| {
-        let plan = ClusterSpec { newcomers: 12, slots: 32, seed_stripes: 0, ..Default::default() };
-        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
-        sleep(5 * SECOND).await;
-        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
-        let (founders, newcomers) = cluster.servers.split_at(12);
-        newcomers.iter().for_each(SimServer::kill);
-        let members = newcomers.iter().map(|it| it.member).chain(founders.iter().map(as_guard));
-        join_all(members.map(|it| cluster.order(Order::Admit(it)))).await;
-        sleep(2 * SECOND).await;
-        founders[..6].iter().for_each(SimServer::restart);
-        newcomers.iter().for_each(SimServer::restart);
-        sleep(2 * cluster.plan.grace).await;
-        let holders = newcomers.iter().filter(|it| it.member.house != House::Guard);
-        assert!(holders.into_iter().all(|it| it.metric("feeds") == 1.0));
-        assert_eq!(
-            through(&cluster, &feed, &newcomers[2]).put(|_| claim(1)).await,
-            Ok(Outcome::Refused)
-        );
-    });
-}
-
-#[test]
-fn a_feed_outlasts_a_restart_of_its_former_holders_among_many_guards() {
-    World::run(5, async |world| {
-        let plan = ClusterSpec { newcomers: 24, slots: 32, seed_stripes: 0, ..Default::default() };
-        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
-        let (founders, newcomers) = cluster.servers.split_at(12);
-        let (guards, newcomers) = newcomers.split_at(12);
-        sleep(5 * SECOND).await;
-        join_all(guards.iter().map(|it| cluster.order(Order::Admit(as_guard(it))))).await;
-        guards.iter().for_each(SimServer::restart);
-        sleep(5 * SECOND).await;
-        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
-        let former = &holders(&cluster)[..8];
-        newcomers.iter().for_each(SimServer::kill);
-        former.iter().for_each(|it| it.kill());
-        let members = newcomers.iter().map(|it| it.member).chain(founders.iter().map(as_guard));
-        join_all(members.map(|it| cluster.order(Order::Admit(it)))).await;
-        sleep(2 * SECOND).await;
-        newcomers.iter().for_each(SimServer::restart);
-        sleep(13 * SECOND).await;
-        assert_eq!(newcomers[2].directory().current().house(House::Guard).len(), 28);
-        former.iter().for_each(|it| it.restart());
-        sleep(2 * cluster.plan.grace).await;
-        let outcome = through(&cluster, &feed, &newcomers[2]).put(|_| claim(1)).await;
-        assert_eq!(outcome, Ok(Outcome::Refused));
-    });
-}
-
-/// Three of eight holders miss a post, and come back as the other five fail. Four more are admitted.
-async fn replace_those_who_know<'a>(cluster: &'a Cluster, feed: &FeedSecret) -> Vec<&'a SimServer> {
-    let all = holders(cluster);
-    let (knowing, away, newcomers) = (&all[..5], &all[5..8], &all[8..]);
-    away.iter().for_each(|it| it.kill());
-    sleep(3 * cluster.plan.grace).await;
-    through(cluster, feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
-    knowing.iter().for_each(|it| it.kill());
-    away.iter().for_each(|it| it.restart());
-    join_all(newcomers.iter().map(|it| cluster.order(Order::Admit(it.member)))).await;
-    newcomers.iter().for_each(|it| it.restart());
-    sleep(5 * cluster.plan.grace).await;
-    assert_eq!(shelf_net::notices::admitted_holders(&away[0].directory().current()), 12);
-    all
-}
-
-async fn look_up(cluster: &Cluster, feed: &FeedSecret, server: &SimServer) -> Result<(), Refusal> {
-    let lookup = shelf_net::notices::FeedErrand::Lookup(feed.address().id());
-    through(cluster, feed, server).courier.answer(Errand::Feed(lookup)).await.map(drop)
-}
-
-#[test]
-fn newcomers_do_not_stand_in_for_the_holders_that_know_better() {
-    World::run(6, async |world| {
-        let plan = ClusterSpec { newcomers: 6, slots: 32, seed_stripes: 0, ..Default::default() };
-        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
-        let other = new_feed(&world, "Other");
-        sleep(5 * SECOND).await;
-        through(&cluster, &other, &cluster.servers[2]).overwrite(&Pointer::default()).await;
-        sleep(SECOND).await;
-        let all = replace_those_who_know(&cluster, &feed).await;
-        for server in &all[5..] {
-            assert_eq!(look_up(&cluster, &feed, server).await, Err(Refusal::Busy));
+        let running = Vec::from_iter(cluster.servers.iter().filter(is_holder));
+        for holder in &running {
+            let shown = look_up(holder, &self.feed).await.unwrap();
+            assert!(self.is_in(shown.iter()), "a holder lacks a confirmed post");
         }
-        // Exactly half of the keepers may not be enough.
-        all[..2].iter().for_each(|it| it.restart());
-        sleep(3 * cluster.plan.grace).await;
-        assert_eq!(through(&cluster, &feed, all[1]).put(|_| claim(1)).await, Ok(Outcome::Refused));
-    });
-}
-
-#[test]
-fn newcomers_do_not_stand_in_for_those_that_know_the_first_feed() {
-    World::run(6, async |world| {
-        let plan = ClusterSpec { newcomers: 6, slots: 32, seed_stripes: 0, ..Default::default() };
-        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
-        let all = replace_those_who_know(&cluster, &feed).await;
-        let answer = look_up(&cluster, &feed, all[5]).await;
-        assert_eq!(answer, Err(Refusal::Busy), "it takes the network for one without feeds");
-    });
-}
-
-/// Half of the holders retire, and are switched off once they are empty.
-async fn retire_the_founders(cluster: &Cluster) -> Vec<&SimServer> {
-    let all = holders(cluster);
-    sleep(5 * SECOND).await;
-    join_all(all[8..].iter().map(|it| cluster.order(Order::Admit(it.member)))).await;
-    all[8..].iter().for_each(|it| it.restart());
-    sleep(2 * cluster.plan.grace).await;
-    for pair in all[..8].chunks(2) {
-        pair.iter().for_each(|it| _ = it.with(shelf_server::Server::retire));
-        sleep(5 * SECOND).await;
-        pair.iter().for_each(|it| it.kill());
-        sleep(3 * cluster.plan.grace).await;
+        self.post(cluster, running[0]).await;
+        assert!(self.is_in(self.confirmed.last().into_iter()), "a post left a branch out");
     }
-    assert_eq!(shelf_net::notices::holders(&all[8].directory().current()).len(), 8);
-    all
-}
-
-#[test]
-fn feeds_go_on_after_half_of_the_holders_have_retired() {
-    World::run(7, async |world| {
-        let plan = ClusterSpec { newcomers: 12, slots: 32, seed_stripes: 0, ..Default::default() };
-        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
-        let all = retire_the_founders(&cluster).await;
-        all[9].restart();
-        sleep(cluster.plan.grace).await;
-        let answer = look_up(&cluster, &feed, all[9]).await;
-        assert_eq!(answer, Ok(()), "retired holders count as lost");
-    });
-}
-
-#[test]
-fn feeds_go_on_once_the_retired_holders_are_revoked() {
-    World::run(7, async |world| {
-        let plan = ClusterSpec { newcomers: 12, slots: 32, seed_stripes: 0, ..Default::default() };
-        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
-        sleep(5 * SECOND).await;
-        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
-        let all = retire_the_founders(&cluster).await;
-        join_all(all[..8].iter().map(|it| cluster.order(Order::Revoke(it.id())))).await;
-        all[9].restart();
-        sleep(cluster.plan.grace).await;
-        assert_eq!(look_up(&cluster, &feed, all[9]).await, Ok(()));
-        assert_eq!(all[9].metric("feeds"), 1.0);
-    });
 }
 
 /// Founders that have run for a while, a feed on them, and `newcomers` servers that are switched off.
-async fn found(world: &World, newcomers: usize) -> (Cluster, FeedSecret) {
-    let plan = ClusterSpec { newcomers, slots: 32, seed_stripes: 0, ..Default::default() };
-    let (cluster, feed) = (Cluster::start(world, plan), new_feed(world, "Lantern"));
-    cluster.servers[12..].iter().for_each(SimServer::kill);
+async fn found(world: &World, newcomers: usize) -> (Cluster, Watched) {
+    found_with(world, 12, newcomers).await
+}
+
+async fn found_with(world: &World, servers: usize, newcomers: usize) -> (Cluster, Watched) {
+    let plan = ClusterSpec { servers, newcomers, slots: 32, seed_stripes: 0, ..Default::default() };
+    let (cluster, mut feed) = (Cluster::start(world, plan), Watched::new(world));
+    cluster.servers[servers..].iter().for_each(SimServer::kill);
     sleep(5 * SECOND).await;
-    through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+    feed.post(&cluster, &cluster.servers[2]).await;
     (cluster, feed)
 }
 
@@ -294,160 +83,228 @@ async fn admit(cluster: &Cluster, members: impl IntoIterator<Item = Member>) {
 
 async fn switch_on(cluster: &Cluster, newcomers: &[&SimServer]) {
     admit(cluster, newcomers.iter().map(|it| it.member)).await;
-    newcomers.iter().for_each(|it| it.restart());
+    restart(newcomers);
     sleep(5 * cluster.plan.grace).await;
+}
+
+fn kill(servers: &[&SimServer]) {
+    servers.iter().for_each(|it| it.kill());
+}
+
+fn restart(servers: &[&SimServer]) {
+    servers.iter().for_each(|it| it.restart());
 }
 
 fn as_guard(server: &SimServer) -> Member {
     Member { house: House::Guard, ..server.member }
 }
 
-/// Waits until the stewards have dropped all servers but `left`, however many are missing.
-async fn wait_for_drops(watcher: &SimServer, left: usize) {
-    wait_for("the drops", 1200 * SECOND, || watcher.directory().current().len() == left).await;
+/// Waits until the stewards have dropped all servers that are off, however many those are.
+async fn wait_for_drops(cluster: &Cluster, watcher: &SimServer) {
+    let is_done =
+        || watcher.directory().current().members().all(|it| cluster.server(&it.id()).is_running());
+    wait_for("the drops", 1200 * SECOND, is_done).await;
     sleep(90 * SECOND).await;
 }
 
+/// No notice passes between `side` and the other servers, except in votes.
+fn keep_notices_from(world: &World, side: &[&SimServer]) -> Tap {
+    let side = Vec::from_iter(side.iter().map(|it| it.machine.id()));
+    world.tap(move |packet| {
+        let spreads = packet.call_kind().is_some_and(|it| (Tell::KIND..=Pull::KIND).contains(&it));
+        if spreads && side.contains(&packet.from) != side.contains(&packet.to) {
+            (packet.reset, packet.bytes) = (true, Vec::new());
+        }
+    })
+}
+
 #[test]
-fn a_server_that_takes_its_retirement_back_is_not_revoked_when_it_fails() {
-    World::run(8, async |world| {
-        let (cluster, _) = found(&world, 0).await;
+fn holders_that_come_back_together_as_the_others_fail_erase_nothing() {
+    World::run(2, async |world| {
+        let (cluster, mut feed) = found_with(&world, 30, 0).await;
         let all = holders(&cluster);
-        all[..2].iter().for_each(|it| _ = it.with(shelf_server::Server::retire));
-        wait_for("retiring", 9 * SECOND, || all[0].metric("retired") == 1.0).await;
-        all[0].restart();
-        sleep(5 * SECOND).await;
-        all[..2].iter().for_each(|it| it.kill());
+        let (knowing, away) = all.split_at(11);
+        kill(away);
+        wait_for_drops(&cluster, knowing[0]).await;
+        feed.post(&cluster, knowing[0]).await;
+        kill(knowing);
+        restart(away);
+        wait_for_drops(&cluster, away[0]).await;
+        feed.post(&cluster, away[0]).await;
+        restart(&knowing[..2]);
+        feed.assert_kept(&cluster).await;
+    });
+}
+
+/// The stewards stop after dropping seven, so that the nine are a quorum of those who are left.
+#[test]
+fn holders_that_were_cut_off_overrule_nothing_once_most_who_know_better_have_gone() {
+    World::run(4, async |world| {
+        let ((cluster, _), mut feed) = (found_with(&world, 30, 0).await, Watched::new(&world));
+        let all = holders(&cluster);
+        let (knowing, away) = all.split_at(11);
+        let cut = keep_notices_from(&world, away);
+        feed.post(&cluster, knowing[0]).await;
+        kill(&knowing[2..9]);
         sleep(3 * cluster.plan.grace).await;
-        let standing = |it: &SimServer| all[2].directory().current().standing(&it.id());
-        assert_eq!([standing(all[0]), standing(all[1])], [Standing::Silent, Standing::Stranger]);
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
+        assert_eq!(away[0].directory().current().len(), 23);
+        feed.post(&cluster, away[0]).await;
+        drop(cut);
+        feed.assert_kept(&cluster).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "B250:")]
-fn known_bug_b250_a_retired_holder_is_revoked_although_the_stewards_restart() {
-    World::run(8, async |world| {
-        let (cluster, _) = found(&world, 0).await;
-        let all = holders(&cluster);
-        all[0].with(shelf_server::Server::retire);
-        wait_for("retiring", 9 * SECOND, || all[0].metric("retired") == 1.0).await;
-        all[0].kill();
-        cluster.stewards.iter().for_each(|it| it.restart());
-        sleep(3 * cluster.plan.grace).await;
-        let standing = all[1].directory().current().standing(&all[0].id());
-        assert_eq!(standing, Standing::Stranger, "B250: they have forgotten its farewell");
+fn a_feed_outlasts_making_guards_of_all_its_holders_at_once() {
+    World::run(3, async |world| {
+        let (cluster, mut feed) = found(&world, 12).await;
+        let (founders, newcomers) = cluster.servers.split_at(12);
+        admit(&cluster, newcomers.iter().map(|it| it.member).chain(founders.iter().map(as_guard)))
+            .await;
+        sleep(2 * SECOND).await;
+        founders[..6].iter().chain(newcomers).for_each(SimServer::restart);
+        feed.assert_kept(&cluster).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "B252:")]
-fn known_bug_b252_the_eldest_holders_wait_for_the_rest_when_all_their_disks_are_lost() {
+fn a_feed_outlasts_former_holders_among_many_guards_however_long_they_stay_away() {
+    for (seed, are_dropped) in [(5, false), (11, true)] {
+        World::run(seed, async |world| {
+            let (cluster, mut feed) = found(&world, 24).await;
+            let (guards, newcomers) = cluster.servers.split_at(24);
+            let former = &holders(&cluster)[..8];
+            kill(former);
+            admit(
+                &cluster,
+                guards.iter().map(as_guard).chain(newcomers.iter().map(|it| it.member)),
+            )
+            .await;
+            sleep(2 * SECOND).await;
+            cluster.servers[12..].iter().for_each(SimServer::restart);
+            sleep(13 * SECOND).await;
+            if are_dropped {
+                wait_for_drops(&cluster, &newcomers[2]).await;
+            }
+            feed.post(&cluster, &newcomers[2]).await;
+            restart(former);
+            feed.assert_kept(&cluster).await;
+        });
+    }
+}
+
+#[test]
+fn it_does_so_even_if_those_are_not_among_the_eldest_servers() {
+    World::run(15, async |world| {
+        let ((cluster, _), mut feed) = (found(&world, 60).await, Watched::new(&world));
+        let (guards, rest) = cluster.servers.split_at(48);
+        let (former, newcomers) = rest.split_at(12);
+        admit(&cluster, guards.iter().map(as_guard).chain(former.iter().map(|it| it.member))).await;
+        cluster.servers[12..60].iter().for_each(SimServer::restart);
+        sleep(3 * cluster.plan.grace).await;
+        feed.post(&cluster, &former[2]).await;
+        former.iter().for_each(SimServer::kill);
+        admit(&cluster, former.iter().map(as_guard).chain(newcomers.iter().map(|it| it.member)))
+            .await;
+        newcomers.iter().for_each(SimServer::restart);
+        wait_for_drops(&cluster, &newcomers[2]).await;
+        feed.post(&cluster, &newcomers[2]).await;
+        former.iter().for_each(SimServer::restart);
+        feed.assert_kept(&cluster).await;
+    });
+}
+
+/// Three of eight holders miss a post, and come back as the other five fail. Four more are admitted.
+#[test]
+fn newcomers_that_stand_in_for_the_holders_that_know_better_erase_nothing() {
+    for (seed, is_new_feed, restarts) in [(6, false, false), (6, true, false), (10, true, true)] {
+        World::run(seed, async |world| {
+            let (cluster, known) = found(&world, 6).await;
+            let mut feed = if is_new_feed { Watched::new(&world) } else { known };
+            let all = holders(&cluster);
+            kill(&all[5..8]);
+            sleep(3 * cluster.plan.grace).await;
+            feed.post(&cluster, all[1]).await;
+            kill(&all[..5]);
+            restart(&all[5..8]);
+            switch_on(&cluster, &all[8..]).await;
+            restart(if restarts { &all[5..] } else { &[] });
+            wait_for_drops(&cluster, all[5]).await;
+            feed.post(&cluster, all[5]).await;
+            restart(&all[..1]);
+            feed.assert_kept(&cluster).await;
+        });
+    }
+}
+
+/// Each takes newcomers and a post. They share one holder at most, which in B346 is stopped before it
+/// has heard from any other.
+#[test]
+fn two_groups_that_take_over_from_the_founders_in_a_row_erase_nothing() {
+    // The founders that run in each, the newcomers in each, and whether the shared one is deaf.
+    let b346 = (29, [3..8, 0..4], [4, 10], true);
+    let cases = [b346, (25, [3..8, 0..4], [4, 10], false), (18, [0..4, 4..8], [2, 4], false)];
+    for (seed, [first, second], [early, late], is_deaf) in cases {
+        World::run(seed, async |world| {
+            let (cluster, mut feed) = found(&world, 21).await;
+            let all = holders(&cluster);
+            let deaf = is_deaf.then(|| keep_notices_from(&world, &all[3..4]));
+            for (founders, newcomers) in
+                [(first, 8..8 + early), (second, 8 + early..8 + early + late)]
+            {
+                kill(&all);
+                restart(&all[founders]);
+                switch_on(&cluster, &all[newcomers.clone()]).await;
+                wait_for_drops(&cluster, all[newcomers.start]).await;
+                feed.post(&cluster, all[newcomers.start]).await;
+            }
+            drop(deaf);
+            restart(&all[..8 + early]);
+            feed.assert_kept(&cluster).await;
+        });
+    }
+}
+
+/// B252.
+#[test]
+fn a_feed_outlasts_the_loss_of_the_eldest_holders_disks_while_the_rest_are_down() {
     World::run(17, async |world| {
-        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
-        sleep(5 * SECOND).await;
-        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        let (cluster, mut feed) = found_with(&world, 30, 0).await;
         let all = holders(&cluster);
-        all.iter().for_each(|it| it.kill());
+        kill(&all);
         all[..12].iter().for_each(|it| it.wipe());
-        all[..12].iter().for_each(|it| it.restart());
-        sleep(3 * cluster.plan.grace).await;
-        let answer = look_up(&cluster, &feed, all[0]).await;
-        assert_eq!(answer, Err(Refusal::Busy), "B252: they take the network for a new one");
+        restart(&all[..12]);
+        wait_for_drops(&cluster, all[0]).await;
+        feed.post(&cluster, all[0]).await;
+        assert!(!feed.confirmed[1].includes(&feed.confirmed[0]));
+        restart(&all[12..]);
+        feed.assert_kept(&cluster).await;
     });
 }
 
 #[test]
 fn growth_stops_no_feed_although_more_newcomers_are_off_than_there_were_holders() {
     World::run(9, async |world| {
-        let (cluster, feed) = found(&world, 30).await;
+        let (cluster, mut feed) = found(&world, 30).await;
         let all = holders(&cluster);
         admit(&cluster, all[8..].iter().map(|it| it.member)).await;
         sleep(2 * SECOND).await;
-        all[17..].iter().for_each(|it| it.restart());
-        wait_for_drops(all[1], 23).await;
-        for server in &all[17..] {
-            assert_eq!(look_up(&cluster, &feed, server).await, Ok(()));
-        }
-        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        restart(&all[17..]);
+        wait_for_drops(&cluster, all[1]).await;
+        feed.assert_kept(&cluster).await;
     });
 }
 
-#[test]
-fn newcomers_that_restart_still_do_not_stand_in_for_the_holders_that_know_better() {
-    World::run(10, async |world| {
-        let (cluster, _) = found(&world, 6).await;
-        let feed = new_feed(&world, "Other");
-        let all = replace_those_who_know(&cluster, &feed).await;
-        all[5..].iter().for_each(|it| it.restart());
-        wait_for_drops(all[5], 11).await;
-        for server in &all[5..] {
-            assert_eq!(look_up(&cluster, &feed, server).await, Err(Refusal::Busy));
-        }
-        // Giving the others up for good ends the wait.
-        join_all(all[..5].iter().map(|it| cluster.order(Order::Revoke(it.id())))).await;
-        sleep(3 * cluster.plan.grace).await;
-        assert_eq!(look_up(&cluster, &feed, all[5]).await, Ok(()));
-    });
-}
-
-#[test]
-fn a_feed_outlasts_former_holders_that_stay_away_until_they_are_dropped() {
-    World::run(11, async |world| {
-        let (cluster, feed) = found(&world, 24).await;
-        let (founders, newcomers) = cluster.servers.split_at(12);
-        let (guards, newcomers) = newcomers.split_at(12);
-        let former = &holders(&cluster)[..8];
-        former.iter().for_each(|it| it.kill());
-        admit(&cluster, founders.iter().chain(guards).map(as_guard)).await;
-        admit(&cluster, newcomers.iter().map(|it| it.member)).await;
-        sleep(2 * SECOND).await;
-        cluster.servers[12..].iter().for_each(SimServer::restart);
-        wait_for_drops(&newcomers[2], 28).await;
-        assert_eq!(look_up(&cluster, &feed, &newcomers[2]).await, Err(Refusal::Busy));
-        former.iter().for_each(|it| it.restart());
-        sleep(3 * cluster.plan.grace).await;
-        let outcome = through(&cluster, &feed, &newcomers[2]).put(|_| claim(1)).await;
-        assert_eq!(outcome, Ok(Outcome::Refused));
-    });
-}
-
-#[test]
-fn it_does_so_even_if_those_are_not_among_the_eldest_servers() {
-    World::run(15, async |world| {
-        let (cluster, _) = found(&world, 60).await;
-        let (guards, rest) = cluster.servers.split_at(48);
-        let (former, newcomers) = rest.split_at(12);
-        admit(&cluster, guards.iter().map(as_guard)).await;
-        admit(&cluster, former.iter().map(|it| it.member)).await;
-        cluster.servers[12..60].iter().for_each(SimServer::restart);
-        sleep(3 * cluster.plan.grace).await;
-        let feed = new_feed(&world, "Other");
-        through(&cluster, &feed, &former[2]).overwrite(&Pointer::default()).await;
-        former.iter().for_each(SimServer::kill);
-        admit(&cluster, former.iter().map(as_guard).chain(newcomers.iter().map(|it| it.member)))
-            .await;
-        newcomers.iter().for_each(SimServer::restart);
-        wait_for_drops(&newcomers[2], 60).await;
-        assert_eq!(look_up(&cluster, &feed, &newcomers[2]).await, Err(Refusal::Busy));
-        former.iter().for_each(SimServer::restart);
-        wait_for("the feed", 60 * SECOND, || newcomers[2].metric("feeds") == 2.0).await;
-    });
-}
-
-/// Only some of its holders are named as the keepers.
 #[test]
 fn a_large_fleet_answers_again_after_a_power_cut_that_takes_a_fifth() {
     World::run(16, async |world| {
-        let plan = ClusterSpec { servers: 210, slots: 32, seed_stripes: 0, ..Default::default() };
-        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
-        sleep(5 * SECOND).await;
-        through(&cluster, &feed, &cluster.servers[2]).overwrite(&Pointer::default()).await;
+        let (cluster, feed) = found_with(&world, 210, 0).await;
         cluster.servers.iter().for_each(SimServer::lose_power);
         cluster.servers[42..].iter().for_each(SimServer::restart);
         sleep(20 * SECOND).await;
         for server in &holders(&cluster)[28..] {
-            assert_eq!(look_up(&cluster, &feed, server).await, Ok(()));
+            assert_eq!(look_up(server, &feed.feed).await.unwrap(), feed.confirmed);
         }
     });
 }
@@ -455,7 +312,7 @@ fn a_large_fleet_answers_again_after_a_power_cut_that_takes_a_fifth() {
 #[test]
 fn guards_that_are_made_holders_again_learn_what_was_posted_meanwhile() {
     World::run(12, async |world| {
-        let (cluster, _) = found(&world, 12).await;
+        let (cluster, mut feed) = found(&world, 12).await;
         let (founders, newcomers) = cluster.servers.split_at(12);
         let swap = async |holders: &[SimServer], guards: &[SimServer]| {
             admit(&cluster, holders.iter().map(|it| it.member).chain(guards.iter().map(as_guard)))
@@ -464,79 +321,75 @@ fn guards_that_are_made_holders_again_learn_what_was_posted_meanwhile() {
         swap(newcomers, founders).await;
         newcomers.iter().for_each(SimServer::restart);
         sleep(3 * cluster.plan.grace).await;
-        let feed = new_feed(&world, "Other");
-        through(&cluster, &feed, &newcomers[2]).overwrite(&Pointer::default()).await;
+        feed.post(&cluster, &newcomers[2]).await;
         // So that no holder can compare with another between two steps of the change.
         cluster.servers.iter().for_each(SimServer::kill);
         swap(founders, newcomers).await;
         sleep(2 * SECOND).await;
         cluster.servers.iter().for_each(SimServer::restart);
-        sleep(3 * cluster.plan.grace).await;
-        assert!(holders(&cluster)[..8].iter().all(|it| it.metric("feeds") == 2.0));
+        feed.assert_kept(&cluster).await;
     });
 }
 
-/// No steward drops anyone, and nobody restarts. Nine of the acceptors have not heard of a notice.
+/// B210. No steward drops anyone, and nobody restarts. Nine of the seats have not heard of a notice.
 #[test]
-fn a_quorum_of_acceptors_that_has_missed_a_post_does_not_let_the_next_overrule_it() {
+fn a_quorum_of_seats_that_has_missed_a_post_does_not_let_the_next_overrule_it() {
     World::run(13, async |world| {
-        let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
-        sleep(5 * SECOND).await;
+        let ((cluster, _), mut feed) = (found_with(&world, 30, 0).await, Watched::new(&world));
         cluster.stewards.iter().for_each(|it| it.machine.kill());
-        let seats = acceptors(&cluster.servers[2].directory().current(), feed.address().id());
+        let seats = seats(&cluster.servers[2].directory().current(), feed.feed.address().id());
         let mut all = holders(&cluster);
         all.sort_by_key(|it| !seats.include(&it.id()));
-        let (away, failing, others) = (&all[..9], &all[9..15], &all[15..]);
-        let side = Vec::from_iter(away.iter().map(|it| it.machine.id()));
-        let cut = world.tap(move |packet| {
-            if side.contains(&packet.from) != side.contains(&packet.to) {
-                (packet.reset, packet.bytes) = (true, Vec::new());
-            }
-        });
-        let notice = feed.notice(Ballot { round: 5, draw: [0; 8] }, 0, None, &Pointer::default());
-        let stamp = cluster.pass.stamp(&shelf_net::notices::subject(&notice));
-        let (peers, tell) =
-            (Peers::new(all[9].machine.host(), all[9].id()), Tell(vec![Stamped { notice, stamp }]));
+        let (away, failing) = (&all[..9], &all[9..15]);
+        let cut = keep_notices_from(&world, away);
+        let missed = feed.feed.notice(&[], 5, &Pointer::default(), None);
         for server in &all[10..] {
-            peers.call(&server.member.contact, &tell, 5 * SECOND).await.unwrap();
+            tell(all[9], server, &cluster.pass, &missed).await;
         }
-        failing.iter().for_each(|it| it.kill());
-        let courier = away.iter().find(|it| it.member.house == House::Courier).unwrap();
-        let hand = through(&cluster, &feed, courier);
-        assert_eq!(hand.put(|_| claim(1)).await, Err(Refusal::Unreachable));
+        kill(failing);
+        // Only the sample can tell the poster.
+        assert_eq!(
+            ByHand::through(&cluster, &feed.feed, away[0]).look().await,
+            Ok(vec![missed.clone()])
+        );
+        feed.confirmed.push(missed);
         drop(cut);
-        // Only the next proposal can bring the notice to the nine.
-        let _no_comparing = world.tap(|packet| {
-            if packet.call_kind() == Some(Summary::KIND) {
-                (packet.reset, packet.bytes) = (true, Vec::new());
-            }
-        });
-        assert!(others.iter().all(|it| it.metric("feeds") == 1.0));
-        assert_eq!(hand.put(|_| claim(2)).await, Ok(Outcome::Refused));
+        feed.assert_kept(&cluster).await;
     });
 }
 
-/// The guards are kept from hearing of a change, so that the poster's roster stays old.
+/// The guards are kept from hearing of a change, so that the poster's roster stays old. After much
+/// growth, too few of the seats that it knows are asked.
 #[test]
-fn a_poster_whose_roster_is_slow_to_come_waits_for_it() {
-    World::run(14, async |world| {
-        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
-        let reporter = User::reporter(&cluster, Lane::Desk).await;
-        let key = reporter.publish(&world, 1000).await;
-        let guards = Vec::from_iter(cluster.house(House::Guard).map(|it| it.machine.id()));
-        let cut = world.tap(move |packet| {
-            let is_of_guard = guards.contains(&packet.from) || guards.contains(&packet.to);
-            if is_of_guard && packet.purpose == Some(Purpose::Calls) {
-                (packet.reset, packet.bytes) = (true, Vec::new());
+fn a_poster_whose_roster_is_slow_to_come_waits_for_it_if_it_must() {
+    for newcomers in [0, 60] {
+        World::run(14, async |world| {
+            let plan = ClusterSpec { newcomers, slots: 300, ..Default::default() };
+            let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+            let reporter = User::reporter(&cluster, Lane::Desk).await;
+            let key = reporter.publish(&world, 1000).await;
+            if newcomers > 0 {
+                reporter.post(&feed, "Story", &key).await;
             }
+            let guards = Vec::from_iter(cluster.house(House::Guard).map(|it| it.machine.id()));
+            let cut = world.tap(move |packet| {
+                let is_of_guard = guards.contains(&packet.from) || guards.contains(&packet.to);
+                if is_of_guard && packet.purpose == Some(Purpose::Calls) {
+                    (packet.reset, packet.bytes) = (true, Vec::new());
+                }
+            });
+            assert_eq!(cluster.order(Order::Revoke(cluster.servers[1].id())).await, 3);
+            let middles = Vec::from_iter(cluster.house(House::Middle).skip(4));
+            if newcomers > 0 {
+                switch_on(&cluster, &middles).await;
+            }
+            let heal = async {
+                sleep(300 * SECOND).await;
+                assert_eq!(reporter.client.carrier().directory().current().len(), 12);
+                drop(cut);
+            };
+            let (posted, ()) = futures::join!(reporter.post(&feed, "Story", &key), heal);
+            assert_eq!(posted.number, 1);
         });
-        assert_eq!(cluster.order(Order::Revoke(cluster.servers[1].id())).await, 3);
-        let heal = async {
-            sleep(300 * SECOND).await;
-            assert_eq!(reporter.client.carrier().directory().current().len(), 12);
-            drop(cut);
-        };
-        let (posted, ()) = futures::join!(reporter.post(&feed, "Story", &key), heal);
-        assert_eq!(posted.number, 1);
-    });
+    }
 }

@@ -11,7 +11,7 @@ use shelf_net::{
     errand::Errand,
     lane::Lane,
     notices::{Editions, FeedErrand},
-    proposals::{PostErrand, acceptors},
+    proposals::{PostErrand, seats},
     roster::House,
     rpc::Call,
 };
@@ -59,8 +59,8 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
 
     let guard = || cluster.server(&reporter.client.carrier().paths()[0][0]).machine.id();
     // A courier's call to itself would pass no tap.
-    let seats = acceptors(&reporter.client.carrier().directory().current(), feed.address().id());
-    let acceptor = seats.members().iter().find(|it| it.house == House::Middle).unwrap();
+    let seats = seats(&reporter.client.carrier().directory().current(), feed.address().id());
+    let acceptor = seats.0.iter().find(|it| it.house == House::Middle).unwrap();
     let (spying, acceptor) = (guard(), cluster.server(&acceptor.id()).machine.id());
     let (suspect, schedule, start) =
         (reporter.client.machine.id(), rng.random::<u64>(), reporter.now() - world.elapsed());

@@ -6,25 +6,25 @@ use futures::{FutureExt, future::join_all};
 use shelf_client::{PublishError, feeds::PostError};
 use shelf_format::{
     Pass,
-    feed::{Ballot, Link, Notice, Pointer},
+    feed::{Link, Notice, Pointer},
 };
 use shelf_net::{
     checklist::{Checklist, part_of},
     errand::{Errand, Refusal},
     lane::Lane,
-    notices::{FeedErrand, News, Since, subject},
+    notices::{FeedErrand, News, Since},
     proposals::{Outcome, PEEK, PostErrand, Step},
     roster::House,
     rpc::Call,
     wire,
 };
-use shelf_server::notices::{Propose, Stamped, Tell};
+use shelf_server::notices::Propose;
 use shelf_sim::{Cluster, ClusterSpec, World};
 use tokio::time::sleep;
 
 use super::{
     SECOND, User,
-    by_hand::{ByHand, claim},
+    by_hand::{ByHand, announce, claim, tell},
     new_feed, post, start, wait_for,
 };
 
@@ -141,9 +141,9 @@ fn no_client_is_shown_a_notice_before_its_edition_and_no_guard_hears_of_it() {
                 ask(FeedErrand::Checklist(part_of(id))),
                 ask(FeedErrand::Propose(PostErrand::Peek(feed.author(PEEK)))),
             );
-            let newest = wire::decode::<Option<Notice>>(&newest).unwrap().unwrap();
+            let newest = wire::decode::<Vec<Notice>>(&newest).unwrap().remove(0);
             [
-                wire::decode::<Option<Notice>>(&found).unwrap().is_some(),
+                !wire::decode::<Vec<Notice>>(&found).unwrap().is_empty(),
                 !wire::decode::<News>(&news).unwrap().notices.is_empty(),
                 wire::decode::<Checklist>(&list).unwrap().contains(&newest.digest()),
             ]
@@ -163,21 +163,6 @@ fn no_client_is_shown_a_notice_before_its_edition_and_no_guard_hears_of_it() {
 }
 
 #[test]
-fn a_network_that_has_not_switched_over_says_so() {
-    World::run(2, async |world| {
-        let cluster =
-            Cluster::start(&world, ClusterSpec { switched_over: false, ..ClusterSpec::default() });
-        cluster.stewards.iter().for_each(|steward| steward.machine.kill());
-        let (reporter, feed) =
-            (User::reporter(&cluster, Lane::Desk).await, new_feed(&world, "Lantern"));
-        let key = reporter.publish(&world, 1000).await;
-        let refused = reporter.feeds.post(&feed, post("Early", &key)).await;
-        assert!(matches!(refused, Err(PostError::NotSwitchedOver(_))), "{refused:?}");
-        assert_eq!(ByHand::new(&cluster, &feed).put(|_| claim(1)).await, Err(Refusal::Busy));
-    });
-}
-
-#[test]
 fn a_notice_needs_a_pass_the_feeds_signature_and_a_coming_edition() {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
@@ -186,38 +171,32 @@ fn a_notice_needs_a_pass_the_feeds_signature_and_a_coming_edition() {
         let refused = reader.feeds.post(&feed, post("No pass", &key)).await;
         assert!(matches!(refused, Err(PostError::Publish(PublishError::NoPass))));
 
-        let (hand, ballot) = (ByHand::new(&cluster, &feed), Ballot { round: 1, draw: [0; 8] });
-        let notice = |edition| feed.notice(ballot, edition, None, &Pointer::default());
+        let hand = ByHand::new(&cluster, &feed);
+        let notice = |edition| feed.notice(&[], edition, &Pointer::default(), None);
         let altered = |edition| {
             let mut notice = notice(edition);
-            notice.ballot.round = 2;
+            notice.round += 1;
             notice
         };
-        let step = |notice| Step::Announce { notice, after: None, poster: [0; 16] };
-        let strangers = ByHand { pass: &stranger, ..hand.clone() };
-        assert_eq!(strangers.put(|edition| step(notice(edition))).await, Err(Refusal::BadPass));
-        assert_eq!(hand.put(|edition| step(altered(edition))).await, Err(Refusal::Malformed));
+        let mut strangers = hand.clone();
+        strangers.pass = &stranger;
+        assert_eq!(strangers.put(|edition| announce(notice(edition))).await, Err(Refusal::BadPass));
+        assert_eq!(hand.put(|edition| announce(altered(edition))).await, Err(Refusal::Malformed));
 
         // Nor can a holder bring one in by itself.
         let edition = hand.editions.next(hand.now().as_secs());
-        let offers = [(&stranger, notice(edition)), (&cluster.pass, altered(edition))];
-        let tell = Tell(
-            offers
-                .map(|(pass, notice)| Stamped { stamp: pass.stamp(&subject(&notice)), notice })
-                .into(),
-        );
-        let (rogue, victim) = (&cluster.servers[1], &cluster.servers[2]);
-        let peers = shelf_net::rpc::Peers::new(rogue.machine.host(), rogue.id());
-        peers.call(&victim.member.contact, &tell, 5 * SECOND).await.unwrap();
-        assert_eq!(hand.put(|edition| step(notice(edition))).await, Ok(Outcome::Refused));
-        assert_eq!(cluster.metric("feeds"), 0.0);
-
-        assert_eq!(hand.put(|_| claim(1)).await, Ok(Outcome::Agreed));
+        for (pass, notice) in [(&stranger, notice(edition)), (&cluster.pass, altered(edition))] {
+            tell(&cluster.servers[1], &cluster.servers[2], pass, &notice).await;
+        }
         for shift in [-40, 1, 20, 3600] {
-            let untimely = |edition: u64| step(notice(edition.saturating_add_signed(shift)));
+            let untimely = |edition: u64| announce(notice(edition.saturating_add_signed(shift)));
             assert_eq!(hand.put(untimely).await, Ok(Outcome::Refused));
         }
-        assert_eq!(hand.put(|edition| step(notice(edition))).await, Ok(Outcome::Agreed));
+        assert_eq!(cluster.metric("feeds"), 0.0);
+        assert_eq!(hand.put(|edition| announce(notice(edition))).await, Ok(Outcome::Agreed));
+        // The next must name that one.
+        sleep(cluster.plan.grace).await;
+        assert_eq!(hand.put(|edition| announce(notice(edition))).await, Ok(Outcome::Refused));
     });
 }
 
@@ -259,7 +238,7 @@ fn a_flood_of_proposals_holds_up_no_read() {
         cluster.servers.iter().for_each(|server| server.machine.set_job_time(SECOND / 50));
         let hand = ByHand::new(&cluster, &feed);
         let (moment, courier) = (hand.next_moment(), &hand.courier);
-        let flood = join_all((0..800).map(|round| hand.put(move |_| claim(round))));
+        let flood = join_all((0..800).map(|_| hand.put(claim)));
         let read = async {
             sleep(Duration::from_secs(moment) - hand.now() + SECOND / 2).await;
             let (stripes, started) = (&cluster.seed_stripes[..3], world.elapsed());
@@ -282,28 +261,17 @@ fn a_full_board_refuses_new_feeds_and_known_ones_go_on() {
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
         let key = reporter.publish(&world, 1000).await;
         reporter.post(&known, "First", &key).await;
-        let courier = cluster.courier();
-        let junk = async |closes: bool| {
+        let junk = async || {
             let junk = new_feed(&world, "Junk");
-            let ballot = Ballot { round: 1, draw: [0; 8] };
-            let closing =
-                |edition| Step::Close(junk.notice(ballot, edition, Some(0), &Pointer::default()));
-            let step = |edition| if closes { closing(edition) } else { claim(1) };
-            ByHand { courier: courier.clone(), ..ByHand::new(&cluster, &junk) }.put(step).await
+            let closing = |edition| Step::Close(junk.closing(edition, 0, &Pointer::default()));
+            ByHand::through(&cluster, &junk, &cluster.servers[2]).put(closing).await
         };
-        // A claim is the smallest record, so those take the last of the room.
-        for closes in [true, false] {
-            let mut batches = 0;
-            loop {
-                let outcomes = join_all((0..64).map(|_| junk(closes))).await;
-                if outcomes.iter().all(|it| *it == Ok(Outcome::Full)) {
-                    break;
-                }
-                batches += 1;
-                assert!(batches < 20, "{outcomes:?}");
-            }
-            assert!(cluster.servers[1].metric("feeds") > 500.0);
+        let mut batches = 0;
+        while join_all((0..64).map(|_| junk())).await.iter().any(|it| *it != Ok(Outcome::Full)) {
+            batches += 1;
+            assert!(batches < 20);
         }
+        assert!(cluster.servers[1].metric("feeds") > 500.0);
         let late = reporter.feeds.post(&new_feed(&world, "Late"), post("First", &key)).await;
         assert!(matches!(late, Err(PostError::Full)), "{late:?}");
         assert_eq!(reporter.post(&known, "Second", &key).await.number, 2);

@@ -1,23 +1,21 @@
 //! A printed number means that followers get what was just posted, once.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use shelf_client::feeds::Post;
+use shelf_client::feeds::{Post, PostError};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
-    notices::{FeedErrand, subject},
+    notices::FeedErrand,
     proposals::PostErrand,
     roster::House,
-    rpc::Peers,
 };
-use shelf_server::notices::{Stamped, Tell};
 use shelf_sim::{Cluster, World};
 use tokio::time::{Instant, sleep};
 
-use super::{SECOND, User, new_feed, post, start, wait_for};
+use super::{SECOND, User, by_hand::tell, new_feed, post, start, wait_for};
 
 /// Has every courier answer the errands that `refuses` picks with "busy".
 fn refuse(cluster: &Cluster, refuses: impl Fn(&Errand) -> bool + Clone + Send + Sync + 'static) {
@@ -80,14 +78,14 @@ fn a_correction_that_was_superseded_is_no_repeat() {
 }
 
 #[test]
-fn a_notice_that_was_never_confirmed_cannot_come_back_over_later_posts() {
+fn a_notice_that_was_never_confirmed_comes_back_beside_later_posts_and_hides_none() {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         reporter.post(&feed, "First", &key).await;
 
-        // A courier is cut off with the announcement of a post whose ballot has risen.
+        // A courier is cut off with the announcement of a post.
         let stranded = Arc::new(Mutex::new(None));
         let kept = stranded.clone();
         refuse(&cluster, move |errand| {
@@ -101,7 +99,6 @@ fn a_notice_that_was_never_confirmed_cannot_come_back_over_later_posts() {
         }
         refuse(&cluster, |_| false);
 
-        // The acceptors' promises lapse.
         let servers = cluster.servers.iter().map(|it| &it.machine);
         let stewards = cluster.stewards.iter().map(|it| &it.machine);
         servers.chain(stewards).for_each(|machine| machine.jump_clock(3 * 3600));
@@ -109,16 +106,55 @@ fn a_notice_that_was_never_confirmed_cannot_come_back_over_later_posts() {
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
 
         let notice = stranded.lock().take().unwrap();
-        let tell = Tell(vec![Stamped { stamp: cluster.pass.stamp(&subject(&notice)), notice }]);
-        let from = cluster.house(House::Middle).next().unwrap();
-        let peers = Peers::new(from.machine.host(), from.id());
-        for courier in cluster.house(House::Courier) {
-            peers.call(&courier.member.contact, &tell, 5 * SECOND).await.unwrap();
-        }
+        tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, &notice).await;
         sleep(40 * SECOND).await;
         let reader = User::reader(&cluster).await;
         reader.follow(&feed);
-        wait_for("both entries", 90 * SECOND, || reader.titles().len() == 2).await;
-        assert_eq!(reader.titles(), ["Second", "First"]);
+        let listed = || {
+            BTreeSet::from_iter(
+                reader.feeds.stories().into_iter().map(|it| (it.number, it.title, it.forked)),
+            )
+        };
+        wait_for("the entries", 90 * SECOND, || reader.titles().len() == 3).await;
+        let entry = |number, title: &str, is_forked| (number, title.to_owned(), is_forked);
+        assert_eq!(
+            listed(),
+            [entry(1, "First", false), entry(2, "Second", true), entry(2, "Never confirmed", true)]
+                .into()
+        );
+
+        // Its repeat must not print the number that another post was given.
+        for _ in 0..2 {
+            assert_eq!(reporter.post(&feed, "Never confirmed", &key).await.number, 3);
+        }
+        assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
+        let mended = [
+            entry(1, "First", false),
+            entry(2, "Second", false),
+            entry(3, "Never confirmed", false),
+        ];
+        wait_for("the move", 90 * SECOND, || listed() == mended.clone().into()).await;
+        let newcomer = User::reader(&cluster).await;
+        newcomer.follow(&feed);
+        sleep(90 * SECOND).await;
+        assert_eq!(newcomer.titles(), ["Never confirmed", "Second", "First"]);
+        assert!([reader, newcomer].iter().all(|it| !it.feeds.feeds()[0].forked));
+    });
+}
+
+#[test]
+fn a_repeat_of_an_entry_that_stands_corrected_says_so() {
+    World::run(4, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        let correct = |title, number| Post { replaces: Some(number), ..post(title, &key) };
+        reporter.post(&feed, "Noon", &key).await;
+        reporter.feeds.post(&feed, correct("Midnight", 1)).await.unwrap();
+        let previewed = reporter.feeds.preview_post(&feed, &post("Noon", &key)).await.map(drop);
+        for answer in [previewed, reporter.feeds.post(&feed, post("Noon", &key)).await.map(drop)] {
+            assert!(matches!(answer, Err(PostError::Corrected { number: 1, by: 2 })), "{answer:?}");
+        }
+        assert_eq!(reporter.feeds.post(&feed, correct("Noon", 2)).await.unwrap().number, 3);
     });
 }

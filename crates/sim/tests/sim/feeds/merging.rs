@@ -1,0 +1,137 @@
+//! Branches of a feed, as reporters make them and followers see them (F2).
+
+use std::collections::BTreeSet;
+
+use shelf_client::feeds::Post;
+use shelf_net::errand::Refusal;
+use shelf_sim::{cluster::SimServer, world::Snapshot};
+
+use super::{
+    by_hand::{ByHand, holders, look_up, on_disk},
+    *,
+};
+
+/// Each entry's number and title, and whether it is marked as forked.
+type Listed = BTreeSet<(u64, String, bool)>;
+
+async fn listed_by_newcomer(cluster: &Cluster, feed: &FeedSecret, count: usize) -> Listed {
+    sleep(cluster.plan.grace + SECOND).await;
+    let reader = User::reader(cluster).await;
+    reader.follow(feed);
+    wait_for("every entry", 300 * SECOND, || reader.titles().len() >= count).await;
+    reader.feeds.stories().into_iter().map(|it| (it.number, it.title, it.forked)).collect()
+}
+
+/// Restarts `holders` with these disks of notices, and returns those that they had. Their blocks stay.
+fn swap_disks(holders: &[&SimServer], disks: Vec<Snapshot>) -> Vec<Snapshot> {
+    holders.iter().for_each(|it| it.kill());
+    let old = holders.iter().map(|it| it.notice_disk.snapshot()).collect();
+    holders.iter().zip(disks).for_each(|(it, disk)| it.notice_disk.restore(disk));
+    holders.iter().for_each(|it| it.restart());
+    old
+}
+
+/// Every holder's notices are rolled back, and later half of the lost disks turn up again.
+#[test]
+fn two_branches_longer_than_a_page_are_both_listed_and_numbers_go_on_from_the_longer() {
+    World::run(1, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let (reporter, all) = (User::reporter(&cluster, Lane::Desk).await, holders(&cluster));
+        let (key, mut expected) = (reporter.publish(&world, 1000).await, Listed::new());
+        reporter.post(&feed, "Common", &key).await;
+        let mut disks = Vec::from_iter(all.iter().map(|it| it.notice_disk.snapshot()));
+        for (side, last) in [("Here", 46), ("There", 31)] {
+            for first in (2..=last).step_by(15) {
+                let titles = (first..first + 15).map(|number| (number, format!("{side} {number}")));
+                expected
+                    .extend(titles.clone().map(|(number, title)| (number, title, number <= 31)));
+                let posts = titles.map(|(_, title)| post(&title, &key)).collect();
+                assert_eq!(reporter.feeds.post_all(&feed, posts).await.unwrap().number, first);
+            }
+            if side == "There" {
+                // It is of the entry that this branch has under that number.
+                let correction = Post { replaces: Some(31), ..post("Right", &key) };
+                reporter.feeds.post(&feed, correction).await.unwrap();
+                expected.retain(|it| it.0 != 32);
+                expected.extend(["Right", "Here 32"].map(|title| (32, title.into(), true)));
+            }
+            disks = swap_disks(if side == "Here" { &all } else { &all[..4] }, disks);
+        }
+        expected.insert((1, "Common".into(), false));
+        assert_eq!(listed_by_newcomer(&cluster, &feed, 77).await, expected);
+
+        assert_eq!(reporter.post(&feed, "Joined", &key).await.number, 47);
+        let later = (48..68).map(|number| post(&number.to_string(), &key));
+        reporter.feeds.post_all(&feed, later.collect()).await.unwrap();
+        assert!(listed_by_newcomer(&cluster, &feed, 98).await.is_superset(&expected));
+        assert_eq!(look_up(all[0], &feed).await.unwrap().len(), 1);
+        reporter.follow(&feed);
+        wait_for("every entry", 300 * SECOND, || reporter.titles().len() == 98).await;
+        let replaced = reporter.feeds.stories().into_iter().filter(|it| it.replaced_by.is_some());
+        assert!(replaced.map(|it| it.title).eq(["There 31"]));
+    });
+}
+
+#[test]
+fn a_post_that_the_feed_has_left_far_behind_stays_with_its_signer_until_the_next_merges_it() {
+    World::run(2, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let (reporter, all) = (User::reporter(&cluster, Lane::Desk).await, holders(&cluster));
+        let key = reporter.publish(&world, 1000).await;
+        let empty = all.iter().map(|it| it.notice_disk.snapshot()).collect();
+        reporter.post(&feed, "Lost", &key).await;
+        let mut signed = swap_disks(&all, empty);
+        sleep(cluster.plan.grace).await;
+        assert_eq!(reporter.post(&feed, "Afresh", &key).await.number, 1);
+        let hand = ByHand::new(&cluster, &feed);
+        let pointer = hand.look().await.unwrap()[0].open(&feed.address()).unwrap();
+        for _ in 0..40 {
+            hand.overwrite(&pointer).await;
+        }
+        signed.truncate(1);
+        swap_disks(&all[..1], signed);
+        // Each start finds all that the disk ever held.
+        for _ in 0..2 {
+            sleep(2 * cluster.plan.grace).await;
+            let held =
+                |it| Vec::from_iter(on_disk(it).into_iter().map(|it| (it.is_head, it.is_pin)));
+            assert_eq!(
+                (held(all[0]), held(all[1])),
+                (vec![(false, true), (true, false)], vec![(true, true)])
+            );
+            all.iter().for_each(|it| it.restart());
+        }
+        assert_eq!(reporter.post(&feed, "Next", &key).await.number, 2);
+        let listed = listed_by_newcomer(&cluster, &feed, 3).await;
+        assert!(listed.into_iter().map(|it| it.1).eq(["Afresh", "Lost", "Next"]));
+        assert_eq!(on_disk(all[0]).len(), 1);
+    });
+}
+
+#[test]
+fn a_follower_lists_the_newest_titles_before_it_has_read_any_page() {
+    World::run(3, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        reporter.post(&feed, "First", &key).await;
+        let second = reporter.feeds.post(&feed, Post { copies: 2, ..post("Second", &key) }).await;
+        reporter.wait_for_edition(second.unwrap()).await;
+        for courier in cluster.house(House::Courier) {
+            courier.set_courier_lie(Some(Arc::new(|honest, errand| match errand {
+                Errand::Read { .. } => async { Err(Refusal::Busy) }.boxed(),
+                errand => async move { honest.answer(errand).await }.boxed(),
+            })));
+        }
+        let reader = User::reader(&cluster).await;
+        reader.follow(&feed);
+        wait_for("the titles", 30 * SECOND, || reader.titles() == ["Second", "First"]).await;
+        let story = reader.feeds.stories().remove(0);
+        assert!(
+            (story.feed == "Lantern") && story.keys == [key] && reader.feeds.feeds()[0].checking
+        );
+        record_errands(&cluster);
+        wait_for("the page", 120 * SECOND, || reader.ready().len() == 2).await;
+        assert_eq!((reader.titles().len(), reader.feeds.stories()[0].keys.len()), (2, 2));
+    });
+}
