@@ -8,6 +8,6 @@
 Proofs use it too. They had read the cache, so a copy that the device had lost could let another server remove its own.
 The cached pages are still dropped, or a new block would be read faster than an old one. Where a filesystem has no `O_DIRECT`, the whole 2 MiB around the read is dropped.
 
-**Shown by** `crates/store/tests/read_back.rs`, which counts `read_bytes` in `/proc/thread-self/io` after reading the whole file as a backup would.
+**Shown by** `crates/store/tests/read_back.rs`, which counts `read_bytes` in `/proc/thread-self/io` after reading the whole file as a backup would. Both tests fail with the old drop and read, and pass with `O_DIRECT` or with the wider drop alone.
 
 **Left.** A device's own cache, and systems other than Linux. A receipt for a block that was already held may still come from the cache; the scrub covers those.

@@ -30,15 +30,19 @@ These were found by reasoning, except where a test is named.
 If every receiver had once failed a write, none was tried again: only moves probed such a disk, and last copies are no moves. 24 blocks stayed at one copy for 30 minutes after the disks were mended. Any offer now serves as the probe.
 My first guess was that the failed writes had used the budget up. They had not, but could, so a copy that is not stored is refunded.
 
+A publish that fitted was told "full" on 3 of 8 seeds, before any write. Its client had just joined, and measured a grown fleet by its old roster. It now waits up to 5 s for a newer one if more holders answer than it knows.
+
 ## Cost
 
 - One operator can have 4 to 8 of its disks stored for each refill, times 4.5. In a fleet of a few operators that is all the room. A receiver's restart renews the budget.
 - A rogue that denies having what it handed over makes honest holders spend their own budgets, up to two copies for one. Their refusals go to fallbacks, and raise the alarms.
+- A decoded block is a last copy too, so its honest holder is charged when it spreads.
 - Any restart makes a holder's unfinished uploads permanent, with three copies. Version 0.5 gave the room back if most other holders still waited for the seal ([K36](k36-permanent-remains.md)).
 
 ## Results
 
 On real processes the same restarts now end with 576 of 576 copies and all 4 files, in 3 runs of 3.
+46 seeded scenarios of restarts during a refill broke no promise.
 After a cancelled publish and a restart, repair sent 140 blocks for 70 copies, and then none.
 Repair with `known.rs` went from 6,039 lines to 5,639, tests included.
 
