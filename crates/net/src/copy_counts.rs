@@ -14,8 +14,7 @@ pub struct CopyCount {
 
 /// One count for each column.
 ///
-/// On the wire the `seen` come first, and the `unknown` follow if there are any. Version 0.4 sends
-/// and reads only the first part.
+/// On the wire the `seen` come first, and the `unknown` follow if there are any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<u8>", into = "Vec<u8>")]
 pub struct CopyCounts(pub [CopyCount; COLUMNS]);
