@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shelf_format::feed::{Entry, Link, PAGE_BYTES_MAX, Page, Pointer};
+use shelf_format::feed::{Entry, Link, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer};
 
 use crate::{Client, FetchError};
 
@@ -88,7 +88,9 @@ impl History {
                 .iter()
                 .any(|(to, it)| it.moved_from.is_some_and(|at| (at..*to).contains(&number)))
         };
-        (from..=self.pointer.last()).all(|it| self.at(it).next().is_some() || is_left(it))
+        let last = self.pointer.last();
+        last.saturating_sub(from) <= (PAGES_MAX * PAGE_ENTRIES_MAX) as u64
+            && (from..=last).all(|it| self.at(it).next().is_some() || is_left(it))
     }
 
     /// Whether entry `number` is a correction that a later one of the same story has replaced.
