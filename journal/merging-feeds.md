@@ -19,6 +19,8 @@ A toy model ran five rules 1,000 times each, with posters that read one holder, 
 
 Version vectors were turned down because they show which machine posted. The model is now a unit test of the real rule, in `notices::holding`.
 
+Eleven bugs were planted, such as "newest wins", dropped pins and signing for what is only in memory. Each failed the tests that are about it.
+
 ## What the model hid
 
 - **The floor needs the ancestors' rounds,** and a name is four bytes. A round beside each name would put the times of a feed's last posts on every disk. So names come in two generations of 16, with one round for the older. That is 16 to 32 names and about 100 bytes, where 64 names took 256.
