@@ -103,11 +103,6 @@ impl Seats {
         Self::among(HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house)), group, count)
     }
 
-    /// The seats as they would be if no server were silent.
-    pub fn of_admitted(roster: &Roster, group: Group, count: usize) -> Self {
-        Self::among(HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house)), group, count)
-    }
-
     /// Of three seats, all must agree. This adds each operator's next holder, so that any one server
     /// can be missing. Two quorums of these, or one of each kind, still share two operators.
     /// `None` unless the holders have three operators, of whom two have a further holder.

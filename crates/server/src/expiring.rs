@@ -30,10 +30,6 @@ impl<K: Hash + Eq, V> Expiring<K, V> {
         self.live().peek(key).map(|(_, value)| value)
     }
 
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.live().peek_mut(key).map(|(_, value)| value)
-    }
-
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.live().pop(key).map(|(_, value)| value)
     }

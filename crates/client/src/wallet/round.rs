@@ -77,21 +77,23 @@ impl<'a> Round<'a> {
         if self.has_majority() && self.issuers.period == self.wallet.period() {
             self.wallet.report(DrawState::Drawing).await;
         }
-        let (own, mut wanted) = (self.own_slots_elsewhere().await, Prospect::Free);
+        let (own, mut has_waited) = (self.own_slots_elsewhere().await, false);
         self.complete_all().await?;
         for places in own {
             self.take(places).await?;
         }
         while self.is_current() {
             let prospects = self.prospects();
-            if let Some(start) = prospects.iter().position(|it| *it == wanted) {
+            let is_wanted =
+                |it: &Prospect| *it == Prospect::Free || has_waited && *it == Prospect::Contested;
+            if let Some(start) = prospects.iter().position(is_wanted) {
                 let most = batch_tokens(self.wallet.carrier.lane());
-                let run = prospects[start..].iter().take(most).take_while(|it| **it == wanted);
+                let run = prospects[start..].iter().take(most).take_while(|it| is_wanted(it));
                 self.take(start as u32..(start + run.count()) as u32).await?;
-            } else if wanted == Prospect::Free && prospects.contains(&Prospect::Contested) {
+            } else if prospects.contains(&Prospect::Contested) {
                 sleep(HEAD_START).await;
                 self.greet(self.answering().collect()).await;
-                wanted = Prospect::Contested;
+                has_waited = true;
             } else {
                 let is_drawn = self.has_majority();
                 self.save(Vec::new(), is_drawn).await?;

@@ -105,7 +105,7 @@ impl Slots {
     /// For whole pieces of a slot that is won, from the place `first`.
     pub fn sign(&self, slot: &Slot, key: KeyId, first: u32, blinded: &[Bytes]) -> Option<Signing> {
         let skipped = first.checked_sub(slot.places.start)? as usize;
-        if skipped % PIECE_TOKENS != 0 || skipped + blinded.len() > slot.places.len() {
+        if !skipped.is_multiple_of(PIECE_TOKENS) || skipped + blinded.len() > slot.places.len() {
             return None;
         }
         let (mut signing, mut pieces) = (Signing::default(), blinded.chunks(PIECE_TOKENS));

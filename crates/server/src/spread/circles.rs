@@ -266,3 +266,45 @@ impl Circle {
         self.is_caught_up
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shelf_net::{identity::Identity, roster::House};
+
+    use super::*;
+
+    /// With how many peers a holder compares at its start, on average.
+    fn partners_among(holders: u16, keepers: Keepers) -> usize {
+        const STARTS: usize = 20;
+        let holder = |n: u16| {
+            let seed = *blake3::hash(&n.to_le_bytes()).as_bytes();
+            let id = ServerId::of(&Identity::from_seed(seed));
+            Member::new(Contact { id, address: ([10, 0, 0, 1], n).into() }, House::Middle, [0; 8])
+        };
+        let mut holders = Vec::from_iter((0..holders).map(holder));
+        holders.sort_by_key(Member::id);
+        let start = |me: &Member| {
+            let mut circles = Circles::new(keepers);
+            circles.update(holders.clone(), &me.id());
+            circles.new_partners().len()
+        };
+        let began = std::time::Instant::now();
+        let sum = holders[..STARTS].iter().map(start).sum::<usize>();
+        println!(
+            "{} holders: {} partners, {:?}",
+            holders.len(),
+            sum / STARTS,
+            began.elapsed() / STARTS as u32
+        );
+        sum / STARTS
+    }
+
+    /// Two thirds of a fleet are holders.
+    #[test]
+    fn a_start_among_3000_servers_takes_no_more_peers_than_among_1000() {
+        for keepers in [Keepers::All, Keepers::Best(24)] {
+            let [small, large] = [667, 2000].map(|it| partners_among(it, keepers));
+            assert!((OPERATORS..=small).contains(&large), "{small} and {large}");
+        }
+    }
+}

@@ -56,13 +56,9 @@ pub(super) async fn now_and_then<S: Set>(set: Arc<S>) {
         sleep(rng.random_range(interval / 2..interval * 3 / 2)).await;
         let peer = spread.circles.lock().peers().choose(&mut rng).copied();
         if let Some(peer) = peer {
-            with(&set, peer).await;
+            compare(&set, peer, &Semaphore::new(1)).await;
         }
     }
-}
-
-pub(super) async fn with<S: Set>(set: &Arc<S>, peer: Member) -> bool {
-    compare(set, peer, &Semaphore::new(1)).await.is_some()
 }
 
 async fn compare<S: Set>(set: &Arc<S>, peer: Member, turns: &Semaphore) -> Option<()> {
@@ -79,7 +75,7 @@ async fn compare<S: Set>(set: &Arc<S>, peer: Member, turns: &Semaphore) -> Optio
         timeout(COPY_TIME_MAX, exchange(set, peer, differing())).await.ok()??;
     }
     spread.circles.lock().note_compared(&peer.id(), &Vec::from_iter(theirs.keys().copied()));
-    (!theirs.is_empty()).then_some(())
+    Some(())
 }
 
 async fn exchange<S: Set>(set: &Arc<S>, peer: Member, mut buckets: VecDeque<Bucket>) -> Option<()> {

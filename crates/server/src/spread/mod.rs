@@ -131,11 +131,6 @@ impl<S: Set> Spread<S> {
     pub fn is_caught_up(&self, bucket: Bucket) -> bool {
         self.circles.lock().is_caught_up(bucket)
     }
-
-    /// Compares all that both keep with `peer`, out of turn. Says whether that ran to its end.
-    pub async fn compare_with(set: &Arc<S>, peer: Member) -> bool {
-        compare::with(set, peer).await
-    }
 }
 
 async fn push<S: Set>(set: Arc<S>) {

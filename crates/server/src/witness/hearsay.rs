@@ -10,41 +10,41 @@ use shelf_net::{
     token::{Period, witness::TokenId},
 };
 
-use super::spent::Entry;
+use super::spent::{Entry, Youth};
 
 /// Far more than wait for their second word during a catch-up.
 /// Past this, whoever has named most loses all.
 const ENTRIES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
-pub(super) struct Hearsay(BTreeMap<Operator, BTreeMap<TokenId, Entry>>);
+pub(super) struct Hearsay(BTreeMap<Operator, BTreeMap<TokenId, Word>>);
+
+/// With its youth, if it was heard while the witness was caught up.
+pub(super) type Word = (Entry, Option<Youth>);
 
 impl Hearsay {
-    /// Notes what `from` says. If another operator has named the token, gives that entry up instead.
-    pub fn hear(&mut self, from: Operator, id: TokenId, entry: Entry) -> Option<Entry> {
+    /// Notes what `from` says. If another operator has named the token, gives that word up instead.
+    pub fn hear(&mut self, from: Operator, id: TokenId, word: Word) -> Option<Word> {
         let mut others = self.0.iter_mut().filter(|(operator, _)| **operator != from);
         let seconded = others.find_map(|(_, named)| named.remove(&id));
         if seconded.is_none() {
-            self.keep(from, id, entry);
+            self.keep(from, id, word);
         }
         seconded
     }
 
-    pub fn keep(&mut self, from: Operator, id: TokenId, entry: Entry) {
-        self.0.entry(from).or_default().insert(id, entry);
+    /// A word that is repeated gets no younger.
+    pub fn keep(&mut self, from: Operator, id: TokenId, (entry, youth): Word) {
+        let kept = self.0.entry(from).or_default().entry(id).or_insert((entry, youth));
+        kept.0 = kept.0.with(entry);
     }
 
-    pub fn names(&self, id: TokenId) -> bool {
-        self.0.values().any(|named| named.contains_key(&id))
-    }
-
-    /// Whether someone says that the token has paid for anything but `entry`.
-    pub fn contradicts(&self, id: TokenId, entry: Entry) -> bool {
-        self.0.values().any(|named| named.get(&id).is_some_and(|it| *it != entry))
+    pub fn words(&self, id: TokenId) -> impl Iterator<Item = Word> {
+        self.0.values().filter_map(move |named| named.get(&id).copied())
     }
 
     pub fn forget_before(&mut self, oldest: Period) {
-        self.0.values_mut().for_each(|named| named.retain(|_, it| it.period >= oldest));
+        self.0.values_mut().for_each(|named| named.retain(|_, it| it.0.period >= oldest));
     }
 
     /// Brings it back within its bound.

@@ -188,10 +188,8 @@ impl Set for SpendRegistry {
         let newest = Period::at(self.node.host.unix_time()).next();
         let merged = self.edit(|spent| {
             for item in items.into_iter().filter(|(_, entry)| entry.period <= newest) {
-                if self.spread.is_caught_up(bucket(item.0)) {
-                    spent.note_if_new(item.0);
-                }
-                spent.hear(from.operator, item, self.room_for_copies);
+                let is_caught_up = self.spread.is_caught_up(bucket(item.0));
+                spent.hear(from.operator, item, is_caught_up, self.room_for_copies);
             }
             spent.trim_hearsay();
         });

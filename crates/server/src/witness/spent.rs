@@ -10,11 +10,12 @@ use shelf_net::{
     token::{Period, Token, witness::TokenId},
     wire,
 };
+use tokio::time::Instant;
 
 use super::hearsay::Hearsay;
 use crate::{expiring::Expiring, spread::Digest};
 
-/// Far more than one holder hears of in a grace period.
+/// Far more than one holder saves in a grace period. One operator alone adds none.
 const YOUNG_MAX: usize = 1 << 17;
 
 /// What one token paid for.
@@ -34,19 +35,21 @@ pub struct SpentTokens {
     forgotten_before: Option<Period>,
     changes: Changes,
     hearsay: Hearsay,
-    young: Expiring<TokenId, Young>,
+    /// Entries that may still be young, with what this witness has signed.
+    young: Expiring<TokenId, (Youth, Option<Entry>)>,
+    youth: Duration,
     /// The directory's. Under another, the seats may have changed.
     pub generation: u64,
 }
 
-/// A token that this witness, while caught up, has lately heard of for the first time.
+/// A token is *young* for a while after a witness that is caught up first hears of it.
 ///
 /// Whoever has signed for it still sits, and objects for itself. So the witness goes only by what
 /// it has signed, or any server that sees a payment could spoil it by pushing a false entry.
 #[derive(Clone, Copy)]
-struct Young {
+pub(super) struct Youth {
     generation: u64,
-    signed: Option<Entry>,
+    until: Instant,
 }
 
 /// What the disk does not know yet.
@@ -65,7 +68,7 @@ impl Entry {
     }
 
     /// If the two disagree either may be a lie, and so the token then pays for nothing.
-    fn with(self, other: Self) -> Self {
+    pub(super) fn with(self, other: Self) -> Self {
         let stripe = self.stripe.filter(|_| self == other);
         Self { period: self.period.max(other.period), stripe }
     }
@@ -78,11 +81,11 @@ impl Changes {
 }
 
 impl SpentTokens {
-    /// A token is [`Young`] for `youth`.
+    /// A token is young for `youth`.
     pub fn new(youth: Duration) -> Self {
         let (entries, digests, forgotten_before, changes, hearsay, generation) = Default::default();
         let young = Expiring::new(YOUNG_MAX, youth);
-        Self { entries, digests, forgotten_before, changes, hearsay, young, generation }
+        Self { entries, digests, forgotten_before, changes, hearsay, young, youth, generation }
     }
 
     pub fn len(&self) -> usize {
@@ -95,13 +98,12 @@ impl SpentTokens {
 
     /// Whether the token has paid for anything but `entry`, or someone says so.
     pub fn contradicts(&mut self, id: TokenId, entry: Entry) -> bool {
-        match self.young.get(&id).filter(|it| it.generation == self.generation) {
-            Some(young) => young.signed.is_some_and(|it| it != entry),
-            None => {
-                self.entries.get(&id).is_some_and(|it| *it != entry)
-                    || self.hearsay.contradicts(id, entry)
-            }
+        if let Some((_, signed)) = self.young.get(&id).copied().filter(|it| self.lasts(Some(it.0)))
+        {
+            return signed.is_some_and(|it| it != entry);
         }
+        self.entries.get(&id).is_some_and(|it| *it != entry)
+            || self.hearsay.words(id).any(|(it, youth)| it != entry && !self.lasts(youth))
     }
 
     /// Records `entry`, unless something contradicts it. Says whether it may be signed for.
@@ -109,9 +111,9 @@ impl SpentTokens {
         if self.contradicts(id, entry) || Some(entry.period) < self.forgotten_before {
             return false;
         }
-        self.note_if_new(id);
-        if let Some(young) = self.young.get_mut(&id) {
-            young.signed = Some(entry);
+        let youth = self.young.get(&id).map(|it| it.0);
+        if let Some(youth) = youth.or((!self.contains(id)).then(|| self.new_youth())) {
+            self.young.insert(id, (youth, Some(entry)));
         }
         self.merge(id, entry);
         true
@@ -119,23 +121,33 @@ impl SpentTokens {
 
     /// Takes in another holder's entry. A token that is new to us needs a second operator's word,
     /// and stays hearsay once we have `room` entries.
-    pub fn hear(&mut self, from: Operator, (id, entry): (TokenId, Entry), room: usize) {
-        if self.entries.contains_key(&id) {
+    pub fn hear(
+        &mut self,
+        from: Operator,
+        (id, entry): (TokenId, Entry),
+        is_caught_up: bool,
+        room: usize,
+    ) {
+        let word = (entry, is_caught_up.then(|| self.new_youth()));
+        if self.contains(id) {
             self.merge(id, entry);
-        } else if let Some(other) = self.hearsay.hear(from, id, entry) {
-            if self.entries.len() < room {
-                self.merge(id, entry.with(other));
-            } else {
-                self.hearsay.keep(from, id, entry.with(other));
+        } else if let Some((first, youth)) = self.hearsay.hear(from, id, word) {
+            if self.entries.len() >= room {
+                return self.hearsay.keep(from, id, (entry.with(first), youth));
+            }
+            self.merge(id, entry.with(first));
+            if let Some(youth) = youth {
+                self.young.insert(id, (youth, None));
             }
         }
     }
 
-    /// Makes a token young, if nothing is known of it. Only for a witness that is caught up.
-    pub fn note_if_new(&mut self, id: TokenId) {
-        if !self.entries.contains_key(&id) && !self.hearsay.names(id) {
-            self.young.insert(id, Young { generation: self.generation, signed: None });
-        }
+    fn new_youth(&self) -> Youth {
+        Youth { generation: self.generation, until: Instant::now() + self.youth }
+    }
+
+    fn lasts(&self, youth: Option<Youth>) -> bool {
+        youth.is_some_and(|it| it.generation == self.generation && Instant::now() < it.until)
     }
 
     pub fn trim_hearsay(&mut self) {
@@ -231,8 +243,12 @@ mod tests {
     #[test]
     fn false_word_spoils_no_young_token_and_counts_once_the_seats_may_have_changed() {
         let (mut spent, id) = (SpentTokens::new(Duration::from_secs(600)), TokenId([1; 16]));
-        spent.note_if_new(id);
-        [1, 2].into_iter().for_each(|it| spent.hear(Operator([it; 4]), (id, entry(5, 9)), 10));
+        let (liar, flood) = (Operator([1; 4]), (0..=YOUNG_MAX as u128).map(u128::to_le_bytes));
+        for id in [id].into_iter().chain(flood.map(TokenId)) {
+            spent.hear(liar, (id, entry(5, 9)), true, 10);
+        }
+        assert!(!spent.contradicts(id, entry(5, 1)));
+        spent.hear(Operator([2; 4]), (id, entry(5, 9)), true, 10);
         assert!(spent.spend(id, entry(5, 1)) && spent.spend(id, entry(5, 1)));
         assert!(!spent.spend(id, entry(5, 9)));
         spent.generation += 1;

@@ -20,8 +20,6 @@ use shelf_store::Records;
 use super::{thieves::Thief, *};
 
 const GRACE: Duration = Duration::from_secs(10);
-/// The kinds of the calls that spread spent tokens.
-const SPREAD: std::ops::RangeInclusive<u8> = 160..=162;
 
 fn plan(servers: usize) -> ClusterSpec {
     ClusterSpec { servers, grace: GRACE, slots: 32, seed_stripes: 0, ..ClusterSpec::default() }
@@ -257,33 +255,6 @@ fn every_group_has_all_its_witnesses_after_three_waves_of_losses() {
         assert_eq!(spender.0.roster().len(), 48);
         assert_eq!(spender.unready_groups().await, 0);
     });
-}
-
-/// The calls about spent tokens, and the peers, that one holder's start takes on average.
-fn cost_of_a_start(servers: usize) -> [usize; 2] {
-    const STARTS: usize = 8;
-    World::run(10, async move |world| {
-        // So that no comparison falls due, and nobody is missed.
-        let cluster =
-            Cluster::start(&world, ClusterSpec { slots: 8, grace: 60 * GRACE, ..plan(servers) });
-        new_pass(&cluster, 1).await;
-        sleep(GRACE).await;
-        let recording = world.record(|it| it.call_kind().is_some_and(|it| SPREAD.contains(&it)));
-        let starters = &holders(&cluster)[..STARTS];
-        starters.iter().for_each(|it| it.restart());
-        sleep(GRACE).await;
-        let calls = recording.take();
-        let peers = BTreeSet::from_iter(calls.iter().map(|it| (it.from, it.to)));
-        [calls.len(), peers.len()].map(|it| it / STARTS)
-    })
-}
-
-#[test]
-#[ignore = "the full-size run that journal/spent-tokens-merge.md quotes"]
-fn a_holders_start_among_3000_costs_no_more_than_among_1000() {
-    let [small, large] = [1000, 3000].map(cost_of_a_start);
-    println!("calls and peers: {small:?} among 1,000, {large:?} among 3,000");
-    assert!(large[1] > 0 && large[0] <= small[0] && large[1] <= small[1]);
 }
 
 #[test]

@@ -430,12 +430,19 @@ fn homes_that_draw_a_raise_at_the_same_moment_lose_none_of_it_while_a_steward_is
         World::run(down as u64, async move |world| {
             let cluster = Cluster::start(&world, ClusterSpec::default());
             let pass = new_pass(&cluster, 4).await;
-            let homes = join_all([(); 3].map(|()| Home::new(&cluster, &pass))).await;
+            draw(&cluster, &pass, Vec::new()).await;
             set_grant(&cluster, &pass, Grant::Tokens(12)).await;
             cluster.stewards[down].machine.kill();
             sleep(60 * SECOND).await;
-            let balances = join_all(homes.iter().map(Home::refresh)).await;
-            assert_eq!(balances.iter().map(|it| it.unspent).sum::<u32>(), 12);
+            // So that the two stewards hear the homes in different orders.
+            let rng = Mutex::new(world.rng());
+            let lie: Lie = Arc::new(move |honest, errand| {
+                let delay = rng.lock().random_range(Duration::ZERO..2 * SECOND);
+                sleep(delay).then(async move |()| honest.answer(errand).await).boxed()
+            });
+            cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
+            let homes = join_all([(); 4].map(|()| Home::new(&cluster, &pass))).await;
+            assert_eq!(homes.iter().map(Home::unspent).sum::<u32>(), 8);
         });
     });
 }
