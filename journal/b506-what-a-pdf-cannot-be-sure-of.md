@@ -23,3 +23,7 @@ Such numbers are now replaced in the excerpt, the page is drawn to its end, and 
 
 **False alarms.** Three pages of each of 172 PDFs, mostly manuals made by TeX, were drawn before and after. Only the stale form's picture changed in size, no page gained a warning, none was unchecked, and both fetched 3,973 pieces.
 No real scan, and no form from an office program, was among them.
+
+**Forms from LibreOffice,** tried afterwards by a model tester, all ask to be redrawn and have blank pictures. Text typed over an empty field was taken for its old picture and erased, and so was a line that struck a value out, with no warning.
+The renderer cannot leave out one annotation. So a field that shares its place is judged by its own picture, is blanked only if that has text, and brings a warning if it differs.
+On a turned page a value was squeezed across its field until it could not be read. It now turns too.

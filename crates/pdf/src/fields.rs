@@ -3,8 +3,8 @@
 use hayro::{
     hayro_interpret::TransformExt,
     hayro_syntax::{
-        object::{self, Array, Dict, Name, Object},
-        page::Page,
+        object::{self, Array, Dict, Name, Object, Stream},
+        page::{Page, Resources},
     },
     kurbo::{Affine, Point, Rect},
 };
@@ -20,11 +20,13 @@ const FONT_SIZE_MAX: f64 = 11.0;
 /// In units of the font's size.
 const LETTER_WIDTH: f64 = 0.55;
 const LINE_HEIGHT: f64 = 1.2;
+/// In points. Neighbours often share a border.
+const OVERLAP_MAX: f64 = 2.0;
 
 /// Such a field.
 pub struct Stale {
-    /// In widths of the page, as a word's place is.
-    pub area: Rect,
+    /// What must be blanked, in widths of the page, as a word's place is.
+    pub area: Option<Rect>,
     /// Where the words of its picture start.
     old: Vec<(f32, f32)>,
     /// Its value, for the browser to draw.
@@ -35,9 +37,9 @@ pub struct Stale {
 
 pub fn stale<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> Vec<Stale> {
     let annotations = page.raw().get::<Array<'_>>("Annots");
-    let mut widgets = Vec::from_iter(annotations.iter().flat_map(Array::filter_iter::<Dict<'_>>));
-    widgets.retain(|it| it.get::<u32>("F").unwrap_or(0) & UNSEEN == 0 && !kind(it).is_empty());
-    if widgets.is_empty() {
+    let mut seen = Vec::from_iter(annotations.iter().flat_map(Array::filter_iter::<Dict<'_>>));
+    seen.retain(|it| it.get::<u32>("F").unwrap_or(0) & UNSEEN == 0);
+    if seen.iter().all(|it| kind(it).is_empty()) {
         return Vec::new();
     }
     let catalog = page.xref().get::<Dict<'_>>(page.xref().root_id());
@@ -46,29 +48,60 @@ pub fn stale<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> Vec<Stal
     let scale = 1.0 / f64::from(page.render_dimensions().0);
     let to_page = Affine::scale(scale) * page.initial_transform(true).to_kurbo();
     let pictured = transcriber.annotations(page).words;
-    let judge = |widget: &Dict<'_>| {
-        let object::Rect { x0, y0, x1, y1 } = widget.get("Rect")?;
-        let area = to_page.transform_rect_bbox(Rect::new(x0, y0, x1, y1));
+    let drawn = Vec::from_iter(seen.iter().map(|it| rect(it).filter(|_| it.contains_key("AP"))));
+    let judge = |(index, widget): (usize, &Dict<'a>)| {
+        let place = rect(widget).filter(|it| it.area() > 0.0)?;
+        let area = to_page.transform_rect_bbox(place);
+        // People type, sign and strike out over fields, and that is no part of a field's picture.
+        let overlaps = |it: Rect| it.intersect(place).size().min_side() > OVERLAP_MAX;
+        let mut others = drawn.iter().enumerate().filter(|it| it.0 != index);
+        let is_shared = others.any(|(_, other)| other.is_some_and(overlaps));
         let (kind, flags) = (kind(widget), field_flags(widget));
         // A script formats such a value, and a list shows all its choices.
         let is_styled = inherited(widget, "AA").is_some() || kind == "Ch" && flags & DROP_DOWN == 0;
         let is_compared = wants_redrawing || !is_styled && inherited(widget, "V").is_some();
         let inside = pictured.iter().filter(|word| covers(area, word));
+        let mut is_blank = false;
         let value = match &*kind {
             "Btn" => wrong_tick(widget)?.into(),
             "Tx" | "Ch" if is_compared && flags & PASSWORD == 0 => {
                 let value = entry(widget, true).map(|note| note.text).unwrap_or_default();
                 let is_ink = |letter: &char| !letter.is_whitespace();
-                let shown = inside.clone().flat_map(|word| word.text.chars()).filter(is_ink);
-                shown.ne(value.chars().filter(is_ink)).then_some(value)?
+                let shown = if is_shared {
+                    own_text(widget, page, transcriber)
+                } else {
+                    inside.clone().map(|word| &*word.text).collect()
+                };
+                is_blank = is_shared && shown.trim().is_empty();
+                shown.chars().filter(is_ink).ne(value.chars().filter(is_ink)).then_some(value)?
             }
             _ => return None,
         };
-        let words = lines(&value, area, FONT_SIZE_MAX * scale);
-        let old = inside.map(|word| (word.x, word.y)).collect();
-        Some(Stale { area, old, words, is_disputed: is_styled || !wants_redrawing })
+        // A field turns with its page, and against the clock by its own entry.
+        let turn = widget.get::<Dict<'_>>("MK").and_then(|it| it.get::<f64>("R")).unwrap_or(0.0);
+        let [across, down, ..] = (to_page * Affine::rotate(turn.to_radians())).as_coeffs();
+        Some(Stale {
+            area: Some(area).filter(|_| !is_blank),
+            old: inside.filter(|_| !is_blank).map(|word| (word.x, word.y)).collect(),
+            words: lines(&value, area, down.atan2(across), FONT_SIZE_MAX * scale),
+            is_disputed: is_styled || is_shared || !wants_redrawing,
+        })
     };
-    widgets.iter().filter_map(judge).filter(|field| field.area.area() > 0.0).collect()
+    seen.iter().enumerate().filter(|(_, it)| !kind(it).is_empty()).filter_map(judge).collect()
+}
+
+fn rect(annotation: &Dict<'_>) -> Option<Rect> {
+    let object::Rect { x0, y0, x1, y1 } = annotation.get("Rect")?;
+    Some(Rect::new(x0, y0, x1, y1).abs())
+}
+
+/// What the field's own picture says.
+fn own_text<'a>(widget: &Dict<'a>, page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> String {
+    let picture = widget.get::<Dict<'_>>("AP").and_then(|it| it.get::<Stream<'_>>("N"));
+    let Some(picture) = picture else { return String::new() };
+    let resources = picture.dict().get("Resources").map(Resources::new);
+    let instructions = picture.decoded().unwrap_or_default();
+    transcriber.content(&instructions, resources.as_ref().unwrap_or(page.resources())).joined()
 }
 
 /// The page's `words`, with each field's value in the place of its picture's text.
@@ -102,8 +135,10 @@ fn wrong_tick(widget: &Dict<'_>) -> Option<&'static str> {
     (is_shown != is_tick(&value)).then_some(if is_shown { "☐" } else { "☑" })
 }
 
-/// `value` in lines that fit `area`, as large as can be.
-fn lines(value: &str, area: Rect, size_max: f64) -> Vec<Word> {
+/// `value` in lines that run at `angle` and fit `area`, as large as can be.
+fn lines(value: &str, area: Rect, angle: f64, size_max: f64) -> Vec<Word> {
+    let turned = Affine::rotate_about(angle, area.center());
+    let area = turned.inverse().transform_rect_bbox(area);
     let (mut size, letters) =
         (size_max.min(area.height() / LINE_HEIGHT), |it: &str| it.chars().count());
     let rows = loop {
@@ -127,13 +162,16 @@ fn lines(value: &str, area: Rect, size_max: f64) -> Vec<Word> {
     };
     let top = area.center().y - rows.len() as f64 * LINE_HEIGHT * size / 2.0;
     let margin = (size / 5.0).min(area.width() / 10.0);
+    let start = |index: usize| {
+        turned * Point::new(area.x0 + margin, top + (index as f64 * LINE_HEIGHT + 0.9) * size)
+    };
     let word = |(index, row): (usize, String)| Word {
         text: format!("{}\n", row.trim_end()),
-        x: (area.x0 + margin) as f32,
-        y: (top + (index as f64 * LINE_HEIGHT + 0.9) * size) as f32,
+        x: start(index).x as f32,
+        y: start(index).y as f32,
         width: (area.width() - 2.0 * margin) as f32,
         size: size as f32,
-        angle: 0.0,
+        angle: angle as f32,
         undrawn: true,
     };
     rows.into_iter().enumerate().map(word).collect()

@@ -90,8 +90,8 @@ fn render(page: &page::Page<'_>, facts: Facts, request: Request) -> Result<Page,
     let stale = fields::stale(page, &mut transcriber);
     if !stale.is_empty() {
         let bare = paint(RenderContent::PAGE);
-        for field in &stale {
-            let area = field.area.scale_from_origin(f64::from(scale * width)).expand();
+        for area in stale.iter().filter_map(|field| field.area) {
+            let area = area.scale_from_origin(f64::from(scale * width)).expand();
             for row in borders::rows_of(area, &bare) {
                 picture.data_mut()[row.clone()].copy_from_slice(&bare.data()[row]);
             }

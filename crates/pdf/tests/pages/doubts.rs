@@ -52,6 +52,50 @@ fn a_field_shows_its_value_and_never_an_old_picture() {
 }
 
 #[test]
+fn what_is_written_over_a_field_stays_or_is_admitted() {
+    let with = |field: &str| {
+        let typed = "<</Subtype/FreeText/Rect[0 0 100 100]/AP<</N 32 0 R>>>>";
+        let all = format!("/Annots[<</Subtype/Widget/Rect[0 0 100 100]/FT/Tx{field}>>{typed}]");
+        draw("/AcroForm<</NeedAppearances true/Fields[5 0 R]>>", &all, "", |file| {
+            for (number, content) in
+                [(30, saying("40,000")), (31, "/Tx BMC EMC".into()), (32, saying("7,500"))]
+            {
+                let entries = "/Subtype/Form/BBox[0 0 100 100]/Resources<</Font<</F 4 0 R>>>>";
+                file.stream(number, entries, &content);
+            }
+        })
+    };
+    let typed = with("/F 2").png;
+    for field in ["", "/AP<</N 31 0 R>>", "/V(95,000)", "/V(95,000)/AP<</N 31 0 R>>"] {
+        let page = with(field);
+        assert!(page.png == typed && page.text().contains("7,500"), "{field}");
+        assert_eq!(page.text().contains("95,000"), field.contains("/V"), "{field}");
+    }
+    let right = with("/V(40,000)/AP<</N 30 0 R>>");
+    assert!(!right.incomplete && right.words.iter().all(|word| !word.undrawn));
+    let old = with("/V(95,000)/AP<</N 30 0 R>>");
+    assert!(old.incomplete && old.text() == "95,000");
+}
+
+#[test]
+fn a_value_runs_along_its_field_on_a_turned_page() {
+    for (page, field, area, degrees) in [
+        (90, 0, "10 10 110 30", 90.0),
+        (180, 0, "10 10 110 30", 180.0),
+        (90, 90, "10 0 30 100", 0.0),
+        (0, 90, "10 0 30 100", 270.0),
+    ] {
+        let widget = format!("/Subtype/Widget/Rect[{area}]/FT/Tx/V(95 000)/MK<</R {field}>>");
+        let drawn = draw("", &format!("/Rotate {page}/Annots[<<{widget}>>]"), "", |_| {});
+        let [word] = &drawn.words[..] else { panic!("{}", drawn.text()) };
+        assert_eq!(word.angle.to_degrees().round().rem_euclid(360.0), degrees);
+        assert!(word.width > 8.0 * word.size, "{page} {field}");
+        let end = (word.x + word.width * word.angle.cos(), word.y + word.width * word.angle.sin());
+        assert!([word.x, word.y, end.0, end.1].iter().all(|it| (0.0..=1.1).contains(it)));
+    }
+}
+
+#[test]
 fn a_long_value_stays_whole_and_inside_its_field() {
     let page = form(true, &format!("/FT/Tx/V({}\\nend)", "word ".repeat(300)));
     assert_eq!(page.text().split_whitespace().count(), 301);
