@@ -18,6 +18,10 @@ const STUMP_CHARS_MIN: usize = 6;
 const WORD_CHARS_MIN: usize = 30;
 /// Of letters that may be spread over many words: after the prefix, and with none.
 const SPREAD_CHARS_MIN: (usize, usize) = (24, 48);
+/// Of letters among which "l" and "0" may have been misread, as from a photo.
+const MISREAD_CHARS_MIN: usize = 100;
+/// Of a key's letters in a link. A random id seldom keeps to the alphabet for so long.
+const LINKED_CHARS_MIN: usize = 64;
 const ADDRESS_CHARS_MAX: usize = 160;
 /// Our other kinds of secret and address start with this word too.
 const FAMILY: &str = "shelf";
@@ -48,7 +52,13 @@ pub(crate) fn is_in(text: &str, start: &str, whole: &str) -> bool {
         let body = it.split(BLANK).next().unwrap_or_default();
         has_data(&body[..body.len().min(whole.len())], prefixed)
     });
-    has_word || has_prefixed || has_data(foreign, bare)
+    let mut reread = Zeroizing::new(String::with_capacity(foreign.len()));
+    reread.extend(foreign.chars().filter(|it| *it != BLANK).map(|it| match it {
+        '1' => 'l',
+        'o' => '0',
+        other => other,
+    }));
+    has_word || has_prefixed || has_data(foreign, bare) || has_data(&reread, MISREAD_CHARS_MIN)
 }
 
 /// `letters`, without the stretches that are `known`, and without the data of our other kinds.
@@ -89,9 +99,10 @@ fn is_stump(foreign: &str, start: &str) -> bool {
 fn is_address(word: &str, letters: &str, start: &str) -> bool {
     let is_coded =
         || word.split(|it: char| !it.is_ascii_alphanumeric()).any(|it| bech32::decode(it).is_ok());
+    let is_link = word.contains(['/', '@']) || word.contains(".onion");
     letters.len() < ADDRESS_CHARS_MAX
         && !letters.contains(start)
-        && (word.contains(['/', '@']) || word.contains(".onion") || is_coded())
+        && (is_link && !has_data(letters, LINKED_CHARS_MIN) || is_coded())
 }
 
 /// Whether a word is a line of a key.

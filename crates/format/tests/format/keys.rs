@@ -242,7 +242,7 @@ fn a_key_that_is_quoted_with_a_name_is_whole() {
 }
 
 /// What mail, chat and people leave of a key.
-fn remnants(text: &str) -> [String; 10] {
+fn remnants(text: &str) -> [String; 13] {
     [
         text[1..].into(),
         text[6..].into(),
@@ -254,6 +254,10 @@ fn remnants(text: &str) -> [String; 10] {
         wrapped(&text[76..], 16, "\n> "),
         wrapped(&text[..70], 4, " "),
         format!("https://example.org/#{}", &text[..30]),
+        format!("https://example.org/{}", &text[7..140]),
+        format!("@jo:{}", &text[76..152]),
+        // As a program reads it from a photo.
+        wrapped(&text.replace('l', "1").replace('0', "o"), 60, "\n"),
     ]
 }
 
