@@ -38,6 +38,7 @@ I had expected the policy to stop a frame. It does not, so the lists of elements
 
 **B432.** The bound on cells was rows times the widest row, which refused an honest table. It is now the places that cells cover.
 A row of 1,001 cells above 1,000 empty rows now passes, and both browsers lay it out in a test.
+That bound alone was wrong: a browser pays for the whole grid. A plain table of 27 kB, with 3,000 columns and rows, took Firefox 11.5 s, and one of 6,000 took Chromium 8.6 s, on a loaded machine. At 1,000 both took under 2 s. So the grids are bounded too, at four million places.
 
 ## Costs
 

@@ -91,7 +91,7 @@ OTHERS = """<link rel=preconnect href='URL'><link rel=prefetch href='URL'><link 
 <p><a href='URL' ping='URL' target=_top>https://bank.example</a>
 <a href="javascript:new Image().src='URL'">run</a> <a href='/api/stop'>stop</a>
 <form action='URL'><label>Passphrase <input type=password></label><button>Follow</button></form>
-<span class='control link' role=button tabindex=0 id=querySelector><b class=primary>Open</b></span>
+<span class='control link' shelf=control role=button tabindex=0 id=querySelector><b class=primary>Open</b></span>
 <style>#hover:hover,:focus{background:url(URL)}@namespace x url(URL);
 @counter-style c{system:cyclic;symbols:url(URL)}@font-face{font-family:g;src:url(URL)}</style>
 <p id=hover>hover <i style='font-family:g;filter:url(URL#a)'>a</i> <i style='clip-path:url(URL#a)'>b</i>

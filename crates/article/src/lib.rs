@@ -11,6 +11,7 @@ mod front_matter;
 mod markdown;
 mod rebuild;
 mod sheets;
+mod tables;
 mod target;
 mod tree;
 mod worker;
@@ -35,6 +36,8 @@ pub const NODES_MAX: usize = 200_000;
 pub const TARGETS_MAX: usize = 5000;
 /// The places in tables that all cells cover.
 pub const CELLS_MAX: usize = 1_000_000;
+/// The rows of each table times its widest row, summed.
+pub const GRID_MAX: u64 = 4_000_000;
 
 /// What an article is written in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,7 +131,7 @@ pub enum Error {
     /// Past [`TARGETS_MAX`].
     #[error("this cannot be shown as an article: it has over {},000 links and pictures", TARGETS_MAX / 1000)]
     TooManyTargets,
-    /// Past [`CELLS_MAX`].
+    /// Past [`CELLS_MAX`] or [`GRID_MAX`].
     #[error("this cannot be shown as an article: its tables span over a million cells")]
     TooManyCells,
     /// The worker ran out of time or memory.
@@ -150,6 +153,7 @@ pub fn parse(format: Format, source: &[u8]) -> Result<Article, Error> {
         Format::Html => (text.into(), false),
     };
     let (nodes, has_quirks) = tree::parse(&html)?;
+    tables::check(&nodes)?;
     let article = rebuild::article(&nodes, format)?;
     Ok(Article { garbled, has_quirks, left_out: article.left_out || has_more, ..article })
 }

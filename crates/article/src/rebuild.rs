@@ -5,7 +5,7 @@ use std::ops::Range;
 use unicode_bidi::{BidiClass, bidi_class};
 
 use crate::{
-    Article, Attributes, CELLS_MAX, Error, Format, Omission, Part, TARGETS_MAX, Tag, Target,
+    Article, Attributes, Error, Format, Omission, Part, TARGETS_MAX, Tag, Target,
     allowed::{self, is_among},
     direction::Letters,
     sheets,
@@ -22,7 +22,6 @@ struct Builder<'a> {
     article: Article,
     /// Whether it gets our own styles, and so our guess of its direction.
     is_plain: bool,
-    cells: usize,
     letters: Letters,
     /// The text of the `title` element.
     title: Option<String>,
@@ -41,11 +40,11 @@ struct Context {
 }
 
 pub fn article(nodes: &[Node], format: Format) -> Result<Article, Error> {
-    let (mut article, cells, letters, title, heading): (Article, _, _, _, _) = Default::default();
+    let (mut article, letters, title, heading): (Article, _, _, _) = Default::default();
     article.sheets = sheets::sheets(nodes, &mut article.targets);
     article.is_styled = !article.sheets.is_empty() || nodes.iter().any(sheets::is_styled);
     let is_plain = format == Format::Markdown || !article.is_styled;
-    let mut builder = Builder { nodes, article, is_plain, cells, letters, title, heading };
+    let mut builder = Builder { nodes, article, is_plain, letters, title, heading };
     builder.children(&nodes[0], Context::default())?;
     (builder.article.targets.len() <= TARGETS_MAX).then_some(()).ok_or(Error::TooManyTargets)?;
     let Builder { mut article, letters, title, heading, .. } = builder;
@@ -143,13 +142,6 @@ impl Builder<'_> {
         let name = if matches!(node.tag(), "form" | "marquee") { "div" } else { node.tag() };
         let tags = [Tag::Html(name.into()), Tag::Unknown(name.into())];
         let tag = tags.into_iter().find(allowed::is_tag).unwrap_or(Tag::Html("span".into()));
-        if matches!(name, "td" | "th") {
-            let span =
-                |name| node.attribute(name).and_then(|it| it.trim().parse().ok()).unwrap_or(1);
-            // HTML's own limits.
-            self.cells += usize::clamp(span("colspan"), 1, 1000) * span("rowspan").clamp(1, 65_534);
-            (self.cells <= CELLS_MAX).then_some(()).ok_or(Error::TooManyCells)?;
-        }
         let (start, before) = (self.article.parts.len(), self.letters);
         self.article.parts.push(Part::End);
         let is_disowned = context.is_disowned

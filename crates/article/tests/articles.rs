@@ -139,6 +139,12 @@ fn nothing_small_makes_a_browser_lay_out_something_huge() {
     assert_eq!(refusal("<tr><td rowspan=2>a<td>b<tr><td>c".repeat(500)), None);
     assert_eq!(refusal("<tr><td colspan=255 rowspan=255>".repeat(99)), Some(Error::TooManyCells));
     assert_eq!(refusal("<tr><td colspan=1000>".repeat(1001)), Some(Error::TooManyCells));
+    for wide in ["<td>".repeat(2001), "<td colspan=1000px>".repeat(3)] {
+        assert_eq!(refusal(wide + &"<tr><td>".repeat(2000)), Some(Error::TooManyCells));
+    }
+    let steps = "<tr><td colspan=1000 rowspan=9>".repeat(9) + &"<tr>".repeat(500);
+    assert_eq!(refusal(steps), Some(Error::TooManyCells));
+    assert_eq!(refusal("<tr><td rowspan=2>a<td>b<tr><td>c".repeat(5000)), None);
     let stacked = |count| format!("a{}b", "\u{301}".repeat(count));
     assert_eq!(outline(Html, &stacked(9999)), stacked(30));
 }

@@ -44,6 +44,15 @@ fn lists_and_formulas_keep_their_meaning() {
 }
 
 #[test]
+fn what_is_hidden_until_found_is_shown() {
+    for (value, is_hidden) in [("", true), ("until-found", false)] {
+        let (_, article) = read(Html, &format!("<p hidden='{value}'>a"));
+        let Part::Start(_, attributes) = &article.parts[0] else { panic!("{:?}", article.parts) };
+        assert_eq!(attributes.contains_key("hidden"), is_hidden);
+    }
+}
+
+#[test]
 fn a_transcript_keeps_each_answer_in_its_place() {
     for lead in ["", "> ", "- ", "+ ", "1. ", "> 1. ", "[^1]: "] {
         for (one, two) in [("9:15.", "10:30."), ("N/A", "U.S."), ("a.org", "Not at all, sir.")] {
@@ -154,7 +163,7 @@ fn a_break_of_line_or_page_does_not_join_two_numbers() {
 #[test]
 fn a_heading_in_a_figure_a_table_a_list_or_a_struck_block_stays_where_it_is() {
     let struck = "<div style='text-decoration:line-through'>";
-    for around in ["<figure>", "<table><tr><td>", "<ol><li>", "<dl><dd>", struck] {
+    for around in ["<figure>", "<table><tr><td>", "<ol><li>", "<dl><dd>", "<del>", "<s>", struck] {
         let source = format!("<p>Forged:</p>{around}<h1>Resigns</h1>");
         assert_eq!(read(Html, &source).0, "Forged:Resigns", "{around}");
     }
