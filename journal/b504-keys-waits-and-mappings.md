@@ -20,3 +20,12 @@ A story's row and a post's question still show a folder with its list: a feed's 
 
 **B513.** `RLIMIT_DATA` leaves out shared mappings, and also stacks and read-only mappings, whose page tables cost memory. Filtering the flags of `mmap` would have to name each kind.
 `RLIMIT_AS`, at what is mapped at the start and 1 GiB more, covers all of them.
+
+## Two faults that a model tester then found
+
+**An old key took a later publish's checkpoint with it.** Since B502 a file keeps its ticket through an edit, so two rows share one. Copying the first key deleted what a paused second publish had paid for, or the only way back to the second key while its row still promised one.
+The mark of a finished publish cannot tell two finished ones apart. A row now keeps the hash of its checkpoint's random header, and deletes only a checkpoint that has it.
+
+**A running post counted as left unfinished,** since a checkpoint was in use only while its own part went up. "Forget it" deleted them under the post, which ended with a token held. They are now in use until the work ends.
+
+A post's question says "at most" for a folder. A story's row cannot (B532): an entry does not say that it is one.

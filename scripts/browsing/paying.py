@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from typing import Any
 
 from testnet import run
 
@@ -82,6 +83,56 @@ def keys_that_are_left_in_the_home_are_told_of_and_counted(desk: Desk) -> None:
     tab.click(f"{NEWEST} .key button")
     tab.shows(f"{NEWEST} .key", "nobody can make it again")
     assert len(list((desk.home / "saved-progress").iterdir())) == 1
+
+
+def an_old_key_takes_nothing_of_a_later_publish_with_it(desk: Desk) -> None:
+    tab = desk.tab
+
+    def rows() -> Any:
+        return desk.call("state")["transfers"]
+
+    def copy_key(index: int) -> None:
+        assert not desk.call("steer", transfer=rows()[index]["id"], action="copied")
+
+    start_with_pass(desk, "20MiB")
+    for text in (b"first", b"second", b"third"):
+        desk.review(desk.write("draft.bin", text))
+        desk.confirm()
+    wait_for(lambda: [it["resumable"] for it in rows()] == [False, False, True])
+    copy_key(0)
+    assert rows()[2]["resumable"] and (desk.home / "saved-progress").exists()
+
+    desk.review(draft := desk.write("draft.bin", os.urandom(8 * MEGABYTE)))
+    desk.start("#confirm")
+    desk.reach(MEGABYTE)
+    desk.steer("Pause")
+    copy_key(2)
+    desk.review(draft)
+    assert "An earlier try has paid" in tab.text("#summary")
+
+
+def a_running_post_is_not_left_unfinished(desk: Desk) -> None:
+    tab, feed = desk.tab, desk.folder / "quay.feed"
+    run("feed", "create", "--output", feed, "--name", "Quay News")
+    key = desk.publish(desk.write("story/a.txt", b"Four ships").parent)
+    start_with_pass(desk, "20MiB")
+    tab.click("#post-tab")
+    desk.pick("#choose-feed", feed)
+    tab.fill("#post-title", "Four ships")
+    tab.fill("#post-key", key)
+    tab.click("#send-post")
+    tab.shows("#question", "safer to post later")
+    tab.click("#question-yes")
+    tab.shows("#question", "Post this?")
+    question = tab.text("#question")
+    tab.click("#question-yes")
+
+    def is_posted() -> bool:
+        assert desk.call("unfinished-publishing") is None
+        return "Posted as" in tab.text(NEWEST)
+
+    wait_for(is_posted)
+    assert "“story”, at most" in question
 
 
 def a_post_is_priced_first_and_keeps_its_draft_if_it_fails(desk: Desk) -> None:
@@ -172,6 +223,8 @@ SUITES = [
     for case in (
         a_stopped_publish_is_listed_and_is_not_paid_for_twice,
         keys_that_are_left_in_the_home_are_told_of_and_counted,
+        an_old_key_takes_nothing_of_a_later_publish_with_it,
+        a_running_post_is_not_left_unfinished,
         a_post_is_priced_first_and_keeps_its_draft_if_it_fails,
         tokens_that_stand_out_are_spent_only_after_a_question,
     )

@@ -162,7 +162,7 @@ async function review(draft) {
   }
 }
 
-function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print, story, size, corrects, cost }) {
+function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print, story, size, isFolder, corrects, cost }) {
   const line = (...parts) => make("span", {}, ...parts);
   const quoted = (text) => ["“", foreign(text), "”"];
   return ask(
@@ -170,7 +170,7 @@ function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print
     { yes: "Post for good", no: "Not yet" },
     line("Title: ", ...quoted(title)),
     line("Feed: ", ...quoted(name), ", fingerprint ", fingerprint(print)),
-    line("Story: ", ...quoted(story), `, ${bytes(size)}, in ${counted(copies, "copy", "copies")}`),
+    line("Story: ", ...quoted(story), `, ${isFolder ? "at most " : ""}${bytes(size)}, in ${counted(copies, "copy", "copies")}`),
     replaces ? line(`Corrects no. ${replaces}`, ...(corrects === null ? [", whose title could not be read"] : [": ", ...quoted(corrects)])) : "It corrects nothing.",
     cost && costLine(cost),
     "A post cannot be taken back, only corrected.",

@@ -6,7 +6,10 @@ use anyhow::{Context, Result};
 use axum::Json;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_client::feeds::{Post, Preview, replacements};
+use shelf_client::{
+    Kind,
+    feeds::{Post, Preview, replacements},
+};
 use shelf_format::{
     FileKey,
     feed::FeedSecret,
@@ -87,6 +90,7 @@ pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
         anyhow::Ok(json!({
             "feed": printable(feed.name()), "fingerprint": feed.address().fingerprint(),
             "story": printable(&story.name), "size": story.size,
+            "isFolder": story.kind == Kind::Folder,
             "caution": cost.as_ref().and_then(|cost| cost.caution.as_ref()),
             "corrects": corrects.map(printable),
             "cost": cost.map(|cost| json!({ "fits": cost.fits(), "text": cost.to_string() })),

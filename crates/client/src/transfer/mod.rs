@@ -221,9 +221,10 @@ impl Client {
         self.publisher()?.tickets.hand_over(from, to).await
     }
 
-    /// Whether a publish with this ticket would go on from an earlier one.
-    pub async fn has_checkpoint(&self, ticket: Ticket) -> Result<bool, PublishError> {
-        Ok(!self.publisher()?.tickets.load(ticket).await?.is_empty())
+    /// Names the checkpoint under this ticket, if any. One that other content starts has another id.
+    pub async fn checkpoint_id(&self, ticket: Ticket) -> Result<Option<[u8; 32]>, PublishError> {
+        let saved = self.publisher()?.tickets.load(ticket).await?;
+        Ok(saved.get(..CHECKPOINT_HEADER_BYTES).map(|header| blake3::hash(header).into()))
     }
 
     /// Stores `count` stripes of noise, for the first files of a network to be stacked on.

@@ -124,7 +124,11 @@ mod tests {
             let mut source = Source::survey(&path, false).unwrap();
             let Content::File(file) = &mut source.content else { unreachable!() };
             file.is_renumbered = true;
-            let earlier = source.exact_ticket(stamps);
+            // Spelled out, since homes hold checkpoints under it.
+            let mut earlier = blake3::Hasher::new_derive_key("lanternshelf 2 source ticket");
+            earlier.update(path.canonicalize().unwrap().as_os_str().as_encoded_bytes());
+            file.add_to(earlier.update(&[0]), stamps == Stamps::AsIn0_4);
+            let earlier: Ticket = earlier.update(b"a").finalize().into();
             source.resume_in(&home).unwrap();
             assert_ne!(source.ticket(), Some(earlier));
 

@@ -56,27 +56,34 @@ impl Transfers {
 
     /// Removes the checkpoints of the publishes that gave `key`, which is safe elsewhere now.
     async fn release(&self, key: &FileKey, service: &Service) -> Result<(), Refusal> {
-        let gave_key = |transfer: &Transfer| transfer.key() == Some(key);
-        let tickets: Vec<_> = self
-            .0
-            .lock()
-            .iter()
-            .filter(|it| gave_key(it))
-            .filter_map(Transfer::checkpoint)
-            .collect();
-        for ticket in tickets {
+        let tickets = || -> Vec<_> {
+            let list = self.0.lock();
+            list.iter()
+                .filter(|it| it.key() == Some(key))
+                .filter_map(Transfer::checkpoint)
+                .collect()
+        };
+        for ticket in tickets() {
+            self.disown_if_gone(ticket, service).await;
+        }
+        for ticket in tickets() {
             service.remove_checkpoint(&ticket).await;
-            if !matches!(service.client().has_checkpoint(ticket).await, Ok(false)) {
-                return Err(Refusal::new(
-                    "this computer can still make that key again, since its notes of the publish \
-                     are in use or cannot be deleted. Try again later",
-                ));
+            self.disown_if_gone(ticket, service).await;
+        }
+        tickets().is_empty().then_some(()).ok_or(Refusal::new(
+            "this computer can still make that key again, since its notes of the publish are in \
+             use or cannot be deleted. Try again later",
+        ))
+    }
+
+    /// Parts finished publishes from `ticket`, if the checkpoint under it is no longer theirs.
+    async fn disown_if_gone(&self, ticket: Ticket, service: &Service) {
+        let Ok(now) = service.client().checkpoint_id(ticket).await else { return };
+        for transfer in self.0.lock().iter_mut() {
+            if let Phase::Published { checkpoint, .. } = &mut transfer.phase {
+                checkpoint.take_if(|(its, id)| *its == ticket && Some(*id) != now);
             }
         }
-        for transfer in self.0.lock().iter_mut().filter(|it| gave_key(it)) {
-            transfer.phase = Phase::Published { key: key.clone(), checkpoint: None };
-        }
-        Ok(())
     }
 
     /// The checkpoints that listed publishes can use.

@@ -90,7 +90,8 @@ pub enum Phase {
     Published {
         key: FileKey,
         /// Until the key is copied, posted or cleared, a repeat gives it again at no cost.
-        checkpoint: Option<Ticket>,
+        /// A later publish of the changed source has the same ticket, but another id.
+        checkpoint: Option<(Ticket, [u8; 32])>,
     },
     Posted(Posted),
 }
@@ -126,7 +127,7 @@ impl Transfer {
     /// The ticket of the checkpoint that this can still use.
     pub fn checkpoint(&self) -> Option<Ticket> {
         if let Phase::Published { checkpoint, .. } = self.phase {
-            checkpoint
+            checkpoint.map(|(ticket, _)| ticket)
         } else {
             self.job.ticket()
         }
@@ -149,7 +150,7 @@ impl Transfer {
         }
         (self.reached, self.progress) = (self.done(), Progress::default());
         let (id, job, progress) = (self.id.clone(), self.job.clone(), self.progress.clone());
-        let has_begun = self.reached > 0;
+        let (has_begun, ticket) = (self.reached > 0, job.ticket());
         let (host, site) = (site.service.host(), site.clone());
         let _task = host.spawn_owned(Pool::Work, async move {
             let outcome = job.run(&site, &progress, has_begun).await;
@@ -157,6 +158,9 @@ impl Transfer {
                 is_outdated: error.downcast_ref().is_some_and(Error::is_outdated),
                 message: site.refusal(error).1,
             });
+            if let Some(ticket) = ticket {
+                site.transfers.disown_if_gone(ticket, &site.service).await;
+            }
             let _ = site.transfers.with(&id, |transfer| transfer.phase = phase);
         });
         self.phase = Phase::Running { _task };
@@ -236,15 +240,21 @@ impl Job {
                 Ok(Phase::Saved { renamed: lines.chain(more).collect() })
             }
             Self::Publish { source, stand_out, .. } => {
-                let (checkpoint, client) = (source.ticket(), site.service.client());
-                if let Some(ticket) = checkpoint.filter(|_| has_begun && client.wallet().is_some())
-                    && !client.has_checkpoint(ticket).await?
+                let (ticket, client) = (source.ticket(), site.service.client());
+                if let Some(ticket) = ticket.filter(|_| has_begun && client.wallet().is_some())
+                    && client.checkpoint_id(ticket).await?.is_none()
                 {
                     return Ok(Phase::Failed { message: OVERTAKEN.into(), is_outdated: true });
                 }
                 let key =
                     site.service.publish_source_keeping_checkpoint(source, stand_out, progress);
-                Ok(Phase::Published { key: key.await?, checkpoint })
+                let (key, mut checkpoint) = (key.await?, None);
+                if let Some(ticket) = ticket {
+                    // The key must not be lost to an error here. The home's card then counts it.
+                    let id = client.checkpoint_id(ticket).await.ok().flatten();
+                    checkpoint = id.map(|id| (ticket, id));
+                }
+                Ok(Phase::Published { key, checkpoint })
             }
             Self::Post { feed, post, stand_out } => {
                 let key = post.key.clone();

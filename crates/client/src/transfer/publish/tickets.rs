@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -43,6 +43,8 @@ pub(in crate::transfer) struct Tickets {
     host: Host,
     store: Mutex<Arc<dyn Checkpoints>>,
     in_use: Arc<Mutex<BTreeSet<Ticket>>>,
+    /// Those of each work that goes on. A post needs its earlier parts' until it ends.
+    of_works: Mutex<Vec<Weak<Mutex<BTreeSet<Ticket>>>>>,
 }
 
 /// One ticket's checkpoint, which no other publish gets until this is dropped.
@@ -55,7 +57,7 @@ struct Locked {
 impl Tickets {
     pub(super) fn new(host: Host) -> Self {
         let store: Arc<dyn Checkpoints> = Arc::new(CheckpointsInMemory::default());
-        Self { host, store: Mutex::new(store), in_use: Arc::default() }
+        Self { host, store: Mutex::new(store), in_use: Arc::default(), of_works: Mutex::default() }
     }
 
     pub(in crate::transfer) fn keep_in(&self, store: Arc<dyn Checkpoints>) {
@@ -63,7 +65,19 @@ impl Tickets {
     }
 
     pub(in crate::transfer) fn in_use(&self) -> Vec<Ticket> {
-        self.in_use.lock().iter().copied().collect()
+        let mut all = self.in_use.lock().clone();
+        for work in self.of_works.lock().iter().filter_map(Weak::upgrade) {
+            all.extend(work.lock().iter());
+        }
+        all.into_iter().collect()
+    }
+
+    /// A set whose tickets count as in use until it is dropped.
+    pub(super) fn of_new_work(&self) -> Arc<Mutex<BTreeSet<Ticket>>> {
+        let (tickets, mut works) = (Arc::default(), self.of_works.lock());
+        works.retain(|it| it.strong_count() > 0);
+        works.push(Arc::downgrade(&tickets));
+        tickets
     }
 
     /// `None` if another publish still has the checkpoint after `patience`.

@@ -42,7 +42,7 @@ pub struct Work {
     /// Only with a rationed pass.
     budget: Option<Budget>,
     spent: AtomicU32,
-    tickets: Mutex<BTreeSet<Ticket>>,
+    tickets: Arc<Mutex<BTreeSet<Ticket>>>,
     _pace: SteadyPace,
 }
 
@@ -73,14 +73,8 @@ impl Work {
             budget.ensure(due as usize).await?;
         }
         let payer = publisher.payer.standing_out(may_stand_out);
-        Ok(Self {
-            publisher,
-            payer,
-            budget,
-            spent: AtomicU32::new(0),
-            tickets: Mutex::default(),
-            _pace,
-        })
+        let tickets = publisher.tickets.of_new_work();
+        Ok(Self { publisher, payer, budget, spent: AtomicU32::new(0), tickets, _pace })
     }
 
     /// Returns a key only once every block has its receipts (P1).
@@ -162,9 +156,10 @@ impl Work {
 
     /// Removes the checkpoints. Call it only once the result is safe, as after the key is shown.
     pub async fn finish(&self) {
-        let tickets = std::mem::take(&mut *self.tickets.lock());
+        let tickets = self.tickets.lock().clone();
         for ticket in tickets {
             self.publisher.forget(ticket).await;
+            self.tickets.lock().remove(&ticket);
         }
     }
 
