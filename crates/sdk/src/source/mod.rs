@@ -35,6 +35,8 @@ pub use walk::{Skipped, Survey};
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// How often a running publish looks at its source, unless that takes over a tenth of the time.
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+/// A large folder gets up to half of the time, since a longer pause would pay for much in vain.
+const WATCH_PAUSE_MAX: Duration = Duration::from_secs(2);
 const UNTITLED: &str = "untitled";
 
 /// Something to publish. Its methods read the disk, and block.
@@ -213,7 +215,7 @@ impl Source {
             {
                 return Some(change);
             }
-            pause = WATCH_EVERY.max(began.elapsed() * 10);
+            pause = pause_after(began.elapsed());
         }
         None
     }
@@ -261,6 +263,21 @@ impl Source {
     }
 }
 
+fn pause_after(look: Duration) -> Duration {
+    (look * 10).clamp(WATCH_EVERY, WATCH_PAUSE_MAX).max(look)
+}
+
 fn unreadable(path: &Path) -> impl Fn(io::Error) -> SourceError {
     |cause| SourceError::Unreadable { path: path.into(), cause }
+}
+
+#[cfg(test)]
+mod watch_tests {
+    use super::*;
+
+    #[test]
+    fn a_large_folder_is_not_left_unwatched_for_long() {
+        let pauses = [1, 50, 1000, 3000].map(|it| pause_after(Duration::from_millis(it)));
+        assert_eq!(pauses, [100, 500, 2000, 3000].map(Duration::from_millis));
+    }
 }
