@@ -8,12 +8,11 @@ use shelf_runtime::files;
 
 /// The network in the file `given`, with all the news in the file `saved` if that is readable.
 pub fn load(given: &Path, saved: &Path) -> Result<Directory> {
-    // Only a roster that this node saved itself may stand in for a steward's list.
-    let mut file = files::read_network(given)?.signed_only();
+    let mut file = files::read_network(given)?;
     match files::read_network(saved) {
         Ok(saved) => file = file.merged_with(saved),
-        Err(_) if saved.exists() => {
-            log::warn!("the saved roster is damaged. It will be fetched again");
+        Err(error) if saved.exists() => {
+            log::warn!("the saved roster is damaged, and will be fetched again: {error:#}");
         }
         Err(_) => {}
     }

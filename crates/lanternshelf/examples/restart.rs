@@ -86,7 +86,7 @@ fn measure(args: &Args) -> Result<()> {
         Duration::from_secs(300),
         true,
     );
-    fs::write(folder.network_path(), NetworkFile { network, lists: Vec::new() }.to_toml())?;
+    fs::write(folder.network_path(), NetworkFile::bare(network).to_toml())?;
 
     settings.blocks = "large".into();
     settings.capacity = Some(disk_bytes_for(args.blocks) + (64 << 20));

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use shelf_format::Pass;
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
-    roster::{Directory, Draft, House, Member, Network, NetworkFile, Recap, Standing, found},
+    roster::{Directory, Fact, House, Member, Network, NetworkFile, Recap, found},
     wire,
 };
 
@@ -38,7 +38,7 @@ fn main() {
     println!("ring: {} bytes", timed("lay out the ring", || reader.current().ring().bytes()));
     fleet.report_lookups(&reader);
 
-    fleet.sign(HOUR, |_| {});
+    fleet.silence(0, HOUR);
     fleet.report("hourly renewal", &reader);
     for (what, count) in [("one server silent", 1), ("10% silent", servers / 10)] {
         fleet.silence(count, HOUR);
@@ -60,7 +60,7 @@ fn main() {
     }
     println!("steady churn, always online: {:.1} bytes/s", upkeep as f64 / 86_400.0);
     fleet.report("steady churn, snapshot 30 days old", &sleeper);
-    fleet.report("no snapshot", &Directory::new(reader.to_file().network, []));
+    fleet.report("no snapshot", &NetworkFile::bare(reader.to_file().network).directory());
 }
 
 fn timed<T>(what: &str, job: impl FnOnce() -> T) -> T {
@@ -89,33 +89,22 @@ impl Fleet {
         Self { directory: file.expect("the fleet fits").directory(), rng, stewards, members, now }
     }
 
-    fn sign(&mut self, after: Duration, edit: impl Fn(&mut Draft)) {
-        self.now += after;
-        for (list, steward) in self.directory.lists().iter().zip(&self.stewards) {
-            let mut draft = list.amend(self.now);
-            edit(&mut draft);
-            let list = draft.sign(&self.directory.network(), steward).expect("it is a steward");
-            self.directory.adopt(list).expect("just signed");
-        }
-    }
-
     /// Makes `count` servers silent, and takes all others back.
     fn silence(&mut self, count: usize, after: Duration) {
         let chosen = rand::seq::index::sample(&mut self.rng, self.members.len(), count);
         let silent: Vec<_> = chosen.iter().map(|index| self.members[index].id()).collect();
-        let standing =
-            |id: &_| if silent.contains(id) { Standing::Silent } else { Standing::Present };
-        self.sign(after, |draft| draft.judge(|id, _| standing(id)));
+        self.now += after;
+        for steward in &self.stewards {
+            self.directory.set_silent(steward, silent.clone(), self.now).expect("it is a steward");
+        }
     }
 
     fn replace_one(&mut self) {
         let index = self.rng.random_range(0..self.members.len());
         let new = new_member(&mut self.rng, self.members[index].house);
         let old = std::mem::replace(&mut self.members[index], new);
-        self.sign(Duration::ZERO, |draft| {
-            draft.set_standing(&old.id(), Standing::Stranger);
-            draft.admit(new).expect("a place is vacant");
-        });
+        let facts = [Fact::Revoked(old.id()), Fact::server(new)];
+        self.directory.decide(&self.stewards, facts).expect("they are the stewards");
     }
 
     fn update(&self, reader: &Directory) -> usize {
@@ -128,7 +117,7 @@ impl Fleet {
     fn recap(&self, reader: &Directory) -> usize {
         let (mut recap, mut bytes) = (Recap::default(), 0);
         while reader.versions() != self.directory.versions() {
-            let update = recap.next(&self.directory).expect("it ends with whole lists");
+            let update = recap.next(&self.directory).expect("it ends with the whole table");
             let _ = reader.apply(wire::decode(&update).expect("just encoded"));
             bytes += update.len();
         }

@@ -8,7 +8,6 @@ pub mod entry;
 pub mod errand;
 pub mod fast_start;
 pub mod host;
-pub mod identity;
 pub mod lane;
 pub mod link;
 pub mod notices;
@@ -25,4 +24,5 @@ pub mod rpc;
 pub mod seats;
 pub mod source;
 pub mod token;
-pub mod wire;
+
+pub use shelf_roster::{identity, wire};

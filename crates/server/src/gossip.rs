@@ -1,4 +1,4 @@
-//! Spreads the stewards' lists from node to node, so they arrive even with every steward down.
+//! Spreads the stewards' snapshots and lists from node to node, so they arrive even with every steward down.
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::{Host, Pool},
     identity::{Contact, ServerId},
-    roster::{Amendment, Directory, House, STEWARDS_MAX, UPDATE_BYTES_MAX, Update, Versions},
+    roster::{Amendment, Directory, House, STEWARDS_MAX, Update, Versions},
     rpc::{BODY_BYTES_MAX, Call, CallError, Peers, Router},
 };
 use tokio::{
@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{node::Node, visitors::Visitors};
+use crate::{node::Node, steward::AskRequest, visitors::Visitors};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const PERIOD_MAX: Duration = Duration::from_secs(60);
@@ -90,6 +90,15 @@ pub fn start(node: &Arc<Node>, router: &mut Router) {
         }
     });
     node.host.spawn(Pool::Work, spread(node.clone(), news));
+    let node = node.clone();
+    router.route::<AskRequest>(move |peer, AskRequest| {
+        let read = node.directory.network().steward(&peer).and(node.request.lock().clone());
+        let host = node.host.clone();
+        async move {
+            let read = read?;
+            host.blocking(move || read()).await
+        }
+    });
 }
 
 /// `on_call` learns who called, and whether they brought news.
@@ -112,8 +121,7 @@ pub(crate) fn routes(
     });
 }
 
-/// Answers anyone's [`Ask`] with what `updates` picks. Anyone may ask for the version too: a steward
-/// that we have not heard of yet would take a refusal for the answer of version 0.3.
+/// Answers anyone's [`Ask`] with what `updates` picks. Anyone may ask for the version too.
 pub(crate) fn visitor_route(
     directory: &Directory,
     router: &mut Router,
@@ -154,7 +162,9 @@ pub(crate) fn call_back_route(
 /// stewards.
 pub(crate) fn visitors(directory: &Directory) -> Visitors {
     let mut router = Router::new();
-    visitor_route(directory, &mut router, |ours, theirs| Vec::from_iter(ours.chain_since(theirs)));
+    visitor_route(directory, &mut router, |ours, theirs| {
+        Vec::from_iter(ours.known().chain_since(theirs.amendments))
+    });
     let directory = directory.clone();
     router.route::<TellAmendment>(move |_, TellAmendment { after, amendment }| {
         // It is signed, so it does not matter who hands it over.
@@ -209,8 +219,8 @@ pub async fn swap(
     // The peer has shown that it is alive, and the next swap makes up for a loss here.
     let told = if ours.is_empty() { Ok(()) } else { peers.call(with, &Tell(ours), PATIENCE).await };
     let (told, refused) = (told.is_ok(), told == Err(CallError::Unsupported));
-    let level = !directory.versions().is_behind(&theirs);
-    Ok(Swapped { news, level, told, refused, amendments: theirs.amendments() })
+    let level = directory.known().has_all_of(&theirs);
+    Ok(Swapped { news, level, told, refused, amendments: theirs.amendments })
 }
 
 /// Like [`swap`], for the server or steward `me`. A steward that does not know `me` is asked to
@@ -311,13 +321,13 @@ pub(crate) fn updates_for(directory: &Directory, theirs: &Versions) -> Vec<Updat
     let mut bytes = 0;
     updates.retain(|update| {
         bytes += update.size();
-        bytes <= BODY_BYTES_MAX - UPDATE_BYTES_MAX
+        bytes <= BODY_BYTES_MAX * 3 / 4
     });
     updates
 }
 
 /// Says whether any update was news. A bad one must not keep out the others.
 fn take_in(directory: &Directory, updates: Vec<Update>) -> bool {
-    let updates = updates.into_iter().take(1 + STEWARDS_MAX);
+    let updates = updates.into_iter().take(2 + 2 * STEWARDS_MAX);
     updates.map(|update| directory.apply(update)).filter(|news| *news == Ok(true)).count() > 0
 }

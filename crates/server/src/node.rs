@@ -43,7 +43,11 @@ pub struct Node {
     pub(crate) notices: OnceLock<Weak<Notices>>,
     pub(crate) displaced: Displaced,
     pub(crate) retirement: Retirement,
+    /// Reads the volunteer's latest request to the stewards. It may block.
+    pub(crate) request: parking_lot::Mutex<Option<ReadRequest>>,
 }
+
+pub(crate) type ReadRequest = Arc<dyn Fn() -> Option<crate::steward::Request> + Send + Sync>;
 
 /// What a server's links send, in bytes a second. None of it follows demand (R7).
 #[derive(Clone, Default)]
@@ -97,6 +101,7 @@ impl Node {
             throttle,
             notices: OnceLock::new(),
             displaced: Displaced::default(),
+            request: Default::default(),
             retirement: Retirement::default(),
         })
     }

@@ -134,6 +134,14 @@ impl Server {
         self.parts.repair.charges()
     }
 
+    /// Has it tell the stewards what `read` gives, when they ask for its volunteer's latest request.
+    pub fn read_request_with(
+        &self,
+        read: impl Fn() -> Option<crate::steward::Request> + Send + Sync + 'static,
+    ) {
+        *self.parts.node.request.lock() = Some(Arc::new(read));
+    }
+
     /// Hands every block over. Each leaves only once three other servers have signed for it.
     pub fn retire(&self) {
         self.parts.retire();

@@ -10,7 +10,7 @@ use shelf_net::{
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// Asks for the program's major, minor and patch numbers. Version 0.3 does not know this call.
+/// Asks for the program's major, minor and patch numbers.
 #[derive(Serialize, Deserialize)]
 pub struct AskVersion;
 
@@ -22,17 +22,17 @@ impl Call for AskVersion {
 /// What asking showed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Version {
-    /// From before the switch-over.
-    Old,
-    Upgraded([u16; 3]),
+    /// It speaks another version of the protocol.
+    Other,
+    Known([u16; 3]),
 }
 
 impl Version {
     /// `None` if `peer` gives no answer.
     pub(crate) async fn of(peer: &Contact, peers: &Peers) -> Option<Self> {
         match peers.call(peer, &AskVersion, PATIENCE).await {
-            Ok(numbers) => Some(Self::Upgraded(numbers)),
-            Err(CallError::Unsupported) => Some(Self::Old),
+            Ok(numbers) => Some(Self::Known(numbers)),
+            Err(CallError::OtherVersion) => Some(Self::Other),
             Err(_) => None,
         }
     }
@@ -41,8 +41,8 @@ impl Version {
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Old => f.write_str("0.3 or older"),
-            Self::Upgraded([major, minor, patch]) => write!(f, "{major}.{minor}.{patch}"),
+            Self::Other => f.write_str("another protocol"),
+            Self::Known([major, minor, patch]) => write!(f, "{major}.{minor}.{patch}"),
         }
     }
 }

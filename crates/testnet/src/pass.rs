@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use shelf_admin::steward::{Folder, Remote, write_pass};
 use shelf_format::Pass;
 use shelf_net::token::{Issuer, Period};
-use shelf_server::mint::{Grant, SetGrants};
+use shelf_server::steward::{SetGrants, grant_of_bytes};
 
 use super::Testnet;
 
@@ -22,8 +22,7 @@ impl Testnet {
     /// Writes a pass that may publish about `allowance` in each period, and returns once it works.
     pub fn issue_pass(&self, allowance: ByteSize, output: &Path) -> Result<()> {
         ensure!(!output.exists(), "{} exists. Choose another --output", output.display());
-        let (pass, grant) =
-            (Pass::rationed(shelf_runtime::random()), Grant::of_bytes(allowance.0)?);
+        let (pass, grant) = (Pass::rationed(shelf_runtime::random()), grant_of_bytes(allowance.0)?);
         let running = self.plan.steward_nodes().filter(|node| self.pid(*node).is_some());
         let remotes = running.map(|node| Remote::of(&Folder::new(self.folder(node))));
         let remotes = remotes.collect::<Result<Vec<_>>>()?;
@@ -34,7 +33,7 @@ impl Testnet {
         for remote in &remotes {
             remote.call(&SetGrants(vec![(pass.key(), grant)]))??;
         }
-        // A steward makes its keys with its first grant, and every server hears of them from it.
+        // A steward makes its keys with the first grant, and they are then put in the roster.
         let deadline = Instant::now() + PATIENCE;
         for remote in &remotes {
             let period = Period::at(SystemTime::UNIX_EPOCH.elapsed()?);

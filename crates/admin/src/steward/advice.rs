@@ -1,8 +1,10 @@
 //! Turns the fleet's usage into trends, and says what the network is running out of.
 
 use serde::Serialize;
-use shelf_net::roster::House;
+use shelf_format::{COLUMNS, STRIPE_DATA_BYTES};
+use shelf_net::{placement::COPIES, roster::House};
 use shelf_server::steward::{FleetUsage, Report, Utilization};
+use shelf_store::SLOT_BYTES;
 
 const DAY_SECONDS: u64 = 24 * 3600;
 /// Past this share, the loss of a tenth of the servers leaves little to spare.
@@ -57,6 +59,11 @@ impl Outlook {
     pub fn is_short(&self) -> bool {
         self.percent_used() >= PERCENT_HIGH || self.days_left.is_some_and(|days| days < NOTICE_DAYS)
     }
+}
+
+/// The bytes of files that take `disk` bytes: each stripe has parity, and each block has copies.
+pub fn files_in(disk: u64) -> u64 {
+    disk / (SLOT_BYTES * COLUMNS * COPIES) as u64 * STRIPE_DATA_BYTES as u64
 }
 
 /// Whether the fleet needs disks more than it needs guards.

@@ -1,4 +1,4 @@
-//! A steward's folder: its key, its settings, the network file and the lists that it has seen.
+//! A steward's folder: its key, its settings, the network file, and all that it has seen and signed.
 
 use std::{
     fs, io,
@@ -11,19 +11,23 @@ use anyhow::{Context, Result, ensure};
 use log::LevelFilter;
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    identity::Identity,
+    identity::{Identity, ServerId},
     records,
-    roster::{Directory, NetworkFile},
+    roster::{Directory, Fact, Member, NetworkFile, Row},
 };
 use shelf_runtime::{RecordsAt, files};
 use shelf_server::mint::Ledger;
-use shelf_server::steward::Records;
+use shelf_server::steward::{
+    Application, FleetUsage, Journal, Queue, QueueRecord, Queued, Records, Request,
+};
 
 const SETTINGS: &str = "steward.toml";
 const IDENTITY: &str = "identity.key";
-const LISTS: &str = "roster.toml";
+const ROSTER: &str = "roster.toml";
 const RECORDS: &str = "records.json";
-const RECORDS_VERSION: u32 = 1;
+const RECORDS_VERSION: u32 = 2;
+const JOURNAL: &str = "decisions";
+const QUEUE: &str = "applications";
 const LEDGER: &str = "passes.ledger";
 const LOG: &str = "steward.log";
 
@@ -43,6 +47,42 @@ pub struct Settings {
 struct Saved<T> {
     version: u32,
     records: T,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Stored {
+    days: Vec<FleetUsage>,
+    silent_since: Vec<(ServerId, u64)>,
+    moving_since: Vec<(ServerId, u64)>,
+    /// Format version 1 had the queue here.
+    #[serde(skip_serializing)]
+    queue: OldQueue,
+    /// And the servers that the steward had voted to revoke by itself.
+    #[serde(skip_serializing)]
+    unordered: Vec<Member>,
+}
+
+#[derive(Default, Deserialize)]
+struct OldQueue {
+    last_number: u64,
+    waiting: Vec<OldQueued>,
+}
+
+#[derive(Deserialize)]
+struct OldQueued {
+    number: u64,
+    id: ServerId,
+    received: u64,
+    application: OldApplication,
+}
+
+#[derive(Deserialize)]
+struct OldApplication {
+    #[serde(flatten)]
+    request: Request,
+    operator: String,
+    note: String,
 }
 
 #[derive(Clone)]
@@ -120,7 +160,7 @@ impl Folder {
         Ok(self.0.join(self.settings()?.network))
     }
 
-    /// The network, with the newest lists on this disk.
+    /// The network, with the newest roster on this disk.
     pub fn directory(&self) -> Result<Directory> {
         let path = self.network_path()?;
         ensure!(
@@ -128,52 +168,117 @@ impl Folder {
             "{} is missing. Run `lanternshelf steward found`, or copy the network's file there",
             path.display()
         );
-        crate::roster::load(&path, &self.0.join(LISTS))
+        crate::roster::load(&path, &self.0.join(ROSTER))
     }
 
-    /// Whether none of the lists that this steward saved are left, as after a restore.
+    /// Whether no roster that this steward saved is left, as after a restore.
     pub fn is_blank(&self) -> bool {
-        files::read_network(&self.0.join(LISTS)).is_err()
+        files::read_network(&self.0.join(ROSTER)).is_err()
     }
 
     pub fn save(&self, file: &NetworkFile) -> Result<()> {
-        files::write_secret(&self.0.join(LISTS), file.to_toml())
+        files::write_secret(&self.0.join(ROSTER), file.to_toml())
     }
 
-    /// The queue and the fleet's daily totals. Volunteers can apply again, so damage stops nothing.
+    /// The fleet's daily totals, and some dates. Damage stops nothing.
     pub fn records(&self) -> Records {
-        let Ok(bytes) = fs::read(self.0.join(RECORDS)) else { return Records::default() };
-        match serde_json::from_slice(&bytes) {
-            Ok(Saved { version: RECORDS_VERSION, records }) => records,
-            _ => {
-                log::warn!("{RECORDS} cannot be read, so the queue starts empty");
-                Records::default()
-            }
+        let Stored { days, silent_since, moving_since, .. } = self.stored();
+        Records {
+            days,
+            silent_since: silent_since.into_iter().collect(),
+            moving_since: moving_since.into_iter().collect(),
         }
     }
 
     pub fn save_records(&self, records: &Records) -> Result<()> {
-        let saved = Saved { version: RECORDS_VERSION, records };
-        files::write_secret(&self.0.join(RECORDS), serde_json::to_vec(&saved)?)
+        let Records { days, silent_since, moving_since } = records.clone();
+        let (silent_since, moving_since) =
+            (Vec::from_iter(silent_since), Vec::from_iter(moving_since));
+        let records = Stored { days, silent_since, moving_since, ..Stored::default() };
+        files::write_secret(
+            &self.0.join(RECORDS),
+            serde_json::to_vec(&Saved { version: RECORDS_VERSION, records })?,
+        )
     }
 
-    /// The allowances of reporters' passes, and the keys that sign their tokens.
-    pub fn ledger(&self) -> Result<records::Saved<Ledger>> {
-        let path = self.0.join(LEDGER);
+    /// The votes and the tables.
+    pub fn journal(&self) -> Result<records::Saved<Journal>> {
+        let path = self.0.join(JOURNAL);
         records::Saved::open(Arc::new(RecordsAt(path.clone()))).with_context(|| {
             format!(
-                "cannot use {}. If you delete it, accept the passes again from another steward's \
-                 `steward pass list`",
+                "cannot use {}. If you delete it, it is fetched again from the other stewards",
                 path.display()
             )
         })
     }
 
-    /// Forgets the saved lists, and keeps the key.
+    /// The applications, and those of an older format that are yet to be added. Volunteers can
+    /// apply again, so damage stops nothing.
+    pub fn queue(&self) -> Result<(records::Saved<Queue>, Vec<QueueRecord>)> {
+        let path = self.0.join(QUEUE);
+        let OldQueue { last_number, waiting } =
+            if path.exists() { OldQueue::default() } else { self.stored().queue };
+        let old = waiting.into_iter().map(|OldQueued { number, id, received, application }| {
+            let OldApplication { request, operator, note } = application;
+            QueueRecord::Queued(Queued {
+                number,
+                id,
+                received,
+                application: Application { request, operator, note },
+            })
+        });
+        let open = || records::Saved::open(Arc::new(RecordsAt(path.clone())));
+        let queue = open().or_else(|error| {
+            log::warn!("{QUEUE} cannot be read, so the queue starts empty: {error}");
+            fs::remove_file(&path).and_then(|()| open())
+        });
+        let queue = queue.with_context(|| format!("cannot use {}", path.display()))?;
+        Ok((
+            queue,
+            (last_number > 0)
+                .then(|| QueueRecord::Dropped(vec![last_number]))
+                .into_iter()
+                .chain(old)
+                .collect(),
+        ))
+    }
+
+    /// What this steward's person had decided under a version before 0.6, and no majority yet.
+    pub fn proposals(&self, directory: &Directory, id: &ServerId) -> Vec<Row> {
+        let (known, unordered) = (directory.known(), self.stored().unordered);
+        let (lists, slot) = (Vec::from_iter(known.old_lists()), known.network().steward(id));
+        let own = lists.iter().filter(|it| Some(it.steward.into()) == slot && !self.is_blank());
+        let is_ordered = |row: &Row| unordered.iter().all(|it| row.fact != Fact::Revoked(it.id()));
+        own.flat_map(|it| it.proposals(known.table(), &lists)).filter(is_ordered).collect()
+    }
+
+    fn stored(&self) -> Stored {
+        let Ok(bytes) = fs::read(self.0.join(RECORDS)) else { return Stored::default() };
+        match serde_json::from_slice(&bytes) {
+            Ok(Saved { version: 1..=RECORDS_VERSION, records }) => records,
+            _ => {
+                log::warn!("{RECORDS} cannot be read, so the fleet's trends start afresh");
+                Stored::default()
+            }
+        }
+    }
+
+    /// The keys that sign reporters' tokens, and what they have signed.
+    pub fn ledger(&self) -> Result<records::Saved<Ledger>> {
+        let path = self.0.join(LEDGER);
+        records::Saved::open(Arc::new(RecordsAt(path.clone()))).with_context(|| {
+            format!(
+                "cannot use {}. If you delete it, it is fetched again from the other stewards",
+                path.display()
+            )
+        })
+    }
+
+    /// Forgets the saved roster, and keeps the key.
     pub fn wipe(&self) -> Result<()> {
-        match fs::remove_file(self.0.join(LISTS)) {
+        match fs::remove_file(self.0.join(ROSTER)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error)
-                .with_context(|| format!("cannot erase the lists in {}", self.0.display())),
+                .with_context(|| format!("cannot erase the roster in {}", self.0.display())),
             _ => Ok(()),
         }
     }

@@ -50,7 +50,7 @@ pub fn found(
         eprintln!("warning: with fewer than 3 stewards, repair cannot start while one is down.");
     }
     let fingerprint = network.fingerprint();
-    let file = NetworkFile { network, lists: Vec::new() };
+    let file = NetworkFile::bare(network);
     let is_repeat = || folder.is_blank() && files::read_network(&path).is_ok_and(|old| old == file);
     ensure!(
         !path.exists() || is_repeat(),
@@ -67,7 +67,7 @@ pub fn found(
 
 pub fn export(folder: &Folder, output: &Path) -> Result<()> {
     let directory = match Remote::of(folder) {
-        Ok(remote) => remote.directory()?,
+        Ok(remote) => remote.agenda().and_then(|_| remote.directory())?,
         Err(_) => folder.directory()?,
     };
     if output.exists() {
@@ -75,11 +75,7 @@ pub fn export(folder: &Folder, output: &Path) -> Result<()> {
             files::read_network(output).is_ok_and(|old| old.network.id == directory.network().id);
         ensure!(same, "{} exists and is not this network's file. Choose another", output.display());
     }
-    let (roster, file) = (directory.current(), directory.to_file().signed_only());
-    ensure!(
-        file.directory().current() == roster,
-        "a new steward has signed no list yet, and the roster needs its vote. Start it, and export then"
-    );
+    let (roster, file) = (directory.current(), directory.to_file());
     for house in House::ALL.into_iter().filter(|house| roster.house(*house).is_empty()) {
         eprintln!("warning: the {house} house has no server yet, so clients cannot use this file.");
     }

@@ -1,19 +1,15 @@
 //! Whether every steward runs and can serve every reporter. One that cannot marks their tokens.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
-};
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use anyhow::Result;
 use shelf_net::{
     identity::{Contact, ServerId},
     roster::Directory,
-    rpc::CallError,
 };
 use shelf_server::{
     mint::AskSlots,
-    steward::{AmISilent, AskMemory, ComparePasses, Memory},
+    steward::{AmISilent, AskMemory, Memory},
 };
 
 use super::remote::Remote;
@@ -24,14 +20,11 @@ pub enum Trouble {
     Down,
     /// It is this steward, and the others cannot reach it at this address.
     Unreachable(SocketAddr),
-    /// It has no saved lists, and has heard from nobody who remembers them.
+    /// It has no saved roster, and has heard from nobody who remembers it.
     Blank,
     CatchingUp,
     /// It has lost its ledger, and signs no tokens for now.
     Suspended,
-    /// This many passes that another steward serves. `None` if it has none at all and, being
-    /// of version 0.3, cannot be asked.
-    LacksPasses(Option<usize>),
 }
 
 /// Asks every steward, this one included.
@@ -39,41 +32,20 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
     let stewards = &directory.network().stewards;
     let memories: BTreeMap<_, _> =
         remote.call_stewards(stewards, &AskMemory)?.into_iter().collect();
-    let has_answered =
-        |it: &&Contact| matches!(memories[&it.id], Ok(_) | Err(CallError::Unsupported));
-    let (up, down): (Vec<&Contact>, Vec<_>) = stewards.iter().partition(has_answered);
-    let up: Vec<_> = up.into_iter().copied().collect();
-    let replies = remote.call_stewards(&up, &ComparePasses)?;
-    let ledgers = remote.call_stewards(&up, &AskSlots { after: None, items_max: 0 })?;
-    let is_suspended = |id: &ServerId| {
-        ledgers.iter().any(|(of, page)| of == id && matches!(page, Ok(Some(it)) if it.is_suspended))
+    let up = Vec::from_iter(stewards.iter().filter(|it| memories[&it.id].is_ok()).copied());
+    let ledgers =
+        BTreeMap::from_iter(remote.call_stewards(&up, &AskSlots { after: None, items_max: 0 })?);
+    let trouble = |id: &ServerId| match (memories[id], ledgers.get(id)) {
+        (Err(_), _) => Some(Trouble::Down),
+        (Ok(Memory::Blank), _) => Some(Trouble::Blank),
+        (Ok(Memory::CaughtUp), Some(Ok(Some(page)))) => {
+            page.is_suspended.then_some(Trouble::Suspended)
+        }
+        // It may have yet to hear that we are a steward.
+        _ => Some(Trouble::CatchingUp),
     };
-    let lists = replies.iter().filter_map(|(_, reply)| reply.as_ref().ok()?.as_ref());
-    let served: BTreeSet<_> = lists.flatten().filter(|(_, is_stopped)| !is_stopped).collect();
-    let has_keys = |id| directory.list_of(id).is_some_and(|list| !list.issuer().is_empty());
-    let troubles = replies.iter().filter_map(|(id, reply)| {
-        let trouble = match reply {
-            _ if memories[id] == Ok(Memory::Blank) => Some(Trouble::Blank),
-            _ if memories[id] == Ok(Memory::Saved) => Some(Trouble::CatchingUp),
-            // It has yet to hear that we are a steward.
-            Ok(None) | Err(CallError::Unsupported) if memories[id].is_ok() => {
-                Some(Trouble::CatchingUp)
-            }
-            Ok(Some(passes)) => {
-                let known: BTreeSet<_> = passes.iter().map(|(pass, _)| pass).collect();
-                let lacking = served.iter().filter(|(pass, _)| !known.contains(pass)).count();
-                let lacks = (lacking > 0).then_some(Trouble::LacksPasses(Some(lacking)));
-                lacks.or(is_suspended(id).then_some(Trouble::Suspended))
-            }
-            Ok(None) | Err(CallError::Unsupported) => {
-                (!served.is_empty() && !has_keys(id)).then_some(Trouble::LacksPasses(None))
-            }
-            Err(_) => Some(Trouble::Down),
-        };
-        Some((*id, trouble?))
-    });
-    let down = down.iter().map(|it| (it.id, Trouble::Down));
-    Ok(troubles.chain(down).chain(own_trouble(remote, &up)?).collect())
+    let troubles = stewards.iter().filter_map(|it| Some((it.id, trouble(&it.id)?)));
+    Ok(troubles.chain(own_trouble(remote, &up)?).collect())
 }
 
 /// Some routers refuse tries from inside, and another steward's word may be a moment old. So it
@@ -111,11 +83,6 @@ impl Trouble {
             Self::Suspended => format!(
                 "Steward {id:?} has lost its record of this period's tokens, and signs none until it \
                  has copied the others' or the period ends. Check that the other stewards run"
-            ),
-            Self::LacksPasses(count) => format!(
-                "Steward {id:?} lacks {}the reporters' passes. Send it another's `steward pass \
-                 list`, for `steward pass accept --from FILE`",
-                count.map(|count| format!("{count} of ")).unwrap_or_default()
             ),
         }
     }

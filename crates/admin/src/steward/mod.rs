@@ -165,6 +165,8 @@ fn serve(folder: Folder) -> Result<()> {
     logging::use_file(&folder.log_path(), settings.log_level)?;
     let (identity, directory) = (Arc::new(folder.identity()?), folder.directory()?);
     let (id, ledger) = (ServerId::of(&identity), folder.ledger()?);
+    let (journal, proposals) = (folder.journal()?, folder.proposals(&directory, &id));
+    let (mut queue, old_queue) = folder.queue()?;
     if directory.network().steward(&id).is_none() {
         eprintln!("The network does not name {id} as a steward. It waits to be added.");
     }
@@ -173,11 +175,25 @@ fn serve(folder: Folder) -> Result<()> {
         let host = machine.server_host(&identity, settings.listen, reach)?;
         eprintln!("Listening on {}. The log is {}.", settings.listen, folder.log_path().display());
         let (records, for_records) = (folder.records(), folder.clone());
+        if !old_queue.is_empty() {
+            queue.add(&host, old_queue).await?;
+        }
         let is_blank = folder.is_blank();
         let failed = |error| io::Error::other(format!("{error:#}"));
         let save = Arc::new(move |file: &_| folder.save(file).map_err(failed));
         let save_records = Arc::new(move |it: &_| for_records.save_records(it).map_err(failed));
-        let config = Config { identity, directory, is_blank, save, records, save_records, ledger };
+        let config = Config {
+            identity,
+            directory,
+            is_blank,
+            save,
+            records,
+            save_records,
+            journal,
+            proposals,
+            queue,
+            ledger,
+        };
         let _steward = Steward::start(host, config);
         process::stop_requested().await
     })

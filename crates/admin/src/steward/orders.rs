@@ -1,15 +1,15 @@
-//! The commands that change this steward's list: its servers and its front page.
+//! The commands with which a steward votes on servers and the front page.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use shelf_format::{feed::Address, pass::PassKey};
 use shelf_net::{
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Directory, House, Member, Operator, SignedList},
+    roster::{Fact, House, Member, Operator, Reason, Subject, Table},
 };
-use shelf_server::steward::{Order, Orders};
+use shelf_server::steward::{Agenda, Order, Orders};
 
 use super::remote::Remote;
 use crate::volunteer::{exact_rate, parse_rate};
@@ -47,7 +47,8 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
     ensure!(capacity.is_some() || !holds_blocks, "a {house} holds blocks, so it needs --capacity");
     let capacity = capacity.unwrap_or(ByteSize::mib(1));
     ensure!(capacity >= ByteSize::mib(1), "--capacity needs a unit, as in 250GiB");
-    let usual = ByteSize(remote.directory()?.network().usual_capacity);
+    let directory = remote.directory()?;
+    let usual = ByteSize(directory.network().usual_capacity);
     let points = Member::points_for(capacity.as_u64(), usual.as_u64());
     if holds_blocks && points < POINTS_FEW {
         eprintln!(
@@ -55,32 +56,37 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
              rough. If most servers are this small, found the network with --usual-capacity."
         );
     }
-    remote.order(Order::Admit(Member {
-        contact: *card,
-        house: *house,
-        points,
-        operator: Operator::named(operator),
-        salt: shelf_runtime::random(),
-        bandwidth: *bandwidth,
-    }))?;
-    let directory = remote.directory()?;
-    let own = directory.list_of(&remote.id());
-    let ours = own.as_ref().and_then(|list| list.member(&card.id));
-    let differs = |list: &SignedList| list.member(&card.id).is_some_and(|it| Some(it) != ours);
-    if directory.lists().iter().any(differs) {
+    let base = base(&directory.table(), *card, *house);
+    let member =
+        Member { points, operator: Operator::named(operator), bandwidth: *bandwidth, ..base };
+    remote.order(Order::Admit(member))?;
+    let (agenda, slot) = (remote.agenda()?, directory.network().steward(&remote.id()));
+    let votes = Vec::from_iter(
+        agenda.votes.iter().filter(|it| it.row.fact.subject() == Subject::Server(card.id)),
+    );
+    let own = votes
+        .iter()
+        .find(|it| Some(it.steward.into()) == slot && it.reason != Reason::Observed)
+        .map(|it| &it.row);
+    let Some(row) = own.or(agenda.table.get(&Subject::Server(card.id))) else {
+        bail!(
+            "it is decided, but too few stewards answer to put it in force. See `steward status`"
+        );
+    };
+    if own.is_some() && votes.iter().any(|it| it.row != *row) {
         eprintln!("note: another steward lists this server with other details. Compare commands.");
     }
-    let waits = ours.is_some_and(|it| it.contact != *card);
-    let backs_move = |list: &SignedList| list.alternates().any(|it| it == (card.id, card.address));
-    show_votes(&directory, "Admitted", |list| {
-        list.member(&card.id) == ours && (!waits || backs_move(list))
-    });
-    if waits {
-        eprintln!(
-            "The server does not answer at the new address, so it keeps its old one until it moves."
-        );
+    show_votes(remote, &agenda, "Admitted", &row.fact)?;
+    if row.fact.listing().is_some_and(|it| it.moving_to.is_some()) {
+        eprintln!("The server keeps its old address until it answers at the new one.");
     }
     Ok(())
+}
+
+/// A server to fill in. It has a new salt, and whatever the table has that no command sets.
+pub fn base(table: &Table, contact: Contact, house: House) -> Member {
+    let new = || Member::new(contact, house, shelf_runtime::random());
+    table.listing(&contact.id).map_or_else(new, |it| Member { contact, house, ..it.member })
 }
 
 pub fn revoke(remote: &Remote, ids: &[ServerId]) -> Result<()> {
@@ -91,19 +97,26 @@ pub fn revoke(remote: &Remote, ids: &[ServerId]) -> Result<()> {
 pub fn decide(remote: &Remote, verb: &str, decisions: Vec<(String, Order)>) -> Result<()> {
     let orders = Orders(decisions.iter().map(|(_, order)| order.clone()).collect());
     let outcomes = remote.ask(&orders)?;
-    let directory = remote.directory()?;
-    let (network, roster) = (directory.network(), directory.current());
+    let (table, network) = (remote.agenda()?.table, remote.network());
     let (mut done, mut waiting) = (0, 0);
     for ((name, order), outcome) in decisions.iter().zip(outcomes) {
         if let Err(error) = outcome {
             eprintln!("{name}: {error}");
             continue;
         }
+        let is_listed = |member: Member| {
+            table
+                .listing(&member.id())
+                .is_some_and(|it| Member { salt: it.member.salt, ..member } == it.member)
+        };
         let is_in_force = match order {
-            Order::Approve(member) => roster
-                .admitted(&member.id())
-                .is_some_and(|listed| Member { salt: listed.salt, ..*member } == *listed),
-            Order::Revoke(id) => roster.admitted(id).is_none(),
+            Order::Approve(member) => is_listed(*member),
+            Order::Second(vote) => vote
+                .row
+                .fact
+                .listing()
+                .map_or(table.has(&vote.row), |it| is_listed(it.after_move())),
+            Order::Revoke(id) => table.listing(id).is_none(),
             _ => true,
         };
         (done, waiting) = (done + 1, waiting + usize::from(!is_in_force));
@@ -127,9 +140,7 @@ pub fn decide(remote: &Remote, verb: &str, decisions: Vec<(String, Order)>) -> R
 pub fn front_page(remote: &Remote, address: Option<&str>) -> Result<()> {
     let address = address.map(Address::find).transpose()?.map(|it| it.to_bytes().to_vec());
     remote.order(Order::FrontPage(address.clone()))?;
-    let address = address.unwrap_or_default();
-    show_votes(&remote.directory()?, "Backed", |list| list.backs_front_page(&address));
-    Ok(())
+    show_votes(remote, &remote.agenda()?, "Backed", &Fact::FrontPage(address.map(Into::into)))
 }
 
 /// A front page's address as people write it. It is public, being in the roster.
@@ -172,9 +183,14 @@ pub fn pass_id(key: &PassKey) -> String {
 }
 
 /// Says how many stewards agree, and whether that is enough.
-pub fn show_votes(directory: &Directory, verb: &str, agrees: impl Fn(&SignedList) -> bool) {
-    let votes = directory.lists().into_iter().filter(agrees).count();
-    let (all, needed) = (directory.network().stewards.len(), directory.network().majority());
-    let outcome = if votes >= needed { "It is in force" } else { "It is not in force yet" };
-    eprintln!("{verb} by {votes} of {all} stewards; it takes {needed}. {outcome}.");
+pub fn show_votes(remote: &Remote, agenda: &Agenda, verb: &str, fact: &Fact) -> Result<()> {
+    let network = remote.network();
+    let (all, needed) = (network.stewards.len(), network.majority());
+    match agenda.backers(fact) {
+        Some(votes) => eprintln!(
+            "{verb} by {votes} of {all} stewards; it takes {needed}. It is not in force yet."
+        ),
+        None => eprintln!("{verb} by a majority of the {all} stewards. It is in force."),
+    }
+    Ok(())
 }

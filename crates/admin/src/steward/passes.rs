@@ -14,15 +14,11 @@ use clap::{Args, Subcommand};
 use shelf_format::pass::{Pass, PassKey};
 use shelf_net::{
     identity::ServerId,
-    roster::PassState,
-    rpc::{Call, CallError},
+    roster::{Fact, Grant, PASSES_MAX, PassState},
     token::TOKEN_BYTES,
 };
 use shelf_runtime::{disk, files};
-use shelf_server::{
-    mint::{Grant, ListGrants, ListLoneStops, PASSES_MAX, SetGrants, StopPass, StopState},
-    steward::Order,
-};
+use shelf_server::steward::{ListGrants, Order, SetGrants, StopPass, StopState, grant_of_bytes};
 
 use super::{orders::show_votes, remote::Remote};
 
@@ -98,6 +94,14 @@ pub enum PassId {
 pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
     match command {
         PassCommand::Issue(args) => issue(remote, &args),
+        PassCommand::Accept { .. }
+            if remote.directory()?.network().steward(&remote.id()).is_none() =>
+        {
+            eprintln!(
+                "This key is not a steward. Once it is added, it gets every pass from the others."
+            );
+            Ok(())
+        }
         PassCommand::Accept { mut ids, from, replace } => {
             ids.extend(from.as_deref().map(read_ids).transpose()?.unwrap_or_default());
             accept(remote, &ids, replace)
@@ -107,11 +111,8 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
             allowance,
         } => {
             require_known(remote, key)?;
-            set_grants(remote, vec![(key, Grant::of_bytes(allowance.0)?)])?;
-            eprintln!(
-                "Changed here. Every steward should run this same command. {}",
-                why_all(remote)?
-            );
+            set_grants(remote, vec![(key, grant_of_bytes(allowance.0)?)])?;
+            eprintln!("Changed here. {}", outlook(remote, &[key], "this same command")?);
             Ok(())
         }
         PassCommand::Raise { .. } => bail!("that pass has no limit, and so no allowance to change"),
@@ -123,26 +124,23 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
     }
 }
 
+/// What is decided, or this steward's own vote where it has one.
 fn list(remote: &Remote) -> Result<()> {
-    let grants = remote.call(&ListGrants)??;
-    let lone = call_if_known(remote, &ListLoneStops)?.transpose()?.unwrap_or_default();
-    let lone = BTreeMap::from_iter(lone);
-    print(grants.into_iter().map(|(key, grant)| match lone.get(&key) {
-        Some(tokens) => PassId::StoppedHere(key, *tokens),
-        None => PassId::Reporter(key, Some(grant)),
+    let (decided, own) = (grants(remote, false)?, grants(remote, true)?);
+    let all = BTreeMap::from_iter(decided.iter().chain(&own));
+    print(all.into_iter().map(|(key, grant)| match (grant, decided.get(key)) {
+        (Grant::Stopped, Some(Grant::Tokens(tokens))) => PassId::StoppedHere(*key, Some(*tokens)),
+        (Grant::Stopped, None) => PassId::StoppedHere(*key, None),
+        _ => PassId::Reporter(*key, Some(*grant)),
     }))
 }
 
-/// `None` if the steward that runs is still of version 0.4.
-fn call_if_known<C: Call>(remote: &Remote, call: &C) -> Result<Option<C::Reply>> {
-    match remote.call(call) {
-        Err(error) if error.downcast_ref() == Some(&CallError::Unsupported) => Ok(None),
-        reply => reply.map(Some),
-    }
+fn grants(remote: &Remote, waiting: bool) -> Result<BTreeMap<PassKey, Grant>> {
+    Ok(remote.call(&ListGrants { waiting })??.into_iter().collect())
 }
 
 fn issue(remote: &Remote, args: &Issue) -> Result<()> {
-    let (output, grant) = (&args.output, Grant::of_bytes(args.allowance.0)?);
+    let (output, grant) = (&args.output, grant_of_bytes(args.allowance.0)?);
     ensure!(!output.exists(), "{} exists. Choose another --output", output.display());
     let make = |_| match args.unlimited {
         true => Pass::from_seed(shelf_runtime::random()),
@@ -212,25 +210,23 @@ fn accept(remote: &Remote, ids: &[PassId], replace: bool) -> Result<()> {
     }
     ensure!(!replace || unlimited.len() <= 1, "--replace keeps only one pass that has no limit");
     if !grants.is_empty() {
-        let count = grants.len();
+        let (count, keys) = (grants.len(), Vec::from_iter(grants.iter().map(|it| it.0)));
         let stops = grants.iter().filter(|(_, grant)| *grant == Grant::Stopped).count();
         let stopped = stops + set_grants(remote, grants)?;
         eprintln!(
-            "Accepted {} here{}. Every steward should run `steward pass accept` with the same ids. {}",
+            "Accepted {} here{}. {}",
             count - stopped,
             if stopped > 0 { format!(", and {stopped} stay stopped") } else { String::new() },
-            why_all(remote)?,
+            outlook(remote, &keys, "`steward pass accept` with the same ids")?,
         );
     }
     for &key in &unlimited {
         remote.order(Order::AcceptPass { key, replace })?;
-        let current = (key, PassState::Current);
-        show_votes(&remote.directory()?, "Accepted", |list| list.passes().contains(&current));
+        show_votes(remote, &remote.agenda()?, "Accepted", &Fact::Pass(key))?;
     }
     if replace && unlimited.is_empty() {
-        let own = remote.directory()?.list_of(&remote.id());
-        let listed = own.iter().flat_map(|list| list.passes());
-        for (key, _) in listed.filter(|(_, state)| *state == PassState::Current) {
+        let roster = remote.directory()?.current();
+        for (key, _) in roster.passes().filter(|(_, state)| **state == PassState::Current) {
             retire(remote, *key)?;
         }
     }
@@ -245,28 +241,24 @@ fn set_grants(remote: &Remote, grants: Vec<(PassKey, Grant)>) -> Result<usize> {
     Ok(stopped)
 }
 
-/// Why a majority of the stewards is not enough for a grant.
-fn why_all(remote: &Remote) -> Result<String> {
-    let network = remote.directory()?.network();
+/// Whether our votes on these passes are in force, or else what the other stewards should run.
+fn outlook(remote: &Remote, passes: &[PassKey], command: &str) -> Result<String> {
+    let (network, waiting) = (remote.directory()?.network(), grants(remote, true)?);
     let (needed, all) = (network.majority(), network.stewards.len());
-    Ok(format!(
-        "It works once {needed} of the {all} have, but its tokens stand out until all have."
-    ))
+    Ok(match passes.iter().any(|it| waiting.contains_key(it)) {
+        true => format!("It works once {needed} of the {all} stewards have run {command}."),
+        false => "It is in force.".into(),
+    })
 }
 
 fn stop(remote: &Remote, key: PassKey) -> Result<()> {
-    let state = match call_if_known(remote, &StopPass(key))? {
-        Some(reply) => reply?,
-        None => {
-            remote.call(&SetGrants(vec![(key, Grant::Stopped)]))?.map(|_| StopState::Recorded)?
-        }
-    };
+    let state = remote.call(&StopPass(key))??;
     let network = remote.directory()?.network();
     let (all, enough) = (network.stewards.len(), network.majority());
     let outcome = match state {
         StopState::Unrecorded => bail!(
             "stopped here, but too few other stewards have recorded it, so a restore of this one \
-             would undo it. Check that they run and know the pass, and run this again"
+             would undo it. Check that they run, and run this again"
         ),
         StopState::Recorded => {
             format!("It is stopped for good once {enough} of the {all} stewards have stopped it")
@@ -281,14 +273,16 @@ fn stop(remote: &Remote, key: PassKey) -> Result<()> {
 
 fn retire(remote: &Remote, key: PassKey) -> Result<()> {
     remote.order(Order::RetirePass(key))?;
-    let retired = (key, PassState::Retired);
-    show_votes(&remote.directory()?, "Retired", |list| list.passes().contains(&retired));
-    Ok(())
+    show_votes(remote, &remote.agenda()?, "Retired", &Fact::Retired(key))
 }
 
 fn require_known(remote: &Remote, key: PassKey) -> Result<()> {
-    let is_known = remote.call(&ListGrants)??.iter().any(|(known, _)| *known == key);
-    ensure!(is_known, "this steward has not accepted that pass; `steward pass list` shows its own");
+    let is_known =
+        grants(remote, false)?.contains_key(&key) || grants(remote, true)?.contains_key(&key);
+    ensure!(
+        is_known,
+        "this steward does not know that pass; `steward pass list` shows those that it does"
+    );
     Ok(())
 }
 
@@ -363,9 +357,9 @@ impl FromStr for PassId {
             text.split_once(':').map_or((text, None), |(id, it)| (id, Some(it.trim())));
         let grant = grant.map(|grant| match grant {
             "stopped" => Ok(Grant::Stopped),
-            size => anyhow::Ok(Grant::of_bytes(
-                size.parse::<ByteSize>().map_err(|why| anyhow!(why))?.0,
-            )?),
+            size => {
+                anyhow::Ok(grant_of_bytes(size.parse::<ByteSize>().map_err(|why| anyhow!(why))?.0)?)
+            }
         });
         let key = PassKey::from_reporter_id(id).context(ID_HINT)?;
         Ok(Self::Reporter(key, grant.transpose()?))

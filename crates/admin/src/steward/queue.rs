@@ -1,7 +1,7 @@
 //! `steward queue`, `approve` and `reject`: deciding on volunteers' applications.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::Write as _,
     io::{self, Write as _},
     ops::RangeInclusive,
@@ -14,9 +14,9 @@ use shelf_format::printable::printable;
 use shelf_net::{
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Ballots, Directory, House, Member, Operator, SignedList, Standing},
+    roster::{Fact, House, Listing, Member, Operator, Standing, Subject},
 };
-use shelf_server::steward::{ListQueue, Order, Queued, Reject};
+use shelf_server::steward::{Agenda, ListQueue, Order, Queued, Reject};
 
 use super::{advice, houses::Houses, orders, remote::Remote};
 use crate::volunteer::exact_rate;
@@ -97,7 +97,7 @@ pub fn approve(remote: &Remote, args: &Approve) -> Result<()> {
     let proposals = propose(remote, chosen, args.house, args.operator.as_deref())?;
     let (mut decisions, mut diskless) = (Vec::new(), Vec::new());
     for Proposal { queued, member, .. } in proposals {
-        if queued.application.capacity.is_none() && HOLDER_HOUSES.contains(&member.house) {
+        if queued.application.request.capacity.is_none() && HOLDER_HOUSES.contains(&member.house) {
             diskless.push(queued.number.to_string());
             continue;
         }
@@ -146,57 +146,69 @@ fn propose(
     house: Option<House>,
     operator: Option<&str>,
 ) -> Result<Vec<Proposal>> {
-    let directory = remote.directory()?;
+    let (agenda, directory) = (remote.agenda()?, remote.directory()?);
     let (network, roster) = (directory.network(), directory.current());
-    let (own, others) = entries(&directory, &remote.id());
+    let (own, others) = entries(&agenda, network.steward(&remote.id()));
     let mut houses = Houses::new(advice::is_short_of_disk(&remote.report()?));
-    for (id, (member, standing)) in &own {
-        houses.add(member, *standing == Standing::Present || roster.admitted(id).is_none());
+    for (id, member) in &own {
+        houses.add(member, roster.standing(id) != Standing::Silent);
     }
     // Those with no choice of house go first, so that the rest can even the houses out.
-    queue
-        .sort_by_key(|it| (!others.contains_key(&it.id), it.application.capacity.is_some(), it.id));
-    let (mut proposals, ballots) = (Vec::new(), Ballots::of(&directory));
+    queue.sort_by_key(|it| {
+        (!others.contains_key(&it.id), it.application.request.capacity.is_some(), it.id)
+    });
+    let facts = agenda.table.rows().chain(agenda.votes.iter().map(|it| &it.row)).map(|it| &it.fact);
+    let revoked =
+        BTreeSet::from_iter(facts.filter(|it| matches!(it, Fact::Revoked(_))).map(Fact::subject));
+    let mut proposals = Vec::new();
     for queued in queue {
         let Queued { id, application, .. } = &queued;
-        let listed = roster.admitted(id).or(own.get(id).map(|(member, _)| member)).copied();
+        let listed = agenda.table.listing(id).map(|it| {
+            if it.moving_to == Some(application.request.address) {
+                it.after_move()
+            } else {
+                it.member
+            }
+        });
+        let listed = listed.or(own.get(id).copied());
         let label = Operator::named(operator.unwrap_or(&application.operator));
         let operator = listed.filter(|_| operator.is_none()).map_or(label, |it| it.operator);
         let house = (house.or(listed.map(|it| it.house)).or(houses.of(&operator)))
-            .or(others.get(id).map(|(member, _)| member.house))
-            .unwrap_or_else(|| houses.neediest(application.capacity.is_some()));
+            .or(others.get(id).map(|it| it.house))
+            .unwrap_or_else(|| houses.neediest(application.request.capacity.is_some()));
         let member = Member {
-            contact: Contact { id: *id, address: application.address },
-            house,
-            points: application.points(&network),
+            points: application.request.points(&network),
             operator,
-            salt: shelf_runtime::random(),
-            bandwidth: application.bandwidth,
+            bandwidth: application.request.bandwidth,
+            ..orders::base(
+                &agenda.table,
+                Contact { id: *id, address: application.request.address },
+                house,
+            )
         };
-        // Asking for what is in force is a change for a steward that lists something else.
-        let is_asked = |it: &Member| Member { salt: it.salt, ..member } == *it;
-        let ours = own.get(id).map(|(member, _)| *member);
-        let listed = ours.filter(|_| listed.as_ref().is_some_and(is_asked)).or(listed);
         houses.add(&member, !own.contains_key(id));
-        let was_revoked = ballots.has_revocation(id);
+        let was_revoked = revoked.contains(&Subject::Server(*id));
         proposals.push(Proposal { queued, listed, member, was_revoked });
     }
     proposals.sort_by_key(|it| it.queued.number);
     Ok(proposals)
 }
 
-type Entries = BTreeMap<ServerId, (Member, Standing)>;
+type Entries = BTreeMap<ServerId, Member>;
 
-/// The servers on this steward's list, and those on the others'. The first steward's entry wins.
-fn entries(directory: &Directory, me: &ServerId) -> (Entries, Entries) {
-    let slot = directory.network().steward(me);
-    let (own, others): (Vec<_>, _) =
-        directory.lists().into_iter().rev().partition(|list| Some(list.steward()) == slot);
-    let index = |lists: Vec<SignedList>| {
-        let members = lists.iter().flat_map(SignedList::members);
-        members.map(|(member, standing)| (member.id(), (*member, standing))).collect()
+/// The servers that are listed or that we have voted for, and those that other stewards have voted
+/// for. The first steward's entry wins.
+fn entries(agenda: &Agenda, slot: Option<usize>) -> (Entries, Entries) {
+    let voted = |is_own: bool| {
+        let votes =
+            agenda.votes.iter().rev().filter(move |it| (Some(it.steward.into()) == slot) == is_own);
+        votes.filter_map(|it| it.row.fact.listing())
     };
-    (index(own), index(others))
+    let entry = |it: &Listing| (it.member.id(), it.member);
+    (
+        agenda.table.listings().chain(voted(true)).map(entry).collect(),
+        voted(false).map(entry).collect(),
+    )
 }
 
 impl Proposal {
@@ -209,8 +221,8 @@ impl Proposal {
             number: *number,
             card: self.member.contact.to_string(),
             house: self.member.house,
-            capacity: application.capacity,
-            bandwidth: application.bandwidth,
+            capacity: application.request.capacity,
+            bandwidth: application.request.bandwidth,
             operator: &application.operator,
             note: &application.note,
             change: old.map(|old| orders::differences(&old, &self.member, usual_capacity)),

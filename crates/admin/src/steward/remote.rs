@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
@@ -10,13 +11,13 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
-    roster::Directory,
+    roster::{Directory, Network},
     rpc::{Call, CallError, Peers},
 };
 use shelf_runtime::{Reach, Threads, process};
 use shelf_server::{
     gossip,
-    steward::{Inquiry, ListVersions, Order, OrderError, Orders, Report},
+    steward::{Agenda, Inquiry, ListVersions, ListVotes, Order, OrderError, Orders, Report},
     version::Version,
 };
 use tokio::time::{Instant, sleep};
@@ -60,12 +61,23 @@ impl Remote {
         self.contact.id
     }
 
-    /// The lists as the steward has them now.
+    /// The network as it was last heard of.
+    pub fn network(&self) -> Arc<Network> {
+        self.directory.network()
+    }
+
+    /// The roster as the steward has it now.
     pub fn directory(&self) -> Result<Directory> {
         self.connect(async |peers| {
             gossip::swap(&self.directory, &peers, &self.contact).await.context(UNANSWERED)?;
             Ok(self.directory.clone())
         })
+    }
+
+    /// The votes that wait, once all that is decided is in force.
+    pub fn agenda(&self) -> Result<Agenda> {
+        let votes = self.call(&ListVotes)??;
+        Ok(Agenda { table: self.directory()?.table(), votes })
     }
 
     pub fn report(&self) -> Result<Report> {
@@ -122,12 +134,8 @@ impl Remote {
         })
     }
 
-    /// Empty if the steward that runs is still of version 0.3.
     pub fn versions(&self) -> Result<BTreeMap<ServerId, Version>> {
-        self.connect(async |peers| match peers.call(&self.contact, &ListVersions, PATIENCE).await {
-            Err(CallError::Unsupported) => Ok(BTreeMap::new()),
-            reply => Ok(reply.context(UNANSWERED)??.into_iter().collect()),
-        })
+        Ok(self.call(&ListVersions)??.into_iter().collect())
     }
 
     fn connect<T>(&self, talk: impl AsyncFnOnce(Peers) -> Result<T>) -> Result<T> {

@@ -3,21 +3,25 @@
 use std::io::{self, IsTerminal, Write as _};
 
 use anyhow::{Context, Result, ensure};
-use shelf_net::roster::{Ballots, Decision, House, Member};
-use shelf_server::steward::{Order, Orders};
+use shelf_net::roster::{House, Member};
+use shelf_server::steward::{Decision, Order, Orders};
 
 use super::{orders, remote::Remote, succession::find_steward};
 
 pub fn run(remote: &Remote, steward: &str, confirmed: bool) -> Result<()> {
-    // This waits until the steward has caught up, and has it take over what is in force.
+    // This waits until the steward has caught up, and clears the applications that are granted.
     remote.ask(&Orders(Vec::new()))?;
     let directory = remote.directory()?;
     let other = find_steward(&directory.network(), steward)?;
     ensure!(other.id != remote.id(), "that is this steward. Name the one whose decisions you back");
-    directory.list_of(&other.id).context("that steward has decided nothing yet")?;
-    let usual = directory.network().usual_capacity;
-    let decisions = Ballots::of(&directory).to_back(&remote.id(), &other.id).into_iter();
-    let decisions: Vec<_> = decisions.map(|it| (in_words(it, usual), Order::from(it))).collect();
+    let (network, usual) = (directory.network(), directory.network().usual_capacity);
+    let (me, other) = network
+        .steward(&remote.id())
+        .zip(network.steward(&other.id))
+        .context("the stewards have changed")?;
+    let decisions = remote.agenda()?.to_second(me, other).into_iter();
+    let decisions: Vec<_> =
+        decisions.map(|(it, vote)| (in_words(it, usual), Order::Second(vote))).collect();
     if decisions.is_empty() {
         eprintln!("That steward has decided nothing that this one has not.");
         return Ok(());

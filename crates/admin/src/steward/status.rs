@@ -11,15 +11,15 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use shelf_net::{
     identity::ServerId,
-    roster::{Ballots, Directory, House, Member, PassState, Poll, Standing},
+    roster::{Directory, House, Member, PassState, Poll, Standing, Subject},
 };
 use shelf_server::{
-    steward::{Distrust, Report},
+    steward::{Agenda, Distrust, ListGrants, Report},
     version::Version,
 };
 
 use super::{
-    advice::Outlook,
+    advice::{Outlook, files_in},
     health::{self, Trouble},
     houses::HOUSE_SERVERS_MIN,
     orders::{front_page_name, pass_id},
@@ -44,6 +44,7 @@ struct Status {
     /// How many present servers are overdue.
     missing: usize,
     applications: usize,
+    /// Always true. It stays for scripts that were written for 0.4.
     switched_over: bool,
     /// How many servers last ran each version.
     versions: BTreeMap<String, usize>,
@@ -52,6 +53,8 @@ struct Status {
     front_page: Option<String>,
     /// In bytes.
     room: Option<Outlook>,
+    /// The bytes of files that fit in the free room, after parity and copies.
+    room_for_files: Option<u64>,
     /// By house, in bytes a second.
     bandwidth: BTreeMap<House, Outlook>,
     unpaid: Vec<UnpaidStatus>,
@@ -85,7 +88,7 @@ struct ServerStatus {
     standing: &'static str,
     /// As it last told this steward.
     version: Option<String>,
-    /// Stewards that list exactly these details.
+    /// Stewards that back exactly these details: all of them, once it is decided.
     votes: usize,
     /// Whether this steward is among them.
     ours: bool,
@@ -94,12 +97,19 @@ struct ServerStatus {
 type Versions = BTreeMap<ServerId, Version>;
 
 pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
-    let (directory, me) = (remote.directory()?, remote.id());
+    let (agenda, directory, me) = (remote.agenda()?, remote.directory()?, remote.id());
     let troubles = match directory.network().steward(&me) {
         Some(_) => health::troubles(remote, &directory)?,
         None => BTreeMap::new(),
     };
-    let status = Status::of(&directory, &me, &remote.report()?, &remote.versions()?, &troubles);
+    let mut status =
+        Status::of(&directory, &agenda, &me, &remote.report()?, &remote.versions()?, &troubles);
+    if let count @ 1.. = remote.call(&ListGrants { waiting: true })??.len() {
+        status.next.push(format!(
+            "{count} of this steward's votes on reporters' passes wait for a majority. Give the \
+             others your `steward pass list`, for `steward pass accept --from FILE`"
+        ));
+    }
     let text = if json { serde_json::to_string(&status)? + "\n" } else { status.to_text(all)? };
     std::io::stdout().write_all(text.as_bytes())?;
     ensure!(status.problems.is_empty(), "{}", status.problems.join(".\n"));
@@ -109,6 +119,7 @@ pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
 impl Status {
     fn of(
         directory: &Directory,
+        agenda: &Agenda,
         me: &ServerId,
         report: &Report,
         versions: &Versions,
@@ -125,8 +136,11 @@ impl Status {
             },
             version: versions.get(&steward.id).map(Version::to_string),
         });
-        let lists = directory.lists();
-        let keys: BTreeSet<_> = lists.iter().flat_map(|it| it.passes()).map(|it| it.0).collect();
+        let voted = agenda.votes.iter().filter_map(|it| match it.row.fact.subject() {
+            Subject::Pass(key) => Some(key),
+            _ => None,
+        });
+        let keys: BTreeSet<_> = roster.passes().map(|it| *it.0).chain(voted).collect();
         let passes = keys.iter().map(|key| PassStatus {
             id: pass_id(key),
             state: match roster.pass(key) {
@@ -136,13 +150,13 @@ impl Status {
             },
         });
         let lanes = |house| Some((house, Outlook::of_lanes(report, house)?));
-        let servers = servers(directory, me, report, versions);
+        let servers = servers(directory, agenda, me, report, versions);
         let mut counts = BTreeMap::<String, usize>::new();
         for version in servers.iter().filter_map(|server| server.version.clone()) {
             *counts.entry(version).or_default() += 1;
         }
         let mut status = Self {
-            fingerprint: directory.to_file().signed_only().network.fingerprint(),
+            fingerprint: network.fingerprint(),
             stewards: network.stewards.len(),
             stewards_heard: report.stewards_heard.len(),
             is_steward: network.steward(me).is_some(),
@@ -150,11 +164,12 @@ impl Status {
             doubt: report.distrust,
             missing: report.overdue.len(),
             applications: report.applications,
-            switched_over: roster.is_switched_over(),
+            switched_over: true,
             versions: counts,
             problems: troubles.iter().map(|(id, trouble)| trouble.explain(id)).collect(),
             front_page: roster.front_page().map(front_page_name),
             room: Outlook::of_room(report),
+            room_for_files: Outlook::of_room(report).map(|it| files_in(it.free)),
             bandwidth: House::ALL.into_iter().filter_map(lanes).collect(),
             unpaid: report.unpaid.iter().map(UnpaidStatus::new).collect(),
             next: Vec::new(),
@@ -164,7 +179,7 @@ impl Status {
         };
         status.problems.extend(status.unpaid.iter().filter_map(UnpaidStatus::problem));
         if status.is_steward && status.caught_up {
-            status.next = [status.needs(), open_decisions(directory, me)].concat();
+            status.next = [status.needs(), open_decisions(directory, agenda, me)].concat();
         }
         status
     }
@@ -184,15 +199,8 @@ impl Status {
             );
         }
         next.extend(self.problems.iter().cloned());
-        if let Some(old) = self.versions.get(&Version::Old.to_string()) {
-            next.push(format!("Ask the {old} servers of version {} to upgrade", Version::Old));
-        }
-        if !self.switched_over && !self.servers.is_empty() {
-            next.push(
-                "Tokens and posts are refused until the servers and a majority of the stewards \
-                 are upgraded. The network then switches over by itself"
-                    .into(),
-            );
+        if let Some(old) = self.versions.get(&Version::Other.to_string()) {
+            next.push(format!("Ask the {old} servers that speak another protocol to upgrade"));
         }
         if self.room.is_some_and(|room| room.is_short()) {
             next.push("Room is running out. Find volunteers with disks".into());
@@ -245,7 +253,13 @@ impl Status {
                 None => writeln!(text)?,
             }
         }
-        let room = self.room.map(|room| outlook(&room, |bytes| ByteSize(bytes).to_string()));
+        let room = self.room.map(|room| {
+            let files = outlook(&room, |bytes| ByteSize(files_in(bytes)).to_string());
+            format!(
+                "for files: {files}. With parity and copies, that is {} of disk",
+                ByteSize(room.free)
+            )
+        });
         writeln!(text, "room      {}", room.as_deref().unwrap_or("not measured yet"))?;
         self.unpaid.iter().try_for_each(|it| writeln!(text, "unpaid    {it}"))?;
         writeln!(text, "overdue   {} present servers do not answer this steward", self.missing)?;
@@ -259,7 +273,7 @@ impl Status {
     }
 
     fn list_servers(&self, text: &mut String, all: bool) -> std::fmt::Result {
-        let (stewards, old) = (self.stewards, Some(Version::Old.to_string()));
+        let (stewards, old) = (self.stewards, Some(Version::Other.to_string()));
         let notable = |it: &&ServerStatus| {
             all || it.standing != "present" || it.votes < stewards || it.version == old
         };
@@ -291,23 +305,29 @@ impl Status {
     }
 }
 
-/// Every server that any steward lists, with the overdue ones first.
+/// Every server that is admitted or that a steward votes for, with the overdue ones first.
 fn servers(
     directory: &Directory,
+    agenda: &Agenda,
     me: &ServerId,
     report: &Report,
     versions: &Versions,
 ) -> Vec<ServerStatus> {
     let (slot, roster) = (directory.network().steward(me), directory.current());
     let mut votes = BTreeMap::<ServerId, Vec<(Member, bool)>>::new();
-    for list in directory.lists() {
-        for (member, _) in list.members() {
-            votes.entry(member.id()).or_default().push((*member, slot == Some(list.steward())));
+    for vote in &agenda.votes {
+        if let Some(it) = vote.row.fact.listing() {
+            votes
+                .entry(it.member.id())
+                .or_default()
+                .push((it.member, slot == Some(vote.steward.into())));
         }
     }
+    let all = directory.network().stewards.len();
+    votes.extend(agenda.table.listings().map(|it| (it.member.id(), vec![(it.member, true); all])));
     let overdue: BTreeSet<_> = report.overdue.iter().collect();
     let servers = votes.iter().map(|(id, votes)| {
-        let member = roster.admitted(id).unwrap_or(&votes[0].0);
+        let member = &votes[0].0;
         let agreeing = || votes.iter().filter(|(listed, _)| listed == member);
         ServerStatus {
             card: member.contact.to_string(),
@@ -332,11 +352,10 @@ fn servers(
 }
 
 /// What other stewards have decided or proposed, and this one has not.
-fn open_decisions(directory: &Directory, me: &ServerId) -> Vec<String> {
-    let (network, lists, ballots) =
-        (directory.network(), directory.lists(), Ballots::of(directory));
+fn open_decisions(directory: &Directory, agenda: &Agenda, me: &ServerId) -> Vec<String> {
+    let (network, known) = (directory.network(), directory.known());
     let mut next = Vec::new();
-    for (id, wanted) in Poll::new(&network, &lists).proposals() {
+    for (id, wanted) in Poll::new(&known).proposals() {
         let command = command_for(&network, wanted);
         next.push(match id == *me {
             true => format!("Ask the other stewards to run `steward change {command}`"),
@@ -344,7 +363,8 @@ fn open_decisions(directory: &Directory, me: &ServerId) -> Vec<String> {
         });
     }
     for id in network.stewards.iter().map(|steward| steward.id).filter(|id| id != me) {
-        if let count @ 1.. = ballots.to_second(me, &id).len() {
+        let slots = network.steward(me).zip(network.steward(&id));
+        if let Some(count @ 1..) = slots.map(|(me, other)| agenda.to_second(me, other).len()) {
             next.push(format!(
                 "Review {count} decisions of steward {id:?}: `steward second {id:?}`"
             ));

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use shelf_net::{
     identity::Contact,
-    roster::{Network, NetworkFile, Poll},
+    roster::{Network, Poll},
 };
 use shelf_server::steward::Order;
 
@@ -157,7 +157,8 @@ fn check_answers(remote: &Remote, network: &Network, stewards: &[Contact]) -> Re
 fn await_outcome(remote: &Remote, before: &Network, wanted: &[Contact]) -> Result<()> {
     let (all, needed) = (before.stewards.len(), before.majority());
     for poll in 1.. {
-        let NetworkFile { network, lists } = remote.directory()?.to_file();
+        let known = remote.directory()?.known();
+        let network = known.network();
         if network.amendments() > before.amendments() {
             ensure!(
                 network.stewards == wanted,
@@ -167,7 +168,7 @@ fn await_outcome(remote: &Remote, before: &Network, wanted: &[Contact]) -> Resul
             eprintln!("The change is in force. There are {} stewards.", wanted.len());
             break;
         }
-        let votes = Poll::new(&network, &lists).proposals().filter(|it| it.1 == wanted).count();
+        let votes = Poll::new(&known).proposals().filter(|it| it.1 == wanted).count();
         if votes < needed || poll == POLLS {
             eprintln!(
                 "Backed by {votes} of {all} stewards; it takes {needed}. It is not in force yet."

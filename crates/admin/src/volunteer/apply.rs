@@ -1,22 +1,29 @@
 //! `server apply`: asks the stewards to admit this server, or to change what they list.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{fs, net::SocketAddr, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use shelf_net::{
-    identity::Contact,
-    rpc::{CallError, Peers},
-};
-use shelf_runtime::Machine;
+use shelf_net::{identity::Contact, rpc::Peers};
+use shelf_runtime::{Machine, files};
 use shelf_server::steward::{
-    Application, Correction, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress,
+    Application, Correction, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress, Request,
 };
 
 use super::{Folder, amounts::parse_size, check::Outsider, resize};
 
 /// A steward dials the server back before it answers.
 const PATIENCE: Duration = Duration::from_secs(20);
+
+const REQUEST: &str = "request.json";
+const REQUEST_VERSION: u32 = 1;
+
+/// The latest change that the volunteer has asked for. The server tells stewards who missed it.
+pub fn last_request(folder: &Folder) -> Option<Request> {
+    let (version, request): (u32, _) =
+        serde_json::from_slice(&fs::read(folder.file(REQUEST)).ok()?).ok()?;
+    (version == REQUEST_VERSION).then_some(request)
+}
 
 /// What only the volunteer can tell the stewards.
 #[derive(clap::Args)]
@@ -52,33 +59,45 @@ pub async fn run(folder: &Folder, machine: &Machine, args: Args) -> Result<()> {
         resize::plan(folder, settings)?;
     }
     let is_correction = args.address.is_some() || args.capacity.is_some();
-    send(&outsider, args.introduction, is_correction).await
+    send(folder, &outsider, args.introduction, is_correction).await
 }
 
 /// Fails unless a majority of the stewards have the application, or have approved it.
 pub async fn send(
+    folder: &Folder,
     outsider: &Outsider,
     introduction: Introduction,
     is_correction: bool,
 ) -> Result<()> {
     let Outsider { settings, directory, host, id, .. } = outsider;
     let (network, peers) = (directory.network(), Peers::new(host.clone(), *id));
-    let application = Application {
+    let request = Request {
+        serial: last_request(folder)
+            .map_or(0, |it| it.serial.saturating_add(1))
+            .max(host.unix_time().as_millis() as u64),
         address: settings.public_address(),
         capacity: settings.capacity,
         bandwidth: settings.offered_bandwidth(),
+    };
+    // Asking for what is listed already withdraws a waiting change only if that is meant.
+    if directory
+        .table()
+        .listing(id)
+        .is_none_or(|it| is_correction || !request.is_granted(&network, it))
+    {
+        files::write_secret(
+            &folder.file(REQUEST),
+            serde_json::to_vec(&(REQUEST_VERSION, request))?,
+        )?;
+    }
+    let application = Application {
+        request,
         operator: introduction.operator.unwrap_or_default(),
         note: introduction.note.unwrap_or_default(),
     };
-    let ask = async |steward: &Contact| {
-        if is_correction {
-            match peers.call(steward, &Correction(application.clone()), PATIENCE).await {
-                // Version 0.4 takes every application as one.
-                Err(CallError::Unsupported) => {}
-                reply => return reply,
-            }
-        }
-        peers.call(steward, &application, PATIENCE).await
+    let ask = async |steward: &Contact| match is_correction {
+        true => peers.call(steward, &Correction(application.clone()), PATIENCE).await,
+        false => peers.call(steward, &application, PATIENCE).await,
     };
     let replies = network.stewards.iter().map(ask);
     let (mut queued, mut approved) = (0, 0);

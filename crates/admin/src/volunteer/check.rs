@@ -8,7 +8,7 @@ use shelf_net::{
     host::{Host, Purpose},
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Directory, Member, SignedList, Standing},
+    roster::{Directory, Member, Standing},
     rpc::Peers,
 };
 use shelf_runtime::{Machine, Reach, congestion, process};
@@ -100,15 +100,12 @@ impl Outsider {
     /// The stewards list only servers that they reach, which makes this the test from outside.
     fn standing(&self, member: &Member) -> Finding {
         let (listed, ours) = (member.contact.address, self.settings.public_address());
-        let is_approved = |list: &&SignedList| list.alternates().any(|it| it == (self.id, ours));
-        let approvals = self.directory.lists().iter().filter(is_approved).count();
+        let moving_to = self.directory.table().listing(&self.id).and_then(|it| it.moving_to);
         match self.directory.current().standing(&self.id) {
-            _ if listed != ours && approvals >= self.directory.network().majority() => {
-                fail(format!(
-                    "The stewards have approved the move from {listed} to {ours}. They follow once the \
-                 server answers only there, so restart it if you have not"
-                ))
-            }
+            _ if moving_to == Some(ours) => fail(format!(
+                "The stewards have approved the move from {listed} to {ours}. They follow once the \
+                 server answers there, so restart it if you have not"
+            )),
             _ if listed != ours => fail(format!(
                 "The stewards list this server at {listed}, but it is at {ours}. {APPLY}"
             )),

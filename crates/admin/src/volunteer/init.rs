@@ -96,7 +96,7 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
             eprintln!("Then run `lanternshelf server apply`, or send the stewards that line.");
             return Ok(());
         }
-        apply::send(&outsider, args.introduction, false).await
+        apply::send(folder, &outsider, args.introduction, false).await
     })
 }
 

@@ -272,7 +272,7 @@ mod tests {
         let address = ([127, 0, 0, 1], 1).into();
         let steward = Contact { id: ServerId::of(&identity), address };
         let network = Network::new(vec![steward], WATCH_PAUSE, true);
-        let directory = NetworkFile { network, lists: Vec::new() }.directory();
+        let directory = NetworkFile::bare(network).directory();
         folder.save_roster(&Settings::new(address, None), &directory).unwrap();
     }
 

@@ -94,6 +94,8 @@ pub fn run(folder: &Folder) -> Result<()> {
             limits,
         };
         let server = Arc::new(Server::start_with(host.clone(), config, registry));
+        let own = folder.clone();
+        server.read_request_with(move || super::apply::last_request(&own));
         if folder.file(RETIRING).exists() {
             server.retire();
         }

@@ -13,8 +13,6 @@ use shelf_net::{
         },
         schedule::{Mode, Schedule, relief_time},
     },
-    roster::Versions,
-    wire,
 };
 use tokio::time::Instant;
 
@@ -96,7 +94,7 @@ impl GuardLink {
         link.schedule.end_opening();
         link.rephase(now);
         // No versions, since ours would say when we were last online. The guard sends a recap.
-        link.outbox.push(Kind::Roster, NO_CIRCUIT, &[&wire::encode(&Versions::default())]);
+        link.outbox.push(Kind::Roster, NO_CIRCUIT, &[]);
         link
     }
 

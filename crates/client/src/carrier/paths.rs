@@ -113,7 +113,7 @@ pub mod tests {
     use shelf_format::Pass;
     use shelf_net::{
         identity::Identity,
-        roster::{self, Network, Standing},
+        roster::{self, Network},
     };
 
     use super::*;
@@ -133,10 +133,10 @@ pub mod tests {
         let members: Vec<_> = (1..=servers).map(member).collect();
         let pass = Pass::from_seed([0; 32]).key();
         let file = roster::found(network, [&steward], &members, pass, now).unwrap();
-        let mut draft = file.lists[0].amend(now);
-        draft.judge(|id, old| if is_silent(id) { Standing::Silent } else { old });
         let directory = file.directory();
-        directory.adopt(draft.sign(&file.network, &steward).unwrap()).unwrap();
+        directory
+            .set_silent(&steward, members.iter().map(Member::id).filter(is_silent), now)
+            .unwrap();
         directory.current()
     }
 

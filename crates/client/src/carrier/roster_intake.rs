@@ -67,7 +67,7 @@ impl RosterIntake {
         }
         if !update.is_known {
             update.bytes.extend(piece);
-            update.is_known = self.directory.has_update(&update.bytes);
+            update.is_known = self.directory.known().has_update(&update.bytes);
         }
         if flags & PIECE_IS_LAST != 0
             && let Partial { bytes, is_known: false, .. } = std::mem::take(update)

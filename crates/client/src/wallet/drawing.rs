@@ -65,8 +65,7 @@ impl Wallet {
                 rewrite_at = now + REWRITE_INTERVAL;
             }
             self.recount(self.saved.lock().await.state());
-            // By the switch-over, enough stewards give views to confirm each other's keys.
-            let stewards = Some((self.keys_in_use(lead), directory.current().is_switched_over()));
+            let stewards = Some(self.keys_in_use(lead));
             if stewards != known {
                 (retry_at, failures, known) = (now, 0, stewards);
             }

@@ -30,7 +30,7 @@ use shelf_format::{COLUMNS, Pass, StripeName};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     placement::{self, COPIES, HOLDER_HOUSES},
-    roster::{self, Directory, Member, Network, Standing},
+    roster::{self, Directory, Member, Network},
     rpc::Peers,
 };
 use shelf_runtime::{Reach, Threads};
@@ -170,14 +170,11 @@ fn serve(me: u8, args: &Args, names: &[StripeName]) -> Result<()> {
         let _server = Server::start(host, config);
         let (lines, mut inbox) = tokio::sync::mpsc::unbounded_channel();
         std::thread::spawn(move || std::io::stdin().lines().try_for_each(|line| lines.send(line)));
+        let mut silent = Vec::new();
         while let Some(line) = inbox.recv().await {
-            let mut draft = directory.lists()[0].amend(MINUTE);
             for lost in line?.split_whitespace() {
-                draft.set_standing(&contacts[lost.parse::<usize>()?].id, Standing::Silent);
-            }
-            if draft.is_amended() {
-                directory
-                    .adopt(draft.sign(&directory.network(), &identity(contacts.len() as u8))?)?;
+                silent.push(contacts[lost.parse::<usize>()?].id);
+                directory.set_silent(&identity(contacts.len() as u8), silent.clone(), MINUTE)?;
             }
             let nanos = processor_nanos(ClockId::ProcessCPUTime) - disk.own_nanos.load(Relaxed);
             println!(

@@ -43,11 +43,7 @@ impl Volunteer {
         let [address, metrics, steward] = ports.map(|port| port.local_addr().unwrap());
         let steward = Contact { id: ServerId::of(&Identity::from_seed([1; 32])), address: steward };
         let network = Network::new(vec![steward], Duration::from_secs(20), true);
-        fs::write(
-            home.path().join("network.toml"),
-            NetworkFile { network, lists: vec![] }.to_toml(),
-        )
-        .unwrap();
+        fs::write(home.path().join("network.toml"), NetworkFile::bare(network).to_toml()).unwrap();
         let volunteer = Self { home, address, metrics };
         let card = volunteer.ok(&volunteer.init());
         assert!(card.split(' ').next().unwrap().parse::<Contact>().is_ok(), "{card}");

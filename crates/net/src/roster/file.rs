@@ -1,28 +1,27 @@
 //! `network.toml`, which carries a network to clients and servers.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
 use data_encoding::{BASE64, HEXLOWER_PERMISSIVE};
 use serde::{Deserialize, Serialize};
 use shelf_format::pass::PassKey;
 
 use super::{
-    BadNetwork, Chain, Directory, Draft, DraftError, Member, Network, PassState, SignedList,
-    legacy, list::List, network::CAPACITY_USUAL,
+    Amendment, BadNetwork, BadUpdate, CAPACITY_USUAL, Chain, Directory, FILE_VERSION, Fact, Known,
+    Member, Network, legacy,
 };
 use crate::{
     identity::{Contact, Identity},
     wire,
 };
 
-pub(super) const FILE_VERSION: u32 = 2;
 const LINE_CHARS: usize = 96;
 
-/// A network with a snapshot of its lists, so that a newcomer has a roster from the start.
+/// A network with its latest snapshot and lists, so that a newcomer has a roster from the start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NetworkFile {
     pub network: Network,
-    pub lists: Vec<SignedList>,
+    known: Known,
 }
 
 #[derive(Deserialize)]
@@ -40,8 +39,14 @@ struct Text {
     usual_capacity_bytes: Option<u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     amendments: Vec<String>,
-    inherited: Option<String>,
-    #[serde(default)]
+    table: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lists: Vec<String>,
+    /// Format version 2 could have an unsigned list here, which is passed over.
+    #[serde(default, skip_serializing, rename = "inherited")]
+    _inherited: Option<String>,
+    /// The lists from before 0.6, until there is a table.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     snapshot: Vec<String>,
     /// The founders.
     steward: Vec<StewardText>,
@@ -55,7 +60,16 @@ struct StewardText {
 }
 
 impl NetworkFile {
-    /// Reads either format version, and checks every signature.
+    /// The file of a network that has decided nothing yet.
+    pub fn bare(network: Network) -> Self {
+        Self::of(&Known::new(network))
+    }
+
+    pub fn of(known: &Known) -> Self {
+        Self { network: Network::clone(known.network()), known: known.lasting() }
+    }
+
+    /// Reads any format version, and checks every signature.
     pub fn parse(text: &str) -> Result<Self, BadNetwork> {
         let syntax = |error: toml::de::Error| {
             let message: String = error.message().chars().take(120).flat_map(printable).collect();
@@ -71,7 +85,7 @@ impl NetworkFile {
         let id = HEXLOWER_PERMISSIVE.decode(text.id.trim().as_bytes()).ok();
         let stewards = text.steward.iter().map(|steward| {
             let id = steward.id.parse().map_err(|_| BadNetwork::Damaged("list of stewards"))?;
-            Ok(Contact { id, address: steward.address })
+            Ok::<_, BadNetwork>(Contact { id, address: steward.address })
         });
         let mut network = Network {
             id: id.and_then(|id| id.try_into().ok()).ok_or(BadNetwork::Damaged("network id"))?,
@@ -83,25 +97,24 @@ impl NetworkFile {
         };
         network.check()?;
         for amendment in &text.amendments {
-            let amendment = unwrap(amendment, wire::decode);
+            let amendment = unwrap(
+                amendment,
+                if version < 3 { Amendment::from_old_file } else { wire::decode },
+            );
             network.amend(amendment.ok_or(BadNetwork::Damaged("chain of stewards"))?)?;
         }
-        if let Some(list) = &text.inherited {
-            let list = unwrap(list, wire::decode).filter(List::is_sound);
-            let list = list.ok_or(BadNetwork::Damaged("roster snapshot"))?;
-            network.chain.inherited = Some(Arc::new(list));
-        }
-        let lists = text.snapshot.iter().map(|list| {
-            let list = unwrap(list, if version == 1 { legacy::decode } else { wire::decode })?;
-            list.check(&network).is_ok().then_some(list)
-        });
-        let lists = lists.collect::<Option<_>>().ok_or(BadNetwork::Damaged("roster snapshot"))?;
-        Ok(Self { network, lists })
+        let table: Option<super::Delta> =
+            text.table.map(|it| unwrap(&it, wire::decode).ok_or(BadUpdate::Damaged)).transpose()?;
+        let read_old = if version == 1 { legacy::SignedList::from_version_1 } else { wire::decode };
+        let lists = text.lists.iter().map(|it| unwrap(it, wire::decode)).collect::<Option<_>>();
+        let old = text.snapshot.iter().map(|it| unwrap(it, read_old)).collect::<Option<_>>();
+        let (lists, old) = lists.zip(old).ok_or(BadUpdate::Damaged)?;
+        Ok(Self::of(&Known::from_parts(network, table.as_ref(), lists, old)?))
     }
 
     /// The file, in the newest format version.
     pub fn to_toml(&self) -> String {
-        let Network { id, stewards, grace, private, usual_capacity, chain } = &self.network;
+        let Network { id, stewards, grace, private, usual_capacity, chain: _ } = &self.network;
         let steward = |steward: &Contact| StewardText {
             id: steward.id.to_string(),
             address: steward.address,
@@ -112,15 +125,17 @@ impl NetworkFile {
             grace_seconds: grace.as_secs(),
             private: *private,
             usual_capacity_bytes: Some(*usual_capacity),
-            amendments: chain.amendments.iter().map(wrap).collect(),
-            inherited: chain.inherited.as_ref().map(wrap),
-            snapshot: self.lists.iter().map(wrap).collect(),
+            amendments: self.network.amendments_since(0).map(|it| wrap(it.1)).collect(),
+            table: self.known.snapshot().map(|it| wrap(&it.since(0))),
+            lists: self.known.lists().map(wrap).collect(),
+            _inherited: None,
+            snapshot: self.known.old_lists().map(wrap).collect(),
             steward: self.network.founders().iter().map(steward).collect(),
         };
         let body = toml::to_string(&text).expect("strings and small numbers always encode");
         let mut head = String::from("# A Lanternshelf network. ");
         head += "Public, but take it only from a source you trust.\n";
-        if !chain.amendments.is_empty() {
+        if self.network.amendments() > 0 {
             head += "# Each [[steward]] is a founder. After the amendments, the stewards are:\n";
             head.extend(stewards.iter().map(|steward| format!("#   {steward}\n")));
         }
@@ -130,30 +145,16 @@ impl NetworkFile {
     /// Adds what a node has `saved` to the file that it was given.
     ///
     /// The node keeps every change of stewards that it has seen, whatever the given file says.
-    pub fn merged_with(mut self, saved: Self) -> Self {
+    pub fn merged_with(self, saved: Self) -> Self {
         if saved.network.id != self.network.id {
             return self;
         }
-        let is_level = self.network.amendments() == saved.network.amendments();
-        if !self.network.extends(&saved.network) {
-            (self.network.stewards, self.network.chain) =
-                (saved.network.stewards, saved.network.chain);
-        } else if is_level && saved.network.chain.inherited.is_some() {
-            self.network.chain.inherited = saved.network.chain.inherited;
-        }
-        Directory::new(self.network, saved.lists.into_iter().chain(self.lists)).to_file()
-    }
-
-    /// The file without the unsigned roster that stands in for a new steward's list. It then has
-    /// the network's lasting fingerprint.
-    pub fn signed_only(mut self) -> Self {
-        self.network.chain.inherited = None;
-        self
+        Self::of(&saved.known.merged_with(self.known.under(self.network)))
     }
 
     /// A directory that starts from this file.
     pub fn directory(&self) -> Directory {
-        Directory::new(self.network.clone(), self.lists.clone())
+        Directory::new(self.known.clone().under(self.network.clone()))
     }
 }
 
@@ -177,22 +178,12 @@ pub fn found<'a>(
     members: &[Member],
     pass: PassKey,
     now: Duration,
-) -> Result<NetworkFile, DraftError> {
-    let mut draft = Draft::first(now);
-    draft.switch_over()?;
-    found_from(draft, network, stewards, members, pass)
-}
-
-/// As [`found`], with lists that begin as `draft`.
-pub fn found_from<'a>(
-    mut draft: Draft,
-    network: Network,
-    stewards: impl IntoIterator<Item = &'a Identity>,
-    members: &[Member],
-    pass: PassKey,
-) -> Result<NetworkFile, DraftError> {
-    members.iter().try_for_each(|member| draft.admit(*member))?;
-    draft.set_pass(pass, PassState::Current)?;
-    let lists = stewards.into_iter().map(|steward| draft.clone().sign(&network, steward));
-    Ok(NetworkFile { lists: lists.collect::<Result<_, _>>()?, network })
+) -> Result<NetworkFile, BadUpdate> {
+    let (directory, stewards) = (NetworkFile::bare(network).directory(), Vec::from_iter(stewards));
+    let facts = members.iter().map(|it| Fact::server(*it)).chain([Fact::Pass(pass)]);
+    directory.decide(stewards.iter().copied(), facts)?;
+    for steward in stewards {
+        directory.set_silent(steward, [], now)?;
+    }
+    Ok(directory.to_file())
 }

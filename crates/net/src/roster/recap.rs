@@ -1,78 +1,57 @@
-//! Brings a client's lists up to date without being told how old they are, which would say when it
+//! Brings a client up to date without being told how old its roster is, which would say when it
 //! was last online. Every client is sent the same updates, which reach ever further back.
 
 use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
 
-use super::{
-    Directory, SignedList, Update, Versions,
-    update::{Delta, News},
-};
+use super::{Directory, Known, Snapshot, Update, Versions};
 use crate::wire;
 
-/// About what a change of standing takes in an update, and what a server's description adds.
-const STANDING_BYTES: usize = 6;
-const MEMBER_BYTES: usize = 60;
-/// What the first step has room for. Each further one has this many times as much.
+/// The rows that the first step has room for. Each further one has this many times as many bytes.
 const FIRST_STEP_BYTES: usize = 128;
 const GROWTH: usize = 3;
 
 /// How far one client has been taken through the updates.
 #[derive(Default)]
 pub struct Recap {
-    has_chain: bool,
-    /// By slot: the oldest version that an update has applied to.
-    reached: Vec<u64>,
-}
-
-/// One encoded update. All links share its bytes.
-#[derive(Clone)]
-pub(super) struct Step {
-    base: u64,
-    bytes: Bytes,
+    steps: Option<Arc<[Bytes]>>,
+    sent: usize,
 }
 
 impl Recap {
-    /// The next encoded [`Update`]: the chain, then the smallest step of any list, until each has
-    /// gone whole. So one steward's bloated list holds up no other.
+    /// The next encoded [`Update`]. They are all from the moment of the first.
     pub fn next(&mut self, directory: &Directory) -> Option<Bytes> {
-        if !std::mem::replace(&mut self.has_chain, true)
-            && let Some(chain) = directory.chain_since(&Versions::default())
-        {
-            return Some(wire::encode(&chain).into());
-        }
-        self.reached.resize(directory.network().slots(), u64::MAX);
-        let steps = self.reached.iter_mut().enumerate().filter_map(|(slot, reached)| {
-            let step = directory.steps(slot)?.iter().find(|it| it.base < *reached)?.clone();
-            Some((reached, step))
-        });
-        let (reached, step) = steps.min_by_key(|(_, step)| step.bytes.len())?;
-        *reached = step.base;
-        Some(step.bytes)
+        self.sent += 1;
+        self.steps.get_or_insert_with(|| directory.recap()).get(self.sent - 1).cloned()
     }
 }
 
-/// The updates to `signed` from ever older versions. The last holds the whole list.
-pub(super) fn steps(signed: &SignedList) -> Arc<[Step]> {
-    let list = &signed.list;
-    let entries = list.entries.iter();
-    let mut changes: Vec<_> = entries
-        .flat_map(|it| [(it.changed, STANDING_BYTES), (it.described, MEMBER_BYTES)])
-        .chain([(list.notes_changed, wire::encode(&list.notes).len())])
-        .collect();
-    changes.sort_unstable_by_key(|(version, _)| Reverse(*version));
+/// The chain, and then the smallest first, so that one steward's bloated list holds up nothing.
+pub(super) fn steps(known: &Known) -> Arc<[Bytes]> {
+    let mut updates = known.lists_since(&Versions::default());
+    if let Some(snapshot) = known.snapshot() {
+        updates.extend(bases(snapshot).into_iter().map(|base| Update::from(snapshot.since(base))));
+    }
+    updates.sort_by_cached_key(Update::size);
+    known.chain_since(0).iter().chain(&updates).map(|it| wire::encode(it).into()).collect()
+}
+
+/// Ever lower heights to start from. The last is 0, for the whole table.
+fn bases(snapshot: &Snapshot) -> Vec<u64> {
+    let mut rows =
+        Vec::from_iter(snapshot.dated_rows().map(|(at, row)| (at, wire::encode(row).len())));
+    rows.sort_unstable_by_key(|(at, _)| Reverse(*at));
     let (mut bases, mut bytes, mut room) = (Vec::new(), 0, FIRST_STEP_BYTES);
-    for (version, size) in changes {
+    for (at, size) in rows {
         bytes += size;
         while bytes > room {
-            // An update from this version leaves this change out.
-            bases.push(version);
+            // An update from this height leaves this row out.
+            bases.push(at);
             room *= GROWTH;
         }
     }
     bases.push(0);
     bases.dedup();
-    let encode = |base| wire::encode(&Update(News::List(Delta::between(base, signed)))).into();
-    bases.into_iter().map(|base| Step { base, bytes: encode(base) }).collect()
+    bases
 }

@@ -1,4 +1,4 @@
-//! The public keys with which each steward issues tokens. They travel in its signed list.
+//! The public keys with which each steward issues tokens. Each period's are a row of the roster.
 
 use std::time::Duration;
 
@@ -85,12 +85,12 @@ pub fn accepts_permit(roster: &Roster, key: &PassKey, time: Duration) -> bool {
     periods.any(|keys| keys.permits == *key && keys.period.is_spendable_at(time))
 }
 
-/// Whether reporters have signed permits with `key` in any period that the roster tells of.
+/// Whether reporters have signed permits with `key` in any period.
 pub fn was_permit_key(roster: &Roster, key: &PassKey) -> bool {
-    published(roster).flat_map(|(_, keys)| keys.periods).any(|keys| keys.permits == *key)
+    roster.token_keys().iter().any(|keys| keys.permits == *key)
 }
 
-/// The stewards that have published keys, for any period.
+/// The stewards that have keys for any of the latest periods.
 pub fn published(roster: &Roster) -> impl Iterator<Item = (Contact, IssuerKeys)> {
     let issuers = roster.issuers().iter();
     issuers.filter_map(|(contact, bytes)| Some((*contact, wire::decode(bytes).ok()?)))

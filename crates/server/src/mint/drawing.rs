@@ -49,7 +49,7 @@ impl Mint {
     /// Saves what it votes for and signs before it does, so that no crash can raise an allowance.
     async fn issue(&self, key: Arc<SecretKey>, request: Request) -> Option<Reply> {
         let (pass, period) = (request.pass(), request.period);
-        let granted = match self.allowance(&pass).await {
+        let granted = match self.desk.grant(&pass) {
             Some(Grant::Tokens(allowance)) => Some(allowance),
             Some(Grant::Stopped) | None => None,
         };

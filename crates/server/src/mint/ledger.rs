@@ -17,16 +17,7 @@ use shelf_net::{
 };
 use zeroize::Zeroizing;
 
-use super::{Standing, Stop, slots::Slots};
-
-/// What a steward grants one pass.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Grant {
-    /// This many tokens in each period.
-    Tokens(u32),
-    /// No more tokens, for good.
-    Stopped,
-}
+use super::{Grant, Standing, slots::Slots};
 
 /// Whether a ledger has all the slots that its steward has voted for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,13 +34,8 @@ pub enum Counts {
 /// The ledger, as its records add up.
 #[derive(Default)]
 pub struct Ledger {
-    pub(super) grants: BTreeMap<PassKey, Grant>,
-    /// What stopped passes were granted before, as far as that is known.
-    pub(super) former_allowances: BTreeMap<PassKey, u32>,
-    /// Every steward's signed stops, ours too.
-    pub(super) stops: BTreeMap<PassKey, BTreeMap<ServerId, Signature>>,
-    /// Whether no steward can have a stop from version 0.4 that is not among them.
-    pub(super) has_all_stops: bool,
+    /// What a version before 0.6 had granted. Grants are now rows of the stewards' second table.
+    old_grants: BTreeMap<PassKey, Grant>,
     /// Secret token keys, in PKCS #8.
     pub(super) keys: BTreeMap<Period, Zeroizing<Vec<u8>>>,
     pub(super) drawn: BTreeMap<(Period, PassKey), Slots>,
@@ -71,7 +57,7 @@ pub enum Record {
     Inherited { period: Period, pass: PassKey, tokens: u32 },
     Owed { period: Period, pass: PassKey, tokens: u32 },
     Unused(PassKey, bool),
-    Stop(Stop),
+    Stop(PassKey, ServerId, Signature),
     HasAllStops,
     Claimed { period: Period, pass: PassKey, tokens: u32 },
     Agreed { period: Period, pass: PassKey, tokens: u32 },
@@ -81,18 +67,8 @@ pub enum Record {
 }
 
 impl Ledger {
-    pub(super) fn is_stopped(&self, pass: &PassKey) -> bool {
-        self.grants.get(pass) == Some(&Grant::Stopped)
-    }
-
-    pub(super) fn stops_of(&self, pass: &PassKey) -> impl Iterator<Item = Stop> + use<'_> {
-        let (pass, stops) = (*pass, self.stops.get(pass).into_iter().flatten());
-        stops.map(move |(&by, &signature)| Stop { pass, by, signature })
-    }
-
-    /// The stewards whose stops of `pass` are recorded here.
-    pub(super) fn stoppers(&self, pass: &PassKey) -> BTreeSet<ServerId> {
-        self.stops_of(pass).map(|it| it.by).collect()
+    pub(crate) fn old_grants(&self) -> impl Iterator<Item = (PassKey, Grant)> {
+        self.old_grants.iter().map(|(pass, grant)| (*pass, *grant))
     }
 
     pub(super) fn slots(&self, period: Period, pass: PassKey) -> &Slots {
@@ -133,12 +109,7 @@ impl State for Ledger {
 
     fn apply(&mut self, record: Record) {
         match record {
-            Record::Grant(pass, grant) => {
-                let before = self.grants.insert(pass, grant);
-                if let (Some(Grant::Tokens(tokens)), Grant::Stopped) = (before, grant) {
-                    self.former_allowances.insert(pass, tokens);
-                }
-            }
+            Record::Grant(pass, grant) => _ = self.old_grants.insert(pass, grant),
             Record::Key(period, key) => drop(self.keys.insert(period, key)),
             Record::Inherited { period, pass, tokens }
             | Record::Claimed { period, pass, tokens } => {
@@ -154,11 +125,7 @@ impl State for Ledger {
             }
             Record::Served(period, steward) => _ = self.served.insert((period, steward)),
             Record::OldThrough(period) => self.old_through = Some(period),
-            Record::Unused(..) => {}
-            Record::Stop(Stop { pass, by, signature }) => {
-                self.stops.entry(pass).or_default().insert(by, signature);
-            }
-            Record::HasAllStops => self.has_all_stops = true,
+            Record::Unused(..) | Record::Stop(..) | Record::HasAllStops => {}
             Record::Counts(counts) => self.counts = Some(counts),
             Record::Drawn { period, pass, tokens, draws } => {
                 let slots = self.slots_mut(period, pass);
@@ -169,9 +136,7 @@ impl State for Ledger {
     }
 
     fn records(&self) -> Vec<Record> {
-        let former = self.former_allowances.iter().map(|(pass, it)| (*pass, Grant::Tokens(*it)));
-        let grants = former.chain(self.grants.iter().map(|(pass, grant)| (*pass, *grant)));
-        let grants = grants.map(|(pass, grant)| Record::Grant(pass, grant));
+        let grants = self.old_grants().map(|(pass, grant)| Record::Grant(pass, grant));
         let keys = self.keys.iter().map(|(period, key)| Record::Key(*period, key.clone()));
         let drawn =
             self.drawn.iter().flat_map(|(&(period, pass), Slots { marks, signed, old })| {
@@ -191,9 +156,7 @@ impl State for Ledger {
             });
         let served = self.served.iter().map(|&(period, steward)| Record::Served(period, steward));
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
-        let stops = self.stops.keys().flat_map(|pass| self.stops_of(pass)).map(Record::Stop);
-        let stops = stops.chain(self.has_all_stops.then_some(Record::HasAllStops));
         let counts = drawn.chain(served).chain(self.old_through.map(Record::OldThrough));
-        grants.chain(stops).chain(doubt).chain(keys).chain(counts).collect()
+        grants.chain(doubt).chain(keys).chain(counts).collect()
     }
 }

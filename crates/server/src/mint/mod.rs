@@ -1,12 +1,9 @@
-//! A steward's part in rationed passes: it keeps the allowances, and signs tokens blind.
+//! A steward's part in rationed passes: it signs tokens blind, within each pass's allowance.
 
 mod copying;
 mod drawing;
 mod ledger;
-mod orders;
-mod recovery;
 mod slots;
-mod stops;
 
 use std::{
     collections::BTreeMap,
@@ -19,6 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 use shelf_format::{Pass, PassKey};
+pub use shelf_net::roster::Grant;
 use shelf_net::{
     host::Host,
     identity::{Identity, ServerId},
@@ -36,13 +34,10 @@ use tokio::sync::Semaphore;
 
 pub use self::{
     copying::{AskSlots, SlotsPage},
-    ledger::{Counts, Grant, Ledger, Record},
-    orders::{
-        ALLOWANCE_BYTES_MAX, GrantError, ListGrants, ListLoneStops, PASSES_MAX, SetGrants, StopPass,
-    },
+    ledger::{Counts, Ledger, Record},
     slots::Standing,
-    stops::{Stop, StopState},
 };
+use crate::steward::Desk;
 
 /// Draws that are signed at once. The steward's other work must still get a processor.
 const SIGNERS: usize = 2;
@@ -56,9 +51,10 @@ pub struct Mint {
     identity: Arc<Identity>,
     directory: Directory,
     peers: Peers,
+    desk: Arc<Desk>,
     draw_key: DrawKey,
     ledger: tokio::sync::Mutex<Saved<Ledger>>,
-    /// Whether the ledger has been compared with our list since the start.
+    /// Whether the ledger has been compared with the roster since the start.
     is_checked: AtomicBool,
     /// Those of the ledger's keys that we sign with, decoded.
     keys: Mutex<BTreeMap<Period, Arc<SecretKey>>>,
@@ -75,6 +71,7 @@ impl Mint {
         identity: Arc<Identity>,
         directory: Directory,
         peers: Peers,
+        desk: Arc<Desk>,
         ledger: Saved<Ledger>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -89,46 +86,21 @@ impl Mint {
             identity,
             directory,
             peers,
+            desk,
         })
     }
 
-    /// Answers draws from any server.
+    /// Answers draws from any server, and the other stewards.
     pub fn routes(self: &Arc<Self>, router: &mut Router) {
         let mint = self.clone();
         router.route::<Draw>(move |_, draw| mint.clone().draw(draw));
-    }
-
-    /// Answers the other stewards, and orders from the steward's own key.
-    pub(crate) fn steward_routes(self: &Arc<Self>, router: &mut Router) {
         self.copying_route(router);
-        self.recovery_route(router);
-        self.stop_route(router);
-        let mint = self.clone();
-        router.route::<SetGrants>(move |peer, SetGrants(grants)| {
-            let mint = mint.clone();
-            async move { mint.owned_by(peer)?.set_grants(grants).await }
-        });
-        let mint = self.clone();
-        router.route::<StopPass>(move |peer, StopPass(pass)| {
-            let mint = mint.clone();
-            async move { mint.owned_by(peer)?.stop(pass).await }
-        });
-        let mint = self.clone();
-        router.route::<ListLoneStops>(move |peer, ListLoneStops| {
-            let mint = mint.clone();
-            async move { Ok(mint.owned_by(peer)?.lone_stops().await) }
-        });
-        let mint = self.clone();
-        router.route::<ListGrants>(move |peer, ListGrants| {
-            let mint = mint.clone();
-            async move { Ok(mint.owned_by(peer)?.grants().await) }
-        });
     }
 
     /// Makes the keys of this period and the next, forgets old ones, and returns what the
-    /// steward's list should hold. `None` while there is no pass to issue to.
+    /// roster should have. `None` while there is no pass to issue to.
     pub async fn renew_keys(&self) -> io::Result<Option<Vec<u8>>> {
-        if !self.has_grants().await {
+        if !self.desk.has_grants() {
             return Ok(None);
         }
         let (host, mut ledger) = (&self.host, self.ledger.lock().await);
@@ -182,15 +154,6 @@ impl Mint {
         Ok(Some(wire::encode(&IssuerKeys { draw_key: self.draw_key.public(), periods })))
     }
 
-    /// What is in force for `pass`.
-    async fn allowance(&self, pass: &PassKey) -> Option<Grant> {
-        self.ledger.lock().await.state().grants.get(pass).copied()
-    }
-
-    async fn has_grants(&self) -> bool {
-        !self.ledger.lock().await.state().grants.is_empty()
-    }
-
     /// Our own clock alone must not be able to end a period that is in use.
     fn oldest_period(&self) -> Period {
         Period::oldest_at(self.host.unix_time().min(self.directory.signed_at()))
@@ -201,10 +164,6 @@ impl Mint {
         let (roster, me) = (self.directory.current(), ServerId::of(&self.identity));
         let own = token::published(&roster).find(|(steward, _)| steward.id == me);
         own.map_or_else(Vec::new, |(_, keys)| keys.periods)
-    }
-
-    fn owned_by(&self, peer: ServerId) -> Result<&Self, GrantError> {
-        (peer == ServerId::of(&self.identity)).then_some(self).ok_or(GrantError::NotOwner)
     }
 
     /// Sets which stewards reporters are told are down for everyone.

@@ -15,7 +15,6 @@ use shelf_net::{
         },
         schedule::{Beat, Mode, Schedule, relief_time},
     },
-    wire,
 };
 use tokio::time::Instant;
 
@@ -283,8 +282,7 @@ impl Endpoint for ClientLink {
             },
             Kind::Ping => self.answer_ping(now),
             Kind::Roster if self.roster.is_none() => {
-                let versions = wire::decode(frame.body).map_err(|_| LinkError::Violation)?;
-                self.roster = Some(RosterFeed::new(versions, &self.relay.node.directory, now));
+                self.roster = Some(RosterFeed::new(&self.relay.node.directory, now));
             }
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
                 Hop::create_at_guard(&self.relay, &self.port, self.port.lane, frame);

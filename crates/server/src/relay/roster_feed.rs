@@ -22,16 +22,15 @@ pub struct RosterFeed {
     updates: VecDeque<Update>,
     /// The rest of the update that is on its way.
     unsent: Bytes,
-    /// For a client that has not said which lists it has.
-    recap: Option<RecapFeed>,
+    recap: RecapFeed,
 }
 
 struct RecapFeed {
     recap: Recap,
     rests_until: Instant,
     unsent: Bytes,
-    /// The lists that `unsent` was made from.
-    made_from: Versions,
+    /// What this round of the recap was made from.
+    made_from: Option<Versions>,
 }
 
 pub struct Piece {
@@ -40,16 +39,16 @@ pub struct Piece {
 }
 
 impl RosterFeed {
-    /// Clients up to version 0.4 say which `versions` they have. Later ones give none.
-    pub fn new(versions: Versions, directory: &Directory, now: Instant) -> Self {
-        let recap = (versions == Versions::default()).then(|| RecapFeed {
-            recap: Recap::default(),
-            rests_until: now,
+    pub fn new(directory: &Directory, now: Instant) -> Self {
+        let (recap, unsent, made_from) = Default::default();
+        let recap = RecapFeed { recap, rests_until: now, unsent, made_from };
+        Self {
+            versions: directory.versions(),
+            generation: None,
+            updates: VecDeque::new(),
             unsent: Bytes::new(),
-            made_from: Versions::default(),
-        });
-        let versions = if recap.is_some() { directory.versions() } else { versions };
-        Self { versions, generation: None, updates: VecDeque::new(), unsent: Bytes::new(), recap }
+            recap,
+        }
     }
 
     /// The next piece of what is new.
@@ -68,19 +67,20 @@ impl RosterFeed {
         now: Instant,
     ) -> Option<Piece> {
         let is_free = room > 0 && self.unsent.is_empty() && self.updates.is_empty();
-        let feed = self.recap.as_mut().filter(|it| is_free && now >= it.rests_until)?;
+        let feed = Some(&mut self.recap).filter(|it| is_free && now >= it.rests_until)?;
         if feed.unsent.is_empty() {
-            feed.made_from = directory.versions();
+            feed.made_from.get_or_insert_with(|| directory.versions());
             let Some(update) = feed.recap.next(directory) else {
-                (feed.recap, feed.rests_until) = (Recap::default(), now + RECAP_REST);
+                (feed.recap, feed.made_from, feed.rests_until) =
+                    (Recap::default(), None, now + RECAP_REST);
                 return None;
             };
             feed.unsent = update;
         }
         let piece = Piece::cut(&mut feed.unsent, room.min(PIECE_BYTES_MAX), PIECE_OF_RECAP);
-        if feed.unsent.is_empty() && feed.made_from != directory.versions() {
+        if let Some(made_from) = feed.made_from.as_ref().filter(|_| feed.unsent.is_empty()) {
             // A client that needed this update could not use the news that overtook it.
-            self.updates = directory.updates_since(&feed.made_from).into();
+            self.updates = directory.updates_since(made_from).into();
         }
         Some(piece)
     }
@@ -88,7 +88,7 @@ impl RosterFeed {
     fn next_update(&mut self, directory: &Directory) -> Option<Update> {
         let generation = Some(directory.generation());
         if self.updates.is_empty() && self.generation != generation {
-            // Read first: if the lists change meanwhile, an update is repeated and never missed.
+            // Read first: if the roster changes meanwhile, an update is repeated and never missed.
             let newest = directory.versions();
             self.updates = directory.updates_since(&self.versions).into();
             (self.versions, self.generation) = (newest, generation);
@@ -109,7 +109,7 @@ mod tests {
     use shelf_format::Pass;
     use shelf_net::{
         identity::{Contact, Identity, ServerId},
-        roster::{self, House, Member, Network, Standing},
+        roster::{self, Fact, House, Member, Network, NetworkFile},
     };
 
     use super::*;
@@ -128,8 +128,8 @@ mod tests {
         let pass = Pass::from_seed([0; 32]).key();
         let file = roster::found(network, [&steward], &members, pass, Duration::ZERO).unwrap();
         let (guard, current) = (file.directory(), file.directory());
-        let empty = Directory::new(file.network.clone(), []);
-        let mut feed = RosterFeed::new(Versions::default(), &guard, now);
+        let empty = NetworkFile::bare(file.network.clone()).directory();
+        let mut feed = RosterFeed::new(&guard, now);
         let mut partial = [Vec::new(), Vec::new()];
         let mut send = |batches| {
             for _ in 0..batches {
@@ -144,12 +144,10 @@ mod tests {
             }
         };
         send(10);
-        let mut draft = file.lists[0].amend(Duration::ZERO);
-        draft.set_standing(&members[0].id(), Standing::Silent);
-        guard.adopt(draft.sign(&file.network, &steward).unwrap()).unwrap();
+        guard.decide([&steward], [Fact::Revoked(members[0].id())]).unwrap();
         send(1);
-        assert!(current.lists() == guard.lists() && empty.lists().is_empty());
+        assert!(current.table() == guard.table() && empty.current().is_empty());
         send(200);
-        assert_eq!(empty.lists(), guard.lists());
+        assert_eq!(empty.to_file(), guard.to_file());
     }
 }

@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, SocketAddr},
+    io,
+    net::IpAddr,
     time::Duration,
 };
 
@@ -10,12 +11,13 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::Purpose,
     identity::{Contact, ServerId},
-    roster::{BANDWIDTH_MAX, Ballots, Directory, House, Member, Network, SERVERS_MAX, SignedList},
+    records::{Saved, State},
+    roster::{BANDWIDTH_MAX, Fact, House, Network, Reason, SERVERS_MAX, Shelf, Subject},
     rpc::Call,
 };
 use tokio::time::timeout;
 
-use super::{OrderError, Records, Shared};
+use super::{OrderError, Request, Shared};
 
 /// The longest operator label, in bytes.
 pub const OPERATOR_BYTES_MAX: usize = 64;
@@ -24,17 +26,15 @@ pub const NOTE_BYTES_MAX: usize = 200;
 const QUEUE_MAX: usize = SERVERS_MAX / 2;
 /// Applications from one IPv4 address or IPv6 /48, so that one stranger cannot fill the queue.
 const PER_SOURCE_MAX: usize = 8;
-pub(super) const LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+const LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+/// The queue's file is written afresh once it has this many records more than twice what it needs.
+const SLACK_RECORDS: usize = 64;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a volunteer asks for. The server is the caller, whose key the connection proves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
-    pub address: SocketAddr,
-    /// Bytes of disk, or `None` for a server that offers none and so can only be a guard.
-    pub capacity: Option<u64>,
-    /// Bytes a second.
-    pub bandwidth: u64,
+    pub request: Request,
     /// A label for whoever runs it. A server that is admitted keeps the one that it has.
     pub operator: String,
     /// For the stewards alone, such as who can vouch for the volunteer.
@@ -60,7 +60,7 @@ impl Call for Correction {
 pub enum Progress {
     /// It waits in the queue under this number.
     Queued(u64),
-    /// The steward's list already says all that it asks for.
+    /// The roster, or this steward's vote, already says all that it asks for.
     Approved,
 }
 
@@ -79,7 +79,7 @@ pub enum ApplyError {
     Full,
     #[error("it cannot save its queue. Try again later")]
     Disk,
-    #[error("it has revoked this server")]
+    #[error("it has voted to revoke this server")]
     Revoked,
 }
 
@@ -95,13 +95,24 @@ pub struct Queued {
 }
 
 /// One steward's waiting applications, oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Queue {
     last_number: u64,
     waiting: Vec<Queued>,
-    /// The numbers of those that a majority has granted. They stay, so that approving them works.
-    #[serde(default)]
-    granted: BTreeSet<u64>,
+    /// The latest request of each admitted server that has made one.
+    requests: BTreeMap<ServerId, Request>,
+    /// How many records its file has.
+    records: usize,
+}
+
+/// One change to the queue.
+#[derive(Serialize, Deserialize)]
+pub enum QueueRecord {
+    /// It takes the place of the same server's earlier one.
+    Queued(Queued),
+    /// These numbers, in rising order, wait no more and are not given out again.
+    Dropped(Vec<u64>),
+    Request(ServerId, Request),
 }
 
 /// Asks one's own steward for its queue.
@@ -123,37 +134,50 @@ impl Call for Reject {
 }
 
 impl Application {
-    /// The ring points that it earns.
-    pub fn points(&self, network: &Network) -> u16 {
-        Member::points_for(self.capacity.unwrap_or(0), network.usual_capacity)
-    }
-
-    /// Whether a list with `member`, and with `alternate` as its second address, grants it all.
-    fn is_granted(
-        &self,
-        network: &Network,
-        member: &Member,
-        alternate: Option<SocketAddr>,
-    ) -> bool {
-        (member.contact.address == self.address || alternate == Some(self.address))
-            && member.bandwidth == self.bandwidth
-            && (member.house == House::Guard || member.points == self.points(network))
-    }
-
     fn is_valid(&self, network: &Network) -> bool {
-        network.may_dial(self.address)
-            && !self.address.ip().is_unspecified()
-            && self.address.port() != 0
-            && (1..=BANDWIDTH_MAX).contains(&self.bandwidth)
+        network.may_dial(self.request.address)
+            && !self.request.address.ip().is_unspecified()
+            && self.request.address.port() != 0
+            && (1..=BANDWIDTH_MAX).contains(&self.request.bandwidth)
             && self.operator.len() <= OPERATOR_BYTES_MAX
             && self.note.len() <= NOTE_BYTES_MAX
     }
 
     fn source(&self) -> IpAddr {
-        match self.address.ip().to_canonical() {
+        match self.request.address.ip().to_canonical() {
             IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 80 << 80).into()),
             address => address,
         }
+    }
+}
+
+impl State for Queue {
+    type Record = QueueRecord;
+
+    fn apply(&mut self, record: QueueRecord) {
+        self.records += 1;
+        match record {
+            QueueRecord::Queued(new) => {
+                self.last_number = self.last_number.max(new.number);
+                self.waiting.retain(|old| old.id != new.id);
+                self.waiting.push(new);
+            }
+            QueueRecord::Dropped(numbers) => {
+                self.last_number = self.last_number.max(numbers.last().copied().unwrap_or(0));
+                self.waiting.retain(|it| numbers.binary_search(&it.number).is_err());
+            }
+            QueueRecord::Request(id, request) => _ = self.requests.insert(id, request),
+        }
+    }
+
+    fn records(&self) -> Vec<QueueRecord> {
+        let requests = self.requests.iter().map(|(id, it)| QueueRecord::Request(*id, *it));
+        let waiting = self.waiting.iter().cloned().map(QueueRecord::Queued);
+        [QueueRecord::Dropped(vec![self.last_number])]
+            .into_iter()
+            .chain(requests)
+            .chain(waiting)
+            .collect()
     }
 }
 
@@ -163,60 +187,38 @@ impl Queue {
         &self.waiting
     }
 
-    /// Those that this steward's list does not grant yet.
-    pub(super) fn undecided(&self) -> impl Iterator<Item = &Queued> {
-        self.waiting.iter().filter(|it| !self.granted.contains(&it.number))
+    pub(super) fn request_of(&self, id: &ServerId) -> Option<Request> {
+        self.requests.get(id).copied()
     }
 
-    /// Drops the granted applications of the servers that `is_chosen` picks.
-    pub(super) fn dismiss_granted(&mut self, is_chosen: impl Fn(&ServerId) -> bool) {
-        self.waiting.retain(|it| !(is_chosen(&it.id) && self.granted.remove(&it.number)));
-    }
-
-    /// Notes what `own` grants. Drops what is too old, what was granted and has been decided
-    /// otherwise since, and the changes of revoked servers.
-    pub(super) fn prune(&mut self, directory: &Directory, own: Option<&SignedList>, now: Duration) {
-        self.waiting.retain(|it| now.as_secs() < it.received + LIFETIME.as_secs());
-        let Some(own) = own.filter(|_| !self.waiting.is_empty()) else { return };
-        let (network, roster) = (directory.network(), directory.current());
-        let listed: BTreeMap<_, _> =
-            own.members().map(|(member, _)| (member.id(), member)).collect();
-        let alternates: BTreeMap<_, _> = own.alternates().collect();
-        let revoked: BTreeSet<_> = own.revoked().collect();
-        let was_granted = std::mem::take(&mut self.granted);
-        self.waiting.retain(|Queued { number, id, application, .. }| match listed.get(id) {
-            // A proposal to revoke keeps the entry, and an approval would take it back.
-            Some(_) if revoked.contains(id) => false,
-            Some(it) if application.is_granted(&network, it, alternates.get(id).copied()) => {
-                self.granted.insert(*number);
-                true
+    /// The record that adds `new`, unless it waits already. A server that is `listed` has at most one
+    /// application, so no limit applies to it.
+    fn add(
+        &self,
+        mut new: Queued,
+        listed: bool,
+        private: bool,
+    ) -> Result<Option<QueueRecord>, ApplyError> {
+        if let Some(Queued { application: old, .. }) =
+            self.waiting.iter().find(|old| old.id == new.id)
+        {
+            if new.application.note.is_empty() {
+                new.application.note.clone_from(&old.note);
             }
-            _ if was_granted.contains(number) => false,
-            Some(_) => true,
-            None if roster.admitted(id).is_some() => !revoked.contains(id),
-            // Only a change has no label.
-            None => !application.operator.is_empty(),
-        });
-    }
-
-    /// A server that is `listed` has at most one application, so no limit applies to it.
-    fn add(&mut self, mut new: Queued, listed: bool, private: bool) -> Result<(), ApplyError> {
-        let earlier = self.waiting.iter().find(|old| old.id == new.id);
-        if let Some(old) = earlier.filter(|_| new.application.note.is_empty()) {
-            new.application.note.clone_from(&old.application.note);
+            new.application.request.serial = old.request.serial;
+            if new.application == *old {
+                return Ok(None);
+            }
         }
-        if self.waiting.iter().any(|old| old.id == new.id && old.application == new.application) {
-            return Ok(());
-        }
-        self.waiting.retain(|old| old.id != new.id);
-        let source = new.application.source();
-        let alike = self.waiting.iter().filter(|old| old.application.source() == source).count();
-        if !listed && (self.waiting.len() >= QUEUE_MAX || (alike >= PER_SOURCE_MAX && !private)) {
+        let (source, others) =
+            (new.application.source(), self.waiting.iter().filter(|old| old.id != new.id));
+        let is_crowded = !private
+            && others.clone().filter(|old| old.application.source() == source).count()
+                >= PER_SOURCE_MAX;
+        if !listed && (is_crowded || others.count() >= QUEUE_MAX) {
             return Err(ApplyError::Full);
         }
-        self.last_number += 1;
-        self.waiting.push(Queued { number: self.last_number, ..new });
-        Ok(())
+        Ok(Some(QueueRecord::Queued(Queued { number: self.last_number + 1, ..new })))
     }
 }
 
@@ -228,70 +230,141 @@ impl Shared {
         mut application: Application,
         is_correction: bool,
     ) -> Result<Progress, ApplyError> {
-        let network = self.directory.network();
+        let (network, request, table) =
+            (self.directory.network(), application.request, self.desk.table());
         if !application.is_valid(&network) || network.steward(&id).is_some() {
             return Err(ApplyError::Invalid);
         }
-        let (list, admitted) = (self.own_list(), self.directory.current().admitted(&id).copied());
-        let own = list.as_ref().and_then(|list| list.member(&id).copied());
-        if admitted.is_some() && list.iter().flat_map(SignedList::revoked).any(|it| it == id) {
-            return Err(ApplyError::Revoked);
-        }
-        let listed = own.or(admitted);
-        match listed {
-            Some(member) if member.house != House::Guard && application.capacity.is_none() => {
+        let slot = self.desk.slot();
+        let vote = self.desk.book(Shelf::Roster, |book| {
+            book.votes_on(Subject::Server(id))
+                .find(|it| Some(it.steward) == slot && it.reason != Reason::Withdrawn)
+                .cloned()
+        });
+        let (listed, voted) =
+            (table.listing(&id), vote.as_ref().and_then(|it| it.row.fact.listing()));
+        match voted.or(listed) {
+            _ if vote.is_some() && voted.is_none() => return Err(ApplyError::Revoked),
+            Some(it) if it.member.house != House::Guard && request.capacity.is_none() => {
                 return Err(ApplyError::NoDisk);
             }
             // It may be asking ahead for an address that it will move to.
             Some(_) => application.operator.clear(),
             None if application.operator.trim().is_empty() => return Err(ApplyError::NoOperator),
             None => {
-                let contact = Contact { id, address: application.address };
+                let contact = Contact { id, address: request.address };
                 let dialled = timeout(DIAL_TIMEOUT, self.host.dial(&contact, Purpose::Calls)).await;
                 dialled.ok().and_then(Result::ok).ok_or(ApplyError::Unreachable)?;
             }
         }
-        let alternate = list.iter().flat_map(SignedList::alternates).find(|it| it.0 == id);
-        let alternate = alternate.map(|it| it.1);
-        let is_granted = own.is_some_and(|own| application.is_granted(&network, &own, alternate));
-        let is_in_force = admitted.is_some_and(|it| application.is_granted(&network, &it, None));
-        let new = Queued { number: 0, id, received: self.host.unix_time().as_secs(), application };
+        let is_in_force = listed.is_some_and(|it| request.is_granted(&network, it));
+        let mut is_granted =
+            is_in_force || voted.is_some_and(|it| request.is_granted(&network, it));
         // Asking for what is listed already withdraws a waiting change only if that is meant.
-        if is_correction || !(is_granted || (is_in_force && own.is_some())) {
-            let file = |Records { queue, changes, .. }: &mut Records| {
-                let mut takes_back = false;
-                if let Some(member) = &admitted {
-                    let waiting = queue.waiting.iter().filter(|it| it.id == id);
-                    waiting.for_each(|it| changes.note(member, it, &network));
-                    changes.withdraw(member, &new, &network);
-                    let ballots = Ballots::of(&self.directory);
-                    takes_back =
-                        own.is_some_and(|it| changes.is_withdrawn(&it, alternate, &ballots));
-                }
-                let is_listed = if takes_back { is_in_force } else { is_granted };
-                if is_listed {
-                    let is_kept = |it: &Queued| !takes_back && queue.granted.contains(&it.number);
-                    queue.waiting.retain(|it| it.id != id || is_kept(it));
-                    return Ok(takes_back);
-                }
-                admitted.iter().for_each(|member| changes.note(member, &new, &network));
-                queue.add(new, listed.is_some(), network.private).map(|()| takes_back)
-            };
-            if self.edit_records(file).await.map_err(|_| ApplyError::Disk)?? {
-                // Every later list takes the vote back too.
-                let _ = self.amend(|_| ()).await;
-            }
+        let is_meant = is_correction || !is_in_force;
+        let is_withdrawn = listed
+            .zip(voted)
+            .is_some_and(|(listed, voted)| !request.is_behind(&network, listed, voted));
+        if let Some(vote) =
+            vote.clone().filter(|it| is_meant && is_withdrawn && it.reason == Reason::Requested)
+        {
+            let mut pen = self.desk.pen.lock().await;
+            self.desk
+                .cast(&mut pen, vec![(vote.row, Reason::Withdrawn)])
+                .await
+                .map_err(|_| ApplyError::Disk)?;
+            is_granted = is_in_force;
         }
-        let records = self.records.lock();
-        let queued = records.queue.undecided().find(|it| it.id == id);
-        Ok(queued.map_or(Progress::Approved, |it| Progress::Queued(it.number)))
+        let mut queue = self.queue.lock().await;
+        let number = |queue: &Queue| {
+            let number = queue.waiting.iter().find(|it| it.id == id).map(|it| it.number);
+            number.filter(|it| !self.granted.lock().contains(it))
+        };
+        if is_meant {
+            let new =
+                Queued { number: 0, id, received: self.host.unix_time().as_secs(), application };
+            let record = match is_granted {
+                true => number(queue.state()).map(|it| QueueRecord::Dropped(vec![it])),
+                false => queue.state().add(new, voted.or(listed).is_some(), network.private)?,
+            };
+            let records =
+                record.into_iter().chain(listed.map(|_| QueueRecord::Request(id, request)));
+            self.save_queue(&mut queue, records.collect()).await.map_err(|_| ApplyError::Disk)?;
+        }
+        Ok(number(queue.state()).map_or(Progress::Approved, Progress::Queued))
     }
 
     pub(super) async fn reject(&self, mut numbers: Vec<u64>) -> Result<(), OrderError> {
+        let mut queue = self.queue.lock().await;
         numbers.sort_unstable();
-        let is_kept = |it: &Queued| numbers.binary_search(&it.number).is_err();
-        let edited = self.edit_records(|records| records.queue.waiting.retain(is_kept)).await;
-        edited.map_err(|_| OrderError::Disk)
+        numbers.retain(|it| *it <= queue.state().last_number);
+        self.save_queue(&mut queue, vec![QueueRecord::Dropped(numbers)])
+            .await
+            .map_err(|_| OrderError::Disk)
+    }
+
+    /// Notes which applications are granted. They stay, so that approving them works, unless
+    /// `is_dismissed`. Drops what is too old, what was granted and has been decided otherwise since,
+    /// and the changes of revoked servers.
+    pub(super) async fn prune_queue(&self, is_dismissed: impl Fn(&ServerId) -> bool) {
+        let mut queue = self.queue.lock().await;
+        if queue.state().waiting.is_empty() {
+            return;
+        }
+        let (network, table, now) =
+            (self.directory.network(), self.desk.table(), self.host.unix_time());
+        let own = BTreeMap::from_iter(
+            self.desk
+                .own_votes(Shelf::Roster)
+                .into_iter()
+                .map(|it| (it.row.fact.subject(), it.row)),
+        );
+        let (was_granted, mut granted) = (self.granted.lock().clone(), BTreeSet::new());
+        let mut stays = |Queued { number, id, received, application }: &Queued| {
+            let subject = Subject::Server(*id);
+            let vote = own.get(&subject).map(|it| &it.fact);
+            let listings = || vote.and_then(Fact::listing).into_iter().chain(table.listing(id));
+            match listings().next() {
+                _ if now.as_secs() >= received + LIFETIME.as_secs()
+                    || vote == Some(&Fact::Revoked(*id)) =>
+                {
+                    false
+                }
+                // Only a change has no label.
+                None => !application.operator.is_empty() && !was_granted.contains(number),
+                _ if listings().any(|it| application.request.is_granted(&network, it)) => {
+                    granted.insert(*number) && !is_dismissed(id)
+                }
+                _ => !was_granted.contains(number),
+            }
+        };
+        let dropped = Vec::from_iter(
+            queue.state().waiting.iter().filter(|it| !stays(it)).map(|it| it.number),
+        );
+        if dropped.is_empty()
+            || self.save_queue(&mut queue, vec![QueueRecord::Dropped(dropped)]).await.is_ok()
+        {
+            *self.granted.lock() = granted;
+        }
+    }
+
+    async fn save_queue(
+        &self,
+        queue: &mut Saved<Queue>,
+        records: Vec<QueueRecord>,
+    ) -> io::Result<()> {
+        if !records.is_empty() {
+            queue
+                .add(&self.host, records)
+                .await
+                .inspect_err(|error| log::error!("cannot save the queue: {error}"))?;
+        }
+        let live = queue.state().waiting.len() + queue.state().requests.len();
+        if queue.state().records > 2 * live + SLACK_RECORDS {
+            // If it fails, the old file stays.
+            let _ = queue.rewrite(&self.host, |queue| queue.records = live).await;
+        }
+        Ok(())
     }
 }
 
@@ -304,16 +377,21 @@ mod tests {
     fn queued(server: u8, address: &str) -> Queued {
         let (operator, note) = ("heron".into(), String::new());
         let address = address.parse().unwrap();
-        let application = Application { address, capacity: None, bandwidth: 9, operator, note };
+        let request = Request { serial: 0, address, capacity: None, bandwidth: 9 };
+        let application = Application { request, operator, note };
         Queued { number: 0, id: ServerId(PublicKey([server; 32])), received: 0, application }
+    }
+
+    fn add(queue: &mut Queue, new: Queued) -> Result<(), ApplyError> {
+        queue.add(new, false, false).map(|record| record.map_or((), |it| queue.apply(it)))
     }
 
     #[test]
     fn an_application_that_is_sent_again_without_its_note_keeps_it() {
         let (mut queue, mut first) = (Queue::default(), queued(1, "[2a00::1]:7"));
         first.application.note = "Ann knows me".into();
-        queue.add(first, false, false).unwrap();
-        queue.add(queued(1, "[2a00::1]:8"), false, false).unwrap();
+        add(&mut queue, first).unwrap();
+        add(&mut queue, queued(1, "[2a00::1]:8")).unwrap();
         assert_eq!(queue.waiting[0].application.note, "Ann knows me");
     }
 
@@ -321,12 +399,11 @@ mod tests {
     fn one_source_gets_few_places_and_a_changed_application_a_new_number() {
         let mut queue = Queue::default();
         for server in 1..=9 {
-            let added =
-                queue.add(queued(server, &format!("[2a00:1:1:{server}::1]:7")), false, false);
+            let added = add(&mut queue, queued(server, &format!("[2a00:1:1:{server}::1]:7")));
             assert_eq!(added.is_ok(), usize::from(server) <= PER_SOURCE_MAX);
         }
-        queue.add(queued(1, "[2a00:1:1:1::1]:7"), false, false).unwrap();
-        queue.add(queued(2, "[2a00:1:2::1]:7"), false, false).unwrap();
+        add(&mut queue, queued(1, "[2a00:1:1:1::1]:7")).unwrap();
+        add(&mut queue, queued(2, "[2a00:1:2::1]:7")).unwrap();
         let numbers: Vec<_> = queue.waiting.iter().map(|it| it.number).collect();
         assert_eq!(numbers, [1, 3, 4, 5, 6, 7, 8, 9]);
     }

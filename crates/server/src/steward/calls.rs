@@ -1,15 +1,18 @@
 //! Takes a steward's incoming connections, and answers the calls on them.
 
-use std::{future::ready, sync::Arc};
+use std::sync::Arc;
 
 use shelf_net::{
     host::{Accepted, Pool, Purpose},
     identity::ServerId,
-    rpc::Router,
+    rpc::{Call, Router},
 };
 use tokio::time::timeout;
 
-use super::{Application, Correction, Inquiry, ListQueue, OrderError, Orders, Reject, Shared};
+use super::{
+    Application, Correction, Inquiry, ListGrants, ListQueue, ListVotes, OrderError, Orders, Reject,
+    SetGrants, Shared, StopPass,
+};
 use crate::{
     gossip,
     greetings::{GREETING_TIMEOUT, greet_all},
@@ -67,16 +70,15 @@ impl Shared {
             async move { shared.take_application(peer, application, true).await }
         });
         self.memory_route(&mut router);
+        self.desk.routes(&mut router);
         router
     }
 
     fn router(self: &Arc<Self>) -> Router {
         let mut router = self.public_router();
         self.mint.routes(&mut router);
-        self.mint.steward_routes(&mut router);
         self.oversight_routes(&mut router);
         self.farewell_route(&mut router);
-        self.withdrawal_route(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.
         gossip::routes(&self.directory, &mut router, move |peer, _| {
@@ -85,31 +87,38 @@ impl Shared {
                 probes.wake(&peer);
             }
         });
-        let shared = self.clone();
-        router.route::<Orders>(move |peer, Orders(orders)| {
-            let shared = shared.clone();
-            async move {
-                shared.require_owner(peer)?;
-                shared.order(orders).await
-            }
+        self.owner_route(&mut router, |it, Orders(orders)| async move { it.order(orders).await });
+        self.owner_route(
+            &mut router,
+            |it, Reject(numbers)| async move { it.reject(numbers).await },
+        );
+        self.owner_route(&mut router, |it, Inquiry| async move { Ok(it.report().await) });
+        self.owner_route(&mut router, |it, ListQueue| async move {
+            Ok(it.queue.lock().await.state().waiting().to_vec())
         });
-        let shared = self.clone();
-        router.route::<Reject>(move |peer, Reject(numbers)| {
-            let shared = shared.clone();
-            async move {
-                shared.require_owner(peer)?;
-                shared.reject(numbers).await
-            }
+        self.owner_route(&mut router, |it, ListVotes| async move { Ok(it.desk.votes().await) });
+        self.owner_route(&mut router, |it, ListGrants { waiting }| async move {
+            Ok(it.desk.grants(waiting))
         });
-        let shared = self.clone();
-        router.route::<Inquiry>(move |peer, Inquiry| {
-            ready(shared.require_owner(peer).map(|()| shared.report()))
-        });
-        let shared = self.clone();
-        router.route::<ListQueue>(move |peer, ListQueue| {
-            ready(shared.require_owner(peer).map(|()| shared.queue()))
-        });
+        self.owner_route(
+            &mut router,
+            |it, SetGrants(all)| async move { it.desk.set_grants(all).await },
+        );
+        self.owner_route(&mut router, |it, StopPass(pass)| async move { it.desk.stop(pass).await });
         router
+    }
+
+    /// Answers a call that only the steward's own key may make.
+    fn owner_route<T, C, F>(self: &Arc<Self>, router: &mut Router, answer: fn(Arc<Self>, C) -> F)
+    where
+        C: Call<Reply = Result<T, OrderError>>,
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let shared = self.clone();
+        router.route::<C>(move |peer, call| {
+            let answer = shared.require_owner(peer).map(|()| answer(shared.clone(), call));
+            async move { answer?.await }
+        });
     }
 
     pub(super) fn require_owner(&self, peer: ServerId) -> Result<(), OrderError> {

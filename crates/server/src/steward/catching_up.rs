@@ -1,7 +1,7 @@
 //! When a steward that has just started knows enough to sign (R5).
 //!
-//! Its disk may be old or empty, and signing from that would undo its own later orders. Its last
-//! list went to everyone, so it gets that back from the servers or from a steward that remembers.
+//! Its disk may be old or empty, and a table signed from that would lack what it has signed since. The
+//! roster went to everyone, so it gets that back from the servers or from a steward that remembers.
 
 use std::{
     future::ready,
@@ -13,7 +13,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     identity::Contact,
-    rpc::{Call, CallError, Router},
+    rpc::{Call, Router},
 };
 use tokio::time::sleep;
 
@@ -43,7 +43,7 @@ impl Call for AskMemory {
 
 impl Shared {
     pub(super) fn memory(&self) -> Memory {
-        match self.caught_up.load(Ordering::Acquire) {
+        match self.desk.caught_up.load(Ordering::Acquire) {
             true => Memory::CaughtUp,
             false if self.started_blank => Memory::Blank,
             false => Memory::Saved,
@@ -57,13 +57,9 @@ impl Shared {
 
     /// Keeps `memories` fresh until we have caught up.
     pub(super) async fn ask_memories(self: Arc<Self>) {
-        let ask =
-            async |steward: &Contact| match self.peers.call(steward, &AskMemory, PATIENCE).await {
-                Ok(memory) => Some((steward.id, memory)),
-                // Version 0.4 cannot say.
-                Err(CallError::Unsupported) => Some((steward.id, Memory::Saved)),
-                Err(_) => None,
-            };
+        let ask = async |steward: &Contact| {
+            Some((steward.id, self.peers.call(steward, &AskMemory, PATIENCE).await.ok()?))
+        };
         loop {
             sleep(ASK_GAP).await;
             if self.memory() == Memory::CaughtUp {

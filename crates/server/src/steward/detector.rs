@@ -68,7 +68,7 @@ impl FailureDetector {
         }
     }
 
-    /// Follows the servers on our own list, and forgets the rest.
+    /// Follows these servers, each as our own list has it, and forgets the rest.
     pub fn follow(&mut self, list: impl Iterator<Item = (ServerId, Standing)>) {
         let mut old = std::mem::take(&mut self.servers);
         self.servers.extend(list.map(|(id, standing)| {
@@ -87,6 +87,13 @@ impl FailureDetector {
         if let Some(server) = self.servers.get_mut(id) {
             self.arrival |= server.listed && !server.heard;
             *server = PeerState { listed: server.listed, heard: true, ..PeerState::default() };
+        }
+    }
+
+    /// The server runs, but speaks another version. That is no silence, and no return from one.
+    pub fn forgive(&mut self, id: &ServerId) {
+        if let Some(server) = self.servers.get_mut(id) {
+            *server = PeerState { listed: server.listed, ..PeerState::default() };
         }
     }
 
@@ -146,16 +153,13 @@ impl FailureDetector {
         }
     }
 
-    /// Each server that our list has wrong, with the standing that it should have.
-    pub fn verdicts(&self) -> BTreeMap<ServerId, Standing> {
-        let verdict = |server: &PeerState| match server.listed {
-            true => (self.distrust.is_none() && server.silence >= self.grace)
-                .then_some(Standing::Silent),
-            false => {
-                (server.heard && server.unanswered_since.is_none()).then_some(Standing::Present)
-            }
+    /// The servers that our next list should name.
+    pub fn silent(&self) -> impl Iterator<Item = ServerId> {
+        let is_silent = |server: &PeerState| match server.listed {
+            true => self.distrust.is_none() && server.silence >= self.grace,
+            false => !server.heard || server.unanswered_since.is_some(),
         };
-        self.servers.iter().filter_map(|(id, server)| Some((*id, verdict(server)?))).collect()
+        self.servers.iter().filter(move |(_, server)| is_silent(server)).map(|(id, _)| *id)
     }
 
     pub fn unanswered_for(&self, id: &ServerId, now: Instant) -> Duration {

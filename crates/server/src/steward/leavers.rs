@@ -6,12 +6,12 @@ use parking_lot::Mutex;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
-    roster::{Ballots, Draft, Member, Standing},
+    roster::Standing,
     rpc::{CallError, Router},
 };
 use tokio::time::{Instant, sleep};
 
-use super::{Order, Shared};
+use super::Shared;
 use crate::farewell::{Farewell, HasRetired};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -26,6 +26,7 @@ impl Shared {
                 let (this, watched) = (shared.clone(), watched.clone());
                 shared.host.spawn(Pool::Work, async move {
                     this.see_off(peer).await;
+                    this.leaving.lock().remove(&peer);
                     watched.lock().remove(&peer);
                 });
             }
@@ -37,33 +38,12 @@ impl Shared {
     async fn see_off(&self, server: ServerId) {
         while let Some(member) = self.directory.current().admitted(&server).copied() {
             match self.peers.call(&member.contact, &HasRetired, PATIENCE).await {
-                Ok(true) => {}
-                Ok(false) | Err(CallError::Unsupported) => return,
-                Err(_) => {
-                    if self.is_switched_off(&server) && self.vote_out(member).await {
-                        return log::info!(
-                            "revoking a server that has retired and is switched off"
-                        );
-                    }
-                }
+                Ok(false) | Err(CallError::Unsupported | CallError::OtherVersion) => return,
+                Err(_) if self.is_switched_off(&server) => _ = self.leaving.lock().insert(server),
+                _ => _ = self.leaving.lock().remove(&server),
             }
             sleep(CHECK).await;
         }
-    }
-
-    /// Says whether our list has the vote.
-    async fn vote_out(&self, member: Member) -> bool {
-        if self.edit_records(|it| self.note_unordered(it, member)).await.is_err() {
-            return false;
-        }
-        let may_propose = !self.hears_older_steward().await;
-        let revoke = |draft: &mut Draft| {
-            let (order, ballots) = (Order::Revoke(member.id()), Ballots::of(&self.directory));
-            // It may have returned meanwhile.
-            self.is_switched_off(&member.id())
-                && order.carry_out(draft, &self.id, &self.directory, &ballots, may_propose).is_ok()
-        };
-        self.amend(revoke).await == Ok(true)
     }
 
     /// Our own line may be at fault, so a majority must have dropped it too.

@@ -1,27 +1,31 @@
-//! A steward: watches the servers, and signs a list of who is admitted and who is silent.
+//! A steward: votes on who belongs, signs the table of decisions, and says who is silent.
 //!
 //! It holds no blocks and carries no circuits (R4).
 
+mod agenda;
 mod applications;
-mod calendar;
 mod calls;
 mod catching_up;
+mod deciding;
+mod desk;
 mod detector;
+mod exchange;
 mod fleet;
+mod grants;
 mod leavers;
+mod observing;
 mod orders;
 mod oversight;
 mod probes;
+mod requests;
 mod signer;
-mod switch;
-mod unordered;
 mod unpaid;
 mod voting;
-mod withdrawals;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -29,29 +33,37 @@ use std::{
     time::Duration,
 };
 
-pub use applications::{
-    Application, ApplyError, Correction, ListQueue, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress,
-    Queue, Queued, Reject,
-};
-pub use calendar::Calendar;
-pub use catching_up::{AskMemory, Memory};
-pub use detector::Distrust;
-pub use fleet::{FleetUsage, Utilization};
-pub use orders::{Inquiry, Order, OrderError, Orders, Report};
-pub use oversight::{AmISilent, ComparePasses, ListVersions};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::{Host, Pool, Task},
-    identity::{Identity, ServerId},
+    identity::{Contact, Identity, ServerId},
     records::Saved,
-    roster::{Ballots, Directory, Member, NetworkFile, SignedList},
+    roster::{Directory, Fact, NetworkFile, Row, Shelf, TokenKeys},
     rpc::Peers,
+    wire,
 };
-use tokio::time::{Instant, sleep};
-pub use unpaid::Unpaid;
-pub use withdrawals::Changes;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
+pub use self::{
+    agenda::{Agenda, Decision, ListVotes},
+    applications::{
+        Application, ApplyError, Correction, ListQueue, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX,
+        Progress, Queue, QueueRecord, Queued, Reject,
+    },
+    catching_up::{AskMemory, Memory},
+    desk::{Desk, Journal},
+    detector::Distrust,
+    exchange::{Page, ReadJournal},
+    fleet::{FleetUsage, Utilization},
+    grants::{ALLOWANCE_BYTES_MAX, ListGrants, SetGrants, StopPass, StopState, grant_of_bytes},
+    orders::{Inquiry, Order, OrderError, Orders, Report},
+    oversight::{AmISilent, ListVersions},
+    requests::{AskRequest, Request},
+    unpaid::Unpaid,
+};
 use self::{detector::FailureDetector, probes::Probes};
 use crate::{
     gossip,
@@ -66,27 +78,13 @@ const RECOVERY_GAP: Duration = Duration::from_secs(10);
 pub type Save<T = NetworkFile> = Arc<dyn Fn(&T) -> io::Result<()> + Send + Sync>;
 
 /// What a steward keeps for itself. Losing it loses no decision.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Records {
-    pub queue: Queue,
     pub days: Vec<FleetUsage>,
-    #[serde(default)]
-    pub calendar: Calendar,
-    #[serde(default)]
-    pub changes: Changes,
-    /// Whether `changes` has the votes from before these records began.
-    #[serde(default)]
-    pub has_earlier_changes: bool,
-    /// The front page in force, empty for none, when this steward last named one. Until a majority
-    /// decide on another, the steward's own choice is a proposal and is not out of date.
-    #[serde(default)]
-    pub front_page_opposed: Option<Vec<u8>>,
-    /// The one that it named then, empty for none.
-    #[serde(default)]
-    pub front_page_wanted: Option<Vec<u8>>,
-    /// The servers that this steward votes to revoke, or soon may, although nobody ordered it.
-    #[serde(default)]
-    pub unordered: Vec<Member>,
+    /// When our list first had each silent server, in seconds since 1970.
+    pub silent_since: BTreeMap<ServerId, u64>,
+    /// When we first saw each move that is approved.
+    pub moving_since: BTreeMap<ServerId, u64>,
 }
 
 /// What a steward starts from.
@@ -100,7 +98,11 @@ pub struct Config {
     /// Whatever `save_records` last stored.
     pub records: Records,
     pub save_records: Save<Records>,
-    /// The allowances of reporters' passes.
+    pub journal: Saved<Journal>,
+    /// What the steward had proposed before 0.6. It votes for these when it begins its journal.
+    pub proposals: Vec<Row>,
+    pub queue: Saved<Queue>,
+    /// The keys that sign tokens, and what they have signed.
     pub ledger: Saved<Ledger>,
 }
 
@@ -116,11 +118,22 @@ struct Shared {
     identity: Arc<Identity>,
     directory: Directory,
     peers: Peers,
+    desk: Arc<Desk>,
     /// Also held while a list is drafted, so that no two get the same version.
     save: tokio::sync::Mutex<Save>,
     detector: Mutex<FailureDetector>,
     probes: Mutex<Probes>,
-    caught_up: AtomicBool,
+    /// The revisions of the directory and the desk that the detector has followed.
+    followed: Mutex<Option<(u64, u64)>>,
+    /// Our list has changed.
+    has_news: Notify,
+    /// Retired holders that are switched off.
+    leaving: Mutex<BTreeSet<ServerId>>,
+    /// The mint's public keys, to be put in the table.
+    own_keys: Mutex<Vec<Arc<TokenKeys>>>,
+    queue: tokio::sync::Mutex<Saved<Queue>>,
+    /// The numbers of the applications that the table or our vote grants.
+    granted: Mutex<BTreeSet<u64>>,
     started_blank: bool,
     /// Until then we list no new token keys, so nobody draws from a ledger that knows nothing.
     has_compared_ledgers: AtomicBool,
@@ -136,14 +149,34 @@ struct Shared {
 
 impl Steward {
     pub fn start(host: Host, config: Config) -> Self {
-        let Config { identity, directory, is_blank, save, records, save_records, ledger } = config;
+        let Config {
+            identity,
+            directory,
+            is_blank,
+            save,
+            records,
+            save_records,
+            journal,
+            mut proposals,
+            queue,
+            ledger,
+        } = config;
+        let desk = Desk::new(host.clone(), identity.clone(), directory.clone(), journal);
+        proposals.extend(
+            ledger.state().old_grants().map(|(pass, it)| Row::after(None, Fact::Grant(pass, it))),
+        );
         let id = ServerId::of(&identity);
         let peers = Peers::new(host.clone(), id);
         let shared = Arc::new(Shared {
             detector: Mutex::new(FailureDetector::new(directory.network().grace, Instant::now())),
             save: tokio::sync::Mutex::new(save),
             probes: Mutex::default(),
-            caught_up: AtomicBool::new(false),
+            followed: Mutex::default(),
+            has_news: Notify::new(),
+            leaving: Mutex::default(),
+            own_keys: Mutex::default(),
+            queue: tokio::sync::Mutex::new(queue),
+            granted: Mutex::default(),
             started_blank: is_blank,
             has_compared_ledgers: AtomicBool::new(false),
             memories: Mutex::default(),
@@ -156,8 +189,10 @@ impl Steward {
                 identity.clone(),
                 directory.clone(),
                 peers.clone(),
+                desk.clone(),
                 ledger,
             ),
+            desk,
             peers,
             host,
             id,
@@ -170,8 +205,14 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().listen()),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_voting()),
             shared.host.spawn_owned(Pool::Work, shared.clone().survey_fleet()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().await_seat()),
             shared.host.spawn_owned(Pool::Work, shared.clone().survey_unpaid()),
-            shared.host.spawn_owned(Pool::Work, shared.clone().watch_council()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().carry_over(proposals)),
+            shared.host.spawn_owned(Pool::Work, shared.clone().spread_news()),
+            shared.host.spawn_owned(Pool::Work, shared.clone().keep_observing()),
+            shared
+                .host
+                .spawn_owned(Pool::Work, shared.desk.clone().keep_reading(shared.peers.clone())),
             shared.host.spawn_owned(Pool::Work, shared.clone().publish_token_keys()),
             shared.host.spawn_owned(Pool::Work, shared.clone().ask_memories()),
             shared.host.spawn_owned(Pool::Work, shared.clone().compare_ledgers()),
@@ -179,14 +220,27 @@ impl Steward {
         Self { shared, _tasks }
     }
 
-    /// Returns once the changed list is saved.
+    /// Returns once the vote is saved.
     pub async fn order(&self, order: Order) -> Result<(), OrderError> {
         self.shared.order(vec![order]).await?.remove(0)
     }
 
     /// The applications that wait for this steward.
-    pub fn queue(&self) -> Vec<Queued> {
-        self.shared.queue()
+    pub async fn queue(&self) -> Vec<Queued> {
+        self.shared.queue.lock().await.state().waiting().to_vec()
+    }
+
+    /// Carries out [`Orders`].
+    pub async fn orders(
+        &self,
+        orders: Vec<Order>,
+    ) -> Result<Vec<Result<(), OrderError>>, OrderError> {
+        self.shared.order(orders).await
+    }
+
+    /// Its books: the votes that wait, and reporters' grants.
+    pub fn desk(&self) -> &Arc<Desk> {
+        &self.shared.desk
     }
 
     /// Its part in rationed passes.
@@ -195,8 +249,8 @@ impl Steward {
     }
 
     /// How the steward is doing.
-    pub fn report(&self) -> Report {
-        self.shared.report()
+    pub async fn report(&self) -> Report {
+        self.shared.report().await
     }
 }
 
@@ -208,71 +262,85 @@ impl Drop for Steward {
 }
 
 impl Shared {
-    fn own_list(&self) -> Option<SignedList> {
-        self.directory.list_of(&self.id)
+    /// Every server that is admitted or that we have voted for, with any address that it may move to.
+    fn watched(&self) -> BTreeMap<ServerId, (Contact, Option<SocketAddr>)> {
+        let (table, votes) = (self.desk.table(), self.desk.own_votes(Shelf::Roster));
+        let in_force = self.directory.table();
+        let voted = votes.iter().filter_map(|it| it.row.fact.listing());
+        let all = voted.chain(in_force.listings()).chain(table.listings());
+        all.map(|it| (it.member.id(), (it.member.contact, it.moving_to))).collect()
     }
 
-    fn report(&self) -> Report {
+    async fn report(&self) -> Report {
+        let queue = self.queue.lock().await;
+        let applications = queue
+            .state()
+            .waiting()
+            .iter()
+            .filter(|it| !self.granted.lock().contains(&it.number))
+            .count();
         let stewards_heard = self.stewards_heard();
         let (detector, records) = (self.detector.lock(), self.records.lock());
         Report {
-            caught_up: self.caught_up.load(Ordering::Acquire),
+            caught_up: self.desk.caught_up.load(Ordering::Acquire),
             distrust: detector.distrust(),
             overdue: detector.overdue().collect(),
             stewards_heard,
-            applications: records.queue.undecided().count(),
+            applications,
             usage: *self.usage.lock(),
             unpaid: self.unpaid.lock().clone(),
             days: records.days.clone(),
         }
     }
 
-    fn queue(&self) -> Vec<Queued> {
-        self.records.lock().queue.waiting().to_vec()
-    }
-
-    /// Applies `edit` and drops settled applications. The result counts only once it is saved.
-    async fn edit_records<T>(&self, edit: impl FnOnce(&mut Records) -> T) -> io::Result<T> {
+    /// Applies `edit`. The result counts only once it is saved.
+    async fn edit_records(&self, edit: impl FnOnce(&mut Records)) -> io::Result<()> {
         let save = self.save_records.lock().await;
         let mut records = self.records.lock().clone();
-        let (now, own) = (self.host.unix_time(), self.own_list());
-        if !records.has_earlier_changes && self.caught_up.load(Ordering::Acquire) {
-            own.iter().for_each(|own| {
-                records.changes.note_votes(own, &Ballots::of(&self.directory), now)
-            });
-            records.has_earlier_changes = true;
-        }
-        let outcome = edit(&mut records);
-        records.queue.prune(&self.directory, own.as_ref(), now);
-        records.changes.prune(|| Ballots::of(&self.directory), now);
-        if let Some(own) = own {
-            records.calendar.note(now.max(self.directory.signed_at()), own.version());
-        }
+        edit(&mut records);
         if records != *self.records.lock() {
             let save = save.clone();
             let saved = self.host.blocking(move || save(&records).map(|()| records)).await;
-            let saved = saved.inspect_err(|error| log::error!("cannot save the queue: {error}"))?;
-            *self.records.lock() = saved;
+            *self.records.lock() =
+                saved.inspect_err(|error| log::debug!("cannot save the records: {error}"))?;
         }
-        Ok(outcome)
+        Ok(())
     }
 
-    /// Follows the lists from outside while the chain does not name us, as before we are added.
-    /// Once it does, looks out for stewards that cannot read our proposals.
-    async fn watch_council(self: Arc<Self>) {
+    /// Follows the roster from outside while the chain does not name us, as before we are added.
+    async fn await_seat(self: Arc<Self>) {
         let mut rng = self.host.rng();
         loop {
-            let network = self.directory.network();
-            if network.steward(&self.id).is_none() {
+            if self.desk.slot().is_none() {
                 gossip::catch_up(&self.directory, &self.peers, &mut rng).await;
-            } else {
-                self.revoke_for_older_stewards().await;
             }
-            sleep((network.grace / 4).min(JOIN_POLL_MAX)).await;
+            sleep((self.directory.network().grace / 4).min(JOIN_POLL_MAX)).await;
         }
     }
 
-    /// Keeps the mint's public keys in our list.
+    async fn carry_over(self: Arc<Self>, rows: Vec<Row>) {
+        while self.desk.carry_over(&mut *self.desk.pen.lock().await, || rows.clone()).await.is_err()
+        {
+            sleep(RECOVERY_GAP).await;
+        }
+    }
+
+    /// Tells every server of a new snapshot or list at once, and then lets more news gather.
+    async fn spread_news(self: Arc<Self>) {
+        let mut generation = self.directory.generation();
+        loop {
+            tokio::select! {
+                biased;
+                next = self.directory.changed(generation) => generation = next,
+                () = self.has_news.notified() => {}
+            }
+            self.probes.lock().wake_all();
+            let gap = self.probes.lock().news_gap();
+            sleep(gap).await;
+        }
+    }
+
+    /// Keeps the mint's public keys ready to be voted for.
     async fn publish_token_keys(self: Arc<Self>) {
         let mut was_failing = false;
         loop {
@@ -282,11 +350,12 @@ impl Shared {
                 log::error!("cannot make the keys for reporters' tokens: {error}");
             }
             was_failing = renewed.is_err();
-            if let (Ok(Some(keys)), true) = (renewed, is_ready)
-                && self.own_list().is_some_and(|list| *list.issuer() != keys)
-            {
-                // If it fails, it is tried again.
-                let _ = self.amend(|draft| draft.set_issuer(keys)).await;
+            if let (Ok(Some(keys)), true) = (renewed, is_ready) {
+                let (draw_key, periods): (_, Vec<_>) = wire::decode(&keys).unwrap_or_default();
+                let row = |(period, tokens, permits)| {
+                    Arc::new(TokenKeys { steward: self.id, period, draw_key, tokens, permits })
+                };
+                *self.own_keys.lock() = periods.into_iter().map(row).collect();
             }
             sleep(detector::TICK).await;
         }
@@ -296,8 +365,8 @@ impl Shared {
     async fn compare_ledgers(self: Arc<Self>) {
         loop {
             let mut pause = detector::TICK;
-            if self.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await {
-                let is_level = self.mint.compare_ledgers().await && self.mint.copy_slots().await;
+            if self.desk.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await {
+                let is_level = self.mint.copy_slots().await;
                 self.has_compared_ledgers.store(true, Ordering::Release);
                 pause = if is_level { LEDGER_GAP } else { RECOVERY_GAP };
             }
@@ -319,14 +388,13 @@ impl Shared {
     async fn keep_watch(self: Arc<Self>) {
         let (mut followed, mut last_distrust) = (None, None);
         loop {
-            let revision = self.directory.revision();
+            let revision = (self.directory.revision(), *self.desk.revision.borrow());
             if followed.replace(revision) != Some(revision) {
-                let own = self.own_list();
-                self.follow(own.as_ref());
-                self.probes.lock().follow(&self, own.as_ref());
-            } else if !self.caught_up.load(Ordering::Acquire) && self.has_caught_up() {
+                self.follow_detector(&self.own_list());
+                self.probes.lock().follow(&self);
+            } else if !self.desk.caught_up.load(Ordering::Acquire) && self.has_caught_up() {
                 log::info!("caught up with the network");
-                self.caught_up.store(true, Ordering::Release);
+                self.desk.caught_up.store(true, Ordering::Release);
             }
             self.mint.set_silent_stewards(self.silent_stewards());
             self.detector.lock().tick(Instant::now());
@@ -338,10 +406,5 @@ impl Shared {
             }
             sleep(detector::TICK).await;
         }
-    }
-
-    fn follow(&self, own: Option<&SignedList>) {
-        let listed = own.into_iter().flat_map(SignedList::members);
-        self.detector.lock().follow(listed.map(|(member, standing)| (member.id(), standing)));
     }
 }

@@ -4,23 +4,22 @@ use serde::{Deserialize, Serialize};
 use shelf_format::pass::PassKey;
 use shelf_net::{
     identity::{Contact, ServerId},
-    roster::{
-        Ballots, Bound, Decision, Directory, Draft, DraftError, FrontPageProposal, Member,
-        NetworkFile, PassState, Poll, Standing,
-    },
+    roster::{Bound, House, Member, PASSES_MAX, POINTS_MAX, Vote},
     rpc::Call,
 };
 
 use super::{Distrust, FleetUsage};
 
-/// Changes this steward's list. The roster follows once a majority have had the same order.
+/// Has this steward vote. The roster follows once a majority have had the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// The salt is used only if no steward has drawn one for this server yet.
+    /// The salt is used only if no steward has drawn one for this server yet. A new server is silent
+    /// until it answers, and one with a new address stays at its old one until it answers at the new.
     Admit(Member),
-    /// Like `Admit`, but waits for the server: a new one is silent until it answers, and one with a
-    /// new address stays at its old one until it answers at the new.
+    /// Like `Admit`, but refused if it is a change that the volunteer no longer asks for.
     Approve(Member),
+    /// Votes as another steward has.
+    Second(Vote),
     Revoke(ServerId),
     /// With `replace`, every other pass is retired.
     AcceptPass {
@@ -34,8 +33,7 @@ pub enum Order {
     Stewards(Vec<Contact>),
 }
 
-/// Orders to carry out together, in one new list. With none, the steward only takes over what is
-/// in force, and drops the applications that this grants.
+/// Orders to carry out together. With none, the steward only drops the applications that are granted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Orders(pub Vec<Order>);
 
@@ -49,6 +47,8 @@ impl Call for Orders {
 pub enum OrderError {
     #[error("only the steward's own key can give it orders")]
     NotOwner,
+    #[error("this key is not a steward of the network")]
+    NotSteward,
     #[error(
         "the steward has not caught up since it started. It must first hear from most of the \
          servers or from a majority of the stewards; `lanternshelf steward status` says more"
@@ -58,9 +58,7 @@ pub enum OrderError {
     Address,
     #[error("that is a steward's key; a server needs a key of its own")]
     Steward,
-    #[error(
-        "this steward's list does not have it; `lanternshelf steward status --all` shows the list"
-    )]
+    #[error("the roster does not have it; `lanternshelf steward status --all` shows what it has")]
     Unknown,
     #[error("that pass was retired, and stays so; issue a new one")]
     Retired,
@@ -69,24 +67,36 @@ pub enum OrderError {
     #[error("that change cannot be made: {0}")]
     Stewards(String),
     #[error(
-        "the stewards who would stay differ on {0} of the servers, passes and other decisions, so \
-         the roster would change. Start those that are down, and have each run `lanternshelf steward \
-         second` first"
+        "{0} votes that wait would have a majority among those stewards, so the change would decide \
+         them too. Second them or take them back first"
     )]
-    WouldDrop(usize),
+    WouldDecide(usize),
     #[error(transparent)]
     Bound(#[from] Bound),
-    #[error(transparent)]
-    Draft(#[from] DraftError),
-    #[error("the steward cannot save its list, so nothing changed; check its disk and log")]
+    #[error("the roster is full")]
+    Full,
+    #[error("this operator's servers are in the {0} house, and all must be in one")]
+    OtherHouse(House),
+    #[error(
+        "it is out of range: a server has 1 to {POINTS_MAX} ring points, and a bandwidth of more \
+         than 0 and at most 100 Gbit/s"
+    )]
+    Range,
+    #[error("the steward cannot save its vote, so nothing changed; check its disk and log")]
     Disk,
     #[error("the volunteer has withdrawn this change, or asked for another")]
     Withdrawn,
     #[error(
-        "that server runs version 0.3 or older, and a steward that is not upgraded would have it \
-         sent blocks. Have its volunteer upgrade it first"
+        "the server does not answer, so its volunteer may have withdrawn this change. Try again \
+         when it runs, or use `steward admit`"
     )]
-    Outdated,
+    Unconfirmed,
+    #[error("the stewards have decided otherwise since")]
+    Overtaken,
+    #[error("a network has at most {PASSES_MAX} reporters' passes")]
+    TooManyPasses,
+    #[error("an allowance is between 512 KiB and 32 GiB. Give its unit, as in 256MiB")]
+    Allowance,
 }
 
 /// Asks how the steward is doing.
@@ -114,117 +124,4 @@ pub struct Report {
     pub unpaid: Vec<super::Unpaid>,
     /// One for each of the last 30 days, oldest first, and for today.
     pub days: Vec<FleetUsage>,
-}
-
-impl From<Decision> for Order {
-    fn from(decision: Decision) -> Self {
-        match decision {
-            Decision::Admit(member) | Decision::Change { to: member, .. } => Self::Approve(member),
-            Decision::Revoke(member) => Self::Revoke(member.id()),
-        }
-    }
-}
-
-impl Order {
-    /// Changes `draft`, the next list of the steward `me`. A refused order leaves it as it was.
-    /// `may_propose` says whether the other stewards would see a proposal to revoke.
-    pub(super) fn carry_out(
-        self,
-        draft: &mut Draft,
-        me: &ServerId,
-        directory: &Directory,
-        ballots: &Ballots,
-        may_propose: bool,
-    ) -> Result<(), OrderError> {
-        let passes = draft.passes().to_vec();
-        let listed = |id: &ServerId| draft.members().find(|it| it.contact.id == *id).copied();
-        match self {
-            Self::Admit(member) => {
-                let moves = listed(&member.id()).is_some_and(|it| it.contact != member.contact);
-                draft.admit(checked(member, directory, ballots)?)?;
-                draft.withdraw_revocation(&member.id());
-                if moves {
-                    draft.forget_old_address(&member.contact, ballots, me);
-                }
-            }
-            Self::Approve(member) => {
-                let (member, old) = (checked(member, directory, ballots)?, listed(&member.id()));
-                let known = old.or_else(|| directory.current().admitted(&member.id()).copied());
-                draft.admit(Member { contact: known.unwrap_or(member).contact, ..member })?;
-                draft.withdraw_revocation(&member.id());
-                draft.allow_move(&member.id(), member.contact.address);
-                if old.is_none() && directory.current().member(&member.id()).is_none() {
-                    draft.set_standing(&member.id(), Standing::Silent);
-                }
-            }
-            Self::Revoke(id) => match directory.current().admitted(&id).copied().or(listed(&id)) {
-                Some(member) if may_propose && draft.propose_revocation(&member, ballots, me) => {}
-                Some(member) => draft.revoke(member)?,
-                None if ballots.has_revocation(&id) => {}
-                None => return Err(OrderError::Unknown),
-            },
-            Self::AcceptPass { key, .. } if passes.contains(&(key, PassState::Retired)) => {
-                return Err(OrderError::Retired);
-            }
-            Self::AcceptPass { key, replace } => {
-                draft.set_pass(key, PassState::Current)?;
-                for (old, _) in passes.iter().filter(|(old, _)| replace && *old != key) {
-                    draft.set_pass(*old, PassState::Retired)?;
-                }
-            }
-            Self::RetirePass(key) => {
-                let known = directory.current().pass(&key) != PassState::Unknown;
-                if !known && passes.iter().all(|(other, _)| *other != key) {
-                    return Err(OrderError::Unknown);
-                }
-                draft.set_pass(key, PassState::Retired)?;
-            }
-            Self::FrontPage(address) => {
-                let roster = directory.current();
-                let opposed = roster.front_page().unwrap_or_default();
-                let wanted = &address.unwrap_or_default();
-                let proposal = FrontPageProposal { opposed, wanted, heard: &[] };
-                draft.follow_front_page(ballots, me, Some(proposal))?;
-            }
-            Self::Stewards(mut stewards) => {
-                let NetworkFile { network, lists } = directory.to_file();
-                if stewards != network.stewards {
-                    // Stewards who name the same set in another order must agree.
-                    stewards.sort_by_key(|steward| steward.id);
-                    check_successors(&stewards, directory, ballots)?;
-                }
-                draft.set_vote(Poll::new(&network, &lists).back(me, stewards)?);
-            }
-        }
-        Ok(())
-    }
-}
-
-/// The member as it may be listed.
-fn checked(member: Member, directory: &Directory, ballots: &Ballots) -> Result<Member, OrderError> {
-    let (network, id) = (directory.network(), member.id());
-    if !network.may_dial(member.contact.address) {
-        return Err(OrderError::Address);
-    }
-    if network.steward(&id).is_some() {
-        return Err(OrderError::Steward);
-    }
-    Ok(Member { salt: ballots.salt_for(&member), ..member })
-}
-
-/// Refuses a set of stewards that would change the roster. Newcomers start by voting for all of it.
-fn check_successors(
-    stewards: &[Contact],
-    directory: &Directory,
-    ballots: &Ballots,
-) -> Result<(), OrderError> {
-    let (network, roster) = (directory.network(), directory.current());
-    network.check_successors(stewards).map_err(|error| OrderError::Stewards(error.to_string()))?;
-    if stewards.iter().any(|steward| roster.admitted(&steward.id).is_some()) {
-        return Err(OrderError::Server);
-    }
-    match ballots.changes_under(stewards) {
-        0 => Ok(()),
-        lost => Err(OrderError::WouldDrop(lost)),
-    }
 }

@@ -1,14 +1,13 @@
-//! One task for each server and fellow steward. Each probe is a swap of lists, so it also spreads them.
+//! One task for each server and fellow steward. Each probe is a swap, so it also spreads the roster.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::future::join;
 use rand::Rng;
 use shelf_net::{
     host::{Pool, Task},
     identity::{Contact, ServerId},
-    roster::{House, SignedList},
-    rpc::CallError,
+    rpc::{CallError, Peers},
 };
 use tokio::{
     sync::Notify,
@@ -28,16 +27,18 @@ const BEAT_MIN: Duration = Duration::from_secs(1);
 const BEAT_MAX: Duration = Duration::from_secs(30);
 /// However often a peer asks to be probed.
 const GAP_MIN: Duration = Duration::from_millis(100);
+/// News goes to about a thousand servers a second, and what comes meanwhile goes together.
+const NEWS_GAP_PER_SERVER: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Probes(BTreeMap<ServerId, Probe>);
 
 struct Probe {
     contact: Contact,
-    /// The second address that our list backs, which is tried when the first fails.
-    alternate: Option<Contact>,
+    /// An address that is approved for it, which is tried too.
+    moving_to: Option<SocketAddr>,
     /// That address, if the last probe was answered there.
-    moved_to: Option<Contact>,
+    moved_to: Option<SocketAddr>,
     wake: Arc<Notify>,
     /// Whether the last probe left us with all the lists that the peer has. `None` before the first.
     level: Option<bool>,
@@ -53,31 +54,22 @@ struct Probe {
 }
 
 impl Probes {
-    /// Probes the other stewards, the roster's servers and those on `own`, and nobody else.
-    pub fn follow(&mut self, shared: &Arc<Shared>, own: Option<&SignedList>) {
-        let (network, roster) = (shared.directory.network(), shared.directory.current());
-        let admitted = House::ALL.into_iter().flat_map(|house| roster.admitted_in(house));
-        let listed = own.into_iter().flat_map(SignedList::members).map(|(member, _)| member);
-        let servers = admitted.chain(listed).map(|member| member.contact);
-        let alternates: BTreeMap<_, _> = own.into_iter().flat_map(SignedList::alternates).collect();
+    /// Probes the other stewards and the servers that are watched, and nobody else.
+    pub fn follow(&mut self, shared: &Arc<Shared>) {
+        let (network, mut wanted) = (shared.directory.network(), shared.watched());
+        wanted.extend(network.stewards.iter().map(|it| (it.id, (*it, None))));
         let is_steward = network.steward(&shared.id).is_some();
-        let wanted: BTreeMap<_, _> = servers
-            .chain(network.stewards.iter().copied())
-            .filter(|contact| {
-                is_steward && contact.id != shared.id && network.may_dial(contact.address)
-            })
-            .map(|contact| (contact.id, contact))
-            .collect();
-        self.0.retain(|id, probe| wanted.get(id) == Some(&probe.contact));
-        for (id, contact) in wanted {
+        wanted.retain(|id, it| is_steward && *id != shared.id && network.may_dial(it.0.address));
+        self.0.retain(|id, probe| wanted.get(id).is_some_and(|it| it.0 == probe.contact));
+        for (id, (contact, moving_to)) in wanted {
             let probe = self.0.entry(id).or_insert_with(|| {
                 let wake = Arc::new(Notify::new());
                 let task = run(shared.clone(), contact, wake.clone());
                 let _task = shared.host.spawn_owned(Pool::Work, task);
-                let (alternate, moved_to, level, version) = Default::default();
+                let (moving_to, moved_to, level, version) = Default::default();
                 Probe {
                     contact,
-                    alternate,
+                    moving_to,
                     moved_to,
                     wake,
                     level,
@@ -89,18 +81,21 @@ impl Probes {
                     _task,
                 }
             });
-            probe.alternate = alternates.get(&id).map(|&address| Contact { id, address });
+            probe.moving_to = moving_to.filter(|it| network.may_dial(*it));
         }
     }
 
-    /// The servers that have answered at their second address, and not at their first.
-    pub fn take_moves(&mut self) -> Vec<Contact> {
-        self.0.values_mut().filter_map(|probe| probe.moved_to.take()).collect()
+    pub fn has_answered_at(&self, id: &ServerId, address: SocketAddr) -> bool {
+        self.0.get(id).is_some_and(|probe| probe.moved_to == Some(address))
     }
 
     /// The time between two probes of one server.
     pub fn beat(&self, grace: Duration) -> Duration {
         (BEAT_PER_SERVER * self.0.len() as u32).clamp(BEAT_MIN, BEAT_MAX).min(grace / 4)
+    }
+
+    pub fn news_gap(&self) -> Duration {
+        NEWS_GAP_PER_SERVER * self.0.len() as u32
     }
 
     pub fn wake(&self, id: &ServerId) {
@@ -130,10 +125,6 @@ impl Probes {
         (was_silent || probe.began.elapsed() >= span).then_some(was_silent)
     }
 
-    pub fn version(&self, id: &ServerId) -> Option<Version> {
-        self.0.get(id)?.version
-    }
-
     pub fn versions(&self) -> Vec<(ServerId, Version)> {
         self.0.iter().filter_map(|(id, probe)| Some((*id, probe.version?))).collect()
     }
@@ -143,9 +134,13 @@ impl Probes {
     }
 }
 
-async fn probe(shared: &Shared, peer: &Contact) -> (Result<Swapped, CallError>, Option<Version>) {
-    let Shared { directory, peers, .. } = shared;
-    join(gossip::swap_as(&shared.id, directory, peers, peer), Version::of(peer, peers)).await
+async fn probe(
+    shared: &Shared,
+    peers: &Peers,
+    peer: &Contact,
+) -> (Result<Swapped, CallError>, Option<Version>) {
+    join(gossip::swap_as(&shared.id, &shared.directory, peers, peer), Version::of(peer, peers))
+        .await
 }
 
 async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
@@ -154,12 +149,25 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
     loop {
         let started = Instant::now();
         shared.detector.lock().asked(&contact.id, started);
-        let (mut outcome, mut version) = probe(&shared, &contact).await;
-        let alternate = shared.probes.lock().0.get(&contact.id).and_then(|probe| probe.alternate);
-        let alternate = alternate.filter(|_| outcome.is_err());
-        if let Some(alternate) = alternate {
-            (outcome, version) = probe(&shared, &alternate).await;
-        }
+        let moving_to = shared.probes.lock().0.get(&contact.id).and_then(|probe| probe.moving_to);
+        let at_new = async {
+            // Peers of its own, or this would end the connection to the old address.
+            let (peers, address) = (Peers::new(shared.host.clone(), shared.id), moving_to?);
+            Some(probe(&shared, &peers, &Contact { address, ..contact }).await)
+                .filter(|it| it.0.is_ok())
+        };
+        let at_old = async {
+            let outcome = probe(&shared, &shared.peers, &contact).await;
+            // An address that nothing answers at yet must not make the server look late.
+            if moving_to.is_some() && outcome.0.as_ref().is_ok_and(|it| !it.refused) {
+                shared.detector.lock().answered(&contact.id);
+            }
+            outcome
+        };
+        let (at_new, at_old) = join(at_new, at_old).await;
+        let moved_to = moving_to.filter(|_| at_new.is_some());
+        let (outcome, version) = at_new.unwrap_or(at_old);
+        let is_unknown = matches!(outcome, Err(CallError::OtherVersion));
         let has_answered = outcome.is_ok();
         // A server that takes us for an outsider has no roster to work by.
         let is_deaf = outcome.as_ref().is_ok_and(|swapped| swapped.refused);
@@ -167,7 +175,7 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
             let mut probes = shared.probes.lock();
             if let Some(probe) = probes.0.get_mut(&contact.id) {
                 probe.version = version.or(probe.version);
-                probe.moved_to = alternate.filter(|_| outcome.is_ok());
+                probe.moved_to = moved_to;
                 probe.is_silent = !has_answered;
                 probe.silent_at = probe.is_silent.then(Instant::now).or(probe.silent_at);
                 if outcome.as_ref().is_ok_and(|swapped| swapped.told) {
@@ -177,9 +185,10 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
             }
             probes.beat(grace)
         };
-        // Only now, so that no server is taken back under the version that it ran before.
         if has_answered && !is_deaf {
             shared.detector.lock().answered(&contact.id);
+        } else if is_unknown {
+            shared.detector.lock().forgive(&contact.id);
         }
         // A server that returns just within the grace period must be seen in time.
         if shared.detector.lock().is_in_grace(&contact.id) {

@@ -23,7 +23,7 @@ pub use self::{
     client::SimClient,
     notices::HeldNotice,
     server::{Backup, Lie, Onlooker, SimServer},
-    steward::SimSteward,
+    steward::{SimSteward, StewardBackup},
 };
 use crate::{Machine, World};
 
@@ -43,8 +43,6 @@ pub struct ClusterSpec {
     pub limits: Limits,
     /// Stripes that are on the disks from the start, as the first randomizers.
     pub seed_stripes: usize,
-    /// If not, the stewards' lists are as version 0.3 left them.
-    pub switched_over: bool,
 }
 
 pub struct Cluster {
@@ -69,7 +67,6 @@ impl Default for ClusterSpec {
             grace: Duration::from_secs(20),
             limits: Limits::default(),
             seed_stripes: 4,
-            switched_over: true,
         }
     }
 }
@@ -106,16 +103,12 @@ impl Cluster {
             .map(|(i, it)| Member { operator: plan.operator(i).unwrap_or(it.operator), ..it })
             .collect();
         let contacts = stewards.iter().map(|(machine, _)| machine.contact()).collect();
-        let mut draft = roster::Draft::first(servers[0].0.host().unix_time());
-        if plan.switched_over {
-            draft.switch_over().expect("the list is empty");
-        }
-        let network = roster::found_from(
-            draft,
+        let network = roster::found(
             Network::new(contacts, plan.grace, true),
             stewards.iter().map(|(_, identity)| &**identity),
             &members[..plan.servers],
             pass.key(),
+            servers[0].0.host().unix_time(),
         )
         .expect("no operator is in two houses");
 

@@ -25,14 +25,21 @@ pub struct SimSteward(Arc<Office>);
 pub struct Office {
     pub machine: Machine,
     pub identity: Arc<Identity>,
-    /// The steward's disk. Put an old file here before a restart, to roll it back.
+    /// The roster that it has saved.
     pub saved: Arc<Mutex<NetworkFile>>,
     is_blank: Arc<AtomicBool>,
     records: Arc<Mutex<Records>>,
-    /// Its file of reporters' allowances.
+    /// Its file of token keys, and of what they have signed.
     pub ledger: Arc<Mutex<Vec<u8>>>,
-    running: Mutex<(Arc<Steward>, Directory)>,
+    /// Its file of votes and tables.
+    pub journal: Arc<Mutex<Vec<u8>>>,
+    queue: Arc<Mutex<Vec<u8>>>,
+    running: Mutex<Option<(Arc<Steward>, Directory)>>,
 }
+
+/// A copy of a steward's whole folder.
+#[derive(Clone)]
+pub struct StewardBackup(NetworkFile, Records, [Vec<u8>; 3]);
 
 impl Deref for SimSteward {
     type Target = Office;
@@ -46,70 +53,82 @@ impl SimSteward {
     /// Starts a steward, which waits to be added if `network` does not name it.
     pub fn new(machine: Machine, identity: Arc<Identity>, network: &NetworkFile) -> Self {
         let saved = Arc::new(Mutex::new(network.clone()));
-        let (is_blank, records, ledger) = Default::default();
-        let running = Mutex::new(start(&machine, &identity, &saved, &is_blank, &records, &ledger));
-        Self(Arc::new(Office { machine, identity, saved, is_blank, records, ledger, running }))
+        let (is_blank, records, ledger, journal, queue, running) = Default::default();
+        let office =
+            Office { machine, identity, saved, is_blank, records, ledger, journal, queue, running };
+        let steward = Self(Arc::new(office));
+        steward.restart();
+        steward
     }
 
     /// Starts the steward from its disk, killing it first if it runs.
     pub fn restart(&self) {
-        *self.running.lock() = start(
-            &self.machine,
-            &self.identity,
-            &self.saved,
-            &self.is_blank,
-            &self.records,
-            &self.ledger,
-        );
+        let (directory, disk, blank) =
+            (self.saved.lock().directory(), self.saved.clone(), self.is_blank.clone());
+        let save = Arc::new(move |file: &NetworkFile| {
+            *disk.lock() = file.clone();
+            blank.store(false, Ordering::Relaxed);
+            Ok(())
+        });
+        let (records, disk) = (self.records.lock().clone(), self.records.clone());
+        let save_records = Arc::new(move |records: &Records| {
+            *disk.lock() = records.clone();
+            Ok(())
+        });
+        let config = Config {
+            identity: self.identity.clone(),
+            directory: directory.clone(),
+            is_blank: self.is_blank.load(Ordering::Relaxed),
+            save,
+            records,
+            save_records,
+            journal: Saved::open(self.journal.clone()).expect("it is sound"),
+            proposals: Vec::new(),
+            queue: Saved::open(self.queue.clone()).expect("it is sound"),
+            ledger: Saved::open(self.ledger.clone()).expect("it is sound"),
+        };
+        let steward = Arc::new(Steward::start(self.machine.restart(), config));
+        *self.running.lock() = Some((steward, directory));
     }
 
     /// Starts it on a new disk, with only its key and this network file.
     pub fn restore(&self, backup: &NetworkFile) {
-        self.machine.kill();
-        *self.saved.lock() = backup.clone();
-        self.is_blank.store(true, Ordering::Relaxed);
-        *self.records.lock() = Records::default();
-        self.ledger.lock().clear();
-        self.restart();
+        self.start_from(
+            StewardBackup(backup.clone(), Records::default(), Default::default()),
+            true,
+        );
+    }
+
+    pub fn backup(&self) -> StewardBackup {
+        StewardBackup(
+            self.saved.lock().clone(),
+            self.records.lock().clone(),
+            self.files().map(|it| it.lock().clone()),
+        )
+    }
+
+    /// Starts it with its whole folder as it once was.
+    pub fn roll_back(&self, backup: StewardBackup) {
+        self.start_from(backup, false);
     }
 
     pub fn steward(&self) -> Arc<Steward> {
-        self.running.lock().0.clone()
+        self.running.lock().clone().expect("it was started").0
     }
 
     pub fn directory(&self) -> Directory {
-        self.running.lock().1.clone()
+        self.running.lock().clone().expect("it was started").1
     }
-}
 
-fn start(
-    machine: &Machine,
-    identity: &Arc<Identity>,
-    saved: &Arc<Mutex<NetworkFile>>,
-    is_blank: &Arc<AtomicBool>,
-    records: &Arc<Mutex<Records>>,
-    ledger: &Arc<Mutex<Vec<u8>>>,
-) -> (Arc<Steward>, Directory) {
-    let (directory, disk, blank) = (saved.lock().directory(), saved.clone(), is_blank.clone());
-    let save = Arc::new(move |file: &NetworkFile| {
-        *disk.lock() = file.clone();
-        blank.store(false, Ordering::Relaxed);
-        Ok(())
-    });
-    let (loaded, disk) = (records.lock().clone(), records.clone());
-    let save_records = Arc::new(move |records: &Records| {
-        *disk.lock() = records.clone();
-        Ok(())
-    });
-    let (identity, ledger) = (identity.clone(), Saved::open(ledger.clone()).expect("it is sound"));
-    let config = Config {
-        identity,
-        directory: directory.clone(),
-        is_blank: is_blank.load(Ordering::Relaxed),
-        save,
-        records: loaded,
-        save_records,
-        ledger,
-    };
-    (Arc::new(Steward::start(machine.restart(), config)), directory)
+    fn files(&self) -> [&Mutex<Vec<u8>>; 3] {
+        [&self.ledger, &self.journal, &self.queue]
+    }
+
+    fn start_from(&self, StewardBackup(saved, records, files): StewardBackup, is_blank: bool) {
+        self.machine.kill();
+        (*self.saved.lock(), *self.records.lock()) = (saved, records);
+        self.is_blank.store(is_blank, Ordering::Relaxed);
+        self.files().into_iter().zip(files).for_each(|(file, bytes)| *file.lock() = bytes);
+        self.restart();
+    }
 }

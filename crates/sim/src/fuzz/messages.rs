@@ -15,7 +15,7 @@ use shelf_net::{
     lane::Lane,
     link::frame::{self, Deframer, Kind},
     receipt::{Receipt, Stage, StripeReceipts},
-    roster::{self, House, Member, Network, NetworkFile, Standing, Update, Versions},
+    roster::{self, House, Member, Network, NetworkFile, Update, Versions},
     wire,
 };
 
@@ -122,7 +122,7 @@ pub const REPLIES: Target = Target {
     quick_rounds: 5_000,
 };
 
-/// Nothing but the steward's own next list may come of an update.
+/// Nothing but the steward's own next list or table may come of an update.
 pub const ROSTER_UPDATE: Target = Target {
     name: "roster_update",
     corpus: || {
@@ -133,10 +133,16 @@ pub const ROSTER_UPDATE: Target = Target {
     run: |input| {
         let directory = NETWORK.directory();
         if let Some(versions) = round_trip::<Versions>(input) {
-            assert!(directory.updates_since(&versions).len() <= 1);
+            assert!(directory.updates_since(&versions).len() <= 2);
         }
         let news = round_trip::<Update>(input).is_some_and(|it| directory.apply(it) == Ok(true));
-        assert_eq!(directory.lists(), if news { &LATER } else { &NETWORK }.lists);
+        let [ours, first, later] = [&directory, &NETWORK.directory(), &LATER.directory()]
+            .map(|it| (it.table(), it.list_of(&id(0))));
+        assert!(
+            [&first, &later].iter().any(|it| it.0 == ours.0)
+                && [&first, &later].iter().any(|it| it.1 == ours.1)
+        );
+        assert_eq!(ours != first, news);
         news
     },
     fixed_bytes: 2 * MIB,
@@ -146,7 +152,7 @@ pub const ROSTER_UPDATE: Target = Target {
 pub const NETWORK_FILE: Target = Target {
     name: "network_file",
     corpus: || {
-        let bare = NetworkFile { lists: Vec::new(), ..NETWORK.clone() };
+        let bare = NetworkFile::bare(NETWORK.network.clone());
         vec![NETWORK.to_toml().into(), bare.to_toml().into()]
     },
     run: |input| {
@@ -170,12 +176,12 @@ static NETWORK: LazyLock<NetworkFile> = LazyLock::new(|| {
     roster::found(network, [&identity(0)], &members, pass, Duration::ZERO).expect("a sound plan")
 });
 
-/// [`NETWORK`] after its steward dropped a server.
+/// [`NETWORK`] after its steward dropped one server and revoked another.
 static LATER: LazyLock<NetworkFile> = LazyLock::new(|| {
-    let mut draft = NETWORK.lists[0].amend(Duration::from_secs(9));
-    draft.set_standing(&id(2), Standing::Silent);
-    let list = draft.sign(&NETWORK.network, &identity(0)).expect("it is the steward");
-    NetworkFile { lists: vec![list], ..NETWORK.clone() }
+    let directory = NETWORK.directory();
+    directory.set_silent(&identity(0), [id(2)], Duration::from_secs(9)).expect("it is the steward");
+    directory.decide([&identity(0)], [roster::Fact::Revoked(id(3))]).expect("it is the steward");
+    directory.to_file()
 });
 
 fn identity(number: u8) -> Identity {

@@ -12,7 +12,7 @@ use shelf_net::{
     placement::{self, Placement},
     receipt::{Nonce, Receipt, Shortfall, Stage, StripeReceipts},
     ring::DEPTH,
-    roster::{House, Member, PassState},
+    roster::{House, Member},
     rpc::{Call, CallError, Peers},
     token::witness::Voucher,
 };
@@ -239,15 +239,11 @@ fn no_write_gets_in_without_a_pass() {
 fn a_stripe_of_a_retired_pass_is_written_back_only_if_two_operators_have_it() {
     World::run(1, async |world| {
         let caller = Caller::new(&world, ClusterSpec::default());
-        let Cluster { stewards, network, pass, .. } = &caller.cluster;
-        for (list, steward) in network.lists.iter().zip(stewards) {
-            steward.machine.kill();
-            let mut draft = list.amend(list.signed_at() + Duration::from_secs(1));
-            draft.set_pass(pass.key(), PassState::Retired).unwrap();
-            let list = draft.sign(&network.network, &steward.identity).unwrap();
-            for server in &caller.cluster.servers {
-                server.directory().adopt(list.clone()).unwrap();
-            }
+        let Cluster { stewards, pass, .. } = &caller.cluster;
+        stewards.iter().for_each(|it| it.machine.kill());
+        for server in &caller.cluster.servers {
+            let retired = shelf_net::roster::Fact::Retired(pass.key());
+            server.directory().decide(stewards.iter().map(|it| &*it.identity), [retired]).unwrap();
         }
         // Each case has its own stripe, or repair could hear of one from two operators in turn.
         let fresh = || {

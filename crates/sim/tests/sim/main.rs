@@ -26,7 +26,6 @@ mod stewards;
 mod store;
 mod strangers;
 mod succession;
-mod switch_over;
 mod throttled_writes;
 mod transfer;
 mod two_liars;

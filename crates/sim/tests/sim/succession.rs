@@ -6,7 +6,7 @@ use rand::{Rng, seq::IndexedRandom};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     lane::Lane,
-    roster::{Directory, Member, NetworkFile, Standing},
+    roster::{Directory, NetworkFile, Standing},
 };
 use shelf_server::{
     Config, Server,
@@ -116,6 +116,7 @@ fn former_stewards_with_their_old_disks_change_nothing() {
         for stolen in [ann, bo] {
             stolen.machine.kill();
             *stolen.saved.lock() = cluster.network.clone();
+            stolen.journal.lock().clear();
         }
         [ann, bo].iter().for_each(|stolen| stolen.restart());
         sleep(GRACE).await;
@@ -141,18 +142,13 @@ fn former_stewards_with_their_old_disks_change_nothing() {
 }
 
 #[test]
-fn a_change_that_would_drop_a_server_is_refused() {
+fn one_stewards_revocation_does_not_drop_a_server_when_there_are_only_two() {
     World::run(3, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
         let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
-        let member = cluster.servers[0].member;
-        order(bo, Order::Revoke(member.id())).await;
-        sleep(SECOND).await;
-        let shrink = || order(ann, Order::Stewards(cards(&[ann, bo])));
-        assert_eq!(shrink().await, Some(Err(OrderError::WouldDrop(1))));
-        order(bo, Order::Approve(Member { salt: [0; 8], ..member })).await;
-        sleep(SECOND).await;
-        assert_eq!(shrink().await, Some(Ok(())));
+        order(bo, Order::Revoke(cluster.servers[0].id())).await;
+        change([ann, bo], &[ann, bo]).await;
+        assert!(cluster.servers.iter().all(|it| it.directory().current().len() == 12));
     });
 }
 
@@ -242,8 +238,7 @@ fn a_new_steward_keeps_a_server_that_has_not_heard_of_it_yet() {
             for _ in 0..200 {
                 sleep(GRACE / 200).await;
                 let own = dee.directory().list_of(&dee.machine.contact().id);
-                let mut standings = own.iter().flat_map(|it| it.members());
-                assert!(standings.all(|(_, standing)| standing == Standing::Present));
+                assert!(own.is_none_or(|it| it.silent.is_empty()));
             }
         };
         let stewards = [ann, bo, dee];
@@ -319,13 +314,13 @@ fn a_server_that_knows_no_present_steward_learns_of_them_or_is_dropped() {
             [ann, bo, cy].iter().for_each(|it| it.machine.kill());
 
             let server = &cluster.servers[1];
-            let lists = NetworkFile { lists: Vec::new(), ..cluster.network.clone() }.directory();
+            let lists = NetworkFile::bare(cluster.network.network.clone()).directory();
             if takes_amendments {
                 server.restart_as(server.disk.clone(), |host, config| {
                     Some(Server::start(host, Config { directory: lists.clone(), ..config }))
                 });
             } else {
-                // As version 0.4 would: it refuses the lists, and can ask nobody for them.
+                // It refuses the lists, and can ask nobody for them.
                 server.machine.cut_dials();
                 server.restart_answering(|_, router| router.filter(|_, kind| kind != TELL));
             }

@@ -33,7 +33,7 @@ use shelf_format::{
 use shelf_net::{
     errand::{Refusal, upload_kept_for},
     host::Task,
-    roster::{NotSwitchedOver, PassState},
+    roster::PassState,
 };
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -134,8 +134,6 @@ pub enum PublishError {
     PassRefused,
     #[error(transparent)]
     Wallet(#[from] WalletError),
-    #[error(transparent)]
-    Upgrading(#[from] NotSwitchedOver),
     #[error("too few servers answer to check the pass's tokens. Try again later")]
     NoWitnesses,
     #[error("seeding takes a pass that has no limit, which only stewards have")]

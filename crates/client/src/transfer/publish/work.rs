@@ -65,7 +65,6 @@ impl Work {
         publisher.check_pass().await?;
         let mut budget = None;
         if let Some(wallet) = publisher.payer.wallet() {
-            publisher.carrier.directory().current().require_switched_over()?;
             let Reckoning { due, purposes, .. } = publisher.reckon(wallet, plan).await?;
             wallet.ask_the_absent().await;
             let budget = budget.insert(Budget::new(wallet.clone(), may_stand_out));

@@ -13,7 +13,7 @@ use shelf_testnet::Node;
 use super::{
     archive,
     newsroom::{self, PASSPHRASE, STORY, TITLES, ready_titles, stored_json},
-    stewards_file, unpack,
+    unpack,
 };
 use crate::support::{Net, program};
 
@@ -39,7 +39,6 @@ fn what_version_0_5_stored_opens_offline_and_online() {
 pub fn assert_opens_offline(archive: &Path) {
     let net = Net::unmade();
     let reporter = unpack(archive, &net);
-    assert!((0..3).all(|it| stewards_file(&net, it).directory().current().is_switched_over()));
     for server in holders() {
         let disk = Arc::new(FileDisk::open(&net.server(server).join("spent")).unwrap());
         let key = StoreKey::derive(&Folder::new(net.server(server)).identity().unwrap());

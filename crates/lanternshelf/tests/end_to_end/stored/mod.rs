@@ -11,7 +11,6 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
 };
 
 use shelf_admin::volunteer::Folder;
@@ -22,7 +21,7 @@ use shelf_testnet::{Node, Testnet, Topology};
 
 use shelf_net::{
     identity::{Contact, ServerId},
-    roster::{House, Member, NetworkFile},
+    roster::{House, Known, NetworkFile},
 };
 
 use crate::support::{Home, Net, contents, eventually, program};
@@ -184,15 +183,21 @@ fn move_to_free_addresses(net: &Net) {
     let next_list = |index| {
         let key = old.folder(Node::Steward(index)).join("identity.key");
         let key = files::read_identity(&key).unwrap();
-        let list = stewards_file(net, index).directory().list_of(&ServerId::of(&key)).unwrap();
-        let mut draft = list.amend(SystemTime::UNIX_EPOCH.elapsed().unwrap());
-        for (member, _) in list.members() {
-            draft.admit(Member { contact: moved(&member.contact), ..*member }).unwrap();
-        }
-        draft.sign(&network, &key).unwrap()
+        let (known, slot) =
+            (stewards_file(net, index).directory().known(), network.steward(&ServerId::of(&key)));
+        known
+            .old_lists()
+            .find(|it| Some(it.steward.into()) == slot)
+            .unwrap()
+            .moved(&network, &key, moved)
     };
-    let lists = (0..stewards).map(next_list).collect();
-    fs::write(old.network_path(), NetworkFile { network, lists }.to_toml()).unwrap();
+    let known = Known::from_parts(
+        network.clone(),
+        None,
+        Vec::new(),
+        (0..stewards).map(next_list).collect(),
+    );
+    fs::write(old.network_path(), NetworkFile::of(&known.unwrap()).to_toml()).unwrap();
 }
 
 /// The lists that a steward has saved, or else the founding ones.

@@ -1,5 +1,4 @@
 mod recap;
-mod succession;
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
@@ -20,7 +19,6 @@ const NOW: Duration = Duration::from_secs(1_800_000_000);
 
 struct World {
     stewards: Vec<Identity>,
-    members: Vec<Member>,
     file: NetworkFile,
     directory: Directory,
 }
@@ -46,20 +44,19 @@ impl World {
         let contacts = stewards.iter().map(|key| Contact { id: ServerId::of(key), address });
         let network = Network::new(contacts.collect(), Duration::from_secs(20), true);
         let file = found(network, &stewards, &members, pass(1), NOW).unwrap();
-        Self { directory: file.directory(), stewards, members, file }
+        Self { directory: file.directory(), stewards, file }
     }
 
-    fn amend(&self, stewards: &[usize], edit: impl Fn(&mut Draft)) {
+    fn decide(&self, facts: impl IntoIterator<Item = Fact>) {
+        assert_eq!(self.directory.decide(&self.stewards[..2], facts), Ok(true));
+    }
+
+    /// Has these stewards miss those servers, and no others.
+    fn miss(&self, stewards: &[usize], servers: &[usize]) {
         for &steward in stewards {
-            let mut draft = self.directory.lists()[steward].amend(NOW);
-            edit(&mut draft);
-            let list = draft.sign(&self.file.network, &self.stewards[steward]).unwrap();
-            assert_eq!(self.directory.adopt(list), Ok(true));
+            let ids = servers.iter().map(|it| member(*it).id());
+            assert_eq!(self.directory.set_silent(&self.stewards[steward], ids, NOW), Ok(true));
         }
-    }
-
-    fn set(&self, stewards: &[usize], server: usize, standing: Standing) {
-        self.amend(stewards, |draft| draft.set_standing(&self.members[server].id(), standing));
     }
 
     /// Brings `other` up to date, and returns the bytes that took.
@@ -68,64 +65,44 @@ impl World {
         for update in wire::decode::<Vec<Update>>(&bytes).unwrap() {
             assert_eq!(other.apply(update), Ok(true));
         }
-        assert_eq!(other.lists(), self.directory.lists());
+        assert!(
+            other.versions() == self.directory.versions()
+                && other.current() == self.directory.current()
+        );
         bytes.len()
     }
 }
 
-/// Version 0.4 kept the salt, so its lists cannot tell this from a revocation that still waits.
-#[test]
-#[should_panic(expected = "B131:")]
-fn known_bug_b131_a_revocation_is_not_offered_once_version_0_4_has_admitted_the_server_again() {
-    let world = World::new(12);
-    world.set(&[1, 2], 0, Standing::Stranger);
-    world.amend(&[1], |draft| draft.admit(member(0)).unwrap());
-    assert!(world.directory.current().admitted(&member(0).id()).is_some());
-    let [ann, cy] = [0, 2].map(|it| ServerId::of(&world.stewards[it]));
-    let offered = Ballots::of(&world.directory).to_second(&ann, &cy);
-    assert_eq!(offered, [], "B131: an outdated revocation is offered");
-}
-
 #[test]
 fn a_minority_changes_nothing_and_a_majority_does() {
-    let moved = Contact { address: member(99).contact.address, ..member(0).contact };
-    let edits: [&dyn Fn(&mut Draft); 11] = [
-        &|draft| draft.admit(member(50)).unwrap(),
-        &|draft| draft.set_standing(&member(0).id(), Standing::Silent),
-        &|draft| draft.set_standing(&member(0).id(), Standing::Stranger),
-        &|draft| draft.admit(Member { contact: moved, ..member(0) }).unwrap(),
-        &|draft| draft.admit(Member { points: 9, ..member(0) }).unwrap(),
-        &|draft| draft.admit(Member { points: 900, ..member(0) }).unwrap(),
-        &|draft| draft.admit(Member { bandwidth: BANDWIDTH_MAX, ..member(0) }).unwrap(),
-        &|draft| draft.set_front_page(Some("feed".into())).unwrap(),
-        &|draft| draft.admit(Member { salt: [1; 8], ..member(0) }).unwrap(),
-        &|draft| draft.set_pass(pass(2), PassState::Current).unwrap(),
-        &|draft| draft.set_pass(pass(1), PassState::Retired).unwrap(),
-    ];
-    for edit in edits {
-        let world = World::new(12);
-        world.amend(&[0], edit);
-        assert_eq!((world.directory.generation(), world.directory.revision()), (0, 1));
-        world.amend(&[2], edit);
-        assert_eq!(world.directory.generation(), 1);
-    }
-}
-
-#[test]
-fn a_server_changes_in_place_on_a_bare_majority() {
-    let world = World::new(12);
-    world.set(&[2], 0, Standing::Stranger);
     let contact = Contact { address: member(99).contact.address, ..member(0).contact };
-    let changed = Member { contact, points: 900, bandwidth: 2 * BANDWIDTH_USUAL, ..member(0) };
-    let listed = || world.directory.current().member(&contact.id).copied();
-    world.amend(&[0], |draft| draft.admit(changed).unwrap());
-    assert_eq!(listed(), Some(member(0)));
-    world.amend(&[1], |draft| draft.admit(changed).unwrap());
-    assert_eq!(listed(), Some(changed));
-    let mut list = world.directory.lists().remove(0).amend(NOW);
-    list.expire_alternates(u64::MAX);
-    let list = list.sign(&world.file.network, &world.stewards[0]).unwrap();
-    assert_eq!((list.alternates().count(), list.member(&contact.id)), (0, Some(&changed)));
+    let other_address = Some("[::1]:9".parse().unwrap());
+    for fact in [
+        Fact::server(member(50)),
+        Fact::Revoked(member(0).id()),
+        Fact::server(Member { contact, ..member(0) }),
+        Fact::server(Member { points: 9, ..member(0) }),
+        Fact::server(Member { bandwidth: BANDWIDTH_MAX, ..member(0) }),
+        Fact::server(Member { salt: [1; 8], ..member(0) }),
+        Fact::server(Member { zone: Some(Zone([1; 4])), other_address, ..member(0) }),
+        Fact::server(Listing { web_address: Some("wss://a.example/".into()), ..member(0).into() }),
+        Fact::FrontPage(Some("feed".into())),
+        Fact::Pass(pass(2)),
+        Fact::Retired(pass(1)),
+    ] {
+        let World { directory, stewards, .. } = World::new(12);
+        assert_eq!(directory.decide(&stewards[..1], [fact.clone()]), Err(BadUpdate::Forged));
+        assert_eq!((directory.generation(), directory.revision()), (0, 0));
+        assert_eq!(directory.decide(&stewards[1..], [fact.clone()]), Ok(true));
+        assert_eq!(directory.generation(), 1);
+        let saved = NetworkFile::parse(&directory.to_file().to_toml()).unwrap().directory().table();
+        assert_eq!(saved.get(&fact.subject()).unwrap().fact, fact);
+    }
+    let world = World::new(12);
+    world.miss(&[0], &[0]);
+    assert_eq!((world.directory.generation(), world.directory.revision()), (0, 1));
+    world.miss(&[2], &[0]);
+    assert_eq!(world.directory.generation(), 1);
 }
 
 /// Version 0.2 wrote the file, and printed the fingerprint and the holders.
@@ -133,7 +110,7 @@ fn a_server_changes_in_place_on_a_bare_majority() {
 fn a_version_1_file_verifies_and_keeps_its_fingerprint_and_ring() {
     let old = NetworkFile::parse(include_str!("version_1.toml")).unwrap();
     let migrated = NetworkFile::parse(&old.to_toml()).unwrap();
-    assert_eq!((old.lists.len(), &old), (3, &migrated));
+    assert_eq!((old.directory().known().old_lists().count(), &old), (3, &migrated));
     let roster = migrated.directory().current();
     assert!(roster.members().all(|member| member.bandwidth == BANDWIDTH_USUAL));
     let holder = |(step, house): (u64, House)| {
@@ -142,19 +119,18 @@ fn a_version_1_file_verifies_and_keeps_its_fingerprint_and_ring() {
     };
     let holders: String = (0..32).zip(House::ALL.into_iter().cycle()).map(holder).collect();
     assert_eq!(old.network.fingerprint() + &holders, include_str!("version_1.txt").trim());
-    let reader = Directory::new(old.network.clone(), []);
+    let reader = NetworkFile::bare(old.network.clone()).directory();
     for update in old.directory().updates_since(&reader.versions()) {
         assert_eq!(reader.apply(update), Ok(true));
     }
-    assert_eq!(reader.lists(), old.lists);
+    assert_eq!(reader.to_file(), old);
 }
 
 #[test]
 fn silent_servers_differ_from_strangers_and_retired_passes_from_unknown_ones() {
     let world = World::new(12);
-    world.set(&[0, 1], 0, Standing::Silent);
-    world.set(&[0, 1], 3, Standing::Stranger);
-    world.amend(&[0, 1], |draft| draft.set_pass(pass(1), PassState::Retired).unwrap());
+    world.miss(&[0, 1], &[0]);
+    world.decide([Fact::Revoked(member(3).id()), Fact::Retired(pass(1))]);
     let roster = world.directory.current();
     let standings = [0, 3, 6].map(|server| roster.standing(&member(server).id()));
     assert_eq!(standings, [Standing::Silent, Standing::Stranger, Standing::Present]);
@@ -166,16 +142,21 @@ fn silent_servers_differ_from_strangers_and_retired_passes_from_unknown_ones() {
 }
 
 #[test]
-fn one_revocation_neither_revives_a_silent_server_nor_keeps_it_from_being_dropped() {
-    let world = World::new(12);
-    let standing = |server| world.directory.current().standing(&member(server).id());
-    world.set(&[0, 1], 0, Standing::Silent);
-    world.set(&[0], 0, Standing::Stranger);
-    assert_eq!(standing(0), Standing::Silent);
-    world.set(&[0], 1, Standing::Stranger);
-    assert_eq!(standing(1), Standing::Present);
-    world.set(&[1], 1, Standing::Silent);
-    assert_eq!(standing(1), Standing::Silent);
+fn a_fleet_of_3000_has_a_small_file_and_one_change_costs_a_client_under_a_kilobyte() {
+    let world = World::new(3000);
+    let (reader, mut silent) = (world.file.directory(), Vec::from_iter(0..300));
+    world.miss(&[0, 1, 2], &silent);
+    world.decide((3000..3100).map(|it| Fact::Revoked(member(it).id())));
+    world.update(&reader);
+    let bytes = world.directory.to_file().to_toml().len();
+    assert!(bytes < 350_000, "{bytes}");
+    silent.push(300);
+    world.miss(&[0, 1, 2], &silent);
+    assert!(world.update(&reader) < 1000);
+    for fact in [Fact::server(member(4000)), Fact::Revoked(member(1).id())] {
+        world.decide([fact]);
+        assert!(world.update(&reader) < 1000);
+    }
 }
 
 #[test]
@@ -183,71 +164,31 @@ fn an_update_costs_what_changed_however_old_the_asker_is() {
     let world = World::new(900);
     let reader = world.file.directory();
     for round in 0..40 {
-        world.set(&[0, 1, 2], round % 4, [Standing::Silent, Standing::Present][round / 4 % 2]);
+        world.miss(&[0, 1, 2], &[round % 4]);
+        world.decide([Fact::server(Member { points: 1 + round as u16, ..member(round % 4) })]);
     }
-    world.amend(&[0, 1, 2], |draft| draft.admit(member(900)).unwrap());
-    assert!(world.update(&reader) < 3 * (90 + 4 * 5 + 65));
+    assert!(world.update(&reader) < 3 * 90 + 4 * 75 + 180);
 }
 
 #[test]
 fn random_histories_reach_readers_of_any_age() {
     let mut rng = StdRng::seed_from_u64(1);
     let world = World::new(9);
-    let empty = Directory::new(world.file.network.clone(), []);
+    let empty = NetworkFile::bare(world.file.network.clone()).directory();
     let readers = [empty, world.file.directory(), world.file.directory()];
     for _ in 0..300 {
-        let (server, choice) = (member(rng.random_range(0..20)), rng.random_range(0..6u8));
-        world.amend(&[rng.random_range(0..3)], |draft| match choice {
-            0 | 1 => draft.admit(Member { points: 1 + u16::from(choice), ..server }).unwrap(),
-            2 => draft.set_standing(&server.id(), Standing::Silent),
-            3 => draft.set_standing(&server.id(), Standing::Present),
-            4 => draft.set_standing(&server.id(), Standing::Stranger),
-            _ => draft.set_pass(pass(server.id().as_bytes()[0]), PassState::Current).unwrap(),
-        });
+        let (index, choice) = (rng.random_range(0..20), rng.random_range(0..6u8));
+        match choice {
+            0 | 1 => world
+                .decide([Fact::server(Member { points: 1 + u16::from(choice), ..member(index) })]),
+            2 | 3 => world.miss(&[rng.random_range(0..3)], &[index, index / 2, 3]),
+            4 => world.decide([Fact::Revoked(member(index).id())]),
+            _ => world.decide([Fact::Pass(pass(index as u8))]),
+        }
         if let Some(reader) = readers.get(rng.random_range(0..20)) {
             world.update(reader);
-            assert!(reader.current() == world.directory.current());
         }
     }
-}
-
-#[test]
-fn altered_and_replayed_updates_are_refused() {
-    let world = World::new(12);
-    let reader = world.file.directory();
-    world.set(&[0], 1, Standing::Silent);
-    let update = world.directory.updates_since(&reader.versions()).remove(0);
-    let bytes = wire::encode(&update);
-    for bit in 0..bytes.len() * 8 {
-        let mut bytes = bytes.clone();
-        bytes[bit / 8] ^= 1 << (bit % 8);
-        let target = world.file.directory();
-        if wire::decode(&bytes).is_ok_and(|update| target.apply(update) == Ok(true)) {
-            assert_eq!(target.lists(), world.directory.lists());
-        }
-    }
-    world.set(&[0], 1, Standing::Present);
-    world.update(&reader);
-    assert_eq!(reader.apply(update), Ok(false));
-}
-
-#[test]
-fn a_reader_follows_a_steward_that_went_on_from_an_older_list() {
-    let (lost, world) = (World::new(12), World::new(12));
-    lost.set(&[0], 1, Standing::Silent);
-    world.set(&[0, 0], 2, Standing::Silent);
-    let delta = world.directory.updates_since(&lost.directory.versions()).remove(0);
-    assert_eq!(lost.directory.apply(delta), Err(BadList::Forged));
-    world.update(&lost.directory);
-}
-
-#[test]
-fn an_operator_stays_in_one_house() {
-    let mut draft = World::new(3).file.lists[0].amend(NOW);
-    let operator = member(0).operator;
-    assert_eq!(draft.admit(Member { operator, ..member(3) }), Ok(()));
-    let refusal = draft.admit(Member { operator, ..member(4) });
-    assert_eq!(refusal, Err(DraftError::OtherHouse(House::Guard)));
 }
 
 #[test]
@@ -268,7 +209,7 @@ fn a_network_file_survives_editors_and_shows_damage() {
     let mistake = NetworkFile::parse("version = 2\n\nid = = 1").unwrap_err().to_string();
     assert!(mistake.contains("line 3"), "{mistake}");
     let damaged = NetworkFile::parse(&text.replacen(line, "", 1));
-    assert!(matches!(damaged, Err(BadNetwork::Damaged(_))));
+    assert!(matches!(damaged, Err(BadNetwork::Snapshot(BadUpdate::Damaged))));
 }
 
 #[test]
@@ -276,9 +217,9 @@ fn neighbours_are_in_the_next_house_and_allow_for_an_old_roster() {
     let world = World::new(300);
     let (guard, before) = (member(0).id(), world.directory.current());
     let lost: Vec<_> = before.neighbours(&guard).iter().take(5).map(Member::id).collect();
-    world.amend(&[0, 1], |draft| {
-        lost.iter().for_each(|id| draft.set_standing(id, Standing::Silent))
-    });
+    for steward in &world.stewards {
+        world.directory.set_silent(steward, lost.clone(), NOW).unwrap();
+    }
     let after = world.directory.current();
     for (view, other) in [(&before, &after), (&after, &before)] {
         let neighbours = view.neighbours(&guard);
@@ -295,7 +236,7 @@ fn the_ring_follows_weights_and_a_loss_moves_only_the_lost_servers_blocks() {
     members[0].points *= 3;
     let world = World::of(members);
     let before = world.directory.current();
-    world.set(&[0, 1], 0, Standing::Silent);
+    world.miss(&[0, 1], &[0]);
     let after = world.directory.current();
     let (mut rng, mut heavy) = (StdRng::seed_from_u64(2), 0);
     for position in (0..4000).map(|_| rng.random()).chain([0, u64::MAX]) {
@@ -314,7 +255,7 @@ fn the_ring_follows_weights_and_a_loss_moves_only_the_lost_servers_blocks() {
 #[test]
 fn arcs_and_segments_agree_with_candidates() {
     let world = World::new(15);
-    world.set(&[0, 1], 1, Standing::Silent);
+    world.miss(&[0, 1], &[1]);
     let roster = world.directory.current();
     let ring = roster.ring();
     let first = |position, house, depth| -> Vec<_> {
@@ -344,32 +285,8 @@ fn a_fleet_of_small_disks_gets_as_many_points_as_one_of_large_disks() {
     let mut network = World::new(3).file.network;
     let large = Member::points_for(128 << 30, network.usual_capacity);
     network.usual_capacity = 1 << 30;
-    let text = NetworkFile { network, lists: Vec::new() }.to_toml();
+    let text = NetworkFile::bare(network).to_toml();
     let usual = NetworkFile::parse(&text).unwrap().network.usual_capacity;
     assert_eq!((Member::points_for(512 << 20, usual), large), (256, 256));
     assert_eq!((Member::points_for(1, usual), Member::points_for(u64::MAX, usual)), (1, 4096));
-}
-
-/// As stewards on version 0.4 vote: a proposal takes back the vote for what is in force.
-#[test]
-#[should_panic(expected = "B37:")]
-fn known_bug_b37_the_front_page_stays_while_two_old_stewards_propose_different_ones() {
-    let world = World::new(3);
-    for (stewards, feed) in [(&[0, 1, 2][..], "old"), (&[0], "one"), (&[1], "other")] {
-        world.amend(stewards, |draft| draft.set_front_page(Some(feed.into())).unwrap());
-    }
-    let roster = world.directory.current();
-    assert_eq!(roster.front_page(), Some(&b"old"[..]), "B37: no majority ended the front page");
-}
-
-/// As a steward on version 0.4 votes: a revocation takes back the vote for the admission.
-#[test]
-#[should_panic(expected = "B37:")]
-fn known_bug_b37_one_signer_cannot_undo_an_admission_that_the_third_steward_never_saw() {
-    let (world, new) = (World::new(3), member(9));
-    let standing = || world.directory.current().standing(&new.id());
-    world.amend(&[0, 1], |draft| draft.admit(new).unwrap());
-    assert_eq!(standing(), Standing::Present);
-    world.amend(&[0], |draft| draft.revoke(new).unwrap());
-    assert_eq!(standing(), Standing::Present, "B37: one steward put a server out");
 }

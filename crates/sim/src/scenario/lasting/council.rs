@@ -314,7 +314,7 @@ async fn give(steward: &SimSteward, order: &Order) -> bool {
 async fn set_grant(stewards: &[SimSteward], pass: &Pass, grant: Grant) -> bool {
     let orders = stewards.iter().map(|it| {
         let (steward, grants) = (it.steward(), vec![(pass.key(), grant)]);
-        it.machine.spawn(async move { steward.mint().set_grants(grants).await.is_ok() })
+        it.machine.spawn(async move { steward.desk().set_grants(grants).await.is_ok() })
     });
     join_all(orders).await.into_iter().all(|it| it == Some(true))
 }

@@ -45,7 +45,7 @@ struct Home {
 async fn set_grant(cluster: &Cluster, pass: &Pass, grant: Grant) {
     let orders = cluster.stewards.iter().map(|it| {
         let (steward, grants) = (it.steward(), vec![(pass.key(), grant)]);
-        it.machine.spawn(async move { steward.mint().set_grants(grants).await })
+        it.machine.spawn(async move { steward.desk().set_grants(grants).await })
     });
     assert!(join_all(orders).await.into_iter().all(|outcome| outcome == Some(Ok(0))));
     sleep(5 * SECOND).await;

@@ -258,7 +258,7 @@ fn a_draw_loses_nothing_to_kills_and_a_steward_that_was_down_or_lost_its_ledger_
         home.memo(&cluster).await.unwrap();
 
         // The second steward's signatures stop counting when it makes new keys.
-        let keys = || cluster.stewards[2].directory().lists()[1].issuer().to_vec();
+        let keys = || cluster.stewards[2].directory().current().issuers()[1].1.clone();
         let lost = keys();
         cluster.stewards[0].restart();
         cluster.stewards[1].ledger.lock().clear();

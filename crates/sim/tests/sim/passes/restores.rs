@@ -5,6 +5,11 @@ use shelf_net::{
     roster::NetworkFile,
     token::{Period, blind::SecretKey},
 };
+use shelf_net::{
+    roster::{Fact, Row, Snapshot, Table, TokenKeys},
+    token::draw::DrawKey,
+    wire,
+};
 use shelf_server::mint::{Ledger, Record};
 use shelf_sim::{ClusterSpec, World, cluster::SimSteward};
 
@@ -14,13 +19,13 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 pub(super) async fn grant(by: &SimSteward, pass: &Pass, grant: Grant) {
     let (steward, grants) = (by.steward(), vec![(pass.key(), grant)]);
-    let outcome = by.machine.spawn(async move { steward.mint().set_grants(grants).await });
+    let outcome = by.machine.spawn(async move { steward.desk().set_grants(grants).await });
     assert!(matches!(outcome.await, Some(Ok(_))));
 }
 
 /// As the guide says, with a list in which `pass` has this many tokens.
 pub(super) async fn restore(cluster: &Cluster, stewards: &[SimSteward], pass: &Pass, tokens: u32) {
-    let backup = NetworkFile { lists: Vec::new(), ..cluster.network.clone() };
+    let backup = NetworkFile::bare(cluster.network.network.clone());
     stewards.iter().for_each(|it| it.restore(&backup));
     for steward in stewards {
         grant(steward, pass, Grant::Tokens(tokens)).await;
@@ -189,7 +194,7 @@ fn a_restored_steward_hands_on_its_counts_before_it_is_given_the_passes() {
         cluster.stewards[2].machine.kill();
         Home::new(&cluster, &pass).await.stop();
         cluster.stewards[2].restart();
-        cluster.stewards[0].restore(&NetworkFile { lists: Vec::new(), ..cluster.network.clone() });
+        cluster.stewards[0].restore(&NetworkFile::bare(cluster.network.network.clone()));
         sleep(2 * MINUTE).await;
         restore(&cluster, &cluster.stewards[1..2], &pass, 4).await;
         assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 0);
@@ -199,13 +204,35 @@ fn a_restored_steward_hands_on_its_counts_before_it_is_given_the_passes() {
 /// As version 0.4 made them, so that a steward who loses its ledger loses its key.
 pub(super) async fn start_with_random_keys(world: &World) -> Cluster {
     let cluster = Cluster::start(world, ClusterSpec::default());
+    let mut table = Table::clone(&cluster.network.directory().table());
     for steward in &cluster.stewards {
-        let host = steward.machine.host();
-        let key = SecretKey::generate_der(&host.random());
+        let (host, identity) = (steward.machine.host(), &steward.identity);
+        let (key, period) = (SecretKey::generate_der(&host.random()), Period::at(host.unix_time()));
+        let permit_seed = blake3::derive_key(
+            "lanternshelf 2 permit key",
+            &wire::encode(&(identity.expose_seed(), period)),
+        );
+        let keys = TokenKeys {
+            steward: steward.machine.contact().id,
+            period: period.0,
+            draw_key: DrawKey::of(identity).public(),
+            tokens: wire::decode(&wire::encode(&SecretKey::from_der(&key).unwrap().public()))
+                .unwrap(),
+            permits: Pass::from_seed(permit_seed).key(),
+        };
+        // As it is carried over from a list.
+        table.extend([Row { version: 1, fact: Fact::Keys(Arc::new(keys)) }]);
         let mut ledger = Saved::<Ledger>::open(steward.ledger.clone()).unwrap();
-        ledger.add(&host, vec![Record::Key(Period::at(host.unix_time()), key)]).await.unwrap();
+        ledger.add(&host, vec![Record::Key(period, key)]).await.unwrap();
         steward.restart();
     }
+    let snapshot = Snapshot::signed(
+        table,
+        &cluster.network.network,
+        cluster.stewards.iter().map(|it| &*it.identity),
+    );
+    cluster.servers[0].directory().apply(snapshot.since(0).into()).unwrap();
+    sleep(5 * SECOND).await;
     cluster
 }
 

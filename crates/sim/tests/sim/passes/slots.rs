@@ -140,7 +140,7 @@ async fn renew(
     if !is_replaced {
         return restore(cluster, &stewards[index..=index], pass, tokens).await;
     }
-    let new = candidate(cluster, pass, tokens).await;
+    let new = candidate(cluster).await;
     change([&stewards[(index + 1) % 3], &stewards[(index + 2) % 3], &new]).await;
     sleep(30 * SECOND).await;
     std::mem::replace(&mut stewards[index], new).machine.kill();
@@ -254,7 +254,7 @@ fn backups_tokens_after_an_added_steward(is_old: bool) -> u32 {
         }
         let home = Home::open(&cluster, &pass, backup.clone()).await;
         home.file(&cluster, 3).await.unwrap();
-        let (wallet, bo) = (home.stop(), candidate(&cluster, &pass, 8).await);
+        let (wallet, bo) = (home.stop(), candidate(&cluster).await);
         let cards = vec![ann.machine.contact(), bo.machine.contact()];
         let (steward, order) = (ann.steward(), shelf_server::steward::Order::Stewards(cards));
         assert_eq!(

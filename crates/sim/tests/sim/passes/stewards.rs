@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use shelf_client::{Draft, Feeds, Kind, Progress, feeds};
 use shelf_format::feed::FeedSecret;
+use shelf_net::roster::{BadUpdate, Fact, TokenKeys};
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
     identity::{Contact, Identity, ServerId},
@@ -27,18 +28,17 @@ use super::*;
 const TEN_MINUTES: Duration = Duration::from_secs(600);
 
 /// Starts a steward that grants `pass` this much, and waits to be added.
-pub(super) async fn candidate(cluster: &Cluster, pass: &Pass, tokens: u32) -> SimSteward {
+pub(super) async fn candidate(cluster: &Cluster) -> SimSteward {
     let identity = Arc::new(Identity::from_seed(cluster.world.rng().random()));
     let machine = cluster.world.machine(Some(ServerId::of(&identity)));
     let new = SimSteward::new(machine, identity, &cluster.network);
-    grant(&new, pass, tokens).await;
     sleep(15 * SECOND).await;
     new
 }
 
 pub(super) async fn grant(by: &SimSteward, pass: &Pass, tokens: u32) {
     let (steward, grants) = (by.steward(), vec![(pass.key(), Grant::Tokens(tokens))]);
-    let outcome = by.machine.spawn(async move { steward.mint().set_grants(grants).await });
+    let outcome = by.machine.spawn(async move { steward.desk().set_grants(grants).await });
     assert_eq!(outcome.await, Some(Ok(0)));
 }
 
@@ -60,8 +60,7 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
             let cluster = Cluster::start(&world, ClusterSpec::default());
             let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
             let pass = new_pass(&cluster, 30).await;
-            let (home, di) =
-                (Home::new(&cluster, &pass).await, candidate(&cluster, &pass, 30).await);
+            let (home, di) = (Home::new(&cluster, &pass).await, candidate(&cluster).await);
 
             // Couriers are busy for that step at first, and then hold it until the change has
             // reached them. A new try might come only after the client had heard of it too.
@@ -123,9 +122,10 @@ fn drawn_by_new_homes_from_new_stewards(tokens: u32, homes: usize) -> u32 {
         assert_eq!(home.spend_all(&cluster).await, 2);
         home.stop();
         grant(ann, &pass, tokens).await;
-        let di = candidate(&cluster, &pass, tokens).await;
+        let di = candidate(&cluster).await;
         change([ann, bo, &di]).await;
-        let ed = candidate(&cluster, &pass, tokens).await;
+        let ed = candidate(&cluster).await;
+        grant(&di, &pass, tokens).await;
         change([ann, &di, &ed]).await;
         sleep(10 * SECOND).await;
         let mut drawn = 0;
@@ -159,15 +159,15 @@ fn a_stop_outlives_the_replacement_of_a_steward_who_made_it() {
         let stop = vec![(pass.key(), Grant::Stopped)];
         cy.machine.kill();
         for steward in [ann, bo] {
-            steward.steward().mint().set_grants(stop.clone()).await.unwrap();
+            steward.steward().desk().set_grants(stop.clone()).await.unwrap();
         }
         ann.machine.kill();
         cy.restart();
-        let di = candidate(&cluster, &pass, 2).await;
+        let di = candidate(&cluster).await;
         change([bo, cy, &di]).await;
         sleep(TEN_MINUTES).await;
         for steward in [cy, &di] {
-            assert_eq!(steward.steward().mint().grants().await, stop);
+            assert_eq!(steward.steward().desk().grants(false), stop);
         }
     });
 }
@@ -187,7 +187,7 @@ fn a_post_pays_once_while_the_stewards_who_signed_are_replaced() {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
         let pass = new_pass(&cluster, 10).await;
-        let di = candidate(&cluster, &pass, 10).await;
+        let di = candidate(&cluster).await;
         cy.machine.kill();
         let home = Home::new(&cluster, &pass).await;
         let key = home.memo(&cluster).await.unwrap();
@@ -220,7 +220,7 @@ fn tokens_that_a_fast_lane_drew_are_signed_again_on_a_slow_one() {
             let wallet = home.stop();
 
             cy.restart();
-            let di = candidate(&cluster, &pass, 128).await;
+            let di = candidate(&cluster).await;
             change([ann, cy, &di]).await;
             bo.machine.kill();
             sleep(30 * SECOND).await;
@@ -360,10 +360,10 @@ fn send_draws_to(cluster: &Cluster, contact: Contact, peers: Peers) -> Arc<Mutex
         }
         let peers = peers.clone();
         match errand {
-            Errand::Draw { steward, draw } if steward == contact.id => {
-                async move { Ok(peers.call(&contact, &draw, SECOND).await.unwrap().unwrap()) }
-                    .boxed()
+            Errand::Draw { steward, draw } if steward == contact.id => async move {
+                peers.call(&contact, &draw, SECOND).await.unwrap().ok_or(Refusal::Busy)
             }
+            .boxed(),
             errand => async move { honest.answer(errand).await }.boxed(),
         }
     });
@@ -379,18 +379,21 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         let pass = new_pass(&cluster, 8).await;
         let (contact, host) = (cheat.machine.contact(), world.machine(None).host());
 
-        // The steward runs a second mint, and only this reporter is given a list with its keys.
+        // The steward runs a second mint, and offers only this reporter a table with its keys.
         let mut ledger = Saved::open(Arc::new(Mutex::new(Vec::new()))).unwrap();
         let key = Record::Key(Period::at(host.unix_time()), SecretKey::generate_der(&[1; 32]));
         ledger.add(&host, vec![key]).await.unwrap();
         let (lists, peers) = (cluster.network.directory(), Peers::new(host.clone(), contact.id));
-        let mint = Mint::new(host.clone(), cheat.identity.clone(), lists, peers.clone(), ledger);
-        mint.set_grants(vec![(pass.key(), Grant::Tokens(8))]).await.unwrap();
-        let later = host.unix_time() + 3 * TEN_MINUTES;
-        let mut list = cheat.directory().list_of(&contact.id).unwrap().amend(later);
-        list.set_issuer(mint.renew_keys().await.unwrap().unwrap()).unwrap();
+        let desk = cheat.steward().desk().clone();
+        let mint =
+            Mint::new(host.clone(), cheat.identity.clone(), lists, peers.clone(), desk, ledger);
+        let (draw_key, mut periods): (_, Vec<_>) =
+            wire::decode(&mint.renew_keys().await.unwrap().unwrap()).unwrap();
+        let (period, tokens, permits) = periods.remove(0);
+        let keys = TokenKeys { steward: contact.id, period, draw_key, tokens, permits };
         let directory = cluster.network.directory();
-        directory.adopt(list.sign(&directory.network(), &cheat.identity).unwrap()).unwrap();
+        let outcome = directory.decide([&*cheat.identity], [Fact::Keys(Arc::new(keys))]);
+        assert_eq!(outcome, Err(BadUpdate::Forged));
         let mut router = Router::new();
         mint.routes(&mut router);
         let router = Arc::new(router);
@@ -445,7 +448,9 @@ fn a_steward_that_signs_for_one_reporter_alone_does_not_mark_them() {
 
         let (ledger, lists) = (Saved::open(cheat.ledger.clone()).unwrap(), cheat.directory());
         let (mut router, peers) = (Router::new(), Peers::new(host.clone(), contact.id));
-        let mint = Mint::new(host.clone(), cheat.identity.clone(), lists, peers.clone(), ledger);
+        let desk = cheat.steward().desk().clone();
+        let mint =
+            Mint::new(host.clone(), cheat.identity.clone(), lists, peers.clone(), desk, ledger);
         mint.renew_keys().await.unwrap();
         mint.routes(&mut router);
         let router = Arc::new(router);

@@ -68,14 +68,15 @@ fn clients_that_left_at_different_times_say_the_same_and_all_catch_up() {
     });
 }
 
-/// A client checks an update only if it is newer than its own list and applies to it.
+/// A client checks an update only if it is newer than its own table and applies to it.
 #[test]
 fn a_guard_cannot_probe_for_a_clients_version_with_forged_updates() {
     World::run(2, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let files = snapshots(&cluster).await;
-        let [old, new] = [0, 1].map(|age| files[age].lists[0].version());
-        let forged = wire::encode(&(0u8, 0u8, old, new, &b"forged"[..]));
+        let [old, new] = [0, 1].map(|age| files[age].directory());
+        let mut forged = wire::encode(new.updates_since(&old.versions()).last().unwrap());
+        *forged.last_mut().unwrap() ^= 1;
         let header = frame::header(Kind::Roster, NO_CIRCUIT, 1 + forged.len());
         let probe = [&header[..], &[PIECE_IS_LAST], &forged].concat();
         for saved in &files {
@@ -92,36 +93,5 @@ fn a_guard_cannot_probe_for_a_clients_version_with_forged_updates() {
             assert_eq!(client.carrier().directory().current().passes().count(), 4);
             machine.kill();
         }
-    });
-}
-
-/// A guard of version 0.4 takes empty versions for no lists, as this one does versions of zero.
-#[test]
-#[should_panic(expected = "B69:")]
-fn known_bug_b69_a_client_catches_up_within_a_minute_behind_a_guard_of_version_0_4() {
-    World::run(2, async |world| {
-        let plan = ClusterSpec { servers: 450, seed_stripes: 0, slots: 4, ..Default::default() };
-        let cluster = Cluster::start(&world, plan);
-        sleep(10 * SECOND).await;
-        let (saved, key) =
-            (cluster.servers[0].directory().to_file(), Pass::from_seed([0; 32]).key());
-        assert_eq!(cluster.order(Order::AcceptPass { key, replace: false }).await, 3);
-        sleep(5 * SECOND).await;
-        let [(_, control), (machine, client)] =
-            [(); 2].map(|()| start(&cluster, Lane::Pocket, &saved));
-        let claim =
-            |body: &[u8]| [&frame::header(Kind::Roster, NO_CIRCUIT, body.len()), body].concat();
-        let (id, none, zero) = (machine.id(), claim(&[0, 0]), claim(&[0, 1, 0]));
-        let _tap = world.tap(move |it| {
-            if it.from == id
-                && let Some(at) = it.bytes.windows(none.len()).position(|it| it == none)
-            {
-                it.bytes.splice(at..at + none.len(), zero.clone());
-            }
-        });
-        sleep(60 * SECOND).await;
-        let has_caught_up = |it: &Client| it.carrier().directory().current().passes().count() == 2;
-        assert!(has_caught_up(&control) && client.carrier().status().ready);
-        assert!(has_caught_up(&client), "B69: whole lists are still on their way");
     });
 }

@@ -45,7 +45,7 @@ fn an_operator_is_charged_its_buckets_and_no_more_and_both_ends_and_the_stewards
         let stored = Census::of(receivers.iter().copied()).copies() - all_copies(&cluster);
         assert!(2 * stored as u64 <= 9 * charged, "{stored} copies for {charged}");
         assert_eq!(spender.metric("repair_budget_refused"), 1.0);
-        let seen = cluster.stewards[0].steward().report().unpaid;
+        let seen = cluster.stewards[0].steward().report().await.unpaid;
         let seen = Vec::from_iter(seen.iter().map(|it| (it.operator, it.copies, it.refusing)));
         assert_eq!(seen, [(operator, charged, receivers.len())]);
 

@@ -1,18 +1,24 @@
 //! What the people who run stewards do.
 
-use std::sync::Arc;
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
+};
 
 use rand::Rng;
 use shelf_net::{
     identity::{Identity, ServerId},
-    roster::{Ballots, Decision, NetworkFile},
+    roster::{Fact, NetworkFile, Vote},
 };
+use shelf_server::steward::{Agenda, Decision};
 use shelf_sim::cluster::SimSteward;
 
 use super::*;
 
 pub const YEAR_SECONDS: i64 = 365 * 24 * 3600;
-/// Enough for an order to reach every node, and for the other stewards to follow a majority.
+/// No machine has this address.
+pub const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 9, 9, 9)), 9);
+/// Enough for an order to reach every node, and for the stewards to sign what a majority has decided.
 pub const SPREAD: Duration = Duration::from_secs(4);
 
 /// Nine servers, and four more that wait to be admitted.
@@ -37,7 +43,7 @@ pub fn id(steward: &SimSteward) -> ServerId {
 
 /// The network file as `steward found` writes it.
 pub fn first_backup(cluster: &Cluster) -> NetworkFile {
-    NetworkFile { lists: Vec::new(), ..cluster.network.clone() }
+    NetworkFile::bare(cluster.network.network.clone())
 }
 
 pub async fn try_order(steward: &SimSteward, order: Order) -> Result<(), OrderError> {
@@ -52,14 +58,38 @@ pub async fn decide(stewards: &[&SimSteward], order: Order) {
     }
 }
 
+/// The table and the votes that wait, as `steward` knows them.
+pub async fn agenda(steward: &SimSteward) -> Agenda {
+    let running = steward.steward();
+    let votes = steward.machine.spawn(async move { running.desk().votes().await }).await.unwrap();
+    Agenda { table: steward.directory().table(), votes }
+}
+
+/// What `steward second` offers.
+pub async fn offered(steward: &SimSteward, other: &SimSteward) -> Vec<(Decision, Vote)> {
+    let [me, other] =
+        [steward, other].map(|it| steward.directory().network().steward(&id(it)).unwrap());
+    agenda(steward).await.to_second(me, other)
+}
+
 /// As `steward second`.
 pub async fn second(steward: &SimSteward, other: &SimSteward) -> Vec<Decision> {
-    let decisions = Ballots::of(&steward.directory()).to_back(&id(steward), &id(other));
-    for decision in &decisions {
-        try_order(steward, Order::from(*decision)).await.unwrap();
+    let (decisions, votes): (_, Vec<_>) = offered(steward, other).await.into_iter().unzip();
+    for vote in votes {
+        try_order(steward, Order::Second(vote)).await.unwrap();
     }
     sleep(SPREAD).await;
     decisions
+}
+
+/// Which of the first stewards vote to revoke `server`, or have decided to, as `observer` knows.
+pub async fn votes_against(cluster: &Cluster, observer: usize, server: &SimServer) -> Vec<bool> {
+    let (agenda, revoked) = (agenda(&cluster.stewards[observer]).await, Fact::Revoked(server.id()));
+    let has_voted =
+        |slot| agenda.votes.iter().any(|it| it.steward == slot && it.row.fact == revoked);
+    (0..cluster.stewards.len() as u8)
+        .map(|it| has_voted(it) || agenda.backers(&revoked).is_none())
+        .collect()
 }
 
 /// A steward that has started, and waits to be added.
@@ -96,11 +126,13 @@ pub async fn move_server(
     moved
 }
 
-/// Has a steward sign a list with a date that is off by this much, and sets its date right again.
+/// Has a steward sign a vote and a list with a date that is off by this much, and sets its date
+/// right again.
 pub async fn sign_with_wrong_date(steward: &SimSteward, seconds: i64) {
     steward.machine.jump_clock(seconds);
     let key = Pass::from_seed(steward.machine.host().random()).key();
     decide(&[steward], Order::AcceptPass { key, replace: false }).await;
+    decide(&[steward], Order::Stewards(steward.directory().network().stewards.clone())).await;
     steward.machine.jump_clock(-seconds);
 }
 

@@ -1,7 +1,6 @@
 //! What a majority has decided stays decided, and `second` neither skips nor reverses it.
 
-use shelf_net::roster::Decision;
-use shelf_server::steward::{Application, ApplyError, Progress};
+use shelf_server::steward::{Application, ApplyError, Decision, Progress, Request};
 use shelf_sim::cluster::SimSteward;
 
 use super::{council::*, *};
@@ -56,10 +55,9 @@ fn a_new_steward_seconds_what_was_decided_before_it_came() {
         change(&[ann, bo], &[ann, bo, dee]).await.unwrap();
         cy.machine.kill();
         assert_eq!(second(ann, dee).await, []);
-        assert_eq!(
-            second(dee, ann).await,
-            [Decision::Revoke(seized), Decision::Change { from, to }]
-        );
+        let seconded = second(dee, ann).await;
+        let expected = [Decision::Revoke(seized), Decision::Change { from, to }];
+        assert!(seconded.len() == 2 && expected.iter().all(|it| seconded.contains(it)));
     });
 }
 
@@ -88,8 +86,6 @@ fn a_month_of_silence_is_counted_by_most_clocks_even_after_a_wrong_date() {
     World::run(5, async |world| {
         let cluster = founded(&world, 3).await;
         let (ann, gone) = (&cluster.stewards[0], &cluster.servers[1]);
-        let has_revoked =
-            |it: &SimSteward| it.directory().list_of(&id(it)).unwrap().member(&gone.id()).is_none();
         cluster.servers[9..].iter().for_each(SimServer::kill);
         gone.kill();
         sleep(2 * GRACE).await;
@@ -99,14 +95,14 @@ fn a_month_of_silence_is_counted_by_most_clocks_even_after_a_wrong_date() {
         gone.kill();
         sleep(HOUR + 2 * GRACE).await;
         sign_with_wrong_date(ann, 6 * YEAR_SECONDS).await;
-        assert!(!has_revoked(ann));
+        assert_eq!(votes_against(&cluster, 0, gone).await, [false; 3]);
         for (other, days) in [(2, 2), (3, 31)] {
             cluster.stewards.iter().for_each(|it| it.machine.jump_clock(days * 24 * 3600));
             // Any verdict makes the stewards sign with their new dates.
             cluster.servers[other].kill();
             sleep(2 * GRACE).await;
         }
-        assert!(cluster.stewards.iter().all(has_revoked));
+        assert_eq!(standing(&cluster, gone), Standing::Stranger);
     });
 }
 
@@ -149,10 +145,11 @@ fn removing_a_steward_undoes_nothing_that_it_helped_to_decide() {
             }
             let after = decided();
             assert_ne!(after, before);
-            assert_eq!(change(&all[..3], &all[1..]).await, Err(OrderError::WouldDrop(1)));
+            change(&all[..3], &all[1..]).await.unwrap();
+            all[0].machine.kill();
+            assert_eq!(decided(), after);
             all[3..].iter().for_each(|it| it.restart());
             sleep(GRACE).await;
-            change(&all[1..4], &all[1..]).await.unwrap();
             change(&all[2..], &all[2..]).await.unwrap();
             assert_eq!(decided(), after);
         });
@@ -180,9 +177,12 @@ pub(super) async fn apply(
     factor: u64,
 ) -> Result<Progress, ApplyError> {
     let application = Application {
-        address: server.member.contact.address,
-        capacity: None,
-        bandwidth: factor * server.member.bandwidth,
+        request: Request {
+            serial: factor,
+            address: server.member.contact.address,
+            capacity: None,
+            bandwidth: factor * server.member.bandwidth,
+        },
         operator: "heron".into(),
         note: String::new(),
     };
@@ -202,10 +202,12 @@ fn a_waiting_change_outlasts_a_plain_application_but_not_a_revocation() {
         }
         assert_eq!(apply(guard, ann, 1).await, Ok(Progress::Queued(1)));
         decide(&[ann], Order::Revoke(guard.id())).await;
-        assert_eq!(ann.steward().queue(), []);
+        assert_eq!(ann.steward().queue().await, []);
         assert_eq!(apply(guard, ann, 3).await, Err(ApplyError::Revoked));
         decide(&[bo], Order::Revoke(guard.id())).await;
-        assert!(cluster.stewards.iter().all(|it| it.steward().queue().is_empty()));
+        for steward in &cluster.stewards {
+            assert_eq!(steward.steward().queue().await, []);
+        }
     });
 }
 
@@ -215,7 +217,8 @@ fn an_application_that_a_majority_granted_keeps_its_number_until_it_is_approved_
         let cluster = founded(&world, 3).await;
         let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
         let guards = [&cluster.servers[3], &cluster.servers[6]];
-        let numbers = || Vec::from_iter(cy.steward().queue().iter().map(|it| it.number));
+        let numbers =
+            async || Vec::from_iter(cy.steward().queue().await.iter().map(|it| it.number));
         let faster = |it: &SimServer, times| {
             Order::Approve(Member { bandwidth: times * it.member.bandwidth, ..it.member })
         };
@@ -224,11 +227,11 @@ fn an_application_that_a_majority_granted_keeps_its_number_until_it_is_approved_
             decide(&[ann, bo], faster(guard, 2)).await;
             assert_eq!(apply(guard, cy, 2).await, Ok(Progress::Approved));
         }
-        assert_eq!((numbers(), cy.steward().report().applications), (vec![1, 2], 0));
+        assert_eq!((numbers().await, cy.steward().report().await.applications), (vec![1, 2], 0));
         decide(&[cy], faster(guards[0], 2)).await;
-        assert_eq!(numbers(), [2]);
+        assert_eq!(numbers().await, [2]);
         decide(&[ann, bo], faster(guards[1], 3)).await;
-        assert!(numbers().is_empty());
+        assert!(numbers().await.is_empty());
     });
 }
 
@@ -238,7 +241,7 @@ fn a_second_address_is_backed_for_thirty_days() {
         let cluster = founded(&world, 3).await;
         let (all, member) = (Vec::from_iter(&cluster.stewards), cluster.servers[1].member);
         let mut moved = member;
-        moved.contact.address.set_port(9);
+        moved.contact.address = NOWHERE;
         decide(&all, Order::Approve(moved)).await;
         for (days, backed) in [(29, 1), (2, 0)] {
             all.iter().for_each(|it| it.machine.jump_clock(days * 24 * 3600));
@@ -246,10 +249,8 @@ fn a_second_address_is_backed_for_thirty_days() {
             for steward in all.repeat(2) {
                 sign_with_wrong_date(steward, 0).await;
             }
-            for list in all[0].directory().lists() {
-                assert_eq!(list.alternates().count(), backed);
-                assert_eq!(list.member(&member.id()), Some(&member));
-            }
+            let listed = all[0].directory().table().listing(&member.id()).cloned().unwrap();
+            assert_eq!((listed.member, listed.moving_to.iter().count()), (member, backed));
         }
     });
 }
@@ -314,34 +315,8 @@ fn an_admitted_address_takes_effect_at_once_if_the_server_answers_at_both() {
     });
 }
 
-/// Version 0.4 left the old address as the alternate, which is also how a move to come is listed.
 #[test]
-#[should_panic(expected = "B218:")]
-fn known_bug_b218_a_copy_at_the_old_address_does_not_undo_a_move_that_version_0_4_finished() {
-    World::run(14, async |world| {
-        let cluster = founded(&world, 3).await;
-        let (old, lists) = (&cluster.servers[1], cluster.servers[0].directory());
-        let moved = cluster.start_elsewhere(old);
-        let listed = || lists.current().member(&old.id()).map(|it| it.contact);
-        for steward in &cluster.stewards {
-            let mut list =
-                lists.list_of(&id(steward)).unwrap().amend(steward.machine.host().unix_time());
-            list.admit(moved.member).unwrap();
-            lists.adopt(list.sign(&lists.network(), &steward.identity).unwrap()).unwrap();
-        }
-        sleep(GRACE).await;
-        assert_eq!(listed(), Some(moved.member.contact));
-        moved.kill();
-        sleep(GRACE / 2).await;
-        moved.restart();
-        sleep(2 * GRACE).await;
-        assert_eq!(listed(), Some(moved.member.contact), "B218: the move was undone");
-    });
-}
-
-#[test]
-#[should_panic(expected = "B37:")]
-fn known_bug_b37_one_signer_cannot_undo_a_change_that_the_third_steward_never_saw() {
+fn one_signer_cannot_undo_a_change_that_the_third_steward_never_saw() {
     World::run(15, async |world| {
         let cluster = founded(&world, 3).await;
         let ([ann, bo, cy], old) = (&cluster.stewards[..], cluster.servers[1].member) else {

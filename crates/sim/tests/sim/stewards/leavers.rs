@@ -39,14 +39,8 @@ async fn leave_with_one_vote(cluster: &Cluster) -> &SimServer {
     // They forget its farewell.
     cluster.stewards[1..].iter().for_each(|it| it.restart());
     sleep(3 * GRACE).await;
-    assert_eq!(votes_against(cluster, leaver), [true, false, false]);
+    assert_eq!(votes_against(cluster, 1, leaver).await, [true, false, false]);
     leaver
-}
-
-fn votes_against(cluster: &Cluster, server: &SimServer) -> Vec<bool> {
-    let directory = cluster.servers[0].directory();
-    let lists = cluster.stewards.iter().map(|it| directory.list_of(&id(it)).unwrap());
-    lists.map(|list| list.revoked().any(|it| it == server.id())).collect()
 }
 
 #[test]
@@ -88,10 +82,10 @@ fn so_is_a_lone_proposal() {
         leaver.kill();
         bo.restart();
         sleep(3 * GRACE).await;
-        assert!(ann.directory().list_of(&id(ann)).unwrap().proposes_a_revocation());
+        assert_eq!(votes_against(&cluster, 1, leaver).await, [true, false, false]);
         leaver.restart();
         sleep(GRACE).await;
-        assert_eq!(votes_against(&cluster, leaver), [false; 3]);
+        assert_eq!(votes_against(&cluster, 1, leaver).await, [false; 3]);
     });
 }
 
@@ -112,10 +106,10 @@ fn so_is_a_lone_vote_after_a_month_of_silence() {
             other.restart();
             sleep(GRACE).await;
         }
-        assert_eq!(votes_against(&cluster, absent), [true, false, false]);
+        assert_eq!(votes_against(&cluster, 1, absent).await, [true, false, false]);
         absent.restart();
         sleep(GRACE).await;
-        assert_eq!(votes_against(&cluster, absent), [false; 3]);
+        assert_eq!(votes_against(&cluster, 1, absent).await, [false; 3]);
     });
 }
 
@@ -128,7 +122,7 @@ fn a_vote_stays_if_a_person_ordered_it_or_it_is_in_force() {
             order(&cluster, &[person], Order::Revoke(leaver.id())).await;
             leaver.restart();
             sleep(2 * GRACE).await;
-            assert_eq!(votes_against(&cluster, leaver), votes);
+            assert_eq!(votes_against(&cluster, 1, leaver).await, votes);
         });
     }
 }
@@ -145,7 +139,7 @@ fn a_vote_stays_if_a_person_has_seconded_the_same_revocation() {
         cluster.stewards[1..].iter().for_each(|it| it.restart());
         sleep(3 * GRACE).await;
         decide(&[bo], Order::Revoke(leaver.id())).await;
-        assert_eq!(votes_against(&cluster, leaver), [true, true, false, false, false]);
+        assert_eq!(votes_against(&cluster, 1, leaver).await, [true, true, false, false, false]);
         second(ann, bo).await;
         leaver.restart();
         sleep(2 * GRACE).await;
@@ -163,19 +157,18 @@ fn a_persons_vote_stays_although_the_holder_then_retires_and_returns() {
         let leaver = leave_with_one_vote(&cluster).await;
         leaver.restart();
         sleep(2 * GRACE).await;
-        assert_eq!(votes_against(&cluster, leaver), [true, false, false]);
+        assert_eq!(votes_against(&cluster, 1, leaver).await, [true, false, false]);
     });
 }
 
 #[test]
-#[should_panic(expected = "B335:")]
-fn known_bug_b335_a_steward_that_was_restored_takes_its_vote_back_too() {
+fn a_steward_that_was_restored_takes_its_vote_back_too() {
     World::run(6, async |world| {
         let cluster = settled(&world, 12).await;
         let leaver = leave_with_one_vote(&cluster).await;
         cluster.stewards[0].restore(&first_backup(&cluster));
         leaver.restart();
         sleep(3 * GRACE).await;
-        assert_eq!(votes_against(&cluster, leaver), [false; 3], "B335: the vote stays");
+        assert_eq!(votes_against(&cluster, 1, leaver).await, [false; 3], "B335: the vote stays");
     });
 }

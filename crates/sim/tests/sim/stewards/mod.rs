@@ -7,6 +7,8 @@ mod leavers;
 mod model;
 mod restores;
 mod revocations;
+mod scale;
+mod snapshots;
 mod withdrawals;
 
 use std::time::Duration;
@@ -138,7 +140,10 @@ fn nobody_is_dropped_while_over_a_quarter_is_missing() {
         let cluster = settled(&world, 30).await;
         let victims = cluster.crash_fraction(0.3);
         sleep(3 * GRACE).await;
-        assert_eq!(cluster.stewards[0].steward().report().distrust, Some(Distrust::ManyMissing));
+        assert_eq!(
+            cluster.stewards[0].steward().report().await.distrust,
+            Some(Distrust::ManyMissing)
+        );
         for victim in victims {
             victim.restart();
             sleep(GRACE / 2).await;
@@ -202,11 +207,13 @@ fn a_steward_with_an_old_or_empty_disk_catches_up_before_it_signs() {
         World::run(8, async |world| {
             let cluster = settled(&world, 12).await;
             let (steward, revoked) = (&cluster.stewards[0], cluster.servers[0].id());
+            let old = steward.backup();
             order(&cluster, &[0], Order::Revoke(revoked)).await;
             steward.machine.isolate();
-            *steward.saved.lock() = cluster.network.clone();
-            steward.saved.lock().lists.retain(|_| keeps_snapshot);
-            steward.restart();
+            match keeps_snapshot {
+                true => steward.roll_back(old),
+                false => steward.restore(&council::first_backup(&cluster)),
+            }
             sleep(2 * GRACE).await;
             let pass = Pass::from_seed([9; 32]).key();
             let accept = Order::AcceptPass { key: pass, replace: true };

@@ -24,8 +24,6 @@ struct Model {
     in_force: BTreeMap<usize, Listing>,
     /// What too few stewards want so far, and who they are.
     proposed: BTreeMap<usize, (Listing, BTreeSet<ServerId>)>,
-    /// Decided since a steward went down. One of its signers alone can change such a server back.
-    unseen: BTreeSet<usize>,
     front_page: Option<Vec<u8>>,
 }
 
@@ -87,6 +85,9 @@ impl History<'_> {
                 let count = self.rng.random_range(1..=self.up.len());
                 self.some(count).iter().for_each(|it| it.restore(&first_backup(self.cluster)));
                 sleep(3 * GRACE).await;
+                if count == self.up.len() {
+                    self.repeat_what_waits().await;
+                }
             }
             "wrong date" => {
                 sign_with_wrong_date(&steward, [YEAR_SECONDS, -YEAR_SECONDS][subject % 2]).await;
@@ -115,11 +116,23 @@ impl History<'_> {
         let approve = |it| Order::Approve(Member { salt: self.rng.random(), ..it });
         decide(&[steward], wanted.map_or(Order::Revoke(member.id()), approve)).await;
         self.model.proposed.insert(subject, (wanted, [id(steward)].into()));
-        for other in self.up.clone() {
-            let could_undo = wanted.is_some() && self.model.unseen.contains(&subject);
-            if could_undo && self.model.proposed.contains_key(&subject) {
-                self.second(&other, steward).await;
-            }
+    }
+
+    /// Only stewards keep the votes that wait, so people repeat them once all have been restored.
+    async fn repeat_what_waits(&mut self) {
+        if self.model.proposed.is_empty() {
+            return;
+        }
+        self.down.iter().for_each(SimSteward::restart);
+        self.up.append(&mut self.down);
+        sleep(GRACE).await;
+        for (subject, (wanted, backers)) in &self.model.proposed {
+            let backers = Vec::from_iter(self.up.iter().filter(|it| backers.contains(&id(it))));
+            decide(
+                &backers,
+                wanted.map_or(Order::Revoke(self.servers[*subject].id()), Order::Approve),
+            )
+            .await;
         }
     }
 
@@ -135,7 +148,6 @@ impl History<'_> {
             }
             if backers.len() >= majority {
                 model.in_force.insert(*subject, *wanted);
-                model.unseen.insert(*subject);
             }
             backers.len() < majority
         });
@@ -148,7 +160,6 @@ impl History<'_> {
         self.servers[subject] = move_server(self.cluster, &deciders, server, old).await;
         let moved = Member { contact: self.servers[subject].member.contact, ..old };
         self.model.in_force.insert(subject, Some(moved));
-        self.model.unseen.insert(subject);
     }
 
     async fn replace(&mut self) {
@@ -189,7 +200,6 @@ impl History<'_> {
         }
         assert_eq!(roster.front_page(), self.model.front_page.as_deref(), "after {steps:?}");
         assert_eq!(roster.pass(&self.cluster.pass.key()), PassState::Current, "after {steps:?}");
-        assert!(roster.is_switched_over(), "after {steps:?}");
     }
 }
 
@@ -207,9 +217,6 @@ async fn run(world: World, stewards: usize) {
     for _ in 0..STEPS {
         steps.push(history.step().await);
         history.check(&steps);
-        if history.down.is_empty() {
-            history.model.unseen.clear();
-        }
     }
     // Whichever majority is left must be watching every server.
     history.down.iter().for_each(SimSteward::restart);

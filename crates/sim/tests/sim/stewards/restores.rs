@@ -9,7 +9,7 @@ fn front_page() -> Order {
 }
 
 fn listed_by(steward: &SimSteward) -> usize {
-    steward.directory().list_of(&id(steward)).map_or(0, |list| list.members().count())
+    steward.directory().table().listings().count()
 }
 
 #[test]
@@ -56,6 +56,7 @@ fn a_copy_of_a_whole_folder_from_the_founding_does_not_empty_the_roster() {
         for steward in [ann, bo] {
             steward.machine.kill();
             *steward.saved.lock() = first_backup(&cluster);
+            steward.journal.lock().clear();
         }
         [ann, bo].iter().for_each(|it| it.restart());
         sleep(GRACE).await;
@@ -65,6 +66,7 @@ fn a_copy_of_a_whole_folder_from_the_founding_does_not_empty_the_roster() {
         sleep(3 * GRACE).await;
         assert_roster_size(&cluster.servers[..9], 9);
         assert_eq!([ann, bo].map(listed_by), [9, 9]);
+        assert_eq!(cluster.servers[0].directory().current().front_page(), Some(&b"feed"[..]));
     });
 }
 
@@ -79,7 +81,7 @@ fn a_restored_founder_rejoins_stewards_that_it_has_never_heard_of() {
         cluster.servers.iter().for_each(|it| world.cut(&it.machine, &ann.machine));
         ann.restore(&first_backup(&cluster));
         sleep(2 * GRACE).await;
-        assert!(ann.steward().report().caught_up);
+        assert!(ann.steward().report().await.caught_up);
         assert_eq!(listed_by(ann), 9);
     });
 }

@@ -1,14 +1,7 @@
 //! One of the bare majority that admitted a server cannot put it out alone.
 
-use std::sync::Arc;
-
-use shelf_net::{
-    host::Pool,
-    roster::{DraftError, House},
-    rpc::Router,
-};
-use shelf_server::{Node, gossip, steward::Progress};
-use shelf_sim::cluster::SimSteward;
+use shelf_net::roster::House;
+use shelf_server::steward::{Decision, Progress};
 
 use super::{council::*, *};
 
@@ -37,8 +30,7 @@ fn it_takes_every_one_of_a_bare_majority_to_revoke_its_server() {
                 assert_eq!(second(other, ann).await.len(), 1);
             }
             assert_eq!(standing(&cluster, new), Standing::Stranger);
-            let own = ann.directory().list_of(&id(ann)).unwrap();
-            assert!(own.member(&new.id()).is_none());
+            assert_eq!(agenda(ann).await.votes, []);
         });
     }
 }
@@ -86,10 +78,10 @@ fn a_proposal_to_revoke_clears_the_application_that_a_majority_had_granted() {
         decide(&[bo, cy, di], Order::Admit(new.member)).await;
         sleep(GRACE).await;
         decide(&[di], Order::Revoke(new.id())).await;
-        assert_eq!(ann.steward().queue().len(), 1);
+        assert_eq!(ann.steward().queue().await.len(), 1);
         decide(&[ann], Order::Revoke(new.id())).await;
         assert_eq!(standing(&cluster, new), Standing::Present);
-        assert_eq!(ann.steward().queue(), []);
+        assert_eq!(ann.steward().queue().await, []);
     });
 }
 
@@ -100,64 +92,32 @@ fn a_change_of_stewards_does_not_carry_out_one_stewards_proposal() {
         let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
         let new = admit_barely(&cluster).await;
         decide(&[ann], Order::Revoke(new.id())).await;
-        assert_eq!(change(&[bo, ann], &[ann, bo]).await, Err(OrderError::WouldDrop(1)));
+        assert_eq!(change(&[bo, ann], &[ann]).await, Err(OrderError::WouldDecide(1)));
         let di = candidate(&cluster).await;
-        assert_eq!(change(&[bo, ann], &[ann, bo, &di]).await, Ok(()));
-        sleep(GRACE).await;
-        assert_eq!(standing(&cluster, new), Standing::Present);
-        assert_eq!(change(&[bo, ann], &[ann, bo]).await, Err(OrderError::WouldDrop(1)));
-        second(bo, ann).await;
-        assert_eq!(change(&[bo, ann], &[ann, bo]).await, Ok(()));
-        assert_eq!(standing(&cluster, new), Standing::Stranger);
-    });
-}
-
-/// Like version 0.4, it swaps lists, takes none of their votes over, and knows no new call.
-fn restart_as_old(cluster: &Cluster, steward: &SimSteward) {
-    let (host, mut router) = (steward.machine.restart(), Router::new());
-    let node =
-        Node::new(host.clone(), steward.identity.clone(), steward.directory(), cluster.plan.limits);
-    gossip::start(&node, &mut router);
-    let router = Arc::new(router);
-    host.clone().spawn(Pool::Work, async move {
-        while let Ok(mut accepted) = host.accept().await {
-            if let (Ok(_), Some(peer)) = (accepted.purpose().await, accepted.peer) {
-                host.spawn(Pool::Work, router.clone().serve(host.clone(), accepted.stream, peer));
-            }
+        for stewards in [&[ann, bo, &di][..], &[ann, bo]] {
+            assert_eq!(change(&[bo, ann], stewards).await, Ok(()));
+            sleep(GRACE).await;
+            assert_eq!(standing(&cluster, new), Standing::Present);
         }
-    });
-}
-
-#[test]
-fn a_proposal_becomes_a_revocation_when_a_steward_returns_that_cannot_read_it() {
-    World::run(6, async |world| {
-        let cluster = founded(&world, 3).await;
-        let [ann, _, cy] = &cluster.stewards[..] else { unreachable!() };
-        let new = admit_barely(&cluster).await;
-        decide(&[ann], Order::Revoke(new.id())).await;
-        sleep(GRACE).await;
-        assert_eq!(standing(&cluster, new), Standing::Present);
-        restart_as_old(&cluster, cy);
-        sleep(2 * GRACE).await;
+        second(bo, ann).await;
         assert_eq!(standing(&cluster, new), Standing::Stranger);
     });
 }
 
+/// B323.
 #[test]
-#[should_panic(expected = "B323:")]
-fn known_bug_b323_it_does_although_its_proposer_is_down_then() {
+fn a_steward_that_returns_is_offered_a_revocation_as_one_although_its_proposer_is_down() {
     World::run(6, async |world| {
         let cluster = founded(&world, 3).await;
         let [ann, _, cy] = &cluster.stewards[..] else { unreachable!() };
         let new = admit_barely(&cluster).await;
         decide(&[ann], Order::Revoke(new.id())).await;
         ann.machine.kill();
-        restart_as_old(&cluster, cy);
+        cy.restart();
         sleep(2 * GRACE).await;
-        // Version 0.4's `second` offers the members of the other steward's list that its own lacks.
-        let lists = |it| cluster.servers[0].directory().list_of(&id(it)).unwrap();
-        let is_offered = [ann, cy].map(|it| lists(it).member(&new.id()).is_some()) == [true, false];
-        assert!(!is_offered, "B323: the revocation reads as an admission");
+        assert_eq!(standing(&cluster, new), Standing::Present);
+        assert_eq!(second(cy, ann).await, [Decision::Revoke(new.member)]);
+        assert_eq!(standing(&cluster, new), Standing::Stranger);
     });
 }
 
@@ -179,8 +139,7 @@ fn two_of_five_who_propose_a_revocation_do_not_count_on_each_others_votes() {
 }
 
 #[test]
-#[should_panic(expected = "B355:")]
-fn known_bug_b355_nor_do_two_that_revoke_at_the_same_moment() {
+fn nor_do_two_that_revoke_at_the_same_moment() {
     World::run(8, async |world| {
         let cluster = founded(&world, 5).await;
         let new = admit_barely(&cluster).await;
@@ -205,15 +164,14 @@ fn a_stewards_waiting_vote_and_a_copied_one_put_no_operator_in_two_houses() {
         decide(&[cy], Order::Admit(rival)).await;
         decide(&[ann, bo], Order::Admit(guard.member)).await;
         decide(&[bo], Order::Revoke(guard.id())).await;
-        decide(&[bo], Order::Admit(rival)).await;
         sleep(GRACE).await;
         assert_eq!(standings(), [Standing::Present, Standing::Stranger]);
-        for steward in [ann, cy] {
+        for steward in [ann, bo, cy] {
             let outcome = try_order(steward, Order::Admit(rival)).await;
-            assert_eq!(outcome, Err(DraftError::OtherHouse(House::Guard).into()));
+            assert_eq!(outcome, Err(OrderError::OtherHouse(House::Guard)));
         }
         decide(&[ann], Order::Revoke(guard.id())).await;
-        decide(&[ann], Order::Admit(rival)).await;
+        decide(&[ann, bo], Order::Admit(rival)).await;
         sleep(GRACE).await;
         assert_eq!(standings(), [Standing::Stranger, Standing::Present]);
     });
@@ -247,8 +205,10 @@ fn a_server_stays_in_when_a_vote_to_give_it_to_that_operator_is_outvoted() {
         let rival = Member { operator: courier.member.operator, ..guard.member };
         decide(&[cy], Order::Admit(rival)).await;
         decide(&[ann, bo], Order::Admit(courier.member)).await;
-        let list = ann.directory().list_of(&id(cy)).unwrap();
-        let operators = [guard, courier].map(|it| list.member(&it.id()).map(|it| it.operator));
+        let agenda = agenda(ann).await;
+        assert_eq!(agenda.votes, []);
+        let operators =
+            [guard, courier].map(|it| agenda.table.listing(&it.id()).map(|it| it.member.operator));
         assert_eq!(operators, [guard, courier].map(|it| Some(it.member.operator)));
     });
 }

@@ -1,7 +1,6 @@
 //! A change that its volunteer has withdrawn does not take effect.
 
-use shelf_net::roster::Ballots;
-use shelf_server::steward::{Application, Correction, Progress};
+use shelf_server::steward::{Application, Correction, Progress, Request};
 use shelf_sim::cluster::SimSteward;
 
 use super::{council::*, *};
@@ -10,8 +9,10 @@ use super::{council::*, *};
 async fn correct(server: &SimServer, to: &[&SimSteward], member: Member) -> Vec<Progress> {
     let Member { contact, bandwidth, .. } = member;
     let (operator, note) = Default::default();
-    let application =
-        Application { address: contact.address, capacity: None, bandwidth, operator, note };
+    let serial = server.machine.host().unix_time().as_millis() as u64;
+    let request = Request { serial, address: contact.address, capacity: None, bandwidth };
+    server.with(|it| it.read_request_with(move || Some(request)));
+    let application = Application { request, operator, note };
     let (peers, call) = (Peers::new(server.machine.host(), server.id()), Correction(application));
     let mut replies = Vec::new();
     for steward in to {
@@ -39,7 +40,7 @@ fn a_steward_takes_back_its_approval_of_a_change_that_is_withdrawn_or_replaced()
             let (mut mistake, wanted) = (faster(guard.member, 2), faster(guard.member, times));
             if moves {
                 mistake = guard.member;
-                mistake.contact.address.set_port(9);
+                mistake.contact.address = NOWHERE;
             }
             correct(guard, &all, mistake).await;
             decide(&[ann], Order::Approve(mistake)).await;
@@ -67,15 +68,15 @@ fn so_does_one_that_was_restored_after_its_approval() {
             let guard = &cluster.servers[3];
             let mut mistake = faster(guard.member, if moves { 1 } else { 2 });
             if moves {
-                mistake.contact.address.set_port(9);
+                mistake.contact.address = NOWHERE;
             }
             correct(guard, &[ann, bo, cy], mistake).await;
             decide(&[ann], Order::Approve(mistake)).await;
             ann.restore(&first_backup(&cluster));
             sleep(3 * GRACE).await;
             correct(guard, &[ann, bo, cy], guard.member).await;
-            assert_eq!(Ballots::of(&bo.directory()).to_second(&id(bo), &id(ann)), []);
-            assert_eq!(ann.steward().queue(), []);
+            assert_eq!(offered(bo, ann).await, []);
+            assert_eq!(ann.steward().queue().await, []);
         });
     }
 }
@@ -91,9 +92,8 @@ fn nobody_seconds_a_withdrawn_change_that_an_absent_steward_approved() {
         decide(&[ann], Order::Approve(mistake)).await;
         ann.machine.kill();
         correct(guard, &[bo, cy], guard.member).await;
-        for decision in Ballots::of(&bo.directory()).to_second(&id(bo), &id(ann)) {
-            assert!(try_order(bo, decision.into()).await.is_err());
-        }
+        let (_, vote) = offered(bo, ann).await.remove(0);
+        assert_eq!(try_order(bo, Order::Second(vote)).await, Err(OrderError::Withdrawn));
         assert_eq!(listed(&cluster, guard), guard.member);
         // The stewards have the last word.
         decide(&[bo], Order::Admit(mistake)).await;
@@ -125,7 +125,7 @@ fn a_change_is_not_taken_for_a_withdrawn_one_that_named_the_other_approved_addre
         let cluster = founded(&world, 3).await;
         let (guard, all) = (&cluster.servers[3], Vec::from_iter(&cluster.stewards));
         let mut moved = guard.member;
-        moved.contact.address.set_port(9);
+        moved.contact.address = NOWHERE;
         decide(&all, Order::Approve(moved)).await;
         correct(guard, &all, faster(guard.member, 2)).await;
         correct(guard, &all, faster(moved, 2)).await;
@@ -155,10 +155,8 @@ fn a_new_steward_seconds_no_change_that_was_withdrawn_while_its_approver_was_dow
         let cluster = founded(&world, 3).await;
         let (ann, guard) = (&cluster.stewards[0], &cluster.servers[3]);
         let di = &withdraw_behind_anns_back(&cluster).await;
-        let [decision] = Ballots::of(&di.directory()).to_second(&id(di), &id(ann))[..] else {
-            panic!("Ann has one vote that waits");
-        };
-        assert_eq!(try_order(di, decision.into()).await, Err(OrderError::Withdrawn));
+        let (_, vote) = offered(di, ann).await.remove(0);
+        assert_eq!(try_order(di, Order::Second(vote)).await, Err(OrderError::Withdrawn));
         sleep(SPREAD).await;
         assert_eq!(listed(&cluster, guard), guard.member);
         // The volunteer's own word counts, although Bo does not hear it.
@@ -169,24 +167,23 @@ fn a_new_steward_seconds_no_change_that_was_withdrawn_while_its_approver_was_dow
 }
 
 #[test]
-#[should_panic(expected = "B326:")]
-fn known_bug_b326_it_does_not_although_all_who_heard_the_withdrawal_are_down() {
+fn it_does_not_although_all_who_heard_the_withdrawal_are_down() {
     World::run(6, async |world| {
         let cluster = founded(&world, 3).await;
         let (ann, guard) = (&cluster.stewards[0], &cluster.servers[3]);
         let di = &withdraw_behind_anns_back(&cluster).await;
         cluster.stewards[1].machine.kill();
-        for decision in Ballots::of(&di.directory()).to_second(&id(di), &id(ann)) {
-            let _ = try_order(di, decision.into()).await;
-        }
+        let (_, vote) = offered(di, ann).await.remove(0);
+        assert_eq!(try_order(di, Order::Second(vote.clone())).await, Err(OrderError::Withdrawn));
+        guard.kill();
+        assert_eq!(try_order(di, Order::Second(vote)).await, Err(OrderError::Unconfirmed));
         sleep(SPREAD).await;
         assert_eq!(listed(&cluster, guard), guard.member, "B326: the change took effect");
     });
 }
 
 #[test]
-#[should_panic(expected = "B442:")]
-fn known_bug_b442_a_new_steward_seconds_a_change_that_was_asked_for_again() {
+fn a_new_steward_seconds_a_change_that_was_asked_for_again() {
     World::run(7, async |world| {
         let cluster = founded(&world, 3).await;
         let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };

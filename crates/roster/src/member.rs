@@ -1,6 +1,6 @@
 //! What the stewards say about one server or pass.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, net::SocketAddr, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,12 @@ pub enum House {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Operator(pub [u8; 4]);
 
+/// Stands for servers that could be lost together, such as those of one provider.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Zone(pub [u8; 4]);
+
 /// An admitted server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
     pub contact: Contact,
     pub house: House,
@@ -39,9 +43,13 @@ pub struct Member {
     pub salt: [u8; 8],
     /// The bytes a second that the stewards count on it to send, from 1 to [`BANDWIDTH_MAX`].
     pub bandwidth: u64,
+    /// `None` for a zone of its own.
+    pub zone: Option<Zone>,
+    /// An IPv6 address if the contact's is IPv4, or the other way round.
+    pub other_address: Option<SocketAddr>,
 }
 
-/// What one list, or the roster, says about a server.
+/// What the roster says about a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Present,
@@ -106,7 +114,8 @@ impl Member {
     /// A server of the usual size that is its operator's only one.
     pub fn new(contact: Contact, house: House, salt: [u8; 8]) -> Self {
         let operator = Operator::named(&contact.id.to_string());
-        Self { contact, house, points: POINTS_USUAL, operator, salt, bandwidth: BANDWIDTH_USUAL }
+        let (points, bandwidth) = (POINTS_USUAL, BANDWIDTH_USUAL);
+        Self { contact, house, points, operator, salt, bandwidth, zone: None, other_address: None }
     }
 
     pub fn id(&self) -> ServerId {
@@ -114,7 +123,7 @@ impl Member {
     }
 
     /// Whether the two servers would put one operator in two houses.
-    pub(super) fn is_rival_of(&self, other: &Self) -> bool {
+    pub fn is_rival_of(&self, other: &Self) -> bool {
         self.operator == other.operator && self.house != other.house && self.id() != other.id()
     }
 

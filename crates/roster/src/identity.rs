@@ -14,7 +14,7 @@ pub struct ServerId(pub PublicKey);
 pub type Identity = SigningKey;
 
 /// An address, and who must answer there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Contact {
     pub id: ServerId,
     pub address: SocketAddr,

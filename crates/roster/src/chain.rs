@@ -1,12 +1,10 @@
 //! The signed chain of changes to the set of stewards, from the founding on.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use shelf_format::signing::Signature;
 
-use super::{BadNetwork, Network, list::List};
 use crate::{
+    BadNetwork, Hash, Network,
     identity::{Contact, Identity, ServerId},
     wire,
 };
@@ -20,23 +18,30 @@ const LABEL: &str = "lanternshelf 2 amendment";
 /// A new set of stewards, signed by a majority of the set before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
-    pub(super) stewards: Vec<Contact>,
+    pub(crate) stewards: Vec<Contact>,
     /// The round of the vote that it won.
-    pub(super) round: u64,
+    pub(crate) round: u64,
     /// By the signers' slots, in rising order.
-    pub(super) signatures: Vec<(u8, Signature)>,
+    pub(crate) signatures: Vec<(u8, Signature)>,
+    /// The two tables that the next stewards start from. `None` in an amendment from before 0.6.
+    pub(crate) tables: Option<[Hash; 2]>,
 }
 
 /// How a network's stewards came to be who they are. Empty until the first amendment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Chain {
-    pub(super) founders: Vec<Contact>,
-    pub(super) amendments: Vec<Amendment>,
-    /// The roster that this node had when it learned of a new steward. It is that steward's vote
-    /// until the steward's own list arrives, so a change of stewards drops no server.
-    pub(super) inherited: Option<Arc<List>>,
+    pub(crate) founders: Vec<Contact>,
+    pub(crate) amendments: Vec<Amendment>,
     /// Everyone who has been a steward, in order of joining. An index here is a *slot*.
     slots: Vec<ServerId>,
+}
+
+impl Amendment {
+    /// Reads one from a file of format version 1 or 2.
+    pub fn from_old_file(bytes: &[u8]) -> Result<Self, wire::Malformed> {
+        let (stewards, round, signatures) = wire::decode(bytes)?;
+        Ok(Self { stewards, round, signatures, tables: None })
+    }
 }
 
 impl Network {
@@ -80,8 +85,58 @@ impl Network {
         self.chain.slots.iter().filter(|id| self.steward(id).is_none())
     }
 
+    /// The stewards after this many amendments.
+    pub(crate) fn council(&self, amendments: usize) -> Option<&[Contact]> {
+        self.councils().nth(amendments)
+    }
+
+    /// The stewards after the last amendment from before 0.6.
+    pub(crate) fn last_old_council(&self) -> &[Contact] {
+        let old = self.chain.amendments.iter().rfind(|it| it.tables.is_none());
+        old.map_or(self.founders(), |it| &it.stewards)
+    }
+
+    /// The tables that the present stewards started from.
+    pub(crate) fn handover(&self) -> Option<[Hash; 2]> {
+        self.chain.amendments.last()?.tables
+    }
+
+    /// Whoever has or had this slot.
+    pub(crate) fn key_in(&self, slot: usize) -> Option<ServerId> {
+        self.chain.slots.get(slot).copied().or(self.steward_in(slot).map(|it| it.id))
+    }
+
+    pub(crate) fn is_former(&self, slot: usize) -> bool {
+        self.key_in(slot).is_some() && self.steward_in(slot).is_none()
+    }
+
+    /// Whether these are the signatures of a majority of one council, in the order of their slots.
+    pub(crate) fn is_majority(
+        &self,
+        council: usize,
+        signatures: &[(u8, Signature)],
+        is_signed: impl Fn(&ServerId, &Signature) -> bool,
+    ) -> bool {
+        let Some(council) = self.council(council) else { return false };
+        let is_genuine = |(slot, signature): &(u8, Signature)| {
+            let signer = self.key_in(usize::from(*slot));
+            signer
+                .is_some_and(|id| council.iter().any(|it| it.id == id) && is_signed(&id, signature))
+        };
+        2 * signatures.len() > council.len()
+            && signatures.is_sorted_by(|a, b| a.0 < b.0)
+            && signatures.iter().all(is_genuine)
+    }
+
+    /// Whether a majority of the stewards after `after` amendments signed this as the next.
+    pub(crate) fn has_passed(&self, after: usize, amendment: &Amendment) -> bool {
+        let Amendment { stewards, round, signatures, tables } = amendment;
+        let message = self.amendment_message(after, stewards, *round, *tables);
+        self.is_majority(after, signatures, |id, signature| id.signed(LABEL, &message, signature))
+    }
+
     /// How many stewards there have ever been.
-    pub(super) fn slots(&self) -> usize {
+    pub(crate) fn slots(&self) -> usize {
         self.chain.slots.len().max(self.stewards.len())
     }
 
@@ -99,16 +154,11 @@ impl Network {
     }
 
     /// Adds the next amendment, if a majority of the present stewards signed it.
-    pub(super) fn amend(&mut self, amendment: Amendment) -> Result<(), BadNetwork> {
-        let Amendment { stewards, round, signatures } = &amendment;
+    pub fn amend(&mut self, amendment: Amendment) -> Result<(), BadNetwork> {
+        let stewards = &amendment.stewards;
         self.check_successors(stewards)?;
-        let is_genuine = |(slot, signature): &(u8, Signature)| {
-            self.is_amendment_signed(usize::from(*slot), stewards, *round, signature)
-        };
-        if signatures.len() < self.majority()
-            || !signatures.is_sorted_by(|a, b| a.0 < b.0)
-            || !signatures.iter().all(is_genuine)
-        {
+        let goes_back = amendment.tables.is_none() && self.handover().is_some();
+        if goes_back || !self.has_passed(self.amendments(), &amendment) {
             return Err(BadNetwork::Damaged("chain of stewards"));
         }
         if self.amendments() == 0 {
@@ -125,7 +175,7 @@ impl Network {
     }
 
     /// Whether this chain holds all of `other`'s, unchanged.
-    pub(super) fn extends(&self, other: &Self) -> bool {
+    pub(crate) fn extends(&self, other: &Self) -> bool {
         let ids = |network: &Self| network.founders().iter().map(|it| it.id).collect::<Vec<_>>();
         let mut pairs = self.chain.amendments.iter().zip(&other.chain.amendments);
         other.amendments() == 0
@@ -134,29 +184,40 @@ impl Network {
                 && pairs.all(|(ours, theirs)| ours.stewards == theirs.stewards))
     }
 
-    pub(super) fn sign_amendment(
+    pub(crate) fn sign_amendment(
         &self,
         identity: &Identity,
         stewards: &[Contact],
         round: u64,
+        tables: [Hash; 2],
     ) -> Signature {
-        identity.sign(LABEL, &self.amendment_message(stewards, round))
+        identity
+            .sign(LABEL, &self.amendment_message(self.amendments(), stewards, round, Some(tables)))
     }
 
-    pub(super) fn is_amendment_signed(
+    pub(crate) fn is_amendment_signed(
         &self,
         slot: usize,
         stewards: &[Contact],
         round: u64,
+        tables: [Hash; 2],
         signature: &Signature,
     ) -> bool {
-        let message = self.amendment_message(stewards, round);
+        let message = self.amendment_message(self.amendments(), stewards, round, Some(tables));
         self.steward_in(slot).is_some_and(|signer| signer.id.signed(LABEL, &message, signature))
     }
 
     /// Leaves out the founders' addresses, which people may have edited in their own files.
-    fn amendment_message(&self, stewards: &[Contact], round: u64) -> Vec<u8> {
-        let last = self.chain.amendments.last().map(|amendment| &amendment.stewards);
-        wire::encode(&(self.id, self.amendments() as u64, last, stewards, round))
+    fn amendment_message(
+        &self,
+        after: usize,
+        stewards: &[Contact],
+        round: u64,
+        tables: Option<[Hash; 2]>,
+    ) -> Vec<u8> {
+        let last = self.council(after).filter(|_| after > 0);
+        let mut message = wire::encode(&(self.id, after as u64, last, stewards, round));
+        message.extend(tables.iter().flatten().flatten());
+        message
     }
 }

@@ -3,27 +3,32 @@
 //! It is Paxos, with the stewards' lists as the messages. A steward backs one change in each round,
 //! and signs it once a majority back it in that round. Having signed, it backs no other change
 //! until another is signed in a later round, which shows that its own did not win.
+//!
+//! A signature also names the signer's tables, which hold all that it has ever signed. A majority
+//! must name the same, so the next stewards start from every row that is in force.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shelf_format::signing::Signature;
 
-use super::{Amendment, Network, SignedList};
-use crate::identity::{Contact, Identity, ServerId};
+use crate::{
+    Amendment, Hash, Known, Network,
+    identity::{Contact, Identity, ServerId},
+};
 
 /// One steward's part in choosing the next amendment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vote {
+pub struct Backing {
     /// How many amendments come before the one that this is about.
     after: u64,
     round: u64,
-    pub(super) stewards: Vec<Contact>,
-    /// The last round in which the steward signed for `stewards`, and the signature.
-    signed: Option<(u64, Signature)>,
+    pub(crate) stewards: Vec<Contact>,
+    /// The last round in which the steward signed for `stewards`, with its tables and signature.
+    signed: Option<(u64, [Hash; 2], Signature)>,
 }
 
-impl Vote {
+impl Backing {
     pub fn is_signed_in_its_round(&self) -> bool {
         self.signed.is_some_and(|it| it.0 == self.round)
     }
@@ -41,17 +46,17 @@ pub struct Bound;
 pub struct Poll<'a> {
     network: &'a Network,
     /// With each voter's slot, in rising order.
-    votes: Vec<(usize, &'a Vote)>,
+    votes: Vec<(usize, &'a Backing)>,
 }
 
 impl<'a> Poll<'a> {
-    /// `lists` are a [`super::Directory`]'s.
-    pub fn new(network: &'a Network, lists: &'a [SignedList]) -> Self {
-        let is_open = |(slot, vote): &(usize, &Vote)| {
+    pub fn new(known: &'a Known) -> Self {
+        let network = &**known.network();
+        let is_open = |(slot, vote): &(usize, &Backing)| {
             vote.after == network.amendments() as u64 && network.steward_in(*slot).is_some()
         };
         let votes =
-            lists.iter().filter_map(|it| Some((it.steward(), it.list.notes.vote.as_ref()?)));
+            known.lists().filter_map(|it| Some((it.steward.into(), it.list.backing.as_ref()?)));
         Self { network, votes: votes.filter(is_open).collect() }
     }
 
@@ -62,7 +67,7 @@ impl<'a> Poll<'a> {
     }
 
     /// The vote with which `voter` backs `stewards`. Backing the present ones withdraws a vote.
-    pub fn back(&self, voter: &ServerId, stewards: Vec<Contact>) -> Result<Vote, Bound> {
+    pub fn back(&self, voter: &ServerId, stewards: Vec<Contact>) -> Result<Backing, Bound> {
         let after = self.network.amendments() as u64;
         let round = match self.vote_of(voter) {
             None => 0,
@@ -72,21 +77,28 @@ impl<'a> Poll<'a> {
                 _ => old.round + 1,
             },
         };
-        Ok(Vote { after, round, stewards, signed: None })
+        Ok(Backing { after, round, stewards, signed: None })
     }
 
     /// The next step for a steward that backs a change: to sign, or to join others in a later round.
     ///
     /// It joins no round past `now`, the time since 1970, so one steward cannot use the rounds up.
-    pub fn advance(&self, identity: &Identity, now: Duration) -> Option<Vote> {
+    pub fn advance(
+        &self,
+        identity: &Identity,
+        tables: [Hash; 2],
+        now: Duration,
+    ) -> Option<Backing> {
         let own = self.vote_of(&ServerId::of(identity))?;
         let mut own = (own.stewards != self.network.stewards).then(|| own.clone())?;
         let backers = self.votes.iter().filter(|(_, vote)| vote.stewards == own.stewards);
         let rounds: Vec<_> = backers.map(|(_, vote)| vote.round).collect();
         let level = rounds.iter().filter(|round| **round == own.round).count();
-        if level >= self.network.majority() && own.signed.is_none_or(|it| it.0 < own.round) {
-            let signature = self.network.sign_amendment(identity, &own.stewards, own.round);
-            own.signed = Some((own.round, signature));
+        if level >= self.network.majority()
+            && own.signed.is_none_or(|it| (it.0, it.1) != (own.round, tables))
+        {
+            let signature = self.network.sign_amendment(identity, &own.stewards, own.round, tables);
+            own.signed = Some((own.round, tables, signature));
         } else {
             let later = own.round + 1..=now.as_secs();
             own.round = rounds.into_iter().filter(|round| later.contains(round)).min()?;
@@ -94,43 +106,56 @@ impl<'a> Poll<'a> {
         Some(own)
     }
 
-    /// The amendment that a majority have signed in one round, if any.
-    pub(super) fn outcome(&self) -> Option<Amendment> {
-        self.votes.iter().find_map(|(_, vote)| {
+    /// Whether this steward has signed an amendment, and so may sign no more snapshots.
+    pub fn has_signed(&self, steward: &ServerId) -> bool {
+        self.vote_of(steward).is_some_and(|it| it.signed.is_some())
+    }
+
+    /// The amendment that a majority have signed in one round, for a steward who will serve under
+    /// it and holds these `tables`. Nobody else makes one, so the next stewards have their start.
+    pub fn outcome(&self, me: &ServerId, tables: [Hash; 2]) -> Option<Amendment> {
+        let mut with_me =
+            self.votes.iter().filter(|it| it.1.stewards.iter().any(|it| it.id == *me));
+        with_me.find_map(|(_, vote)| {
             let (round, stewards) = (vote.signed?.0, vote.stewards.clone());
-            let signatures = self.signatures(&stewards).filter(|it| it.1 == round);
+            let signatures =
+                self.signatures(&stewards).filter(|it| (it.1, it.2) == (round, tables));
             let signatures: Vec<_> =
-                signatures.map(|(slot, _, signature)| (slot, signature)).collect();
+                signatures.map(|(slot, _, _, signature)| (slot, signature)).collect();
             let won = signatures.len() >= self.network.majority();
-            won.then_some(Amendment { stewards, round, signatures })
+            won.then_some(Amendment { stewards, round, signatures, tables: Some(tables) })
         })
     }
 
     /// The last round in which the voter has signed, or may have before it lost its disk.
-    fn bound_in(&self, vote: &Vote) -> Option<u64> {
-        let is_backer = |it: &Vote| it.stewards == vote.stewards && it.round >= vote.round;
+    fn bound_in(&self, vote: &Backing) -> Option<u64> {
+        let is_backer = |it: &Backing| it.stewards == vote.stewards && it.round >= vote.round;
         let backers = self.votes.iter().filter(|it| is_backer(it.1)).count();
         let is_agreed =
             vote.stewards != self.network.stewards && backers >= self.network.majority();
         is_agreed.then_some(vote.round).or(vote.signed.map(|it| it.0))
     }
 
-    fn vote_of(&self, voter: &ServerId) -> Option<&Vote> {
+    fn vote_of(&self, voter: &ServerId) -> Option<&Backing> {
         let slot = self.network.steward(voter)?;
         self.votes.iter().find(|vote| vote.0 == slot).map(|vote| vote.1)
     }
 
     fn is_signed_after(&self, round: u64, stewards: &[Contact]) -> bool {
-        self.signatures(stewards).any(|(_, signed_in, _)| signed_in > round)
+        self.signatures(stewards).any(|(_, signed_in, ..)| signed_in > round)
     }
 
-    /// The genuine signatures for `stewards`, each with its signer's slot and its round.
-    fn signatures(&self, stewards: &[Contact]) -> impl Iterator<Item = (u8, u64, Signature)> {
+    /// The genuine signatures for `stewards`, each with its signer's slot, round and tables.
+    fn signatures(
+        &self,
+        stewards: &[Contact],
+    ) -> impl Iterator<Item = (u8, u64, [Hash; 2], Signature)> {
         let backers = self.votes.iter().filter(move |(_, vote)| vote.stewards == stewards);
         backers.filter_map(move |(slot, vote)| {
-            let (round, signature) = vote.signed?;
-            let is_genuine = self.network.is_amendment_signed(*slot, stewards, round, &signature);
-            is_genuine.then_some((*slot as u8, round, signature))
+            let (round, tables, signature) = vote.signed?;
+            let is_genuine =
+                self.network.is_amendment_signed(*slot, stewards, round, tables, &signature);
+            is_genuine.then_some((*slot as u8, round, tables, signature))
         })
     }
 }

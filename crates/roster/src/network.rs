@@ -4,8 +4,9 @@ use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use data_encoding::HEXLOWER_PERMISSIVE;
 
-use super::{Chain, address::is_public, file::FILE_VERSION};
 use crate::{
+    Chain, Member,
+    address::is_public,
     identity::{Contact, ServerId},
     wire,
 };
@@ -13,7 +14,9 @@ use crate::{
 /// The most stewards at one time.
 pub const STEWARDS_MAX: usize = 15;
 const GRACE_MAX: Duration = Duration::from_secs(7 * 86_400);
-pub(super) const CAPACITY_USUAL: u64 = 256 << 30;
+/// The newest format of `network.toml`.
+pub const FILE_VERSION: u32 = 3;
+pub const CAPACITY_USUAL: u64 = 256 << 30;
 
 /// A network's fixed settings, and its stewards.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +53,8 @@ pub enum BadNetwork {
     Address(SocketAddr),
     #[error("its {0} is damaged; get a fresh copy of the file")]
     Damaged(&'static str),
+    #[error("its roster snapshot cannot be used, since {0}; get a fresh copy of the file")]
+    Snapshot(#[from] crate::BadUpdate),
 }
 
 impl Network {
@@ -69,10 +74,9 @@ impl Network {
 
     /// For people to compare. It covers all that no signature does, and outlasts amendments.
     pub fn fingerprint(&self) -> String {
-        let Self { id, grace, private, usual_capacity, chain, stewards: _ } = self;
+        let Self { id, grace, private, usual_capacity, chain: _, stewards: _ } = self;
         let founders = self.founders();
-        let mut facts = wire::encode(&(id, founders, grace.as_secs(), private, usual_capacity));
-        facts.extend(chain.inherited.iter().flat_map(wire::encode));
+        let facts = wire::encode(&(id, founders, grace.as_secs(), private, usual_capacity));
         let hash = blake3::derive_key("lanternshelf 1 network fingerprint", &facts);
         hash[..16]
             .chunks(2)
@@ -88,12 +92,18 @@ impl Network {
 
     /// Whether this steward joined after the founding.
     pub fn is_newcomer(&self, id: &ServerId) -> bool {
-        self.steward(id).is_some_and(|slot| slot >= self.founders().len())
+        self.founders().iter().all(|it| it.id != *id)
     }
 
-    /// The private-address rule. A [`super::Roster`] names no server that breaks it.
+    /// The private-address rule. A roster names no server that breaks it.
     pub fn may_dial(&self, address: SocketAddr) -> bool {
         self.private || is_public(address.ip())
+    }
+
+    /// Whether each of the server's addresses may be dialled.
+    pub fn may_dial_all(&self, member: &Member) -> bool {
+        self.may_dial(member.contact.address)
+            && member.other_address.is_none_or(|it| self.may_dial(it))
     }
 
     /// Whether the settings and the stewards are usable.
@@ -104,7 +114,7 @@ impl Network {
         self.check_stewards(&self.stewards)
     }
 
-    pub(super) fn check_stewards(&self, stewards: &[Contact]) -> Result<(), BadNetwork> {
+    pub(crate) fn check_stewards(&self, stewards: &[Contact]) -> Result<(), BadNetwork> {
         let ids: BTreeSet<_> = stewards.iter().map(|steward| steward.id).collect();
         if ids.len() != stewards.len() || !(1..=STEWARDS_MAX).contains(&ids.len()) {
             return Err(BadNetwork::Stewards);

@@ -1,0 +1,191 @@
+//! The roster at one moment: the table in force, without the servers that most stewards miss.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use shelf_format::pass::PassKey;
+
+use super::{Fact, House, Known, Member, PassState, Standing, Subject, Table, Tag, TokenKeys};
+use crate::{
+    identity::{Contact, ServerId},
+    ring::{Admitted, Ring},
+    wire,
+};
+
+/// How many servers of the next house one server relays to.
+pub const NEIGHBOURS: usize = 16;
+/// A relay also accepts this many runners-up, since its client may have an older roster.
+const NEIGHBOURS_SLACK: usize = 16;
+/// The last period, this one, the next, and one more for a clock that is ahead.
+const PERIODS_IN_USE: usize = 4;
+
+/// What a majority of the stewards say at one moment.
+///
+/// "Present" servers are the ones in use. "Admitted" also counts those that are silent for now.
+#[derive(PartialEq)]
+pub struct Roster {
+    /// By house, sorted by id.
+    present: [Vec<Member>; 3],
+    passes: BTreeMap<PassKey, PassState>,
+    issuers: Vec<(Contact, Bytes)>,
+    token_keys: Vec<Arc<TokenKeys>>,
+    absent: Vec<ServerId>,
+    table: Arc<Table>,
+    ring: Ring,
+}
+
+impl Roster {
+    /// The ring of a house that is as in `last` is not laid out again.
+    pub(super) fn of(known: &Known, last: Option<&Self>) -> Self {
+        let (network, table, lists) = (known.network(), known.table().clone(), known.views());
+        let is_missed = |id: &ServerId| {
+            lists.iter().filter(|it| it.silent.contains(&Tag::of(id))).count() >= network.majority()
+        };
+        let (mut admitted, mut present) = ([const { Vec::new() }; 3], [const { Vec::new() }; 3]);
+        let (mut passes, mut token_keys) = (BTreeMap::new(), Vec::new());
+        for row in table.rows() {
+            match &row.fact {
+                Fact::Server(it) if network.may_dial_all(&it.member) => {
+                    admitted[it.member.house.index()].push(it.member);
+                    present[it.member.house.index()]
+                        .extend((!is_missed(&it.member.id())).then_some(it.member));
+                }
+                Fact::Pass(key) => _ = passes.insert(*key, PassState::Current),
+                Fact::Retired(key) => _ = passes.insert(*key, PassState::Retired),
+                Fact::Keys(keys) => token_keys.push(keys.clone()),
+                _ => {}
+            }
+        }
+        let houses = House::ALL.map(|house| {
+            let members = std::mem::take(&mut admitted[house.index()]);
+            match last.map(|last| last.ring.admitted(house)) {
+                Some(last) if last.members() == members => last.clone(),
+                _ => Arc::new(Admitted::new(network.id, members)),
+            }
+        });
+        let ring = Ring::new(houses, |member| !is_missed(&member.id()));
+        let issuers =
+            network.stewards.iter().map(|it| (*it, issuer(&it.id, &token_keys))).collect();
+        let absent = network.stewards.iter().map(|it| it.id).filter(is_missed).collect();
+        Self { present, passes, issuers, token_keys, absent, table, ring }
+    }
+
+    /// A present server.
+    pub fn member(&self, id: &ServerId) -> Option<&Member> {
+        self.present.iter().find_map(|house| find(house, id))
+    }
+
+    /// A house's present servers, sorted by id.
+    pub fn house(&self, house: House) -> &[Member] {
+        &self.present[house.index()]
+    }
+
+    /// All present servers.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.present.iter().flatten()
+    }
+
+    /// How many servers are present.
+    pub fn len(&self) -> usize {
+        self.present.iter().map(Vec::len).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// A server that is present or silent.
+    pub fn admitted(&self, id: &ServerId) -> Option<&Member> {
+        House::ALL.into_iter().find_map(|house| find(self.admitted_in(house), id))
+    }
+
+    /// A house's present and silent servers, sorted by id. A client draws its guards from these,
+    /// so neither an outage nor an old snapshot changes its list.
+    pub fn admitted_in(&self, house: House) -> &[Member] {
+        self.ring.admitted(house).members()
+    }
+
+    pub fn standing(&self, id: &ServerId) -> Standing {
+        match (self.member(id), self.admitted(id)) {
+            (Some(_), _) => Standing::Present,
+            (None, Some(_)) => Standing::Silent,
+            (None, None) => Standing::Stranger,
+        }
+    }
+
+    pub fn pass(&self, key: &PassKey) -> PassState {
+        self.passes.get(key).copied().unwrap_or(PassState::Unknown)
+    }
+
+    /// Every current and retired pass.
+    pub fn passes(&self) -> impl Iterator<Item = (&PassKey, &PassState)> {
+        self.passes.iter()
+    }
+
+    /// The address of the feed that clients follow unless told not to.
+    pub fn front_page(&self) -> Option<&[u8]> {
+        match &self.table.get(&Subject::FrontPage)?.fact {
+            Fact::FrontPage(address) => address.as_deref(),
+            _ => None,
+        }
+    }
+
+    /// Every present steward, with its encoded token keys of the latest periods; empty if none.
+    pub fn issuers(&self) -> &[(Contact, Bytes)] {
+        &self.issuers
+    }
+
+    /// The keys of every period and steward that there has been.
+    pub fn token_keys(&self) -> &[Arc<TokenKeys>] {
+        &self.token_keys
+    }
+
+    /// Whether a majority of the stewards say that `steward` has lately been down. Every reporter
+    /// then leaves its signature out, so that it cannot sign for one alone and mark their tokens.
+    pub fn is_absent(&self, steward: &ServerId) -> bool {
+        self.absent.contains(steward)
+    }
+
+    pub fn ring(&self) -> &Ring {
+        &self.ring
+    }
+
+    /// The present servers of the next house that `id` relays to, best first.
+    pub fn neighbours(&self, id: &ServerId) -> Vec<Member> {
+        let Some(from) = self.admitted(id) else { return Vec::new() };
+        let next = from.house.next().map_or(&[][..], |house| self.house(house));
+        let mut ranked: Vec<_> = next.iter().map(|to| (distance(from, to), to)).collect();
+        ranked.sort_unstable_by_key(|(distance, _)| *distance);
+        ranked.into_iter().take(NEIGHBOURS).map(|(_, to)| *to).collect()
+    }
+
+    /// Whether `to` is among `from`'s neighbours in this roster or one much like it.
+    pub fn may_relay(&self, from: &ServerId, to: &ServerId) -> bool {
+        let (Some(from), Some(to)) = (self.admitted(from), self.admitted(to)) else { return false };
+        let limit = distance(from, to);
+        let closer = self.house(to.house).iter().filter(|other| distance(from, other) < limit);
+        from.house.next() == Some(to.house) && closer.count() < NEIGHBOURS + NEIGHBOURS_SLACK
+    }
+}
+
+/// One steward's rows among `all`, as an encoded [`crate::token::IssuerKeys`].
+fn issuer(steward: &ServerId, all: &[Arc<TokenKeys>]) -> Bytes {
+    let own = Vec::from_iter(all.iter().filter(|it| it.steward == *steward));
+    let latest = own[own.len().saturating_sub(PERIODS_IN_USE)..].iter();
+    let periods = Vec::from_iter(latest.map(|it| (it.period, &it.tokens, it.permits)));
+    own.last().map_or_else(Bytes::new, |it| wire::encode(&(it.draw_key, periods)).into())
+}
+
+fn find<'a>(sorted: &'a [Member], id: &ServerId) -> Option<&'a Member> {
+    sorted.binary_search_by(|member| member.contact.id.cmp(id)).ok().map(|index| &sorted[index])
+}
+
+/// The rendezvous hash. It covers the salts, so a server cannot pick a key that suits its friend's.
+fn distance(from: &Member, to: &Member) -> [u8; 32] {
+    let (from_id, to_id) = (from.id(), to.id());
+    let mut input = [0; 48];
+    input[..8].copy_from_slice(&from.salt);
+    input[8..16].copy_from_slice(&to.salt);
+    input[16..].copy_from_slice(to_id.as_bytes());
+    blake3::keyed_hash(from_id.as_bytes(), &input).into()
+}

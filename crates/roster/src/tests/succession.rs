@@ -1,0 +1,185 @@
+//! Changes to the set of stewards.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+fn id(seed: u8) -> ServerId {
+    ServerId::of(&key(seed))
+}
+
+fn tables(view: &Known) -> [Hash; 2] {
+    [view.table().hash(), Table::default().hash()]
+}
+
+/// Makes the amendment that `seed` can, if any.
+fn conclude(view: &mut Known, seed: u8) {
+    let amendment = Poll::new(view).outcome(&id(seed), tables(view));
+    view.extend_chain(view.network().amendments(), Vec::from_iter(amendment)).unwrap();
+}
+
+/// Has a steward take the step that `choose` picks from its view, and says whether there was one.
+fn vote(view: &mut Known, seed: u8, choose: impl Fn(&Poll) -> Option<Backing>) -> bool {
+    let Some(backing) = choose(&Poll::new(view)) else { return false };
+    let own = view.lists().find(|it| view.network().steward(&id(seed)) == Some(it.steward.into()));
+    let list = List {
+        version: own.map_or(0, |it| it.list.version),
+        backing: Some(backing),
+        ..List::default()
+    };
+    list.sign(view.network(), &key(seed), NOW).is_some_and(|it| view.take_list(it).unwrap())
+}
+
+fn back(view: &mut Known, seed: u8, stewards: &[u8]) -> bool {
+    vote(view, seed, |poll| poll.back(&id(seed), council(stewards)).ok())
+}
+
+fn advance(view: &mut Known, seed: u8) -> bool {
+    let tables = tables(view);
+    vote(view, seed, |poll| poll.advance(&key(seed), tables, NOW))
+}
+
+fn change(view: &mut Known, voters: &[u8], stewards: &[u8]) {
+    voters.iter().for_each(|seed| assert!(back(view, *seed, stewards)));
+    while voters.iter().any(|seed| advance(view, *seed)) {}
+    conclude(view, stewards[0]);
+}
+
+#[test]
+fn a_reader_from_the_founding_follows_wholly_new_stewards_and_never_loses_a_server() {
+    let (mut known, mut reader) = (founded(), founded());
+    for (voters, stewards) in [([0, 1], [0, 1, 3]), ([0, 3], [0, 4, 3]), ([3, 4], [5, 4, 3])] {
+        change(&mut known, &voters, &stewards);
+        assert_eq!(known.network().stewards, council(&stewards));
+        assert!(known.table().includes(reader.table()));
+        decide(&mut known, &stewards, Fact::server(member(stewards[1] + stewards[0])));
+    }
+    reader.apply(known.chain_since(0).unwrap()).unwrap();
+    assert_eq!(reader.table(), founded().table());
+    tell(&known, &mut reader);
+    assert_eq!(reader.table(), known.table());
+    assert_eq!(reader.network().fingerprint(), network().fingerprint());
+}
+
+#[test]
+fn a_minority_cannot_amend_however_it_signs() {
+    let mut known = founded();
+    change(&mut known, &[0], &[0, 7, 8]);
+    assert_eq!(known.network().amendments(), 0);
+    let (network, stewards, tables) = (network(), council(&[0, 7, 8]), tables(&known));
+    let by = |seed| network.sign_amendment(&key(seed), &stewards, 0, tables);
+    let other_round = network.sign_amendment(&key(1), &stewards, 1, tables);
+    let other_tables = network.sign_amendment(&key(1), &stewards, 0, [[0; 32]; 2]);
+    for (second, outcome) in [
+        (None, Err(BadUpdate::Forged)),
+        (Some((0, by(0))), Err(BadUpdate::Forged)),
+        (Some((1, by(0))), Err(BadUpdate::Forged)),
+        (Some((3, by(7))), Err(BadUpdate::Forged)),
+        (Some((1, other_round)), Err(BadUpdate::Forged)),
+        (Some((1, other_tables)), Err(BadUpdate::Forged)),
+        (Some((1, by(1))), Ok(true)),
+    ] {
+        let signatures = [(0, by(0))].into_iter().chain(second).collect();
+        let amendment =
+            Amendment { stewards: stewards.clone(), round: 0, signatures, tables: Some(tables) };
+        assert_eq!(known.extend_chain(0, vec![amendment]), outcome);
+    }
+}
+
+#[test]
+fn stolen_former_keys_do_not_take_over_a_node_that_saw_the_change() {
+    let (mut known, mut thief) = (founded(), founded());
+    change(&mut known, &[0, 1], &[2, 3, 4]);
+    let before = known.lasting();
+    decide(&mut thief, &[0, 1], Fact::server(member(50)));
+    let stolen = thief.snapshot().unwrap().since(0);
+    assert_eq!(known.apply(stolen.clone().into()), Err(BadUpdate::Former));
+    let mut book = Book::new(Shelf::Roster, known.network().clone(), []);
+    book.take(Entry::Snapshot(stolen)).unwrap();
+    assert_eq!(book.table().rows().len(), 0);
+    change(&mut thief, &[0, 1], &[0, 1, 7]);
+    change(&mut thief, &[0, 1], &[0, 1, 8]);
+    assert_eq!(thief.network().amendments(), 2);
+    tell(&thief, &mut known);
+    assert_eq!(known.lasting(), before);
+    assert_eq!(before.clone().merged_with(thief).lasting(), before);
+    let returning = before.network().check_successors(&council(&[0, 3, 4]));
+    assert!(matches!(returning, Err(BadNetwork::FormerSteward)));
+}
+
+/// Stewards back rival changes, change their minds and hear of each other late. Then one dies, and
+/// the other two must still be able to agree.
+#[test]
+fn rival_changes_never_both_win_and_never_block_each_other() {
+    let (start, rivals) = (founded(), [[0, 1, 3], [0, 1, 4]]);
+    let mut settled_early = 0;
+    for seed in 0..300 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut views = [(); 3].map(|()| start.clone());
+        // Hears every list, and so sees a majority's signatures that no steward has put together.
+        let mut signed = Vec::<SignedList>::new();
+        let is_open = |view: &Known| view.network().amendments() == 0;
+        for _ in 0..rng.random_range(0..60) {
+            let (steward, choice) = (rng.random_range(0..3u8), rng.random_range(0..6usize));
+            let other = views[choice % 3].clone();
+            let view = &mut views[usize::from(steward)];
+            match choice {
+                0 if is_open(view) => _ = back(view, steward, &rivals[rng.random_range(0..2)]),
+                1 | 2 if is_open(view) => _ = advance(view, steward),
+                _ => tell(&other, view),
+            }
+            let own = view.lists().find(|it| it.steward == steward).cloned();
+            signed.extend(own.filter(|list| !signed.contains(list)));
+            conclude(view, steward);
+        }
+        settled_early += usize::from(!views.iter().all(is_open));
+        for attempt in 0..4 {
+            for steward in [0, 1].repeat(4) {
+                let other = views[usize::from(1 - steward)].clone();
+                let view = &mut views[usize::from(steward)];
+                tell(&other, view);
+                conclude(view, steward);
+                if is_open(view) && !advance(view, steward) {
+                    back(view, steward, &rivals[attempt % 2]);
+                }
+            }
+        }
+        assert!(!views[..2].iter().any(is_open), "seed {seed} is stuck");
+        let closed = views.iter().filter(|it| !is_open(it));
+        let mut winners = Vec::from_iter(closed.map(|it| it.network().stewards.clone()));
+        for (a, b) in signed.iter().flat_map(|a| signed.iter().map(move |b| (a, b))) {
+            if a.steward < b.steward {
+                let mut view = start.clone();
+                [a, b].into_iter().for_each(|it| assert_eq!(view.take_list(it.clone()), Ok(true)));
+                winners
+                    .extend(Poll::new(&view).outcome(&id(0), tables(&view)).map(|it| it.stewards));
+            }
+        }
+        assert!(winners.iter().all(|it| *it == winners[0]), "seed {seed} split");
+    }
+    assert!((30..270).contains(&settled_early), "{settled_early} of 300 settled in the disorder");
+}
+
+/// Two majorities of three share one steward. If that one cheats, nothing keeps them apart.
+#[test]
+#[should_panic(expected = "K45:")]
+fn known_bug_k45_a_steward_who_signs_both_sides_does_not_split_the_chain() {
+    let (mut one, mut other) = (founded(), founded());
+    change(&mut one, &[0, 1], &[0, 1, 3]);
+    change(&mut other, &[0, 2], &[0, 2, 4]);
+    tell(&one, &mut other);
+    tell(&other, &mut one);
+    assert_eq!(one.network().stewards, other.network().stewards, "K45: the chain has split");
+}
+
+/// All that it sees is what it would see had these two never been replaced.
+#[test]
+#[should_panic(expected = "K45:")]
+fn known_bug_k45_former_keys_do_not_mislead_a_node_that_is_out_of_date() {
+    let [mut honest, mut stolen, mut late] = [(); 3].map(|()| founded());
+    change(&mut honest, &[0, 1], &[2, 3, 4]);
+    change(&mut stolen, &[0, 1], &[0, 1, 5]);
+    tell(&stolen, &mut late);
+    tell(&honest, &mut late);
+    assert_eq!(late.network().stewards, council(&[2, 3, 4]), "K45: it follows the thief");
+}

@@ -1,0 +1,133 @@
+//! Reporters' allowances and stops, which are the rows of the second table.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shelf_format::PassKey;
+use shelf_net::{
+    roster::{Fact, Grant, PASSES_MAX, Reason, Row, Shelf, Subject},
+    rpc::Call,
+    token::TOKEN_BYTES,
+};
+
+use super::{Desk, OrderError};
+
+/// The largest allowance, in bytes for each period. A client keeps about 2 MB for each GiB.
+pub const ALLOWANCE_BYTES_MAX: u64 = 32 << 30;
+
+/// Votes for allowances, or stops. The reply counts the passes left alone because they were stopped.
+#[derive(Serialize, Deserialize)]
+pub struct SetGrants(pub Vec<(PassKey, Grant)>);
+
+impl Call for SetGrants {
+    const KIND: u8 = 43;
+    type Reply = Result<usize, OrderError>;
+}
+
+/// Votes to stop one pass, and tells how far that has got.
+#[derive(Serialize, Deserialize)]
+pub struct StopPass(pub PassKey);
+
+impl Call for StopPass {
+    const KIND: u8 = 95;
+    type Reply = Result<StopState, OrderError>;
+}
+
+/// Asks one's own steward for the grants that are decided, or else for its votes that wait.
+#[derive(Serialize, Deserialize)]
+pub struct ListGrants {
+    pub waiting: bool,
+}
+
+impl Call for ListGrants {
+    const KIND: u8 = 44;
+    type Reply = Result<Vec<(PassKey, Grant)>, OrderError>;
+}
+
+/// Where a stop stands, as far as this steward knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StopState {
+    /// Too few stewards have recorded the vote, so it would be lost with this one.
+    Unrecorded,
+    /// It counts, and waits for other stewards' votes.
+    Recorded,
+    InForce,
+}
+
+/// The allowance that pays for `bytes` in each period.
+pub fn grant_of_bytes(bytes: u64) -> Result<Grant, OrderError> {
+    let is_sound = (TOKEN_BYTES * 9 / 10..=ALLOWANCE_BYTES_MAX).contains(&bytes);
+    is_sound
+        .then_some(Grant::Tokens(bytes.div_ceil(TOKEN_BYTES) as u32))
+        .ok_or(OrderError::Allowance)
+}
+
+fn grant(row: &Row) -> Option<(PassKey, Grant)> {
+    if let Fact::Grant(pass, grant) = row.fact { Some((pass, grant)) } else { None }
+}
+
+impl Desk {
+    /// What `pass` is granted. `None` until a majority have accepted it.
+    pub fn grant(&self, pass: &PassKey) -> Option<Grant> {
+        self.book(Shelf::Grants, |book| Some(grant(book.settled().get(&Subject::Grant(*pass))?)?.1))
+    }
+
+    /// Whether any pass has been granted or stopped.
+    pub fn has_grants(&self) -> bool {
+        self.book(Shelf::Grants, |book| book.settled().rows().len() > 0)
+    }
+
+    /// Carries out [`ListGrants`].
+    pub fn grants(&self, waiting: bool) -> Vec<(PassKey, Grant)> {
+        match waiting {
+            true => self.own_votes(Shelf::Grants).iter().filter_map(|it| grant(&it.row)).collect(),
+            false => {
+                self.book(Shelf::Grants, |book| book.table().rows().filter_map(grant).collect())
+            }
+        }
+    }
+
+    /// Carries out [`SetGrants`].
+    pub async fn set_grants(&self, grants: Vec<(PassKey, Grant)>) -> Result<usize, OrderError> {
+        self.refresh().await;
+        let mut pen = self.pen.lock().await;
+        let table = self.book(Shelf::Grants, |book| book.table().clone());
+        let own = BTreeMap::from_iter(self.grants(true));
+        let (mut votes, mut left_alone) = (BTreeMap::new(), 0);
+        for (pass, wanted) in grants {
+            let decided = table.get(&Subject::Grant(pass)).and_then(grant).map(|it| it.1);
+            let ours = votes.get(&pass).or(own.get(&pass)).copied();
+            if [decided, ours].contains(&Some(Grant::Stopped)) {
+                left_alone += usize::from(wanted != Grant::Stopped);
+            } else if ours.or(decided) != Some(wanted) {
+                votes.insert(pass, wanted);
+            }
+        }
+        let is_new = |pass: &&PassKey| table.get(&Subject::Grant(**pass)).is_none();
+        let waiting = own.keys().chain(votes.keys().filter(|it| !own.contains_key(it)));
+        if table.rows().len() + waiting.filter(is_new).count() > PASSES_MAX {
+            return Err(OrderError::TooManyPasses);
+        }
+        let vote = |(pass, wanted)| {
+            let row = table.next(Fact::Grant(pass, wanted));
+            let is_decided = table.get(&Subject::Grant(pass)).is_some_and(|it| it.fact == row.fact);
+            (row, if is_decided { Reason::Withdrawn } else { Reason::Ordered })
+        };
+        self.cast(&mut pen, votes.into_iter().map(vote).collect()).await?;
+        drop(pen);
+        self.in_force().await;
+        Ok(left_alone)
+    }
+
+    /// Carries out [`StopPass`].
+    pub async fn stop(&self, pass: PassKey) -> Result<StopState, OrderError> {
+        self.set_grants(vec![(pass, Grant::Stopped)]).await?;
+        let is_recorded = self.is_recorded().await;
+        self.in_force().await;
+        Ok(match self.grant(&pass) {
+            Some(Grant::Stopped) => StopState::InForce,
+            _ if is_recorded => StopState::Recorded,
+            _ => StopState::Unrecorded,
+        })
+    }
+}

@@ -1,0 +1,83 @@
+//! Keeps a change that a volunteer has withdrawn, or replaced by another, from taking effect.
+//!
+//! Only a server's latest request stands. A steward may have missed it, so it asks the server.
+
+use std::net::SocketAddr;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use shelf_net::{
+    identity::Contact,
+    roster::{House, Listing, Member, Network},
+    rpc::{Call, Peers},
+};
+
+use super::{OrderError, Shared, desk::ORDER_PATIENCE};
+
+/// What a volunteer wants the roster to say of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Higher in each later request.
+    #[serde(default)]
+    pub serial: u64,
+    pub address: SocketAddr,
+    /// Bytes of disk, or `None` for a server that offers none and so can only be a guard.
+    pub capacity: Option<u64>,
+    /// Bytes a second.
+    pub bandwidth: u64,
+}
+
+/// Asks a server for its volunteer's latest request, if there is one. It answers only stewards.
+#[derive(Serialize, Deserialize)]
+pub struct AskRequest;
+
+impl Call for AskRequest {
+    const KIND: u8 = 143;
+    type Reply = Option<Request>;
+}
+
+impl Request {
+    /// The ring points that it earns.
+    pub fn points(&self, network: &Network) -> u16 {
+        Member::points_for(self.capacity.unwrap_or(0), network.usual_capacity)
+    }
+
+    /// Whether `listing` says all that it asks for.
+    pub fn is_granted(&self, network: &Network, listing: &Listing) -> bool {
+        let Listing { member, moving_to, .. } = listing;
+        (member.contact.address == self.address || *moving_to == Some(self.address))
+            && member.bandwidth == self.bandwidth
+            && (member.house == House::Guard || member.points == self.points(network))
+    }
+
+    /// Whether a vote to put `wanted` in place of `listed` is for this very request.
+    pub(super) fn is_behind(&self, network: &Network, listed: &Listing, wanted: &Listing) -> bool {
+        let moves_to = wanted.moving_to.filter(|it| Some(*it) != listed.moving_to);
+        self.is_granted(network, wanted) && moves_to.is_none_or(|it| it == self.address)
+    }
+}
+
+impl Shared {
+    /// Checks that the volunteer still asks for this change.
+    pub(super) async fn confirm(
+        &self,
+        listed: &Listing,
+        wanted: &Listing,
+    ) -> Result<(), OrderError> {
+        let (network, id) = (self.directory.network(), listed.member.id());
+        let ask = async |address| {
+            // Peers of its own, or a new address would end the probes' connection to the old.
+            let peers = Peers::new(self.host.clone(), self.id);
+            peers.call(&Contact { id, address }, &AskRequest, ORDER_PATIENCE).await.ok()
+        };
+        let addresses = [listed.member.contact.address].into_iter().chain(wanted.moving_to);
+        let answers = join_all(addresses.filter(|it| network.may_dial(*it)).map(ask)).await;
+        let heard = self.queue.lock().await.state().request_of(&id);
+        match answers.iter().flatten().flatten().chain(&heard).max_by_key(|it| it.serial) {
+            Some(latest) if latest.is_behind(&network, listed, wanted) => Ok(()),
+            Some(_) => Err(OrderError::Withdrawn),
+            None if answers.iter().any(Option::is_some) => Ok(()),
+            None => Err(OrderError::Unconfirmed),
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! A steward that lies changes no row, and a peer of another version is not missed.
+
+use shelf_net::roster::{BadUpdate, Fact};
+
+use super::{council::*, *};
+
+#[test]
+fn rival_snapshots_that_servers_hold_are_merged() {
+    World::run(1, async |world| {
+        let cluster = founded(&world, 3).await;
+        let keys = Vec::from_iter(cluster.stewards.iter().map(|it| &*it.identity));
+        let [one, other] = [0, 1].map(|it| cluster.servers[it].directory());
+        let [gone, new] = [8, 9].map(|it| cluster.servers[it].member);
+        // As if the second steward had signed both.
+        one.decide(keys[..2].to_vec(), [Fact::Revoked(gone.id())]).unwrap();
+        other.decide(keys[1..].to_vec(), [Fact::server(new)]).unwrap();
+        assert_eq!(
+            other.apply(one.known().snapshot().unwrap().since(0).into()),
+            Err(BadUpdate::Rival)
+        );
+        cluster.stewards[1].machine.kill();
+        sleep(GRACE).await;
+        for server in &cluster.servers[..8] {
+            let roster = server.directory().current();
+            assert_eq!(
+                [gone, new].map(|it| roster.standing(&it.id())),
+                [Standing::Stranger, Standing::Present]
+            );
+        }
+    });
+}
+
+#[test]
+fn servers_that_speak_another_version_are_neither_dropped_nor_revoked() {
+    for old in [2, 12] {
+        World::run(2, async move |world| {
+            let cluster = settled(&world, 12).await;
+            cluster.servers[..old].iter().for_each(SimServer::restart_as_another_version);
+            cluster.stewards.iter().for_each(|it| it.restart());
+            sleep(10 * GRACE).await;
+            assert!(cluster.stewards[0].steward().report().await.caught_up);
+            assert_never_changed(&cluster);
+        });
+    }
+}
