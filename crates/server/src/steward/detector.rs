@@ -1,6 +1,9 @@
 //! Decides which servers are gone, from the answers to a steward's probes. It has no timers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{identity::ServerId, roster::Standing};
@@ -32,6 +35,8 @@ pub enum Distrust {
 pub(super) struct FailureDetector {
     grace: Duration,
     servers: BTreeMap<ServerId, PeerState>,
+    /// Holders that have retired. That they go silent says nothing of our own line.
+    pub retired: BTreeSet<ServerId>,
     last_tick: Instant,
     waking_until: Instant,
     gathering_until: Instant,
@@ -59,6 +64,7 @@ impl FailureDetector {
         Self {
             grace,
             servers: BTreeMap::new(),
+            retired: BTreeSet::new(),
             last_tick: now,
             waking_until: now,
             gathering_until: now + GATHERING_MAX,
@@ -122,7 +128,9 @@ impl FailureDetector {
             self.waking_until = now + WAKING;
         }
         // Servers already dropped do not count, or losses in a row would add up to a false alarm.
-        let (listed, missing) = (self.listed().count(), self.overdue().count());
+        let listed =
+            self.servers.iter().filter(|(id, it)| it.listed && !self.retired.contains(id)).count();
+        let missing = self.overdue().filter(|id| !self.retired.contains(id)).count();
         let are_many_missing = missing > (listed / 4).max(MISSING_ALLOWED_MIN);
         if !are_many_missing || 2 * missing >= listed {
             self.many_missing_for = Duration::ZERO;
@@ -165,10 +173,6 @@ impl FailureDetector {
     pub fn unanswered_for(&self, id: &ServerId, now: Instant) -> Duration {
         let since = self.servers.get(id).and_then(|server| server.unanswered_since);
         since.map_or(Duration::ZERO, |since| now - since)
-    }
-
-    fn listed(&self) -> impl Iterator<Item = &PeerState> {
-        self.servers.values().filter(|server| server.listed)
     }
 
     /// Short enough that a steward which is cut off notices well within the grace period.

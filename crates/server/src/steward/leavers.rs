@@ -1,8 +1,7 @@
 //! Revokes the holders that have retired, once they are switched off.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
@@ -20,14 +19,14 @@ const CHECK: Duration = Duration::from_secs(1);
 
 impl Shared {
     pub(super) fn farewell_route(self: &Arc<Self>, router: &mut Router) {
-        let (shared, watched) = (self.clone(), Arc::new(Mutex::new(BTreeSet::new())));
+        let shared = self.clone();
         router.route::<Farewell>(move |peer, Farewell| {
-            if watched.lock().insert(peer) {
-                let (this, watched) = (shared.clone(), watched.clone());
+            if shared.detector.lock().retired.insert(peer) {
+                let this = shared.clone();
                 shared.host.spawn(Pool::Work, async move {
                     this.see_off(peer).await;
                     this.leaving.lock().remove(&peer);
-                    watched.lock().remove(&peer);
+                    this.detector.lock().retired.remove(&peer);
                 });
             }
             ready(())

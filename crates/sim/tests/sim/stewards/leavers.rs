@@ -172,3 +172,18 @@ fn a_steward_that_was_restored_takes_its_vote_back_too() {
         assert_eq!(votes_against(&cluster, 1, leaver).await, [false; 3], "B335: the vote stays");
     });
 }
+
+#[test]
+fn many_that_retire_together_are_not_taken_for_a_fault_of_the_stewards_lines() {
+    World::run(8, async |world| {
+        let cluster = settled(&world, 21).await;
+        let holders = cluster.servers.iter().filter(|it| it.member.house != House::Guard);
+        let leavers = Vec::from_iter(holders.take(7));
+        leavers.iter().for_each(|it| _ = it.with(Server::retire));
+        sleep(2 * GRACE).await;
+        assert!(leavers.iter().all(|it| it.metric("retired") == 1.0));
+        leavers.iter().for_each(|it| it.kill());
+        sleep(2 * GRACE).await;
+        assert!(leavers.iter().all(|it| standing(&cluster, it) == Standing::Stranger));
+    });
+}
