@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, channel::oneshot, future::Shared, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use shelf_net::{
     rpc::{Call, Router},
 };
 use shelf_store::Store;
-use tokio::{sync::watch, time::Instant};
+use tokio::time::Instant;
 
 use crate::{Node, stagger};
 
@@ -45,8 +45,9 @@ impl Call for ListDisplaced {
 pub struct Displaced {
     /// A silent holder keeps its last answer.
     parts: Mutex<BTreeMap<ServerId, Vec<Part>>>,
-    /// The last round of asking. Its channel closes when it ends.
-    round: Mutex<Option<(Made, watch::Receiver<()>)>>,
+    /// The last round of asking. Its channel closes when it ends. A `watch` would wake the searches
+    /// of one task in a random order, and a simulated run would not replay.
+    round: Mutex<Option<(Made, Shared<oneshot::Receiver<()>>)>>,
 }
 
 /// When something was worked out, and for which roster.
@@ -79,15 +80,14 @@ pub fn refresh(node: &Arc<Node>) -> impl Future<Output = ()> + Send + use<> {
     let mut round = node.displaced.round.lock();
     round.take_if(|(made, _)| !made.is_fresh(node, limit));
     let (_, ended) = round.get_or_insert_with(|| {
-        let ((running, ended), own) = (watch::channel(()), node.clone());
+        let ((running, ended), own) = (oneshot::channel(), node.clone());
         node.host.spawn(Pool::Work, async move {
             ask_all(&own).await;
             drop(running);
         });
-        (Made::now(node), ended)
+        (Made::now(node), ended.shared())
     });
-    let mut ended = ended.clone();
-    async move { _ = ended.changed().await }
+    ended.clone().map(drop)
 }
 
 async fn ask_all(node: &Node) {
