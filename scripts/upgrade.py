@@ -5,6 +5,7 @@
 
 The nodes restart one at a time, with pauses of several grace periods. Clients of both versions
 keep trying to publish and post, and may fail. Whatever was confirmed must be there afterwards.
+Needs `cargo build --release --bins --example evidence`. LANTERNSHELF names another build.
 """
 
 from __future__ import annotations
@@ -27,6 +28,7 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
+from history.evidence import of_each, server_folders
 from history.load import running
 from testnet import PROGRAM, Client, CommandError, Document, in_parallel, run
 
@@ -34,7 +36,7 @@ GRACE_SECONDS, WAIT_SECONDS_MAX = 5, 180
 SERVERS, STEWARDS, REVOKED_GUARD = 15, 3, 12
 PAUSES, PAUSE_SECONDS = 3, 4 * GRACE_SECONDS
 FULL_SHARE = 0.8
-STRIPE_BYTES, STRIPE_COPIES = 512 << 10, 72
+STRIPE_BYTES, COLUMNS, STRIPE_COPIES = 512 << 10, 24, 72
 # Each takes one stripe and one token.
 MEMO_BYTES = 10_000
 # A writer rests after a success, so that all its writes fit in the room that is left.
@@ -99,8 +101,18 @@ class Fleet:
         words = ["--json", "--dir", self.dir / "servers" / str(index)]
         return dict(json.loads(run("server", "status", *words, program=program)))
 
-    def census(self, program: str) -> Json:
-        return dict(json.loads(self.testnet(program, "census", "--json")))
+    def census(self) -> Json:
+        return dict(json.loads(self.testnet(PROGRAM, "census", "--json")))
+
+    def copies(self, stripes: set[str] | None = None) -> set[tuple[str, str, int]]:
+        """The server, stripe and column of each intact copy."""
+        return {
+            (server, stripe, column)
+            for server, masks in of_each(server_folders(self.dir), "blocks").items()
+            for stripe, mask in masks.items()
+            for column in range(COLUMNS)
+            if mask >> column & 1 and (stripes is None or stripe in stripes)
+        }
 
     def decisions(self, program: str, index: int) -> Json:
         """What one steward says is in force."""
@@ -177,11 +189,9 @@ class Check:
         desk.run("client", "stop")
         self.keep_stories()
         self.decided = fleet.decisions(fleet.old, 0)
-        self.blocks = {
-            it: fleet.server(fleet.old, it)["blocks"] for it in fleet.servers
-        }
-        self.stripes = fleet.census(fleet.old)["stripes"]
-        print(f"{fleet.used_share():.0%} full, with {self.stripes} stripes")
+        self.copies = fleet.copies()
+        self.stripes = {stripe for _, stripe, _ in self.copies}
+        print(f"{fleet.used_share():.0%} full, with {len(self.stripes)} stripes")
 
     def expect(self, holds: bool, breach: str) -> None:
         if not holds:
@@ -293,20 +303,20 @@ class Check:
                 was = self.decided[name]
                 self.expect(value == was, f"steward {index}: {name} {was} is {value}")
 
-    def check_blocks(self) -> None:
-        """Only what was written amid the upgrade may have been placed elsewhere at first."""
+    def check_blocks(self, order: str) -> None:
+        """Old stewards that run take upgraded servers for lost, so copies may come and go."""
         fleet = self.fleet
-        is_whole = wait_until(lambda: fleet.census(PROGRAM)["under_replicated"] == 0)
-        census = fleet.census(PROGRAM)
+        wait_until(lambda: fleet.copies(self.stripes) == self.copies)
+        moved = len(fleet.copies(self.stripes) ^ self.copies)
+        self.expect(not moved, f"{moved} copies are missing or in a new place")
+        is_whole = wait_until(lambda: fleet.census()["under_replicated"] == 0)
+        census = fleet.census()
         self.expect(is_whole and not census["missing"], f"copies lack: {census}")
-        moved = 0
-        for index, blocks in self.blocks.items():
-            status = fleet.server(PROGRAM, index)
-            moved += status["metrics"]["holder_repaired_blocks_total"]
-            self.expect(status["blocks"] >= blocks, f"server {index} has lost blocks")
-        written = (census["stripes"] - self.stripes) * STRIPE_COPIES
-        print(f"{written} copies were written, and 0.6 repaired {moved}")
-        self.expect(moved <= written, f"{moved} copies have moved")
+        statuses = [fleet.server(PROGRAM, it) for it in fleet.servers]
+        sent = sum(it["metrics"]["holder_repaired_blocks_total"] for it in statuses)
+        written = (census["stripes"] - len(self.stripes)) * STRIPE_COPIES
+        print(f"{written} copies were written, and upgraded servers repaired {sent}")
+        self.expect(order == "random" or sent <= written, "the upgrade caused repair")
 
     def check_feeds(self) -> None:
         """The homes of the old writers go on, with the new program."""
@@ -397,14 +407,15 @@ def main() -> int:
     with ExitStack() as cleanup:
         check = Check(Fleet(options.old, cleanup))
         check.upgrade_amid_writes(options.order, options.seed)
-        for step in [
+        steps: list[Callable[[], None]] = [
             check.check_decisions,
-            check.check_blocks,
+            partial(check.check_blocks, options.order),
             check.check_feeds,
             check.check_kept_stories,
             check.check_tokens,
             check.check_files,
-        ]:
+        ]
+        for step in steps:
             try:
                 step()
             except CommandError as error:
