@@ -51,6 +51,8 @@ pub enum Promise {
     Closing,
     /// A saved block that one holder has gets three copies within 30 minutes, whatever restarts.
     C1,
+    /// What holders take on one operator's word stays within their budgets, and raises an alarm.
+    C2,
     /// Without restores, the homes of one pass draw no more than its allowance.
     T1,
     /// With at most a tenth at fault, no token pays for two stripes.

@@ -8,12 +8,14 @@ use std::{
 
 use shelf_format::feed::{FeedId, Notice};
 use shelf_net::identity::ServerId;
+use shelf_server::notices::{Stamped, Stored};
 
 use super::{Promise, Verdict};
-use crate::cluster::{HeldNotice, SimServer};
+use crate::cluster::SimServer;
 
+/// Four heads and four pins.
 const OPEN_MAX: usize = 8;
-const CLOSINGS_MAX: usize = 2;
+const CLOSINGS_MAX: usize = 8;
 const OPERATORS_MIN: usize = 3;
 
 type Digest = [u8; 32];
@@ -21,9 +23,9 @@ type Digest = [u8; 32];
 #[derive(Default)]
 pub struct Watch {
     /// Every notice that has been on a disk.
-    seen: BTreeMap<Digest, HeldNotice>,
+    seen: BTreeMap<Digest, Stamped>,
     /// Each disk at the last look, unless it has been harmed since.
-    disks: BTreeMap<ServerId, Vec<HeldNotice>>,
+    disks: BTreeMap<ServerId, Vec<Stored>>,
     confirmed: Vec<(Vec<Notice>, Keepers)>,
 }
 
@@ -40,24 +42,25 @@ impl Keepers {
 
 impl Watch {
     /// Compares what is on a disk with what was there at the last look.
-    pub fn look(&mut self, server: &SimServer, held: Vec<HeldNotice>) -> [(Promise, Verdict); 3] {
-        self.seen.extend(held.iter().map(|it| (it.notice.digest(), it.clone())));
+    pub fn look(&mut self, server: &SimServer, held: Vec<Stored>) -> [(Promise, Verdict); 3] {
+        let stamped = held.iter().map(|it| Stamped { notice: it.notice.clone(), stamp: it.stamp });
+        self.seen.extend(stamped.map(|it| (it.notice.digest(), it)));
         for (notices, keepers) in self.confirmed.iter().filter(|it| it.1.remain()) {
-            if notices.iter().any(|notice| held.iter().any(|it| it.includes(notice))) {
+            if notices.iter().any(|notice| includes(&held, notice)) {
                 keepers.0.borrow_mut().insert(server.id());
             }
         }
-        let before = self.disks.insert(server.id(), held.clone()).unwrap_or_default();
-        let is_kept = |pin: &&HeldNotice| held.iter().any(|it| it.includes(&pin.notice));
-        let lost = before.iter().filter(|it| it.is_pin).find(|it| !is_kept(it));
-        let feeds = BTreeSet::from_iter(before.iter().chain(&held).map(|it| it.notice.feed()));
+        let before = self.disks.insert(server.id(), held).unwrap_or_default();
+        let held = self.held_by(&server.id());
+        let lost = before.iter().filter(|it| it.is_pin).find(|it| !includes(held, &it.notice));
+        let feeds = BTreeSet::from_iter(before.iter().chain(held).map(|it| it.notice.feed()));
         let is_too_large = |feed: &FeedId| {
-            let closings = closings(&held, *feed).count();
-            closings > CLOSINGS_MAX || of(&held, *feed).count() - closings > OPEN_MAX
+            let closings = closings(held, *feed).count();
+            closings > CLOSINGS_MAX || of(held, *feed).count() - closings > OPEN_MAX
         };
         let has_fallen = |feed: &FeedId| {
             let strictest = |held| closings(held, *feed).min().map_or(u128::MAX, u128::from);
-            strictest(&held) > strictest(&before)
+            strictest(held) > strictest(&before)
         };
         let index = server.machine.id().0;
         let unless = |is_broken: bool, what: &str| match is_broken {
@@ -76,17 +79,18 @@ impl Watch {
         self.seen.keys().copied().collect()
     }
 
-    pub fn seen(&self) -> impl Iterator<Item = &HeldNotice> {
+    pub fn seen(&self) -> impl Iterator<Item = &Stamped> {
         self.seen.values()
     }
 
-    /// Call after a look at every disk. F1 fails unless three operators have a notice that `fits`.
+    /// Call after a look at every disk. F1 fails unless three operators have signed for a notice that `fits`.
     pub fn confirm(
         &mut self,
         servers: &[SimServer],
         fits: impl Fn(&Notice) -> bool,
     ) -> (Keepers, Verdict) {
-        let has = |it: &&SimServer| self.held_by(&it.id()).iter().any(|it| fits(&it.notice));
+        let is_signed = |it: &Stored| (it.is_pin || it.notice.closed.is_some()) && fits(&it.notice);
+        let has = |it: &&SimServer| self.held_by(&it.id()).iter().any(is_signed);
         let (ids, operators): (BTreeSet<_>, BTreeSet<_>) =
             servers.iter().filter(has).map(|it| (it.id(), it.member.operator)).unzip();
         let notices = self.seen().map(|it| it.notice.clone()).filter(&fits).collect();
@@ -127,15 +131,19 @@ impl Watch {
         }
     }
 
-    fn held_by(&self, server: &ServerId) -> &[HeldNotice] {
+    fn held_by(&self, server: &ServerId) -> &[Stored] {
         self.disks.get(server).map_or(&[], Vec::as_slice)
     }
 }
 
-fn of(held: &[HeldNotice], feed: FeedId) -> impl Iterator<Item = &Notice> {
+fn includes(held: &[Stored], notice: &Notice) -> bool {
+    of(held, notice.feed()).any(|it| it.includes(notice))
+}
+
+fn of(held: &[Stored], feed: FeedId) -> impl Iterator<Item = &Notice> {
     held.iter().map(|it| &it.notice).filter(move |it| it.feed() == feed)
 }
 
-fn closings(held: &[HeldNotice], feed: FeedId) -> impl Iterator<Item = u64> {
+fn closings(held: &[Stored], feed: FeedId) -> impl Iterator<Item = u64> {
     of(held, feed).filter_map(|it| it.closed)
 }

@@ -21,7 +21,6 @@ use shelf_server::{Limits, Node, courier::Courier, steward::Order};
 pub use self::{
     census::{Census, addresses},
     client::SimClient,
-    notices::HeldNotice,
     server::{Backup, Lie, Onlooker, SimServer},
     steward::{SimSteward, StewardBackup},
 };

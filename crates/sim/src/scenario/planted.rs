@@ -65,7 +65,7 @@ pub enum Bug {
     FastEndsWhenBusy,
     /// One holder's file of notices is erased, again and again.
     ForgetsNotices,
-    /// Every disk seems to hold each notice that there has been, twice.
+    /// Every disk seems to hold each notice that there has been.
     KeepsEveryNotice,
     /// A follower does not list the oldest entry.
     DropsAnEntry,
@@ -73,6 +73,8 @@ pub enum Bug {
     RepeatsNumbers,
     /// Repair never gets a block across, in a story with last copies.
     LeavesLastCopies,
+    /// Holders' budgets for unpaid copies are full again after 15 s.
+    RefillsBudgets,
     /// A draw gives each home the whole allowance.
     SignsTwice,
     /// Every holder forgets which tokens are spent.
@@ -108,7 +110,7 @@ impl Bug {
     ];
 
     /// The bugs of [`Story::LASTING`], each with a story that shows it.
-    pub const LASTING: [(Self, Story, &[Promise]); 12] = {
+    pub const LASTING: [(Self, Story, &[Promise]); 13] = {
         use Promise::*;
         [
             (Self::ForgetsNotices, Story::Newsday, &[F1, F3, F6]),
@@ -117,6 +119,7 @@ impl Bug {
             (Self::DropsAnEntry, Story::Newsday, &[Closing]),
             (Self::RepeatsNumbers, Story::Newsday, &[F5]),
             (Self::LeavesLastCopies, Story::Refill, &[C1]),
+            (Self::RefillsBudgets, Story::Squatting, &[C2]),
             (Self::SignsTwice, Story::Succession, &[T1]),
             (Self::ForgetsTokens, Story::Succession, &[T3]),
             (Self::SpoilsTokens, Story::Succession, &[T4]),

@@ -60,6 +60,8 @@ pub enum Story {
     Refill,
     /// Stewards decide, are outvoted, stop, are restored and are replaced.
     Succession,
+    /// One operator offers more invented blocks than its budget allows.
+    Squatting,
 }
 
 impl Story {
@@ -70,9 +72,12 @@ impl Story {
 
     pub const PARTIAL: [Self; 3] = [Self::Limping, Self::Decay, Self::Growth];
 
-    pub const LASTING: [Self; 8] = {
+    pub const LASTING: [Self; 16] = {
         use Story::*;
-        [Newsday, Newsday, Upheaval, Upheaval, Upheaval, Refill, Succession, Succession]
+        [
+            Newsday, Newsday, Newsday, Upheaval, Upheaval, Upheaval, Upheaval, Upheaval, Upheaval,
+            Refill, Refill, Succession, Succession, Succession, Succession, Squatting,
+        ]
     };
 
     /// The size of each disk, in a fleet of which two thirds are holders.

@@ -30,11 +30,13 @@ fn the_first_seeds_with_partial_faults_keep_every_promise() {
 
 #[test]
 fn the_first_seeds_with_posts_tokens_and_decisions_keep_every_promise() {
-    in_parallel(FIRST_LASTING_SEED..FIRST_LASTING_SEED + 4, |&seed| {
+    in_parallel(BTreeSet::from(Story::LASTING), |story| {
+        let tells_it = |seed: &u64| Scenario::from_seed(*seed).story == *story;
+        let seed = (FIRST_LASTING_SEED..).find(tells_it).unwrap();
         let mut report = Scenario::from_seed(seed).run();
-        // The present feeds and roster break these.
+        // The present roster breaks these, and so does an invented randomizer.
         use Promise::*;
-        report.violations.retain(|it| ![F2, F6, Closing, S3, S4, T4].contains(&it.promise));
+        report.violations.retain(|it| ![S2, S3, S4, T4].contains(&it.promise));
         assert_eq!(report.violations, [], "`seeds replay {seed}` shows more");
         assert!(report.posts > 0 && report.tokens > 0);
     });
@@ -80,6 +82,7 @@ fn each_invariant_of_feeds_repair_tokens_and_stewards_catches_its_planted_bug() 
     in_parallel(Bug::LASTING, |&(bug, story, promises)| {
         let plan = ClusterSpec {
             slots: story.slots(12),
+            newcomers: 3,
             operators: Some([2, 2]),
             grace: Duration::from_secs(5),
             ..ClusterSpec::default()

@@ -87,6 +87,10 @@ impl Play<'_> {
         self.decide(Order::Admit(member), (Subject::Server(member.id()), Value::Admitted)).await;
     }
 
+    pub(super) async fn revoke(&self, server: ServerId) {
+        self.decide(Order::Revoke(server), (Subject::Server(server), Value::Nothing)).await;
+    }
+
     pub(super) fn allow_revocation(&self, server: ServerId) {
         self.council.rows.borrow_mut().allow((Subject::Server(server), Value::Nothing));
     }

@@ -79,7 +79,7 @@ impl<'a> Play<'a> {
         let mut houses = BTreeSet::new();
         holders.sort_by_cached_key(|it| !houses.insert(it.member.house));
         // Those that lose their disks too are a majority, and so can confirm a post.
-        let is_harmed = rng.random_ratio(1, 3);
+        let is_harmed = rng.random();
         let count = holders.len() / 2 + if is_harmed { 1 } else { rng.random_range(0..=1) };
         let (staying, leaving) = holders.split_at(count);
         let returning = Vec::from_iter(staying.iter().copied().filter(|it| !it.is_running()));
@@ -89,11 +89,11 @@ impl<'a> Play<'a> {
             cluster.world.cut(&one.machine, &other.machine);
         }
         match is_harmed {
-            true => self.harm(staying),
+            true => self.harm(staying, 0.3),
             false => returning.iter().for_each(|it| it.restart()),
         }
         // The stewards drop nobody while over a quarter is missing.
-        let wave = if rng.random_ratio(3, 4) { 2 } else { usize::MAX };
+        let wave = if rng.random_ratio(7, 8) { 2 } else { usize::MAX };
         for some in leaving.chunks(wave) {
             some.iter().for_each(|it| if rng.random() { it.kill() } else { it.lose_power() });
             self.stage.note_mass_fault(some.len());
@@ -108,7 +108,7 @@ impl<'a> Play<'a> {
         let mut victims = Vec::from_iter(self.holders().into_iter().filter(|it| it.is_running()));
         victims.shuffle(&mut self.rng());
         victims.truncate(self.rng().random_range(victims.len() / 2..victims.len()));
-        self.harm(&victims);
+        self.harm(&victims, 0.6);
         sleep(SECOND * self.rng().random_range(0..10)).await;
     }
 
@@ -132,7 +132,7 @@ impl<'a> Play<'a> {
         let spared = &victims[..if self.stage.cluster.plan.operators.is_some() { 1 } else { 3 }];
         let spared = Vec::from_iter(spared.iter().map(|it| it.member.operator));
         victims.retain(|it| !spared.contains(&it.member.operator));
-        self.harm(&victims);
+        self.harm(&victims, 0.8);
         for _ in 0..rng.random_range(1..=3) {
             sleep(Duration::from_millis(rng.random_range(200..15_000))).await;
             match rng.random_range(0..4) {
@@ -195,6 +195,12 @@ impl<'a> Play<'a> {
     pub(super) async fn recover(&self) {
         let (cluster, since) = (&self.stage.cluster, Instant::now());
         self.members().iter().filter(|it| !it.is_running()).for_each(|it| it.restart());
+        // A steward that was restored does not know who has retired.
+        let mut retired = Vec::from_iter(self.fleet.retired.borrow().iter().copied());
+        retired.retain(|it| self.roster().member(it).is_some());
+        if self.has_restored() {
+            join_all(retired.into_iter().map(|it| self.revoke(it))).await;
+        }
         let (stripes, holders) = (self.stage.saved_stripes(), self.holders());
         let blocks = Vec::from_iter(stripes.into_iter().flat_map(addresses));
         let is_held = |at: &_| holders.iter().any(|it| it.store().contains(at));
@@ -220,12 +226,12 @@ impl<'a> Play<'a> {
     }
 
     /// Restarts each on an empty or an old disk. One keeps its blocks if a stripe needs them.
-    fn harm(&self, victims: &[&SimServer]) {
+    fn harm(&self, victims: &[&SimServer], wipe_chance: f64) {
         self.begin_storm();
         self.look_at_notices();
         self.tokens.lock().note_loss(self.stage.now());
         self.stage.note_mass_fault(victims.len());
-        let (stripes, is_wipe) = (self.stage.saved_stripes(), self.rng().random_ratio(2, 3));
+        let (stripes, is_wipe) = (self.stage.saved_stripes(), self.rng().random_bool(wipe_chance));
         let how = if is_wipe { "empty" } else { "old" };
         self.stage.say(format!("{} start with {how} disks", list(victims)));
         for victim in victims {

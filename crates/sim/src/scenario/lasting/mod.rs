@@ -6,6 +6,7 @@ mod council;
 mod fleet;
 mod newsroom;
 mod reporters;
+mod squatter;
 
 use std::{
     cell::{Cell, RefCell},
@@ -52,7 +53,12 @@ pub fn adapt(plan: &mut ClusterSpec, story: Story, rng: &mut impl Rng) {
         _ => 12,
     };
     plan.slots = story.slots(plan.servers);
-    plan.newcomers = one_of(rng, if story == Story::Upheaval { &[3, 6, 12] } else { &[0, 3] });
+    plan.newcomers = match story {
+        Story::Upheaval => one_of(rng, &[3, 6, 12]),
+        Story::Refill => one_of(rng, &[0, 3]),
+        Story::Squatting => 3,
+        _ => 0,
+    };
     plan.grace = Duration::from_secs(one_of(rng, &[5, 5, 10, 20]));
     let few = [[1, 2], [2, 1], [2, 2], [3, 3]].map(Some);
     let share_with_few = if story == Story::Refill { 0.8 } else { 0.2 };
@@ -89,13 +95,16 @@ pub async fn tell(story: Story, stage: &Stage) {
 
 impl Play<'_> {
     async fn tell(&self, story: Story) {
-        self.draw_allowance().await;
-        self.publish_story().await;
+        let Some(key) = self.draw_and_publish().await else {
+            return self.fail(Promise::Service, "the first draw or publish failed".to_owned());
+        };
+        self.set_story(key);
         self.post(Must::Succeed).await;
         match story {
             Story::Newsday => self.newsday().await,
             Story::Upheaval => self.upheaval().await,
             Story::Refill => self.refill().await,
+            Story::Squatting => self.squat().await,
             _ => self.succession().await,
         }
         self.stage.say("every fault ends".to_owned());
@@ -163,7 +172,8 @@ impl Play<'_> {
                 _ => self.restore_stewards().await,
             }
             let must = if self.is_calm.get() { Must::Succeed } else { Must::Try };
-            if rng.random_ratio(1, 6) { self.close(must).await } else { self.post(must).await }
+            let closes = rng.random_ratio(if self.may_be_closed() { 4 } else { 1 }, 6);
+            if closes { self.close(must).await } else { self.post(must).await }
         }
     }
 

@@ -12,15 +12,19 @@ use shelf_client::{
     Feeds,
     feeds::{Post, PostError, Posted, Settings},
 };
-use shelf_format::feed::{FeedSecret, Notice};
-use shelf_net::lane::Lane;
+use shelf_format::{
+    FileKey,
+    feed::{FeedSecret, Link, Notice, Pointer},
+};
+use shelf_net::{lane::Lane, notices::subject};
+use shelf_server::notices::{Stamped, Stored};
 use tokio::time::{sleep, timeout};
 
 use super::{Bug, Must, Play, Promise, one_of, reporters::Session, within};
 use crate::{
     Cluster,
     check::{entries::Ledger, notices::Keepers},
-    scenario::stage::{File, HANG},
+    scenario::stage::HANG,
 };
 
 /// A reporter then gives up, and switches the machine off.
@@ -33,7 +37,7 @@ const COMPARING: Duration = Duration::from_secs(180);
 pub struct Newsroom {
     secret: FeedSecret,
     ledger: RefCell<Ledger>,
-    story: OnceCell<File>,
+    story: OnceCell<FileKey>,
     titles: Cell<usize>,
 }
 
@@ -46,12 +50,9 @@ impl Newsroom {
 }
 
 impl Play<'_> {
-    /// The file that every entry names.
-    pub(super) async fn publish_story(&self) {
-        let desk = self.stage.client(Lane::Desk).await;
-        self.stage.publish(&desk, 1000, Must::Succeed).await;
-        desk.machine.kill();
-        self.newsroom.story.get_or_init(|| self.stage.files().remove(0));
+    /// Every entry names this file.
+    pub(super) fn set_story(&self, key: FileKey) {
+        self.newsroom.story.get_or_init(|| key);
     }
 
     /// Up to three machines post at once. One may pay with the reporter's tokens.
@@ -92,9 +93,16 @@ impl Play<'_> {
         join_all((0..one_of(&mut self.rng(), &[1, 1, 2])).map(close)).await;
     }
 
+    pub(super) fn may_be_closed(&self) -> bool {
+        self.newsroom.ledger.borrow().may_be_closed()
+    }
+
     /// After one more post, a new follower must list everything, and all holders must agree.
     pub(super) async fn judge_feeds(&self) {
-        self.post_from(self.unlimited_home(), Must::Succeed).await;
+        // A second post puts a merge behind the newest page.
+        for _ in 0..if self.is_calm.get() { 1 } else { self.rng().random_range(1..=2) } {
+            self.post_from(self.unlimited_home(), Must::Succeed).await;
+        }
         self.replay_notices().await;
         let home = self.reader();
         let feeds =
@@ -129,7 +137,13 @@ impl Play<'_> {
         for holder in self.holders() {
             let mut held = holder.notices_on_disk();
             if self.has_bug(Bug::KeepsEveryNotice) {
-                held.extend(self.notices.borrow().seen().flat_map(|it| [it.clone(), it.clone()]));
+                let kept = |Stamped { notice, stamp }| Stored {
+                    notice,
+                    stamp,
+                    is_head: false,
+                    is_pin: false,
+                };
+                held.extend(self.notices.borrow().seen().cloned().map(kept));
             }
             let verdicts = self.notices.borrow_mut().look(holder, held);
             verdicts.into_iter().for_each(|(promise, it)| self.stage.judge(promise, it));
@@ -143,7 +157,7 @@ impl Play<'_> {
         let Newsroom { secret, ledger, story, titles } = &self.newsroom;
         titles.update(|count| count + 1);
         let title = format!("Story {}", titles.get());
-        let key = story.get().expect("it is published first").key.clone();
+        let key = story.get().expect("it is published first").clone();
         ledger.borrow_mut().begin(&title, &key);
         let (known, was_closed) = (self.notices.borrow().digests(), ledger.borrow().closed_at());
         let post = Post { title: title.clone(), key, replaces: None, copies: 1 };
@@ -161,7 +175,7 @@ impl Play<'_> {
                     self.fail(Promise::Closing, "a closed feed took a post".to_owned());
                 }
             }
-            Ok(Err(PostError::Closed)) if ledger.borrow().may_be_closed() => {}
+            Ok(Err(PostError::Closed)) if self.may_be_closed() => {}
             _ if must == Must::Try => {}
             _ => self.fail(Promise::Service, format!("a post failed: {posted:?}")),
         }
@@ -194,14 +208,38 @@ impl Play<'_> {
     async fn replay_notices(&self) {
         let (mut holders, rng) = (self.holders(), &mut self.rng());
         let mut notices = Vec::from_iter(self.notices.borrow().seen().cloned());
+        if rng.random_ratio(1, 4) || self.has_bug(Bug::KeepsEveryNotice) {
+            notices.extend(self.thiefs_notices());
+        }
         holders.shuffle(rng);
         for holder in &holders[1..3] {
             notices.shuffle(rng);
             for notice in &notices {
-                holders[0].replay_notice(holder, notice).await;
+                holders[0].tell(holder, notice.clone()).await;
+                let verdicts = self.notices.borrow_mut().look(holder, holder.notices_on_disk());
+                verdicts.into_iter().for_each(|(promise, it)| self.stage.judge(promise, it));
             }
         }
         self.look_at_notices();
+    }
+
+    /// For another feed, more rival posts than a holder may keep, and perhaps as many closings.
+    fn thiefs_notices(&self) -> Vec<Stamped> {
+        let (cluster, rng) = (&self.stage.cluster, &mut self.rng());
+        let secret = FeedSecret::new(rng.random(), "Stolen").expect("the name is sound");
+        let past = cluster.servers[0].machine.host().unix_time().as_secs() - 100;
+        let key = self.newsroom.story.get().expect("it is published first");
+        let notice = |number| {
+            let (edition, keys) = (past + rng.random_range(0..50), key.clone().into());
+            let pointer = Pointer::default().advanced(Link { number, edition, keys });
+            match number {
+                ..=12 => secret.notice(&[], edition, &pointer, None),
+                _ => secret.closing(edition, number, &pointer),
+            }
+        };
+        let count = one_of(&mut self.rng(), &[12, 24]);
+        let stamped = |notice| Stamped { stamp: cluster.pass.stamp(&subject(&notice)), notice };
+        (1..=count).map(notice).map(stamped).collect()
     }
 }
 

@@ -15,7 +15,7 @@ use shelf_client::{
     carrier::Settings,
     wallet::{DrawState, WalletFile},
 };
-use shelf_format::Pass;
+use shelf_format::{FileKey, Pass};
 use shelf_net::{errand::Errand, lane::Lane, roster::House, wire};
 use tokio::time::timeout;
 
@@ -84,7 +84,7 @@ impl Play<'_> {
     }
 
     /// The reporter draws, the home is copied, and one token is spent.
-    pub(super) async fn draw_allowance(&self) {
+    pub(super) async fn draw_and_publish(&self) -> Option<FileKey> {
         for courier in self.stage.cluster.house(House::Courier) {
             let (tokens, world) = (self.tokens.clone(), self.stage.cluster.world.clone());
             courier.set_onlooker(Arc::new(move |errand, answer| {
@@ -94,11 +94,8 @@ impl Play<'_> {
         self.grant_again().await;
         let home = self.owners_home();
         self.reporters.drawn.set(drawn(&home).await);
-        if self.reporters.drawn.get() != ALLOWANCE {
-            self.fail(Promise::Service, "the first draw failed".to_owned());
-        }
         self.reporters.copy.lock().clone_from(&self.reporters.wallet.lock());
-        self.spend(&home, "the owner").await;
+        self.spend(&home, "the owner").await.filter(|_| self.reporters.drawn.get() == ALLOWANCE)
     }
 
     /// What the guide has stewards do for a new one, or after all have lost their files.
@@ -171,7 +168,6 @@ impl Play<'_> {
         if self.has_lost_grants() {
             self.grant_again().await;
         }
-        self.spend_from_copy().await;
         let (shown, home) = (self.tokens.lock().shown(), self.owners_home());
         let due = (self.reporters.drawn.get() as usize).saturating_sub(shown.len());
         let paid = || self.tokens.lock().paid().difference(&shown).count();
@@ -182,20 +178,22 @@ impl Play<'_> {
                 .house(House::Courier)
                 .for_each(|it| it.set_courier_lie(Some(spoils())));
         }
-        while paid() < due && self.spend(&home, "the owner").await {}
+        while paid() < due && self.spend(&home, "the owner").await.is_some() {}
         if paid() < due {
             self.fail(Promise::T4, format!("only {} of {due} unused tokens paid", paid()));
         }
+        drop(home);
+        self.spend_from_copy().await;
         self.stage.judge(Promise::T3, self.tokens.lock().check_once());
         self.stage.count(|it| it.tokens = self.tokens.lock().paid().len());
     }
 
-    /// Publishes a file of one stripe, and says whether that worked.
-    async fn spend(&self, home: &Client, who: &str) -> bool {
+    /// Publishes a file of one stripe.
+    async fn spend(&self, home: &Client, who: &str) -> Option<FileKey> {
         let (home, memo) = (home.standing_out(true), self.stage.cluster.world.random_bytes(1000));
         let outcome = timeout(HANG, home.publish_bytes("memo", memo)).await;
         self.stage.say(format!("{who} publishes: {outcome:?}"));
-        matches!(outcome, Ok(Ok(_)))
+        outcome.ok()?.ok()
     }
 
     /// It starts with a guard's roster, as a home that ran lately would.

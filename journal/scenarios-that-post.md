@@ -1,0 +1,37 @@
+# Scenarios that post, pay and decide
+
+**The problem.** 10,000 seeds passed on 0.5 but two, while model testers lost files and posts on real processes. No seed had ever posted, spent a token or restored a steward, and none
+took more than half of the servers, once. Feeds, repair, the roster and the allowance were all about to be rewritten, so their judge came first.
+
+## How they judge
+
+| Option | For | Against |
+|---|---|---|
+| Add posts to the old stories | One set of seeds | Those keep clients running to judge P6, and a `desk` client is most of a seed's cost. Their faults stay within a tenth, where 0.5 loses nothing |
+| Hand-made proposals at a courier, as the tests of outages had | Cheap | It reaches into what was to be deleted, so it could not show the old design failing and the new one passing |
+| **Real clients that come for one post, and the disks** | The same code judges both designs. One file reads the format of `notices` | A seed costs more |
+
+An entry is owed while some holder has had its notice on disk and has not been wiped or rolled back since. That asks more than F2, which counts only signers, and needs nothing from the wire.
+When a harmed disk has the blocks without which a stripe could not be decoded, it keeps them and loses only its notices and spent tokens. So every loss is the design's.
+
+## What they find in 0.5
+
+These are seeds 2,000,000,000 to 2,000,000,239, with the commit "Post, close feeds, spend tokens and change stewards in seeded scenarios" applied to `4fb5aabc`. The table gives their last three digits.
+
+| Story | Seeds | Failed | Which |
+|---|---|---|---|
+| `Newsday` | 62 | 0 | |
+| `Upheaval` | 93 | 7 on **F2**, 1 on T4 and a stalled post | 013, 105, 133, 145, 158, 178, 216; 196 |
+| `Refill` | 26 | 5 on **C1** | 053, 059, 092, 135, 235 |
+| `Succession` | 59 | 5 on **S4** | 085, 099, 141, 153, 221 |
+
+- In 158, eight of fourteen holders start from old disks while the rest are down. They confirm another post as number 3, and the first number 3 is never listed again, although its six other holders return unharmed.
+- In 059, 120 blocks still lack copies after 30 minutes, with room on every candidate (B365).
+- In 085 and 099, half of an even council revokes a server. In 141 and 153, two of five retire a pass that a bare majority had accepted while the other two were down.
+
+## Wrong guesses
+
+- The first `Upheaval` never broke F2 in about 60 seeds. Its backups were taken just before the rollback, or before the first post, and 0.5 copes with both. It fails when a majority returns to a *history* that is one post old.
+- The first `Refill` mostly rolled disks back to a moment before, and so had nothing to refill.
+- A planted bug that hid an entry went unseen, because two rounds of wipes had between them hit every signer. Counting every holder that has had the notice since mended that.
+- One T4 failure was the story's: it restored a steward and did not give it the grants again, as 0.5's guide says to.
