@@ -54,7 +54,7 @@ pub enum BadNetwork {
     #[error("its {0} is damaged; get a fresh copy of the file")]
     Damaged(&'static str),
     #[error("its roster snapshot cannot be used, since {0}; get a fresh copy of the file")]
-    Snapshot(#[from] crate::BadUpdate),
+    Snapshot(crate::BadUpdate),
 }
 
 impl Network {

@@ -110,4 +110,10 @@ mod tests {
         let at_night = Outlook::of_lanes(&report(&[(0, 900), (2, 50)], (2, 50)), House::Guard);
         assert_eq!(at_night.unwrap().percent_used(), 90);
     }
+
+    /// B509.
+    #[test]
+    fn files_get_a_fifth_of_the_disk() {
+        assert_eq!(files_in(3600 << 20) >> 20, 711);
+    }
 }

@@ -299,4 +299,31 @@ mod tests {
         assert_eq!(folder.settings().unwrap(), settings);
         assert_eq!(folder.identity().unwrap().expose_seed(), &[1; 32]);
     }
+
+    /// Version 0.5 wrote this, but for the id.
+    #[test]
+    fn the_queue_and_the_days_of_an_older_folder_are_read() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::new(path.path());
+        let text = r#"{"version":1,"records":{"queue":{"last_number":9,"waiting":[{"number":2,"id":ID,
+            "received":1799415851,"application":{"address":"127.0.0.1:4212","capacity":null,
+            "bandwidth":125000000,"operator":"heron","note":""}}],"granted":[]},"days":[{"at":1799366400,
+            "servers":11,"room":{"total":9,"used":0},"lanes":[{"total":4,"used":0},{"total":3,"used":0},
+            {"total":2,"used":0}]}],"calendar":[[1799415843,1799415847]],"changes":[],
+            "has_earlier_changes":true,"front_page_opposed":null}}"#;
+        fs::write(path.path().join(RECORDS), text.replace("ID", &format!("{:?}", [7; 32])))
+            .unwrap();
+        let [QueueRecord::Dropped(used), QueueRecord::Queued(queued)] =
+            &folder.queue().unwrap().1[..]
+        else {
+            panic!("one application waits");
+        };
+        assert_eq!(
+            (&used[..], queued.number, queued.application.request.bandwidth),
+            (&[9][..], 2, 125_000_000)
+        );
+        let records = Records { silent_since: [(queued.id, 5)].into(), ..folder.records() };
+        folder.save_records(&records).unwrap();
+        assert_eq!((folder.records(), records.days.len()), (records.clone(), 1));
+    }
 }

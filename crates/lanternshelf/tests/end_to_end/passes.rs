@@ -102,15 +102,14 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
     fs::write(&list, format!("\u{feff}{}", ids.replace('\n', "\r\n"))).unwrap();
     steward(&net, 1, "pass accept").flag("--from", &list).ok();
     let id = ids.split(':').next().unwrap();
-    steward(&net, 2, &format!("pass raise {id} --allowance 1MiB")).fails_with(&["not accepted"]);
+    let unknown = shelf_format::Pass::rationed([1; 32]).key().reporter_id();
+    steward(&net, 2, &format!("pass raise {unknown} --allowance 1MiB"))
+        .fails_with(&["does not know"]);
 
-    // The third steward has accepted no pass, so the command fails after it has printed all.
-    let status = |index, flags: &str| {
-        let output = steward(&net, index, &format!("status {flags}")).output();
-        assert!(!output.status.success());
-        assert!(String::from_utf8(output.stderr).unwrap().contains("lacks 3 of the reporters'"));
-        String::from_utf8(output.stdout).unwrap()
-    };
+    // The third steward has accepted no pass, and gets them by itself.
+    let has_all = || steward(&net, 2, "pass list").ok().matches(":512KiB").count() == 3;
+    crate::support::eventually("the third steward has the passes", has_all);
+    let status = |index, flags: &str| steward(&net, index, &format!("status {flags}")).ok();
     assert!(status(0, "").contains("has no limit"));
     let json: serde_json::Value = serde_json::from_str(&status(0, "--json")).unwrap();
     let unlimited = json["passes"][0]["id"].as_str().unwrap();

@@ -16,6 +16,7 @@ use crate::{
 };
 
 const LINE_CHARS: usize = 96;
+const DAMAGED: BadNetwork = BadNetwork::Snapshot(BadUpdate::Damaged);
 
 /// A network with its latest snapshot and lists, so that a newcomer has a roster from the start.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,12 +105,15 @@ impl NetworkFile {
             network.amend(amendment.ok_or(BadNetwork::Damaged("chain of stewards"))?)?;
         }
         let table: Option<super::Delta> =
-            text.table.map(|it| unwrap(&it, wire::decode).ok_or(BadUpdate::Damaged)).transpose()?;
+            text.table.map(|it| unwrap(&it, wire::decode).ok_or(DAMAGED)).transpose()?;
         let read_old = if version == 1 { legacy::SignedList::from_version_1 } else { wire::decode };
         let lists = text.lists.iter().map(|it| unwrap(it, wire::decode)).collect::<Option<_>>();
         let old = text.snapshot.iter().map(|it| unwrap(it, read_old)).collect::<Option<_>>();
-        let (lists, old) = lists.zip(old).ok_or(BadUpdate::Damaged)?;
-        Ok(Self::of(&Known::from_parts(network, table.as_ref(), lists, old)?))
+        let (lists, old) = lists.zip(old).ok_or(DAMAGED)?;
+        Ok(Self::of(
+            &Known::from_parts(network, table.as_ref(), lists, old)
+                .map_err(BadNetwork::Snapshot)?,
+        ))
     }
 
     /// The file, in the newest format version.

@@ -128,3 +128,15 @@ fn a_revocation_outranks_a_change_made_at_the_same_time_but_not_a_new_admission(
     assert_eq!(Row::after(Some(&changed), revoked.fact.clone()), revoked);
     assert!(changed < revoked && revoked < Row::after(Some(&revoked), admitted.fact));
 }
+
+#[test]
+fn two_nodes_with_rival_snapshots_each_get_the_others() {
+    let (mut lower, mut higher) = (founded(), founded());
+    decide(&mut lower, &[0, 1], Fact::server(member(1)));
+    decide(&mut higher, &[1, 2], Fact::Revoked(member(0).id()));
+    // The difference does not fit, and then the whole is a rival.
+    (0..2).for_each(|_| tell(&higher, &mut lower));
+    tell(&lower, &mut higher);
+    let rivals = [&lower, &higher].map(|it| it.rival().map(Snapshot::table));
+    assert_eq!(rivals, [Some(higher.table()), Some(lower.table())]);
+}

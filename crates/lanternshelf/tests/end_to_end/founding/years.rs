@@ -253,3 +253,25 @@ fn stewards_that_are_all_restored_from_the_founding_get_their_lists_back() {
     net.await_present(12);
     eventually("all are well", || net.steward("ann", "status").output().status.success());
 }
+
+#[test]
+fn a_stewards_damaged_files_are_named_and_fetched_again() {
+    let (mut net, ..) = Coalition::with_fleet("--grace 4s");
+    eventually("cy has saved the table", || {
+        let saved = shelf_runtime::files::read_network(&net.path("cy/roster.toml"));
+        saved.is_ok_and(|file| file.directory().current().len() == 12)
+    });
+    net.kill("cy");
+    let mut damaged = fs::read(net.path("cy/decisions")).unwrap();
+    damaged[20] ^= 1;
+    fs::write(net.path("cy/decisions"), &damaged).unwrap();
+    net.steward("cy", "run").fails_with(&["decisions", "damaged", "delete it"]);
+    assert_eq!(fs::read(net.path("cy/decisions")).unwrap(), damaged);
+
+    fs::remove_file(net.path("cy/decisions")).unwrap();
+    net.edit("cy/roster.toml", "table = \"\"\"\n", "table = \"\"\"\nAAAA");
+    let seed = program("steward seed").flag("--network", net.path("cy/roster.toml"));
+    seed.flag("--pass", net.path("pass")).fails_with(&["snapshot", "damaged"]);
+    net.start("steward", "cy");
+    eventually("cy has the roster again", || net.status("cy")["servers"][11].is_object());
+}
