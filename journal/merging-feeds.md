@@ -83,7 +83,8 @@ A feed now takes about 765 bytes of a holder's `notices`, twice as much. So that
 - **K49.** A file of 0.3 has no key to seal a follow to, so `follow` is refused until it is unlocked.
 - **B503.** Posting again would let a script's retry undo a correction, so the repeat fails and names the correction.
 - **B508.** The disk says which new entries no list has shown. A mark for "opened" would break R21.
-- **K51 is open.** Lying couriers can be caught only by a fresh signature from beyond them. Relaying checklists and lookups to a random holder would do, but one lying holder could then provoke a lookup of every follow. The broadcast needs the same proof, and needs no lookups for it.
+- **K51.** Lying couriers can be caught only by a fresh signature from beyond them, so clients audit the checklists at random holders. With one holder, a liar could provoke a lookup of every follow. With two that must both answer, a courier could refuse until a liar is drawn.
+  So five are asked, and three must confirm. If 15% of the holders lie, three of five do in 2.7% of audits. The entry is still hidden while all five couriers lie, but the reader is told. At 50,000 feeds it costs a `reader` 1 KB a second (calculated).
 
 ## Size
 

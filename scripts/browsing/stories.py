@@ -344,6 +344,24 @@ def kept_stories_are_read_offline_and_others_say_why_not(desk: Desk) -> None:
     desk.call("keep", passphrase=None)
 
 
+def a_story_that_was_never_on_the_screen_is_new_after_a_restart(desk: Desk) -> None:
+    tab, feed = desk.tab, Feed(desk, "Night News")
+    feed.post("Seen", "text")
+    feed.follow()
+    keep(desk, megabytes=2)
+    await_titles(desk, "Seen")
+    tab.click("#publish-tab")
+    feed.post("Unseen", "more text")
+    wait_for(lambda: desk.call("stories")["matches"] == 2, "the story")
+    for count in (1, 0):
+        desk.reopen("desk", "--offline", state="Offline")
+        tab.click("#stories-tab")
+        tab.fill("#passphrase", PASSPHRASE)
+        tab.press(Keys.ENTER)
+        await_titles(desk, "Unseen", "Seen")
+        assert tab.texts("#timeline .is-new .title") == ["Unseen"][:count]
+
+
 def a_story_on_its_way_shows_progress_and_can_be_cancelled(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Slow News")
     text = "\n\n".join(os.urandom(50).hex() for _ in range(20_000))
@@ -420,6 +438,7 @@ SUITES = [
             a_reporter_makes_a_feed_and_is_steered_before_posting,
             one_timeline_is_searched_and_marks_what_is_new_or_read,
             like_names_differ_and_hostile_ones_stay_text,
+            a_story_that_was_never_on_the_screen_is_new_after_a_restart,
         )
     ),
     Suite(

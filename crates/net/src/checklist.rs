@@ -3,12 +3,25 @@
 //! Every client asks for all of them when it starts or wakes. It then knows which of its notices
 //! are still current, and has named no feed and no date.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_format::feed::{FeedId, Notice};
+use shelf_format::{
+    feed::{FeedId, Notice},
+    signing::Signature,
+};
+
+use crate::{
+    identity::{Identity, ServerId},
+    wire,
+};
 
 /// Feeds are split over this many checklists, so that each is a short answer.
 pub const PARTS: u8 = 16;
 
+/// The most holders that one audit asks.
+pub const AUDITORS: usize = 5;
+
+const AUDIT_LABEL: &str = "lanternshelf 5 audited checklist";
 /// An outdated notice passes for a current one once in this many checklists.
 const SPREAD: u64 = 4096;
 
@@ -19,6 +32,29 @@ pub struct Checklist {
     /// Drawn by the courier, so that no two checklists make the same mistakes.
     salt: [u8; 32],
     gaps: Vec<u32>,
+}
+
+/// Asks a holder for a checklist, past a courier that is not trusted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub part: u8,
+    pub nonce: [u8; 16],
+}
+
+/// A holder's encoded [`Checklist`], signed for one [`Audit`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedList(Bytes, Signature);
+
+impl SignedList {
+    pub fn new(audit: Audit, holder: &Identity, encoded: Bytes) -> Self {
+        let signature = holder.sign(AUDIT_LABEL, &wire::encode(&(audit, &encoded)));
+        Self(encoded, signature)
+    }
+
+    pub fn open(&self, audit: Audit, holder: &ServerId) -> Option<Checklist> {
+        let is_signed = holder.signed(AUDIT_LABEL, &wire::encode(&(audit, &self.0)), &self.1);
+        wire::decode(&self.0).ok().filter(|_| is_signed)
+    }
 }
 
 /// The checklist that has the notice of `feed`.
@@ -63,7 +99,6 @@ fn number(salt: &[u8; 32], digest: &[u8; 32], count: usize) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire;
 
     fn digests(numbers: std::ops::Range<u32>) -> Vec<[u8; 32]> {
         numbers.map(|number| blake3::hash(&number.to_le_bytes()).into()).collect()

@@ -11,6 +11,8 @@ use shelf_format::{
 };
 
 use crate::{
+    checklist::Audit,
+    identity::ServerId,
     placement::HOLDER_HOUSES,
     proposals::PostErrand,
     roster::{Member, Network, Roster},
@@ -36,6 +38,8 @@ pub enum FeedErrand {
     Propose(PostErrand),
     /// One part of the list of all current notices. Answer: a [`Checklist`](crate::checklist).
     Checklist(u8),
+    /// The same from each of these holders. Answer: a `Vec<Option<SignedList>>`.
+    Audit(Audit, Vec<ServerId>),
 }
 
 /// Where a list of new notices starts.

@@ -41,6 +41,8 @@ export function feedChooser(choose) {
   };
 }
 
+const UNCONFIRMED = " may have newer stories, which the servers that you reach it through are not passing on.";
+
 /** What stands over one feed's stories. */
 export function feedNotes(feed) {
   const progress = progressOf(feed);
@@ -48,6 +50,7 @@ export function feedNotes(feed) {
     make("p", { className: "quiet" }, feed.frontPage && "The network's front page · ", "Fingerprint ", fingerprint(feed.fingerprint), progress && ` · ${progress}`),
     feed.hasLookalike && caution("Another feed that you follow has a name like this one. Anyone can take any name, so compare the fingerprint with the source's own."),
     feed.forked && caution("This feed has changed or dropped an entry. Its secret may have been stolen."),
+    feed.unconfirmed && caution("This feed", UNCONFIRMED),
     feed.closed && caution("Its owner has closed this feed, so nothing more will come."),
   ].filter(Boolean);
 }
@@ -55,7 +58,10 @@ export function feedNotes(feed) {
 /** What stands over the stories of all feeds. */
 export function timelineNotes(feeds) {
   const forked = feeds.filter((feed) => feed.forked);
-  return forked.map((feed) => caution(foreign(nameOf(feed)), " has changed or dropped an entry. Its secret may have been stolen."));
+  return [
+    ...forked.map((feed) => caution(foreign(nameOf(feed)), " has changed or dropped an entry. Its secret may have been stolen.")),
+    ...feeds.filter((feed) => feed.unconfirmed).map((feed) => caution(foreign(nameOf(feed)), UNCONFIRMED)),
+  ];
 }
 
 function progressOf({ checking, found, total }) {

@@ -164,7 +164,8 @@ fn feed_views(site: &Site, rows: &[Row]) -> Value {
             "id": feed.address.expose_text(), "name": feed.name.as_ref().map(printable),
             "fingerprint": feed.address.fingerprint(), "hasLookalike": alike.count() > 1,
             "frontPage": feed.is_front_page, "closed": feed.closed, "forked": feed.forked,
-            "found": feed.is_found, "checking": feed.checking, "total": total, "new": new,
+            "found": feed.is_found, "checking": feed.checking, "unconfirmed": feed.unconfirmed,
+            "total": total, "new": new,
         })
     });
     views.collect()

@@ -13,7 +13,7 @@ use shelf_format::{
     feed::{Address, CLOSINGS_MAX, FeedId, HEADS_MAX, Notice},
     layout::PIECE_BYTES,
 };
-use shelf_net::identity::ServerId;
+use shelf_net::{checklist::digest_of, identity::ServerId};
 use tokio::time::Instant;
 
 use super::{
@@ -196,6 +196,7 @@ impl Library {
             closed: feed.closed().is_some(),
             forked: feed.is_forked(),
             checking: feed.is_checking(),
+            unconfirmed: feed.lookups.doubted == Some(digest_of(&feed.heads)),
             is_found: !feed.heads.is_empty(),
         };
         self.feeds.values().map(view).collect()

@@ -23,6 +23,8 @@ pub(super) struct Lookups {
     is_behind: bool,
     /// The circuit that was asked last, and whether its answer is awaited.
     asked: Option<(u64, bool)>,
+    /// The digest of heads that the last audit did not confirm.
+    pub(super) doubted: Option<[u8; 32]>,
 }
 
 impl Lookups {
@@ -35,7 +37,13 @@ impl Lookups {
             answers: 0,
             is_behind: true,
             asked: None,
+            doubted: None,
         }
+    }
+
+    /// Has every courier asked again.
+    pub(super) fn begin(&mut self, now: Instant) {
+        (self.due_at, self.heard) = (Some(now), Some(BTreeSet::new()));
     }
 
     pub(super) fn is_behind(&self) -> bool {

@@ -1,10 +1,12 @@
 //! Following feeds, fetching their stories ahead in place of cover, and posting to them.
 //!
 //! [`news`] hears the notices of all feeds, and [`checklists`] finds what was missed while away.
-//! Neither shows an interest in any feed. [`library`] holds what is known of the followed ones, and
+//! [`audit`] checks both. None shows an interest in any feed.
+//! [`library`] holds what is known of the followed ones, and
 //! [`tasks`] says what to fetch next. [`worker`] fetches that, one feed to a short-lived circuit
 //! (R20). [`post`] adds entries.
 
+mod audit;
 mod checklists;
 mod copies;
 mod corrections;
@@ -74,7 +76,7 @@ pub struct Settings {
 pub struct Feeds {
     shared: Arc<Shared>,
     poster: Arc<Poster>,
-    _tasks: Arc<[Task; 2]>,
+    _tasks: Arc<[Task; 3]>,
 }
 
 /// A feed that is followed. Its name is any text at all: not yet safe for a page or a terminal.
@@ -90,6 +92,8 @@ pub struct Followed {
     pub forked: bool,
     /// Its newest entries have not been read yet.
     pub checking: bool,
+    /// Servers beyond the client's own couriers do not confirm that it has the newest entries.
+    pub unconfirmed: bool,
     /// Whether it has a notice. If not, nothing has been posted, or it is on another network.
     pub is_found: bool,
 }
@@ -162,6 +166,7 @@ impl Feeds {
         let host = client.carrier().host();
         let tasks = [
             host.spawn_owned(Pool::Work, news::listen(shared.clone())),
+            host.spawn_owned(Pool::Work, audit::run(shared.clone())),
             host.spawn_owned(Pool::Work, worker::supervise(shared.clone())),
         ];
         Self { shared, poster: Arc::new(Poster::new(client.clone())), _tasks: Arc::new(tasks) }

@@ -78,6 +78,7 @@ pub struct FollowRow {
     pub closed: bool,
     pub forked: bool,
     pub checking: bool,
+    pub unconfirmed: bool,
     pub found: bool,
 }
 
@@ -196,6 +197,7 @@ impl From<Followed> for FollowRow {
             closed: feed.closed,
             forked: feed.forked,
             checking: feed.checking,
+            unconfirmed: feed.unconfirmed,
             found: feed.is_found,
         }
     }

@@ -1,4 +1,4 @@
-//! A courier's answers to followers. They call no other server.
+//! A courier's answers to followers. Only an audit calls other servers.
 
 use shelf_net::{
     errand::{Answer, Refusal},
@@ -16,6 +16,7 @@ pub(crate) async fn answer(node: &Node, errand: FeedErrand) -> Answer {
         // Those go to the forwarder.
         FeedErrand::Propose(_) => return Err(Refusal::Malformed),
         FeedErrand::Checklist(part) => return notices.checklist(part).await,
+        FeedErrand::Audit(audit, holders) => wire::encode(&notices.audit(audit, holders).await),
         FeedErrand::Lookup(feed) => {
             let board = notices.board.lock();
             wire::encode(&Vec::from_iter(board.holding(&feed).notices(|it| it.is_shown)))

@@ -119,6 +119,7 @@ pub fn start(node: &Arc<Node>, mut disk: Records, router: &mut Router, registry:
     });
     node.notices.get_or_init(|| Arc::downgrade(&notices));
     voting::routes(&notices, router);
+    checklists::route(&notices, router);
     spread::start(&notices, router);
     node.host.spawn(Pool::Work, notices.clone().show());
     node.host.spawn(Pool::Work, notices.keep_saving());

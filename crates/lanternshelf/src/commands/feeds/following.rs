@@ -21,6 +21,8 @@ use crate::{
     control::{self, UNEXPECTED},
 };
 
+const UNCONFIRMED: &str = "it may have newer entries, which your couriers are not passing on";
+
 #[derive(clap::Args)]
 pub struct ListArgs {
     #[command(flatten)]
@@ -75,6 +77,7 @@ pub fn follows(args: ListArgs) -> Result<()> {
             feed.checking.then_some("newest entries not read yet"),
             (!feed.found && !feed.checking)
                 .then_some("not found: no entry yet, or on another network"),
+            feed.unconfirmed.then_some(UNCONFIRMED),
             feed.closed.then_some("CLOSED"),
             feed.forked.then_some("FORKED: it has shown two histories"),
         ]);
@@ -86,9 +89,12 @@ pub fn follows(args: ListArgs) -> Result<()> {
 
 pub fn stories(StoriesArgs { list: args, new }: StoriesArgs) -> Result<()> {
     let request = FeedRequest::Stories { only_new: new };
-    let FeedReply::Stories(stories, keeping) = ask(&args.home.locate()?, request)? else {
-        bail!(UNEXPECTED);
-    };
+    let home = args.home.locate()?;
+    let FeedReply::Stories(stories, keeping) = ask(&home, request)? else { bail!(UNEXPECTED) };
+    let FeedReply::Follows(feeds, _) = ask(&home, FeedRequest::Follows)? else { bail!(UNEXPECTED) };
+    for feed in feeds.iter().filter(|it| it.unconfirmed) {
+        eprintln!("warning: feed {}: {UNCONFIRMED}", feed.fingerprint);
+    }
     const NONE: &str = "No stories yet. `lanternshelf follows` lists the feeds that are followed.";
     let none = if new { "No new stories so far." } else { NONE };
     explain(keeping, (stories.is_empty() && !args.json).then_some(none));

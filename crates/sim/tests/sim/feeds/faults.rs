@@ -61,7 +61,9 @@ fn lying_courier(world: &World) -> Lie {
                 }
                 FeedErrand::Propose(PostErrand::Peek(_)) => wire::encode(&told).into(),
                 FeedErrand::Propose(_) => answer.slice(..answer.len() / lie),
-                FeedErrand::Checklist(_) => answer.slice(..answer.len() / (lie + 1)),
+                FeedErrand::Checklist(_) | FeedErrand::Audit(..) => {
+                    answer.slice(..answer.len() / (lie + 1))
+                }
             })
         }
         .boxed()

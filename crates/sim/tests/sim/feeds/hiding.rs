@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shelf_format::feed::Notice;
 use shelf_net::{
-    checklist::Checklist,
+    checklist::{Checklist, SignedList},
+    identity::Identity,
     notices::{FeedErrand, News},
     wire,
 };
@@ -51,6 +52,10 @@ async fn post_old(cluster: &Cluster, reporter: &User, feed: &FeedSecret) -> (Not
 /// The next `count` couriers that are asked for news or a checklist stand by `old` for good. If
 /// they `repeat` it, that is as news.
 fn recruit(cluster: &Cluster, count: usize, old: &Notice, repeat: bool) {
+    recruit_for(cluster, count, old, repeat, "pass");
+}
+
+fn recruit_for(cluster: &Cluster, count: usize, old: &Notice, repeat: bool, audits: &'static str) {
     let liars = Arc::new(Mutex::new(BTreeSet::new()));
     for courier in cluster.house(House::Courier) {
         let (liars, old, id) = (liars.clone(), old.clone(), courier.id());
@@ -64,6 +69,12 @@ fn recruit(cluster: &Cluster, count: usize, old: &Notice, repeat: bool) {
                 }
                 Errand::Feed(FeedErrand::Checklist(_)) => {
                     Some(wire::encode(&Checklist::new([0; 32], &[old.digest()])))
+                }
+                Errand::Feed(FeedErrand::Audit(..)) if audits == "refuse" => Some(Vec::new()),
+                Errand::Feed(FeedErrand::Audit(audit, _)) if audits == "forge" => {
+                    let list = wire::encode(&Checklist::new([0; 32], &[old.digest()])).into();
+                    let signed = SignedList::new(audit, &Identity::from_seed([1; 32]), list);
+                    Some(wire::encode(&vec![Some(signed); 5]))
                 }
                 _ => None,
             };
@@ -119,21 +130,50 @@ fn four_couriers_in_a_row_hide_no_news_from_a_reader_who_is_online() {
     });
 }
 
+/// K51. They pass audits on, or refuse them, or answer them in the holders' place.
 #[test]
-#[should_panic(expected = "K51:")]
-fn known_bug_k51_five_lying_couriers_hide_an_entry_only_briefly() {
-    World::run(6, async |world| {
-        let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+fn a_reader_is_told_while_all_five_couriers_hide_an_entry_and_gets_it_once_one_stops() {
+    for audits in ["pass", "refuse", "forge"] {
+        World::run(6, async |world| {
+            let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+            let reporter = User::reporter(&cluster, Lane::Desk).await;
+            let (old, key) = post_old(&cluster, &reporter, &feed).await;
+            reporter.post(&feed, "New", &key).await;
+            reporter.client.machine.kill();
+            sleep(200 * SECOND).await;
+            recruit_for(&cluster, 5, &old, true, audits);
+            let reader = User::reader(&cluster).await;
+            reader.follow(&feed);
+            wait_for("an entry", 60 * SECOND, || !reader.titles().is_empty()).await;
+            // A refusal is tried again, at each of the sixteen parts.
+            let limit = SECOND * if audits == "pass" { 900 } else { 2400 };
+            let is_told = || reader.feeds.feeds()[0].unconfirmed;
+            wait_for("the warning", limit, is_told).await;
+            assert_eq!(reader.titles(), ["Old"]);
+            recruit(&cluster, 4, &old, true);
+            wait_for("the entry", 1200 * SECOND, || reader.titles() == ["New", "Old"]).await;
+            assert!(!is_told());
+        });
+    }
+}
+
+#[test]
+fn audits_of_an_honest_network_doubt_nothing_and_cause_no_lookup() {
+    World::run(7, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
-        let (old, key) = post_old(&cluster, &reporter, &feed).await;
-        reporter.post(&feed, "New", &key).await;
-        reporter.client.machine.kill();
-        sleep(200 * SECOND).await;
-        recruit(&cluster, 5, &old, true);
+        post_old(&cluster, &reporter, &feed).await;
         let reader = User::reader(&cluster).await;
+        reporter.client.machine.kill();
         reader.follow(&feed);
-        wait_for("an entry", 60 * SECOND, || !reader.titles().is_empty()).await;
-        sleep(900 * SECOND).await;
-        assert_eq!(reader.titles(), ["New", "Old"], "K51: no sixth courier is asked");
+        sleep(120 * SECOND).await;
+        let errands = record_errands(&cluster);
+        for _ in 0..110 {
+            sleep(10 * SECOND).await;
+            assert!(!reader.feeds.feeds()[0].unconfirmed);
+        }
+        let count = |is: fn(&Errand) -> bool| errands.lock().iter().filter(|it| is(&it.2)).count();
+        assert!(count(|it| matches!(it, Errand::Feed(FeedErrand::Audit(..)))) >= 31);
+        assert_eq!(count(|it| matches!(it, Errand::Feed(FeedErrand::Lookup(_)))), 0);
     });
 }
