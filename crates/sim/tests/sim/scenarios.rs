@@ -33,10 +33,7 @@ fn the_first_seeds_with_posts_tokens_and_decisions_keep_every_promise() {
     in_parallel(BTreeSet::from(Story::LASTING), |story| {
         let tells_it = |seed: &u64| Scenario::from_seed(*seed).story == *story;
         let seed = (FIRST_LASTING_SEED..).find(tells_it).unwrap();
-        let mut report = Scenario::from_seed(seed).run();
-        // The present roster breaks these, and so does an invented randomizer.
-        use Promise::*;
-        report.violations.retain(|it| ![S2, S3, S4, T4].contains(&it.promise));
+        let report = Scenario::from_seed(seed).run();
         assert_eq!(report.violations, [], "`seeds replay {seed}` shows more");
         assert!(report.posts > 0 && report.tokens > 0);
     });

@@ -2,12 +2,16 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
     sync::Arc,
     time::Duration,
 };
 
 use futures::future::join_all;
-use rand::{Rng, seq::SliceRandom};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use shelf_format::{Pass, PassKey};
 use shelf_net::{
     identity::{Identity, ServerId},
@@ -20,7 +24,7 @@ use super::{Bug, Play, Promise, SECOND, one_of, wait_until, within};
 use crate::{
     Cluster,
     check::rows::{self, Row, Subject, Value},
-    cluster::SimSteward,
+    cluster::{SimSteward, StewardBackup},
     world::Power,
 };
 
@@ -33,6 +37,8 @@ pub struct Council {
     rows: RefCell<rows::Watch>,
     /// Network files of earlier times.
     backups: RefCell<Vec<NetworkFile>>,
+    /// Copies of each steward's whole folder.
+    folders: RefCell<BTreeMap<ServerId, Vec<StewardBackup>>>,
     /// The passes that are current, other than the cluster's own.
     passes: RefCell<Vec<PassKey>>,
     has_restored: Cell<bool>,
@@ -46,10 +52,10 @@ impl Council {
         let servers = cluster.servers.iter().map(|it| Subject::Server(it.id()));
         let others = [Subject::Pass(cluster.pass.key()), Subject::FrontPage];
         servers.chain(others).for_each(|subject| rows.add(subject, &roster));
-        let (passes, has_restored, has_lost_grants) = Default::default();
+        let (folders, passes, has_restored, has_lost_grants) = Default::default();
         let (stewards, backups) = (cluster.stewards.clone(), vec![cluster.network.clone()]);
         let (stewards, rows, backups) = (stewards.into(), rows.into(), backups.into());
-        Self { stewards, rows, backups, passes, has_restored, has_lost_grants }
+        Self { stewards, rows, backups, folders, passes, has_restored, has_lost_grants }
     }
 }
 
@@ -124,7 +130,7 @@ impl Play<'_> {
             self.vote(steward, &order, &row).await;
         }
         if self.has_bug(Bug::FollowsAnyVote) || self.has_bug(Bug::DecidesUnasked) {
-            join_all(running.iter().map(|it| give(it, &order))).await;
+            join_all(running.iter().map(|it| self.give(it, &order))).await;
         }
         sleep(2 * SECOND).await;
     }
@@ -145,7 +151,8 @@ impl Play<'_> {
         }
     }
 
-    /// One steward, or any number, starts again with its key and an old network file.
+    /// One steward, or any number, starts again with an old folder, or only its key and an old
+    /// network file.
     pub(super) async fn restore_stewards(&self) {
         if self.stage.bug.is_some() {
             return;
@@ -161,7 +168,10 @@ impl Play<'_> {
         for steward in &stewards {
             let backups = self.council.backups.borrow();
             self.council.rows.borrow_mut().forget(&id(steward));
-            steward.restore(&backups[rng.random_range(0..backups.len())]);
+            match self.council.folders.borrow().get(&id(steward)).and_then(|it| it.choose(rng)) {
+                Some(folder) if rng.random() => steward.roll_back(folder.clone()),
+                _ => steward.restore(backups.choose(rng).expect("there is that of the founding")),
+            }
         }
         sleep(SECOND * rng.random_range(3..10)).await;
     }
@@ -186,7 +196,8 @@ impl Play<'_> {
         let cards = Vec::from_iter(next.iter().map(|it| it.machine.contact()));
         let order = Order::Stewards(cards.clone());
         let is_in_office = |it: &Directory| it.network().stewards == cards;
-        self.carry("a change of stewards", async |it| give(it, &order).await, is_in_office).await;
+        self.carry("a change of stewards", async |it| self.give(it, &order).await, is_in_office)
+            .await;
         removed.iter().for_each(|it| it.machine.kill());
         self.council.stewards.replace(next);
         self.wake_stewards();
@@ -255,6 +266,14 @@ impl Play<'_> {
         vote: impl AsyncFn(&SimSteward) -> bool,
         is_done: impl Fn(&Directory) -> bool,
     ) -> bool {
+        for steward in self.stewards() {
+            self.council
+                .folders
+                .borrow_mut()
+                .entry(id(&steward))
+                .or_default()
+                .push(steward.backup());
+        }
         let (guard, began) = (&self.stage.cluster.servers[0], Instant::now());
         let mut voters = self.bare_majority();
         self.stage.say(format!("{} decide {what}", list(&voters)));
@@ -280,7 +299,19 @@ impl Play<'_> {
     async fn vote(&self, steward: &SimSteward, order: &Order, row: &Row) -> bool {
         let council = Vec::from_iter(self.stewards().iter().map(id));
         self.council.rows.borrow_mut().vote(row.clone(), id(steward), &council);
-        give(steward, order).await
+        self.give(steward, order).await
+    }
+
+    /// Says whether the steward took the order.
+    async fn give(&self, steward: &SimSteward, order: &Order) -> bool {
+        let (running, order) = (steward.steward(), order.clone());
+        let given = steward.machine.spawn(async move { running.order(order).await });
+        let answer = timeout(PATIENCE, given).await;
+        let is_taken = matches!(answer, Ok(Some(Ok(_))));
+        if !is_taken {
+            self.stage.say(format!("steward {} answers {answer:?}", steward.machine.id().0));
+        }
+        is_taken
     }
 
     fn stewards(&self) -> Vec<SimSteward> {
@@ -306,13 +337,6 @@ impl Play<'_> {
         let stewards = self.stewards().into_iter().map(|it| (id(&it), it.directory()));
         members.map(|it| (it.id(), it.directory())).chain(stewards).collect()
     }
-}
-
-/// Says whether the steward took the order.
-async fn give(steward: &SimSteward, order: &Order) -> bool {
-    let (running, order) = (steward.steward(), order.clone());
-    let given = steward.machine.spawn(async move { running.order(order).await.is_ok() });
-    timeout(PATIENCE, given).await == Ok(Some(true))
 }
 
 async fn set_grant(stewards: &[SimSteward], pass: &Pass, grant: Grant) -> bool {
