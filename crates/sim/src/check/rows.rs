@@ -34,7 +34,7 @@ pub type Row = (Subject, Value);
 pub struct Watch {
     subjects: BTreeSet<Subject>,
     votes: BTreeMap<Row, BTreeSet<ServerId>>,
-    /// The rows that a majority of some council has voted for.
+    /// The rows for which a majority of the stewards in office have voted.
     backed: BTreeSet<Row>,
     /// The last decision on each subject, and the rows that were backed only later.
     due: BTreeMap<Subject, BTreeSet<Value>>,
@@ -69,17 +69,11 @@ impl Watch {
     }
 
     pub fn vote(&mut self, row: Row, steward: ServerId, council: &[ServerId]) {
-        self.votes.entry(row).or_default().insert(steward);
-        self.count(council);
-    }
-
-    /// Call before a council may take office, in which old votes can be a majority.
-    pub fn count(&mut self, council: &[ServerId]) {
-        let has_majority = |voters: &BTreeSet<ServerId>| {
-            2 * council.iter().filter(|it| voters.contains(it)).count() > council.len()
-        };
-        let rows = self.votes.iter().filter(|it| has_majority(it.1)).map(|it| it.0.clone());
-        Vec::from_iter(rows).into_iter().for_each(|row| self.allow(row));
+        let voters = self.votes.entry(row.clone()).or_default();
+        voters.insert(steward);
+        if 2 * council.iter().filter(|it| voters.contains(it)).count() > council.len() {
+            self.allow(row);
+        }
     }
 
     /// The row may come into force, as the revocation of a server that has retired does.

@@ -17,7 +17,10 @@ use shelf_net::{
     identity::{Identity, ServerId},
     roster::{Directory, Member, NetworkFile, Roster},
 };
-use shelf_server::{mint::Grant, steward::Order};
+use shelf_server::{
+    mint::Grant,
+    steward::{Order, OrderError},
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Bug, Play, Promise, SECOND, one_of, wait_until, within};
@@ -192,12 +195,21 @@ impl Play<'_> {
         }
         next.sort_by_key(id);
         self.stage.say(format!("{} are to hand over to {}", list(&self.stewards()), list(&next)));
-        self.council.rows.borrow_mut().count(&Vec::from_iter(next.iter().map(id)));
         let cards = Vec::from_iter(next.iter().map(|it| it.machine.contact()));
         let order = Order::Stewards(cards.clone());
         let is_in_office = |it: &Directory| it.network().stewards == cards;
-        self.carry("a change of stewards", async |it| self.give(it, &order).await, is_in_office)
-            .await;
+        // They refuse a change that would make a majority of votes that wait.
+        let is_refused = Cell::new(false);
+        let back = async |steward: &SimSteward| {
+            let answer = self.give(steward, &order).await;
+            is_refused.update(|it| it || matches!(answer, Some(Err(OrderError::WouldDecide(_)))));
+            answer == Some(Ok(()))
+        };
+        self.carry("a change of stewards", back, |it| is_refused.get() || is_in_office(it)).await;
+        if !wait_until(PATIENCE, || is_in_office(&self.stage.cluster.servers[0].directory())).await
+        {
+            return;
+        }
         removed.iter().for_each(|it| it.machine.kill());
         self.council.stewards.replace(next);
         self.wake_stewards();
@@ -299,19 +311,18 @@ impl Play<'_> {
     async fn vote(&self, steward: &SimSteward, order: &Order, row: &Row) -> bool {
         let council = Vec::from_iter(self.stewards().iter().map(id));
         self.council.rows.borrow_mut().vote(row.clone(), id(steward), &council);
-        self.give(steward, order).await
+        self.give(steward, order).await == Some(Ok(()))
     }
 
-    /// Says whether the steward took the order.
-    async fn give(&self, steward: &SimSteward, order: &Order) -> bool {
+    /// `None` if the steward does not answer.
+    async fn give(&self, steward: &SimSteward, order: &Order) -> Option<Result<(), OrderError>> {
         let (running, order) = (steward.steward(), order.clone());
         let given = steward.machine.spawn(async move { running.order(order).await });
-        let answer = timeout(PATIENCE, given).await;
-        let is_taken = matches!(answer, Ok(Some(Ok(_))));
-        if !is_taken {
+        let answer = timeout(PATIENCE, given).await.ok().flatten();
+        if answer != Some(Ok(())) {
             self.stage.say(format!("steward {} answers {answer:?}", steward.machine.id().0));
         }
-        is_taken
+        answer
     }
 
     fn stewards(&self) -> Vec<SimSteward> {
