@@ -287,6 +287,8 @@ class Check:
         }
         jobs = [partial(self.write_until, client=it, own=writers[it]) for it in writers]
         with running(*jobs):
+            # The old poster must draw its tokens before the stewards go.
+            wait_until(lambda: self.outcomes["old-poster: confirmed"] > 0)
             fleet.upgrade(order, random.Random(seed))
             has_posted = wait_until(lambda: self.outcomes["new-poster: confirmed"] > 0)
             self.expect(has_posted, "no new client could post after the upgrade")
