@@ -90,8 +90,8 @@ A feed now takes about 765 bytes of a holder's `notices`, twice as much. So that
 
 | Lines, without unit tests | 0.5 | Now |
 |---|---|---|
-| The server | 2,613 | 1,524 |
-| The client and kept files | 4,924 | 5,198 |
-| Formats, with version 1 | 661 | 1,098 |
+| The server | 2,613 | 1,564 |
+| The client and kept files | 4,924 | 5,309 |
+| Formats, with version 1, and messages | 1,225 | 1,752 |
 
 The server's spreading, 222 lines of the first figure, is now shared with spent tokens.
