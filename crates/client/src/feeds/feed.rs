@@ -27,7 +27,7 @@ const READ_MAX: usize = 2 * ENTRIES_MAX;
 
 /// An entry's number, and which of the versions seen under it this is.
 pub(super) type Place = (u64, u8);
-/// Names the content of one of several closings that differ.
+/// Names the content of a closing.
 pub(super) type Closer = [u8; 16];
 /// A page's last number, and a hash of its key and of the closing that it was read for.
 pub(super) type PageName = (u64, [u8; 16]);
@@ -37,7 +37,7 @@ pub(super) struct Feed {
     pub(super) name: Option<String>,
     /// Of the genuine notices so far, highest first.
     pub(super) heads: Vec<Notice>,
-    /// Empty unless closings differ. An entry then stands only if each of them leads to it.
+    /// Empty unless closings differ or the feed is forked. An entry then stands only if each leads to it.
     closers: BTreeSet<Closer>,
     pub(super) read: BTreeSet<PageName>,
     /// When a notice came whose page is still unread, unless the feed was only catching up.
@@ -125,17 +125,24 @@ impl Feed {
         self.has_dropped |= replaced.filter_map(open).any(|it| it.last() > own.last());
         let gone = self.heads.iter().filter(|it| !heads.contains(it));
         let outdated = Vec::from_iter(gone.filter_map(|it| open(it)?.newest));
-        let opened = Vec::from_iter(heads.iter().filter_map(|it| Some((open(it)?, (*it).clone()))));
         self.heads = heads.into_iter().cloned().collect();
+        for unread in self.unread.iter_mut().filter(|it| outdated.contains(&it.link)) {
+            unread.reason = Reason::Outdated;
+        }
+        self.read_heads(heard_at);
+        true
+    }
 
+    /// Takes the heads' headlines, and queues their pages.
+    fn read_heads(&mut self, heard_at: Option<Instant>) {
+        let open = |it: &Notice| Some((it.open(&self.address).ok()?, it.clone()));
+        let opened = Vec::from_iter(self.heads.iter().filter_map(open));
         // Version 0.3 encrypted one content afresh for each closing.
         let closer = |it: &Pointer| short_hash(&wire::encode(it));
         self.closers = opened.iter().map(|(it, _)| closer(it)).collect();
-        if self.closers.len() == 1 || self.closed().is_none_or(|last| last == 0) {
+        let is_one_line = self.closers.len() == 1 && !self.is_forked();
+        if is_one_line || self.closed().is_none_or(|last| last == 0) {
             self.closers.clear();
-        }
-        for unread in self.unread.iter_mut().filter(|it| outdated.contains(&it.link)) {
-            unread.reason = Reason::Outdated;
         }
         for (pointer, head) in opened {
             let (closer, last) = (self.closers.get(&closer(&pointer)).copied(), pointer.last());
@@ -158,7 +165,6 @@ impl Feed {
         if self.unread.iter().any(|it| it.reason == Reason::Newest) {
             self.heard_at = self.heard_at.or(heard_at);
         }
-        true
     }
 
     /// Takes the page that `link` names.
@@ -184,6 +190,9 @@ impl Feed {
         }
         while self.read.len() > READ_MAX {
             self.read.pop_first();
+        }
+        if self.closed() > Some(0) && self.closers.is_empty() && self.is_forked() {
+            self.read_heads(None);
         }
     }
 
@@ -300,7 +309,7 @@ impl Feed {
             let applies = |it: &Entry| {
                 it.replaces.is_some_and(|old| old != number) || it.corrects(&item.entry, number)
             };
-            !self.is_shared(number) || self.versions(by).any(|(_, it)| applies(&it.entry))
+            self.versions(by).any(|(_, it)| applies(&it.entry))
         };
         let listed = self
             .timeline()

@@ -151,7 +151,11 @@ impl Page {
     /// The page that adds one to [`PAGE_ENTRIES_MAX`] `entries` to a feed whose state is
     /// `pointer`. `newest` is the page that it points to, if that can be read.
     pub fn after(name: &str, pointer: &Pointer, newest: Option<&Self>, entries: &[Entry]) -> Self {
-        let old = newest.map_or(&[][..], |page| &page.entries);
+        // Readers stop at a page that has the numbers they want, so it links to every branch among them.
+        let mut branches = newest.map_or(Vec::new(), |page| page.merged.clone());
+        branches.retain(|it| !pointer.merged.contains(it));
+        let has_room = branches.len() + pointer.merged.len() <= MERGED_MAX;
+        let old = newest.filter(|_| has_room).map_or(&[][..], |page| &page.entries);
         let mut bytes = encode(&entries).len();
         let fits = |entry: &&Entry| {
             bytes += encode(entry).len();
@@ -160,8 +164,9 @@ impl Page {
         let room = PAGE_ENTRIES_MAX.saturating_sub(entries.len());
         let repeated = old.iter().rev().take(room).take_while(fits).count();
         let first = pointer.last() + 1 - repeated as u64;
-        // The newest page is skipped while its own link leaves no gap, and it has no branches.
-        let skipped = newest.filter(|it| it.merged.is_empty()).map(|it| it.earlier.clone());
+        let (carried, left): (Vec<_>, _) = branches.into_iter().partition(|it| it.number >= first);
+        // The newest page is skipped while its own link leaves no gap, and no branch needs it.
+        let skipped = newest.filter(|_| left.is_empty()).map(|it| it.earlier.clone());
         let skipped = skipped.filter(|link| link.as_ref().map_or(0, |it| it.number) + 1 >= first);
         let is_mirrored = entries.iter().any(|entry| entry.keys.len() > 1);
         Self {
@@ -170,7 +175,7 @@ impl Page {
             entries: [&old[old.len() - repeated..], entries].concat(),
             earlier: skipped.unwrap_or_else(|| pointer.newest.clone()),
             mirrored: pointer.latest_mirrored().filter(|_| is_mirrored).cloned(),
-            merged: pointer.merged.clone(),
+            merged: [&pointer.merged[..], &carried].concat(),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Closing a feed whose secret a thief has.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use shelf_client::feeds::{Post, PostError};
 use shelf_format::feed::{CLOSINGS_MAX, Entry, Link, Page, Pointer};
@@ -213,4 +215,38 @@ fn of_a_flood_of_closings_only_the_strictest_reaches_the_holders() {
         assert_eq!(join_all((1..20).rev().map(close)).await[18], Ok(Outcome::Agreed));
         assert!(pushed.take().is_empty());
     });
+}
+
+/// The thief puts the true history back, so the owner is never shown the false entry.
+#[test]
+fn a_closing_disowns_an_entry_that_it_does_not_lead_to() {
+    for has_seen_true_page in [true, false] {
+        World::run(9, async |world| {
+            let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+            let (owner, reader) =
+                (User::reporter(&cluster, Lane::Desk).await, User::reader(&cluster).await);
+            let (key, hand) = (owner.publish(&world, 1000).await, ByHand::new(&cluster, &feed));
+            owner.post(&feed, "True", &key).await;
+            let truth = hand.look().await.unwrap()[0].open(&feed.address()).unwrap();
+            let closing = owner.feeds.prepare_closing(&feed, None).await.unwrap();
+            hand.overwrite(&false_history(&owner, &key).await).await;
+            sleep(2 * cluster.plan.grace).await;
+            reader.follow(&feed);
+            wait_for("the lie", 90 * SECOND, || reader.titles() == ["False"]).await;
+            if has_seen_true_page {
+                hand.overwrite(&truth).await;
+                wait_for("both", 90 * SECOND, || reader.titles().len() == 2).await;
+            }
+            assert_eq!(owner.feeds.close_as(&feed, &closing).await.unwrap().number, 1);
+            sleep(90 * SECOND).await;
+            let restarted = User::reader(&cluster).await;
+            restarted.client.machine.isolate();
+            restarted.feeds.restore(reader.feeds.snapshot(), Default::default()).unwrap();
+            for user in [reader, restarted] {
+                let marks = user.feeds.stories().into_iter().map(|it| (it.title, it.disowned));
+                let expected = [("True".into(), false), ("False".into(), true)];
+                assert_eq!(BTreeSet::from_iter(marks), expected.into());
+            }
+        });
+    }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use shelf_client::feeds::Post;
+use shelf_format::feed::{Entry, Link, Page, Pointer};
 use shelf_net::errand::Refusal;
 use shelf_sim::{cluster::SimServer, world::Snapshot};
 
@@ -133,5 +134,56 @@ fn a_follower_lists_the_newest_titles_before_it_has_read_any_page() {
         record_errands(&cluster);
         wait_for("the page", 120 * SECOND, || reader.ready().len() == 2).await;
         assert_eq!((reader.titles().len(), reader.feeds.stories()[0].keys.len()), (2, 2));
+    });
+}
+
+/// Later pages repeat the entries of the page that merged a branch, so nobody needs to read that one.
+#[test]
+fn a_branch_is_still_found_after_further_posts() {
+    for common in [1, 20] {
+        World::run(4, async |world| {
+            let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+            let (reporter, all) = (User::reporter(&cluster, Lane::Desk).await, holders(&cluster));
+            let key = reporter.publish(&world, 1000).await;
+            let first = (0..common).map(|at| post(&at.to_string(), &key));
+            reporter.feeds.post_all(&feed, first.collect()).await.unwrap();
+            let mut disks = Vec::from_iter(all.iter().map(|it| it.notice_disk.snapshot()));
+            for (side, swapped) in [("Here", &all[..]), ("There", &all[..4])] {
+                reporter.post(&feed, side, &key).await;
+                disks = swap_disks(swapped, disks);
+                sleep(cluster.plan.grace).await;
+            }
+            for title in ["Joined", "Later", "Last"] {
+                reporter.post(&feed, title, &key).await;
+            }
+            let listed = listed_by_newcomer(&cluster, &feed, common + 5).await;
+            assert_eq!(listed.iter().filter(|it| it.2).count(), 2);
+            assert_eq!(reporter.feeds.own_entries(&feed).await.unwrap().len(), common + 5);
+            for side in ["Here", "There"] {
+                reporter.post(&feed, side, &key).await;
+            }
+            let listed = listed_by_newcomer(&cluster, &feed, common + 5).await;
+            assert!(listed.len() == common + 5 && listed.iter().all(|it| !it.2), "{listed:?}");
+        });
+    }
+}
+
+/// The entry that it corrects is on a page that has not come, or has moved to another number.
+#[test]
+fn a_correction_marks_no_other_entry_that_has_the_same_number() {
+    World::run(5, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1000);
+        let replaced_mark = Some(entry("There").mark());
+        let entries = [entry("Here"), Entry { replaces: Some(1), replaced_mark, ..entry("Right") }];
+        let page = Page::after("Lantern", &Pointer::default(), None, &entries);
+        let keys = reporter.client.publish_bytes("", page.encode().into()).await.unwrap().into();
+        let pointer = Pointer::default().advanced(Link { number: 2, edition: 1, keys });
+        ByHand::new(&cluster, &feed).overwrite(&pointer).await;
+        reporter.follow(&feed);
+        wait_for("both", 90 * SECOND, || reporter.titles().len() == 2).await;
+        assert!(reporter.feeds.stories().iter().all(|it| it.replaced_by.is_none()));
     });
 }
