@@ -71,6 +71,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [catching-up](catching-up.md): Find the feeds with news from checklists.
 - [keepers](keepers.md): Holders hand feeds over from a recorded set of keepers.
 - [merging-feeds](merging-feeds.md): Replace Paxos and the keepers by notices that merge.
+- [check-of-merging-state](check-of-merging-state.md): What a stranger found in the new feeds and repair.
 - [kept-stories](kept-stories.md): Keep stories in a file of noise.
 - [page](page.md): The client saves files, and a tab gets in with a one-time link.
 - [articles](articles.md): Rebuild articles from a fixed list of elements.

@@ -70,3 +70,17 @@ fn a_post_survives_two_dead_holders_among_four_operators() {
         assert_eq!(posted.unwrap().number, 2);
     });
 }
+
+#[test]
+fn numbers_go_on_among_three_operators_with_one_seat_dead_and_another_wiped() {
+    World::run(2, async |world| {
+        let (cluster, feed) = (start_with(&world, 3).await, new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let (key, middles) = (reporter.publish(&world, 1000).await, middles(&cluster, &feed));
+        reporter.post(&feed, "Before", &key).await;
+        cluster.server(&middles[0]).kill();
+        cluster.server(&middles[1]).wipe();
+        cluster.server(&middles[1]).restart();
+        assert_eq!(reporter.post(&feed, "After", &key).await.number, 2);
+    });
+}

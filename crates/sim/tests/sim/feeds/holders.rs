@@ -131,6 +131,13 @@ fn a_closing_that_was_stranded_with_its_courier_overrules_nothing() {
             let [notice] = &shown(&cluster, &feed).await[..] else { panic!("it has two heads") };
             let last = notice.open(&feed.address()).unwrap().last();
             assert_eq!((last, notice.closed), (2, closes_again.then_some(2)));
+            if !closes_again {
+                // So that no quorum of the sample has a holder to spare.
+                let others = holders(&cluster).into_iter().filter(|it| it.id() != courier.id());
+                cluster.stewards.iter().for_each(|it| it.machine.kill());
+                others.take(6).for_each(SimServer::kill);
+                by_hand(&cluster, &feed).overwrite(&Pointer::default()).await;
+            }
         });
     }
 }

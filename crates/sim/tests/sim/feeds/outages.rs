@@ -353,7 +353,14 @@ fn a_quorum_of_seats_that_has_missed_a_post_does_not_let_the_next_overrule_it() 
             Ok(vec![missed.clone()])
         );
         feed.confirmed.push(missed);
-        drop(cut);
+        let side = Vec::from_iter(away.iter().map(|it| it.machine.id()));
+        let split = world.tap(move |packet| {
+            if side.contains(&packet.from) != side.contains(&packet.to) {
+                (packet.reset, packet.bytes) = (true, Vec::new());
+            }
+        });
+        assert!(!feed.try_post(&cluster, away[0]).await, "the seats alone confirmed a post");
+        drop((cut, split));
         feed.assert_kept(&cluster).await;
     });
 }
@@ -392,4 +399,54 @@ fn a_poster_whose_roster_is_slow_to_come_waits_for_it_if_it_must() {
             assert_eq!(posted.number, 1);
         });
     }
+}
+
+#[test]
+fn newcomers_that_take_over_from_a_changing_half_of_the_holders_erase_nothing() {
+    World::run(28, async |world| {
+        let (cluster, mut feed) = found(&world, 9).await;
+        let all = holders(&cluster);
+        kill(&all[..4]);
+        switch_on(&cluster, &all[8..]).await;
+        all[4].kill();
+        sleep(SECOND).await;
+        all[3].restart();
+        sleep(3 * cluster.plan.grace).await;
+        feed.post(&cluster, all[8]).await;
+        all[4].restart();
+        feed.assert_kept(&cluster).await;
+    });
+}
+
+/// There are more holders than a sample takes, so the two halves can confirm posts apart.
+#[test]
+fn two_halves_of_a_large_fleet_that_run_in_turn_erase_nothing() {
+    World::run(26, async |world| {
+        let (cluster, mut feed) = found_with(&world, 78, 15).await;
+        let all = holders(&cluster);
+        kill(&all[25..52]);
+        switch_on(&cluster, &all[52..]).await;
+        wait_for_drops(&cluster, all[52]).await;
+        feed.post(&cluster, all[52]).await;
+        kill(&all);
+        restart(&all[25..52]);
+        wait_for_drops(&cluster, all[25]).await;
+        feed.post(&cluster, all[25]).await;
+        restart(&all[52..]);
+        feed.assert_kept(&cluster).await;
+    });
+}
+
+#[test]
+fn wiped_holders_that_restart_while_others_are_down_erase_nothing() {
+    World::run(21, async |world| {
+        let (cluster, mut feed) = found(&world, 0).await;
+        let all = holders(&cluster);
+        kill(&all[..2]);
+        all[2..5].iter().for_each(|it| it.wipe());
+        for _ in 0..2 {
+            restart(&all[2..]);
+            feed.assert_kept(&cluster).await;
+        }
+    });
 }

@@ -118,11 +118,36 @@ fn a_block_that_stays_at_one_copy_raises_an_alarm_until_it_has_another() {
         keeper.restart();
         sleep(P4 / 2).await;
         assert_eq!(cluster.metric("repair_lone_copy_alarm"), 0.0);
+        let is_charged = |it: &&SimServer| !it.with(|server| server.charges()).unwrap().is_empty();
+        assert!(!others.iter().any(is_charged), "copies that were not stored used the budget");
         sleep(P4 / 2 + PROMPT).await;
         assert_eq!(keeper.metric("repair_lone_copy_alarm"), 1.0);
         others.iter().for_each(|it| it.disk.set_read_only(false));
         heals_within(&cluster, P4).await;
         sleep(4 * PROMPT).await;
         assert_eq!(cluster.metric("repair_lone_copy_alarm"), 0.0);
+    });
+}
+
+#[test]
+fn two_servers_of_one_operator_do_not_second_each_other() {
+    World::run(6, async |world| {
+        let plan = ClusterSpec { operators: Some([2, 4]), ..Default::default() };
+        let (cluster, mut rng) = (settled(&world, plan).await, world.rng());
+        let pair = [&cluster.servers[1], &cluster.servers[7]];
+        assert_eq!(pair[0].member.operator, pair[1].member.operator);
+        for stripe in (0..6).map(|_| Stripe::padded(&[], &rng.random())) {
+            let blocks = Vec::from_iter((0..COLUMNS as u8).map(|it| stripe.block(it, Stamp::NONE)));
+            pair.iter().for_each(|it| _ = it.store().put(&blocks).unwrap());
+        }
+        // So that offers wait in line, and meet there.
+        for holder in all_holders(&cluster) {
+            holder.limits.lock().repair_rate = Some(4 * shelf_format::BLOCK_BYTES as u64);
+            holder.restart();
+        }
+        sleep(P4 / 6).await;
+        assert_eq!(cluster.census().under_replicated(), 0);
+        let charged = cluster.metric("repair_charged_blocks") as usize;
+        assert!(charged >= 6 * COLUMNS, "only {charged} were charged");
     });
 }

@@ -351,8 +351,9 @@ fn known_bug_k42_two_operators_together_store_nothing_without_a_pass() {
     });
 }
 
-#[test]
-fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
+/// A rogue offers invented blocks to a nearly full network for `time`, and then a holder is lost.
+/// Returns the least room that was free before that, and how many saved blocks stay short.
+fn after_a_flood_of(time: Duration) -> (usize, usize) {
     World::run(13, async |world| {
         let cluster = settled(&world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
         let (mut invented, mut rng) = (std::collections::BTreeMap::new(), world.rng());
@@ -391,7 +392,7 @@ fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
                 ready(it.positions.iter().map(|at| invented.get(at).cloned()).collect())
             });
         });
-        sleep(6 * cluster.plan.grace).await;
+        sleep(time).await;
         for (holder, room) in all_holders(&cluster).into_iter().zip(before) {
             let charges = holder.with(|server| server.charges()).unwrap_or_default();
             assert!(
@@ -399,10 +400,23 @@ fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
                 "{charges:?} of {room}"
             );
         }
+        let least = all_holders(&cluster).iter().map(|it| it.store().room()).min().unwrap();
         cluster.servers[1].kill();
         sleep(cluster.plan.grace + PROMPT).await;
-        assert_eq!(short_of_copies(&cluster), 0);
-    });
+        (least, short_of_copies(&cluster))
+    })
+}
+
+#[test]
+fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
+    assert_eq!(after_a_flood_of(6 * ClusterSpec::default().grace).1, 0);
+}
+
+#[test]
+#[should_panic(expected = "B551:")]
+fn known_bug_b551_it_cannot_take_the_room_that_saved_blocks_need() {
+    let (least, short) = after_a_flood_of(P4 / 6);
+    assert!(least >= 40 && short == 0, "B551: {least} free slots, and {short} blocks short");
 }
 
 #[test]
@@ -427,5 +441,42 @@ fn a_flood_of_repair_calls_takes_one_thread_and_one_turn_in_two() {
         let (answers, waited) = futures::join!(flood, probe);
         assert!(answers.iter().all(Result::is_ok));
         assert!(waited < 6 * job_time, "{waited:?}");
+    });
+}
+
+/// The rogue denies having what it hands over, so the holders are charged when they pass that on.
+#[test]
+fn real_last_copies_spread_after_a_rogue_has_spent_the_budgets_of_honest_operators() {
+    World::run(14, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let (mut invented, mut rng) = (std::collections::BTreeMap::new(), world.rng());
+        for stripe in (0..12).map(|_| Stripe::padded(&[], &rng.random())) {
+            let stamp = cluster.pass.stamp(&stripe.name());
+            let columns = (0..COLUMNS as u8).map(|column| stripe.block(column, stamp).into_inner());
+            invented.extend(columns.map(|block| (block.address.position(), block)));
+        }
+        rogue(&cluster).restart_answering(|node, router| {
+            answer_surveys(router, |_| false);
+            let offers = invented.keys().map(|position| (*position, Need::SecondCopy));
+            let (own, offers) = (node.clone(), Supply(offers.collect()));
+            let victim = cluster.servers[1].member.contact;
+            node.host.spawn(Pool::Work, async move {
+                loop {
+                    let _ = own.peers.call(&victim, &offers, CALL_TIMEOUT).await;
+                    sleep(PROMPT).await;
+                }
+            });
+            router.route::<Pull>(move |_, it| {
+                ready(it.positions.iter().map(|at| invented.get(at).cloned()).collect())
+            });
+        });
+        sleep(P4 / 6).await;
+        let honest = cluster.servers[1].member.operator;
+        let charges = cluster.servers[4].with(|server| server.charges()).unwrap();
+        assert!(charges.iter().any(|it| it.operator == honest), "{charges:?}");
+        super::one_operator::leave_with_one(&cluster);
+        cluster.servers[1].restart();
+        sleep(P4 / 6).await;
+        assert_eq!(short_of_copies(&cluster), 0);
     });
 }

@@ -433,3 +433,19 @@ fn a_guard_goes_on_with_its_drain_when_its_disk_works_again() {
         });
     }
 }
+
+#[test]
+fn guards_that_have_every_last_copy_refill_holders_that_keep_restarting() {
+    World::run(11, async |world| {
+        let cluster = upgraded(&world, ClusterSpec::default(), 30);
+        all_holders(&cluster).iter().for_each(|it| it.wipe());
+        for _ in 0..3 {
+            all_holders(&cluster).iter().for_each(|it| it.restart());
+            sleep(Duration::from_millis(700)).await;
+        }
+        assert!(!is_drained(&cluster));
+        sleep(P4 / 6).await;
+        assert!(is_drained(&cluster));
+        assert_eq!((short_of_copies(&cluster), cluster.metric("repair_budget_refus")), (0, 0.0));
+    });
+}
