@@ -11,6 +11,9 @@ use super::Ranges;
 /// Between two steps of the sweep: at rest, and in the pass after a start.
 const SWEEP_PAUSE: Duration = Duration::from_secs(120);
 const START_SWEEP_PAUSE: Duration = Duration::from_secs(5);
+/// An empty store asks so many co-holders with no pause. If they share no block with it, blocks are
+/// so few that their holders' own sweeps soon come by.
+const HURRIED_VISITS: usize = 64;
 /// Blocks held for other servers are surveyed once in this many steps of the sweep.
 const FALLBACKS_EVERY_STEPS: u32 = 16;
 /// The blocks that one step of the scrub reads.
@@ -83,10 +86,11 @@ impl Sweep {
         if swept.lacks_blocks || !self.is_first_pass {
             self.started_with = None;
         }
+        let may_be_wiped = swept.is_store_empty && self.started_with.is_some();
         if !self.is_first_pass {
             SWEEP_PAUSE.mul_f64(rng.random_range(0.5..1.5))
-        } else if swept.is_store_empty && swept.answered > 0 && self.started_with.is_some() {
-            // It was probably wiped, and the sooner it finds a gap, the sooner it is refilled.
+        } else if may_be_wiped && swept.answered > 0 && self.visited < HURRIED_VISITS {
+            // The sooner it finds a gap, the sooner it is refilled.
             Duration::ZERO
         } else {
             START_SWEEP_PAUSE
