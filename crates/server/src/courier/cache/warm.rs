@@ -33,9 +33,13 @@ pub fn always_warm(node: &Node) -> Vec<Contact> {
 
 fn first_holders(node: &Node, count: usize) -> Vec<Contact> {
     let roster = node.directory.current();
-    let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
-    let mut holders: Vec<_> = holders.map(|it| it.contact).filter(|it| it.id != node.id).collect();
     // Each courier starts after itself, so that no holder is first for all of them.
+    let holders = HOLDER_HOUSES.iter().flat_map(|house| {
+        let house = roster.house(*house);
+        let (before, after) = house.split_at(house.partition_point(|it| it.id() <= node.id));
+        after.iter().chain(before).filter(|it| it.id() != node.id).take(count)
+    });
+    let mut holders: Vec<_> = holders.map(|it| it.contact).collect();
     holders.sort_unstable_by_key(|it| (it.id < node.id, it.id));
     holders.truncate(count);
     holders
