@@ -183,6 +183,8 @@ def start(count: int, seconds: float) -> None:
         print(f"start {count}: down and up in {time.monotonic() - began:.0f} s")
         cpu, sockets = watch(net, holders, seconds)
         print(f"  all start: {summary(cpu, sockets)}")
+        logs = [(net.server_dir(it) / "server.log").read_text() for it in holders]
+        print(f"  {sum('blocks are missing' in it for it in logs)} told all of a loss")
         few = holders[:RESTARTED]
         net.fault("kill", few)
         net.fault("restart", few)
