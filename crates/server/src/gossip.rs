@@ -121,17 +121,24 @@ pub(crate) fn routes(
     });
 }
 
-/// Answers anyone's [`Ask`] with what `updates` picks. Anyone may ask for the version too.
+/// Answers anyone's [`Ask`] with the chain, and with the roster too if the caller `needs_roster`.
+/// Anyone may ask for the version.
 pub(crate) fn visitor_route(
     directory: &Directory,
     router: &mut Router,
-    updates: fn(&Directory, &Versions) -> Vec<Update>,
+    needs_roster: fn(&Directory, ServerId) -> bool,
 ) {
     let directory = directory.clone();
-    router.route::<Ask>(move |_, Ask(theirs)| {
+    router.route::<Ask>(move |peer, Ask(theirs)| {
         // Made only when its turn comes, so that no reply exists before it is counted.
         let directory = directory.clone();
-        async move { (directory.versions(), updates(&directory, &theirs)) }
+        async move {
+            let updates = match needs_roster(&directory, peer) {
+                true => updates_for(&directory, &theirs),
+                false => Vec::from_iter(directory.known().chain_since(theirs.amendments)),
+            };
+            (directory.versions(), updates)
+        }
     });
     crate::version::route(router);
 }
@@ -162,9 +169,7 @@ pub(crate) fn call_back_route(
 /// stewards.
 pub(crate) fn visitors(directory: &Directory) -> Visitors {
     let mut router = Router::new();
-    visitor_route(directory, &mut router, |ours, theirs| {
-        Vec::from_iter(ours.known().chain_since(theirs.amendments))
-    });
+    visitor_route(directory, &mut router, |_, _| false);
     let directory = directory.clone();
     router.route::<TellAmendment>(move |_, TellAmendment { after, amendment }| {
         // It is signed, so it does not matter who hands it over.

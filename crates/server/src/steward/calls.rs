@@ -5,6 +5,7 @@ use std::sync::Arc;
 use shelf_net::{
     host::{Accepted, Pool, Purpose},
     identity::ServerId,
+    roster::{Directory, Poll, Subject},
     rpc::{Call, Router},
 };
 use tokio::time::timeout;
@@ -22,10 +23,19 @@ use crate::{
 /// What a steward sends to all outsiders together: volunteers who apply, and stewards to be.
 const VISITOR_RATE: u64 = 2 << 20;
 
+/// A revoked server must learn of that, and a proposed steward must catch up. Volunteers get the
+/// roster once they are in it, or their downloads would hold up everyone's applications.
+fn needs_roster(directory: &Directory, outsider: ServerId) -> bool {
+    let known = directory.known();
+    directory.table().get(&Subject::Server(outsider)).is_some()
+        || directory.knows(&outsider)
+        || Poll::new(&known).proposals().any(|(_, them)| them.iter().any(|it| it.id == outsider))
+}
+
 impl Shared {
     pub(super) async fn listen(self: Arc<Self>) {
         let mut public = self.public_router();
-        gossip::visitor_route(&self.directory, &mut public, gossip::updates_for);
+        gossip::visitor_route(&self.directory, &mut public, needs_roster);
         gossip::call_back_route(&self.directory, &self.host, self.id, &mut public);
         let visitors = Arc::new(Visitors::new(public, VISITOR_RATE));
         let router = Arc::new(self.router());
