@@ -11,8 +11,10 @@ Five clients published, fetched, posted, repeated, corrected and closed while ho
 | 21 servers | Kills, freezes, cuts, 5 wipes with restarts during the refill, 4 rollbacks, and outages of 8 or 9 of 14 holders in a row | 34 | 77 | 339 | 0 |
 | 24 servers | 8 of 16 holders retire, 6 of them at once, among wipes and restarts | 23 | 49 | 248 | 0 |
 | 15 servers, three operators, filled up | One operator's disks are wiped, then most of the other two's, with restarts during the refill | 18 | 21 | 208 | 0 |
+| The first again, with the stewards' rewrite and the fixes below | The same | 33 | 79 | 336 | 0 |
+| The second again, likewise | The same | 23 | 52 | 250 | 0 |
 
-The first runs reported 68 breaches, such as lost entries. That was the judge's impatience: it gave a new follower 25 s, and each feed needs a circuit of its own, which comes every 30 s (B553). No run made a fork, so forks were checked only in the simulator.
+The first runs reported 68 breaches, such as lost entries. That was the judge's impatience: it gave a new follower 25 s, and each feed needs a circuit of its own, which comes every 30 s (B553). No run gave two entries one number, so such forks were checked only in the simulator. Posts count repeats.
 
 ## Found by reading
 

@@ -138,7 +138,7 @@ fn two_servers_of_one_operator_do_not_second_each_other() {
         assert_eq!(pair[0].member.operator, pair[1].member.operator);
         for stripe in (0..6).map(|_| Stripe::padded(&[], &rng.random())) {
             let blocks = Vec::from_iter((0..COLUMNS as u8).map(|it| stripe.block(it, Stamp::NONE)));
-            pair.iter().for_each(|it| _ = it.store().put(&blocks).unwrap());
+            pair.iter().for_each(|it| it.store().put(&blocks).unwrap());
         }
         // So that offers wait in line, and meet there.
         for holder in all_holders(&cluster) {
