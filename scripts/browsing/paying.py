@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from pathlib import Path
 from typing import Any
 
 from testnet import run
@@ -177,14 +178,22 @@ def a_post_is_priced_first_and_keeps_its_draft_if_it_fails(desk: Desk) -> None:
 
 
 def tokens_that_stand_out_are_spent_only_after_a_question(desk: Desk) -> None:
-    tab, stewards = desk.tab, desk.net.dir / "stewards"
-    rationed, feed = desk.folder / "marked.pass", desk.folder / "dock.feed"
-    # The third steward signs for other reporters, and never accepts this pass.
-    other = ["--allowance", "1MiB", "--output", desk.folder / "other.pass"]
-    run("testnet", "pass", "--dir", desk.net.dir, *other)
+    stewards, rationed = desk.net.dir / "stewards", desk.folder / "marked.pass"
     grant = ["--allowance", "2MiB", "--output", rationed]
-    pass_id = run("steward", "pass", "issue", "--dir", stewards / "0", *grant).strip()
-    run("steward", "pass", "accept", "--dir", stewards / "1", pass_id)
+    run("testnet", "pass", "--dir", desk.net.dir, *grant)
+    # The third steward runs, but cannot write its ledger, and so signs nothing.
+    ledger = stewards / "2" / "passes.ledger"
+    kept = ledger.rename(ledger.with_suffix(".kept"))
+    ledger.mkdir()
+    try:
+        spend_tokens_that_stand_out(desk, rationed)
+    finally:
+        ledger.rmdir()
+        kept.rename(ledger)
+
+
+def spend_tokens_that_stand_out(desk: Desk, rationed: Path) -> None:
+    tab, feed = desk.tab, desk.folder / "dock.feed"
     desk.reopen("desk", "--pass", rationed)
     tab.shows("#warnings", "would stand out")
 

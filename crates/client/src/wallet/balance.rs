@@ -183,8 +183,8 @@ impl Balance {
     }
 }
 
-pub(super) const STANDS_OUT: &str = "would stand out: a steward has not signed it, or the stewards have not \
-    confirmed each other's keys. A server could tell that what it pays for has one publisher. The \
+pub(super) const STANDS_OUT: &str = "would stand out: a steward has not signed it. \
+    A server could tell that what it pays for has one publisher. The \
     client asks again within ten minutes; if this lasts, tell a steward";
 
 impl Amount {

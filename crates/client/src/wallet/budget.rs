@@ -113,7 +113,6 @@ impl Budget {
 
     /// Counts a token that this publish has just spent.
     pub(crate) fn spend(&self) {
-        self.wallet.keep_asking_the_absent();
         let mut state = self.state.lock();
         let earmarked = state.earmarked.min(1);
         *self.wallet.earmarked.lock() -= earmarked;
@@ -156,7 +155,7 @@ impl Wallet {
     /// network is asked only about what has been assumed and would make a difference.
     pub(crate) async fn appraise(self: &Arc<Self>, cost: u32, purposes: &[Purpose]) -> Balance {
         if cost > 0 {
-            tokio::join!(self.ask_the_absent(), self.clear_doubts(cost, purposes));
+            self.clear_doubts(cost, purposes).await;
         }
         self.balance_for(purposes)
     }

@@ -8,7 +8,7 @@ use shelf_format::{PassKey, StripeName};
 use shelf_net::{
     identity::ServerId,
     records::State,
-    token::{Fingerprint, Issuer, KeyId, Period, Salt, slot::Claim},
+    token::{Issuer, KeyId, Period, Salt, slot::Claim},
 };
 use zeroize::Zeroizing;
 
@@ -29,10 +29,6 @@ pub struct Contents {
     /// What a period's batches follow from, so that a backup from the period before can make them
     /// again. It goes with the first token that is erased.
     pub(super) seeds: BTreeMap<(PassKey, Period), Seed>,
-    /// The keys that each steward last said it sees.
-    pub(super) views: BTreeMap<(Period, ServerId), Vec<Fingerprint>>,
-    /// The stewards that a majority last said are down, and that have not answered since.
-    pub(super) down: Vec<ServerId>,
     /// The pass of the latest account that was read.
     last_pass: Option<PassKey>,
 }
@@ -46,9 +42,6 @@ pub struct Batch {
     /// The pass that drew it. It is saved as a record of its own.
     #[serde(skip)]
     pub owner: Option<PassKey>,
-    /// Whether version 0.3 drew it, which asked for no views. It is saved as a record of its own.
-    #[serde(skip)]
-    pub predates_views: bool,
     /// The slot that it is, or is a part of, unless a version before 0.6 drew it. It is saved as a
     /// record of its own.
     #[serde(skip)]
@@ -121,7 +114,8 @@ pub enum Record {
     Account(KeyId, Account),
     /// Version 0.3 wrote none. Its batches belong to the pass of the accounts beside them.
     Owner(u32, PassKey),
-    View(Period, ServerId, Vec<Fingerprint>),
+    /// Only read, like `Down` and `PredatesViews`. Versions 0.4 and 0.5 wrote them.
+    View(Period, ServerId, Vec<[u8; 32]>),
     Salt(Place, Salt),
     Purpose(Place, Tag),
     Down(Vec<ServerId>),
@@ -173,7 +167,6 @@ impl Batch {
             signers: Vec::new(),
             tokens,
             owner: None,
-            predates_views: false,
             claim: None,
             first: 0,
             is_issued: false,
@@ -193,7 +186,6 @@ impl Batch {
         let records = [
             Some(Record::Batch(number, self.clone())),
             self.owner.map(|pass| Record::Owner(number, pass)),
-            self.predates_views.then_some(Record::PredatesViews(number)),
             self.claim.as_ref().map(|_| Record::First(number, self.first)),
             self.claim.clone().map(|claim| Record::Claim(number, claim)),
             self.is_issued.then_some(Record::Issued(number)),
@@ -268,7 +260,6 @@ impl Contents {
         self.batches.retain(|_, batch| batch.period >= oldest);
         self.accounts.retain(|_, account| account.period >= oldest);
         self.seeds.retain(|(_, period), _| *period >= oldest);
-        self.views.retain(|(period, _), _| *period >= oldest);
     }
 }
 
@@ -278,16 +269,10 @@ impl State for Contents {
     fn apply(&mut self, record: Record) {
         match record {
             Record::Batch(number, batch) => {
-                self.batches
-                    .insert(number, Batch { owner: self.last_pass, predates_views: true, ..batch });
+                self.batches.insert(number, Batch { owner: self.last_pass, ..batch });
             }
             Record::Owner(number, pass) => {
-                self.batches
-                    .entry(number)
-                    .and_modify(|batch| (batch.owner, batch.predates_views) = (Some(pass), false));
-            }
-            Record::PredatesViews(number) => {
-                self.batches.entry(number).and_modify(|batch| batch.predates_views = true);
+                self.batches.entry(number).and_modify(|batch| batch.owner = Some(pass));
             }
             Record::First(number, place) => {
                 self.batches.entry(number).and_modify(|batch| batch.first = place);
@@ -300,7 +285,7 @@ impl State for Contents {
             Record::Issued(number) => {
                 self.batches.entry(number).and_modify(|batch| batch.is_issued = true);
             }
-            Record::View(period, steward, keys) => drop(self.views.insert((period, steward), keys)),
+            Record::View(..) | Record::Down(_) | Record::PredatesViews(_) => {}
             Record::Signed { batch, signer, signatures } => {
                 let Some(batch) = self.batches.get_mut(&batch) else { return };
                 batch.signers.push(signer);
@@ -312,7 +297,6 @@ impl State for Contents {
             Record::Used(place, usage) => self.edit(place, |held| held.usage = usage),
             Record::Salt(place, salt) => self.edit(place, |held| held.salt = Some(salt)),
             Record::Purpose(place, tag) => self.edit(place, |held| held.purpose = Some(tag)),
-            Record::Down(stewards) => self.down = stewards,
             Record::Blinded(place, signer, message) => {
                 drop(self.held_mut(place).map(|held| held.blinded.insert(signer, message)));
             }
@@ -331,8 +315,6 @@ impl State for Contents {
         let seeds =
             self.seeds.iter().map(|(&(pass, period), it)| Record::Seed(pass, period, it.clone()));
         let accounts = self.accounts.iter().map(|((_, id), it)| Record::Account(*id, it.clone()));
-        let views =
-            self.views.iter().map(|((period, id), it)| Record::View(*period, *id, it.clone()));
         let details = self.tokens().flat_map(|(place, held)| {
             let salt = held.salt.map(|salt| Record::Salt(place, salt));
             let purpose = held.purpose.map(|tag| Record::Purpose(place, tag));
@@ -340,8 +322,7 @@ impl State for Contents {
             let blinded = blinded.map(move |(id, it)| Record::Blinded(place, *id, it.clone()));
             blinded.chain(salt).chain(purpose)
         });
-        let down = (!self.down.is_empty()).then(|| Record::Down(self.down.clone()));
-        batches.chain(seeds).chain(details).chain(accounts).chain(views).chain(down).collect()
+        batches.chain(seeds).chain(details).chain(accounts).collect()
     }
 }
 

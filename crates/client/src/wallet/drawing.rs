@@ -18,7 +18,7 @@ const DRAW_SPREAD: Duration = Duration::from_secs(12 * 3600);
 const UNSAVED_TICK: Duration = Duration::from_secs(10);
 /// The file is written this often in any case, so that its date does not show the last publish.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(3600);
-/// On average. A check finds a raise, and compares the stewards' keys again.
+/// On average. A check finds a raise.
 const CHECK_INTERVAL: Duration = Duration::from_secs(12 * 3600);
 /// With the wait for a circuit, a retry comes within ten minutes.
 pub(super) const RETRY_MAX: Duration = Duration::from_secs(8 * 60);
@@ -32,7 +32,7 @@ enum Due {
     Nothing,
     /// A draw that the stewards have refused.
     Refused,
-    /// Some signatures or views. The tokens can be spent without them.
+    /// Some signatures, or the time. The tokens can be spent without them.
     TopUp,
     Draw,
 }
@@ -125,14 +125,8 @@ impl Wallet {
         lead: Duration,
         is_check: bool,
     ) -> io::Result<Due> {
-        let mut needs_views = is_check || self.doubts_clock();
-        for period in self.periods(lead) {
-            let saved = self.saved.lock().await;
-            let holdings = self.holdings(saved.state(), period);
-            needs_views |= !holdings.has_common_keys || !holdings.missing_signers().is_empty();
-        }
-        if needs_views {
-            self.ask_views(circuit).await?;
+        if is_check || self.doubts_clock() || self.due(self.period()).await == Due::Draw {
+            self.ask_the_time(circuit).await;
         }
         let mut worst = if self.doubts_clock() { Due::TopUp } else { Due::Nothing };
         for period in self.periods(lead) {
@@ -181,7 +175,7 @@ impl Wallet {
         let holdings = self.holdings(saved.state(), period);
         if !holdings.is_drawn() {
             Due::Draw
-        } else if holdings.has_common_keys && holdings.missing_signers().is_empty() {
+        } else if holdings.missing_signers().is_empty() {
             Due::Nothing
         } else {
             Due::TopUp

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use shelf_format::{Pass, PassKey};
 use shelf_net::{
     roster::Roster,
-    token::{self, Fingerprint, Issuer, KeyId, Period},
+    token::{self, Issuer, KeyId, Period},
 };
 
 use super::{
@@ -19,6 +19,8 @@ pub(super) struct Issuers {
     pub period: Period,
     pub all: Vec<Issuer>,
     pub ids: Vec<KeyId>,
+    /// The keys whose signatures reporters show now: those of the stewards that are not absent.
+    pub shown: Vec<KeyId>,
     pub majority: usize,
 }
 
@@ -27,21 +29,15 @@ pub(super) struct Holdings<'a> {
     pub contents: &'a Contents,
     pass: PassKey,
     pub issuers: Issuers,
-    /// The keys that a majority of the stewards see as we do.
-    pub confirmed: Vec<KeyId>,
-    /// Whether our keys are all confirmed, and a majority see no others.
-    pub has_common_keys: bool,
-    /// Whether some steward sees other keys than ours.
-    has_dissent: bool,
-    /// The keys of the stewards that any reporter can draw from now.
-    on_offer: Vec<KeyId>,
 }
 
 impl Issuers {
     pub fn of(roster: &Roster, period: Period) -> Self {
         let all = Issuer::all(roster, period);
         let ids = all.iter().map(Issuer::key_id).collect();
-        Self { period, all, ids, majority: token::majority(roster) }
+        let present = all.iter().filter(|it| !roster.is_absent(&it.contact.id));
+        let shown = present.map(Issuer::key_id).collect();
+        Self { period, all, ids, shown, majority: token::majority(roster) }
     }
 
     pub fn have_voted_for(&self, batch: &Batch) -> bool {
@@ -68,27 +64,7 @@ pub(super) fn agreed<T: Ord>(values: impl Iterator<Item = T>, majority: usize) -
 
 impl<'a> Holdings<'a> {
     pub fn new(contents: &'a Contents, pass: PassKey, issuers: Issuers) -> Self {
-        let ours: Vec<_> = issuers.all.iter().map(Issuer::fingerprint).collect();
-        let view = |it: &Issuer| contents.views.get(&(issuers.period, it.contact.id));
-        let views: Vec<_> = issuers.all.iter().map(view).collect();
-        // A steward's signed list is its word for its own keys.
-        let is_common = |key: &Fingerprint| {
-            let sees = |(own, view): &(&Fingerprint, &Option<&Vec<_>>)| {
-                *own == key || view.is_some_and(|view| view.contains(key))
-            };
-            ours.iter().zip(&views).filter(sees).count() >= issuers.majority
-        };
-        let confirmed = issuers.ids.iter().zip(&ours).filter(|(_, key)| is_common(key));
-        let confirmed: Vec<_> = confirmed.map(|(id, _)| *id).collect();
-        let mut seen = views.iter().flatten().copied().flatten();
-        let has_common_keys =
-            confirmed.len() == ours.len() && !seen.any(|key| !ours.contains(key) && is_common(key));
-        let differs =
-            |view: &Vec<_>| view.len() != ours.len() || ours.iter().any(|key| !view.contains(key));
-        let has_dissent = views.iter().flatten().copied().any(differs);
-        let up = issuers.all.iter().filter(|it| !contents.down.contains(&it.contact.id));
-        let on_offer = up.map(Issuer::key_id).collect();
-        Self { contents, pass, issuers, confirmed, has_common_keys, has_dissent, on_offer }
+        Self { contents, pass, issuers }
     }
 
     /// Whether a majority of the stewards have given all that they owe.
@@ -123,12 +99,6 @@ impl<'a> Holdings<'a> {
         self.spendable().filter_map(offer).collect()
     }
 
-    /// The stewards whose signature some token lacks, and is not missed only because they are down.
-    pub fn excused(&self) -> Vec<Issuer> {
-        let missing = self.missing_signers().into_iter().map(|it| &self.issuers.all[it]);
-        missing.filter(|it| self.contents.down.contains(&it.contact.id)).cloned().collect()
-    }
-
     /// The fresh tokens that `filter` lets through, without those that stand out if there are others.
     pub fn best_fresh(&self, filter: impl Fn(&Place) -> bool) -> Vec<Place> {
         let fresh = |stands_out| -> Vec<_> {
@@ -146,11 +116,10 @@ impl<'a> Holdings<'a> {
         unsigned.map(|(_, batch)| batch.count(test)).sum()
     }
 
-    /// The keys for permits. One that is not confirmed is used only if there is no other.
     pub fn permit_keys(&self) -> Vec<Arc<Pass>> {
-        let has_confirmed = self.accounts().any(|(id, _)| self.confirmed.contains(id));
-        let accounts =
-            self.accounts().filter(|(id, _)| !has_confirmed || self.confirmed.contains(id));
+        let is_shown = |(id, _): &(&KeyId, &Account)| self.issuers.shown.contains(id);
+        let has_shown = self.accounts().any(|it| is_shown(&it));
+        let accounts = self.accounts().filter(|it| !has_shown || is_shown(it));
         accounts.map(|(_, account)| Arc::new(Pass::from_seed(*account.permit_seed))).collect()
     }
 
@@ -199,13 +168,10 @@ impl<'a> Holdings<'a> {
 
     /// Whether the token at `place` could be told from those that other reporters draw now.
     ///
-    /// Other reporters' tokens show any majority of the common keys, and this one cannot.
-    /// Nobody can draw from a steward that is down, so its signature is not missed (R4).
+    /// Theirs show any majority of the stewards that are not absent, and this one cannot (R4).
     pub fn is_marked(&self, (number, index): Place) -> bool {
-        let batch = &self.contents.batches[&number];
-        // An upgrade while too few stewards can give their views must not hide good tokens.
-        let has_good_keys = self.has_common_keys || batch.predates_views && !self.has_dissent;
-        !has_good_keys || batch.votes_for(index, &self.on_offer) < self.on_offer.len()
+        let shown = &self.issuers.shown;
+        self.contents.batches[&number].votes_for(index, shown) < shown.len()
     }
 
     fn is_signed(&self, batch: &Batch) -> bool {

@@ -6,6 +6,7 @@ mod balance;
 mod batch;
 mod budget;
 mod circuit;
+mod clock;
 mod contents;
 mod drawing;
 mod holdings;
@@ -13,7 +14,6 @@ mod lookup;
 mod offers;
 mod round;
 mod spending;
-mod views;
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
@@ -31,7 +31,7 @@ use shelf_net::{
 };
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout},
+    time::timeout,
 };
 
 pub use self::{
@@ -82,8 +82,6 @@ struct News {
     owes_erasure: bool,
     /// How far the clock was ahead of the stewards' clocks.
     clock_ahead: Duration,
-    /// When the stewards that are down were last asked whether they still are.
-    absent_asked_at: Option<Instant>,
 }
 
 impl WalletFile {

@@ -139,8 +139,7 @@ impl Wallet {
     }
 
     /// Shows a random majority of the signatures, since the full set would mark one wallet's tokens.
-    /// A key that the other stewards have not confirmed, or whose steward they find absent, is shown
-    /// only if there are too few others.
+    /// An absent steward's is shown only if there are too few others.
     fn make_out(&self, holdings: &Holdings, place: Place, subject: &StripeName) -> Token {
         let batch = &holdings.contents.batches[&place.0];
         let held = &batch.tokens[place.1];
@@ -148,11 +147,7 @@ impl Wallet {
         let mut signatures: Vec<_> =
             all.filter(|(id, it)| !it.is_empty() && holdings.issuers.ids.contains(id)).collect();
         signatures.shuffle(&mut self.host().rng());
-        let issuers = holdings.issuers.all.iter().zip(&holdings.issuers.ids);
-        let roster = self.carrier.directory().current();
-        let absent = issuers.filter(|(it, _)| roster.is_absent(&it.contact.id));
-        let absent = Vec::from_iter(absent.map(|(_, id)| *id));
-        signatures.sort_by_key(|(id, _)| (!holdings.confirmed.contains(id), absent.contains(id)));
+        signatures.sort_by_key(|(id, _)| !holdings.issuers.shown.contains(id));
         signatures.truncate(holdings.issuers.majority);
         signatures.sort();
         Token {

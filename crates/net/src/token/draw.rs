@@ -13,14 +13,10 @@ use shelf_format::{Pass, PassKey, Stamp, StripeName, signing::Signature};
 use zeroize::Zeroizing;
 
 use super::{
-    Fingerprint, Issuer, KeyId, Period,
+    Issuer, KeyId, Period,
     slot::{Claim, Mark, SLOT_TOKENS_MAX},
 };
-use crate::{
-    identity::{Identity, ServerId},
-    rpc::Call,
-    wire,
-};
+use crate::{identity::Identity, rpc::Call, wire};
 
 /// An encrypted [`Question`]. A courier passes it on, and returns the encrypted answer.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,19 +37,8 @@ impl Call for Draw {
 pub enum Question {
     /// Answer: a [`Reply`].
     Tokens(Box<Request>),
-    /// Answer: a [`View`]. It names no pass.
-    View,
-}
-
-/// What one steward sees. Reporters compare it with what they were shown (RFC 9576, section 6.2).
-#[derive(Serialize, Deserialize)]
-pub struct View {
-    /// Its clock, in seconds since 1970.
-    pub time: u64,
-    /// Every steward's keys, for the periods that it would issue for.
-    pub keys: Vec<(Period, Vec<Fingerprint>)>,
-    /// The stewards that do not answer it.
-    pub silent: Vec<ServerId>,
+    /// Answer: its clock, in seconds since 1970. It names no pass.
+    Time,
 }
 
 /// Asks a steward to vote for a slot, and to sign its blinded tokens if it is won. With neither,
@@ -113,9 +98,9 @@ impl Draw {
         })
     }
 
-    /// Asks the steward with this key for its [`View`].
-    pub fn for_view(draw_key: &[u8; 32], seed: &[u8; 32]) -> Option<(Self, Channel)> {
-        Self::encrypted(draw_key, seed, |_| Question::View)
+    /// Asks the steward with this key for the time.
+    pub fn for_time(draw_key: &[u8; 32], seed: &[u8; 32]) -> Option<(Self, Channel)> {
+        Self::encrypted(draw_key, seed, |_| Question::Time)
     }
 
     fn encrypted(
@@ -155,7 +140,7 @@ impl DrawKey {
         let channel = Channel::agree(&self.0, &draw.sender, [draw.sender, self.public()])?;
         let question = channel.decrypt(&[0; 32], &draw.request)?;
         let is_sound = match &question {
-            Question::View => true,
+            Question::Time => true,
             Question::Tokens(request) => {
                 request.blinded.len() <= SLOT_TOKENS_MAX
                     && request.claim.iter().all(|(claim, _)| claim.slot.mark().is_sound())
@@ -177,8 +162,8 @@ impl Channel {
         self.read(bytes)
     }
 
-    /// The view, if the steward wrote it.
-    pub fn read_view(&self, bytes: &[u8]) -> Option<View> {
+    /// The time, if the steward wrote it.
+    pub fn read_time(&self, bytes: &[u8]) -> Option<u64> {
         self.read(bytes)
     }
 

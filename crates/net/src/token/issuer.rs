@@ -16,10 +16,6 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyId([u8; 8]);
 
-/// A hash of all of one steward's keys for one period, by which two nodes compare them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 32]);
-
 /// What a steward publishes. One that has granted no allowance publishes nothing.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct IssuerKeys {
@@ -66,11 +62,6 @@ impl Issuer {
 
     pub fn key_id(&self) -> KeyId {
         KeyId::of(&self.contact.id, &self.keys.tokens)
-    }
-
-    pub fn fingerprint(&self) -> Fingerprint {
-        let subject = wire::encode(&(self.contact.id, &self.keys));
-        Fingerprint(blake3::derive_key("lanternshelf 2 issuer fingerprint", &subject))
     }
 }
 

@@ -17,8 +17,7 @@ use shelf_format::{STRIPE_DATA_BYTES, Stamp, StripeName};
 
 pub use self::{
     issuer::{
-        Fingerprint, Issuer, IssuerKeys, KeyId, PeriodKeys, accepts_permit, majority, published,
-        was_permit_key,
+        Issuer, IssuerKeys, KeyId, PeriodKeys, accepts_permit, majority, published, was_permit_key,
     },
     period::Period,
 };

@@ -26,7 +26,7 @@ impl Mint {
     pub(super) async fn draw(self: Arc<Self>, draw: Draw) -> Option<Bytes> {
         let (question, channel) = self.draw_key.open(&draw)?;
         let Question::Tokens(request) = question else {
-            return Some(channel.reply(&self.view(), self.host.random()));
+            return Some(channel.reply(&self.host.unix_time().as_secs(), self.host.random()));
         };
         let key = self.keys.lock().get(&request.period).cloned()?;
         let is_ours = request.key == KeyId::of(&ServerId::of(&self.identity), &key.public());

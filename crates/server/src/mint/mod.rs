@@ -24,9 +24,9 @@ use shelf_net::{
     roster::Directory,
     rpc::{Peers, Router},
     token::{
-        self, Issuer, IssuerKeys, Period, PeriodKeys,
+        self, IssuerKeys, Period, PeriodKeys,
         blind::SecretKey,
-        draw::{Draw, DrawKey, View},
+        draw::{Draw, DrawKey},
     },
     wire,
 };
@@ -61,7 +61,6 @@ pub struct Mint {
     signers: Semaphore,
     /// One draw at a time for each pass, so that repeating one cannot crowd out the others.
     drawing: Mutex<BTreeMap<PassKey, Arc<Semaphore>>>,
-    silent_stewards: Mutex<Vec<ServerId>>,
 }
 
 impl Mint {
@@ -81,7 +80,6 @@ impl Mint {
             keys: Mutex::default(),
             signers: Semaphore::new(SIGNERS),
             drawing: Mutex::default(),
-            silent_stewards: Mutex::default(),
             host,
             identity,
             directory,
@@ -164,22 +162,6 @@ impl Mint {
         let (roster, me) = (self.directory.current(), ServerId::of(&self.identity));
         let own = token::published(&roster).find(|(steward, _)| steward.id == me);
         own.map_or_else(Vec::new, |(_, keys)| keys.periods)
-    }
-
-    /// Sets which stewards reporters are told are down for everyone.
-    pub(crate) fn set_silent_stewards(&self, silent: Vec<ServerId>) {
-        *self.silent_stewards.lock() = silent;
-    }
-
-    fn view(&self) -> View {
-        let (now, roster) = (self.host.unix_time(), self.directory.current());
-        let keys = |period| Issuer::all(&roster, period).iter().map(Issuer::fingerprint).collect();
-        let periods = (Period::oldest_at(now).0..=Period::at(now).next().0).map(Period);
-        View {
-            time: now.as_secs(),
-            keys: periods.map(|period| (period, keys(period))).collect(),
-            silent: self.silent_stewards.lock().clone(),
-        }
     }
 
     async fn save(&self, ledger: &mut Saved<Ledger>, records: Vec<Record>) -> Option<()> {

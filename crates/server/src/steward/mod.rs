@@ -379,11 +379,6 @@ impl Shared {
         stewards.iter().map(|steward| steward.id).filter(|id| probes.is_level_with(id)).collect()
     }
 
-    fn silent_stewards(&self) -> Vec<ServerId> {
-        let (stewards, probes) = (&self.directory.network().stewards, self.probes.lock());
-        stewards.iter().map(|steward| steward.id).filter(|id| probes.is_silent(id)).collect()
-    }
-
     /// Never waits for the disk, so a late tick means that the whole process was held up.
     async fn keep_watch(self: Arc<Self>) {
         let (mut followed, mut last_distrust) = (None, None);
@@ -396,7 +391,6 @@ impl Shared {
                 log::info!("caught up with the network");
                 self.desk.caught_up.store(true, Ordering::Release);
             }
-            self.mint.set_silent_stewards(self.silent_stewards());
             self.detector.lock().tick(Instant::now());
             let distrust = self.detector.lock().distrust();
             match distrust {

@@ -66,7 +66,6 @@ impl Work {
         let mut budget = None;
         if let Some(wallet) = publisher.payer.wallet() {
             let Reckoning { due, purposes, .. } = publisher.reckon(wallet, plan).await?;
-            wallet.ask_the_absent().await;
             let budget = budget.insert(Budget::new(wallet.clone(), may_stand_out));
             budget.adopt(&purposes);
             budget.ensure(due as usize).await?;

@@ -41,7 +41,7 @@ fn lose_signatures_of(cluster: &Cluster, lost: Option<ServerId>) {
 }
 
 #[test]
-fn tokens_stand_out_as_soon_as_the_steward_whose_signature_they_lack_is_back() {
+fn tokens_stand_out_as_soon_as_other_reporters_show_the_signature_that_they_lack() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let home = drawn_without_one(&cluster, &new_pass(&cluster, 8).await).await;
@@ -50,6 +50,12 @@ fn tokens_stand_out_as_soon_as_the_steward_whose_signature_they_lack_is_back() {
 
         lose_signatures_of(&cluster, Some(cluster.stewards[2].machine.contact().id));
         cluster.stewards[2].restart();
+        let (directory, cy) =
+            (home.client.carrier().directory(), cluster.stewards[2].machine.contact());
+        while directory.current().is_absent(&cy.id) {
+            assert_eq!(home.wallet().balance().standing_out, 0);
+            sleep(SECOND).await;
+        }
         sleep(SECOND).await;
         let cost = home.client.cost(&Plan::of(1, None)).await.unwrap().unwrap();
         assert!(cost.caution.is_some(), "{cost}");
@@ -68,11 +74,13 @@ fn a_publish_that_has_begun_to_pay_waits_for_the_signature_of_a_steward_that_is_
         let cluster = Cluster::start(&world, ClusterSpec { slots: 2000, ..ClusterSpec::default() });
         let home = drawn_without_one(&cluster, &new_pass(&cluster, 64).await).await;
         sleep(TEN_MINUTES).await;
+        // Reporters show its signature again ten minutes after it is back.
+        lose_signatures_of(&cluster, Some(cluster.stewards[2].machine.contact().id));
+        cluster.stewards[2].restart();
+        sleep(TEN_MINUTES - 20 * SECOND).await;
         let steward_returns = async {
             let begun = home.wallet().wait_for(|it| it.unspent < 64);
             timeout(TEN_MINUTES, begun).await.expect("the publish did not begin");
-            lose_signatures_of(&cluster, Some(cluster.stewards[2].machine.contact().id));
-            cluster.stewards[2].restart();
             let marked = home.wallet().wait_for(|it| it.standing_out > 0);
             timeout(TEN_MINUTES, marked).await.expect("the publish ended too soon");
             sleep(20 * SECOND).await;
@@ -233,30 +241,6 @@ fn a_second_home_leaves_the_first_homes_tokens_room_to_be_signed() {
 }
 
 #[test]
-fn a_first_draw_that_was_hard_to_begin_soon_asks_for_the_views_that_it_missed() {
-    World::run(10, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        let (pass, has_drawn) = (new_pass(&cluster, 4).await, Arc::new(Mutex::new(false)));
-        let opens_at = tokio::time::Instant::now() + 20 * SECOND;
-        let lie: Lie = Arc::new(move |honest, errand| {
-            if let Errand::Draw { draw, .. } = &errand {
-                let (size, mut has_drawn) = (wire::encode(draw).len(), has_drawn.lock());
-                let is_view = size < 100;
-                if tokio::time::Instant::now() < opens_at || is_view && !*has_drawn {
-                    return async { Err(Refusal::Unreachable) }.boxed();
-                }
-                *has_drawn |= size > 1000;
-            }
-            async move { honest.answer(errand).await }.boxed()
-        });
-        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(lie.clone())));
-        let home = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
-        assert_eq!(home.wallet().wait_for(|it| it.unspent == 4).await.standing_out, 4);
-        home.memo(&cluster).await.unwrap();
-    });
-}
-
-#[test]
 fn a_courier_that_called_as_an_outsider_carries_draws_as_soon_as_it_is_admitted() {
     World::run(11, async |world| {
         let cluster =
@@ -265,7 +249,7 @@ fn a_courier_that_called_as_an_outsider_carries_draws_as_soon_as_it_is_admitted(
         let (new, roster) =
             (cluster.servers.last().unwrap(), cluster.stewards[0].directory().current());
         let (steward, keys) = shelf_net::token::published(&roster).next().unwrap();
-        let (draw, _) = Draw::for_view(&keys.draw_key, &[1; 32]).unwrap();
+        let (draw, _) = Draw::for_time(&keys.draw_key, &[1; 32]).unwrap();
         let peers = Peers::new(new.machine.host(), new.id());
         assert!(peers.call(&steward, &draw, SECOND).await.is_err());
         assert_eq!(cluster.order(Order::Admit(new.member)).await, 3);

@@ -55,7 +55,7 @@ fn eavesdrop(cluster: &Cluster) -> Arc<Mutex<Seen>> {
             match (errand, &answer) {
                 (Errand::Draw { steward, draw }, Ok(reply)) => {
                     let (question, channel) = keys[&steward].open(&draw).unwrap();
-                    // A request for a steward's view is the same from every reporter.
+                    // A request for the time is the same from every reporter.
                     let Question::Tokens(request) = question else { return answer };
                     let signatures = channel.read_reply(reply).unwrap().unwrap().signatures;
                     let own = log.by_pass.entry(request.pass()).or_default();
