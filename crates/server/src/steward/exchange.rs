@@ -133,7 +133,10 @@ impl Desk {
         fellows.borrow().values().for_each(|it| it.wake.notify_one());
         let is_fresh =
             |it: &Fellow| it.read.is_some_and(|(at, has_failed)| has_failed || at >= now);
-        let _ = timeout(ORDER_PATIENCE, fellows.wait_for(|all| all.values().all(is_fresh))).await;
+        // Just after a start there are none yet.
+        let others = self.directory.network().stewards.len() - 1;
+        let heard = fellows.wait_for(|all| all.len() >= others && all.values().all(is_fresh));
+        let _ = timeout(ORDER_PATIENCE, heard).await;
     }
 
     /// Waits a little until a majority have saved all of our journal, and says whether they have.
