@@ -35,3 +35,29 @@ These are seeds 2,000,000,000 to 2,000,000,239, with the commit "Post, close fee
 - The first `Refill` mostly rolled disks back to a moment before, and so had nothing to refill.
 - A planted bug that hid an entry went unseen, because two rounds of wipes had between them hit every signer. Counting every holder that has had the notice since mended that.
 - One T4 failure was the story's: it restored a steward and did not give it the grants again, as 0.5's guide says to.
+- A change of stewards seemed to stick for good. They were refusing, as they should, a change that would have made two waiting votes a majority. The story now accepts that refusal, and in return no longer lets a change bring any row into force.
+
+## What they found in the rewrites
+
+| Found by | Fault | Outcome |
+|---|---|---|
+| F2, in 1 of 167 `Upheaval` seeds, and in about 1 of 10 once forks were made more common | After a fork, a merge and one more post, a new follower never listed the other branch. The newest page repeated every number, so nobody read the page that had the link | A page carries the links to branches among its numbers |
+| A post that failed after every fault had ended, in 5 of 167 | Half of the holders retired and were switched off together. The stewards took so many silent servers for a fault of their own line, and dropped nobody for 15 minutes | Retired holders no longer count towards the quarter |
+| T4 or a failed post, in about 1 of 8 `Squatting` seeds | Others take part of a squatter's invented stripe, so they no longer deny it, and a courier offers it as a randomizer. It cannot be sealed. The client takes that for a reclaimed upload, tries the same randomizer again, and fails with its token spent | Not mended when this was written. `--story Squatting` shows it |
+| A replay that differed | Several searches in one task waited on one `watch`, which wakes them in a random order. The scheduler orders only tasks | A shared `oneshot` |
+
+F2 as written asks for one more post. The first of these needs two, so half of the stormy runs now end with two.
+
+## Planted bugs
+
+Each invariant has one. Those for F1, F3, F6, C1, C2, T3, T4 and S1 to S4 are in a disk, on the wire, or in an order that the judge is not told of. Those for F2, F4, F5, T1 and closings only alter what the judge is shown, so they prove less.
+C3 is R17's checker, which these stories run too. A steward here signs only what it is ordered to; the model in `crates/roster` covers one that signs anything.
+
+## Cost
+
+A seed takes 4 to 8 s of processor time in a debug build on a busy machine. The profile is flat: Ed25519 13%, copying 8% and RSA 8%. So clients come for one post and go, and the reporter's first memo is every entry's story.
+
+## The upgrade
+
+`scripts/upgrade.py` first counted the copies that upgraded servers repaired, and called those moved: 1,772 in a random order. But stewards of 0.5 that still run take upgraded servers for lost, and no code of 0.6 can stop the copying that follows.
+It also fills the network, which refuses publishes until the extra copies have gone. The script now compares the server of every copy before and after, and limits repair only in the changelog's order.
