@@ -13,7 +13,7 @@ import tempfile
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -101,7 +101,11 @@ def check(arguments: argparse.Namespace) -> None:
         cases = [it for it in suite.cases if arguments.only in it.__name__]
         if not cases:
             return 0
-        with desks(net, publisher, name) as new_desk:
+        own = network(12, "--capacity", "16MiB")
+        with (
+            own if suite.has_own_network else nullcontext(net) as used,
+            desks(used, publisher, name) as new_desk,
+        ):
             desk = new_desk(suite.lane, suite.can_be_cut, suite.starts_fast)
             return [run_case(case, desk) for case in cases].count(False)
 

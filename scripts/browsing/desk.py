@@ -181,3 +181,5 @@ class Suite:
     can_be_cut: bool = False
     # A steady client takes up a new feed only every half minute.
     starts_fast: bool = False
+    # For cases that break a part of it.
+    has_own_network: bool = False

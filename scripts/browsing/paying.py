@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-from pathlib import Path
 from typing import Any
 
 from testnet import run
@@ -178,22 +177,14 @@ def a_post_is_priced_first_and_keeps_its_draft_if_it_fails(desk: Desk) -> None:
 
 
 def tokens_that_stand_out_are_spent_only_after_a_question(desk: Desk) -> None:
-    stewards, rationed = desk.net.dir / "stewards", desk.folder / "marked.pass"
+    tab, stewards = desk.tab, desk.net.dir / "stewards"
+    rationed, feed = desk.folder / "marked.pass", desk.folder / "dock.feed"
     grant = ["--allowance", "2MiB", "--output", rationed]
     run("testnet", "pass", "--dir", desk.net.dir, *grant)
     # The third steward runs, but cannot write its ledger, and so signs nothing.
     ledger = stewards / "2" / "passes.ledger"
-    kept = ledger.rename(ledger.with_suffix(".kept"))
+    ledger.unlink()
     ledger.mkdir()
-    try:
-        spend_tokens_that_stand_out(desk, rationed)
-    finally:
-        ledger.rmdir()
-        kept.rename(ledger)
-
-
-def spend_tokens_that_stand_out(desk: Desk, rationed: Path) -> None:
-    tab, feed = desk.tab, desk.folder / "dock.feed"
     desk.reopen("desk", "--pass", rationed)
     tab.shows("#warnings", "would stand out")
 
@@ -235,6 +226,11 @@ SUITES = [
         an_old_key_takes_nothing_of_a_later_publish_with_it,
         a_running_post_is_not_left_unfinished,
         a_post_is_priced_first_and_keeps_its_draft_if_it_fails,
-        tokens_that_stand_out_are_spent_only_after_a_question,
+    )
+] + [
+    Suite(
+        "desk",
+        [tokens_that_stand_out_are_spent_only_after_a_question],
+        has_own_network=True,
     )
 ]
