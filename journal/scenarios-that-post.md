@@ -36,6 +36,7 @@ These are seeds 2,000,000,000 to 2,000,000,239, with the commit "Post, close fee
 - A planted bug that hid an entry went unseen, because two rounds of wipes had between them hit every signer. Counting every holder that has had the notice since mended that.
 - One T4 failure was the story's: it restored a steward and did not give it the grants again, as 0.5's guide says to.
 - A change of stewards seemed to stick for good. They were refusing, as they should, a change that would have made two waiting votes a majority. The story now accepts that refusal, and in return no longer lets a change bring any row into force.
+- S2 failed in 2 of 122 `Succession` seeds. Each time a steward was killed within a second of a decision, and started from a roster that it had saved before it. It takes no orders until it has caught up. S2 is now judged within each run of a steward, and the reference says so.
 
 ## What they found in the rewrites
 
