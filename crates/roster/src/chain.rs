@@ -90,10 +90,12 @@ impl Network {
         self.councils().nth(amendments)
     }
 
-    /// The stewards after the last amendment from before 0.6.
-    pub(crate) fn last_old_council(&self) -> &[Contact] {
-        let old = self.chain.amendments.iter().rfind(|it| it.tables.is_none());
-        old.map_or(self.founders(), |it| &it.stewards)
+    /// The stewards before and after the last amendment from before 0.6.
+    pub(crate) fn last_old_councils(&self) -> [&[Contact]; 2] {
+        let mut old = self.chain.amendments.iter().rev().filter(|it| it.tables.is_none());
+        let mut next = || old.next().map_or(self.founders(), |it| &it.stewards);
+        let after = next();
+        [next(), after]
     }
 
     /// The tables that the present stewards started from.

@@ -195,16 +195,17 @@ impl Entry {
 
 /// What the last stewards from before 0.6 had in force.
 pub(crate) fn tally<'a>(network: &Network, lists: impl Iterator<Item = &'a SignedList>) -> Table {
-    let council = network.last_old_council();
+    let [before, council] = network.last_old_councils();
     let signer = |list: &SignedList| {
         network.key_in(list.steward.into()).filter(|id| council.iter().any(|it| it.id == *id))
     };
     let lists = Vec::from_iter(lists.filter(|it| signer(it).is_some()));
+    let has_list = |it: &&Contact| lists.iter().any(|list| signer(list) == Some(it.id));
     // A new steward began by voting for what was in force, and counted so until its list came.
-    let is_awaited = |it: &Contact| {
-        network.is_newcomer(&it.id) && lists.iter().all(|list| signer(list) != Some(it.id))
-    };
-    let fewest = if council.iter().any(is_awaited) { lists.len().max(1) } else { usize::MAX };
+    // Anyone can leave a list out, so those that remain must have been a majority before it.
+    let is_awaited = council.iter().any(|it| network.is_newcomer(&it.id) && !has_list(&it));
+    let were_enough = 2 * before.iter().filter(has_list).count() > before.len();
+    let fewest = if is_awaited && were_enough { lists.len() } else { usize::MAX };
     let majority = fewest.min(council.len() / 2 + 1);
     let count =
         |test: &dyn Fn(&SignedList) -> bool| lists.iter().filter(|it| test(it)).count() >= majority;
@@ -278,8 +279,8 @@ fn agreed(entries: &[&Entry], majority: usize) -> Option<Listing> {
 mod tests {
     use super::*;
     use crate::{
-        Known, Snapshot,
-        tests::{key, member, network},
+        Amendment, Known, Snapshot,
+        tests::{council, key, member, network},
     };
 
     fn entry(member: Member, standing: Standing, described: u64) -> Entry {
@@ -289,20 +290,16 @@ mod tests {
         Entry { admission, bandwidth, alternate: None, state }
     }
 
+    fn signed(network: &Network, steward: u8, entries: Vec<Entry>) -> SignedList {
+        let list =
+            List { version: 9, signed_at: 9, entries, notes: Notes::default(), notes_changed: 0 };
+        let signature = key(steward).sign(LABEL, &list.message(network));
+        SignedList { steward, list: Arc::new(list), signature }
+    }
+
     fn known(entries: [Vec<Entry>; 3]) -> Known {
-        let sign = |(steward, entries)| {
-            let list = List {
-                version: 9,
-                signed_at: 9,
-                entries,
-                notes: Notes::default(),
-                notes_changed: 0,
-            };
-            let signature = key(steward).sign(LABEL, &list.message(&network()));
-            SignedList { steward, list: Arc::new(list), signature }
-        };
-        Known::from_parts(network(), None, Vec::new(), (0..).zip(entries).map(sign).collect())
-            .unwrap()
+        let lists = (0..).zip(entries).map(|(steward, it)| signed(&network(), steward, it));
+        Known::from_parts(network(), None, Vec::new(), lists.collect()).unwrap()
     }
 
     fn proposals(known: &Known) -> Vec<Vec<Fact>> {
@@ -329,6 +326,32 @@ mod tests {
             proposals(&known),
             [vec![Fact::server(faster)], vec![Fact::server(new)], vec![]]
         );
+    }
+
+    /// What the lists of `signers` put in force after stewards 0 to `before - 1` have made way for
+    /// `after`, if each names one server.
+    fn servers_after_a_change(before: u8, after: &[u8], signers: &[u8]) -> usize {
+        let founders = Vec::from_iter(0..before);
+        let mut network = Network::new(council(&founders), network().grace, true);
+        let (stewards, round) = (council(after), 0u64);
+        let message = wire::encode(&(network.id, 0u64, None::<()>, &stewards, round));
+        let sign = |it: &u8| (*it, key(*it).sign("lanternshelf 2 amendment", &message));
+        let signatures = founders.iter().map(sign).collect();
+        network.amend(Amendment { stewards, round, signatures, tables: None }).unwrap();
+        let list = |it: &u8| signed(&network, *it, vec![entry(member(0), Standing::Present, 1)]);
+        let lists = signers.iter().map(list).collect();
+        Known::from_parts(network, None, Vec::new(), lists).unwrap().table().listings().count()
+    }
+
+    /// Anyone can leave lists out of a file, and it keeps its fingerprint.
+    #[test]
+    fn one_steward_makes_no_roster_by_leaving_out_a_newcomers_list() {
+        assert_eq!(servers_after_a_change(3, &[0, 1, 3], &[0]), 0);
+        assert_eq!(servers_after_a_change(3, &[0, 3, 4], &[3]), 0);
+        assert_eq!(servers_after_a_change(5, &[0, 1, 2, 3, 4, 5], &[0, 1]), 0);
+        // Those who were a majority before the newcomer came still are.
+        assert_eq!(servers_after_a_change(1, &[0, 1], &[0]), 1);
+        assert_eq!(servers_after_a_change(3, &[0, 1, 2, 3], &[0, 1]), 1);
     }
 
     /// B131. Version 0.4 kept the salt, so only the dates of the admissions tell the two apart.

@@ -17,7 +17,7 @@ pub fn key(seed: u8) -> Identity {
     Identity::from_seed([seed; 32])
 }
 
-fn council(seeds: &[u8]) -> Vec<Contact> {
+pub fn council(seeds: &[u8]) -> Vec<Contact> {
     let address = SocketAddr::from(([127, 0, 0, 1], 1));
     seeds.iter().map(|seed| Contact { id: ServerId::of(&key(*seed)), address }).collect()
 }

@@ -139,6 +139,13 @@ impl Desk {
         let _ = timeout(ORDER_PATIENCE, heard).await;
     }
 
+    /// Whether the last reading of every other steward's journal came to its end.
+    pub(super) fn has_read_everyone(&self) -> bool {
+        let (all, fellows) = (self.directory.network().stewards.len(), self.fellows.borrow());
+        let is_read = |it: &&Fellow| it.read.is_some_and(|(_, has_failed)| !has_failed);
+        fellows.values().filter(is_read).count() + 1 >= all
+    }
+
     /// Waits a little until a majority have saved all of our journal, and says whether they have.
     pub(super) async fn is_recorded(&self) -> bool {
         let pen = self.pen.lock().await;

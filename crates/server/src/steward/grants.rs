@@ -1,11 +1,11 @@
 //! Reporters' allowances and stops, which are the rows of the second table.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use shelf_format::PassKey;
 use shelf_net::{
-    roster::{Fact, Grant, PASSES_MAX, Reason, Row, Shelf, Subject},
+    roster::{Fact, Grant, PASSES_MAX, Reason, Row, Shelf, Subject, Table, Vote},
     rpc::Call,
     token::TOKEN_BYTES,
 };
@@ -117,6 +117,56 @@ impl Desk {
         drop(pen);
         self.in_force().await;
         Ok(left_alone)
+    }
+
+    /// Before 0.6 a pass had the highest allowance that a majority granted. Where the votes that
+    /// were `carried` over differ, ours comes down to that. Says whether any of them still waits.
+    pub(super) async fn meet_on_old_allowances(&self, carried: &Table) -> bool {
+        let (mut pen, network) = (self.pen.lock().await, self.directory.network());
+        let mut waiting = self.own_votes(Shelf::Grants);
+        waiting.retain(|it| carried.get(&it.row.fact.subject()) == Some(&it.row));
+        let lower = |own: &Vote| {
+            let mut rows = self.book(Shelf::Grants, |book| {
+                let cast = book.votes_on(own.row.fact.subject());
+                let cast = cast.filter(|it| it.reason == Reason::Ordered && it.row.version == 1);
+                Vec::from_iter(cast.map(|it| it.row.clone()))
+            });
+            rows.sort();
+            let granted = rows.into_iter().nth_back(network.majority() - 1)?;
+            (own.row.version == 1 && granted < own.row).then_some((granted, Reason::Ordered))
+        };
+        // A steward that is yet to be upgraded may have granted more.
+        if self.has_read_everyone() {
+            let votes = Vec::from_iter(waiting.iter().filter_map(lower));
+            if !votes.is_empty() {
+                // If it fails, they still wait.
+                let _ = self.cast(&mut pen, votes).await;
+            }
+        }
+        !waiting.is_empty()
+    }
+
+    /// No server holds the grants, so restored stewards can hand over a table that lacks some which
+    /// only we still have. Those become our votes, which `steward status` asks the others to repeat.
+    pub(super) async fn keep_grants(self: Arc<Self>, mut had: Arc<Table>) {
+        let mut revision = self.revision.subscribe();
+        loop {
+            let table = self.book(Shelf::Grants, |book| book.settled().clone());
+            let is_lost = |(pass, had): &(PassKey, Grant)| {
+                let now = table.get(&Subject::Grant(*pass)).and_then(grant);
+                now.is_none_or(|it| *had == Grant::Stopped && it.1 != *had)
+            };
+            let rows = (!Arc::ptr_eq(&had, &table)).then(|| had.rows()).into_iter().flatten();
+            let lost = Vec::from_iter(rows.filter_map(grant).filter(is_lost));
+            if !lost.is_empty() {
+                let count = lost.len();
+                log::warn!("a change of stewards left out {count} grants or stops; voting again");
+            }
+            if lost.is_empty() || self.set_grants(lost).await.is_ok() {
+                had = table;
+            }
+            let _ = revision.changed().await;
+        }
     }
 
     /// Carries out [`StopPass`].

@@ -38,7 +38,7 @@ use shelf_net::{
     host::{Host, Pool, Task},
     identity::{Contact, Identity, ServerId},
     records::Saved,
-    roster::{Directory, Fact, NetworkFile, Row, Shelf, TokenKeys},
+    roster::{Directory, Fact, NetworkFile, Row, Shelf, Table, TokenKeys},
     rpc::Peers,
     wire,
 };
@@ -165,6 +165,7 @@ impl Steward {
         proposals.extend(
             ledger.state().old_grants().map(|(pass, it)| Row::after(None, Fact::Grant(pass, it))),
         );
+        let grants = desk.book(Shelf::Grants, |book| book.settled().clone());
         let id = ServerId::of(&identity);
         let peers = Peers::new(host.clone(), id);
         let shared = Arc::new(Shared {
@@ -216,6 +217,7 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().publish_token_keys()),
             shared.host.spawn_owned(Pool::Work, shared.clone().ask_memories()),
             shared.host.spawn_owned(Pool::Work, shared.clone().compare_ledgers()),
+            shared.host.spawn_owned(Pool::Work, shared.desk.clone().keep_grants(grants)),
         ];
         Self { shared, _tasks }
     }
@@ -321,6 +323,10 @@ impl Shared {
     async fn carry_over(self: Arc<Self>, rows: Vec<Row>) {
         while self.desk.carry_over(&mut *self.desk.pen.lock().await, || rows.clone()).await.is_err()
         {
+            sleep(RECOVERY_GAP).await;
+        }
+        let carried = Table::from_iter(rows);
+        while self.desk.meet_on_old_allowances(&carried).await {
             sleep(RECOVERY_GAP).await;
         }
     }

@@ -158,17 +158,44 @@ fn a_steward_and_its_successor_do_not_stop_a_pass_between_them() {
     });
 }
 
-/// Each steward's ledger had this grant under 0.5. The first is lost after the upgrade.
-fn grant_after_an_upgrade(grants: [Grant; 3]) -> Option<Grant> {
+#[test]
+fn a_steward_keeps_the_grants_that_two_restored_ones_changed_the_stewards_without() {
+    World::run(19, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let (kept, stopped) = (new_pass(&cluster, 4).await, new_pass(&cluster, 4).await);
+        set_grant(&cluster, &stopped, Grant::Stopped).await;
+        sleep(MINUTE).await;
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
+        [ann, bo].iter().for_each(|it| it.restore(&cluster.network));
+        sleep(3 * MINUTE).await;
+        let di = candidate(&cluster).await;
+        let cards = [ann, bo, cy, &di].map(|it| it.machine.contact()).to_vec();
+        for voter in [ann, bo] {
+            let order = shelf_server::steward::Order::Stewards(cards.clone());
+            voter.steward().order(order).await.unwrap();
+        }
+        sleep(MINUTE).await;
+        cy.restart();
+        sleep(2 * MINUTE).await;
+        assert_eq!(cy.directory().network().stewards.len(), 4);
+        // Earlier votes may come back with Cy's, and decide a row again.
+        let held = [false, true].map(|waiting| cy.steward().desk().grants(waiting)).concat();
+        assert!(held.contains(&(kept.key(), Grant::Tokens(4))));
+        assert!(held.contains(&(stopped.key(), Grant::Stopped)));
+    });
+}
+
+/// Each steward's ledger had this grant under 0.5, if any. The first is lost after the upgrade.
+fn grant_after_an_upgrade(grants: [impl Into<Option<Grant>>; 3]) -> Option<Grant> {
+    let grants = grants.map(Into::into);
     World::run(14, async move |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let pass = Pass::rationed([1; 32]);
         for (steward, grant) in cluster.stewards.iter().zip(grants) {
             let mut ledger = Saved::<Ledger>::open(steward.ledger.clone()).unwrap();
-            ledger
-                .add(&steward.machine.host(), vec![Record::Grant(pass.key(), grant)])
-                .await
-                .unwrap();
+            let records = Vec::from_iter(grant.map(|it| Record::Grant(pass.key(), it)));
+            ledger.add(&steward.machine.host(), records).await.unwrap();
             steward.machine.kill();
             steward.journal.lock().clear();
         }
@@ -176,8 +203,11 @@ fn grant_after_an_upgrade(grants: [Grant; 3]) -> Option<Grant> {
             steward.restart();
             sleep(MINUTE).await;
         }
+        let in_force = || cluster.stewards[0].steward().desk().grant(&pass.key());
+        let carried = in_force()?;
         restore(&cluster, &cluster.stewards[..1], &pass, 4).await;
-        cluster.stewards[0].steward().desk().grant(&pass.key())
+        assert_eq!(in_force(), Some(carried));
+        Some(carried)
     })
 }
 
@@ -187,6 +217,16 @@ fn what_a_majority_had_granted_or_stopped_carries_over() {
     let (stop, four) = (Grant::Stopped, Grant::Tokens(4));
     assert_eq!(grant_after_an_upgrade([stop, stop, four]), Some(stop));
     assert_eq!(grant_after_an_upgrade([four, stop, four]), Some(four));
+}
+
+/// Under 0.5 a pass had the highest allowance that a majority granted, as during a raise.
+#[test]
+fn a_pass_carries_over_although_its_stewards_granted_different_allowances() {
+    let [four, six, eight] = [4, 6, 8].map(|it| Some(Grant::Tokens(it)));
+    assert_eq!(grant_after_an_upgrade([eight, four, None]), four);
+    assert_eq!(grant_after_an_upgrade([eight, four, six]), six);
+    assert_eq!(grant_after_an_upgrade([Some(Grant::Stopped), eight, four]), four);
+    assert_eq!(grant_after_an_upgrade([None, eight, None]), None);
 }
 
 #[test]
