@@ -71,19 +71,32 @@ impl<'a> Inquiry<'a> {
         blocks
     }
 
-    /// Whether two operators have the block, or its stripe can be decoded without any one of them.
-    /// Whoever brought such a stripe in has paid, or has been charged, for 16 of its columns.
+    /// Whether two operators have the block, or its stripe [is whole](Self::is_whole).
     pub async fn is_known(&self, address: BlockAddress) -> bool {
-        let (stripe, mut owners) = (Vec::from_iter(columns(address.stripe)), Owners::new());
-        for (addresses, reach) in [
-            (vec![address], Reach::Rightful),
-            (stripe.clone(), Reach::Rightful),
-            (stripe, Reach::Displaced),
-        ] {
+        let is_shown = |owners: &Owners| {
+            owners.get(&address).is_some_and(|it| it.len() > 1) || needs_nobody(owners)
+        };
+        let [near, far] = rounds(address.stripe);
+        self.ask_until([(vec![address], Reach::Rightful), near, far], is_shown).await
+    }
+
+    /// Whether the stripe can be decoded without any one operator. Whoever brought such a stripe in
+    /// has paid, or has been charged, for 16 of its columns.
+    pub async fn is_whole(&self, stripe: StripeName) -> bool {
+        self.ask_until(rounds(stripe), needs_nobody).await
+    }
+
+    async fn ask_until(
+        &self,
+        rounds: impl IntoIterator<Item = (Vec<BlockAddress>, Reach)>,
+        is_shown: impl Fn(&Owners) -> bool,
+    ) -> bool {
+        let mut owners = Owners::new();
+        for (addresses, reach) in rounds {
             let mut claims = self.claims(addresses, reach).await;
             while let Some((operator, held)) = claims.next().await {
                 held.into_iter().for_each(|it| _ = owners.entry(it).or_default().insert(operator));
-                if owners.get(&address).is_some_and(|it| it.len() > 1) || needs_nobody(&owners) {
+                if is_shown(&owners) {
                     return true;
                 }
             }
@@ -126,6 +139,11 @@ const _: () = assert!(COLUMNS <= HOLDINGS_MAX);
 /// Every block of a stripe.
 pub fn columns(stripe: StripeName) -> impl Iterator<Item = BlockAddress> {
     (0..COLUMNS as u8).map(move |column| BlockAddress { stripe, column })
+}
+
+/// Whom to ask about a whole stripe, in turn.
+fn rounds(stripe: StripeName) -> [(Vec<BlockAddress>, Reach); 2] {
+    [Reach::Rightful, Reach::Displaced].map(|reach| (columns(stripe).collect(), reach))
 }
 
 /// Whether one stripe's columns are enough to decode it, whichever operator is left out.

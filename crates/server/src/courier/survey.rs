@@ -9,7 +9,7 @@ use shelf_net::{
     copy_counts::{CopyCount, CopyCounts},
     errand::{PICK_COUNT_MAX, Refusal},
     permit::Permit,
-    placement::{self, COPIES, HOLDER_HOUSES, Placement},
+    placement::{COPIES, HOLDER_HOUSES, Placement},
     roster::{House, Member, Roster},
     rpc::CallError,
 };
@@ -19,7 +19,7 @@ use super::gather::{Gatherer, READ_CALL_MAX};
 use crate::{
     displaced,
     holder::calls::{Has, Held, PickRandomizers},
-    known::{Inquiry, Reach, columns},
+    known::Inquiry,
 };
 
 /// A pick draws on up to this many holders at once, so that no one of them chooses it all.
@@ -27,8 +27,6 @@ const SOURCES_AT_ONCE: usize = 8;
 const SOURCES_PER_HOUSE_MAX: usize = 12;
 /// A publisher asks for one name at a time. So many holders in turn are asked for a fresh one.
 const SOURCES_FOR_FRESH: usize = 4;
-/// How many other holders are asked whether an offered stripe exists.
-const CROSS_CHECKS: usize = 3;
 
 /// Up to `count` distinct stripes, fresh ones first.
 pub async fn pick(
@@ -48,7 +46,7 @@ pub async fn pick(
     // An offer leases its fresh stripes, so no holder is asked for more than its share.
     let offer = PickRandomizers { count: count.div_ceil(at_once as u8), permit };
     let share = usize::from(offer.count);
-    let ask = |source| real_offers(gatherer, &roster, source, &offer);
+    let ask = |source| real_offers(gatherer, source, &offer);
     let mut offers: FuturesUnordered<_> = sources.by_ref().take(at_once).map(ask).collect();
     let (mut picked, mut seen) = (Vec::new(), BTreeSet::new());
     let mut answers = 0;
@@ -89,60 +87,23 @@ fn sources(gatherer: &Gatherer, roster: &Roster, house: House) -> Vec<Member> {
     holders.take(SOURCES_PER_HOUSE_MAX).copied().filter(sound).collect()
 }
 
-/// What `source` offers, less any names that it made up. With those it could stall every publish.
+/// What `source` offers, less any stripes that a seal could not complete. By offering some that it
+/// has made up, it could fail every publish. An error means that none of its offers was shown good.
 async fn real_offers(
     gatherer: &Gatherer,
-    roster: &Roster,
     source: Member,
     offer: &PickRandomizers,
 ) -> Result<Vec<(StripeName, bool)>, CallError> {
     let mut offered = gatherer.ask(&source.contact, offer).await?;
+    if offered.is_empty() {
+        return Ok(offered);
+    }
     offered.truncate(offer.count.into());
-    let verdicts = offered.iter().map(|(name, _)| is_disowned(gatherer, roster, &source, *name));
-    let mut disowned = join_all(verdicts).await.into_iter();
-    offered.retain(|_| disowned.next() == Some(false));
-    Ok(offered)
-}
-
-/// Whether, of a few other operators that should hold the stripe, all who answer deny having saved it.
-async fn is_disowned(
-    gatherer: &Gatherer,
-    roster: &Roster,
-    source: &Member,
-    stripe: StripeName,
-) -> bool {
-    let first = gatherer.node.host.rng().random_range(0..COLUMNS as u8);
-    let others = (0..COLUMNS as u8).flat_map(|step| {
-        let address = BlockAddress { stripe, column: (first + step) % COLUMNS as u8 };
-        let holders = placement::holders(roster.ring(), address.position());
-        holders.into_iter().map(move |holder| (holder, address))
-    });
-    let mut answers = FuturesUnordered::new();
-    for (holder, address) in others {
-        if holder.operator != source.operator && !gatherer.peers.is_suspect(&holder.id()) {
-            answers.push(async move { gatherer.ask(&holder.contact, &Has { address }).await });
-        }
-        if answers.len() == CROSS_CHECKS {
-            break;
-        }
-    }
-    let mut denied = false;
-    while let Some(answer) = answers.next().await {
-        match answer {
-            Ok(Held::Saved) => return false,
-            Ok(Held::Unsaved | Held::No) => denied = true,
-            Err(_) => {}
-        }
-    }
-    denied && !is_saved_elsewhere(gatherer, source, stripe).await
-}
-
-/// Whether another operator has saved some of the stripe, which newcomers to the ring may lack.
-async fn is_saved_elsewhere(gatherer: &Gatherer, source: &Member, stripe: StripeName) -> bool {
-    let Gatherer { node, peers, .. } = gatherer;
-    let inquiry = Inquiry { node, peers, least: Held::Saved };
-    let claims = inquiry.claims(columns(stripe).collect(), Reach::Displaced).await;
-    claims.any(async |(operator, held)| operator != source.operator && !held.is_empty()).await
+    let inquiry = Inquiry { node: &gatherer.node, peers: &gatherer.peers, least: Held::Saved };
+    let verdicts = join_all(offered.iter().map(|(name, _)| inquiry.is_whole(*name))).await;
+    let mut verdicts = verdicts.into_iter();
+    offered.retain(|_| verdicts.next() == Some(true));
+    if offered.is_empty() { Err(CallError::Unreachable) } else { Ok(offered) }
 }
 
 /// For each column, how many operators say that they hold it, and how many more might.

@@ -203,6 +203,26 @@ fn picks_are_distinct_real_sealed_stripes_and_neither_picks_nor_checks_ask_guard
 }
 
 #[test]
+fn a_stripe_that_only_one_operator_could_complete_is_never_picked() {
+    World::run(10, async |world| {
+        let fleet = Fleet::new(&world, 12, 2 * MS);
+        let stripes = fleet.publish(3).await;
+        // As a squatter leaves it when the others' budget for it runs out.
+        for address in addresses(&stripes[0]).take(9) {
+            for seat in fleet.seats.iter().filter(|it| !std::ptr::eq(*it, &fleet.seats[1])) {
+                seat.store.remove(&address).unwrap();
+            }
+        }
+        let mut picked = BTreeSet::new();
+        for _ in 0..20 {
+            let names = fleet.ask(Errand::pick(64, &fleet.pass)).await.unwrap();
+            picked.extend(wire::decode::<Vec<StripeName>>(&names).unwrap());
+        }
+        assert_eq!(picked, stripes[1..].iter().map(Stripe::name).collect());
+    });
+}
+
+#[test]
 fn a_search_that_full_holders_drag_out_says_full_before_its_time_is_up() {
     World::run(14, async |world| {
         let fleet = Fleet::new(&world, 60, 2 * MS);
