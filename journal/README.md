@@ -63,6 +63,9 @@ Each file records one decision: the problem, the options with their numbers, and
 - [seats](seats.md): Who witnesses a token, and when they may vote.
 - [wallet-state](wallet-state.md): Give the wallet one typed state.
 - [paid-work](paid-work.md): Plan all paid work in one place.
+- [allowance-slots](allowance-slots.md): An allowance is drawn in slots.
+- [picks-need-what-seals-need](picks-need-what-seals-need.md): Offer only randomizers that a seal can complete.
+- [spent-tokens-merge](spent-tokens-merge.md): Spent tokens merge by union.
 
 ## Feeds and the page
 
@@ -84,6 +87,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [steward-chain](steward-chain.md): Change the stewards by a chain of amendments.
 - [stewards-follow-the-majority](stewards-follow-the-majority.md): Each steward takes over what a majority has decided.
 - [switch-over](switch-over.md): Change the rules for writing while the network runs.
+- [decisions-recorded-once](decisions-recorded-once.md): Each decision of the stewards is recorded once.
 
 ## Testing and measurements
 
@@ -98,6 +102,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [baseline](baseline.md): The first measurements.
 - [measurements-0.2](measurements-0.2.md): The figures of 0.2.
 - [measurements-0.3](measurements-0.3.md): The figures of 0.3.
+- [scenarios-that-post](scenarios-that-post.md): Scenarios that post, pay and decide.
 
 ## Bugs
 
@@ -442,3 +447,11 @@ One file for each: who found it, its cause, the fix and its cost.
 - [K60](k60-made-up-offers.md): made-up offers made a publish repeat a randomizer
 - [K4, K8, K9, K13, K21 and K61](k61-what-could-not-be-shown.md): what could not be shown again
 - [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
+- [b433-rival-keys](b433-rival-keys.md): B382, B433: telling a second key's remains from a copy of the first.
+- [b500-read-backs-reach-the-device](b500-read-backs-reach-the-device.md): B500, B501: read-backs read the system's cache.
+- [b502-changed-source](b502-changed-source.md): B502, B377, B387: a publish paid for nothing, or twice.
+- [b504-keys-waits-and-mappings](b504-keys-waits-and-mappings.md): B504, B505, B509, B513: keys left in a home, waits, and a parser's memory.
+- [b506-what-a-pdf-cannot-be-sure-of](b506-what-a-pdf-cannot-be-sure-of.md): B506, B375, B385, B430: forms, page trees, numbers and layers in a PDF.
+- [b507-the-browser-lays-out-articles](b507-the-browser-lays-out-articles.md): B507, B432: the browser lays out an article.
+- [b511-proxy-and-quota](b511-proxy-and-quota.md): B510, B511: two settings that were misread in silence.
+- [b514-seed-on-slow-servers](b514-seed-on-slow-servers.md): B514: `steward seed` failed on slow servers, with a wrong cause.
