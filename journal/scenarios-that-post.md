@@ -44,7 +44,7 @@ These are seeds 2,000,000,000 to 2,000,000,239, with the commit "Post, close fee
 |---|---|---|
 | F2, in 1 of 167 `Upheaval` seeds, and in about 1 of 10 once forks were made more common | After a fork, a merge and one more post, a new follower never listed the other branch. The newest page repeated every number, so nobody read the page that had the link | A page carries the links to branches among its numbers |
 | A post that failed after every fault had ended, in 5 of 167 | Half of the holders retired and were switched off together. The stewards took so many silent servers for a fault of their own line, and dropped nobody for 15 minutes | Retired holders no longer count towards the quarter |
-| T4 or a failed post, in about 1 of 8 `Squatting` seeds | Others take part of a squatter's invented stripe, so they no longer deny it, and a courier offers it as a randomizer. It cannot be sealed. The client takes that for a reclaimed upload, tries the same randomizer again, and fails with its token spent | Not mended when this was written. `--story Squatting` shows it |
+| T4 or a failed post, in about 1 of 8 `Squatting` seeds | Others take part of a squatter's invented stripe, so they no longer deny it, and a courier offers it as a randomizer. It cannot be sealed. The client takes that for a reclaimed upload, tries the same randomizer again, and fails with its token spent | [A pick asks what a seal asks](picks-need-what-seals-need.md) |
 | A replay that differed | Several searches in one task waited on one `watch`, which wakes them in a random order. The scheduler orders only tasks | A shared `oneshot` |
 
 F2 as written asks for one more post. The first of these needs two, so half of the stormy runs now end with two.

@@ -106,7 +106,8 @@ impl Watch {
             let row = (*subject, value.clone());
             let is_erased = value == Value::Nothing && !matches!(subject, Subject::Server(_));
             if shown.contains(&value) || is_erased {
-                verdict = Err((Promise::S2, format!("{row:?} came back after {shown:?}")));
+                verdict =
+                    Err((Promise::S2, format!("{row:?} came back on {node:?} after {shown:?}")));
             } else if !self.backed.contains(&row) {
                 let votes = self.votes.get(&row).map_or(0, BTreeSet::len);
                 let promise = if votes == 0 { Promise::S1 } else { Promise::S4 };
