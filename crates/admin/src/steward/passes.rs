@@ -124,7 +124,8 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
     }
 }
 
-/// What is decided, or this steward's own vote where it has one.
+/// What is decided, or this steward's own vote where it has one. The notes on such votes go to
+/// standard error, so that `accept --from` takes the list.
 fn list(remote: &Remote) -> Result<()> {
     let (decided, own) = (grants(remote, false)?, grants(remote, true)?);
     let all = BTreeMap::from_iter(decided.iter().chain(&own));
@@ -132,7 +133,18 @@ fn list(remote: &Remote) -> Result<()> {
         (Grant::Stopped, Some(Grant::Tokens(tokens))) => PassId::StoppedHere(*key, Some(*tokens)),
         (Grant::Stopped, None) => PassId::StoppedHere(*key, None),
         _ => PassId::Reporter(*key, Some(*grant)),
-    }))
+    }))?;
+    for (key, vote) in own {
+        let in_force = decided.get(&key).copied();
+        if vote != Grant::Stopped && Some(vote) != in_force {
+            let now = in_force.map_or("The pass does not work yet".into(), |it| {
+                format!("In force is {}", PassId::Reporter(key, Some(it)))
+            });
+            let vote = PassId::Reporter(key, Some(vote));
+            eprintln!("{vote} is only this steward's vote, and waits for a majority. {now}.");
+        }
+    }
+    Ok(())
 }
 
 fn grants(remote: &Remote, waiting: bool) -> Result<BTreeMap<PassKey, Grant>> {

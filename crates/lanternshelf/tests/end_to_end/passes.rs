@@ -130,6 +130,14 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
         assert!(
             raised.status.success() && !String::from_utf8_lossy(&raised.stderr).contains("accept")
         );
+        let listed = steward(&net, index, "pass list").output();
+        let [ids, notes] = [listed.stdout, listed.stderr].map(|it| String::from_utf8(it).unwrap());
+        assert!(ids.lines().count() == 3 && ids.contains(&format!("{id}:2MiB\n")));
+        let waiting = format!(
+            "{id}:2MiB is only this steward's vote, and waits for a majority. \
+             In force is {id}:512KiB.\n"
+        );
+        assert_eq!(notes, if index == 0 { &waiting } else { "" });
     }
     assert_eq!(home.run("client allowance --refresh").json()["left_bytes"], 3 * MIB / 2);
     let paid = net.file(MIB);
