@@ -1,4 +1,4 @@
-# B575 to B577: what an independent check of the stewards' table found
+# B572 and B574 to B577: what an independent check of the stewards' table found
 
 A model that had written none of it read the code and ran it on real processes. The model-checked rules held. All three faults were beside them.
 
@@ -38,3 +38,19 @@ and so every pass and stop was gone, with no message. The model has one restore,
 | **Turn the rows that were left out into that steward's votes** | Nothing is lost, and `steward status` asks the others to repeat them. It still takes people (B570) |
 
 Test: `a_steward_keeps_the_grants_that_two_restored_ones_changed_the_stewards_without`.
+
+## B572: a ledger that was cut short passed for whole
+
+A broken last record was dropped in silence, though the file cannot tell a crash from the loss of any number of records. Refusing to start would make each such crash need a person.
+So the steward logs it, and copies the others' slots as after a restore. The price is that it answers no draw until it has them, which with three stewards takes both others.
+The doubt is saved by the same rewrite that removes the broken end, so a second crash cannot lose it. A cut exactly between two records still looks whole, like an older copy.
+
+A node logs its 1st, 2nd, 4th, 8th and so on rival snapshot. A line for each new one would let a peer that holds two fill the log.
+
+Tests: `stewards_whose_ledgers_were_cut_short_issue_only_what_is_left`, `a_stewards_damaged_files_are_named_and_fetched_again` and `rival_snapshots_are_logged_ever_more_rarely`.
+
+## B574: a waiting vote was listed as if in force
+
+`pass list` is how a steward hands its votes to the others, so the line must stay one that `pass accept --from` takes. A note on standard error now names the vote, and what is in force.
+
+Test: `stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaired`.

@@ -57,6 +57,7 @@ pub struct Saved<S> {
     state: S,
     /// Whether the file ends with a whole record, so that one appended to it will be read.
     is_whole: bool,
+    was_cut_short: bool,
 }
 
 impl<S: State> Saved<S> {
@@ -76,7 +77,14 @@ impl<S: State> Saved<S> {
         if (1..rest.len()).any(|start| split_record(&rest[start..]).is_some()) {
             return Err(invalid("it is damaged"));
         }
-        Ok(Self { file, state, is_whole: !bytes.is_empty() && rest.is_empty() })
+        let was_cut_short = !rest.is_empty();
+        Ok(Self { file, state, is_whole: !bytes.is_empty() && !was_cut_short, was_cut_short })
+    }
+
+    /// Whether the file ended in a broken record when it was opened. A crash leaves that, but so
+    /// does the loss of any number of records.
+    pub fn was_cut_short(&self) -> bool {
+        self.was_cut_short
     }
 
     /// The state after every record that was saved.

@@ -203,13 +203,7 @@ impl Folder {
 
     /// The votes and the tables.
     pub fn journal(&self) -> Result<records::Saved<Journal>> {
-        let path = self.0.join(JOURNAL);
-        records::Saved::open(Arc::new(RecordsAt(path.clone()))).with_context(|| {
-            format!(
-                "cannot use {}. If you delete it, it is fetched again from the other stewards",
-                path.display()
-            )
-        })
+        self.shared_records(JOURNAL)
     }
 
     /// The applications, and those of an older format that are yet to be added. Volunteers can
@@ -265,13 +259,25 @@ impl Folder {
 
     /// The keys that sign reporters' tokens, and what they have signed.
     pub fn ledger(&self) -> Result<records::Saved<Ledger>> {
-        let path = self.0.join(LEDGER);
-        records::Saved::open(Arc::new(RecordsAt(path.clone()))).with_context(|| {
+        self.shared_records(LEDGER)
+    }
+
+    /// Opens a file whose contents the other stewards have too.
+    fn shared_records<S: records::State>(&self, name: &str) -> Result<records::Saved<S>> {
+        let path = self.0.join(name);
+        let saved = records::Saved::open(Arc::new(RecordsAt(path.clone()))).with_context(|| {
             format!(
                 "cannot use {}. If you delete it, it is fetched again from the other stewards",
                 path.display()
             )
-        })
+        })?;
+        if saved.was_cut_short() {
+            log::warn!(
+                "{name} was cut short, by a crash or by damage. What it lacks is fetched from the \
+                 other stewards, so check that they run"
+            );
+        }
+        Ok(saved)
     }
 
     /// Forgets the saved roster, and keeps the key.

@@ -33,6 +33,8 @@ struct Shared {
     intake: Mutex<()>,
     generation: AtomicU64,
     revision: AtomicU64,
+    /// How often it has noted another rival snapshot.
+    rivals: AtomicU64,
     news: Notify,
 }
 
@@ -63,6 +65,7 @@ impl Directory {
             intake: Mutex::new(()),
             generation: AtomicU64::new(0),
             revision: AtomicU64::new(0),
+            rivals: AtomicU64::new(0),
             news: Notify::new(),
         }))
     }
@@ -220,6 +223,18 @@ impl Directory {
         let last = shared.state.read().clone();
         let mut known = Known::clone(&last.known);
         let outcome = edit(&mut known);
+        let rival = |known: &Known| known.rival().map(|it| it.seal().mark);
+        if outcome == Err(BadUpdate::Rival) && rival(&known) != rival(&last.known) {
+            // Ever more rarely, since a peer that has two can send them in turn.
+            let count = shared.rivals.fetch_add(1, Ordering::Relaxed) + 1;
+            if count.is_power_of_two() {
+                log::warn!(
+                    "refused a rival snapshot of the roster ({count} so far): the stewards signed \
+                     it, but {}. A steward was restored or is dishonest. The stewards merge the two",
+                    BadUpdate::Rival
+                );
+            }
+        }
         if outcome != Ok(true) {
             // It may have noted a rival, or that an update did not fit.
             if known != *last.known {

@@ -23,7 +23,7 @@ use super::{Grant, Standing, slots::Slots};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Counts {
     Whole,
-    /// It was begun before the steward had caught up, and may be the successor of a lost one.
+    /// It was cut short, or was begun before the steward had caught up and may succeed a lost one.
     Unchecked,
     /// An earlier ledger had slots for the periods up to this one.
     LostThrough(Period),
@@ -95,6 +95,13 @@ impl Ledger {
     /// Whether it knows what it has voted for in `period`.
     pub(super) fn has_slots_for(&self, period: Period) -> bool {
         self.counts != Some(Counts::Unchecked) && self.lost_through().is_none_or(|it| it < period)
+    }
+
+    /// Has it copy the others' slots before it signs again, as after a restore.
+    pub(super) fn doubt(&mut self) {
+        self.counts = Some(Counts::Unchecked);
+        // Having lost that record must not make it pass for a ledger from before 0.6.
+        self.old_through.get_or_insert(Period(0));
     }
 
     pub(super) fn forget_before(&mut self, oldest: Period) {

@@ -71,8 +71,12 @@ impl Mint {
         directory: Directory,
         peers: Peers,
         desk: Arc<Desk>,
-        ledger: Saved<Ledger>,
+        mut ledger: Saved<Ledger>,
     ) -> Arc<Self> {
+        if ledger.was_cut_short() {
+            // The file keeps its broken end until this is saved.
+            ledger.amend(Ledger::doubt);
+        }
         Arc::new(Self {
             draw_key: DrawKey::of(&identity),
             ledger: tokio::sync::Mutex::new(ledger),

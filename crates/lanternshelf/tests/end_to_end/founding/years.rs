@@ -274,4 +274,15 @@ fn a_stewards_damaged_files_are_named_and_fetched_again() {
     seed.flag("--pass", net.path("pass")).fails_with(&["snapshot", "damaged"]);
     net.start("steward", "cy");
     eventually("cy has the roster again", || net.status("cy")["servers"][11].is_object());
+
+    net.kill("cy");
+    let log = |net: &Coalition| fs::read_to_string(net.path("cy/steward.log")).unwrap();
+    assert!(!log(&net).contains("passes.ledger was cut short"));
+    let names = ["decisions", "passes.ledger"];
+    names.iter().for_each(|name| fs::write(net.path("cy").join(name), &damaged[..9]).unwrap());
+    net.start("steward", "cy");
+    eventually("cy names both files", || {
+        names.iter().all(|name| log(&net).contains(&format!("{name} was cut short")))
+    });
+    eventually("cy runs", || net.status("cy")["servers"][11].is_object());
 }

@@ -290,3 +290,35 @@ fn a_fleet_of_small_disks_gets_as_many_points_as_one_of_large_disks() {
     assert_eq!((Member::points_for(512 << 20, usual), large), (256, 256));
     assert_eq!((Member::points_for(1, usual), Member::points_for(u64::MAX, usual)), (1, 4096));
 }
+
+#[test]
+fn rival_snapshots_are_logged_ever_more_rarely() {
+    thread_local!(static LINES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+    struct Counter;
+    impl log::Log for Counter {
+        fn enabled(&self, _: &log::Metadata<'_>) -> bool {
+            true
+        }
+        fn log(&self, record: &log::Record<'_>) {
+            LINES.set(LINES.get() + usize::from(record.args().to_string().contains("rival")));
+        }
+        fn flush(&self) {}
+    }
+    log::set_logger(&Counter).unwrap();
+    log::set_max_level(log::LevelFilter::Warn);
+
+    let [ours, rivals @ ..] = [0, 1, 2].map(|index| {
+        let world = World::new(3);
+        world.decide([Fact::Revoked(member(index).id())]);
+        world.directory
+    });
+    let lines_after = |senders: &[usize]| {
+        for &sender in senders {
+            let whole = rivals[sender].known().snapshot().unwrap().since(0);
+            assert_eq!(ours.apply(whole.into()), Err(BadUpdate::Rival));
+        }
+        LINES.get()
+    };
+    assert_eq!(lines_after(&[0; 10]), 1);
+    assert_eq!(lines_after(&[1, 0].repeat(50)), 7);
+}

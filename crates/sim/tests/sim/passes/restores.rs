@@ -110,6 +110,27 @@ fn restored_stewards_sign_no_second_allowance_for_an_altered_client() {
 }
 
 #[test]
+fn stewards_whose_ledgers_were_cut_short_issue_only_what_is_left() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        let lengths = Vec::from_iter(cluster.stewards.iter().map(|it| it.ledger.lock().len()));
+        Home::new(&cluster, &pass).await.stop();
+        for (steward, length) in cluster.stewards.iter().zip(lengths) {
+            steward.machine.kill();
+            assert!(steward.ledger.lock().len() > length + 3);
+            steward.ledger.lock().truncate(length + 3);
+            steward.restart();
+            sleep(2 * MINUTE).await;
+        }
+        for steward in &cluster.stewards {
+            grant(steward, &pass, Grant::Tokens(6)).await;
+        }
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 2);
+    });
+}
+
+#[test]
 fn one_stewards_false_count_gives_a_restored_one_no_more_to_sign() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
