@@ -22,6 +22,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [tick](tick.md): A reader's tick is 100 ms.
 - [pocket](pocket.md): The slow lane has a 625 ms tick.
 - [circuits](circuits.md): The handshake, and how paths are chosen.
+- [legs-and-tails-held-back](legs-and-tails-held-back.md): The circuits that are cut at the middle are built, and not yet good enough to land.
 - [congestion](congestion.md): Use BBR on every socket.
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.
 - [full-root](full-root.md): Fill the root stack, and let the first feed circuits live longer.
@@ -94,6 +95,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [simulator](simulator.md): Run the real code in a scheduler of our own.
 - [testnet](testnet.md): Run real processes on one machine.
 - [test-time](test-time.md): Build the simulator's tests as one program, and leave the nine longest to CI.
+- [tests-changed-by-merging](tests-changed-by-merging.md): Each test that the redesigns of feeds, repair, the roster and the allowance changed.
 - [history-checker](history-checker.md): Judge the promises from a record.
 - [news-benchmark](news-benchmark.md): Measure feeds on real processes.
 - [thousand-servers](thousand-servers.md): What a raid costs 1,000 servers.
