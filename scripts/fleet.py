@@ -136,13 +136,14 @@ def is_late(server: Server, every: int) -> bool:
     return every > 0 and server.number % every == 0
 
 
-def start(role: str, folder: Path) -> None:
+def start(role: str, folder: Path) -> subprocess.Popen[bytes]:
     command = [PROGRAM, role, "run", "--dir", str(folder)]
     with folder.with_suffix(".errors").open("a") as errors:
         child = subprocess.Popen(
             command, stdout=errors, stderr=errors, start_new_session=True
         )
     folder.with_suffix(".pid").write_text(str(child.pid))
+    return child
 
 
 def pid_of(folder: Path) -> int | None:

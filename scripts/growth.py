@@ -50,6 +50,9 @@ def unadmitted(
     servers = [folder / f"server{it}" for it in range(count)]
     host, first = f"127.{random.randrange(2, 255)}", folder / "first.toml"
 
+    # Python would poll each dropped one at every later command.
+    children: list[object] = []
+
     def address(place: int) -> str:
         return f"{host}.{place // 250}.{place % 250 + 1}:{FIRST_PORT + place}"
 
@@ -60,7 +63,7 @@ def unadmitted(
         run("server", "init", "--dir", home, *terms)
         with (home / "server.toml").open("a") as settings:
             settings.write("paced_threads = 1\nwork_threads = 1\n")
-        fleet.start("server", home)
+        children.append(fleet.start("server", home))
 
     try:
         cards = [
@@ -73,6 +76,7 @@ def unadmitted(
             fleet.start("steward", it)
         first.write_text((stewards[0] / "network.toml").read_text())
         at_once(create, range(count))
+        print(f"{count} servers run, and have not applied")
         time.sleep(2)
         yield stewards, servers, cards[0].split("@")[0]
     finally:

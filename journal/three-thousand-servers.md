@@ -1,0 +1,43 @@
+# What grew with a fleet of 3,000
+
+**Problem.** On 0.5 with 3,000 real servers, admission took 308 s and each steward wrote about 1 GB. After the start a holder had up to 1,205 sockets, and the machine's load passed 1,400.
+
+**Method.** `scripts/growth.py`, with release builds on a calm machine of 32 cores. The test network has only its 16 seed stripes, so a sixth of the holders are empty among 1,000, and more among 3,000.
+
+## A holder's start
+
+`growth.py start 1000 3000 --seconds 40`, three runs of each. CPU is a holder's mean from its start until 40 s after the last server listens. Sockets are the most that any holder had.
+0.5 took turns with the middle column, which has the new allowance and causes 1 and 2 below fixed. The last column also has the new roster, feeds and repair, and ran half an hour later.
+
+| | 0.5 | Between | Now |
+|---|---|---|---|
+| All 1,000 start: CPU, ms | 556, 607, 592 | 501, 440, 476 | 290, 301, 303 |
+| All 3,000 start: CPU, ms | 783, 774, 856 | 671, 626, 626 | 310, 324, 321 |
+| All 1,000 start: sockets | 1,141, 1,149, 1,208 | 652, 637, 608 | 334, 329, 331 |
+| All 3,000 start: sockets | 1,325, 1,416, 1,379 | 1,335, 1,268, 1,318 | 339, 359, 355 |
+| 12 of 1,000 restart: CPU, ms | 542, 376, 519 | 343, 315, 337 | 249, 253, 246 |
+| 12 of 3,000 restart: CPU, ms | 732, 755, 616 | 415, 460, 404 | 306, 316, 290 |
+| 12 of 1,000 restart: sockets | 859, 784, 842 | 306, 340, 339 | 294, 309, 252 |
+| 12 of 3,000 restart: sockets | 1,218, 1,217, 986 | 343, 344, 335 | 295, 284, 295 |
+| The others among 1,000 meanwhile, ms a second | 3.6, 3.4, 3.7 | 3.4, 3.5, 3.7 | 3.1, 3.3, 3.3 |
+| The others among 3,000 meanwhile | 2.6, 2.5, 2.5 | 2.5, 2.4, 2.5 | 2.4, 2.7, 2.4 |
+| Stopping and starting all 3,000, s | 46, 45, 52 | 42, 39, 39 | 18, 19, 19 |
+
+A start among 3,000 now costs 1.1 times that among 1,000, or 1.2 times for a restart. By this measure 0.5 was under twice too, at about 1.4: its load of 1,400 and 18 ms a second did not come back (the load was at most 92).
+The first sweep outlasts these runs, so "the others" are not idle yet. It visits 8 co-holders in 5 s, and so lasts longer in a larger fleet.
+
+1. **An empty store was taken for a wiped one,** and asked all its co-holders with no pause. It now hurries through only 64. By itself, among 1,000 simulated servers, the most dials in 20 s fell from 947 to 410, and repair's mean calls from 133 to 46.
+   The price: ten wiped holders of one to five blocks were refilled in 1 to 3 s, and now in 1 to 99 s. Only those with one or two blocks got slower.
+2. **A courier sorted all holders twice in 2 s,** to take 64. That was 1% of a profile of a start, and is too small to show in these runs.
+3. **A wrong guess:** that the first fix would remove the peak when all start. It stayed at 1,300, and went with the rewrites. It looks like a holder that tells all others of a loss, but that was not counted then. Now none does so.
+
+Left as they are: laying out the ring (a tenth of a start's profile), and two calls that still go to every holder, which are the news of a loss and the search for displaced copies.
+
+## Admission
+
+From the code: every `server apply`, and every server that waited, fetched the whole roster from each steward, through the 2 MiB/s that all outsiders share. That fits both the gigabyte and the slowing down. A volunteer now gets only the chain until it is admitted.
+
+**The mark of 60 s is not shown, and this change's gain is not measured.** `growth.py admit 3000` was stopped after 200 s with no figure, three times for each version, and it did not say in which phase.
+The script itself is the suspect: Python polls every dropped child process at each new command. It now keeps them, and has not been run at this size since. With 48 servers both versions take 6 to 7 s.
+
+The example `roster_figures`, with five stewards, gives 269 KB for `network.toml`, and 461 or 471 bytes for one silent or replaced server.
