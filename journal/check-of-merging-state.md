@@ -23,8 +23,10 @@ The first runs reported 68 breaches, such as lost entries. That was the judge's 
 | B554. Two posts after a fork, a new follower of a feed with under 20 entries never listed the other branch. At any length a poster missed it | Later pages repeat the entries of the page that merged it, so nobody read that page | A page links to every branch that ends among its entries. Reading back further would have cost every post a page |
 | B555. A closing left standing a false entry that it did not lead to. A thief could show one, put the true history back, and so hide it from the owner | Followers checked where closings lead only if there were several | They also do once they have seen a fork. Doing it always would read every page again, and disown true entries behind a lost page |
 | B556. A correction marked the other branch's entry | Its mark was ignored unless the follower had both entries | It always counts |
+| B552. A closing left out a branch that was only a pin | It took the heads of what it read | It takes what a post takes. It must stay free, or a thief could block it, so a pin's links get one key each, and a sixth branch is still left out |
+| B552. A retirement lost such a branch | An heir with three pins dropped it and said yes | It says no, and the retirement waits. A head counts as kept, or any feed with four heads would stop all retirements. So does all of a closed feed, which no post can merge |
 
-B550 stays: after a merge, nothing says which of two entries with one number was confirmed.
+B550 stays: after a merge, nothing says which of two entries with one number was confirmed. A repeat that kept its number could so confirm the second.
 
 A notice's titles gave nothing new to a reader of the address. Without it, a holder sees their total length to within 32 bytes, and so roughly how many posts the last 12 hours had.
 

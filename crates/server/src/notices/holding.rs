@@ -57,6 +57,11 @@ impl Holding {
         self.heads().any(|it| it.closed.is_some())
     }
 
+    /// Whether a head or a pin includes `notice`, or no post can merge it any more.
+    pub fn keeps(&self, notice: &Notice) -> bool {
+        self.is_closed() || self.notices(Held::is_live).any(|it| it.includes(notice))
+    }
+
     /// The shares of room that the feed has paid for.
     pub fn shares(&self) -> u8 {
         self.heads().map(Notice::shares).max().unwrap_or(0)

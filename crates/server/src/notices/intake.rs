@@ -109,6 +109,7 @@ impl Set for Notices {
             let is_pin = is_owed
                 && notice.closed.is_none()
                 && holding.notices(|it| it.is_pin).count() < PINS_MAX - 1;
+            let is_false = matches!(finding, Some(Finding::False));
             match finding {
                 Some(Finding::Genuine) if board.bytes <= BOARD_BYTES_MAX / 100 * percent => {
                     let is_recent = notice.edition.saturating_add(NEWS_WINDOW.as_secs()) >= now;
@@ -120,6 +121,7 @@ impl Set for Notices {
                     _ = board.change(notice.feed(), now, false, |it| it.pin(&notice, PINS_MAX - 1))
                 }
             }
+            is_all &= !is_owed || is_false || board.holding(&notice.feed()).keeps(&notice);
         }
         let is_saved = self.save(&feeds).await.is_ok();
         self.refused.inc_by((!is_saved).into());

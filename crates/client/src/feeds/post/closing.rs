@@ -1,7 +1,9 @@
 //! Closing a feed: first a look at what it holds, then a notice that fixes exactly that.
 
 use serde::{Deserialize, Serialize};
-use shelf_format::feed::{CLOSINGS_MAX, Entry, FeedSecret, HEADS_MAX, Notice, Pointer, heads};
+use shelf_format::feed::{
+    CLOSINGS_MAX, Entry, FeedSecret, HEADS_MAX, Link, Notice, Pointer, heads,
+};
 use shelf_net::{
     notices::feed_subject,
     proposals::{Outcome, Step},
@@ -20,7 +22,7 @@ pub struct Closing {
     pub number: u64,
     /// The number of the feed's newest entry.
     pub last: u64,
-    /// The feed's heads, highest first.
+    /// The feed's heads, highest first, and then the pins that a post would merge too.
     seen: Vec<Notice>,
 }
 
@@ -36,14 +38,13 @@ impl Closing {
         if delivery.needs_pass && !client.has_pass() {
             return Err(PostError::Unknown);
         }
-        let found = delivery.put(|_| Step::Look).await?.notices;
-        let mut this =
-            Self { number: 0, last: 0, seen: heads(&found).into_iter().cloned().collect() };
+        let seen = delivery.put(|_| Step::Look).await?.notices;
+        let mut this = Self { number: 0, last: 0, seen };
         this.last = this.contents(secret).iter().map(Pointer::last).max().unwrap_or(0);
         // No later closing may stand by more than the earlier ones did.
         let most = this.earlier().and_then(|it| it.closed).unwrap_or(u64::MAX);
         this.number = trusted.unwrap_or(this.last).min(most);
-        this.number *= u64::from(this.seen.len() < CLOSINGS_MAX);
+        this.number *= u64::from(this.earlier().is_none() || this.seen.len() < CLOSINGS_MAX);
         Ok(this)
     }
 
@@ -123,16 +124,27 @@ impl Closing {
         self.seen.first().filter(|it| it.closed.is_some())
     }
 
-    /// What each earlier closing leads followers to, or else the one way to all open heads.
+    /// What each earlier closing leads followers to, or else the one way to all open branches.
     fn contents(&self, secret: &FeedSecret) -> Vec<Pointer> {
-        let opened = self.seen.iter().filter_map(|it| it.open(&secret.address()).ok()).collect();
+        let (heads, pins) = self.seen.split_at(heads(&self.seen).len());
+        let open = |it: &Notice| it.open(&secret.address()).ok();
+        let opened = Vec::from_iter(heads.iter().filter_map(open));
         if self.earlier().is_some() {
             return opened;
         }
         // A closing is free only while it takes little more room than one head.
-        let mut all = Pointer::merging(opened);
+        let shorten = |link: &mut Link| link.keys = link.keys[0].clone().into();
+        let mut pinned = Vec::from_iter(pins.iter().filter_map(open));
+        pinned
+            .iter_mut()
+            .flat_map(|it| it.newest.iter_mut().chain(&mut it.mirrored))
+            .for_each(shorten);
+        let mut all = Pointer::merging([&opened[..], &pinned].concat());
+        let of_heads =
+            Vec::from_iter(opened.iter().flat_map(|it| it.newest.iter().chain(&it.merged)));
+        all.merged.sort_by_key(|link| of_heads.iter().all(|it| it.keys[0] != link.keys[0]));
         all.merged.truncate(HEADS_MAX);
-        all.merged.iter_mut().for_each(|link| link.keys = link.keys[0].clone().into());
+        all.merged.iter_mut().for_each(shorten);
         vec![all]
     }
 }

@@ -52,11 +52,26 @@ pub fn holders(cluster: &Cluster) -> Vec<&SimServer> {
 
 /// Has `from` push `notice` to `to`, with the stamp of `pass`.
 pub async fn tell(from: &SimServer, to: &SimServer, pass: &Pass, notice: &Notice) {
+    tell_as(Arrival::Pushed, from, to, pass, notice).await;
+}
+
+/// Has `holder` pin `notices`, as if a guard had signed for them.
+pub async fn give_pins(cluster: &Cluster, holder: &SimServer, notices: &[Notice]) {
+    let guard = cluster.servers.iter().find(|it| it.member.house == House::Guard).unwrap();
+    for notice in notices {
+        tell_as(Arrival::HandedOver, guard, holder, &cluster.pass, notice).await;
+    }
+}
+
+/// Notices that know nothing of each other, lowest first.
+pub fn branches(feed: &FeedSecret, count: u64) -> Vec<Notice> {
+    (1..=count).map(|edition| feed.notice(&[], edition, &Pointer::default(), None)).collect()
+}
+
+async fn tell_as(how: Arrival, from: &SimServer, to: &SimServer, pass: &Pass, notice: &Notice) {
     let stamped = Stamped { stamp: pass.stamp(&subject(notice)), notice: notice.clone() };
-    let (peers, tell) = (
-        Peers::new(from.machine.host(), from.id()),
-        Tell::<Notices>(vec![stamped], Arrival::Pushed),
-    );
+    let (peers, tell) =
+        (Peers::new(from.machine.host(), from.id()), Tell::<Notices>(vec![stamped], how));
     peers.call(&to.member.contact, &tell, 5 * SECOND).await.unwrap();
 }
 

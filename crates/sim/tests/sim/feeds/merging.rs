@@ -8,7 +8,7 @@ use shelf_net::errand::Refusal;
 use shelf_sim::{cluster::SimServer, world::Snapshot};
 
 use super::{
-    by_hand::{ByHand, holders, look_up, on_disk},
+    by_hand::{ByHand, branches, give_pins, holders, look_up, on_disk},
     *,
 };
 
@@ -186,4 +186,31 @@ fn a_correction_marks_no_other_entry_that_has_the_same_number() {
         wait_for("both", 90 * SECOND, || reporter.titles().len() == 2).await;
         assert!(reporter.feeds.stories().iter().all(|it| it.replaced_by.is_none()));
     });
+}
+
+/// B552. With seven other branches, the closing also has as many notices as eight closings would be.
+#[test]
+fn a_closing_stands_by_a_branch_that_only_its_signer_keeps() {
+    for others in [4, 7] {
+        World::run(6, async |world| {
+            let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+            let (reporter, all) = (User::reporter(&cluster, Lane::Desk).await, holders(&cluster));
+            let key = reporter.publish(&world, 1000).await;
+            let entry = Entry::new("Pinned".into(), key.into(), 1000);
+            let page = Page::after("Lantern", &Pointer::default(), None, &[entry]);
+            let page = reporter.client.publish_bytes("", page.encode().into()).await.unwrap();
+            let link = Link { number: 1, edition: 1, keys: page.into() };
+            let pinned = feed.notice(&[], 1, &Pointer::default().advanced(link), None);
+            for (holder, pins) in all[1..].iter().zip(branches(&feed, others + 1)[1..].chunks(2)) {
+                give_pins(&cluster, holder, pins).await;
+            }
+            give_pins(&cluster, all[0], std::slice::from_ref(&pinned)).await;
+            sleep(2 * cluster.plan.grace).await;
+            assert!(!look_up(all[0], &feed).await.unwrap().contains(&pinned));
+
+            assert_eq!(reporter.feeds.close(&feed, None).await.unwrap().number, 1);
+            let seen = super::closing::seen_by_newcomer(&cluster, &feed).await;
+            assert_eq!(seen, [("Pinned".into(), false)]);
+        });
+    }
 }

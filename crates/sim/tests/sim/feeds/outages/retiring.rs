@@ -5,6 +5,7 @@ use shelf_server::Server;
 use shelf_sim::world::Snapshot;
 
 use super::*;
+use crate::feeds::by_hand::{branches, give_pins};
 
 fn has_retired(server: &&SimServer) -> bool {
     server.metric("retired") == 1.0
@@ -100,4 +101,36 @@ fn feeds_outlast_the_retirement_of_all_holders_that_have_room_for_them() {
             all[8..11].iter().all(|it| on_disk(it).iter().filter(|it| it.is_pin).count() == 41)
         );
     });
+}
+
+/// B552. The fifth branch is no head, and every heir has three pins.
+#[test]
+fn a_retirement_waits_until_heirs_can_keep_its_pin_or_the_feed_is_closed() {
+    for closes in [false, true] {
+        World::run(9, async |world| {
+            let (cluster, _) = found(&world, 0).await;
+            let (all, feed) = (holders(&cluster), new_feed(&world, "Forked"));
+            let notices = branches(&feed, 5);
+            for heir in &all[1..] {
+                give_pins(&cluster, heir, &notices[2..]).await;
+            }
+            give_pins(&cluster, all[0], &notices[..2]).await;
+            sleep(cluster.plan.grace).await;
+            all[0].with(Server::retire);
+            sleep(60 * SECOND).await;
+            assert!(!has_retired(&all[0]));
+
+            if closes {
+                let closing = feed.closing(6, 0, &Pointer::default());
+                tell(all[1], all[2], &cluster.pass, &closing).await;
+            } else {
+                ByHand::through(&cluster, &feed, all[1]).overwrite(&Pointer::default()).await;
+            }
+            wait_for("retiring", 60 * SECOND, || has_retired(&all[0])).await;
+            let keeps = |heir: &&&SimServer| {
+                on_disk(heir).iter().any(|it| it.is_pin && it.notice.includes(&notices[0]))
+            };
+            assert!(closes || all[1..].iter().filter(keeps).count() >= 3);
+        });
+    }
 }
