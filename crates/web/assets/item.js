@@ -42,7 +42,6 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
   setText(byId("item-name"), (copies.length > 0 && stories[0]?.title) || item.name || "Untitled");
   // A folder's size counts its list of files until that has come.
   setText(byId("item-size"), `${item.folder ? "at most " : ""}${bytes(item.size)}`);
-  byId("other-copy").hidden = copies.length < 2;
   setText(byId("save"), item.folder ? "Save the whole folder" : "Save");
   offerToView(found);
   byId("download").hidden = item.folder;
@@ -133,6 +132,10 @@ async function updateSavedShare(transfers) {
 }
 
 function showStories(stories) {
+  // A notice has only a story's first key. Its page, which may come later, has the others.
+  const keys = stories.map((story) => story.keys).find((keys) => keys.length > item.copies.length);
+  if (keys && item.copies.length > 0) item.copies = keys;
+  byId("other-copy").hidden = item.copies.length < 2;
   item.isReady = stories.some(({ ready }) => ready);
   item.storyShare = Math.max(0, ...stories.map(({ arrived }) => Math.min(1, arrived / item.size || 0)));
   showWait();
