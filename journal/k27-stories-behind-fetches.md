@@ -32,3 +32,16 @@ But every new reader has the front page. Beside three stories of 900 kB, with no
 The lane cannot carry both in a minute. We expected a followed feed's stories to do the same to a fetch, but in the simulator it came in time.
 
 **Tests.** `feeds::starved::known_bug_k27_…` shows the late story, and `a_megabyte_comes_in_a_minute_…` guards the fetch.
+
+## A followed feed's stories did the same
+
+It had come in time by luck. Once titles came with the notice, `so_does_it_beside_a_followed_feeds` failed on its own seed. On 12 seeds the megabyte took 57.5 to 60.0 s, since the fetch had only the long-lived circuit.
+So a fetch now shares the other circuit with news until it has read 256 KiB.
+
+| Shared for | 1 MiB beside three stories (limit 60 s) | 900 kB of news beside a fetch (limit 78 s) |
+|---|---|---|
+| Nothing | 57.5 to 60.0 s | 62.0 to 69.1 s |
+| **256 KiB** | 52.1 to 54.9 s | 68.9 to 72.3 s |
+| 512 KiB | 49.0 to 51.0 s | 72.8 to 77.9 s |
+
+Beside many fetches that have just begun, news has a smaller share for longer. That was not measured.

@@ -138,7 +138,7 @@ impl Dispatcher {
                 let (level, window) = (level(load), window(load));
                 let slice_min = if level == window { part.range.len().min(window / 3) } else { 1 };
                 load.has_room_for_read()
-                    && (!flow.is_fetch() || load.has_room_for_fetch())
+                    && (!flow.is_fetch() || load.has_room_for_fetch(flow.bytes_read.load(Relaxed)))
                     && load.reading(flow) + slice_min <= level
             };
             let best = eligible(&mut self.circuits, flow, route, part, |_| ())

@@ -30,6 +30,8 @@ const READS_ROOM_BYTES: usize = 16 * 1024;
 const SMALL_BYTES_MAX: usize = 128;
 /// So few flows keep a circuit's queue short by their own windows.
 const FEW_FLOWS: usize = 3;
+/// A fetch shares a circuit with news for this much. On one circuit, a megabyte takes a minute (P3).
+const BESIDE_NEWS_BYTES: u64 = 256 * 1024;
 const DOUBLINGS_MAX: u32 = 5;
 
 pub struct Load {
@@ -190,10 +192,10 @@ impl Load {
 
     /// Whether a fetch may ask for more. However many there are, together they ask only so far
     /// ahead, since whatever else is read waits behind them at the courier. News keeps to its circuit
-    /// and needs all of it to be in time (R19), while fetches have the other.
-    pub fn has_room_for_fetch(&self) -> bool {
+    /// and needs most of it to be in time (R19), so a fetch that has `read` its start keeps to the other.
+    pub fn has_room_for_fetch(&self, read: u64) -> bool {
         let ahead = timing::lane_ahead(self.lane) / (1 + u32::from(self.is_pace_steady));
-        !self.brings_news
+        (!self.brings_news || read < BESIDE_NEWS_BYTES)
             && (self.flows() <= FEW_FLOWS
                 || self.fetching < self.lane.circuit_bytes_in(Direction::Down, ahead))
     }
