@@ -99,6 +99,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [history-checker](history-checker.md): Judge the promises from a record.
 - [news-benchmark](news-benchmark.md): Measure feeds on real processes.
 - [stewards-checked-from-outside](stewards-checked-from-outside.md): What an independent check of the stewards' table found (B575 to B577).
+- [three-thousand-servers](three-thousand-servers.md): What grew with a fleet of 3,000.
 - [thousand-servers](thousand-servers.md): What a raid costs 1,000 servers.
 - [rush](rush.md): Send waves of visitors at a fleet, and step older fast starts down to make room for new ones.
 - [large-run](large-run.md): Run 252,000 clients on many machines.

@@ -62,3 +62,14 @@ A seed takes 4 to 8 s of processor time in a debug build on a busy machine. The 
 
 `scripts/upgrade.py` first counted the copies that upgraded servers repaired, and called those moved: 1,772 in a random order. But stewards of 0.5 that still run take upgraded servers for lost, and no code of 0.6 can stop the copying that follows.
 It also fills the network, which refuses publishes until the extra copies have gone. The script now compares the server of every copy before and after, and limits repair only in the changelog's order.
+
+## A longer run
+
+Release builds, a little before the last fixes of closings and ledgers. No seed lost an entry or a copy.
+
+| Seeds from | Run | Failed |
+|---|---|---|
+| 2,100,000,000 | 600 | 2. Seed 244 is the steward that restarts on its last saved roster, before the judge allowed that. In 255 the first post is told "full" |
+| 2,100,001,000 | 1,829 | 4: seeds 1,139, 1,262, 1,266 and 1,291 |
+
+In those that were replayed (1,262, 1,266 and 1,291), a publish or post is told "full". In two, four holders have retired, so it may be true. In 1,266 a later post succeeds, so it is probably not (B580).

@@ -20,3 +20,24 @@ and the allocator keeps each thread's peak. Under 1 GB in all was still in use a
 ## On a quiet machine
 
 A fresh clone of `ac81aa2` took 424 s on 16 cores, of which the build took 217 s. So the goal of 6 minutes is missed by one, and the build is now the larger half.
+
+## Where the kernel's time went
+
+On 32 cores the tests of 0.5 spent 161 minutes in the kernel, and 82 in our code. `strace -c` showed 210,000 calls of `mprotect` in 8 s. glibc grows a thread's heap by just what is asked,
+the simulator's disks ask for one page at a time, and each call takes the memory lock of the one test program and interrupts its other threads.
+
+One run each, of 49 tests on 12 threads, on a machine with other load:
+
+| Option | Wall | Our code | Kernel |
+|---|---|---|---|
+| As it was | 29 s | 137 s | 63 s |
+| **glibc grows by 64 MiB** | 23 s | 135 s | 16 s |
+| The same, with huge pages | 20 s | 122 s | 23 s |
+| mimalloc | 24 s | 119 s | 31 s |
+| jemalloc, with huge pages | 19 s | 129 s | 6 s |
+
+Two calls of `mallopt` won, since the fuzz tests already set the program's allocator to count bytes. Hashing the tables of tasks and connections gave a gain too small to tell from noise.
+`opt-level = 2` saved 9% of our code's time (125 s against 137), and was left out: the simulator's tests alone then take 163 s to compile.
+With a load average of 60, a whole run of the simulator's tests still spent 33 minutes in the kernel for 74 in our code, so some of it remains.
+
+CI now runs its linters and three builds side by side, since each ends in a long stretch on few cores. Tests that start real networks still run alone.
