@@ -49,3 +49,18 @@ Repair with `known.rs` went from 6,039 lines to 5,639, tests included.
 ## Retiring (B515)
 
 `server retire` printed only a count. Each part of a server now lists what it has yet to hand over, and repair keeps the gravest cause that each range's last survey saw: no place, silence, a publish that may still count on the copy, or plain copying.
+
+## A charged copy counts as three (B551)
+
+After a squatter's flood of two minutes in a nearly full network, a lost holder's blocks must still heal. That test failed on its own seed after an unrelated change, and then on 3 of 8 seeds.
+Only the charged copy was booked against the room, though it draws two more. On 8 seeds, with a reserve of 20 slots:
+
+| Charged copies may take | Least free slots | Seeds with a saved block left short |
+|---|---|---|
+| Half of the reserve, and all the open room | 0 to 36 | 3 |
+| Half, and a third of the open room | 1 to 37 | 2 |
+| A sixth, and all the open room | 17 to 36 | 2 |
+| **A sixth, and a third** | 23 to 41 | 0 |
+| A ninth, and a third | 21 to 40 | 0 |
+
+The cost is that a full holder turns real last copies down three times sooner, with an alarm. The longer flood still leaves under 40 slots free, so B551 stays open.

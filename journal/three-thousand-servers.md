@@ -41,3 +41,15 @@ From the code: every `server apply`, and every server that waited, fetched the w
 The script itself is the suspect: Python polls every dropped child process at each new command. It now keeps them, and has not been run at this size since. With 48 servers both versions take 6 to 7 s.
 
 The example `roster_figures`, with five stewards, gives 269 KB for `network.toml`, and 461 or 471 bytes for one silent or replaced server.
+
+## Admission, measured
+
+With the script mended, `growth.py admit 3000` on one machine with 32 cores, alternately with 0.5. The time covers six batches of 500, from the first application until all three stewards list 3,000 as present. It leaves out starting the servers.
+
+| | 0.5 | Now |
+|---|---|---|
+| All admitted | Never: after 45 to 48 s an application reached no steward, with 500 present, and the script does not retry | 38.4, 33.0 and 27.4 s |
+| Each steward's writes to disk | | 17 MB |
+| All its writes | | 246 to 589 MB |
+
+So the 308 s of 0.5 were not reproduced, and there is no ratio. Whether the servers had the whole roster by then was not checked.

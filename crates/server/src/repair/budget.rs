@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use shelf_format::{BlockAddress, COLUMNS};
 use shelf_net::{
     identity::ServerId,
-    placement::{self, HOLDER_HOUSES},
+    placement::{self, COPIES, HOLDER_HOUSES},
     roster::{House, Operator, Roster},
 };
 use tokio::time::Instant;
@@ -189,11 +189,13 @@ impl Repair {
         if wanted == 0 {
             return (0, 0);
         }
-        let (open, reserve) = (self.holder.room(Space::Open), self.holder.reserve(Space::Open));
+        // A charged copy draws further ones after it, which nobody is charged for.
+        let open = self.holder.room(Space::Open) / COPIES;
+        let reserve = self.holder.reserve(Space::Open).div_ceil(2 * COPIES);
         let (now, budget) = (Instant::now(), &mut *self.budget.lock());
         let limit = self.limit(budget, operator);
         let account = budget.accounts.entry(operator).or_default();
-        let room = open + account.in_reserve.left(now, reserve.div_ceil(2) as u64);
+        let room = open + account.in_reserve.left(now, reserve as u64);
         let covered = wanted.min(room).min(account.all.left(now, limit));
         let in_reserve = covered.saturating_sub(open);
         if is_booked {
