@@ -38,6 +38,8 @@ One run each, of 49 tests on 12 threads, on a machine with other load:
 
 Two calls of `mallopt` won, since the fuzz tests already set the program's allocator to count bytes. Hashing the tables of tasks and connections gave a gain too small to tell from noise.
 `opt-level = 2` saved 9% of our code's time (125 s against 137), and was left out: the simulator's tests alone then take 163 s to compile.
-With a load average of 60, a whole run of the simulator's tests still spent 33 minutes in the kernel for 74 in our code, so some of it remains.
+With a load average of 60, a whole run of the simulator's tests still spent 33 minutes in the kernel for 74 in our code, and a calm one left half of the cores idle.
+That was a second cause, which the 49 tests were too few to show: `malloc_trim` after each world made 80,000 calls of `madvise` a second, each of which flushed every core's TLB.
+It now runs only once the program holds a gigabyte for each core.
 
 CI now runs its linters and three builds side by side, since each ends in a long stretch on few cores. Tests that start real networks still run alone.
