@@ -22,6 +22,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [tick](tick.md): A reader's tick is 100 ms.
 - [pocket](pocket.md): The slow lane has a 625 ms tick.
 - [circuits](circuits.md): The handshake, and how paths are chosen.
+- [legs-and-tails](legs-and-tails.md): Cut the circuit at the middle, and let the middle keep time (B111, B516).
 - [legs-and-tails-held-back](legs-and-tails-held-back.md): The circuits that are cut at the middle are built, and not yet good enough to land.
 - [congestion](congestion.md): Use BBR on every socket.
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.

@@ -4,10 +4,11 @@
 //! It runs **key circuits**, which carry what the reader asks for, and **feed circuits**, which
 //! are many, thin and brief, so that each feed can have a courier of its own.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
+
+use shelf_circuit::message::HANDSHAKE_BYTES_MAX;
 
 use crate::{
-    circuit::onion::HANDSHAKE_BYTES_MAX,
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{frame::HEADER_BYTES, schedule::Beat},
 };
@@ -16,6 +17,8 @@ use crate::{
 pub const LENGTH: Duration = Duration::from_secs(180);
 /// Feed circuits are ordinary readers' circuits, and share the links between relays with those.
 pub const FEED_LANE: Lane = Lane::Reader;
+/// How long a key circuit's tails run. Its courier knows when each began.
+pub const KEY_LIFE: Range<Duration> = Lane::Sprint.turn();
 /// For this long, the client sends more, to build its first circuits.
 pub const OPENING: Duration = Duration::from_millis(1500);
 
@@ -81,9 +84,9 @@ impl Tier {
         [10, 6, 2, 10][self as usize]
     }
 
-    /// How long a feed circuit runs on average.
-    pub const fn feed_life(self) -> Duration {
-        Duration::from_secs([4, 5, 4, 4][self as usize])
+    /// How long a feed circuit's tails run.
+    pub const fn feed_life(self) -> Range<Duration> {
+        KEY_LIFE
     }
 
     /// The most circuits of `lane` that may run at once.
@@ -108,17 +111,16 @@ impl Tier {
         let key_cells = self.key_circuits() * (HEADER_BYTES + key_lane.cell_bytes(direction, 2));
         let feed_cells = self.feed_circuits() * (HEADER_BYTES + FEED_LANE.cell_bytes(direction, 2));
         let cells = key_cells + share_of(feed_cells, tick, FEED_LANE.tick());
-        // Two handshakes for each new circuit, and half as much again for those that fail.
-        let handshakes = 3 * HANDSHAKE_BYTES_MAX * self.feed_circuits();
-        let building = HEADER_BYTES + share_of(handshakes, tick, self.feed_life());
+        // Tails' handshakes travel in cells. This is for legs that are built again, and their standbys.
+        let handshakes = 2 * HANDSHAKE_BYTES_MAX * self.feed_circuits();
+        let building = HEADER_BYTES + share_of(handshakes, tick, self.feed_life().start);
         Beat { tick, bytes: cells + building + cells * SLACK_PERCENT / 100 }
     }
 
     /// The client's batches for the first [`OPENING`].
     pub const fn opening_beat(self) -> Beat {
         let steady = self.beat(Direction::Up);
-        let handshakes =
-            3 * HANDSHAKE_BYTES_MAX * (3 * self.key_circuits() + self.feed_circuits() * 5 / 4);
+        let handshakes = 3 * HANDSHAKE_BYTES_MAX * (3 * self.key_circuits() + self.feed_circuits());
         Beat { bytes: steady.bytes + share_of(handshakes, steady.tick, OPENING), ..steady }
     }
 
@@ -160,7 +162,7 @@ mod tests {
         let table = include_str!("../../../docs/reference/protocol.md");
         for tier in Tier::ALL {
             let [up, down] = [Direction::Up, Direction::Down].map(|way| tier.beat(way));
-            let (feeds, life) = (tier.feed_circuits(), tier.feed_life().as_secs_f32());
+            let (feeds, life) = (tier.feed_circuits(), tier.feed_life().start.as_secs_f32());
             let tick = up.tick.as_millis();
             let row = format!("| {feeds}, {life} s | {tick} ms | {} / {} |", up.bytes, down.bytes);
             assert!(table.contains(&row), "{row}");

@@ -1,16 +1,15 @@
 //! Lanes, and every size and interval that follows from one.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, ops::Range, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
+pub use shelf_circuit::Direction;
+use shelf_circuit::{Shape, mux};
 use shelf_format::STRIPE_DATA_BYTES;
 
-use crate::{
-    circuit::{mux, onion::TAG_BYTES, window::ACK_BYTES},
-    link::{
-        frame,
-        schedule::{Beat, Mode},
-    },
+use crate::link::{
+    frame,
+    schedule::{Beat, Mode},
 };
 
 /// Circuits that run side by side on one client link.
@@ -51,13 +50,6 @@ pub enum Lane {
     Sprint,
     #[serde(skip)]
     Jog,
-}
-
-/// Up is from the client towards the courier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    Up,
-    Down,
 }
 
 /// A name that is no lane's.
@@ -138,12 +130,39 @@ impl Lane {
         let data = self.circuit_bytes_in(direction, self.tick());
         let data = if data < READ_REQUEST_BYTES { READ_REQUEST_BYTES } else { data };
         // A header for each fragment that an ordinary cell holds.
-        ACK_BYTES + data + mux::HEADER_BYTES + data / 1024
+        data + mux::HEADER_BYTES + data / 1024
     }
 
     /// A cell's size under `layers` of encryption: 1 next to the courier, else 2.
     pub const fn cell_bytes(self, direction: Direction, layers: usize) -> usize {
-        self.payload_bytes(direction) + layers * TAG_BYTES
+        match layers {
+            1 => self.shape().tail_cell_bytes(direction),
+            _ => self.shape().leg_cell_bytes(direction),
+        }
+    }
+
+    /// How long an ordinary tail runs. It must outlast the order for the next, and on a fast lane
+    /// the upload of a stripe.
+    pub const fn turn(self) -> Range<Duration> {
+        let (least, most) =
+            [(12, 18), (24, 36), (24, 36), (24, 36), (90, 124), (4, 4), (4, 4)][self as usize];
+        Duration::from_secs(least)..Duration::from_secs(most)
+    }
+
+    /// How long a long tail runs. It runs on after its client has left, so it cannot be very long.
+    pub const fn long_turn(self) -> Range<Duration> {
+        let turn = self.turn().end;
+        turn.saturating_mul(5)..turn.saturating_mul(7)
+    }
+
+    /// Its circuits' sizes and times.
+    pub const fn shape(self) -> Shape {
+        Shape {
+            lane: self as u8,
+            tick: self.tick(),
+            payload_bytes: [self.payload_bytes(Direction::Up), self.payload_bytes(Direction::Down)],
+            life_max: [self.turn().end, self.long_turn().end],
+        }
     }
 
     /// The size of every batch on an active client link.
@@ -168,6 +187,13 @@ impl Lane {
     /// The most that one running circuit adds to a link between relays, whose rate is rounded up.
     pub const fn relay_rate(self, direction: Direction) -> u64 {
         self.link_rate(direction) / CIRCUITS_PER_LINK as u64 * 106 / 100
+    }
+
+    /// What a middle sends for one running leg and its tails. Slots come more often than ticks.
+    pub fn middle_rate(self) -> u64 {
+        let bytes = frame::HEADER_BYTES + self.cell_bytes(Direction::Up, 1);
+        let slots = Beat { tick: self.shape().slot(), bytes }.rate();
+        self.relay_rate(Direction::Down) + self.relay_rate(Direction::Up).max(slots)
     }
 
     /// The most errands that one circuit may have unanswered.
@@ -243,7 +269,7 @@ mod tests {
     fn a_lane_carries_its_rate_and_little_more() {
         for lane in Lane::ALL {
             let cells = (lane.links() * CIRCUITS_PER_LINK) as f64 / lane.tick().as_secs_f64();
-            let room = lane.payload_bytes(Direction::Down) - ACK_BYTES - mux::HEADER_BYTES;
+            let room = lane.payload_bytes(Direction::Down) - mux::HEADER_BYTES;
             let ratio = cells * room as f64 / lane.down_rate() as f64;
             assert!((1.0..1.002).contains(&ratio), "{lane}: {ratio}");
         }

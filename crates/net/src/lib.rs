@@ -2,7 +2,6 @@
 
 pub mod awake;
 pub mod checklist;
-pub mod circuit;
 pub mod copy_counts;
 pub mod entry;
 pub mod errand;

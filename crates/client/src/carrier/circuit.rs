@@ -1,120 +1,160 @@
-//! The client's end of one circuit: built hop by hop, kept as a spare, then run until it fails.
+//! One of a link's legs: built, kept as a spare with a standby tail, then run until it fails.
 //!
-//! It is judged by its cells alone, which are the same busy or idle.
+//! It gives each tail a pipe, and says when to order the next. It is judged by its cells alone,
+//! which are the same busy or idle.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use rand::Rng;
+use shelf_circuit::{
+    BEAT, Broken, DRAIN, Leg,
+    leg::Event,
+    message::{Loss, Start, TailId},
+};
 use shelf_net::{
-    circuit::{
-        DRAIN,
-        onion::{Altered, Handshake, Layer},
-        window::{Window, round_trip_max},
-    },
     identity::ServerId,
-    lane::{Direction, Lane},
+    lane::Lane,
     link::{
         Outbox,
         frame::{CircuitId, Frame, Kind},
-        schedule::Schedule,
+        schedule::relief_time,
     },
 };
 use tokio::time::Instant;
 
 use super::{
     Shared,
-    paths::Path,
+    paths::{self, Path},
     pipe::{CircuitRole, PipeEnd},
-    timing::{self, DISTRUST_DELAY},
+    pulse::Pulse,
+    timing::{self, KEPT_FOR},
 };
 
-/// One circuit, in whichever stage.
+/// A leg is given up when so many of its tails in a row are lost before they bring a cell.
+const LOSSES_MAX: u32 = 3;
+
+/// One leg, in whichever stage.
 pub struct Circuit {
     pub path: Path,
     pub lane: Lane,
-    /// Whether it was begun before its link had settled into replacing circuits by the timer.
-    pub is_early: bool,
-    /// The middle's, then the courier's.
-    layers: Vec<Layer>,
-    handshake: Option<Handshake>,
-    /// Whether all of that handshake is known to have left the client.
-    is_sent: bool,
+    pub pulse: Pulse,
+    id: CircuitId,
+    guard: ServerId,
+    shared: Arc<Shared>,
+    leg: Leg,
+    made_at: Instant,
+    tails: BTreeMap<TailId, Tail>,
+    /// The standby that is built, and when to order a fresh one.
+    standby: Option<(TailId, Instant)>,
     running: Option<Running>,
-    /// Time without an answer or a cell, counted while the link itself works.
-    silence: Duration,
-    /// A relay has said that its next link is silent.
-    stalled: bool,
-    probed_at: Option<Instant>,
+    losses: Vec<(ServerId, Loss)>,
+    losses_in_a_row: u32,
+    last_loss: Option<Loss>,
+    cell: Vec<u8>,
+}
+
+struct Tail {
+    courier: ServerId,
+    life: Duration,
+    start: Start,
+    is_built: bool,
+    /// From when errands go to it.
+    pipe: Option<PipeEnd>,
 }
 
 struct Running {
-    window: Window,
-    pipe: PipeEnd,
     role: CircuitRole,
-    has_served: bool,
-    /// Cells that have come since it was last aged.
-    new_cells: u32,
-    deficit: Duration,
-    /// Distrust can bring `retire_at` forward, but not this.
-    due_at: Instant,
-    retire_at: Instant,
-    distrust_delay: Duration,
-    /// Once it is retired: how many more cells it may bring.
-    draining: Option<u32>,
-    cell: Vec<u8>,
+    /// The tail that errands go to, and since when.
+    current: Option<(TailId, Instant)>,
+    /// The courier of the latest such tail.
+    courier: Option<ServerId>,
+    /// When a long-lived circuit next changes its courier.
+    moves_at: Instant,
+    /// From when its tails are long. `None` once they are.
+    settles_at: Option<Instant>,
+    /// When to leave the current tail, if its courier is not to be kept.
+    leaves_at: Option<Instant>,
+    is_draining: bool,
+    /// Whether the tail that errands went to has been lost.
+    is_cut: bool,
+}
+
+/// What a leg wants of its next tail's courier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wish {
+    /// The first on its path's list that works.
+    First,
+    /// The one that has waited longest. A client whose couriers all withhold a file cannot react
+    /// without showing that it wants one, so its tails go round, busy or idle.
+    Round,
+    Keep(ServerId),
+    /// The next after this one.
+    Move(ServerId),
 }
 
 impl Circuit {
     /// `prefix` is what the link's `Create` frames start with.
     pub fn create(
-        path: Path,
+        shared: &Arc<Shared>,
+        (guard, path): (ServerId, Path),
         lane: Lane,
-        id: CircuitId,
-        prefix: &[u8],
+        (id, prefix): (CircuitId, &[u8]),
         outbox: &mut Outbox,
     ) -> Self {
-        let handshake = Handshake::start(path.middle, lane);
-        outbox.push_by_kind(Kind::Create, id, &[prefix, path.middle.as_bytes(), handshake.share()]);
+        let (leg, share) = Leg::create(path.middle.0, lane.shape(), shared.host.random());
+        outbox.push_by_kind(Kind::Create, id, &[prefix, path.middle.as_bytes(), &share]);
         Self {
             path,
             lane,
-            is_early: false,
-            layers: Vec::new(),
-            handshake: Some(handshake),
-            is_sent: false,
+            pulse: Pulse::new(lane),
+            id,
+            guard,
+            shared: shared.clone(),
+            leg,
+            made_at: Instant::now(),
+            tails: BTreeMap::new(),
+            standby: None,
             running: None,
-            silence: Duration::ZERO,
-            stalled: false,
-            probed_at: None,
+            losses: Vec::new(),
+            losses_in_a_row: 0,
+            last_loss: None,
+            cell: Vec::new(),
         }
     }
 
-    pub fn is_being_built(&self, link: &Schedule) -> bool {
-        let slow_after = timing::handshake_slow_after(link);
-        self.handshake.is_some() && !self.stalled && self.silence < slow_after
+    /// Whether it could run, and get a tail on the next beat.
+    pub fn is_built(&self) -> bool {
+        self.leg.is_built() && self.running.is_none() && !self.pulse.is_stalled
+    }
+
+    /// Whether it could take over from a lost tail at once.
+    pub fn is_spare(&self) -> bool {
+        self.is_built() && self.standby.is_some()
+    }
+
+    /// Whether it waits for a handshake before it is a spare.
+    pub fn is_being_built(&self) -> bool {
+        self.running.is_none() && self.standby.is_none()
     }
 
     /// Whether a hop is silent now: a relay says so, or a handshake is overdue on an empty link.
     pub fn is_stuck(&self) -> bool {
-        self.stalled || self.handshake.is_some() && self.silence > round_trip_max(self.lane)
-    }
-
-    pub fn is_spare(&self) -> bool {
-        self.handshake.is_none() && self.running.is_none() && !self.stalled
+        self.pulse.is_stalled || self.is_being_built() && self.pulse.is_overdue()
     }
 
     /// Whether it sends cells.
     pub fn is_sending(&self) -> bool {
-        self.running.as_ref().is_some_and(|running| running.draining.is_none())
+        self.running.as_ref().is_some_and(|running| !running.is_draining)
     }
 
     /// Whether it is one of those that its link always keeps running.
     pub fn is_running(&self) -> bool {
-        self.is_sending() && !self.is_relief()
+        self.role().is_some_and(|role| role != CircuitRole::Relief)
     }
 
-    pub fn is_relief(&self) -> bool {
-        self.is_sending() && self.running.as_ref().is_some_and(|it| it.role == CircuitRole::Relief)
+    /// What it is for, while it sends cells.
+    pub fn role(&self) -> Option<CircuitRole> {
+        self.running.as_ref().filter(|it| !it.is_draining).map(|it| it.role)
     }
 
     pub fn is_draining(&self) -> bool {
@@ -125,200 +165,379 @@ impl Circuit {
         self.is_spare() || self.is_running()
     }
 
-    pub fn has_served(&self) -> bool {
-        self.running.as_ref().is_some_and(|running| running.has_served)
-    }
-
-    /// Whether it runs and brings cells.
+    /// Whether it runs, and its tails have brought cells.
     pub fn is_serving(&self) -> bool {
-        self.is_running() && self.has_served()
+        self.is_running() && self.pulse.has_served()
     }
 
-    /// The shortest round trip that it has had while running.
+    /// Whether it has had a tail for errands, and now has none.
+    pub fn is_between_tails(&self) -> bool {
+        let has_had_one = self.running.as_ref().is_some_and(|it| it.courier.is_some());
+        self.is_running() && has_had_one && self.current().is_none()
+    }
+
+    /// Stands for the shortest round trip to its couriers.
     pub fn round_trip(&self) -> Option<Duration> {
-        Some(self.lane.tick() * self.running.as_ref()?.window.shortest_round_trip())
+        self.leg.round_trip().map(|leg| leg + (leg - self.lane.tick()) / 2)
+    }
+
+    /// The couriers that it has, or has ordered tails to.
+    pub fn couriers(&self) -> impl Iterator<Item = ServerId> {
+        let is_over =
+            |id: &TailId, tail: &Tail| tail.pipe.is_some() && self.current_id() != Some(*id);
+        self.tails.iter().filter(move |(id, tail)| !is_over(id, tail)).map(|(_, tail)| tail.courier)
+    }
+
+    /// The path that it would take if it took over now.
+    pub fn standby_path(&self) -> Option<Path> {
+        Some(Path { courier: self.tails.get(&self.standby?.0)?.courier, ..self.path })
     }
 
     /// Its courier, if that is distrusted.
     pub fn liar(&self) -> Option<ServerId> {
-        self.running.as_ref()?.pipe.is_distrusted().then_some(self.path.courier)
+        let tail = self.current()?;
+        tail.pipe.as_ref()?.is_distrusted().then_some(tail.courier)
     }
 
-    pub fn is_long_lived(&self) -> bool {
-        self.is_running()
-            && self.running.as_ref().is_some_and(|running| running.role == CircuitRole::LongLived)
+    /// The couriers that have failed it since the last call.
+    pub fn take_losses(&mut self) -> Vec<(ServerId, Loss)> {
+        std::mem::take(&mut self.losses)
     }
 
-    /// Starts its cells. It is due to end at `ends_at`, or without that after a life drawn for its role.
+    /// Whether it has worked, and has now lost a courier. That says nothing against its path.
+    pub fn was_let_down(&self) -> bool {
+        let is_cut = self.running.as_ref().is_some_and(|running| running.is_cut);
+        is_cut && self.pulse.has_served() && self.losses_in_a_row < LOSSES_MAX
+    }
+
+    /// Whether the last tail that it lost was refused for lack of room.
+    pub fn lacked_room(&self) -> bool {
+        self.last_loss == Some(Loss::NoRoom)
+    }
+
+    /// Whether such a refusal is among the losses that have not been taken yet.
+    pub fn has_just_lacked_room(&self) -> bool {
+        self.losses.iter().any(|(_, loss)| *loss == Loss::NoRoom)
+    }
+
+    fn current_id(&self) -> Option<TailId> {
+        Some(self.running.as_ref()?.current?.0)
+    }
+
+    fn current(&self) -> Option<&Tail> {
+        self.tails.get(&self.current_id()?)
+    }
+
+    /// Starts its cells on its standby, in place of a tail that has just been lost.
+    pub fn take_over(&mut self, role: CircuitRole, outbox: &mut Outbox, now: Instant) {
+        let standby = self.standby.map(|(tail, _)| tail);
+        self.drop_standbys(standby, outbox);
+        self.start(role, standby, outbox, now);
+        standby.into_iter().for_each(|tail| self.begin(tail, now));
+    }
+
+    /// Starts its cells, and orders a first tail to `courier`, which begins on a beat as all do.
     pub fn run(
         &mut self,
-        shared: &Arc<Shared>,
-        guard: ServerId,
         role: CircuitRole,
-        ends_at: Option<Instant>,
+        tail: (ServerId, Range<Duration>),
+        outbox: &mut Outbox,
         now: Instant,
     ) {
-        let (mut rng, is_long_lived) = (shared.host.rng(), role == CircuitRole::LongLived);
-        let life = match is_long_lived && self.is_early {
-            true => timing::first_lifetime(self.lane),
-            false => timing::lifetime(self.lane, is_long_lived),
-        };
-        let retire_at = ends_at.unwrap_or_else(|| now + rng.random_range(life));
-        let hops = [guard, self.path.middle, self.path.courier];
-        self.silence = Duration::ZERO;
+        self.drop_standbys(None, outbox);
+        self.order(Start::Next, tail, outbox);
+        self.start(role, None, outbox, now);
+    }
+
+    fn start(
+        &mut self,
+        role: CircuitRole,
+        tail: Option<TailId>,
+        outbox: &mut Outbox,
+        now: Instant,
+    ) {
+        // By then the leg has earned a long tail, and the courier cannot tell when it began.
+        let long = self.lane.long_turn().end;
         self.running = Some(Running {
-            window: Window::new(self.lane),
-            pipe: PipeEnd::open(shared.clone(), hops, self.lane, role, retire_at),
             role,
-            has_served: false,
-            new_cells: 0,
-            deficit: Duration::ZERO,
-            due_at: retire_at,
-            retire_at,
-            distrust_delay: rng.random_range(DISTRUST_DELAY),
-            draining: None,
-            cell: Vec::new(),
+            current: None,
+            courier: None,
+            // Short tails end before a courier that sits on an upload is found out.
+            moves_at: now + self.lane.turn().end * 2,
+            settles_at: Some(now + self.shared.host.rng().random_range(long / 2..long * 3 / 4)),
+            leaves_at: None,
+            is_draining: false,
+            is_cut: false,
         });
+        self.standby = None;
+        self.pulse.restart();
+        self.leg.run(tail);
+        outbox.push(Kind::Run, self.id, &[]);
+    }
+
+    /// The courier that errands go to.
+    pub fn courier(&self) -> Option<ServerId> {
+        self.current().map(|tail| tail.courier)
+    }
+
+    /// Has another tail take the place of the current one, on the first beat that it can after `delay`.
+    pub fn leave_tail(&mut self, delay: Duration, now: Instant) {
+        self.running
+            .iter_mut()
+            .for_each(|running| _ = running.leaves_at.get_or_insert(now + delay));
+    }
+
+    /// Gives its next tails another purpose.
+    pub fn set_role(&mut self, role: CircuitRole) {
+        self.running.iter_mut().for_each(|running| running.role = role);
+    }
+
+    /// The tail to order now, if any: when it begins, its courier, and the range of its life.
+    pub fn wants(&mut self, now: Instant) -> Option<(Start, Wish, Range<Duration>)> {
+        let (lane, shared) = (self.lane, &self.shared);
+        let is_ordered = |start: Option<Start>| {
+            let waiting = self.tails.values().filter(|it| it.pipe.is_none());
+            let mut waiting = waiting.filter(|it| it.start != Start::Standby || !it.is_built);
+            waiting.any(|it| start.is_none_or(|start| it.start == start))
+        };
+        let Some(running) = &mut self.running else {
+            let is_due = self.standby.is_none_or(|(_, renew_at)| renew_at <= now);
+            let is_due = is_due && self.leg.is_built() && !is_ordered(None);
+            return is_due.then_some((Start::Standby, Wish::First, lane.turn()));
+        };
+        if running.is_draining || running.role == CircuitRole::Relief {
+            return None;
+        }
+        let is_long_lived = running.role == CircuitRole::LongLived;
+        let current = running.current.and_then(|(id, since)| Some((self.tails.get(&id)?, since)));
+        let mut start = if running.is_cut { Start::Soon } else { Start::Next };
+        if let Some((tail, since)) = current {
+            if running.leaves_at.is_some_and(|at| at <= now) {
+                start = Start::Soon;
+            } else if now < since + timing::order_after(lane, tail.life) {
+                // A tail's first cells carry the errands that its forerunner took with it.
+                return None;
+            }
+        }
+        if is_ordered((start == Start::Soon).then_some(start)) {
+            return None;
+        }
+        let begins_at =
+            current.filter(|_| start == Start::Next).map_or(now, |(it, since)| since + it.life);
+        let settles = is_long_lived && running.settles_at.take_if(|at| *at <= begins_at).is_some();
+        let wish = match running.courier {
+            // One failure has cost a beat already, so it goes back to what worked.
+            Some(courier) if self.last_loss.is_some() && current.is_none() => Wish::Keep(courier),
+            _ if !is_long_lived => Wish::Round,
+            None => Wish::First,
+            Some(courier) if begins_at < running.moves_at && !settles => Wish::Keep(courier),
+            Some(courier) => {
+                running.moves_at = begins_at + shared.host.rng().random_range(KEPT_FOR);
+                Wish::Move(courier)
+            }
+        };
+        Some((
+            start,
+            wish,
+            if running.settles_at.is_some() { lane.turn() } else { lane.long_turn() },
+        ))
+    }
+
+    /// Orders a tail to a courier, with a life from a range.
+    pub fn order(
+        &mut self,
+        start: Start,
+        (courier, life): (ServerId, Range<Duration>),
+        outbox: &mut Outbox,
+    ) {
+        let beats = |span: Duration| span.div_duration_f64(BEAT) as u16;
+        let beats = self.shared.host.rng().random_range(beats(life.start)..=beats(life.end));
+        let (tail, note) = self.leg.order(courier.0, start, beats);
+        let life = BEAT * beats.into();
+        self.tails.insert(tail, Tail { courier, life, start, is_built: false, pipe: None });
+        note.iter().for_each(|note| outbox.push_by_kind(Kind::Note, self.id, &[note]));
+        self.pulse.ordered(self.running.is_some());
+    }
+
+    fn drop_standbys(&mut self, kept: Option<TailId>, outbox: &mut Outbox) {
+        for (tail, _) in self.tails.extract_if(.., |tail, _| Some(*tail) != kept) {
+            let note = self.leg.drop_tail(tail);
+            note.iter().for_each(|note| outbox.push_by_kind(Kind::Note, self.id, &[note]));
+        }
+    }
+
+    fn begin(&mut self, id: TailId, now: Instant) {
+        let (Some(running), Some(tail)) = (&mut self.running, self.tails.get_mut(&id)) else {
+            return;
+        };
+        let (role, hops) = (running.role, [self.guard, self.path.middle, tail.courier]);
+        let life = match role {
+            CircuitRole::Relief => relief_time(self.lane),
+            _ => tail.life,
+        };
+        let leg_trip = self.leg.round_trip().filter(|_| tail.start != Start::Standby);
+        let wait = leg_trip.map_or(Duration::ZERO, |trip| trip + self.lane.shape().head_start());
+        tail.pipe =
+            Some(PipeEnd::open(self.shared.clone(), hops, self.lane, role, now + wait..now + life));
+        (running.current, running.courier) = (Some((id, now)), Some(tail.courier));
+        running.leaves_at = None;
+        self.pulse.await_tail(wait);
+    }
+
+    fn lose(&mut self, id: TailId, loss: Loss) {
+        let Some(tail) = self.tails.remove(&id) else { return };
+        self.losses.push((tail.courier, loss));
+        (self.losses_in_a_row, self.last_loss) = (self.losses_in_a_row + 1, Some(loss));
+        self.standby.take_if(|(standby, _)| *standby == id);
+        if let Some(running) = &mut self.running {
+            running.is_cut |= running.current.take_if(|(current, _)| *current == id).is_some();
+        }
+    }
+
+    /// Whether it is a relief whose time is up.
+    pub fn is_relieved(&self, now: Instant) -> bool {
+        let relief = self.running.as_ref().filter(|_| self.role() == Some(CircuitRole::Relief));
+        let life = relief_time(self.lane);
+        relief.is_some_and(|it| it.current.is_none_or(|(_, since)| now >= since + life))
+    }
+
+    /// Ends the leg once the cells on their way have come. They fill the link until the next leg's
+    /// begin. A standby stops at once, since its courier knows that it began off the beat anyway.
+    pub fn drain(&mut self, outbox: &mut Outbox, now: Instant) {
+        if let Some(id) = self.current_id() {
+            self.leg.drop_tail(id);
+            self.make_cell(true, outbox, now);
+            let cells = self.leg.in_flight() * 3 / 2;
+            self.tails.get(&id).and_then(|it| it.pipe.as_ref()).inspect(|pipe| pipe.drain(cells));
+        }
+        if let Some(running) = &mut self.running {
+            (running.is_draining, running.current) = (true, None);
+            outbox.push(Kind::Close, self.id, &[DRAIN]);
+        }
     }
 
     /// Counts `time` of the guard's batches. Returns the silence that a cell in them ended, if any.
     pub fn age(&mut self, time: Duration, uplink_free: bool) -> Duration {
-        let Some(running) = &mut self.running else {
-            self.is_sent |= uplink_free;
-            self.silence += time * u32::from(self.handshake.is_some() && self.is_sent);
-            return Duration::ZERO;
-        };
-        let cells = std::mem::take(&mut running.new_cells);
-        running.deficit = (running.deficit + time).saturating_sub(self.lane.tick() * cells * 3 / 2);
-        if cells == 0 {
-            self.silence += time;
-            return Duration::ZERO;
+        match self.running {
+            Some(_) => self.pulse.age_running(
+                time,
+                uplink_free,
+                self.tails.values().any(|it| it.pipe.is_some()),
+            ),
+            None => self.pulse.age_building(time, uplink_free, self.standby.is_none()),
         }
-        let gap = std::mem::take(&mut self.silence);
-        gap * u32::from(std::mem::replace(&mut running.has_served, true))
-    }
-
-    /// Starts a handshake's clock again, since the link's new beat allows it a different time.
-    pub fn restart_clock(&mut self) {
-        self.silence = Duration::ZERO;
     }
 
     /// Whether to close it. `patience` is for how long its cells may be missing.
     pub fn has_failed(
-        &self,
+        &mut self,
         handshake_timeout: Duration,
         patience: Duration,
         has_spare: bool,
     ) -> bool {
         let Some(running) = &self.running else {
-            return self.silence > handshake_timeout;
+            return self.losses_in_a_row >= LOSSES_MAX || self.pulse.silence() > handshake_timeout;
         };
-        let limit = match running.has_served {
-            _ if running.draining == Some(0) => return true,
-            _ if running.draining.is_some() => patience,
-            // With no spare, waiting is quicker than building, up to a point.
-            _ if !has_spare => round_trip_max(self.lane),
-            true if self.stalled => patience * 3 / 4,
-            true => patience,
-            false if self.stalled => return true,
-            false => patience + timing::round_trip(self.lane),
-        };
-        self.silence > limit || running.deficit > timing::deficit_max(self.lane)
+        if running.is_draining {
+            return self.pulse.silence() > patience;
+        }
+        let mut has_stopped = self.pulse.has_stopped(patience, has_spare);
+        // The middle's cells still come, so this is the courier's doing.
+        if let Some(id) = self.current_id().filter(|_| has_stopped && self.pulse.is_leg_alive()) {
+            self.lose(id, Loss::Failed);
+            self.pulse.forgive();
+            has_stopped = false;
+        }
+        let is_cut = self.running.as_ref().is_some_and(|running| running.is_cut);
+        let life = self.current().map_or(Duration::ZERO, |tail| tail.life);
+        has_stopped
+            || is_cut && has_spare
+            || self.losses_in_a_row >= LOSSES_MAX
+            || self.pulse.is_kept_waiting(life)
     }
 
-    /// Whether this spare's hops have lately had time to say that they lack room for it.
-    pub fn has_passed_probe(&self, now: Instant) -> bool {
-        let wait = timing::round_trip(self.lane);
-        self.probed_at.is_some_and(|at| (wait..3 * wait).contains(&(now - at)))
-    }
-
-    /// Asks this spare's hops whether they have room for it, unless an answer is still awaited.
-    pub fn probe(&mut self, id: CircuitId, outbox: &mut Outbox, now: Instant) {
-        if self.probed_at.is_none_or(|at| now - at >= timing::round_trip(self.lane)) {
-            self.probed_at = Some(now);
-            outbox.push(Kind::Probe, id, &[]);
+    pub fn queue_cell(&mut self, outbox: &mut Outbox, now: Instant) {
+        if let Some(running) = self.running.as_ref().filter(|it| !it.is_draining) {
+            let is_late_at = running
+                .current
+                .zip(self.current())
+                .map(|((_, at), it)| at + timing::urgent_after(self.lane, it.life));
+            let urgent_at = is_late_at.into_iter().chain(running.leaves_at).min();
+            self.make_cell(urgent_at.is_none_or(|at| now >= at), outbox, now);
         }
     }
 
-    /// Whether it is a short-lived circuit that still runs although its timer has ended.
-    pub fn has_had_its_turn(&self, now: Instant) -> bool {
-        let is_due = |it: &Running| it.role == CircuitRole::ShortLived && now >= it.due_at;
-        self.is_serving() && self.running.as_ref().is_some_and(is_due)
-    }
-
-    /// Whether its timer, or distrust of its courier, says to replace it.
-    pub fn should_retire(&mut self, now: Instant) -> bool {
-        let Some(running) = &mut self.running else { return false };
-        if running.pipe.is_distrusted() {
-            running.retire_at = running.retire_at.min(now + running.distrust_delay);
+    fn make_cell(&mut self, urgent: bool, outbox: &mut Outbox, now: Instant) {
+        let pipe = self.current_id().and_then(|id| self.tails.get(&id)?.pipe.as_ref());
+        let fill = |cell: &mut _, size| pipe.iter().for_each(|pipe| pipe.fill(cell, size));
+        if self.leg.make_cell(now - self.made_at, urgent, &mut self.cell, fill) {
+            outbox.push(Kind::Cell, self.id, &[&self.cell]);
         }
-        now >= running.retire_at
     }
 
-    /// Stops the circuit from its far end. The cells that were on their way then fill the link
-    /// until the next circuit's begin.
-    pub fn drain(&mut self, id: CircuitId, outbox: &mut Outbox) {
-        let Some(running) = &mut self.running else { return };
-        // The courier sends one cell for each that it has yet to get, and at times one more.
-        let cells = running.window.in_flight();
-        running.draining = Some(cells + 1);
-        running.pipe.drain(cells);
-        outbox.push(Kind::Close, id, &[DRAIN]);
-    }
-
-    pub fn queue_cell(&mut self, id: CircuitId, outbox: &mut Outbox, now: Instant) {
-        let Some(Running { window, pipe, cell, .. }) = &mut self.running else { return };
-        let Some(ack) = window.send(now) else { return };
-        let size = self.lane.payload_bytes(Direction::Up);
-        cell.clear();
-        cell.extend(ack);
-        pipe.fill(cell, size);
-        cell.resize(size, 0);
-        wrap(&mut self.layers, cell);
-        outbox.push(Kind::Cell, id, &[cell]);
-    }
-
+    /// Says whether the frame was a cell from a courier.
     pub fn handle_frame(
         &mut self,
         frame: Frame<'_>,
         outbox: &mut Outbox,
         now: Instant,
-    ) -> Result<(), Altered> {
+    ) -> Result<bool, Broken> {
+        let mut is_from_courier = false;
         match frame.kind {
-            Kind::Stalled => self.stalled = frame.flag(),
+            Kind::Stalled => self.pulse.is_stalled = frame.flag(),
             Kind::Created => {
-                let handshake = self.handshake.take().ok_or(Altered)?;
-                let layer = handshake.finish(unwrap(&mut self.layers, frame.body)?)?;
-                self.layers.push(layer);
-                (self.silence, self.is_sent) = (Duration::ZERO, false);
-                if self.layers.len() == 1 {
-                    let next =
-                        self.handshake.insert(Handshake::start(self.path.courier, self.lane));
-                    let mut request = [self.path.courier.as_bytes(), next.share()].concat();
-                    wrap(&mut self.layers, &mut request);
-                    outbox.push_by_kind(Kind::Extend, frame.circuit, &[&request]);
-                }
+                self.leg.handle_created(frame.body)?;
+                self.pulse.restart();
+            }
+            Kind::Note => {
+                let event = self.leg.handle_note(frame.body)?;
+                event.into_iter().for_each(|event| self.handle_event(event, outbox, now));
             }
             Kind::Cell => {
-                let running = self.running.as_mut().ok_or(Altered)?;
-                let payload = unwrap(&mut self.layers, frame.body)?;
-                running.pipe.deliver(running.window.receive(payload, now).map_err(|_| Altered)?);
-                running.draining = running.draining.map(|cells| cells.saturating_sub(1));
-                running.new_cells += 1;
+                for event in self.leg.handle_cell(now - self.made_at, frame.body)? {
+                    is_from_courier |= matches!(event, Event::Cell { .. });
+                    self.handle_event(event, outbox, now);
+                }
+                self.pulse.count_cell(is_from_courier);
             }
-            _ => return Err(Altered),
+            _ => return Err(Broken),
         }
-        Ok(())
+        Ok(is_from_courier)
     }
-}
 
-fn wrap(layers: &mut [Layer], body: &mut Vec<u8>) {
-    for layer in layers.iter_mut().rev() {
-        let tag = layer.up.seal(body);
-        body.extend(tag);
+    fn handle_event(&mut self, event: Event<'_>, outbox: &mut Outbox, now: Instant) {
+        match event {
+            Event::Built(id) => {
+                self.tails.get_mut(&id).into_iter().for_each(|tail| tail.is_built = true);
+                if self.running.is_none() {
+                    let term = timing::standby_term(self.lane, self.standby.is_some());
+                    let share = paths::share(&self.shared.secret, &self.guard, &self.path);
+                    self.standby =
+                        Some((id, now + term.start + (term.end - term.start).mul_f64(share)));
+                    self.losses_in_a_row = 0;
+                    self.drop_standbys(Some(id), outbox);
+                }
+            }
+            Event::Lost(id, Loss::Replaced) | Event::Ended(id) => drop(self.tails.remove(&id)),
+            Event::Lost(id, loss) => self.lose(id, loss),
+            Event::Cell { tail, fragments, after_gap } => {
+                let pipe = self.tails.get_mut(&tail).and_then(|tail| tail.pipe.as_mut());
+                pipe.into_iter().for_each(|pipe| pipe.deliver(fragments, after_gap));
+                if self.current_id() == Some(tail) {
+                    self.pulse.tail_served();
+                    (self.losses_in_a_row, self.last_loss) = (0, None);
+                }
+            }
+            Event::Ending(id, cells) => {
+                let current =
+                    self.running.as_mut().and_then(|it| it.current.take_if(|it| it.0 == id));
+                let pipe = self.tails.get(&id).and_then(|tail| tail.pipe.as_ref());
+                pipe.filter(|_| current.is_some()).inspect(|pipe| pipe.drain(cells));
+            }
+            Event::Began(id) => {
+                self.running.iter_mut().for_each(|running| running.is_cut = false);
+                self.begin(id, now);
+            }
+        }
     }
-}
-
-fn unwrap<'a>(layers: &mut [Layer], body: &'a mut [u8]) -> Result<&'a mut [u8], Altered> {
-    layers.iter_mut().try_fold(body, |body, layer| layer.down.open(body))
 }

@@ -10,9 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shelf_circuit::mux::{FlowTag, IDLE_FLOW};
 use shelf_format::StripeName;
 use shelf_net::{
-    circuit::mux::{FlowTag, IDLE_FLOW},
     errand::{Errand, Refusal},
     identity::ServerId,
     lane::Lane,
@@ -146,9 +146,9 @@ impl CircuitHandle {
         self.pipe.hops
     }
 
-    /// When it is due to be replaced. It runs on until a spare is ready, and may fail sooner.
+    /// When it ends, to within a beat. It may fail sooner.
     pub fn retire_at(&self) -> Instant {
-        self.pipe.expected_end(Instant::now())
+        self.pipe.retire_at
     }
 
     /// Whether it still takes errands.

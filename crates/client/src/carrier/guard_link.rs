@@ -1,6 +1,6 @@
 //! The client's end of a link to a guard, and the circuits that it keeps through that guard.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
     host::Stream,
@@ -11,7 +11,7 @@ use shelf_net::{
             CircuitId, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT,
             OPENS_WITH_RELIEF,
         },
-        schedule::{Mode, Schedule, relief_time},
+        schedule::{Mode, Schedule},
     },
 };
 use tokio::time::Instant;
@@ -20,12 +20,13 @@ use super::{
     Shared,
     circuit::Circuit,
     guard_set::{LinkHealth, LinkRole},
+    legs::Legs,
     liveness::Liveness,
-    paths::{self, Guard, PATHS_PER_GUARD, Path},
-    pipe,
+    paths::{self, Guard, PATHS_PER_GUARD},
+    pipe::CircuitRole,
     roster_intake::RosterIntake,
     shortage::Shortage,
-    slots::{Slot, Slots},
+    slots::Slot,
     throughput::Throughput,
     timing::{self, DEAD_AFTER, FIRST_TICK, LINE_PAUSE, REBUILD_WITH_ENOUGH},
 };
@@ -45,8 +46,6 @@ pub struct GuardLink {
     /// How long the guard took to let the link in.
     round_trip: Duration,
     made_at: Instant,
-    /// When it last changed its mode.
-    mode_since: Instant,
     outbox: Outbox,
     schedule: Schedule,
     /// Since when the link waits for its guard to begin this mode's opening.
@@ -56,10 +55,9 @@ pub struct GuardLink {
     liveness: Liveness,
     shortage: Shortage,
     throughput: Throughput,
-    circuits: BTreeMap<CircuitId, Circuit>,
+    legs: Legs,
     last_id: CircuitId,
-    slots: Slots,
-    /// The roster's generation and the day that `slots` were drawn for.
+    /// The roster's generation and the day that its paths were drawn for.
     drawn_for: Option<(u64, u64)>,
     batches: usize,
     /// What has come of the guard's batches since the circuits were last judged.
@@ -72,11 +70,11 @@ impl GuardLink {
         let (lane, now) = (shared.lane, Instant::now());
         let mut link = Self {
             roster: RosterIntake::new(&shared.host, &shared.directory),
+            legs: Legs::new(shared.clone(), guard, lane, None),
             shared,
             guard,
             round_trip,
             made_at: now,
-            mode_since: now,
             outbox: Outbox::default(),
             schedule: Schedule::new(lane, Mode::Warm, now),
             awaits_opening: Some(now),
@@ -84,9 +82,7 @@ impl GuardLink {
             liveness: Liveness::new(lane, now),
             shortage: Shortage::new(lane),
             throughput: Throughput::new(lane, now),
-            circuits: BTreeMap::new(),
             last_id: NO_CIRCUIT,
-            slots: Slots::default(),
             drawn_for: None,
             batches: 0,
             unjudged_bytes: 0,
@@ -105,16 +101,21 @@ impl GuardLink {
     fn set_mode(&mut self, mode: Mode, now: Instant) {
         self.schedule = Schedule::new(self.shared.lane, mode, now);
         self.schedule.end_opening();
-        (self.awaits_opening, self.mode_since) = (Some(now), now);
+        self.awaits_opening = Some(now);
         if mode == Mode::Active {
             let mut newest = self.shared.newest_link.lock();
             *newest = (*newest).max(Some(self.made_at));
         }
+        let lately = timing::take_over_within(self.shared.lane);
+        if mode == Mode::Active && self.shared.guards.lock().was_served_within(lately, now) {
+            self.legs.hurry(now);
+        }
         self.liveness.set_mode(mode, now);
         self.shortage = Shortage::new(self.shared.lane);
         self.throughput = Throughput::new(self.shared.lane, now);
-        self.close_where(now, false, |it| it.is_sending() || it.is_draining());
-        self.circuits.values_mut().for_each(Circuit::restart_clock);
+        self.legs
+            .close_where(&mut self.outbox, now, false, |it| it.is_sending() || it.is_draining());
+        self.restart_clocks();
         let body = match mode {
             Mode::Warm => MODE_WARM,
             Mode::Active if self.shared.guards.lock().is_failover(&self.guard, now) => {
@@ -131,7 +132,7 @@ impl GuardLink {
         let Some(since) = self.awaits_opening.take() else { return };
         let start = if self.is_active() { since } else { now };
         self.schedule = Schedule::new(self.shared.lane, self.schedule.mode(), start);
-        self.circuits.values_mut().filter(|it| !it.is_usable()).for_each(Circuit::restart_clock);
+        self.restart_clocks();
         self.should_hurry = !self.is_active() || self.count(Circuit::is_usable) == 0;
     }
 
@@ -146,13 +147,11 @@ impl GuardLink {
             return;
         }
         self.unjudged_bytes %= beat.bytes;
-        let (time, uplink_free) = (beat.tick * batches as u32, self.outbox.bulk_bytes() == 0);
-        let time = if self.liveness.is_recovering(now) { Duration::ZERO } else { time };
-        let gaps = self.circuits.values_mut().map(|circuit| circuit.age(time, uplink_free));
-        let gap = gaps.max().unwrap_or_default();
+        let time = beat.tick * batches as u32 * u32::from(!self.liveness.is_recovering(now));
+        let gap = self.legs.age(time, &self.outbox);
         let patience = {
             let mut guards = self.shared.guards.lock();
-            let serving = self.circuits.values().filter(|circuit| circuit.has_served());
+            let serving = self.legs.circuits.values().filter(|circuit| circuit.pulse.has_served());
             if let Some(round_trip) = serving.filter_map(Circuit::round_trip).min() {
                 guards.served(now);
                 guards.round_trip = round_trip;
@@ -161,203 +160,65 @@ impl GuardLink {
             guards.circuit_patience.limit(guards.round_trip)
         };
         let timeout = timing::handshake_timeout(&self.schedule);
-        let has_spare = self.count(|it| it.is_spare() && !self.is_running(&it.path)) > 0;
-        self.close_where(now, true, |circuit| circuit.has_failed(timeout, patience, has_spare));
-        self.retire_one(now);
+        self.legs.judge(timeout, patience, &mut self.outbox, now);
         self.run_spares(now);
     }
 
     fn count(&self, test: impl Fn(&Circuit) -> bool) -> usize {
-        self.circuits.values().filter(|circuit| test(circuit)).count()
+        self.legs.count(test)
     }
 
-    fn close_where(
-        &mut self,
-        now: Instant,
-        blame: bool,
-        mut test: impl FnMut(&mut Circuit) -> bool,
-    ) {
-        let closing: Vec<_> = self
-            .circuits
-            .iter_mut()
-            .filter_map(|(id, circuit)| test(circuit).then_some(*id))
-            .collect();
-        for id in closing {
-            self.close(id, now, blame);
-        }
+    /// The link's new beat allows handshakes a different time.
+    fn restart_clocks(&mut self) {
+        let building = self.legs.circuits.values_mut().filter(|it| it.is_being_built());
+        building.for_each(|it| it.pulse.restart());
     }
 
-    fn close(&mut self, id: CircuitId, now: Instant, blame: bool) {
-        let Some(circuit) = self.circuits.remove(&id) else { return };
-        self.outbox.push_by_kind(Kind::Close, id, &[&[0]]);
-        self.slots.closed(&circuit, blame, now);
-    }
-
-    /// Swaps a working circuit for a spare whose hops have room. Never without one: distrust follows
-    /// from demand, so it must not be able to starve the link and make the client change its guard (R7).
-    fn retire_one(&mut self, now: Instant) {
-        let mut running = self.circuits.values().filter(|it| it.is_running());
-        // Publishing needs two different couriers.
-        let are_twins = running
-            .next()
-            .zip(running.next())
-            .is_some_and(|(one, other)| one.path.courier == other.path.courier);
-        let newest_first = self.circuits.iter_mut().rev().filter(|(_, it)| it.is_running());
-        let due = newest_first.filter_map(|(id, it)| {
-            (it.should_retire(now) || are_twins).then_some((*id, it.path.courier))
-        });
-        let swap = Vec::from_iter(due).into_iter().find_map(|(id, courier)| {
-            let fits = |path: &Path| path.courier != courier && !self.slots.was_full(path, now);
-            Some((id, self.best_spare(fits, now)?))
-        });
-        let swap = swap.or_else(|| self.swap_for_uploads(now));
-        let Some((old, new)) = swap.or_else(|| self.swap_in_place(now)) else {
-            if are_twins && let Some(id) = self.spare_in_the_way(now) {
-                self.close(id, now, false);
-            }
-            return;
-        };
-        let path = self.circuits[&new].path;
-        if path == self.circuits[&old].path && self.slots.was_full(&path, now) {
-            // Its hops have no room for both, but the `Close` frees it just ahead of the `Run`.
-            self.close(old, now, false);
-            return self.run(new, now);
-        }
-        let spare = self.circuits.get_mut(&new).expect("it was just found");
-        if !spare.has_passed_probe(now) {
-            return spare.probe(new, &mut self.outbox, now);
-        }
-        let circuit = self.circuits.get_mut(&old).expect("it was just found");
-        circuit.drain(old, &mut self.outbox);
-        self.slots.distrust(circuit.liar(), now);
-        self.run(new, now);
-    }
-
-    /// Only the long-lived circuit has time for a large upload. So if its courier is too slow to
-    /// store one, it gives way to a spare that can. That follows from the roster, not from demand.
-    fn swap_for_uploads(&self, now: Instant) -> Option<(CircuitId, CircuitId)> {
-        let can_store = |path: &Path| self.shared.can_store(&path.courier);
-        let (old, _) =
-            self.circuits.iter().find(|(_, it)| it.is_long_lived() && !can_store(&it.path))?;
-        let fits = |path: &Path| {
-            can_store(path)
-                && !self.slots.was_full(path, now)
-                && !self.is_twin(path)
-                && !self.slots.is_distrusted(path, now)
-        };
-        Some((*old, self.best_spare(fits, now)?))
-    }
-
-    /// The short-lived circuit whose time is up, if every path that does not run has failed or was
-    /// full. It then gets a successor on its own path, or it would keep its one feed for good (R20).
-    fn stranded(&self, now: Instant) -> Option<(CircuitId, Path)> {
-        let (id, circuit) = self.circuits.iter().find(|(_, it)| it.has_had_its_turn(now))?;
-        let is_out =
-            |slot: &Slot| slot.failures > 0 || slot.full_until > now || self.is_running(&slot.path);
-        // With one circuit, a change would only put off the verdict on the guard (R9).
-        let is_whole = self.count(Circuit::is_serving) == CIRCUITS_PER_LINK;
-        (is_whole && self.slots.iter().all(is_out)).then_some((*id, circuit.path))
-    }
-
-    /// If spares on full paths leave no place for that successor, one of them is tried again. It
-    /// either has room by now, or is refused and so makes way.
-    fn swap_in_place(&self, now: Instant) -> Option<(CircuitId, CircuitId)> {
-        let (old, path) = self.stranded(now)?;
-        if self.circuits.len() >= PATHS_PER_GUARD && self.count(|it| it.path == path) == 1 {
-            return Some((old, self.best_spare(|_| true, now)?));
-        }
-        let (new, _) = self.circuits.iter().find(|(_, it)| it.is_spare() && it.path == path)?;
-        Some((old, *new))
-    }
-
-    fn is_running(&self, path: &Path) -> bool {
-        self.count(|it| it.is_running() && it.path == *path) > 0
-    }
-
-    /// After an outage every circuit may end at one courier, which leaves no room to build another.
-    fn spare_in_the_way(&self, now: Instant) -> Option<CircuitId> {
-        let (id, spare) = self.circuits.iter().find(|(_, circuit)| circuit.is_spare())?;
-        let differs = |path: Path| path.courier != spare.path.courier;
-        let has_choice = self.slots.iter().any(|slot| differs(slot.path) && slot.retry_at <= now);
-        let all_alike = self.count(|circuit| differs(circuit.path)) == 0;
-        (has_choice && all_alike && self.circuits.len() >= PATHS_PER_GUARD).then_some(*id)
-    }
-
-    /// Puts spares to work until the link runs its share.
+    /// Puts legs to work until the link runs its share.
     fn run_spares(&mut self, now: Instant) {
         while self.is_active()
             && self.count(Circuit::is_running) < CIRCUITS_PER_LINK
-            && let Some(id) = self.best_spare(|_| true, now)
+            && let Some(id) = self.legs.best_ready(now)
         {
-            self.run(id, now);
+            let role = match self.count(|it| it.role() == Some(CircuitRole::LongLived)) {
+                0 => CircuitRole::LongLived,
+                _ => CircuitRole::ShortLived,
+            };
+            self.legs.run(id, role, &mut self.outbox, now);
         }
     }
 
-    /// Runs a third circuit in the room of the opening beat, if that leaves a spare.
+    /// After a change of guard, runs a third circuit in the room of the opening beat, if that leaves a spare.
     fn run_relief(&mut self, now: Instant) {
         if self.is_active()
+            && self.legs.is_in_a_hurry(now)
             && self.count(Circuit::is_spare) > 1
-            && let Some(id) = self.best_spare(|_| true, now)
+            && let Some(id) = self.legs.best_ready(now)
         {
-            let (guard, ends_at) = (self.guard.contact.id, now + relief_time(self.shared.lane));
-            let circuit = self.circuits.get_mut(&id).expect("it was just found");
-            circuit.run(&self.shared, guard, pipe::CircuitRole::Relief, Some(ends_at), now);
-            self.outbox.push(Kind::Run, id, &[]);
+            self.legs.run(id, CircuitRole::Relief, &mut self.outbox, now);
         }
-    }
-
-    fn run(&mut self, id: CircuitId, now: Instant) {
-        let is_long_lived = self.count(Circuit::is_long_lived) == 0;
-        let circuit = self.circuits.get_mut(&id).expect("the caller found it");
-        let role = if is_long_lived {
-            pipe::CircuitRole::LongLived
-        } else {
-            pipe::CircuitRole::ShortLived
-        };
-        circuit.run(&self.shared, self.guard.contact.id, role, None, now);
-        self.outbox.push(Kind::Run, id, &[]);
-    }
-
-    fn best_spare(&self, fits: impl Fn(&Path) -> bool, now: Instant) -> Option<CircuitId> {
-        // Two circuits on one path would hide that the guard leaves us only one (R9).
-        let fits = |path: &Path| fits(path) && !self.is_running(path);
-        let spares = self.circuits.iter().filter(|(_, it)| it.is_spare() && fits(&it.path));
-        spares.min_by_key(|(_, spare)| self.objections(&spare.path, now)).map(|(id, _)| *id)
-    }
-
-    /// What speaks against running `path`, weightiest first.
-    fn objections(&self, path: &Path, now: Instant) -> impl Ord + use<> {
-        let (is_twin, is_distrusted) = (self.is_twin(path), self.slots.is_distrusted(path, now));
-        (self.slots.was_full(path, now), is_twin, is_distrusted, self.shared.pipes.sharing(path))
-    }
-
-    fn is_twin(&self, path: &Path) -> bool {
-        self.count(|it| it.is_running() && it.path.courier == path.courier) > 0
     }
 
     fn draw_paths(&mut self, now: Instant) {
         let Shared { secret, directory, host, .. } = &*self.shared;
         let draw = (directory.generation(), paths::day(secret, host.unix_time()));
-        if self.drawn_for == Some(draw) {
-            return;
+        if self.drawn_for.replace(draw) != Some(draw) {
+            self.legs.draw(draw.1, &mut self.outbox, now);
         }
-        self.drawn_for = Some(draw);
-        let roster = directory.current();
-        self.slots.set_paths(paths::paths(secret, &roster, &self.guard, draw.1), now);
-        let revoked =
-            |path: Path| [path.middle, path.courier].iter().any(|id| roster.admitted(id).is_none());
-        self.close_where(now, false, |circuit| revoked(circuit.path));
     }
 
-    /// Starts a circuit on a path that lacks one, if it is time to.
+    /// Starts a leg on a path that lacks one, if it is time to.
     fn build_one(&mut self, now: Instant) -> Option<()> {
         let is_short = self.is_active() && self.shortage.is_short();
-        let building =
-            self.count(|it| it.is_being_built(&self.schedule) && !(is_short && it.is_stuck()));
+        let building = self.count(|it| {
+            it.is_being_built()
+                && it.pulse.is_in_time(&self.schedule)
+                && !(is_short && it.is_stuck())
+        });
         // Once every path has failed, none is likelier than another to be worth waiting for.
         let has_many = building >= BUILDING_MAX && !self.shortage.have_all_failed();
         let is_busy = self.outbox.bulk_bytes() > 0 || has_many;
-        if is_busy && !self.schedule.is_opening() {
+        if is_busy && !self.schedule.is_opening() || self.legs.circuits.len() >= PATHS_PER_GUARD {
             return None;
         }
         let has_enough = self.count(Circuit::is_usable) + building >= CIRCUITS_ENOUGH;
@@ -368,32 +229,20 @@ impl GuardLink {
         let is_due = |slot: &&Slot| {
             retry_at(slot) + REBUILD_WITH_ENOUGH * u32::from(has_enough && slot.failures > 0) <= now
         };
-        let free = self.slots.iter().filter(|slot| self.count(|used| used.path == slot.path) == 0);
-        let best = free.filter(is_due).min_by_key(|slot| {
-            let sharing = self.shared.pipes.sharing(&slot.path);
-            // Distrust follows from demand, so it must not put off a verdict on the guard (R7).
-            let distrust = (!is_short).then_some(slot.distrusted_until.max(now));
-            (distrust, retry_at(slot), sharing)
-        });
-        let stranded = self.stranded(now).map(|(_, path)| path).filter(|path| {
-            let has_room = |it: &Circuit| it.is_spare() && !self.slots.was_full(&it.path, now);
-            self.count(|it| it.path == *path) == 1 && self.count(has_room) == 0
-        });
-        let path = stranded.or(best.map(|slot| slot.path))?;
-        let id = self.last_id.checked_add(1).unwrap_or(1);
-        self.last_id = id;
-        (!self.circuits.contains_key(&id) && self.circuits.len() < PATHS_PER_GUARD).then(|| {
-            let mut circuit = Circuit::create(path, self.shared.lane, id, &[], &mut self.outbox);
-            let turn = timing::lifetime(self.shared.lane, false).start;
-            circuit.is_early = !self.is_active() || now - self.mode_since < turn;
-            self.circuits.insert(id, circuit);
-        })
+        let free = self.legs.slots.iter().filter(|slot| self.count(|it| it.path == slot.path) == 0);
+        let best = free
+            .filter(is_due)
+            .min_by_key(|it| (retry_at(it), self.shared.pipes.sharing(&it.path)));
+        let path = best?.path;
+        self.last_id = self.legs.free_id(self.last_id);
+        self.legs.build(path, (self.last_id, &[]), &mut self.outbox);
+        Some(())
     }
 
     fn judge_paths(&mut self, now: Instant) {
         let serving = self.count(Circuit::is_serving);
-        let failures = self.slots.iter().filter_map(|slot| {
-            match self.circuits.values().find(|circuit| circuit.path == slot.path) {
+        let failures = self.legs.slots.iter().filter_map(|slot| {
+            match self.legs.circuits.values().find(|circuit| circuit.path == slot.path) {
                 Some(circuit) if circuit.is_serving() => None,
                 Some(circuit) if circuit.is_stuck() => Some(Some(now)),
                 _ => Some(slot.failed_at),
@@ -460,13 +309,12 @@ impl Endpoint for GuardLink {
             return Err(LinkError::Silent);
         }
         self.schedule.advance(now);
-        for (id, circuit) in self.circuits.iter_mut().filter(|(_, it)| it.is_relief()) {
-            if circuit.should_retire(now) {
-                circuit.drain(*id, &mut self.outbox);
-            }
+        for circuit in self.legs.circuits.values_mut().filter(|it| it.is_relieved(now)) {
+            circuit.drain(&mut self.outbox, now);
         }
         self.draw_paths(now);
         self.run_spares(now);
+        self.legs.order_tails(self.schedule.is_opening(), &mut self.outbox, now);
         while self.build_one(now).is_some() && self.schedule.is_opening() {}
         Ok(())
     }
@@ -475,7 +323,7 @@ impl Endpoint for GuardLink {
         let size = self.schedule.beat(Direction::Up).bytes;
         let slack = self.schedule.spare_bytes(Direction::Up);
         // A new circuit's first cells carry the errands that its forerunner took with it.
-        let is_starting = self.count(|it| it.is_running() && !it.has_served()) > 0
+        let is_starting = self.count(|it| it.courier().is_some() && !it.pulse.has_served()) > 0
             && self.count(Circuit::is_spare) > 0;
         let crowded = self.outbox.bulk_bytes() > 0
             && !is_starting
@@ -483,45 +331,39 @@ impl Endpoint for GuardLink {
             && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
         self.batches += 1;
         let resting = crowded.then_some(self.batches % CIRCUITS_PER_LINK);
-        let running = self.circuits.iter_mut().filter(|(_, circuit)| circuit.is_sending());
-        for (index, (id, circuit)) in running.enumerate() {
+        let running = self.legs.circuits.values_mut().filter(|circuit| circuit.is_sending());
+        for (index, circuit) in running.enumerate() {
             if resting != Some(index) {
-                circuit.queue_cell(*id, &mut self.outbox, now);
+                circuit.queue_cell(&mut self.outbox, now);
             }
         }
         self.outbox.fill(batch, size);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
-        let id = frame.circuit;
-        if frame.kind == Kind::Cell {
-            self.throughput.count_cell();
-        }
-        if frame.kind == Kind::Close && frame.flag() {
+        let (id, kind) = (frame.circuit, frame.kind);
+        if kind == Kind::Close && frame.flag() {
             self.shared.guards.lock().refused(now);
-            if let Some(circuit) = self.circuits.get(&id) {
-                self.slots.refused(&circuit.path, now);
-            }
         }
-        match (frame.kind, self.circuits.get_mut(&id)) {
-            (Kind::Close, _) if id == NO_CIRCUIT => return Err(LinkError::Refused),
-            (Kind::Mode, _) => {
+        match kind {
+            Kind::Close if id == NO_CIRCUIT => return Err(LinkError::Refused),
+            Kind::Mode => {
                 if frame.body == OPENS_WITH_RELIEF && self.awaits_opening.is_some() {
                     self.run_relief(now);
                 }
                 self.begin_opening(now);
             }
-            (Kind::Roster, _) => self.roster.take(frame.body)?,
-            (kind, Some(circuit)) => {
-                if circuit.handle_frame(frame, &mut self.outbox, now).is_err() {
-                    self.close(id, now, true);
-                }
-                if kind != Kind::Cell {
-                    self.run_spares(now);
-                }
+            Kind::Roster => self.roster.take(frame.body)?,
+            _ if self.legs.handle_frame(frame, &mut self.outbox, now) => {
+                self.throughput.count_cell()
             }
-            // It crossed a `Close` on the way.
-            (_, None) => {}
+            _ => {
+                if self.legs.circuits.get(&id).is_some_and(Circuit::has_just_lacked_room) {
+                    self.shared.guards.lock().refused(now);
+                }
+                self.run_spares(now);
+                self.legs.order_tails(self.schedule.is_opening(), &mut self.outbox, now);
+            }
         }
         Ok(())
     }

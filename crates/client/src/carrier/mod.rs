@@ -5,16 +5,19 @@
 //! whatever circuits are running, and cannot touch a link.
 
 mod circuit;
+mod couriers;
 mod dispatch;
 mod fast;
 mod flow;
 mod guard_link;
 mod guard_set;
 mod guards;
+mod legs;
 mod liveness;
 pub mod paths;
 mod patience;
 mod pipe;
+mod pulse;
 mod roster_intake;
 mod shortage;
 mod slots;
@@ -275,7 +278,8 @@ impl Carrier {
         self.circuits(CircuitRole::ShortLived)
     }
 
-    /// The running circuits that last for half an hour or more: one on each active link.
+    /// The running circuits that keep their courier for half an hour or more, once their leg has
+    /// settled: one on each active link.
     pub fn long_lived(&self) -> Vec<CircuitHandle> {
         self.circuits(CircuitRole::LongLived)
     }
@@ -317,7 +321,7 @@ impl Carrier {
 
     /// Stops using a courier that gave a wrong answer where another gave the right one.
     ///
-    /// Its circuit ends some random time later, as if the courier had failed. The guard sees
+    /// Its tail is replaced on a beat, some random time later. The middle sees
     /// that, so nothing that a mere file can cause may lead here.
     pub fn distrust(&self, courier: ServerId) {
         let pipes = [self.shared.pipes.all(), self.shared.fast_pipes.all()].concat();

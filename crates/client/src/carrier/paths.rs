@@ -14,6 +14,9 @@ use super::weights::Weights;
 /// Paths through each guard. With 10% of the fleet down, all six fail 5 times in 100,000.
 pub const PATHS_PER_GUARD: usize = 6;
 
+/// Couriers that the tails on one path go to.
+pub const COURIERS_PER_PATH: usize = 6;
+
 const GUARDS: usize = 8;
 const DAY: u64 = 24 * 60 * 60;
 
@@ -24,7 +27,7 @@ pub struct Guard {
     pub repeat: u8,
 }
 
-/// The two hops after a guard.
+/// The two hops after a guard: a leg's middle, and the first courier that it tries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Path {
     pub middle: ServerId,
@@ -67,16 +70,11 @@ pub fn day(secret: &[u8; 32], unix_time: Duration) -> u64 {
 
 /// The only paths that the client will try through `guard` on `day`.
 pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
-    let draw = [b"path", &guard.contact.id.as_bytes()[..], &[guard.repeat], &day.to_le_bytes()];
-    let draw = draw.concat();
+    let draw = path_draw(guard, day);
     let weights =
         [House::Middle, House::Courier].map(|house| Weights::of(roster.admitted_in(house)));
-    // Dividing by the weight puts each server among the first few about in proportion to it.
-    let ranked = |draw: &[u8], weights: &Weights, from: &ServerId| {
-        let mut members = roster.neighbours(from);
-        sort_by(&mut members, |it| lot(secret, draw, it) / weights.weight(it));
-        members
-    };
+    let ranked =
+        |draw: &[u8], weights, from: &ServerId| ranked(secret, roster, draw, weights, from);
     let middles = ranked(&draw, &weights[0], &guard.contact.id);
     let mut paths: Vec<Path> = Vec::new();
     for middle in middles.iter().map(Member::id).cycle().take(PATHS_PER_GUARD) {
@@ -89,6 +87,45 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
         paths.extend(least_used);
     }
     paths
+}
+
+/// The only couriers that tails on `path` will go to on `day`, in order.
+pub fn couriers(
+    secret: &[u8; 32],
+    roster: &Roster,
+    guard: &Guard,
+    day: u64,
+    path: &Path,
+) -> Vec<ServerId> {
+    let draw = [&path_draw(guard, day)[..], path.middle.as_bytes()].concat();
+    let weights = Weights::of(roster.admitted_in(House::Courier));
+    let others =
+        ranked(secret, roster, &draw, &weights, &path.middle).into_iter().map(|it| it.id());
+    let others = others.filter(|id| *id != path.courier);
+    [path.courier].into_iter().chain(others).take(COURIERS_PER_PATH).collect()
+}
+
+/// A number from 0 to 1 for one path, which spreads what its legs would otherwise do together.
+pub fn share(secret: &[u8; 32], guard: &ServerId, path: &Path) -> f64 {
+    let subject = [*guard, path.middle, path.courier].map(|id| *id.as_bytes());
+    score(secret, b"share", subject.as_flattened()) as f64 / u64::MAX as f64
+}
+
+fn path_draw(guard: &Guard, day: u64) -> Vec<u8> {
+    [b"path", &guard.contact.id.as_bytes()[..], &[guard.repeat], &day.to_le_bytes()].concat()
+}
+
+/// The neighbours of `from`. Each is among the first few about in proportion to its weight.
+fn ranked(
+    secret: &[u8; 32],
+    roster: &Roster,
+    draw: &[u8],
+    weights: &Weights,
+    from: &ServerId,
+) -> Vec<Member> {
+    let mut members = roster.neighbours(from);
+    sort_by(&mut members, |it| lot(secret, draw, it) / weights.weight(it));
+    members
 }
 
 /// Sorts by a key that is never negative, so that its bits are in the same order.

@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -12,13 +13,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use shelf_net::{circuit::mux::Sender, identity::ServerId, lane::Lane};
+use shelf_circuit::mux::Sender;
+use shelf_net::{identity::ServerId, lane::Lane};
 use tokio::{
     sync::{mpsc, oneshot},
     time::Instant,
 };
 
-use super::{Shared, flow::Request, paths::Path, timing};
+use super::{Shared, flow::Request, paths::Path};
 
 /// Cells that the dispatcher has not looked at yet. Past this they are dropped, and asked again.
 const BACKLOG_BYTES_MAX: usize = 48 << 20;
@@ -45,7 +47,11 @@ pub enum CircuitRole {
 pub struct Pipe {
     pub serial: Serial,
     pub hops: [ServerId; 3],
-    /// When the circuit is due to be replaced, if it does not fail first.
+    /// About when its first cell comes. Errands go to a tail a little before it runs.
+    pub flows_at: Instant,
+    /// About when its last cell comes, if that is known to within a tick or two.
+    pub dries_at: Option<Instant>,
+    /// When its tail ends, if it does not fail first.
     pub retire_at: Instant,
     pub lane: Lane,
     pub role: CircuitRole,
@@ -103,14 +109,21 @@ impl Pipe {
         hops: [ServerId; 3],
         lane: Lane,
         role: CircuitRole,
-        retire_at: Instant,
+        span: Range<Instant>,
         can_store: bool,
     ) -> Arc<Self> {
         let (owner, outgoing, distrusts) = Default::default();
         Arc::new(Self {
             serial,
             hops,
-            retire_at,
+            flows_at: span.start,
+            // A tail's cells go on for as long as they took to begin. A standby's end is less sure.
+            dries_at: span
+                .start
+                .checked_duration_since(Instant::now())
+                .filter(|it| !it.is_zero())
+                .map(|wait| span.end + wait),
+            retire_at: span.end,
             lane,
             role,
             can_store,
@@ -118,16 +131,6 @@ impl Pipe {
             outgoing,
             distrusts,
         })
-    }
-
-    /// When it is likely to be replaced. A long-lived circuit that is overdue has no spare to give
-    /// way to, and must not lose its uploads to the circuits that serve feeds (R20).
-    pub fn expected_end(&self, now: Instant) -> Instant {
-        let is_overdue = now > self.retire_at + 4 * timing::round_trip(self.lane);
-        match self.role {
-            CircuitRole::LongLived if is_overdue => now + timing::lifetime(self.lane, true).start,
-            _ => self.retire_at,
-        }
     }
 
     pub fn courier(&self) -> ServerId {
@@ -154,10 +157,10 @@ impl PipeEnd {
         hops: [ServerId; 3],
         lane: Lane,
         role: CircuitRole,
-        retire_at: Instant,
+        span: Range<Instant>,
     ) -> Self {
         let can_store = shared.can_store(&hops[2]);
-        let pipe = Pipe::new(shared.mailbox.serial(), hops, lane, role, retire_at, can_store);
+        let pipe = Pipe::new(shared.mailbox.serial(), hops, lane, role, span, can_store);
         shared.mailbox.send(Event::Opened(pipe.clone()));
         shared.pipes_for(role).change(|pipes| drop(pipes.insert(pipe.serial, pipe.clone())));
         Self { shared, pipe, dropped_cells: false }
@@ -182,10 +185,11 @@ impl PipeEnd {
         }
     }
 
-    pub fn deliver(&mut self, fragments: &[u8]) {
+    /// `after_gap` says that cells before this one were dropped on the way.
+    pub fn deliver(&mut self, fragments: &[u8], after_gap: bool) {
         let mailbox = &self.shared.mailbox;
         let full = mailbox.backlog_bytes.load(Relaxed) > BACKLOG_BYTES_MAX;
-        let after_gap = std::mem::replace(&mut self.dropped_cells, full);
+        let after_gap = std::mem::replace(&mut self.dropped_cells, full) || after_gap;
         if !full {
             mailbox.backlog_bytes.fetch_add(fragments.len(), Relaxed);
             let (serial, fragments) = (self.pipe.serial, fragments.to_vec());

@@ -1,12 +1,11 @@
 //! What a link remembers of each path through its guard.
 
-use shelf_net::identity::ServerId;
 use tokio::time::Instant;
 
 use super::{
     circuit::Circuit,
     paths::Path,
-    timing::{self, DISTRUST_FOR, FULL_FOR},
+    timing::{self, FULL_FOR},
 };
 
 /// One for each of today's paths.
@@ -21,8 +20,6 @@ pub struct Slot {
     pub failures: u32,
     /// Its latest failure, unless a circuit on it has brought cells since.
     pub failed_at: Option<Instant>,
-    /// Until then the path is built or run only when no other is free.
-    pub distrusted_until: Instant,
     /// A hop had no room. Until then the path is run only in place of one that has failed.
     pub full_until: Instant,
 }
@@ -40,7 +37,6 @@ impl Slots {
                 retry_at: now,
                 failures: 0,
                 failed_at: None,
-                distrusted_until: now,
                 full_until: now,
             })
         };
@@ -50,24 +46,19 @@ impl Slots {
     /// Notes the end of a circuit, and whether its path is to `blame`.
     pub fn closed(&mut self, circuit: &Circuit, blame: bool, now: Instant) {
         let Some(slot) = self.get_mut(&circuit.path) else { return };
-        if circuit.has_served() {
+        if circuit.pulse.has_served() {
             (slot.failures, slot.failed_at) = (0, None);
         }
-        if blame && !circuit.is_draining() {
+        if blame && !circuit.is_draining() && !circuit.was_let_down() {
+            if circuit.lacked_room() {
+                slot.full_until = now + FULL_FOR;
+            }
             slot.failures += 1;
             // Such a path works, and another guard's relays would have no more room to run one.
             let lacked_room = circuit.is_sending() && slot.full_until > now;
             slot.failed_at = (!lacked_room).then_some(now);
         }
         slot.retry_at = now + timing::rebuild_after(slot.failures);
-        self.distrust(circuit.liar(), now);
-    }
-
-    /// Puts the paths that end at `liar` last, if there is one.
-    pub fn distrust(&mut self, liar: Option<ServerId>, now: Instant) {
-        for slot in self.0.iter_mut().filter(|slot| Some(slot.path.courier) == liar) {
-            slot.distrusted_until = now + DISTRUST_FOR;
-        }
     }
 
     /// Notes that a hop of `path` had no room.
@@ -75,10 +66,6 @@ impl Slots {
         if let Some(slot) = self.get_mut(path) {
             slot.full_until = now + FULL_FOR;
         }
-    }
-
-    pub fn is_distrusted(&self, path: &Path, now: Instant) -> bool {
-        self.get(path).is_some_and(|slot| slot.distrusted_until > now)
     }
 
     pub fn was_full(&self, path: &Path, now: Instant) -> bool {

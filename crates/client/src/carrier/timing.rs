@@ -5,14 +5,13 @@
 
 use std::{ops::Range, time::Duration};
 
+use shelf_circuit::{BEAT, message::HANDSHAKE_BYTES_MAX};
 use shelf_format::{BLOCK_BYTES, STRIPE_DATA_BYTES};
 use shelf_net::{
-    circuit::window::round_trip_max,
     errand::ANSWER_WITHIN,
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
-    link::schedule::{Mode, Schedule},
+    link::schedule::Schedule,
 };
-use tokio::time::Instant;
 
 use super::paths::PATHS_PER_GUARD;
 
@@ -36,6 +35,10 @@ pub fn round_trip(lane: Lane) -> Duration {
     lane.longer_of(LINK_ROUND_TRIP * 4 + Duration::from_millis(200), 3)
 }
 
+fn round_trip_max(lane: Lane) -> Duration {
+    lane.shape().round_trip_max()
+}
+
 /// What one circuit takes over `bytes`.
 pub fn transfer_time(lane: Lane, direction: Direction, bytes: usize) -> Duration {
     let per_second = lane.circuit_bytes_in(direction, Duration::from_secs(1));
@@ -55,11 +58,9 @@ fn uploads_in_a_turn(lane: Lane) -> bool {
     upload_time(lane) < TURN / 2
 }
 
-/// What a circuit's two handshakes take in the room that running circuits leave.
-fn build_time(lane: Lane) -> Duration {
-    let mut link = Schedule::new(lane, Mode::Active, Instant::now());
-    link.end_opening();
-    2 * link.reply_time()
+/// What an order for a tail takes to leave, in every other cell.
+fn order_time(lane: Lane) -> Duration {
+    lane.tick() * 2 * HANDSHAKE_BYTES_MAX.div_ceil(lane.cell_bytes(Direction::Up, 1)) as u32
 }
 
 // Telling a failure from a delay.
@@ -161,39 +162,52 @@ pub fn rebuild_after(failures: u32) -> Duration {
 
 /// Added to that while the link has enough circuits, since a handshake takes room from cells.
 pub const REBUILD_WITH_ENOUGH: Duration = MEMORY;
-/// A feed circuit is begun this long before it runs, which allows for dialling both links behind it.
-pub const BUILD_AHEAD: Duration = tenths(LINK_ROUND_TRIP, 120);
 /// A key circuit waits this long for one on an earlier path, which covers the ticks of three relays
 /// both ways, at the slowest fast start's pace.
 pub const OVERTAKE_AFTER: Duration = tenths(LINK_ROUND_TRIP, 40);
 /// A path on which a hop had no room is run only in place of a failed one for this long.
 pub const FULL_FOR: Duration = tenths(MEMORY, 40);
-/// A distrusted courier's paths come last for this long.
+/// A courier that has failed is not tried for this long, if the path has any other.
+pub const JUST_LOST_FOR: Duration = tenths(MEMORY, 5);
+/// And it comes after those that have not for this long.
+pub fn lost_for(lane: Lane) -> Duration {
+    (lane.turn().end * 8).max(FULL_FOR)
+}
+/// A distrusted courier comes last for this long.
 pub const DISTRUST_FOR: Duration = tenths(MEMORY, 200);
-/// From distrust to the end of the circuit. It is random, so that the guard cannot time the cause.
-pub const DISTRUST_DELAY: Range<Duration> = LINE_PAUSE..tenths(LINE_PAUSE, 50);
+/// From distrust to the end of the circuit. It is random, so that the middle cannot time the cause.
+pub const DISTRUST_DELAY: Range<Duration> = tenths(LINE_PAUSE, 5)..tenths(LINE_PAUSE, 20);
 
-/// How long a circuit runs before a timer replaces it.
-///
-/// One circuit of a link lasts long enough to upload a stripe. The other goes round the link's
-/// paths, busy or idle: a client whose two couriers both withhold a file cannot react without
-/// showing its guard that it wants one, so the timer does it. It serves one feed, so a shorter life
-/// brings stories sooner, but its successor must be built meanwhile, and it may carry uploads.
-pub fn lifetime(lane: Lane, is_long_lived: bool) -> Range<Duration> {
-    if is_long_lived {
-        let least = (upload_time(lane) * 11 / 4).max(TURN * 150);
-        return least..least * 3 / 2;
-    }
-    let turn = if uploads_in_a_turn(lane) { TURN * 2 } else { TURN };
-    let least = turn.max(build_time(lane) * 8 / 3);
-    least..least + build_time(lane).max(turn / 2)
+/// How long a long-lived circuit keeps its courier, from one tail to the next.
+pub const KEPT_FOR: Range<Duration> = tenths(TURN, 1500)..tenths(TURN, 2250);
+
+/// From an order, by when an honest middle has begun the tail, or said that it cannot.
+pub fn tail_timeout(lane: Lane) -> Duration {
+    order_time(lane) + lane.shape().lead() + 2 * BEAT + round_trip_max(lane)
 }
 
-/// How long a link's first long-lived circuit runs: until the others that were built with it have
-/// had their turns. Its courier can tell when it began, which a watcher of the line can match.
-pub fn first_lifetime(lane: Lane) -> Range<Duration> {
-    let (turn, others) = (lifetime(lane, false), PATHS_PER_GUARD as u32 - 1);
-    turn.end * others..turn.end * (others + 2)
+/// How far into a tail's `life` the next is ordered.
+pub fn order_after(lane: Lane, life: Duration) -> Duration {
+    life.saturating_sub(2 * order_time(lane) + lane.shape().lead() + round_trip(lane))
+        .max(life / 10)
+}
+
+/// And from when that order takes every cell.
+pub fn urgent_after(lane: Lane, life: Duration) -> Duration {
+    life.saturating_sub(order_time(lane) / 2 + lane.shape().lead() + round_trip(lane)).max(life / 2)
+}
+
+/// For how long after a tail is lost a standby may take its place. Later, nothing would show that
+/// the two belong together but the standby's start off the beat.
+pub fn take_over_within(lane: Lane) -> Duration {
+    lane.longer_of(LINE_PAUSE * 5, 24)
+}
+
+/// How long a standby is kept. Its courier knows when it was built, which for the first on a leg
+/// may be when the client started.
+pub fn standby_term(lane: Lane, is_renewal: bool) -> Range<Duration> {
+    let long = lane.long_turn().end;
+    if is_renewal { long * 5..long * 10 } else { long / 2..long * 2 }
 }
 
 // Errands.
@@ -231,15 +245,16 @@ pub fn stalling_after(lane: Lane) -> Duration {
     ANSWER_WITHIN + round_trip_max(lane) + round_trip(lane) + block_time(lane)
 }
 
-/// For how long a distrusted circuit gets no errands, the first time. By then a spare has taken
-/// its place, if there is one.
+/// For how long a distrusted circuit gets no errands, the first time. By then another tail has
+/// mostly taken its place, if there is another courier.
 pub fn shunned_for(lane: Lane) -> Duration {
-    DISTRUST_DELAY.end + 2 * round_trip(lane)
+    DISTRUST_DELAY.end + lane.shape().lead() + BEAT + 2 * round_trip(lane)
 }
 
 #[cfg(test)]
 mod tests {
-    use shelf_net::link::schedule::opening_time;
+    use shelf_net::link::schedule::{Mode, opening_time};
+    use tokio::time::Instant;
 
     use super::*;
 
@@ -255,7 +270,7 @@ mod tests {
     fn the_durations_fit_together_on_every_lane() {
         for lane in Lane::ALL {
             let (trip, trip_max, late) = (round_trip(lane), round_trip_max(lane), patience(lane));
-            let [short, long] = [false, true].map(|is_long_lived| lifetime(lane, is_long_lived));
+            let [short, long] = [lane.turn(), lane.long_turn()];
             // A link or circuit is replaced before it is given up, and not for one late tick.
             ascending!(lane => lane.tick(), late.start, late.end, trip_max, deficit_max(lane));
             ascending!(lane => LOSS_DELAY_MAX, LINE_PAUSE, late.end, DEAD_AFTER / 2);
@@ -267,10 +282,10 @@ mod tests {
             ascending!(lane => ANSWER_WITHIN + trip_max + block_time(lane), stalling_after(lane));
             ascending!(lane => DISTRUST_DELAY.end + trip, shunned_for(lane), stalling_after(lane));
             // A circuit lasts for its work, and for the building of the next.
-            ascending!(lane => 2 * build_time(lane), short.start);
+            ascending!(lane => order_after(lane, short.start) + order_time(lane), urgent_after(lane, short.start));
             ascending!(lane => 2 * (block_time(lane) + trip) + 3 * trip, short.start);
-            ascending!(lane => DISTRUST_DELAY.end, short.start, short.end, DISTRUST_FOR, long.start);
-            ascending!(lane => 2 * (upload_time(lane) + STORE_TIME), long.start);
+            ascending!(lane => DISTRUST_DELAY.end, short.start, short.end, DISTRUST_FOR, KEPT_FOR.start);
+            ascending!(lane => short.end, long.start, long.end, KEPT_FOR.start);
             // A link is not judged before it has had its chance.
             ascending!(lane => opening_time(lane), FIRST_CIRCUITS_TIME, NO_CIRCUIT_TIMEOUT);
             let [with_none, with_one] = shortage_grace(lane);

@@ -34,9 +34,9 @@ pub enum Kind {
     Cell = 1,
     /// Up: begins a circuit. A key share, after the middle's id on a client link.
     Create,
-    /// Up: the courier's id and a key share, under the middle's layer.
-    Extend,
-    /// Down: the answer to `Create`, or under the middle's layer the answer to `Extend`.
+    /// A note between a client and its middle, on a leg that does not run yet.
+    Note,
+    /// Down: the answer to `Create`.
     Created,
     /// Up: a spare circuit starts to carry cells.
     Run,
@@ -52,8 +52,8 @@ pub enum Kind {
     Bulk,
     /// Client to guard, on a warm link: send the next batch at once.
     Ping,
-    /// Up: asks the middle and courier to close a spare circuit if they have no room to run it.
-    Probe,
+    /// Middle to courier: leave out so many cells. One byte.
+    Skip,
 }
 
 pub struct Frame<'a> {
@@ -75,7 +75,7 @@ impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
         use Kind::*;
         let kinds =
-            [Cell, Create, Extend, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Probe];
+            [Cell, Create, Note, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Skip];
         kinds.into_iter().find(|kind| *kind as u8 == byte)
     }
 }

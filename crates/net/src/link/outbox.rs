@@ -27,7 +27,7 @@ impl Outbox {
     /// Queues a handshake as bulk, and any other frame in line with the cells.
     pub fn push_by_kind(&mut self, kind: Kind, circuit: CircuitId, parts: &[&[u8]]) {
         match kind {
-            Kind::Create | Kind::Extend | Kind::Created => self.push_bulk(kind, circuit, parts),
+            Kind::Create | Kind::Note | Kind::Created => self.push_bulk(kind, circuit, parts),
             // Sent twice: the first frees the circuit now, but may overtake its handshake.
             Kind::Close if !self.bulk.is_empty() => {
                 self.push(kind, circuit, parts);
@@ -138,7 +138,7 @@ mod tests {
 
         use Kind::*;
         let kinds =
-            [Cell, Create, Extend, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Probe];
+            [Cell, Create, Note, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Skip];
         assert!(kinds.into_iter().map(|kind| kind as u8).eq(1..=12));
     }
 

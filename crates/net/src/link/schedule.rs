@@ -3,13 +3,11 @@
 
 use std::time::Duration;
 
+use shelf_circuit::message::HANDSHAKE_BYTES_MAX;
 use tokio::time::Instant;
 
 use super::frame::HEADER_BYTES;
-use crate::{
-    circuit::onion::HANDSHAKE_BYTES_MAX,
-    lane::{CIRCUITS_PER_LINK, Direction, Lane, WARM_BATCH_BYTES, WARM_TICK},
-};
+use crate::lane::{CIRCUITS_PER_LINK, Direction, Lane, WARM_BATCH_BYTES, WARM_TICK};
 
 /// While it opens, a slow link has room for one handshake in each of these.
 const HANDSHAKE_BEAT: Beat = Beat { tick: Duration::from_millis(100), bytes: 1300 };

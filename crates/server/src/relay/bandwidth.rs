@@ -59,6 +59,8 @@ pub struct Bandwidth {
 struct Books {
     /// The grants of fast lanes, by rate and serial, each with its flag for being revoked.
     fast: BTreeMap<(u64, u64), Arc<AtomicBool>>,
+    /// Likewise, those of tails whose clients have gone.
+    orphans: BTreeMap<(u64, u64), Arc<AtomicBool>>,
     serials: u64,
     /// The limits, and the roster's generation that they were worked out for.
     limits: Option<(u64, RateLimits)>,
@@ -150,10 +152,9 @@ impl Bandwidth {
         };
         let books = &mut *self.books.lock();
         while self.allotted.get() as u64 + rate > limit {
-            if is_fast || priority == Priority::Newcomer {
-                return None;
-            }
-            let ((largest, _), is_revoked) = books.fast.pop_last()?;
+            let may_displace = !is_fast && priority == Priority::Admitted;
+            let fast = || may_displace.then(|| books.fast.pop_last())?;
+            let ((largest, _), is_revoked) = books.orphans.pop_last().or_else(fast)?;
             is_revoked.store(true, Relaxed);
             self.allotted.dec_by(largest as i64);
             self.revocations.inc();
@@ -168,7 +169,16 @@ impl Bandwidth {
 }
 
 impl Grant {
-    /// Whether a slower lane has taken its room. Its owner must then stop sending.
+    /// From now on, any other grant that needs its room takes it. That is so for loans already.
+    pub fn give_way(&mut self) {
+        let Self::Allotted(Allotment { bandwidth, key, is_revoked }) = self else { return };
+        let books = &mut *bandwidth.books.lock();
+        if is_revoked.is_none() || books.fast.remove(key).is_some() {
+            books.orphans.insert(*key, is_revoked.get_or_insert_default().clone());
+        }
+    }
+
+    /// Whether another has taken its room. Its owner must then stop sending.
     pub fn is_revoked(&self) -> bool {
         match self {
             Self::Allotted(it) => it.is_revoked.as_ref().is_some_and(|flag| flag.load(Relaxed)),
@@ -179,8 +189,10 @@ impl Grant {
 
 impl Drop for Allotment {
     fn drop(&mut self) {
-        let mut books = self.bandwidth.books.lock();
-        if self.is_revoked.is_none() || books.fast.remove(&self.key).is_some() {
+        let Books { fast, orphans, .. } = &mut *self.bandwidth.books.lock();
+        if self.is_revoked.is_none()
+            || fast.remove(&self.key).or(orphans.remove(&self.key)).is_some()
+        {
             self.bandwidth.allotted.dec_by(self.key.0 as i64);
         }
     }

@@ -285,7 +285,7 @@ impl Endpoint for ClientLink {
                 self.roster = Some(RosterFeed::new(&self.relay.node.directory, now));
             }
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
-                Hop::create_at_guard(&self.relay, &self.port, self.port.lane, frame);
+                Hop::create(&self.relay, &self.port, self.port.lane, frame);
             }
             Kind::Run
                 if self.active.is_none()
@@ -294,7 +294,7 @@ impl Endpoint for ClientLink {
             {
                 return Err(LinkError::Violation);
             }
-            Kind::Cell | Kind::Extend | Kind::Probe | Kind::Run | Kind::Close => {
+            Kind::Cell | Kind::Note | Kind::Run | Kind::Close => {
                 if let Some(hop) = self.port.hop(frame.circuit) {
                     hop.forward(&self.relay, now, frame);
                 }

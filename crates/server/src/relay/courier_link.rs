@@ -1,4 +1,4 @@
-//! A courier's end of a link from a middle, where circuits end and their cover begins.
+//! A courier's end of a link from a middle, where tails end and their cover begins.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -6,12 +6,8 @@ use std::{
     time::Duration,
 };
 
+use shelf_circuit::{DRAIN, Tip};
 use shelf_net::{
-    circuit::{
-        DRAIN,
-        onion::{self, Layer},
-        window::Window,
-    },
     lane::{Direction, Lane},
     link::{
         Endpoint, LinkError, Outbox,
@@ -26,8 +22,8 @@ use super::{
     bandwidth::{Grant, Priority},
     errands::Errands,
     headroom::Headroom,
-    hop::End,
-    pace::Pace,
+    pace::{Pace, Stretch},
+    port::End,
 };
 
 const PHASE_MAX: Duration = Duration::from_millis(150);
@@ -41,30 +37,30 @@ pub struct CourierLink {
     circuits: BTreeMap<CircuitId, CircuitEnd>,
     /// The running circuits, in the order that their next cells are due.
     due_order: VecDeque<(Instant, CircuitId)>,
+    /// Those that have had a cell but do not run, and when they must have begun to.
+    starting: VecDeque<(Instant, CircuitId)>,
     cell: Vec<u8>,
 }
 
 struct CircuitEnd {
-    layer: Layer,
-    running: Option<Running>,
+    tip: Tip,
+    /// From its first cell on, which comes a little before it runs.
+    errands: Option<Errands>,
+    /// Set while it runs.
+    rate: Option<Grant>,
     _place: Share,
-}
-
-struct Running {
-    window: Window,
-    errands: Errands,
-    rate: Grant,
 }
 
 impl CourierLink {
     pub fn new(relay: Arc<Relay>, lane: Lane) -> Self {
         Self {
-            pace: Pace::new(lane, Direction::Down, 1, Headroom::new(&relay.node)),
+            pace: Pace::new(lane, Direction::Down, Stretch::Tail, Headroom::new(&relay.node)),
             relay,
             lane,
             outbox: Outbox::default(),
             circuits: BTreeMap::new(),
             due_order: VecDeque::new(),
+            starting: VecDeque::new(),
             cell: Vec::new(),
         }
     }
@@ -80,34 +76,29 @@ impl CourierLink {
             (Kind::Create, None) if relay.node.is_cut_off.load(Relaxed) => return Err(End::Broken),
             (Kind::Create, None) => {
                 let place = relay.admission.circuits.take(1).ok_or(End::NoRoom)?;
-                let (layer, reply) = onion::answer(&relay.node.identity, lane, frame.body)
-                    .map_err(|_| End::Broken)?;
-                self.circuits
-                    .insert(frame.circuit, CircuitEnd { layer, running: None, _place: place });
+                let (tip, reply) = Tip::answer(&relay.node.identity, lane.shape(), frame.body)?;
+                let end = CircuitEnd { tip, errands: None, rate: None, _place: place };
+                self.circuits.insert(frame.circuit, end);
                 self.outbox.push_by_kind(Kind::Created, frame.circuit, &[&reply]);
             }
-            (Kind::Probe, Some(CircuitEnd { running: None, .. })) => {
-                if !relay.has_room(lane, lane.relay_rate(Direction::Down)) {
-                    return Err(End::NoRoom);
-                }
-            }
-            (Kind::Run, Some(CircuitEnd { running: running @ None, .. })) => {
-                let rate = relay.grant(lane, lane.relay_rate(Direction::Down), Priority::Admitted);
-                *running = Some(Running {
-                    rate: rate.ok_or(End::NoRoom)?,
-                    window: Window::new(lane),
-                    errands: Errands::new(lane),
-                });
+            (Kind::Run, Some(CircuitEnd { rate: rate @ None, .. })) => {
+                let grant = relay.grant(lane, lane.relay_rate(Direction::Down), Priority::Admitted);
+                *rate = Some(grant.ok_or(End::NoRoom)?);
                 self.schedule(frame.circuit, first_due);
             }
-            (Kind::Cell, Some(CircuitEnd { layer, running: Some(running), .. })) => {
-                if running.rate.is_revoked() {
+            (Kind::Cell, Some(CircuitEnd { tip, errands, rate, .. })) => {
+                if rate.as_ref().is_some_and(Grant::is_revoked) {
                     return Err(End::NoRoom);
                 }
-                let payload = layer.up.open(frame.body).map_err(|_| End::Broken)?;
-                let fragments = running.window.receive(payload, now).map_err(|_| End::Broken)?;
-                running.errands.receive(relay, fragments)?;
+                let errands = errands.get_or_insert_with(|| {
+                    self.starting.push_back((now + lane.shape().round_trip_max(), frame.circuit));
+                    Errands::new(lane)
+                });
+                if let Some(fragments) = tip.open(frame.body) {
+                    errands.receive(relay, fragments)?;
+                }
             }
+            (Kind::Skip, Some(end)) => end.tip.skip(*frame.body.first().ok_or(End::Broken)?),
             // The answering `Close` follows the last cell down.
             (Kind::Close, Some(_)) if frame.body == DRAIN => return Err(End::Broken),
             (Kind::Close, _) => self.remove(frame.circuit),
@@ -123,26 +114,25 @@ impl CourierLink {
         self.due_order.insert(at, (due, circuit));
     }
 
+    fn close(&mut self, circuit: CircuitId, end: End) {
+        let no_room = end == End::NoRoom;
+        self.relay.admission.refusals.inc_by(no_room.into());
+        self.remove(circuit);
+        self.outbox.push(Kind::Close, circuit, &[&[no_room.into()]]);
+    }
+
     fn remove(&mut self, circuit: CircuitId) {
-        if self.circuits.remove(&circuit).is_some_and(|end| end.running.is_some()) {
+        if self.circuits.remove(&circuit).is_some_and(|end| end.rate.is_some()) {
             self.due_order.retain(|(_, running)| *running != circuit);
         }
     }
 
-    fn queue_cell(&mut self, circuit: CircuitId, now: Instant) {
-        let Some(CircuitEnd { layer, running: Some(running), .. }) =
-            self.circuits.get_mut(&circuit)
-        else {
-            return;
-        };
-        let Some(ack) = running.window.send(now) else { return };
-        let size = self.lane.payload_bytes(Direction::Down);
-        self.cell.clear();
-        self.cell.extend(ack);
-        running.errands.fill(&mut self.cell, size);
-        self.cell.resize(size, 0);
-        let tag = layer.down.seal(&mut self.cell);
-        self.outbox.push(Kind::Cell, circuit, &[&self.cell, &tag]);
+    fn queue_cell(&mut self, circuit: CircuitId) {
+        let Some(CircuitEnd { tip, errands, .. }) = self.circuits.get_mut(&circuit) else { return };
+        let fill = |cell: &mut _, size| errands.iter().for_each(|it| it.fill(cell, size));
+        if tip.make_cell(&mut self.cell, fill) {
+            self.outbox.push(Kind::Cell, circuit, &[&self.cell]);
+        }
     }
 }
 
@@ -169,6 +159,11 @@ impl Endpoint for CourierLink {
                 self.outbox.push(Kind::Close, circuit, &[&[0]]);
             }
         }
+        while let Some((_, circuit)) = self.starting.pop_front_if(|(by, _)| *by <= now) {
+            if self.circuits.get(&circuit).is_some_and(|end| end.rate.is_none()) {
+                self.close(circuit, End::Broken);
+            }
+        }
         self.pace.handle_tick(now, silence, self.due_order.len(), &self.outbox)
     }
 
@@ -179,7 +174,7 @@ impl Endpoint for CourierLink {
             let Some((due, circuit)) = self.due_order.pop_front_if(|(due, _)| *due <= now) else {
                 break;
             };
-            self.queue_cell(circuit, now);
+            self.queue_cell(circuit);
             // A circuit that fell behind may catch up by two cells, out of the link's slack.
             self.schedule(circuit, (due + tick).max(now - tick));
         }
@@ -189,10 +184,7 @@ impl Endpoint for CourierLink {
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
         let circuit = frame.circuit;
         if let Err(end) = self.try_frame(now, frame) {
-            let no_room = matches!(end, End::NoRoom);
-            self.relay.admission.refusals.inc_by(no_room.into());
-            self.remove(circuit);
-            self.outbox.push(Kind::Close, circuit, &[&[no_room.into()]]);
+            self.close(circuit, end);
         }
         Ok(())
     }

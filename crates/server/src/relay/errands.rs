@@ -9,12 +9,9 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use shelf_circuit::mux::{self, FlowTag, IDLE_FLOW, MessageId, REFUSED, Sender};
 use shelf_format::BLOCK_BYTES;
 use shelf_net::{
-    circuit::{
-        mux::{self, FlowTag, IDLE_FLOW, MessageId, REFUSED, Sender},
-        window::round_trip_max,
-    },
     errand::{Answer, Errand, Refusal},
     host::{Pool, Task},
     lane::{Direction, Lane},
@@ -25,7 +22,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Relay, hop::End, meter::Meter};
+use super::{Relay, meter::Meter, port::End};
 use crate::courier::{Courier, SpareReads};
 
 /// Errands queue by class, so that neither a burst of seals nor fetching ahead delays a reader.
@@ -107,7 +104,7 @@ impl Errands {
         }
         let (cells, _) = self.worker.get_or_insert_with(|| {
             let (cells, inbox) =
-                mpsc::channel(2 * self.lane.ticks_in(round_trip_max(self.lane)) as usize);
+                mpsc::channel(2 * self.lane.ticks_in(self.lane.shape().round_trip_max()) as usize);
             let mut courier = relay.courier.clone();
             if self.lane.is_spare() {
                 courier = Arc::new(ForFastStart(courier, relay.node.spare_reads.clone()));
@@ -157,7 +154,7 @@ impl Worker {
     }
 
     fn receive(&mut self, mut cell: &[u8]) -> Result<(), Malformed> {
-        while let Some(fragment) = mux::next_fragment(&mut cell)? {
+        while let Some(fragment) = mux::next_fragment(&mut cell).map_err(|_| Malformed)? {
             self.held_bytes += fragment.bytes.len();
             self.partial.entry(fragment.id).or_default().extend(fragment.bytes);
             if self.held_bytes > self.lane.errand_bytes_max()

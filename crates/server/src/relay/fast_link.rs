@@ -20,7 +20,7 @@ use super::{
     Relay,
     hop::Hop,
     meter::Intake,
-    port::Port,
+    port::{Passage, Port},
     spare::{Borrower, Loan},
 };
 
@@ -117,14 +117,14 @@ impl FastLink {
         let lane = Lane::from_byte(*lane).filter(|lane| self.tier.circuits_max(*lane) > 0);
         let lane = lane.filter(|_| self.port.circuits() < CIRCUITS_MAX);
         let lane = lane.ok_or(LinkError::Violation)?;
-        Hop::create_at_guard(&self.relay, &self.port, lane, Frame { body, ..frame });
+        Hop::create(&self.relay, &self.port, lane, Frame { body, ..frame });
         Ok(())
     }
 
     fn may_run(&self, lane: Lane) -> bool {
-        let running =
-            self.port.hops().into_iter().filter(|hop| hop.lane == lane && hop.is_running());
-        running.count() < self.tier.circuits_max(lane)
+        let runs =
+            |it: &&_| matches!(it, Passage::Hop(hop) if hop.lane == lane && hop.is_running());
+        self.port.passages().iter().filter(runs).count() < self.tier.circuits_max(lane)
     }
 }
 
@@ -170,11 +170,11 @@ impl Endpoint for FastLink {
         match (frame.kind, self.port.hop(frame.circuit)) {
             (Kind::Create, _) => self.create(frame)?,
             (Kind::Run, Some(hop)) if !self.may_run(hop.lane) => return Err(LinkError::Violation),
-            (Kind::Cell | Kind::Extend | Kind::Run | Kind::Close, Some(hop)) => {
+            (Kind::Cell | Kind::Note | Kind::Run | Kind::Close, Some(hop)) => {
                 hop.forward(&self.relay, now, frame);
             }
             // It crossed a `Close` on the way.
-            (Kind::Cell | Kind::Extend | Kind::Run | Kind::Close, None) => {}
+            (Kind::Cell | Kind::Note | Kind::Run | Kind::Close, None) => {}
             _ => return Err(LinkError::Violation),
         }
         Ok(())

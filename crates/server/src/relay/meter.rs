@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use shelf_net::link::{LinkError, frame::Kind};
+use shelf_net::{
+    lane::Lane,
+    link::{LinkError, frame::Kind},
+};
 use tokio::time::Instant;
 
 /// How far a client may get ahead of twice its link's rate in bytes.
@@ -34,6 +37,12 @@ impl Meter {
     pub fn charge(&mut self, now: Instant, cost: Duration) -> Duration {
         self.due = self.due.max(now) + cost;
         self.lead(now)
+    }
+
+    /// Counts one of a leg's cells. A few hundredths over its rate are allowed, for clocks that
+    /// disagree and for the middle's notes.
+    pub fn charge_cell(&mut self, now: Instant, lane: Lane) -> Duration {
+        self.charge(now, lane.tick() * 98 / 100)
     }
 
     pub fn lead(&self, now: Instant) -> Duration {

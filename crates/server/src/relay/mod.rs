@@ -10,6 +10,7 @@ mod errands;
 mod fast_link;
 mod headroom;
 mod hop;
+mod junction;
 mod meter;
 mod pace;
 mod port;
@@ -42,7 +43,9 @@ use self::{
     bandwidth::{Grant, Priority},
     courier_link::CourierLink,
     entrance::Entrance,
-    port::Port,
+    junction::Clock,
+    pace::Stretch,
+    port::{End, Port},
     relay_link::RelayLink,
 };
 use crate::Node;
@@ -60,6 +63,7 @@ pub struct Relay {
     courier: Arc<dyn Answers>,
     admission: Admission,
     entrance: Entrance,
+    clock: Clock,
     /// Each lane has links of its own, so that a reader's cell never queues behind a video.
     onward: Mutex<BTreeMap<(ServerId, Lane), Arc<Port>>>,
 }
@@ -69,6 +73,7 @@ impl Relay {
     pub fn new(node: Arc<Node>, courier: Arc<dyn Answers>, registry: &mut Registry) -> Arc<Self> {
         let admission = Admission::new(&node, registry);
         Arc::new(Self {
+            clock: Clock::start(&node.host),
             node,
             courier,
             admission,
@@ -113,6 +118,13 @@ impl Relay {
         self.admission.bandwidth.grant(&self.node, lane, rate, priority)
     }
 
+    /// Sets aside the bandwidth that a circuit needs to run.
+    fn reserve(&self, lane: Lane, rate: u64) -> Result<Grant, End> {
+        let grant = self.grant(lane, rate, Priority::Admitted);
+        self.admission.refusals.inc_by(grant.is_none().into());
+        grant.ok_or(End::NoRoom)
+    }
+
     fn has_room(&self, lane: Lane, rate: u64) -> bool {
         self.admission.bandwidth.has_room(&self.node, lane, rate)
     }
@@ -146,10 +158,13 @@ impl Relay {
             io::Result::Ok(stream)
         };
         if let Ok(Ok(stream)) = timeout(DIAL_TIMEOUT, dial).await {
-            let layers = if self.house() == Some(House::Guard) { 2 } else { 1 };
+            let stretch = match self.house() {
+                Some(House::Guard) => Stretch::Leg,
+                _ => Stretch::Tail,
+            };
             link::run(
                 stream,
-                &mut RelayLink::outbound(&self.node, port.clone(), layers),
+                &mut RelayLink::outbound(&self.node, port.clone(), stretch),
                 &port.waker,
             )
             .await;

@@ -32,14 +32,25 @@ const POCKET_SPARE_CIRCUITS: usize = 6;
 /// One more reader's cell in each batch going up. Where a link has few circuits, cells that arrive
 /// together would otherwise queue for most of a tick.
 const UP_SLACK_BYTES: usize = 160;
+/// Tails' cells never arrive together, but the frames that begin and end them do.
+const TAIL_SLACK_BYTES: usize = 48;
 /// Handshakes come on top of the rate, in whole units of this size.
 const HANDSHAKE_UNIT_BYTES: usize = 1280;
 const HANDSHAKE_UNITS_MAX: usize = 32;
 const BACKLOG_MAX: Duration = Duration::from_secs(6);
 const BACKLOG_BYTES_MIN: usize = 4 << 20;
 
+/// Which part of its circuits a link carries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stretch {
+    Leg,
+    Tail,
+}
+
 pub struct Pace {
     lane: Lane,
+    /// The time between one circuit's cells.
+    period: Duration,
     direction: Direction,
     frame_bytes: usize,
     batches: u64,
@@ -53,10 +64,13 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(lane: Lane, direction: Direction, layers: usize, headroom: Headroom) -> Self {
+    pub fn new(lane: Lane, direction: Direction, stretch: Stretch, headroom: Headroom) -> Self {
+        let layers = if stretch == Stretch::Leg { 2 } else { 1 };
         let frame_bytes = frame::HEADER_BYTES + lane.cell_bytes(direction, layers);
+        let has_slots = (stretch, direction) == (Stretch::Tail, Direction::Up);
         let mut pace = Self {
             lane,
+            period: if has_slots { lane.shape().slot() } else { lane.tick() },
             direction,
             batches: 0,
             frame_bytes,
@@ -105,12 +119,17 @@ impl Pace {
     /// Books what the link sends beyond the grants of its `running` circuits. It gives up its spare
     /// circuits while they do not fit.
     fn book(&mut self, running: usize) {
-        let granted = running as u64 * self.lane.relay_rate(self.direction);
+        let rate = match self.period == self.lane.tick() {
+            true => self.lane.relay_rate(self.direction),
+            false => self.lane.middle_rate() - self.lane.relay_rate(Direction::Down),
+        };
+        let granted = running as u64 * rate;
         let beyond = |pace: &Self| {
             let tick = pace.interval_for(pace.circuits().max(1));
             Beat { tick, bytes: pace.room_in(tick) }.rate() as i64 - granted as i64
         };
-        self.spare_circuits = if self.lane == Lane::Pocket { POCKET_SPARE_CIRCUITS } else { 0 };
+        let is_slow = self.period == Lane::Pocket.tick();
+        self.spare_circuits = if is_slow { POCKET_SPARE_CIRCUITS } else { 0 };
         if self.spare_circuits > 0 && !self.headroom.fits(beyond(self)) {
             self.spare_circuits = 0;
         }
@@ -136,7 +155,7 @@ impl Pace {
 
     /// One cell's share of the lane's tick: faster would only cut cells in pieces.
     fn interval_for(&self, circuits: usize) -> Duration {
-        let share = self.lane.tick() / (circuits + self.spare_circuits) as u32;
+        let share = self.period / (circuits + self.spare_circuits) as u32;
         share.max(TICK_MIN).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
     }
 
@@ -150,10 +169,14 @@ impl Pace {
         let hundredths = (circuits * 100 + circuits.min(SLACK_HUNDREDTHS_MAX))
             .max((circuits + self.spare_circuits) * 100);
         let step = 1 << (usize::BITS - hundredths.leading_zeros()).saturating_sub(STEP_BITS);
-        let per_lane_tick = hundredths.next_multiple_of(step) * self.frame_bytes / 100;
-        let share = per_lane_tick as u128 * interval.as_micros();
-        let extra = if self.direction == Direction::Up { UP_SLACK_BYTES } else { 0 };
-        share.div_ceil(self.lane.tick().as_micros()) as usize + extra
+        let per_period = hundredths.next_multiple_of(step) * self.frame_bytes / 100;
+        let share = per_period as u128 * interval.as_micros();
+        let extra = match self.direction {
+            Direction::Up if self.period == self.lane.tick() => UP_SLACK_BYTES,
+            Direction::Up => TAIL_SLACK_BYTES,
+            Direction::Down => 0,
+        };
+        share.div_ceil(self.period.as_micros()) as usize + extra
     }
 
     pub fn fill(&mut self, outbox: &mut Outbox, batch: &mut Vec<u8>) {
@@ -185,7 +208,7 @@ mod tests {
     fn a_link_has_room_for_its_circuits_and_little_more() {
         for lane in Lane::ALL {
             for running in 1..700 {
-                let mut pace = Pace::new(lane, Direction::Down, 2, Headroom::default());
+                let mut pace = Pace::new(lane, Direction::Down, Stretch::Leg, Headroom::default());
                 pace.reserve(running);
                 let offered = pace.cell_room() as f64 / pace.interval().as_secs_f64();
                 let needed = (running * pace.frame_bytes) as f64 / lane.tick().as_secs_f64();

@@ -8,17 +8,25 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use shelf_circuit::{Broken, message::TailId};
 use shelf_net::{
     fast_start::Tier,
     lane::Lane,
-    link::frame::{CircuitId, NO_CIRCUIT},
+    link::frame::{CircuitId, Kind, NO_CIRCUIT},
+};
+use tokio::time::Instant;
+
+use super::{
+    Relay, admission::Share, backlog::Backlog, hop::Hop, junction::Junction, queue::Queue,
 };
 
-use super::{backlog::Backlog, hop::Hop, queue::Queue};
+/// A lead of this many ticks is ordinary jitter. Cells beyond it yield to other circuits.
+const LEAD_TICKS: u32 = 3;
 
 pub struct Port {
     pub lane: Lane,
@@ -34,9 +42,32 @@ pub struct Port {
 
 #[derive(Default)]
 struct Table {
-    hops: BTreeMap<CircuitId, Arc<Hop>>,
+    passages: BTreeMap<CircuitId, Passage>,
+    /// The tails whose cells go up this link.
+    open: BTreeMap<CircuitId, Passage>,
     last_id: CircuitId,
     closed: bool,
+}
+
+/// What a circuit's number on a link stands for.
+#[derive(Clone)]
+pub enum Passage {
+    Hop(Arc<Hop>),
+    Leg(Arc<Junction>),
+    Tail(Arc<Junction>, TailId),
+}
+
+/// One circuit's way onto a link.
+pub struct Outlet {
+    pub port: Arc<Port>,
+    circuit: CircuitId,
+}
+
+/// Why a circuit ends. Its link lives on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    Broken,
+    NoRoom,
 }
 
 /// Room for one running circuit on a link, until it is dropped.
@@ -63,43 +94,60 @@ impl Port {
         })
     }
 
-    pub fn hop(&self, circuit: CircuitId) -> Option<Arc<Hop>> {
-        self.table.lock().hops.get(&circuit).cloned()
+    pub fn passage(&self, circuit: CircuitId) -> Option<Passage> {
+        self.table.lock().passages.get(&circuit).cloned()
     }
 
-    pub fn hops(&self) -> Vec<Arc<Hop>> {
-        self.table.lock().hops.values().cloned().collect()
+    pub fn passages(&self) -> Vec<Passage> {
+        self.table.lock().passages.values().cloned().collect()
+    }
+
+    /// For a client's link, which has no other kind.
+    pub fn hop(&self, circuit: CircuitId) -> Option<Arc<Hop>> {
+        let Passage::Hop(hop) = self.passage(circuit)? else { return None };
+        Some(hop)
     }
 
     pub fn circuits(&self) -> usize {
-        self.table.lock().hops.len()
+        self.table.lock().passages.len()
     }
 
     pub fn running(&self) -> usize {
         self.running.load(Relaxed)
     }
 
+    /// Finds a place for a circuit that the other end has begun, or refuses it.
+    pub fn accept(self: &Arc<Self>, relay: &Relay, circuit: CircuitId) -> Option<(Outlet, Share)> {
+        if let Some(old) = self.passage(circuit) {
+            old.end();
+            return None;
+        }
+        let (outlet, place) =
+            (Outlet { port: self.clone(), circuit }, relay.admission.circuits.take(1));
+        if place.is_none() {
+            relay.admission.refusals.inc();
+            outlet.close(End::NoRoom);
+        }
+        Some((outlet, place?))
+    }
+
     /// Adds a circuit under the number that the other end chose.
-    pub fn insert(&self, circuit: CircuitId, hop: Arc<Hop>) {
-        self.table.lock().hops.insert(circuit, hop);
+    pub fn insert(&self, circuit: CircuitId, passage: Passage) {
+        self.table.lock().passages.insert(circuit, passage);
     }
 
     /// Adds a circuit under a number that has not been used lately.
-    pub fn allocate(&self, hop: Arc<Hop>) -> Option<CircuitId> {
+    pub fn allocate(self: &Arc<Self>, passage: Passage) -> Option<Outlet> {
         let mut table = self.table.lock();
         if table.closed {
             return None;
         }
         let circuit = (1..=CircuitId::MAX)
             .map(|step| table.last_id.wrapping_add(step))
-            .find(|circuit| *circuit != NO_CIRCUIT && !table.hops.contains_key(circuit))?;
+            .find(|circuit| *circuit != NO_CIRCUIT && !table.passages.contains_key(circuit))?;
         table.last_id = circuit;
-        table.hops.insert(circuit, hop);
-        Some(circuit)
-    }
-
-    pub fn remove(&self, circuit: CircuitId) {
-        self.table.lock().hops.remove(&circuit);
+        table.passages.insert(circuit, passage);
+        Some(Outlet { port: self.clone(), circuit })
     }
 
     pub fn add_running(self: &Arc<Self>) -> RunningSlot {
@@ -108,12 +156,75 @@ impl Port {
         RunningSlot(self.clone())
     }
 
+    /// Has each open tail queue the cells that are due.
+    pub fn fill_slots(&self, now: Instant) {
+        let open = Vec::from_iter(self.table.lock().open.values().cloned());
+        for passage in open {
+            if let Passage::Tail(junction, tail) = passage {
+                junction.fill_slots(tail, now);
+            }
+        }
+    }
+
     /// Ends every circuit, once the link has ended.
     pub fn close(&self) {
         self.table.lock().closed = true;
-        for hop in self.hops() {
-            hop.close(false);
+        self.passages().iter().for_each(Passage::end);
+    }
+}
+
+impl Passage {
+    /// Tells its client that the link further on went silent, or came back.
+    pub fn report_stall(&self, stalled: bool) {
+        match self {
+            Self::Hop(hop) => hop.report_stall(stalled),
+            Self::Tail(junction, tail) => junction.report_stall(*tail, stalled),
+            Self::Leg(_) => {}
         }
+    }
+
+    fn end(&self) {
+        match self {
+            Self::Hop(hop) => hop.close(End::Broken),
+            Self::Leg(junction) => junction.leg_ended(),
+            Self::Tail(junction, tail) => junction.tail_ended(*tail),
+        }
+    }
+}
+
+impl Outlet {
+    pub fn send(&self, kind: Kind, body: &[u8]) {
+        self.port.queue.lock().push(kind, self.circuit, &[body]);
+        self.port.waker.wake();
+    }
+
+    /// Queues a cell of `lane` that is `lead` ahead of its rate.
+    pub fn send_cell(&self, now: Instant, lead: Duration, lane: Lane, cell: &[u8]) {
+        let mut queue = self.port.queue.lock();
+        if queue.admit(cell.len(), self.port.running()) {
+            queue.push_cell(now, now + lead - lane.tick() * LEAD_TICKS, self.circuit, &[cell]);
+        }
+    }
+
+    /// Has the link ask for this tail's cells, and make room for them.
+    pub fn open(&self) -> RunningSlot {
+        let Table { passages, open, .. } = &mut *self.port.table.lock();
+        open.extend(passages.get(&self.circuit).map(|passage| (self.circuit, passage.clone())));
+        self.port.add_running()
+    }
+
+    pub fn close(&self, end: End) {
+        let no_room = end == End::NoRoom;
+        self.port.met_no_room.fetch_or(no_room, Relaxed);
+        self.port.table.lock().passages.remove(&self.circuit);
+        self.port.table.lock().open.remove(&self.circuit);
+        self.send(Kind::Close, &[no_room.into()]);
+    }
+}
+
+impl From<Broken> for End {
+    fn from(_: Broken) -> Self {
+        Self::Broken
     }
 }
 

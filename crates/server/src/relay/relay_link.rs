@@ -14,9 +14,9 @@ use tokio::time::Instant;
 use super::{
     Relay,
     headroom::Headroom,
-    hop::Hop,
-    pace::{Pace, STALLED_AFTER},
-    port::Port,
+    junction::Junction,
+    pace::{Pace, STALLED_AFTER, Stretch},
+    port::{Passage, Port},
 };
 use crate::Node;
 
@@ -36,12 +36,12 @@ pub struct RelayLink {
 
 impl RelayLink {
     pub fn inbound(relay: Arc<Relay>, port: Arc<Port>) -> Self {
-        let pace = Pace::new(port.lane, Direction::Down, 2, Headroom::new(&relay.node));
+        let pace = Pace::new(port.lane, Direction::Down, Stretch::Leg, Headroom::new(&relay.node));
         Self { inbound: Some(relay), phase: pace.lone_interval() * 6 / 10, ..Self::new(port, pace) }
     }
 
-    pub fn outbound(node: &Node, port: Arc<Port>, layers: usize) -> Self {
-        let pace = Pace::new(port.lane, Direction::Up, layers, Headroom::new(node));
+    pub fn outbound(node: &Node, port: Arc<Port>, stretch: Stretch) -> Self {
+        let pace = Pace::new(port.lane, Direction::Up, stretch, Headroom::new(node));
         Self::new(port, pace)
     }
 
@@ -76,7 +76,7 @@ impl Endpoint for RelayLink {
         }
         if self.stalled != (silence >= STALLED_AFTER) {
             self.stalled = !self.stalled;
-            self.port.hops().iter().for_each(|hop| hop.report_stall(self.stalled));
+            self.port.passages().iter().for_each(|it| it.report_stall(self.stalled));
         }
         if self.port.circuits() > 0 {
             self.used_at = now;
@@ -85,20 +85,22 @@ impl Endpoint for RelayLink {
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
+        self.port.fill_slots(now);
         let mut queue = self.port.queue.lock();
         queue.release(now, self.pace.cell_room());
         self.pace.fill(&mut queue.outbox, batch);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
-        match (&self.inbound, self.port.hop(frame.circuit)) {
+        match (&self.inbound, self.port.passage(frame.circuit)) {
             (Some(relay), _) if frame.kind == Kind::Create => {
-                Hop::create_at_middle(relay, &self.port, frame);
+                Junction::create(relay, &self.port, frame);
             }
-            (Some(relay), Some(hop)) => hop.forward(relay, now, frame),
-            (None, Some(hop)) => hop.backward(now, frame),
+            (Some(relay), Some(Passage::Leg(junction))) => junction.forward(relay, now, frame),
+            (None, Some(Passage::Tail(junction, tail))) => junction.backward(tail, now, frame),
+            (None, Some(Passage::Hop(hop))) => hop.backward(now, frame),
             // It crossed a `Close` on the way.
-            (_, None) => {}
+            _ => {}
         }
         Ok(())
     }

@@ -22,9 +22,9 @@ use shelf_net::{entry::FastRequest, fast_start::Tier, source::Source};
 use tokio::time::Instant;
 
 /// No other fast start ends a younger one: it takes about this long to start and fetch a document.
-const KEPT_FOR: Duration = Duration::from_secs(7);
+const KEPT_FOR: Duration = Duration::from_secs(8);
 /// The same on the highest tier.
-const HIGH_KEPT_FOR: Duration = Duration::from_secs(5);
+const HIGH_KEPT_FOR: Duration = Duration::from_secs(7);
 /// After this long the highest tier gives way to anyone, since three of the next fit in its room.
 const STEPS_DOWN_AFTER: Duration = Duration::from_secs(15);
 /// A source that holds more than this part of the room, in at least so many loans, gives way first.

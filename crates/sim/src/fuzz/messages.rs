@@ -3,13 +3,13 @@
 use std::{sync::LazyLock, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
+use shelf_circuit::{
+    message::{DownNote, UpNote},
+    mux::{self, Sender},
+    onion::{self, Handshake},
+};
 use shelf_format::{Block, Pass, Stripe, StripeName};
 use shelf_net::{
-    circuit::{
-        mux::{self, Sender},
-        onion::{self, Handshake},
-        window::Window,
-    },
     errand::Refusal,
     identity::{Contact, Identity, ServerId},
     lane::Lane,
@@ -38,21 +38,24 @@ pub const FRAMES: Target = Target {
     quick_rounds: 30_000,
 };
 
-/// A cell's payload, once decrypted.
+/// A cell's payload, once decrypted: fragments, or a note.
 pub const CELLS: Target = Target {
     name: "cells",
     corpus: || {
-        let (mut sender, mut cell) = (Sender::default(), vec![1, 0]);
+        let (mut sender, mut cell) = (Sender::default(), Vec::new());
         (1..4).for_each(|id| sender.push(id as u8, id, vec![9; 30].into()));
         sender.fill(&mut cell, 90);
-        vec![cell]
+        vec![cell, UpNote::Drop(1).encode()]
     },
     run: |input| {
-        let (mut window, now) = (Window::new(Lane::Reader), tokio::time::Instant::now());
-        window.send(now);
-        let Ok(mut rest) = window.receive(input, now) else { return false };
-        window.send(now);
-        let mut found = 0;
+        if let Ok(Some(note)) = UpNote::decode(input) {
+            assert_eq!(note.encode(), input);
+            return true;
+        }
+        if let Ok(Some(note)) = DownNote::decode(input) {
+            assert_eq!(note.encode()[..2], input[..2]);
+        }
+        let (mut rest, mut found) = (input, 0);
         loop {
             match mux::next_fragment(&mut rest) {
                 Ok(Some(fragment)) => found += mux::HEADER_BYTES + fragment.bytes.len(),
@@ -61,7 +64,7 @@ pub const CELLS: Target = Target {
             assert!(found <= input.len());
         }
     },
-    fixed_bytes: 1024,
+    fixed_bytes: 4096,
     quick_rounds: 50_000,
 };
 
@@ -69,14 +72,15 @@ pub const CELLS: Target = Target {
 pub const HANDSHAKE: Target = Target {
     name: "handshake",
     corpus: || {
-        let share = Handshake::start(id(1), Lane::Reader).share().to_vec();
-        let (_, reply) = onion::answer(&identity(1), Lane::Reader, &share).expect("a sound share");
+        let share = Handshake::start(id(1).0, Lane::Reader as u8).share().to_vec();
+        let (_, reply) =
+            onion::answer(&identity(1), Lane::Reader as u8, &share).expect("a sound share");
         vec![share, reply]
     },
     run: |input| {
-        let forged = Handshake::start(id(1), Lane::Reader).finish(input);
+        let forged = Handshake::start(id(1).0, Lane::Reader as u8).finish(input);
         assert!(forged.is_err(), "no input answers a share that was drawn after it");
-        onion::answer(&identity(1), Lane::Reader, input).is_ok()
+        onion::answer(&identity(1), Lane::Reader as u8, input).is_ok()
     },
     fixed_bytes: 64 * 1024,
     quick_rounds: 2_000,

@@ -42,7 +42,14 @@ async fn readers(cluster: &Cluster, count: usize) -> Vec<SimClient> {
         sleep(SECOND / 4).await;
     }
     sleep(10 * SECOND).await;
-    assert!(readers.iter().all(|it| it.carrier().status().circuits == 2));
+    // Couriers this small are often full for a moment, and a reader then waits a beat for another.
+    for reader in &readers {
+        let began = Instant::now();
+        while reader.carrier().status().circuits < 2 {
+            assert!(began.elapsed() < 10 * SECOND);
+            sleep(SECOND / 10).await;
+        }
+    }
     readers
 }
 

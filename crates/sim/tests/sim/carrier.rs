@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use shelf_circuit::DRAIN;
 use shelf_client::carrier::{Carrier, Route, Settings};
 use shelf_format::{BLOCK_BYTES, DATA_COLUMNS, Stripe};
 use shelf_net::{
-    circuit::DRAIN,
     host::Purpose,
     lane::Lane,
     link::frame::{HEADER_BYTES, Kind},
@@ -153,38 +153,31 @@ fn alter_drains(world: &World, links: Option<Purpose>, alter: fn(&mut [u8])) -> 
     })
 }
 
-/// The added wait of six minutes of reading on a long path, over which a timer retires about 12
-/// circuits. Links of the kind `old` behave as at a hop that does not know how to drain one.
-fn wait_across_retirements(old: Option<Purpose>) -> Duration {
+#[test]
+fn a_tail_that_ends_delivers_what_was_on_its_way() {
     World::run(3, async |world| {
         world.set_conditions(Conditions {
             delay: Duration::from_millis(40),
             ..Conditions::default()
         });
-        let _tap = alter_drains(&world, old, |frame| frame[HEADER_BYTES] = 0);
         let (_cluster, carrier, stripe) = start(&world, Lane::Reader).await;
-        read(&carrier, &stripe, 12_000_000).await
-    })
+        // Six minutes of reading on a long path, over which about 30 tails end.
+        let added = read(&carrier, &stripe, 12_000_000).await;
+        println!("{added:?}");
+        assert!(added < Duration::from_secs(2), "{added:?}");
+    });
 }
 
 #[test]
-fn a_retired_circuit_delivers_what_was_on_its_way_and_older_hops_just_close_it() {
-    let [drained, old_middle, old_guard] =
-        [None, Some(Purpose::RelayLink), Some(Purpose::ClientLink)].map(wait_across_retirements);
-    println!("{drained:?} {old_middle:?} {old_guard:?}");
-    assert!(drained + Duration::from_millis(500) < old_guard);
-    assert!(old_middle.max(old_guard) < Duration::from_secs(4));
-}
-
-#[test]
-fn a_middle_that_ignores_drains_holds_up_no_read_and_keeps_no_place() {
+fn a_courier_that_ignores_drains_holds_up_no_read_and_keeps_no_place() {
     World::run(3, async |world| {
         // No circuit has this number.
         let _tap = alter_drains(&world, Some(Purpose::RelayLink), |frame| frame[1..3].fill(0xff));
         let (cluster, carrier, stripe) = start(&world, Lane::Reader).await;
-        assert!(read(&carrier, &stripe, 12_000_000).await < Duration::from_secs(4));
-        // Three links with six circuits each, at three hops.
-        assert!((6.0..=54.0).contains(&cluster.metric("circuits")));
+        let added = read(&carrier, &stripe, 12_000_000).await;
+        assert!(added < Duration::from_secs(4), "{added:?}");
+        // Three links with six legs each, at three hops, and the two tails that come next.
+        assert!((6.0..=56.0).contains(&cluster.metric("circuits")));
     });
 }
 

@@ -91,8 +91,9 @@ fn a_guard_with_one_path_is_left_even_if_a_dead_one_is_distrusted() {
             let liar = client.carrier().couriers()[0];
             client.carrier().distrust(liar);
             let mut paths = client.paths_through(cluster.server(&guard));
-            paths.sort_by_key(|path| path.courier != liar);
-            paths[..5].iter().for_each(|path| cluster.server(&path.courier).kill());
+            let its_middle = client.carrier().paths().iter().find(|it| it[2] == liar).unwrap()[1];
+            paths.sort_by_key(|path| path.middle != its_middle);
+            paths[..5].iter().for_each(|path| cluster.server(&path.middle).kill());
             let began = Instant::now();
             while client.carrier().guard_changes().no_paths == 0 {
                 assert!(began.elapsed() < limit * SECOND, "{lane}");
@@ -293,12 +294,26 @@ fn a_guard_that_has_no_room_for_any_circuit_to_run_is_left() {
 }
 
 #[test]
+fn a_sound_guard_is_kept_when_five_of_its_paths_lose_their_couriers() {
+    for lane in LANES {
+        World::run(1, async |world| {
+            let (cluster, client, guard) = start(&world, lane).await;
+            let paths = client.paths_through(cluster.server(&guard));
+            paths[..5].iter().for_each(|path| cluster.server(&path.courier).kill());
+            sleep(45 * SECOND).await;
+            assert_eq!(client.carrier().guard_changes(), GuardChanges::default(), "{lane}");
+            assert_eq!(client.carrier().status().circuits, 2, "{lane}");
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "K15:")]
 fn known_bug_k15_a_sound_guard_is_kept_when_five_of_its_paths_fail() {
     World::run(1, async |world| {
         let (cluster, client, guard) = start(&world, Lane::Reader).await;
         let paths = client.paths_through(cluster.server(&guard));
-        paths[..5].iter().for_each(|path| cluster.server(&path.courier).kill());
+        paths[..5].iter().for_each(|path| cluster.server(&path.middle).kill());
         sleep(45 * SECOND).await;
         assert!(client.carrier().paths()[0][0] == guard, "K15: its relays' faults moved the link");
     });

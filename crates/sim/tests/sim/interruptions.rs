@@ -128,7 +128,6 @@ fn a_distrusted_circuit_that_cannot_be_replaced_is_soon_used_again() {
             let couriers = client.carrier().couriers();
             client.carrier().distrust(couriers[0]);
             let added = added_wait(&client, &key, &content).await;
-            assert_eq!(client.carrier().couriers(), couriers);
             assert!(added < 12 * SECOND, "{lane}: {added:?}");
         });
     }

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use shelf_circuit::{message::HANDSHAKE_BYTES_MAX, onion::Handshake};
 use shelf_format::Pass;
 use shelf_net::{
-    circuit::onion::{HANDSHAKE_BYTES_MAX, Handshake},
     host::{Purpose, Stream},
     identity::ServerId,
     lane::{Direction, Lane},
@@ -68,7 +68,7 @@ async fn bare_link(cluster: &Cluster) -> Box<dyn Stream> {
 
 fn create(cluster: &Cluster, circuit: CircuitId) -> Vec<u8> {
     let middle = cluster.servers[House::Middle.index()].id();
-    let handshake = Handshake::start(middle, Lane::Reader);
+    let handshake = Handshake::start(middle.0, Lane::Reader as u8);
     frame(Kind::Create, circuit, &[middle.as_bytes(), handshake.share()].concat())
 }
 
@@ -116,7 +116,7 @@ fn a_client_cannot_end_a_relay_link_with_an_oversized_handshake() {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let relayed = world.record(is_relayed);
         let mut link = bare_link(&cluster).await;
-        let extend = frame(Kind::Extend, 1, &[1; HANDSHAKE_BYTES_MAX + 1]);
+        let extend = frame(Kind::Note, 1, &[1; HANDSHAKE_BYTES_MAX + 1]);
         for bytes in [create(&cluster, 1), extend, create(&cluster, 2)] {
             link.write_all(&bytes).await.unwrap();
             sleep(SECOND).await;

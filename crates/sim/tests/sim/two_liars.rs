@@ -28,9 +28,12 @@ fn a_read_reaches_the_third_courier_whichever_it_is() {
             let key = cluster.publish(&"memo".into()).await.unwrap();
             let client = cluster.visitor(world.machine(None), Lane::Pocket, None, [1; 32]);
             sleep(10 * SECOND).await;
-            let (fast, steady) =
-                (client.carrier().fast_circuits()[0].courier(), client.carrier().couriers());
-            assert!(!steady.contains(&fast));
+            let fast = || client.carrier().fast_circuits()[0].courier();
+            let steady = client.carrier().couriers();
+            while steady.contains(&fast()) {
+                sleep(SECOND).await;
+            }
+            let fast = fast();
             [fast, steady[liar]].iter().for_each(|id| refuse_everything(&cluster, id));
             let fetched = timeout(10 * SECOND, client.fetch_bytes(&key)).await;
             assert_eq!(fetched.unwrap().unwrap(), "memo");

@@ -6,7 +6,10 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
-use shelf_net::{errand::Errand, lane::Direction};
+use shelf_net::{
+    errand::{Errand, Refusal},
+    lane::Direction,
+};
 use tokio::time::Instant;
 
 use super::{Dispatcher, Part, Pending, Queue, load::Load};
@@ -53,7 +56,7 @@ impl Dispatcher {
             let before = self.turns;
             self.assign_calls(&mut queue, now);
             let flows = if queue.flow.is_fetch() { flows } else { flows.min(others as u32 + 1) };
-            self.assign_reads(&mut queue, flows);
+            self.assign_reads(&mut queue, flows, now);
             if is_by_wait && queue.flow.is_fetch() && self.turns > before {
                 self.last_turn_by_wait = self.turns;
             }
@@ -77,8 +80,8 @@ impl Dispatcher {
             };
             let Question::Whole { message, nature } = &pending.job.question else { return };
             // Avoiding the long-lived circuit would have one circuit after another cut it short.
-            let is_long = timing::transfer_time(self.lane, Direction::Up, 2 * message.len())
-                > timing::lifetime(self.lane, false).start;
+            let upload_time = timing::transfer_time(self.lane, Direction::Up, message.len());
+            let is_long = 2 * upload_time > self.lane.turn().start;
             let route = if nature.stores && is_long { &Route::Any } else { &pending.job.route };
             // Short-lived circuits serve feeds, which must not be tied to a publish (R20). A fast
             // lane needs both circuits for its stores, so there the seals would hide nothing.
@@ -94,6 +97,14 @@ impl Dispatcher {
                 .filter(|load| load.has_room_for_call(message.len()))
                 .min_by_key(|load| load.message_bytes());
             match best {
+                // It would be sent again on one tail after another, without end.
+                Some(load) if upload_time > self.lane.long_turn().start => {
+                    let courier = load.pipe.courier();
+                    self.finish(
+                        part.job,
+                        Some(Failure::Refused { refusal: Refusal::Busy, courier }),
+                    );
+                }
                 Some(load) => {
                     load.send(&queue.flow, part.clone(), message.clone(), false);
                     queue.calls.remove(index);
@@ -106,7 +117,7 @@ impl Dispatcher {
     }
 
     /// `flows` is how many share the lane.
-    fn assign_reads(&mut self, queue: &mut Queue, flows: u32) {
+    fn assign_reads(&mut self, queue: &mut Queue, flows: u32, now: Instant) {
         let flow = &*queue.flow;
         let ahead = |lane| match flow.idle {
             true => timing::idle_ahead(lane),
@@ -114,13 +125,14 @@ impl Dispatcher {
         };
         let window = |load: &Load| {
             let lane = load.pipe.lane;
-            lane.circuit_bytes_in(Direction::Down, ahead(lane)).max(AHEAD_BYTES_MIN)
+            let wait = load.backlog(flow, now) - load.reading(flow);
+            lane.circuit_bytes_in(Direction::Down, ahead(lane)).max(AHEAD_BYTES_MIN) + wait
         };
         let usable =
             || self.circuits.values().filter(|load| load.serves(flow) && !load.is_avoided());
         let fastest = usable().map(Load::rate).max();
         let willing = || usable().filter(|load| Some(load.rate()) == fastest);
-        let asked: usize = willing().map(|load| load.reading(flow)).sum();
+        let asked: usize = willing().map(|load| load.backlog(flow, now)).sum();
         let waiting: usize = queue.reads.iter().map(|part| part.range.len()).sum();
         let even = (asked + waiting).div_ceil(willing().count().max(1));
 
@@ -138,12 +150,13 @@ impl Dispatcher {
                 let (level, window) = (level(load), window(load));
                 let slice_min = if level == window { part.range.len().min(window / 3) } else { 1 };
                 load.has_room_for_read()
+                    && (!is_free || flow.is_pinned() || load.has_time_for_read(flow, now))
                     && (!flow.is_fetch() || load.has_room_for_fetch(flow.bytes_read.load(Relaxed)))
-                    && load.reading(flow) + slice_min <= level
+                    && load.backlog(flow, now) + slice_min <= level
             };
             let best = eligible(&mut self.circuits, flow, route, part, |_| ())
                 .filter(|load| has_room(load))
-                .min_by_key(|load| load.reading(flow));
+                .min_by_key(|it| (Some(it.pipe.courier()) != part.warm, it.backlog(flow, now)));
             let Some(load) = best else {
                 if is_free {
                     return;
@@ -154,9 +167,9 @@ impl Dispatcher {
             let (lane, level, window) = (load.pipe.lane, level(load), window(load));
             // Less than this is not worth a slice of its own.
             let sliver = lane.payload_bytes(Direction::Down) / 4;
-            let room = (level - load.reading(flow)).max(sliver);
+            let room = (level - load.backlog(flow, now)).max(sliver);
             // Two couriers would each fetch the blocks of a cut read, so cut only near the end.
-            let far_from_end = load.reading(flow) + part.range.len() + window / 2 <= even;
+            let far_from_end = load.backlog(flow, now) + part.range.len() + window / 2 <= even;
             let whole = part.range.len() < room + sliver
                 || far_from_end && ahead(lane) == timing::flow_ahead(lane)
                 || flow.is_pinned() && part.range.len() <= 2 * window;

@@ -10,11 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use shelf_circuit::mux::{MessageId, REFUSED};
 use shelf_format::BLOCK_BYTES;
-use shelf_net::{
-    circuit::mux::{MessageId, REFUSED},
-    lane::{Direction, Lane},
-};
+use shelf_net::lane::{Direction, Lane};
 use tokio::time::Instant;
 
 use super::Part;
@@ -54,6 +52,8 @@ pub struct Load {
     distrusts: u32,
     shunned_until: Duration,
     shuns: u32,
+    /// The time that one more read is likely to need, going by the latest.
+    lag: Duration,
     /// The cells that have arrived, as time.
     age: Duration,
     /// Cover that arrived where answers could have been: for ordinary flows, then idle ones.
@@ -94,6 +94,8 @@ pub struct Sent {
     pub surplus: usize,
     /// The circuit's age when this was sent.
     sent_at: Duration,
+    /// And its cover for ordinary flows.
+    cover_at: Duration,
     order: u64,
     flow: Serial,
     pub is_idle: bool,
@@ -130,6 +132,7 @@ impl Load {
             distrusts: 0,
             shuns: 0,
             shunned_until: Duration::ZERO,
+            lag: Duration::ZERO,
             age: Duration::ZERO,
             cover: Default::default(),
             oldest: 0,
@@ -175,6 +178,22 @@ impl Load {
         self.reading[usize::from(flow.idle)].get(&flow.serial).copied().unwrap_or(0)
     }
 
+    /// The same, and what it could have brought in the time until its first cell.
+    pub fn backlog(&self, flow: &FlowState, now: Instant) -> usize {
+        let wait = self.pipe.flows_at.saturating_duration_since(now);
+        self.reading(flow) + self.lane.circuit_bytes_in(Direction::Down, wait)
+    }
+
+    /// Whether one more read would begin to come before its tail ends. Otherwise the holders would
+    /// serve it for nothing.
+    pub fn has_time_for_read(&self, flow: &FlowState, now: Instant) -> bool {
+        let left = self.pipe.dries_at.and_then(|at| at.checked_duration_since(now));
+        left.map(|left| left + self.lane.tick() * 2).is_none_or(|left| {
+            left > self.lag
+                && self.backlog(flow, now) < self.lane.circuit_bytes_in(Direction::Down, left)
+        })
+    }
+
     /// How many ordinary flows are reading.
     pub fn flows(&self) -> usize {
         self.reading[0].len()
@@ -217,7 +236,7 @@ impl Load {
     /// Whether an upload of `bytes` would be through before the circuit is replaced.
     pub fn outlasts(&self, bytes: usize, now: Instant) -> bool {
         let cells = (self.queued_bytes + bytes) / self.lane.payload_bytes(Direction::Up);
-        now + self.lane.tick() * cells as u32 * 5 / 4 + STORE_TIME < self.pipe.expected_end(now)
+        now + self.lane.tick() * cells as u32 * 5 / 4 + STORE_TIME < self.pipe.retire_at
     }
 
     /// `may_move` is for a read that another courier could answer.
@@ -244,6 +263,7 @@ impl Load {
             part: Some(part),
             surplus: 0,
             sent_at: self.age,
+            cover_at: self.cover[0],
             order: self.sent_count,
             flow,
             is_idle,
@@ -264,6 +284,12 @@ impl Load {
     /// Counts `bytes` of an answer, and returns what it answers.
     pub fn receive(&mut self, id: MessageId, bytes: usize) -> Option<&mut Sent> {
         let sent = self.sent.get_mut(&id)?;
+        if sent.received == 0 && sent.asked > 0 && !sent.is_idle {
+            // While holders are slow, a block that is cut short costs more than the cover does.
+            let is_starved = self.cover[0] - sent.cover_at > 2 * READ_TIME;
+            let block_time = timing::transfer_time(self.lane, Direction::Down, BLOCK_BYTES);
+            self.lag = self.age - sent.sent_at + block_time * u32::from(is_starved);
+        }
         sent.received += bytes;
         if bytes > 0 {
             self.served = self.served.into_iter().chain([sent.turn()]).min();
@@ -384,14 +410,18 @@ impl Load {
     pub fn hand_over(&mut self, cells: u32) -> Vec<Part> {
         let coming = self.lane.circuit_bytes_in(Direction::Down, self.lane.tick() * cells);
         let share = coming / self.flows().max(1);
+        let has_all_left = self.pipe.outgoing.lock().queued_bytes() == 0;
         let mut in_turn: Vec<_> = self.sent.values_mut().collect();
         in_turn.sort_by_key(|sent| (sent.received == 0, sent.order));
         let (mut rooms, mut moved) = (BTreeMap::new(), Vec::new());
         for sent in in_turn {
             let Some(part) = &mut sent.part else { continue };
             let room = rooms.entry(sent.flow).or_insert(share);
-            let is_ready = !sent.is_idle && sent.sent_at + READ_TIME <= self.age;
-            let kept = if is_ready { part.range.len().min(*room) } else { 0 };
+            let ready_in = (sent.sent_at + READ_TIME).saturating_sub(self.age);
+            let in_time =
+                coming.saturating_sub(self.lane.circuit_bytes_in(Direction::Down, ready_in));
+            let will_come = !sent.is_idle && (has_all_left || ready_in.is_zero());
+            let kept = if will_come { part.range.len().min(*room).min(in_time) } else { 0 };
             *room -= kept;
             if kept == 0 {
                 moved.extend(sent.part.take());
@@ -401,6 +431,9 @@ impl Load {
                 (sent.surplus, part.range.end) = (part.range.len() - kept, cut);
             }
         }
+        // While holders are slow, it is worth waiting for the courier that has the blocks.
+        let warm = (self.lag > timing::lane_ahead(self.lane)).then(|| self.pipe.courier());
+        moved.iter_mut().for_each(|part| part.warm = warm);
         moved
     }
 

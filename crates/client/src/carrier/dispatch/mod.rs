@@ -12,13 +12,8 @@ use std::{
     time::Duration,
 };
 
-use shelf_net::{
-    circuit::mux::{self, Fragment, REFUSED},
-    errand::Refusal,
-    identity::ServerId,
-    lane::Lane,
-    wire,
-};
+use shelf_circuit::mux::{self, Fragment, REFUSED};
+use shelf_net::{errand::Refusal, identity::ServerId, lane::Lane, wire};
 use tokio::{
     sync::{mpsc, oneshot},
     time::Instant,
@@ -79,6 +74,8 @@ struct Part {
     patience: Duration,
     /// A courier that sat on it.
     slow: Option<ServerId>,
+    /// One that was asked for it on a tail that has ended, and so may have its blocks.
+    warm: Option<ServerId>,
 }
 
 impl Dispatcher {
@@ -163,8 +160,13 @@ impl Dispatcher {
             Question::Whole { .. } => 0..0,
         };
         let (serial, missing) = (self.mailbox.serial(), range.len());
-        let part =
-            Part { job: serial, range, patience: timing::read_patience(self.lane), slow: None };
+        let part = Part {
+            job: serial,
+            range,
+            patience: timing::read_patience(self.lane),
+            slow: None,
+            warm: None,
+        };
         queue_of(&mut self.queues, &job.flow, &part, self.turns).push_back(part);
         self.jobs.insert(serial, Pending { job, bytes: Vec::new(), missing, couriers: Vec::new() });
     }

@@ -1,9 +1,6 @@
+use shelf_circuit::mux::{MessageId, Sender};
 use shelf_format::{StripeName, signing::PublicKey};
-use shelf_net::{
-    circuit::mux::{MessageId, Sender},
-    errand::Errand,
-    lane::Direction,
-};
+use shelf_net::{errand::Errand, lane::Direction};
 use tokio::sync::oneshot;
 
 use super::*;
@@ -14,7 +11,7 @@ use crate::carrier::{
 };
 
 const LANE: Lane = Lane::Reader;
-const CELL_BYTES: usize = LANE.payload_bytes(Direction::Down) - 2;
+const CELL_BYTES: usize = LANE.payload_bytes(Direction::Down);
 
 type Outcome = oneshot::Receiver<Result<Delivered, Failure>>;
 
@@ -35,7 +32,14 @@ impl Rig {
         let retire_at = Instant::now() + Duration::from_secs(3600);
         let pipes =
             [(0, CircuitRole::LongLived), (1, CircuitRole::ShortLived)].map(|(side, role)| {
-                Pipe::new(mailbox.serial(), [courier(side); 3], LANE, role, retire_at, true)
+                Pipe::new(
+                    mailbox.serial(),
+                    [courier(side); 3],
+                    LANE,
+                    role,
+                    Instant::now()..retire_at,
+                    true,
+                )
             });
         let flow = FlowState::new(mailbox.serial(), false, Reach::Steady);
         let mut rig =
@@ -70,7 +74,7 @@ impl Rig {
     }
 
     fn cell_bytes(&self) -> usize {
-        self.dispatcher.lane.payload_bytes(Direction::Down) - 2
+        self.dispatcher.lane.payload_bytes(Direction::Down)
     }
 
     fn cell(&mut self, side: usize, mut fragments: Vec<u8>) {
@@ -210,7 +214,13 @@ fn a_read_that_a_whole_block_overtakes_stays_with_its_courier_on_every_lane() {
         let block = 0..shelf_format::BLOCK_BYTES as u32;
         let load = rig.dispatcher.circuits.get_mut(&rig.pipes[0].serial).unwrap();
         for range in [0..100, block.clone()] {
-            let part = Part { job: 99, range, patience: timing::read_patience(lane), slow: None };
+            let part = Part {
+                job: 99,
+                range,
+                patience: timing::read_patience(lane),
+                slow: None,
+                warm: None,
+            };
             load.send(&rig.flow, part, vec![1; 100].into(), true);
         }
         rig.asked(0);
@@ -273,7 +283,7 @@ fn a_private_circuit_is_new_and_short_lived_and_carries_only_its_own_flow() {
         let Pipe { serial, hops, retire_at, .. } = *rig.pipes[side];
         rig.handle(Event::Closed(serial));
         let (serial, role) = (rig.dispatcher.mailbox.serial(), rig.pipes[side].role);
-        rig.pipes[side] = Pipe::new(serial, hops, LANE, role, retire_at, true);
+        rig.pipes[side] = Pipe::new(serial, hops, LANE, role, Instant::now()..retire_at, true);
         rig.handle(Event::Opened(rig.pipes[side].clone()));
     }
     let circuit = reserved.try_recv().unwrap();
@@ -311,7 +321,7 @@ fn a_slow_lane_shows_no_store_to_a_short_lived_circuit_as_the_long_lived_one_end
     let Pipe { serial, hops, role, .. } = *rig.pipes[0];
     rig.handle(Event::Closed(serial));
     let (serial, soon) = (rig.dispatcher.mailbox.serial(), Instant::now() + Duration::from_secs(1));
-    rig.pipes[0] = Pipe::new(serial, hops, LANE, role, soon, true);
+    rig.pipes[0] = Pipe::new(serial, hops, LANE, role, Instant::now()..soon, true);
     rig.handle(Event::Opened(rig.pipes[0].clone()));
 
     let nature = Nature { is_upload: true, stores: true, names_own_stripe: true };

@@ -1,78 +1,55 @@
-//! The client's end of a fast link: key circuits that last as long as it does, and feed circuits
-//! that come and go by the timetable.
+//! The client's end of a fast link: key legs on the usual paths, and feed legs. All their tails
+//! are brief.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
-    circuit::window::round_trip_max,
-    fast_start::{FEED_LANE, OPENING, Tier},
+    fast_start::{KEY_LIFE, OPENING, Tier},
     host::Stream,
-    lane::{Direction, Lane},
+    lane::Direction,
     link::{
         Endpoint, LinkError, Outbox,
-        frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
+        frame::{CircuitId, Frame, NO_CIRCUIT},
     },
 };
 use tokio::time::Instant;
 
 use super::{
     FastStart,
+    feed_legs::{FeedLegs, FeedRecord},
     line::LineMonitor,
-    outcomes::FeedOutcomes,
-    timetable::{self, FeedPaths},
 };
 use crate::carrier::{
     Shared,
     circuit::Circuit,
-    paths::{self, Guard, Path},
+    legs::Legs,
+    paths::{self, Guard},
     patience::Patience,
     pipe::CircuitRole,
-    slots::Slots,
-    timing::{self, BUILD_AHEAD, DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER},
+    timing::{DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER},
 };
 
 /// Each key circuit has two spares.
 const PATHS_PER_KEY_CIRCUIT: usize = 3;
-/// So many running feed circuits share one spare.
-const TURNS_PER_SPARE: usize = 4;
 
 pub struct FastLink<'a> {
     shared: Arc<Shared>,
-    guard: Guard,
-    grant: FastStart,
+    tier: Tier,
     opened_at: Instant,
     outbox: Outbox,
     line: LineMonitor,
     patience: Patience,
-    circuits: BTreeMap<CircuitId, (Circuit, Duty)>,
+    keys: Legs,
+    feeds: FeedLegs<'a>,
+    /// A fast start ends long before the numbers do.
     last_id: CircuitId,
-    key_slots: Slots,
-    /// Since when a built key circuit has waited for that of an earlier path.
+    /// Since when a built key leg has waited for that of an earlier path.
     overtaken_at: Option<Instant>,
     /// The generation of the roster that the paths are from.
     drawn_for: Option<u64>,
-    feed_paths: &'a mut FeedPaths,
-    /// The timetable's turns that have begun or soon will, and that have no circuit yet.
-    turns: VecDeque<Range<Instant>>,
-    next_turn: u32,
-    feeds_built: u32,
-    outcomes: &'a mut FeedOutcomes,
     batches: u32,
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
-}
-
-/// What a circuit is built for.
-#[derive(Clone, PartialEq)]
-enum Duty {
-    Keys,
-    FeedSpare { built_by: Instant },
-    Feed { until: Instant },
 }
 
 impl<'a> FastLink<'a> {
@@ -80,28 +57,21 @@ impl<'a> FastLink<'a> {
         shared: Arc<Shared>,
         guard: Guard,
         grant: FastStart,
-        feed_paths: &'a mut FeedPaths,
-        outcomes: &'a mut FeedOutcomes,
+        feeds: &'a mut FeedRecord,
     ) -> Self {
-        let now = Instant::now();
+        let (tier, now) = (grant.tier, Instant::now());
         Self {
+            keys: Legs::new(shared.clone(), guard, tier.key_lane(), Some(KEY_LIFE)),
+            feeds: FeedLegs::new(shared.clone(), guard, tier, feeds),
             shared,
-            guard,
-            grant,
+            tier,
             opened_at: now,
             outbox: Outbox::default(),
-            line: LineMonitor::new(grant.tier),
-            patience: Patience::new(grant.tier.key_lane(), now),
-            circuits: BTreeMap::new(),
+            line: LineMonitor::new(tier),
+            patience: Patience::new(tier.key_lane(), now),
             last_id: NO_CIRCUIT,
-            key_slots: Slots::default(),
             overtaken_at: None,
             drawn_for: None,
-            feed_paths,
-            turns: VecDeque::new(),
-            next_turn: 0,
-            feeds_built: 0,
-            outcomes,
             batches: 0,
             unjudged_bytes: 0,
         }
@@ -116,179 +86,90 @@ impl<'a> FastLink<'a> {
     fn draw_paths(&mut self, now: Instant) {
         let Shared { secret, directory, host, .. } = &*self.shared;
         let generation = Some(directory.generation());
-        if std::mem::replace(&mut self.drawn_for, generation) == generation {
-            return;
-        }
-        let day = paths::day(secret, host.unix_time());
-        self.feed_paths.draw(secret, &directory.current(), &self.guard, day);
-        self.key_slots.set_paths(self.feed_paths.key_paths.clone(), now);
-    }
-
-    fn key_circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {
-        let keys = self.circuits.iter().filter(|(_, (_, duty))| *duty == Duty::Keys);
-        keys.map(|(id, (circuit, _))| (*id, circuit))
-    }
-
-    fn build(&mut self, path: Path, lane: Lane, duty: Duty) {
-        // A fast start ends long before the numbers do.
-        self.last_id += 1;
-        let circuit = Circuit::create(path, lane, self.last_id, &[lane as u8], &mut self.outbox);
-        self.circuits.insert(self.last_id, (circuit, duty));
-    }
-
-    fn build_key_circuits(&mut self, now: Instant) {
-        let tier = self.grant.tier;
-        while self.key_circuits().count() < self.key_circuits_kept() {
-            let is_free = |path| self.key_circuits().all(|(_, circuit)| circuit.path != path);
-            let due = self.key_slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
-            let Some(slot) = due else { return };
-            self.build(slot.path, tier.key_lane(), Duty::Keys);
+        if std::mem::replace(&mut self.drawn_for, generation) != generation {
+            let day = paths::day(secret, host.unix_time());
+            self.keys.draw(day, &mut self.outbox, now);
+            self.feeds.draw(day, &mut self.outbox, now);
         }
     }
 
-    /// Keeps a circuit ready for each turn that is about to begin, and a few more. So a path that
-    /// cannot be built costs no turn.
-    fn build_feed_circuits(&mut self, now: Instant) {
-        let tier = self.grant.tier;
-        loop {
-            let span = timetable::span(tier, self.next_turn);
-            let span = self.opened_at + span.start..self.opened_at + span.end;
-            if span.start > now + BUILD_AHEAD || span.start + BUILD_AHEAD > self.grant.ends_at {
-                break;
-            }
-            self.next_turn += 1;
-            self.turns.push_back(span);
-        }
-        let extra = tier.feed_circuits().div_ceil(TURNS_PER_SPARE);
-        // The link has room for half as many handshakes again as its turns need.
-        while self.count(|duty| matches!(duty, Duty::FeedSpare { .. })) < self.turns.len() + extra
-            && self.feeds_built < self.next_turn * 3 / 2
-            && let Some(path) = self.feed_paths.next()
-        {
-            self.feeds_built += 1;
-            self.build(path, FEED_LANE, Duty::FeedSpare { built_by: now + BUILD_AHEAD });
+    fn build_key_legs(&mut self, now: Instant) {
+        while self.keys.circuits.len() < self.key_legs_kept() {
+            let is_free = |path| self.keys.count(|it| it.path == path) == 0;
+            let due = self.keys.slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
+            let Some(path) = due.map(|slot| slot.path) else { return };
+            self.last_id += 1;
+            self.keys.build(path, (self.last_id, &[self.tier.key_lane() as u8]), &mut self.outbox);
         }
     }
 
-    fn count(&self, test: impl Fn(&Duty) -> bool) -> usize {
-        self.circuits.values().filter(|(_, duty)| test(duty)).count()
+    /// Puts key legs to work until the link runs its share, and orders the tails that are due.
+    fn run_key_legs(&mut self, now: Instant) {
+        while let Some(id) = self.next_key_leg(now) {
+            self.keys.run(id, CircuitRole::Keys, &mut self.outbox, now);
+        }
+        self.keys.order_tails(true, &mut self.outbox, now);
     }
 
-    /// Ends the feed circuits whose time is up, and runs whatever is built and due.
-    fn run_circuits(&mut self, now: Instant) {
-        self.close_where(
-            now,
-            false,
-            |_, duty| matches!(duty, Duty::Feed { until } if *until <= now),
-        );
-        // Turns that no circuit was ready for are not made up.
-        self.turns.retain(|turn| now + timing::round_trip(FEED_LANE) < turn.end);
-        let (guard, ends_at) = (self.guard.contact.id, self.grant.ends_at);
-        let role =
-            if self.outcomes.look_steered() { CircuitRole::Unused } else { CircuitRole::Feed };
-        for (id, (circuit, duty)) in &mut self.circuits {
-            let Duty::FeedSpare { built_by } = *duty else { continue };
-            // In the order of their paths, so that only a fault changes which turn each gets.
-            if !circuit.is_spare() && now < built_by {
-                break;
-            }
-            if circuit.is_spare()
-                && let Some(turn) = self.turns.pop_front_if(|turn| turn.start <= now)
-            {
-                *duty = Duty::Feed { until: turn.end.min(ends_at) };
-                circuit.run(&self.shared, guard, role, Some(turn.end.min(ends_at)), now);
-                self.outbox.push(Kind::Run, *id, &[]);
-            }
-        }
-        while let Some(id) = self.next_key_circuit(now) {
-            let (circuit, _) = self.circuits.get_mut(&id).expect("it was just found");
-            circuit.run(&self.shared, guard, CircuitRole::Keys, Some(ends_at), now);
-            self.outbox.push(Kind::Run, id, &[]);
-        }
-    }
-
-    /// The spare to run, if a key circuit is missing. It prefers a courier that has none yet.
+    /// The leg to run, if one is missing.
     ///
-    /// Otherwise they go in the order of their paths. Which handshake ends first is up to the
+    /// At a start they go in the order of their paths. Which handshake ends first is up to the
     /// relays' ticks, so a later path goes first only when an earlier one is well behind it.
-    fn next_key_circuit(&mut self, now: Instant) -> Option<CircuitId> {
-        let running = || self.key_circuits().filter(|(_, it)| it.is_running());
-        let is_twin =
-            |spare: &Circuit| running().any(|(_, it)| it.path.courier == spare.path.courier);
-        let best = |fits: fn(&Circuit) -> bool| {
-            let fitting = self.key_circuits().filter(|(_, it)| fits(it));
-            fitting.min_by_key(|(_, it)| is_twin(it)).map(|(id, _)| id)
-        };
-        let is_missing = running().count() < self.grant.tier.key_circuits();
-        let next = best(|it| !it.is_sending() && !it.is_stuck());
-        let Some(spare) = best(Circuit::is_spare).filter(|_| is_missing) else {
+    fn next_key_leg(&mut self, now: Instant) -> Option<CircuitId> {
+        let is_missing = self.keys.count(Circuit::is_running) < self.tier.key_circuits();
+        let Some(best) = self.keys.best_ready(now).filter(|_| is_missing) else {
             self.overtaken_at = None;
             return None;
         };
-        let is_due =
-            next == Some(spare) || now - *self.overtaken_at.get_or_insert(now) >= OVERTAKE_AFTER;
-        is_due.then_some(spare)
+        let first = |fits: fn(&Circuit) -> bool| {
+            self.keys.circuits.iter().find(|(_, it)| fits(it)).map(|(id, _)| *id)
+        };
+        let built = first(Circuit::is_built);
+        if self.keys.is_in_a_hurry(now) {
+            return Some(best);
+        }
+        let is_due = built == first(|it| !it.is_sending() && !it.is_draining() && !it.is_stuck())
+            || now - *self.overtaken_at.get_or_insert(now) >= OVERTAKE_AFTER;
+        built.filter(|_| is_due)
     }
 
-    /// Whether no key circuit brings cells, and as many paths as it tries at once have failed.
+    /// Whether no key leg brings cells, and as many paths as it tries at once have failed.
     fn lacks_paths(&self) -> bool {
-        self.key_circuits().all(|(_, circuit)| !circuit.is_serving())
-            && self.key_slots.iter().filter(|slot| slot.failures > 0).count()
-                >= self.key_slots.iter().count().min(self.key_circuits_kept())
+        self.keys.count(Circuit::is_serving) == 0
+            && self.keys.slots.iter().filter(|slot| slot.failures > 0).count()
+                >= self.keys.slots.iter().count().min(self.key_legs_kept())
     }
 
-    fn key_circuits_kept(&self) -> usize {
-        PATHS_PER_KEY_CIRCUIT * self.grant.tier.key_circuits()
+    fn key_legs_kept(&self) -> usize {
+        PATHS_PER_KEY_CIRCUIT * self.tier.key_circuits()
     }
 
-    /// Ages the circuits by the guard's batches that have come, so that none is blamed for the
+    /// Ages the legs by the guard's batches that have come, so that none is blamed for the
     /// guard's silence, and closes those that have failed.
-    fn judge_circuits(&mut self, now: Instant) {
-        let (beat, lane) = (self.grant.tier.beat(Direction::Down), self.grant.tier.key_lane());
+    fn judge_legs(&mut self, now: Instant) {
+        let beat = self.tier.beat(Direction::Down);
         let batches = self.unjudged_bytes / beat.bytes;
         if batches == 0 {
             return;
         }
         self.unjudged_bytes %= beat.bytes;
-        let (time, uplink_free) = (beat.tick * batches as u32, self.outbox.bulk_bytes() == 0);
-        let gaps = self.circuits.values_mut().map(|(circuit, _)| circuit.age(time, uplink_free));
-        self.patience.observe(gaps.max().unwrap_or_default(), now);
-        let round_trips = self.circuits.values().filter_map(|(circuit, _)| circuit.round_trip());
-        let patience = self.patience.limit(round_trips.min().unwrap_or(round_trip_max(lane)));
-        let has_spare = self.key_circuits().any(|(_, circuit)| circuit.is_spare());
-        self.close_where(now, true, |circuit, duty| match duty {
-            Duty::Keys => circuit.has_failed(round_trip_max(lane), patience, has_spare),
-            // Nothing takes its place, so there is less hurry.
-            Duty::FeedSpare { .. } | Duty::Feed { .. } => {
-                circuit.has_failed(round_trip_max(lane), 2 * patience, true)
-            }
-        });
-    }
-
-    fn close_where(&mut self, now: Instant, failed: bool, test: impl Fn(&Circuit, &Duty) -> bool) {
-        let chosen = self.circuits.iter().filter(|(_, (circuit, duty))| test(circuit, duty));
-        for id in Vec::from_iter(chosen.map(|(id, _)| *id)) {
-            self.close(id, now, failed);
-        }
-    }
-
-    fn close(&mut self, id: CircuitId, now: Instant, failed: bool) {
-        let Some((circuit, duty)) = self.circuits.remove(&id) else { return };
-        self.outbox.push_by_kind(Kind::Close, id, &[&[0]]);
-        if duty != Duty::Keys {
-            return self.outcomes.note(failed || !circuit.has_served());
-        }
-        self.key_slots.closed(&circuit, failed, now);
+        let (time, longest) =
+            (beat.tick * batches as u32, self.tier.key_lane().shape().round_trip_max());
+        self.patience.observe(self.keys.age(time, &self.outbox), now);
+        let round_trip = self.keys.circuits.values().filter_map(Circuit::round_trip).min();
+        let patience = self.patience.limit(round_trip.unwrap_or(longest));
+        self.keys.judge(longest, patience, &mut self.outbox, now);
+        self.feeds.judge(time, &mut self.outbox, now);
     }
 }
 
 impl Endpoint for FastLink<'_> {
     fn cell_bytes_max(&self) -> usize {
-        self.grant.tier.cell_bytes_max(Direction::Down)
+        self.tier.cell_bytes_max(Direction::Down)
     }
 
     fn interval(&self) -> Duration {
-        self.grant.tier.key_lane().tick()
+        self.tier.key_lane().tick()
     }
 
     fn rephase(&mut self, _now: Instant) -> Option<Duration> {
@@ -304,22 +185,27 @@ impl Endpoint for FastLink<'_> {
             return Err(LinkError::Silent);
         }
         self.draw_paths(now);
-        self.run_circuits(now);
-        self.build_key_circuits(now);
-        self.build_feed_circuits(now);
+        self.run_key_legs(now);
+        self.build_key_legs(now);
+        let next_id = || {
+            self.last_id += 1;
+            self.last_id
+        };
+        self.feeds.tend(next_id, &mut self.outbox, now);
         self.shared.fast.lock().lacks_paths = self.lacks_paths();
         Ok(())
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
-        let tier = self.grant.tier;
+        let tier = self.tier;
         self.line.sent_batch();
         self.batches += 1;
-        for (id, (circuit, _)) in &mut self.circuits {
-            // Circuits with a longer tick than the link's take turns.
+        self.keys.circuits.values_mut().for_each(|it| it.queue_cell(&mut self.outbox, now));
+        for (id, circuit) in self.feeds.circuits() {
+            // Legs with a longer tick than the link's take turns.
             let every = tier.key_lane().ticks_in(circuit.lane.tick());
             if (self.batches + u32::from(*id)).is_multiple_of(every) {
-                circuit.queue_cell(*id, &mut self.outbox, now);
+                circuit.queue_cell(&mut self.outbox, now);
             }
         }
         let is_opening = now - self.opened_at < OPENING;
@@ -332,11 +218,10 @@ impl Endpoint for FastLink<'_> {
         if id == NO_CIRCUIT {
             return Err(LinkError::Refused);
         }
-        // A frame for an unknown circuit crossed a `Close` on the way.
-        if let Some((circuit, _)) = self.circuits.get_mut(&id)
-            && circuit.handle_frame(frame, &mut self.outbox, now).is_err()
-        {
-            self.close(id, now, true);
+        if self.keys.circuits.contains_key(&id) {
+            self.keys.handle_frame(frame, &mut self.outbox, now);
+        } else {
+            self.feeds.handle_frame(frame, &mut self.outbox, now);
         }
         Ok(())
     }
@@ -350,8 +235,8 @@ impl Endpoint for FastLink<'_> {
 
     /// Circuits start between two ticks, which lets the dispatcher put errands in their first cells.
     fn check_deadlines(&mut self, now: Instant, _: &dyn Stream) -> Option<Instant> {
-        self.judge_circuits(now);
-        self.run_circuits(now);
+        self.judge_legs(now);
+        self.run_key_legs(now);
         None
     }
 }

@@ -3,11 +3,11 @@
 //! Its inputs are the clock, the guard's word and what the line carries. Nothing here knows about
 //! demand (R7), and nothing here makes the steady link change its guard or its paths (R8).
 
+mod feed_legs;
+mod feed_paths;
 mod line;
 mod link;
-mod outcomes;
 mod record;
-mod timetable;
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
@@ -22,7 +22,7 @@ use shelf_net::{
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub use self::record::FastRecord;
-use self::{link::FastLink, outcomes::FeedOutcomes, timetable::FeedPaths};
+use self::{feed_legs::FeedRecord, link::FastLink};
 use super::{
     Carrier, Shared,
     paths::Guard,
@@ -56,7 +56,6 @@ struct Attempt<'a> {
     /// It only ever steps down, and is `None` once the line is too slow for any.
     tier: Option<Tier>,
     ends_at: Instant,
-    outcomes: FeedOutcomes,
 }
 
 /// Clears [`FastState::running`] when a link ends, however it does.
@@ -134,7 +133,7 @@ pub async fn supervise(shared: Arc<Shared>) {
 impl<'a> Attempt<'a> {
     fn new(shared: &'a Arc<Shared>) -> Self {
         let (tier, ends_at) = (Some(Tier::first(shared.lane)), Instant::now() + LENGTH);
-        Self { shared, tier, ends_at, outcomes: FeedOutcomes::default() }
+        Self { shared, tier, ends_at }
     }
 
     /// Asks each guard that becomes active for what is left.
@@ -157,10 +156,10 @@ impl<'a> Attempt<'a> {
 
     /// Keeps a fast link to `guard`, until it refuses or the line is too slow.
     async fn run_with(&mut self, guard: Guard) {
-        let mut paths = FeedPaths::default();
+        let mut feeds = FeedRecord::default();
         let (mut breaks, mut is_remainder) = (0, false);
         while let Some(tier) = self.tier.filter(|_| breaks < BREAKS_MAX) {
-            match self.link(guard, FastRequest { tier, is_remainder }, &mut paths).await {
+            match self.link(guard, FastRequest { tier, is_remainder }, &mut feeds).await {
                 Err(LinkError::Refused) => return,
                 // The guard needs the room. A lower tier may still fit.
                 Ok(LinkError::Refused) => {
@@ -183,7 +182,7 @@ impl<'a> Attempt<'a> {
         &mut self,
         guard: Guard,
         asked: FastRequest,
-        paths: &mut FeedPaths,
+        feeds: &mut FeedRecord,
     ) -> Result<LinkError, LinkError> {
         let dial = async {
             let mut stream = self.shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
@@ -195,7 +194,7 @@ impl<'a> Attempt<'a> {
         stream.expect_rate(tier.beat(Direction::Down).rate());
         let grant = FastStart { tier, ends_at: self.ends_at };
         let _running = Running::new(self.shared, grant);
-        let mut end = FastLink::new(self.shared.clone(), guard, grant, paths, &mut self.outcomes);
+        let mut end = FastLink::new(self.shared.clone(), guard, grant, feeds);
         let error = shelf_net::link::run(stream, &mut end, &AtomicWaker::new()).await;
         self.tier = end.tier_that_fits();
         Ok(error)

@@ -10,7 +10,6 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::task::AtomicWaker;
 use shelf_net::{
-    circuit::window::round_trip_max,
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS},
 };
@@ -128,7 +127,7 @@ impl GuardSet {
             first_refused_at: None,
             crowded_until: None,
             served_at: None,
-            round_trip: round_trip_max(lane),
+            round_trip: lane.shape().round_trip_max(),
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
             changes: GuardChanges::default(),
@@ -320,8 +319,13 @@ impl GuardSet {
 
     /// Whether an active link takes over a service that the client already had.
     pub fn is_failover(&mut self, guard: &Guard, now: Instant) -> bool {
-        self.served_at.is_some_and(|at| now - at < SERVED_FOR)
+        self.was_served_within(SERVED_FOR, now)
             && self.link_mut(guard).is_some_and(|link| link.is_failover)
+    }
+
+    /// Whether cells came within the last `span`.
+    pub fn was_served_within(&self, span: Duration, now: Instant) -> bool {
+        self.served_at.is_some_and(|at| now - at < span)
     }
 
     /// Notes that a circuit is bringing cells.

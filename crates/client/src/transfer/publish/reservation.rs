@@ -1,21 +1,22 @@
 //! A publish's place in the line for the network's last room.
 //!
-//! The line knows a publish by a random ticket. Each ticket is shown on one circuit only, so that
-//! it links none (R20).
+//! The line knows a publish by a random ticket. Each ticket is shown only to one courier of the
+//! long-lived circuit, so that it links no other (R20).
 
 use shelf_format::Pass;
 use shelf_net::{
     errand::{Errand, ROOM_RESERVED_FOR, RoomAnswer, RoomRequest},
+    identity::ServerId,
     wire,
 };
 use tokio::time::{Instant, timeout};
 
-use crate::carrier::{Carrier, Failure, Flow, Route};
+use crate::carrier::{Carrier, Failure, Route};
 
 #[derive(Default)]
 pub(super) struct Reservation {
-    /// The latest request, and the flow that keeps to its circuit.
-    asked: Option<(Flow, RoomRequest)>,
+    /// The latest request, and the courier that knows its ticket.
+    asked: Option<(Carrier, ServerId, RoomRequest)>,
     /// The stripes that were last reserved, and when.
     reserved: Option<(u32, Instant)>,
     /// Whether that reservation was made for a ticket whose circuit has ended.
@@ -29,7 +30,7 @@ impl Reservation {
         if self.asked.is_none() {
             let request = RoomRequest { ticket: carrier.host().random(), serial: 0, stripes };
             self.asked =
-                carrier.long_lived().first().map(|it| (carrier.prompt_flow_on(it), request));
+                carrier.long_lived().first().map(|it| (carrier.clone(), it.courier(), request));
         }
         self.send(pass, stripes).await
     }
@@ -51,9 +52,21 @@ impl Reservation {
     }
 
     async fn send(&mut self, pass: &Pass, stripes: u32) -> bool {
-        let Some((flow, request)) = &mut self.asked else { return true };
+        let Some((carrier, courier, request)) = &mut self.asked else { return true };
         *request = RoomRequest { serial: request.serial + 1, stripes, ..*request };
-        let answer = flow.call(Errand::room(*request, pass), Route::Any);
+        let answer = async {
+            // It is asked again of the next tail, if that has the same courier.
+            while let Some(circuit) =
+                carrier.long_lived().iter().find(|it| it.courier() == *courier)
+            {
+                let flow = carrier.prompt_flow_on(circuit);
+                match flow.call(Errand::room(*request, pass), Route::Any).await {
+                    Err(Failure::CourierGone) => request.serial += 1,
+                    answer => return answer,
+                }
+            }
+            Err(Failure::CourierGone)
+        };
         match timeout(ROOM_RESERVED_FOR, answer).await {
             Ok(Ok(answer)) => match wire::decode(&answer.bytes) {
                 Ok(RoomAnswer::Reserved) => {

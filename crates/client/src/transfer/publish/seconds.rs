@@ -24,7 +24,7 @@ pub(super) struct Seconds {
 
 struct Drawn {
     circuit: CircuitHandle,
-    /// Until then they also serve its courier's later circuits, where those are the only one.
+    /// Until then they also serve its courier's later tails, where those are long-lived or the only one.
     /// It could otherwise get a new draw by ending the circuit.
     binds_until: Instant,
     in_turn: VecDeque<ServerId>,
@@ -47,6 +47,7 @@ impl Seconds {
         let Some(circuit) = circuits.into_iter().find(|it| it.courier() == via) else {
             return Vec::new();
         };
+        let stays = is_lone || carrier.long_lived().iter().any(|it| it.courier() == via);
         let mut drawn = self.drawn.lock();
         drawn.retain(|it| it.circuit.is_running() || now < it.binds_until);
         // Only the stewards can drop a server, so this gives the courier no choice.
@@ -54,9 +55,9 @@ impl Seconds {
         drawn.retain(|it| it.in_turn.iter().any(|second| roster.member(second).is_some()));
         let serves = |it: &&mut Drawn| {
             it.circuit.serial() == circuit.serial()
-                || is_lone && it.circuit.courier() == via && now < it.binds_until
+                || stays && it.circuit.courier() == via && now < it.binds_until
         };
-        let binds_until = now + timing::lifetime(carrier.lane(), true).start * u32::from(is_lone);
+        let binds_until = now + timing::KEPT_FOR.start * u32::from(stays);
         if let Some(kept) = drawn.iter_mut().find(serves) {
             kept.binds_until = kept.binds_until.max(binds_until);
             return kept.in_turn.clone().into();

@@ -27,8 +27,9 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
         let cluster = narrow(&world);
         let mut visitors = Vec::new();
         for _ in 0..3 {
-            visitors.push(visit(&cluster, Lane::Reader).await);
-            sleep(seconds(2.0)).await;
+            let secret = world.rng().random();
+            visitors.push(cluster.visitor(world.machine(None), Lane::Reader, None, secret));
+            sleep(seconds(6.5)).await;
         }
         let tiers = || Vec::from_iter(visitors.iter().map(tier));
         assert_eq!(tiers(), [None, Some(Tier::High), Some(Tier::High)]);
@@ -63,8 +64,8 @@ fn fast_starts_cost_a_full_network_not_one_steady_reader() {
             clients.iter().filter(|it| it.carrier().status().ready).count()
         })
     };
-    let steady = admitted(false);
-    assert!(steady < 70 && admitted(true) >= steady, "{steady}");
+    let [steady, with_fast] = [false, true].map(admitted);
+    assert!(steady < 70 && with_fast >= steady, "{steady}, {with_fast}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A client's first minutes: how fast they are, and who gets them.
 
 mod granting;
-mod old_relays;
+mod no_relays;
 mod path_order;
 mod waits;
 

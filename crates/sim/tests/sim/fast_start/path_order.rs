@@ -15,10 +15,10 @@ fn a_client_runs_the_same_key_circuits_however_the_relays_ticks_fall() {
             let mut chosen = BTreeSet::new();
             for _ in 0..12 {
                 let client = cluster.visitor(world.machine(None), lane, None, [1; 32]);
-                sleep(seconds(world.rng().random_range(4.0..5.0))).await;
+                sleep(seconds(world.rng().random_range(7.0..8.0))).await;
                 let circuits = client.carrier().fast_circuits();
                 assert_eq!(circuits.len(), Tier::first(lane).key_circuits());
-                chosen.insert(BTreeSet::from_iter(circuits.iter().map(|it| it.path())));
+                chosen.insert(BTreeSet::from_iter(circuits.iter().map(|it| it.path()[1])));
                 client.machine.kill();
             }
             assert_eq!(chosen.len(), 1, "{lane}");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use shelf_circuit::BEAT;
 use shelf_net::{fast_start::LENGTH, roster::House};
 use shelf_server::steward::Order;
 use shelf_sim::{ClusterSpec, scenario::CourierLie};
@@ -28,7 +29,8 @@ fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
                 server.machine.pause();
             };
             let (wait, ()) = tokio::join!(document.wait(&client), freeze);
-            assert!(wait < seconds(5.0), "hop {hop}: {wait:?}");
+            // A new fast link's first tails wait for a beat.
+            assert!(wait < seconds(5.0) + BEAT * u32::from(hop == 0), "hop {hop}: {wait:?}");
             assert_eq!(tier(&client), Some(Tier::High));
         }
     });
@@ -41,7 +43,7 @@ fn a_fetch_that_began_on_the_steady_lane_moves_over_and_outlasts_a_fast_liar() {
         let document = Document::publish(&cluster, MIB).await;
         go_wide(&world);
         let client = cluster.visitor(world.machine(None), Lane::Reader, None, [2; 32]);
-        assert!(document.wait(&client).await < seconds(4.0));
+        assert!(document.wait(&client).await < seconds(4.0) + BEAT);
         CourierLie::WrongBytes
             .start(cluster.server(&client.carrier().fast_circuits()[0].courier()));
         let wait = document.wait(&client).await;

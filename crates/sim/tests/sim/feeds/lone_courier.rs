@@ -209,7 +209,7 @@ fn pairs(circuits: &[Circuit]) -> impl Iterator<Item = (&Circuit, &Circuit)> {
 /// It learns the odds of each clue from every other pair, and is scored on the rest.
 fn auc_at_one_courier(served: &[Circuit]) -> Option<f64> {
     let (mut rng, span) = (StdRng::seed_from_u64(1), LENGTH.as_millis() as i64);
-    let pace = Tier::High.feed_life().as_millis() as i64 / Tier::High.feed_circuits() as i64;
+    let pace = Tier::High.feed_life().start.as_millis() as i64;
     let mut samples = Vec::new();
     for (one, other) in pairs(served) {
         let (is_one, gap) = (one.reader == other.reader, one.at as i64 - other.at as i64);

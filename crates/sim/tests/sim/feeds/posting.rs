@@ -15,7 +15,6 @@ use shelf_net::{
     notices::{FeedErrand, News, Since},
     proposals::{Outcome, PEEK, PostErrand, Step},
     roster::House,
-    rpc::Call,
     wire,
 };
 use shelf_server::notices::Propose;
@@ -98,8 +97,8 @@ fn a_step_reaches_the_acceptors_once_although_its_circuit_ends_before_the_moment
             (User::reporter(&cluster, Lane::Reader).await, new_feed(&world, "Lantern"));
         let key = cluster.publish(&world.random_bytes(1000)).await.unwrap();
         let acceptor = cluster.servers[1].machine.id();
-        let steps =
-            world.record(move |it| it.to == acceptor && it.call_kind() == Some(Propose::KIND));
+        let steps = world.record(move |it| it.to == acceptor);
+        let seen = || steps.take().iter().flat_map(|it| it.calls::<Propose>()).count();
         let carrier = reporter.client.carrier();
         let churn = async {
             loop {
@@ -109,7 +108,7 @@ fn a_step_reaches_the_acceptors_once_although_its_circuit_ends_before_the_moment
         };
         tokio::select! {
             biased;
-            _ = reporter.post(&feed, "Story", &key) => assert_eq!(steps.take().len(), 2),
+            _ = reporter.post(&feed, "Story", &key) => assert_eq!(seen(), 2),
             () = churn => {}
         }
     });

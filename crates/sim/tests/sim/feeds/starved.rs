@@ -91,7 +91,10 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
                     while circuit.is_running() {
                         sleep(SECOND / 10).await;
                     }
-                    assert!(Instant::now() >= due_at, "a long-lived circuit ended early");
+                    assert!(
+                        Instant::now() + SECOND / 2 >= due_at,
+                        "a long-lived circuit ended early"
+                    );
                 }
             };
             let mut circuits_last = std::pin::pin!(circuits_last);

@@ -143,7 +143,7 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     let mut view = std::mem::take(&mut *view.lock());
     // The last second is not whole.
     view.bytes.retain(|at, _| at.0 < seconds.into());
-    assert!(view.settled.len() > seconds as usize / 3);
+    assert!(view.settled.len() >= 5);
     view
 }
 

@@ -11,6 +11,7 @@ use shelf_net::{
     host::Purpose,
     lane::{Direction, Lane},
     link::frame::{self, Deframer, Kind},
+    roster::House,
 };
 use shelf_sim::{
     Cluster, ClusterSpec, Packet, World,
@@ -52,19 +53,26 @@ fn mark_once(world: &World, path: [MachineId; 4], from: usize, to: usize) -> Tap
     })
 }
 
-/// Notes who sends each `Close`.
-fn watch_closes(world: &World, closers: Arc<Mutex<Vec<MachineId>>>) -> Tap {
+/// Notes who sends each `Close` of a leg.
+fn watch_closes(
+    world: &World,
+    closers: Arc<Mutex<Vec<MachineId>>>,
+    couriers: Vec<MachineId>,
+) -> Tap {
     let mut links = BTreeMap::new();
     world.tap(move |packet: &mut Packet| {
         if packet.purpose == Some(Purpose::Calls) {
             return;
         }
+        let is_tails = couriers.contains(&packet.from) || couriers.contains(&packet.to);
         let way = (packet.connection, packet.from_dialler);
         let lane_bytes = usize::from(packet.from_dialler && !links.contains_key(&way));
         let frames = links.entry(way).or_insert_with(|| Deframer::new(1 << 20));
         frames.extend(&packet.bytes[lane_bytes..]);
         while let Some(frame) = frames.next_frame().unwrap() {
-            closers.lock().extend((frame.kind == Kind::Close).then_some(packet.from));
+            // Tails end on their beats anyway.
+            let is_early = frame.kind == Kind::Close && !is_tails;
+            closers.lock().extend(is_early.then_some(packet.from));
         }
     })
 }
@@ -73,13 +81,15 @@ fn watch_closes(world: &World, closers: Arc<Mutex<Vec<MachineId>>>) -> Tap {
 fn alter(seed: u64, marks: &[(usize, usize)]) -> Outcome {
     World::run(seed, async |world| {
         let closers = Arc::default();
-        let _closes = watch_closes(&world, Arc::clone(&closers));
         let cluster = Cluster::start(&world, ClusterSpec::default());
+        let couriers = cluster.house(House::Courier).map(|it| it.machine.id()).collect();
+        let _closes = watch_closes(&world, Arc::clone(&closers), couriers);
         let content = world.random_bytes(200_000);
         let key = cluster.publish(&content).await.unwrap();
         let (machine, reader) = client(&cluster, Lane::Reader, world.rng().random(), None);
         sleep(30 * SECOND).await;
-        let hops = reader.carrier().paths()[0].map(|id| cluster.server(&id).machine.id());
+        let hops =
+            reader.carrier().long_lived()[0].path().map(|id| cluster.server(&id).machine.id());
         let path = [machine.id(), hops[0], hops[1], hops[2]];
         closers.lock().clear();
 
@@ -99,7 +109,6 @@ fn alter(seed: u64, marks: &[(usize, usize)]) -> Outcome {
 fn an_altered_cell_ends_its_circuit_and_marks_no_further_server() {
     for (from, to, saw_mark, ended_it) in [
         (GUARD, MIDDLE, &[MIDDLE][..], MIDDLE),
-        (MIDDLE, COURIER, &[COURIER], COURIER),
         (COURIER, MIDDLE, &[MIDDLE], CLIENT),
         (MIDDLE, GUARD, &[GUARD, CLIENT], CLIENT),
         (GUARD, CLIENT, &[CLIENT], CLIENT),
@@ -108,6 +117,9 @@ fn an_altered_cell_ends_its_circuit_and_marks_no_further_server() {
             Outcome { saw_mark: saw_mark.iter().copied().collect(), ended_it: Some(ended_it) };
         assert_eq!(alter(from as u64, &[(from, to)]), expected, "from {from} to {to}");
     }
+    // The courier takes it for noise, so that no gap shows that a client has left.
+    let unmarked = alter(2, &[(MIDDLE, COURIER)]);
+    assert_eq!(unmarked.saw_mark, [COURIER].into());
     assert_eq!(alter(4, &[]), Outcome { saw_mark: BTreeSet::new(), ended_it: None });
 }
 

@@ -11,6 +11,7 @@ mod paths;
 mod seizure;
 mod shelf;
 mod starts;
+mod tails;
 mod views;
 
 use std::time::Duration;

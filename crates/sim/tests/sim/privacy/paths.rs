@@ -36,7 +36,7 @@ fn client_of(cluster: &Cluster, guard: ServerId, rng: &mut StdRng) -> (Machine, 
 struct Steered {
     /// Of its clients' circuit time, how much ran through the guard and a spying middle.
     share: f64,
-    /// The most paths through that guard that any one client ran.
+    /// The most middles behind that guard that any one client ran.
     paths_max: usize,
 }
 
@@ -65,7 +65,7 @@ fn steer(seed: u64, clients: usize, seconds: usize, refuses: bool, redraws: bool
                     spied += through.iter().filter(|path| spies.contains(&path[1])).count();
                     all += paths.len();
                 }
-                used.extend(through.iter().copied().copied());
+                used.extend(through.iter().map(|path| path[1]));
                 if redraws && second % 3 == 0 && through.is_empty() {
                     member.0.kill();
                     *member = client_of(&cluster, guard.id(), &mut rng);
@@ -124,8 +124,8 @@ fn failures_and_restarts_do_not_walk_a_client_off_its_eight_guards() {
     assert!(product == 8 && control > 12);
 }
 
-/// Whether a reader's links change when the couriers of its running circuits fail at once, with
-/// those of all its other paths but the ones that `spared` numbers, from 0 to 3.
+/// Whether a reader's links change when the middles of its running legs fail at once, with those of
+/// all its other paths but the ones that `spared` numbers, from 0 to 3.
 fn links_change(seed: u64, spared: &[usize]) -> bool {
     World::run(seed, async |world| {
         world.set_conditions(Conditions { delay: 40 * MS, ..Conditions::default() });
@@ -137,8 +137,8 @@ fn links_change(seed: u64, spared: &[usize]) -> bool {
         let all = paths(&secret, &roster, &guard, day(&secret, machine.host().unix_time()));
         let (running, others): (Vec<_>, Vec<_>) = all
             .iter()
-            .map(|path| path.courier)
-            .partition(|it| reader.carrier().couriers().contains(it));
+            .map(|path| path.middle)
+            .partition(|it| reader.carrier().paths().concat().contains(it));
         assert_eq!((running.len(), others.len()), (2, 4));
 
         let links = world.record(|packet| packet.purpose == Some(Purpose::ClientLink));
@@ -148,10 +148,10 @@ fn links_change(seed: u64, spared: &[usize]) -> bool {
         sleep(SECOND).await;
         let before = shapes();
         let others = others.iter().enumerate().filter(|(index, _)| !spared.contains(index));
-        for courier in running.iter().chain(others.map(|(_, courier)| courier)) {
+        for middle in running.iter().chain(others.map(|(_, middle)| middle)) {
             match seed % 2 {
-                0 => cluster.server(courier).kill(),
-                _ => cluster.server(courier).machine.pause(),
+                0 => cluster.server(middle).kill(),
+                _ => cluster.server(middle).machine.pause(),
             }
         }
         sleep(45 * SECOND).await;
@@ -161,7 +161,7 @@ fn links_change(seed: u64, spared: &[usize]) -> bool {
 }
 
 #[test]
-fn any_four_of_six_couriers_can_fail_at_once_and_leave_the_links_as_they_were() {
+fn any_four_of_six_middles_can_fail_at_once_and_leave_the_links_as_they_were() {
     let pairs = (0..4).flat_map(|one| (0..one).map(move |other| [one, other]));
     for (seed, spared) in (0..12).zip(pairs.flat_map(|pair| [pair, pair])) {
         assert!(!links_change(seed, &spared), "seed {seed}");

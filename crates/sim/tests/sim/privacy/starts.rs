@@ -45,42 +45,31 @@ fn known_bug_b111_a_courier_cannot_tell_when_a_steady_client_started() {
     });
 }
 
-/// A circuit that was built as its link began is dated by that, so none of them may last.
+/// A tail that begins as its link does is dated by that, so none of them may last.
 #[test]
-fn the_circuits_of_a_start_or_a_change_of_guard_are_all_gone_within_minutes() {
-    let cases = [(Lane::Reader, 130), (Lane::Desk, 260), (Lane::Pocket, 900)];
-    crate::in_parallel(cases, |&(lane, seconds)| {
+fn a_start_or_a_change_of_guard_has_only_short_tails_and_long_ones_follow_within_minutes() {
+    crate::in_parallel([Lane::Reader, Lane::Desk, Lane::Pocket], |&lane| {
         World::run(1, async |world| {
             let plan = ClusterSpec { servers: 18, grace: 3600 * SECOND, ..ClusterSpec::default() };
             let cluster = Cluster::start(&world, plan);
             let (_machine, client) = client(&cluster, lane, [1; 32], None);
             let carrier = client.carrier();
+            let time_left = || carrier.long_lived()[0].retire_at() - Instant::now();
             for event in ["start", "change of guard"] {
-                sleep(5 * SECOND).await;
-                let first = carrier.long_lived().remove(0);
-                sleep(seconds * SECOND).await;
-                assert!(!first.is_running(), "{lane}: the first after a {event} still runs");
-                let next = carrier.long_lived().remove(0);
-                assert!(next.retire_at() > Instant::now() + 1500 * SECOND, "{lane}, {event}");
-                cluster.server(&next.path()[0]).kill();
+                let began = Instant::now();
+                sleep(10 * SECOND).await;
+                let first = carrier.long_lived()[0].courier();
+                while time_left() <= lane.turn().end {
+                    assert!(began.elapsed() < lane.long_turn().end, "{lane}, {event}");
+                    sleep(SECOND).await;
+                }
+                assert!(began.elapsed() > lane.long_turn().end / 3, "{lane}, {event}");
+                let long = carrier.long_lived().remove(0);
+                assert_ne!(long.courier(), first, "{lane}, {event}");
+                sleep(lane.long_turn().end).await;
+                assert!(!long.is_running() && carrier.long_lived()[0].courier() == long.courier());
+                cluster.server(&long.path()[0]).kill();
             }
         });
-    });
-}
-
-#[test]
-fn a_first_circuit_that_nothing_can_replace_is_still_relied_on_for_uploads() {
-    World::run(1, async |world| {
-        let plan = ClusterSpec { servers: 60, grace: 3600 * SECOND, ..ClusterSpec::default() };
-        let cluster = Cluster::start(&world, plan);
-        let client = cluster.client(Lane::Reader).await;
-        let (first, running) = (client.carrier().long_lived().remove(0), client.carrier().paths());
-        for path in client.paths_through(cluster.server(&first.path()[0])) {
-            if running.iter().all(|it| it[1] != path.middle) {
-                cluster.server(&path.middle).kill();
-            }
-        }
-        sleep(135 * SECOND).await;
-        assert!(first.is_running() && first.retire_at() > Instant::now() + 1500 * SECOND);
     });
 }

@@ -6,10 +6,11 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use shelf_net::{
     errand::{Errand, Refusal},
+    host::Purpose,
     lane::Lane,
     roster::House,
 };
-use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
+use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient, world::Tap};
 use tokio::time::sleep;
 
 /// A client for which only its long-lived circuit's path works, or only the other's.
@@ -27,6 +28,16 @@ async fn with_one_circuit(world: &World, is_long_lived: bool) -> (Cluster, SimCl
     sleep(Duration::from_secs(10)).await;
     assert_eq!((carrier.paths(), !carrier.long_lived().is_empty()), (vec![kept], is_long_lived));
     (cluster, client)
+}
+
+/// Has the client's middle reach no other courier.
+fn keep_to_its_courier(cluster: &Cluster, client: &SimClient) -> Tap {
+    let [_, middle, courier] =
+        client.carrier().paths()[0].map(|id| cluster.server(&id).machine.id());
+    cluster.world.tap(move |it| {
+        let is_onward = it.purpose == Some(Purpose::RelayLink) && it.from_dialler;
+        it.reset = is_onward && it.from == middle && it.to != courier;
+    })
 }
 
 #[test]
@@ -77,7 +88,7 @@ fn a_lone_courier_gets_no_others_to_choose_from_by_ending_its_circuit() {
             }
             async move { honest.answer(errand).await }.boxed()
         })));
-        let mut circuits = BTreeSet::new();
+        let (mut circuits, _tap) = (BTreeSet::new(), keep_to_its_courier(&cluster, &client));
         for _ in 0..4 {
             assert!(client.publish_bytes("file", world.random_bytes(3_000_000)).await.is_err());
             assert_eq!(client.carrier().couriers(), [first.id()]);
@@ -102,6 +113,7 @@ fn second_couriers_that_have_all_been_dropped_are_replaced() {
             }
             async move { honest.answer(errand).await }.boxed()
         })));
+        let _tap = keep_to_its_courier(&cluster, &client);
         let publish = async || client.publish_bytes("file", world.random_bytes(3_000_000)).await;
         assert!(publish().await.is_err());
         first.set_courier_lie(None);

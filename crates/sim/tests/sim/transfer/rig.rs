@@ -105,21 +105,17 @@ impl Rig {
     }
 }
 
-/// The courier of the circuit that does not rove, found by outwaiting the one that does.
+/// The courier of the circuit that does not rove, once that has settled.
 pub async fn lasting_courier(client: &Client) -> ServerId {
-    // A link's first long-lived circuit does not last.
-    let first = client.carrier().long_lived().remove(0);
-    let soon = tokio::time::Instant::now() + std::time::Duration::from_secs(300);
-    while first.is_running() && first.retire_at() < soon {
+    loop {
+        // A leg's first tails are short, and their courier does not last.
+        let (carrier, turn) = (client.carrier(), client.carrier().lane().turn().end);
+        let circuit = carrier.long_lived().remove(0);
+        if circuit.retire_at() > tokio::time::Instant::now() + turn {
+            return circuit.courier();
+        }
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
-    let mut lasting = client.carrier().couriers();
-    for _ in 0..80 {
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        lasting.retain(|courier| client.carrier().couriers().contains(courier));
-    }
-    assert_eq!(lasting.len(), 1);
-    lasting[0]
 }
 
 pub fn flip_a_bit(answer: Answer) -> Answer {

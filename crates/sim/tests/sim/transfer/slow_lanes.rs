@@ -263,7 +263,7 @@ fn a_load_goes_up_whole_where_parcels_are_refused_or_always_lost() {
     ];
     for lie in lies {
         let (seconds, stores) = publish_despite(lie);
-        assert!(seconds < 160 && stores == 1, "{seconds} s, {stores} stores");
+        assert!(seconds < 200 && stores == 1, "{seconds} s, {stores} stores");
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 
-use crate::wire::Malformed;
+use crate::Broken;
 
 /// Message id (2), then length with [`LAST`] (2), little-endian. Id 0 starts the cell's padding.
 pub const HEADER_BYTES: usize = 4;
@@ -87,13 +87,13 @@ impl Sender {
 }
 
 /// Takes the next fragment off the front of `rest`, which is left at the padding after the last.
-pub fn next_fragment<'a>(rest: &mut &'a [u8]) -> Result<Option<Fragment<'a>>, Malformed> {
+pub fn next_fragment<'a>(rest: &mut &'a [u8]) -> Result<Option<Fragment<'a>>, Broken> {
     let Some((&[i0, i1, l0, l1], body)) = rest.split_first_chunk() else { return Ok(None) };
     let (id, length) = (u16::from_le_bytes([i0, i1]), u16::from_le_bytes([l0, l1]));
     if id == 0 {
         return Ok(None);
     }
-    let (bytes, after) = body.split_at_checked(usize::from(length & !LAST)).ok_or(Malformed)?;
+    let (bytes, after) = body.split_at_checked(usize::from(length & !LAST)).ok_or(Broken)?;
     *rest = after;
     Ok(Some(Fragment { id, last: length & LAST != 0, bytes }))
 }

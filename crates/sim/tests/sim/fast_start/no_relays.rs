@@ -1,4 +1,4 @@
-//! A fast start whose guard is upgraded, and whose middles are not.
+//! A fast start whose guard grants it, and whose middles refuse its lane.
 
 use std::collections::BTreeSet;
 
@@ -13,8 +13,7 @@ fn a_client_does_not_call_itself_fast_while_no_relay_takes_its_key_circuits() {
     World::run(1, async |world| {
         let (cluster, mut links) =
             (Cluster::start(&world, ClusterSpec::default()), BTreeSet::new());
-        // Version 0.3 hangs up on a lane that it does not know.
-        let old_relays = world.tap(move |it| {
+        let refusals = world.tap(move |it| {
             if it.purpose == Some(Purpose::RelayLink) && !it.bytes.is_empty() {
                 it.reset = links.insert(it.connection) && it.bytes[0] > Lane::Pocket as u8;
             }
@@ -28,7 +27,7 @@ fn a_client_does_not_call_itself_fast_while_no_relay_takes_its_key_circuits() {
             assert_eq!(carrier.fast_start_for_fetches(), None);
             sleep(seconds(1.0)).await;
         }
-        drop(old_relays);
+        drop(refusals);
         sleep(seconds(20.0)).await;
         assert_eq!(carrier.down_rate(), Tier::High.down_rate());
     });

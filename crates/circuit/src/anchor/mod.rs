@@ -1,0 +1,457 @@
+//! The middle, where a leg ends and its tails begin. It is the clock of all that a courier sees.
+//!
+//! Its caller gives it frames and the time, calls [`Anchor::advance`] by [`Anchor::deadline`], and
+//! carries out each [`Action`] in order. It lives on after its leg, until its last tail has ended.
+
+mod downlink;
+mod tail;
+
+use std::{collections::VecDeque, time::Duration};
+
+use shelf_format::signing::SigningKey;
+
+use self::{
+    downlink::{Downlink, Held},
+    tail::{Stage, Tail},
+};
+use crate::{
+    Broken, Direction, Shape, Time,
+    message::{
+        DownHeader, DownNote, HANDSHAKE_BYTES_MAX, Loss, NO_TAIL, Order, Start, TailId, UpNote,
+    },
+    mux,
+    onion::{self, Cipher, Layer, REPLY_BYTES},
+    shape::beat_from,
+    window::Window,
+};
+
+/// One that drains, one that runs and one that is being built, and a standby.
+const TAILS_MAX: usize = 4;
+/// How far ahead of its rate a courier may get.
+const BURST: Duration = Duration::from_secs(5);
+const BURST_TICKS: u32 = 15;
+
+/// A frame to send.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    /// To the client.
+    Cell(Vec<u8>),
+    Note(Vec<u8>),
+    Stalled(bool),
+    /// A leg that was draining has brought its last cell.
+    CloseLeg,
+    /// From now on, ask [`Anchor::poll_slot`] for this tail's cells.
+    Open(TailId),
+    /// To a courier.
+    Run(TailId),
+    Skip(TailId, u8),
+    Drain(TailId),
+    /// The tail is forgotten. Its courier is told so, if it does not know.
+    Close(TailId),
+}
+
+/// One leg and its tails.
+pub struct Anchor {
+    shape: Shape,
+    /// `None` once the client has gone.
+    leg: Option<LegEnd>,
+    tails: Vec<Tail>,
+    noise: Cipher,
+    actions: VecDeque<Action>,
+}
+
+struct LegEnd {
+    layer: Layer,
+    /// When its first cell came, and its counts since.
+    running: Option<(Time, Window)>,
+    /// The orders that no courier has heard of, and when each came: one standby, and one other.
+    orders: Vec<(Order, Time)>,
+    partial_note: Vec<u8>,
+    downlink: Downlink,
+    /// The tail that the client has been told to send to.
+    to: TailId,
+    is_stalled: bool,
+    is_draining: bool,
+}
+
+impl Anchor {
+    /// Answers a `Create`. Returns the body of the `Created` too. `seed` must be random and secret.
+    pub fn answer(
+        key: &SigningKey,
+        shape: Shape,
+        share: &[u8],
+        seed: [u8; 32],
+    ) -> Result<(Self, Vec<u8>), Broken> {
+        let (layer, reply) = onion::answer(key, shape.lane, share)?;
+        let leg = LegEnd {
+            layer,
+            running: None,
+            orders: Vec::new(),
+            partial_note: Vec::new(),
+            downlink: Downlink::default(),
+            to: NO_TAIL,
+            is_stalled: false,
+            is_draining: false,
+        };
+        let (noise, tails, actions) = (Cipher::for_noise(seed), Vec::new(), VecDeque::new());
+        Ok((Self { shape, leg: Some(leg), tails, noise, actions }, reply))
+    }
+
+    // The client's side. After an error, call `leg_ended`.
+
+    pub fn handle_note(&mut self, now: Time, body: &mut [u8]) -> Result<(), Broken> {
+        let note = self.leg.as_mut().ok_or(Broken)?.layer.up.open_note(body)?;
+        self.take_note(now, note)
+    }
+
+    /// Only for a leg whose bandwidth is set aside.
+    pub fn handle_cell(&mut self, now: Time, cell: &mut [u8]) -> Result<(), Broken> {
+        let (shape, leg) = (self.shape, self.leg.as_mut().ok_or(Broken)?);
+        if cell.len() != shape.leg_cell_bytes(Direction::Up) || leg.is_draining {
+            return Err(Broken);
+        }
+        let &mut [a0, a1, to, ref body @ ..] = leg.layer.up.open(cell)? else { return Err(Broken) };
+        let is_first = leg.running.is_none();
+        let (_, window) = leg.running.get_or_insert_with(|| (now, Window::new(shape)));
+        window.receive(u16::from_le_bytes([a0, a1]), now)?;
+        if is_first {
+            leg.orders.iter_mut().for_each(|(_, since)| *since = now);
+        }
+        if to == NO_TAIL {
+            self.take_fragments(now, body)?;
+        } else if let Some(tail) = self.tails.iter_mut().find(|tail| tail.id == to) {
+            if is_first && tail.stage == Stage::Built {
+                tail.begin(now);
+            }
+            if tail.waiting.len() >= 2 * shape.ticks_in(shape.round_trip_max()) as usize {
+                return Err(Broken);
+            }
+            if tail.span.is_some() && tail.stage < Stage::Draining {
+                tail.waiting.push_back(body.to_vec());
+            }
+        }
+        self.advance(now);
+        self.send_down(now, true);
+        let leg = self.leg.as_mut().ok_or(Broken)?;
+        let standing = leg.downlink.take_standing(now, &shape).min(u8::MAX.into()) as u8;
+        let running = self.tails.iter().find(|tail| tail.stage == Stage::Running);
+        let skip = running.filter(|_| standing > 0).map(|tail| Action::Skip(tail.id, standing));
+        self.actions.extend(skip);
+        Ok(())
+    }
+
+    /// The client sends no more, and waits for the cells of tails that are ending anyway. A guard
+    /// can forge this, so it changes nothing for any courier.
+    pub fn drain_leg(&mut self, now: Time) {
+        if let Some(leg) = &mut self.leg {
+            leg.is_draining = true;
+            leg.orders.clear();
+        }
+        self.send_down(now, false);
+    }
+
+    /// The client has gone. Every tail that has a time goes on as if it were idle.
+    pub fn leg_ended(&mut self) {
+        self.leg = None;
+        let unused = self.tails.extract_if(.., |tail| tail.span.is_none());
+        self.actions.extend(unused.map(|tail| Action::Close(tail.id)));
+    }
+
+    /// Ends every tail now, for a server that has no room left for them.
+    pub fn abort(&mut self) {
+        self.leg = None;
+        self.actions.extend(self.tails.drain(..).map(|tail| Action::Close(tail.id)));
+    }
+
+    fn take_fragments(&mut self, now: Time, mut fragments: &[u8]) -> Result<(), Broken> {
+        while let Some(fragment) = mux::next_fragment(&mut fragments)? {
+            let partial = &mut self.leg.as_mut().ok_or(Broken)?.partial_note;
+            if partial.len() + fragment.bytes.len() > HANDSHAKE_BYTES_MAX {
+                return Err(Broken);
+            }
+            partial.extend(fragment.bytes);
+            if fragment.last {
+                let note = std::mem::take(partial);
+                self.take_note(now, &note)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn take_note(&mut self, now: Time, note: &[u8]) -> Result<(), Broken> {
+        let leg = self.leg.as_mut().ok_or(Broken)?;
+        match UpNote::decode(note)? {
+            Some(UpNote::Order(order)) => {
+                let is_standby = |order: &Order| order.start == Start::Standby;
+                let ids = leg.orders.iter().map(|(it, _)| it.tail);
+                let mut ids = ids.chain(self.tails.iter().map(|it| it.id));
+                if ids.any(|id| id == order.tail)
+                    || leg.downlink.len() > 2 * self.shape.ticks_in(BURST) as usize + TAILS_MAX
+                {
+                    return Err(Broken);
+                } else if is_standby(&order) && leg.running.is_some() {
+                    // The leg's first cell has overtaken it, and a `Drop` follows.
+                    return Ok(());
+                }
+                let alike = |(it, _): &mut (Order, Time)| is_standby(it) == is_standby(&order);
+                let replaced = leg.orders.extract_if(.., alike).next();
+                leg.orders.push((order, now));
+                if let Some((Order { tail, .. }, _)) = replaced {
+                    self.tell(now, DownNote::Lost { tail, loss: Loss::Replaced });
+                }
+            }
+            Some(UpNote::Drop(id)) => {
+                leg.orders.retain(|(order, _)| order.tail != id);
+                match self.tails.iter_mut().find(|tail| tail.id == id && tail.is_standby) {
+                    Some(tail) if tail.span.is_some() => tail.cut(now),
+                    Some(_) => self.forget(id),
+                    None => {}
+                }
+                self.advance(now);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    // The couriers' side. After an error, call `tail_ended`.
+
+    pub fn handle_built(&mut self, now: Time, id: TailId, reply: &[u8]) -> Result<(), Broken> {
+        let tail =
+            self.tail(id).filter(|it| it.stage == Stage::Asked && reply.len() == REPLY_BYTES);
+        let tail = tail.ok_or(Broken)?;
+        (tail.stage, tail.since) = (Stage::Built, now);
+        if let Some((start, _)) = tail.span {
+            self.tails.iter_mut().filter(|it| it.id != id).for_each(|it| it.cut(start));
+        }
+        self.tell(now, DownNote::Built { tail: id, reply: reply.to_vec() });
+        Ok(())
+    }
+
+    pub fn handle_tail_cell(&mut self, now: Time, id: TailId, cell: &[u8]) -> Result<(), Broken> {
+        let shape = self.shape;
+        let tail = self.tail(id).filter(|tail| tail.stage >= Stage::Running).ok_or(Broken)?;
+        // A hundredth over the rate is allowed, for clocks that disagree.
+        tail.due_at = tail.due_at.max(now) + shape.tick * 99 / 100;
+        if cell.len() != shape.tail_cell_bytes(Direction::Down)
+            || tail.due_at > now + shape.longer_of(BURST, BURST_TICKS)
+            || tail.has_sent_all(&shape)
+        {
+            return Err(Broken);
+        }
+        if tail.cells == 0 {
+            tail.round_trip = now.saturating_sub(tail.since);
+        }
+        let number = tail.cells;
+        tail.cells += 1;
+        if let Some(leg) = &mut self.leg {
+            leg.downlink.push(Held { from: id, number, bytes: cell.to_vec() }, &shape);
+        }
+        self.send_down(now, false);
+        Ok(())
+    }
+
+    /// The link to a tail's courier has gone silent, or come back.
+    pub fn handle_stall(&mut self, id: TailId, is_stalled: bool) {
+        self.tail(id).into_iter().for_each(|tail| tail.is_stalled = is_stalled);
+        self.report_stall();
+    }
+
+    /// Its courier has closed the tail, or cannot be reached.
+    pub fn tail_ended(&mut self, now: Time, id: TailId, loss: Loss) {
+        let Some(was_due) = self.tail(id).map(|tail| tail.stage == Stage::Draining) else { return };
+        self.forget(id);
+        if was_due {
+            return self.send_down(now, false);
+        }
+        // The next need no longer wait for it.
+        let orders = self.leg.iter_mut().flat_map(|leg| &mut leg.orders);
+        orders.for_each(|(_, since)| *since = now);
+        self.tell(now, DownNote::Lost { tail: id, loss });
+    }
+
+    /// The cell that is due to go up an open tail: the client's, or noise in its place.
+    pub fn poll_slot(&mut self, now: Time, id: TailId) -> Option<Vec<u8>> {
+        let shape = self.shape;
+        let is_open = |tail: &&mut Tail| (Stage::Open..Stage::Draining).contains(&tail.stage);
+        let tail = self.tail(id).filter(is_open).filter(|tail| tail.slot_at <= now)?;
+        // Slots that a blocked link has missed are not made up.
+        tail.slot_at = (tail.slot_at + shape.slot()).max(now.saturating_sub(shape.slot()));
+        tail.waiting.pop_front().or_else(|| {
+            let mut noise = vec![0; shape.payload_bytes[Direction::Up as usize]];
+            self.noise.seal_onto(&mut noise, 0);
+            Some(noise)
+        })
+    }
+
+    // Time.
+
+    /// When [`Self::advance`] or [`Self::poll_order`] next has something to do.
+    pub fn deadline(&self) -> Option<Time> {
+        let orders = self.leg.iter().flat_map(|leg| &leg.orders);
+        let releases = orders.filter_map(|(order, since)| self.release_time(order, *since));
+        self.tails.iter().filter_map(|tail| tail.deadline(&self.shape)).chain(releases).min()
+    }
+
+    /// An order whose handshake must now go to its courier.
+    pub fn poll_order(&mut self, now: Time) -> Option<Order> {
+        let orders = self.leg.as_ref()?.orders.iter().enumerate();
+        let (index, release) = orders
+            .filter_map(|(index, (order, since))| Some((index, self.release_time(order, *since)?)))
+            .find(|(_, release)| *release <= now)?;
+        let leg = self.leg.as_mut()?;
+        let (order, _) = leg.orders.remove(index);
+        let age = leg.running.as_ref().map_or(Time::ZERO, |(since, _)| now.saturating_sub(*since));
+        let start = (order.start != Start::Standby).then(|| release + self.shape.lead());
+        self.tails.push(Tail::new(order.tail, start, self.shape.life(order.beats, age), now));
+        Some(order)
+    }
+
+    /// `None` while the order must wait for something other than time.
+    fn release_time(&self, order: &Order, since: Time) -> Option<Time> {
+        let (lead, leg) = (self.shape.lead(), self.leg.as_ref()?);
+        if self.tails.len() >= TAILS_MAX {
+            return None;
+        } else if order.start == Start::Standby {
+            return Some(since);
+        }
+        leg.running.as_ref()?;
+        let free_at = self.tails.iter().filter_map(|tail| tail.span).map(|(start, end)| {
+            if order.start == Start::Soon { end.min(start + lead * 2) } else { end }
+        });
+        Some(beat_from(free_at.fold(since + lead, Time::max)) - lead)
+    }
+
+    /// Takes each tail to the stage that it should be in by `now`.
+    pub fn advance(&mut self, now: Time) {
+        let shape = self.shape;
+        while let Some(tail) = (self.tails.iter_mut())
+            .filter(|tail| tail.deadline(&shape).is_some_and(|at| at <= now))
+            .min_by_key(|tail| tail.deadline(&shape))
+        {
+            let (id, stage) = (tail.id, tail.stage);
+            let (next, action) = match stage {
+                Stage::Built => (Stage::Open, Action::Open(id)),
+                Stage::Open => (Stage::Running, Action::Run(id)),
+                Stage::Running => (Stage::Draining, Action::Drain(id)),
+                Stage::Asked | Stage::Draining => {
+                    self.tail_ended(now, id, Loss::Failed);
+                    continue;
+                }
+            };
+            (tail.stage, tail.since) = (next, now);
+            match next {
+                // Tails that open together would otherwise all want the same batches.
+                Stage::Open if !tail.is_standby => {
+                    tail.slot_at = now + shape.slot().mul_f64(self.noise.fraction());
+                }
+                Stage::Open => tail.slot_at = now,
+                Stage::Draining => tail.waiting.clear(),
+                _ => {}
+            }
+            self.actions.push_back(action);
+        }
+    }
+
+    // Output.
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Bytes of cells that wait here, either way.
+    pub fn held_bytes(&self) -> usize {
+        let down = self.leg.as_ref().map_or(0, |leg| leg.downlink.len());
+        self.waiting_cells() * self.shape.tail_cell_bytes(Direction::Up)
+            + down * self.shape.tail_cell_bytes(Direction::Down)
+    }
+
+    /// Drops the cells that wait to go down, for a server that is short of memory.
+    pub fn shed(&mut self) {
+        self.leg.iter_mut().for_each(|leg| leg.downlink.shed());
+    }
+
+    /// Whether the client has gone and every tail has ended.
+    pub fn is_finished(&self) -> bool {
+        self.leg.is_none() && self.tails.is_empty()
+    }
+
+    fn tail(&mut self, id: TailId) -> Option<&mut Tail> {
+        self.tails.iter_mut().find(|tail| tail.id == id)
+    }
+
+    fn waiting_cells(&self) -> usize {
+        self.tails.iter().map(|tail| tail.waiting.len()).sum()
+    }
+
+    fn forget(&mut self, id: TailId) {
+        self.tails.retain(|tail| tail.id != id);
+        self.actions.push_back(Action::Close(id));
+        self.report_stall();
+    }
+
+    /// A leg is stalled if the tail that it runs is, or the newest standby of one that does not run.
+    fn report_stall(&mut self) {
+        let Some(leg) = &mut self.leg else { return };
+        let matters = |tail: &&Tail| leg.running.is_none() || tail.id == leg.to;
+        let is_stalled = self.tails.iter().rfind(matters).is_some_and(|tail| tail.is_stalled);
+        if std::mem::replace(&mut leg.is_stalled, is_stalled) != is_stalled {
+            self.actions.push_back(Action::Stalled(is_stalled));
+        }
+    }
+
+    fn tell(&mut self, now: Time, note: DownNote) {
+        let Some(leg) = &mut self.leg else { return };
+        let mut bytes = note.encode();
+        if leg.running.is_none() {
+            leg.layer.down.seal_note(&mut bytes);
+            return self.actions.push_back(Action::Note(bytes));
+        }
+        leg.downlink.push(Held { from: NO_TAIL, number: 0, bytes }, &self.shape);
+        self.send_down(now, false);
+    }
+
+    /// Sends what the window allows. `may_be_empty` lets a cell go that carries only its header.
+    fn send_down(&mut self, now: Time, may_be_empty: bool) {
+        let (shape, waiting) = (self.shape, self.waiting_cells());
+        let Some(leg) = &mut self.leg else { return };
+        let left = |downlink: &Downlink, to| {
+            let earlier = self.tails.iter().filter(|tail| tail.id != to);
+            earlier.map(|tail| tail.cells_left(now, &shape)).sum::<u32>()
+                + downlink.cells_not_from(to) as u32
+        };
+        while let Some((_, window)) = &mut leg.running
+            && (leg.downlink.len() > 0 || may_be_empty && leg.downlink.has_cell(now, &shape))
+            && let Some(received) = window.send(now)
+        {
+            let Held { from, number, bytes } = leg.downlink.pop(now, &shape);
+            // The client must have a tail's handshake before it is told to use the tail.
+            if !leg.downlink.has_notes() {
+                let answered_at = now + window.shortest_round_trip().min(shape.lead());
+                leg.to = next_to(&self.tails, leg.to, now, answered_at, &shape);
+            }
+            // Cells count as received once they have gone on, so the window bounds those that wait.
+            let (ack, to) = (received.wrapping_sub(waiting as u16), leg.to);
+            let left = left(&leg.downlink, to).min(u8::MAX.into()) as u8;
+            let mut cell = Vec::with_capacity(shape.leg_cell_bytes(Direction::Down));
+            cell.extend(DownHeader { ack, from, number, to, left }.encode());
+            cell.extend(bytes);
+            cell.resize(DownHeader::BYTES + shape.tail_cell_bytes(Direction::Down), 0);
+            leg.layer.down.seal_onto(&mut cell, 0);
+            self.actions.push_back(Action::Cell(cell));
+        }
+        if leg.is_draining && left(&leg.downlink, leg.to) == 0 {
+            self.actions.push_back(Action::CloseLeg);
+            self.leg_ended();
+        }
+        self.report_stall();
+    }
+}
+
+/// The tail for the client's answer to a cell that leaves `now`. It never goes back to an earlier.
+fn next_to(tails: &[Tail], to: TailId, now: Time, answered_at: Time, shape: &Shape) -> TailId {
+    let due = tails.iter().rfind(|tail| tail.takes_cells_at(answered_at, shape));
+    let kept = tails.iter().find(|tail| tail.id == to && tail.stage < Stage::Draining);
+    let is_ahead = |tail: &&Tail| tail.span.is_some_and(|(start, _)| start > now);
+    kept.filter(is_ahead).or(due).map_or(NO_TAIL, |tail| tail.id)
+}

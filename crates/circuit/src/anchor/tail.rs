@@ -1,0 +1,112 @@
+//! One tail at its middle. Once its courier has heard of it, its times are fixed.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::{BEAT, Shape, Time, message::TailId, shape::beat_from};
+
+/// Every link has room for one more cell in this many.
+const CELLS_PER_SPARE_CELL: u32 = 100;
+
+/// In the order that a tail goes through them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// The courier has been sent the handshake.
+    Asked,
+    Built,
+    /// Cells go up.
+    Open,
+    /// Cells come down too.
+    Running,
+    /// The courier has been told to stop, and its last cells are on their way.
+    Draining,
+}
+
+pub struct Tail {
+    pub id: TailId,
+    pub stage: Stage,
+    /// When it came to that stage.
+    pub since: Time,
+    pub is_standby: bool,
+    pub life: Duration,
+    /// When it begins and ends. A standby has neither until it is used.
+    pub span: Option<(Time, Time)>,
+    /// When the next cell goes up.
+    pub slot_at: Time,
+    /// The client's cells that wait for slots.
+    pub waiting: VecDeque<Vec<u8>>,
+    /// How many cells have come down.
+    pub cells: u32,
+    /// How long the first of them took.
+    pub round_trip: Duration,
+    /// When all of them would have been due.
+    pub due_at: Time,
+    pub is_stalled: bool,
+}
+
+impl Tail {
+    /// `start` is a beat, or `None` for a standby.
+    pub fn new(id: TailId, start: Option<Time>, life: Duration, now: Time) -> Self {
+        Self {
+            id,
+            stage: Stage::Asked,
+            since: now,
+            is_standby: start.is_none(),
+            life,
+            span: start.map(|start| (start, start + life)),
+            slot_at: now,
+            waiting: VecDeque::new(),
+            cells: 0,
+            round_trip: Duration::ZERO,
+            due_at: now,
+            is_stalled: false,
+        }
+    }
+
+    /// Starts a standby. Like any other tail, it ends on a beat.
+    pub fn begin(&mut self, now: Time) {
+        self.span = Some((now, beat_from(now) + self.life));
+    }
+
+    /// Has it end at `time`, if that is sooner.
+    pub fn cut(&mut self, time: Time) {
+        self.span = self.span.map(|(start, end)| (start, end.min(time)));
+    }
+
+    /// When it leaves its stage, if no frame makes it.
+    pub fn deadline(&self, shape: &Shape) -> Option<Time> {
+        match self.stage {
+            Stage::Asked => Some(self.since + shape.lead() + BEAT),
+            Stage::Built => self.span.map(|(start, _)| start.saturating_sub(shape.head_start())),
+            Stage::Open => self.span.map(|(start, _)| start),
+            Stage::Running => {
+                // The next tail's handshake takes a cell, for which a brief tail must leave room.
+                let room = shape.tick * u32::from(self.life < shape.tick * CELLS_PER_SPARE_CELL);
+                self.span.map(|(_, end)| end.saturating_sub(room))
+            }
+            Stage::Draining => Some(self.since + shape.round_trip_max()),
+        }
+    }
+
+    /// Whether a cell that reaches the middle at `time` should be for this tail.
+    pub fn takes_cells_at(&self, time: Time, shape: &Shape) -> bool {
+        let is_due = |(start, end)| (start..end).contains(&(time + shape.head_start()));
+        (Stage::Built..Stage::Draining).contains(&self.stage) && self.span.is_some_and(is_due)
+    }
+
+    /// Whether it has had a cell for each tick that it ran. More would take the next tail's room.
+    pub fn has_sent_all(&self, shape: &Shape) -> bool {
+        let ran_for = |(start, _)| self.since.saturating_sub(start);
+        self.stage == Stage::Draining
+            && self.span.is_some_and(|it| self.cells >= shape.ticks_in(ran_for(it)))
+    }
+
+    /// About how many more cells its courier will send. It is never 0 while one may come.
+    pub fn cells_left(&self, now: Time, shape: &Shape) -> u32 {
+        let stops_at = match self.stage {
+            Stage::Asked | Stage::Built => return 0,
+            Stage::Open | Stage::Running => self.deadline(shape).unwrap_or(now),
+            Stage::Draining => self.since,
+        };
+        shape.ticks_in((stops_at + self.round_trip).saturating_sub(now)).max(1)
+    }
+}

@@ -1,0 +1,248 @@
+//! The legs of one link, and what every kind of link does with them.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use rand::Rng;
+use shelf_net::{
+    identity::ServerId,
+    lane::Lane,
+    link::{
+        Outbox,
+        frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
+    },
+};
+use tokio::time::Instant;
+
+use super::{
+    Shared,
+    circuit::{Circuit, Wish},
+    couriers::Couriers,
+    paths::{self, Guard, Path},
+    pipe::CircuitRole,
+    slots::Slots,
+    timing::{self, DISTRUST_DELAY},
+};
+
+/// The legs on a guard's six paths: some that run, and spares.
+pub struct Legs {
+    pub circuits: BTreeMap<CircuitId, Circuit>,
+    pub slots: Slots,
+    shared: Arc<Shared>,
+    guard: Guard,
+    lane: Lane,
+    /// The range of every tail's life, where that is not the lane's own.
+    life: Option<Range<Duration>>,
+    couriers: Couriers,
+    /// Until then a spare takes over at once. Otherwise a leg waits for the beat.
+    hurries_until: Instant,
+}
+
+impl Legs {
+    pub fn new(
+        shared: Arc<Shared>,
+        guard: Guard,
+        lane: Lane,
+        life: Option<Range<Duration>>,
+    ) -> Self {
+        let (circuits, slots, couriers) = Default::default();
+        Self { circuits, slots, shared, guard, lane, life, couriers, hurries_until: Instant::now() }
+    }
+
+    /// Takes the paths of `day` from the roster, and closes legs that use a server that has left it.
+    pub fn draw(&mut self, day: u64, outbox: &mut Outbox, now: Instant) {
+        let roster = self.shared.directory.current();
+        let today = paths::paths(&self.shared.secret, &roster, &self.guard, day);
+        self.couriers.draw(&self.shared, &self.guard, day, &today);
+        for path in &today {
+            // A leg is still good if only its path's first courier has changed.
+            let is_free = self.count(|it| it.path == *path) == 0;
+            let mut stale = self.circuits.values_mut().filter(|it| !today.contains(&it.path));
+            if let Some(circuit) = stale.find(|it| is_free && it.path.middle == path.middle) {
+                circuit.path = *path;
+            }
+        }
+        self.slots.set_paths(today, now);
+        self.close_where(outbox, now, false, |circuit| {
+            circuit.couriers().chain([circuit.path.middle]).any(|id| roster.admitted(&id).is_none())
+        });
+    }
+
+    pub fn count(&self, test: impl Fn(&Circuit) -> bool) -> usize {
+        self.circuits.values().filter(|circuit| test(circuit)).count()
+    }
+
+    /// `prefix` is what the link's `Create` frames start with.
+    pub fn build(&mut self, path: Path, (id, prefix): (CircuitId, &[u8]), outbox: &mut Outbox) {
+        let hops = (self.guard.contact.id, path);
+        self.circuits
+            .insert(id, Circuit::create(&self.shared, hops, self.lane, (id, prefix), outbox));
+    }
+
+    /// A number after `last` that no leg has.
+    pub fn free_id(&self, last: CircuitId) -> CircuitId {
+        let mut ids = (1..=CircuitId::MAX).map(|step| last.wrapping_add(step));
+        ids.find(|id| *id != NO_CIRCUIT && !self.circuits.contains_key(id))
+            .expect("it has few legs")
+    }
+
+    /// Notes that tails have just been lost, here or on another link.
+    pub fn hurry(&mut self, now: Instant) {
+        self.hurries_until = now + timing::take_over_within(self.lane);
+    }
+
+    pub fn is_in_a_hurry(&self, now: Instant) -> bool {
+        now < self.hurries_until
+    }
+
+    /// The best leg to put to work now.
+    pub fn best_ready(&self, now: Instant) -> Option<CircuitId> {
+        let ready = self.circuits.iter().filter(|(_, it)| it.is_built());
+        ready.min_by_key(|(_, it)| self.objections(it, now)).map(|(id, _)| *id)
+    }
+
+    /// What speaks against running `circuit`, weightiest first.
+    fn objections(&self, circuit: &Circuit, now: Instant) -> impl Ord + use<> {
+        let path = circuit.standby_path().unwrap_or(circuit.path);
+        let shares_middle = self.count(|it| it.is_running() && it.path.middle == path.middle);
+        (
+            self.is_in_a_hurry(now) && !circuit.is_spare(),
+            self.slots.was_full(&circuit.path, now),
+            self.couriers.was_lost(&path.courier, now),
+            self.taken(NO_CIRCUIT).contains(&path.courier),
+            self.couriers.is_distrusted(&path.courier, now),
+            shares_middle,
+            self.shared.pipes.sharing(&path),
+        )
+    }
+
+    /// The couriers of the running legs other than `own`.
+    fn taken(&self, own: CircuitId) -> Vec<ServerId> {
+        let others = self.circuits.iter().filter(|(id, it)| **id != own && it.is_running());
+        others.flat_map(|(_, it)| it.couriers()).collect()
+    }
+
+    /// Puts a leg that is built to work.
+    pub fn run(&mut self, id: CircuitId, role: CircuitRole, outbox: &mut Outbox, now: Instant) {
+        let taken = self.taken(id);
+        let Some(circuit) = self.circuits.get_mut(&id) else { return };
+        if now < self.hurries_until && circuit.is_spare() {
+            return circuit.take_over(role, outbox, now);
+        }
+        let wish = if role == CircuitRole::LongLived { Wish::First } else { Wish::Round };
+        let courier = self.couriers.choose(&self.shared, &circuit.path, wish, &taken, now);
+        let life = self.life.clone().unwrap_or(self.lane.turn());
+        circuit.run(role, (courier.unwrap_or(circuit.path.courier), life), outbox, now);
+    }
+
+    /// Orders the tails that are due. A leg whose path is no longer drawn gives way instead.
+    /// Standbys wait until the link `has_room` for their handshakes.
+    pub fn order_tails(&mut self, has_room: bool, outbox: &mut Outbox, now: Instant) {
+        self.circuits.values_mut().for_each(|circuit| self.couriers.learn(circuit, now));
+        let misplaced = self.circuits.iter().filter(|(id, it)| self.is_misplaced(**id, it, now));
+        let misplaced = Vec::from_iter(misplaced.map(|(id, _)| *id));
+        let mut wanted = Vec::new();
+        for (id, circuit) in &mut self.circuits {
+            if misplaced.contains(id) {
+                // The delay is random, so that the middle cannot time the lie that was its cause.
+                let delay =
+                    circuit.liar().map(|_| self.shared.host.rng().random_range(DISTRUST_DELAY));
+                circuit.leave_tail(delay.unwrap_or_default(), now);
+            }
+            if circuit.is_running() || has_room || outbox.bulk_bytes() == 0 && wanted.is_empty() {
+                wanted.extend(circuit.wants(now).map(|want| (*id, want)));
+            }
+        }
+        for (id, (start, wish, life)) in wanted {
+            let taken = if self.circuits[&id].is_running() { self.taken(id) } else { Vec::new() };
+            let circuit = self.circuits.get_mut(&id).expect("it was just found");
+            match self.couriers.choose(&self.shared, &circuit.path, wish, &taken, now) {
+                Some(courier) => {
+                    circuit.order(start, (courier, self.life.clone().unwrap_or(life)), outbox)
+                }
+                None if circuit.is_running()
+                    && !circuit.is_between_tails()
+                    && circuit.is_serving() => {}
+                None => self.close(id, outbox, now, false),
+            }
+        }
+    }
+
+    /// Whether a leg should not wait for its tail's end to go to another courier: its own is
+    /// distrusted, or keeps the link from publishing. That takes two, and one that can store.
+    fn is_misplaced(&self, id: CircuitId, circuit: &Circuit, now: Instant) -> bool {
+        let (Some(courier), couriers) = (circuit.courier(), &self.couriers) else { return false };
+        let has_other = |fits: &dyn Fn(&ServerId) -> bool| {
+            let taken = self.taken(id);
+            couriers.has_any(&circuit.path, now, |it| !taken.contains(it) && fits(it))
+        };
+        let is_sound =
+            |it: &ServerId| !couriers.was_lost(it, now) && !couriers.is_distrusted(it, now);
+        let is_twin = || self.count(|it| it.is_running() && it.courier() == Some(courier)) > 1;
+        match circuit.role() {
+            Some(CircuitRole::ShortLived) if is_twin() => has_other(&|_| true),
+            Some(CircuitRole::LongLived) if !self.shared.can_store(&courier) => {
+                has_other(&|it| is_sound(it) && self.shared.can_store(it))
+            }
+            _ => couriers.is_distrusted(&courier, now) && has_other(&is_sound),
+        }
+    }
+
+    /// Ages the legs by `time`. Returns the longest silence that has just ended.
+    pub fn age(&mut self, time: Duration, outbox: &Outbox) -> Duration {
+        let uplink_free = outbox.bulk_bytes() == 0;
+        self.circuits.values_mut().map(|it| it.age(time, uplink_free)).max().unwrap_or_default()
+    }
+
+    /// Closes the legs that have failed. One whose next tail has not come gives way to a spare.
+    pub fn judge(
+        &mut self,
+        timeout: Duration,
+        patience: Duration,
+        outbox: &mut Outbox,
+        now: Instant,
+    ) {
+        let spares = self.count(Circuit::is_spare);
+        self.close_where(outbox, now, true, |it| it.has_failed(timeout, patience, spares > 0));
+        let stranded = self.circuits.values_mut().filter(|it| it.is_between_tails());
+        if stranded.take(spares).map(|circuit| circuit.drain(outbox, now)).count() > 0 {
+            self.hurry(now);
+        }
+    }
+
+    /// Says whether the frame was a cell from a courier.
+    pub fn handle_frame(&mut self, frame: Frame<'_>, outbox: &mut Outbox, now: Instant) -> bool {
+        // A frame for an unknown circuit crossed a `Close` on the way.
+        let Some(circuit) = self.circuits.get_mut(&frame.circuit) else { return false };
+        if frame.kind == Kind::Close && frame.flag() {
+            self.slots.refused(&circuit.path, now);
+        }
+        let id = frame.circuit;
+        circuit.handle_frame(frame, outbox, now).unwrap_or_else(|_| {
+            self.close(id, outbox, now, true);
+            false
+        })
+    }
+
+    pub fn close_where(
+        &mut self,
+        outbox: &mut Outbox,
+        now: Instant,
+        blame: bool,
+        mut test: impl FnMut(&mut Circuit) -> bool,
+    ) {
+        let closing = self.circuits.iter_mut().filter_map(|(id, it)| test(it).then_some(*id));
+        for id in Vec::from_iter(closing) {
+            self.close(id, outbox, now, blame);
+        }
+    }
+
+    fn close(&mut self, id: CircuitId, outbox: &mut Outbox, now: Instant, blame: bool) {
+        let Some(mut circuit) = self.circuits.remove(&id) else { return };
+        outbox.push_by_kind(Kind::Close, id, &[&[0]]);
+        self.couriers.learn(&mut circuit, now);
+        self.slots.closed(&circuit, blame, now);
+        if circuit.is_serving() {
+            self.hurry(now);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! One leg and its tails at their middle: gives an [`Anchor`] its links, its room and its clock.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use shelf_circuit::{
+    Anchor, DRAIN, Time,
+    anchor::Action,
+    message::{Loss, Order, TailId},
+};
+use shelf_net::{
+    host::{Host, Pool},
+    identity::ServerId,
+    lane::Lane,
+    link::frame::{Frame, Kind},
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
+
+use super::{
+    Relay,
+    admission::Share,
+    backlog::Backlog,
+    bandwidth::Grant,
+    meter::Meter,
+    port::{End, Outlet, Passage, Port, RunningSlot},
+};
+
+/// Cells for a client that has gone quiet give way this much sooner than those that wait for a link.
+const YIELDS_BY: usize = 4;
+
+/// A middle's time. The date is read once, so that no step of it moves the beat of some legs only.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    started: Instant,
+    date: Duration,
+}
+
+pub struct Junction {
+    clock: Clock,
+    state: Mutex<State>,
+    /// Wakes its task, which keeps the anchor's deadlines.
+    alarm: Notify,
+}
+
+struct State {
+    anchor: Anchor,
+    /// `None` once the leg has ended.
+    back: Option<Outlet>,
+    /// The leg's room on that link, and how far ahead of its rate it is.
+    running: Option<(RunningSlot, Meter)>,
+    /// For the leg and its tails together.
+    grant: Option<Grant>,
+    tails: BTreeMap<TailId, (Outlet, Option<RunningSlot>)>,
+    backlog: Backlog,
+    /// When the task will wake by itself.
+    wakes_at: Option<Time>,
+}
+
+impl Clock {
+    pub fn start(host: &Host) -> Self {
+        Self { started: Instant::now(), date: host.unix_time() }
+    }
+
+    fn time(self, now: Instant) -> Time {
+        self.date + now.saturating_duration_since(self.started)
+    }
+
+    fn instant(self, time: Time) -> Instant {
+        self.started + time.saturating_sub(self.date)
+    }
+}
+
+impl Junction {
+    /// Answers a guard's `Create` with this middle's half of the handshake.
+    pub fn create(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
+        let Some((back, place)) = port.accept(relay, frame.circuit) else { return };
+        let (node, shape) = (&relay.node, port.lane.shape());
+        let Ok((anchor, reply)) =
+            Anchor::answer(&node.identity, shape, frame.body, node.host.random())
+        else {
+            return back.close(End::Broken);
+        };
+        back.send(Kind::Created, &reply);
+        let state = State {
+            anchor,
+            back: Some(back),
+            running: None,
+            grant: None,
+            tails: BTreeMap::new(),
+            backlog: relay.admission.backlog.for_link(),
+            wakes_at: None,
+        };
+        let this = Arc::new(Self { clock: relay.clock, state: state.into(), alarm: Notify::new() });
+        port.insert(frame.circuit, Passage::Leg(this.clone()));
+        node.host.spawn(Pool::Paced, this.keep_time(relay.clone(), port.lane, place));
+    }
+
+    async fn keep_time(self: Arc<Self>, relay: Arc<Relay>, lane: Lane, _place: Share) {
+        loop {
+            let (wakes_at, is_finished) = self.with(Instant::now(), |state, time| {
+                state.anchor.advance(time);
+                while let Some(Order { tail, courier, share, .. }) = state.anchor.poll_order(time) {
+                    // The number may be that of a tail that has just ended.
+                    state.act(self.clock.instant(time));
+                    let port = relay.onward(ServerId(courier), lane);
+                    match port.and_then(|port| port.allocate(Passage::Tail(self.clone(), tail))) {
+                        Some(onward) => {
+                            onward.send(Kind::Create, &share);
+                            state.tails.insert(tail, (onward, None));
+                        }
+                        None => state.anchor.tail_ended(time, tail, Loss::Failed),
+                    }
+                }
+                state.wakes_at = state.anchor.deadline();
+                (state.wakes_at, state.anchor.is_finished())
+            });
+            match wakes_at.map(|time| self.clock.instant(time)) {
+                _ if is_finished => return,
+                Some(at) => tokio::select! {
+                    biased;
+                    () = self.alarm.notified() => {}
+                    () = sleep_until(at) => {}
+                },
+                None => self.alarm.notified().await,
+            }
+        }
+    }
+
+    /// Handles a frame from the guard.
+    pub fn forward(&self, relay: &Relay, now: Instant, frame: Frame<'_>) {
+        self.with(now, |state, time| {
+            state.try_forward(relay, now, time, frame).unwrap_or_else(|end| state.end_leg(end));
+        });
+    }
+
+    /// Handles a frame from the courier of `tail`.
+    pub fn backward(&self, tail: TailId, now: Instant, frame: Frame<'_>) {
+        self.with(now, |State { anchor, .. }, time| {
+            let is_sound = match frame.kind {
+                Kind::Cell => anchor.handle_tail_cell(time, tail, frame.body).is_ok(),
+                Kind::Created => anchor.handle_built(time, tail, frame.body).is_ok(),
+                _ => false,
+            };
+            if !is_sound {
+                let is_full = frame.kind == Kind::Close && frame.flag();
+                anchor.tail_ended(time, tail, if is_full { Loss::NoRoom } else { Loss::Failed });
+            }
+        });
+    }
+
+    /// Queues the cells that are due to go up `tail`. Its link asks just before each batch.
+    pub fn fill_slots(&self, tail: TailId, now: Instant) {
+        self.with(now, |state, time| {
+            if state.grant.as_ref().is_some_and(Grant::is_revoked) {
+                state.end_leg(End::NoRoom);
+                return state.anchor.abort();
+            }
+            while let Some(cell) = state.anchor.poll_slot(time, tail)
+                && let Some((onward, _)) = state.tails.get(&tail)
+            {
+                onward.send_cell(now, Duration::ZERO, onward.port.lane, &cell);
+            }
+        });
+    }
+
+    pub fn report_stall(&self, tail: TailId, stalled: bool) {
+        self.with(Instant::now(), |state, _| state.anchor.handle_stall(tail, stalled));
+    }
+
+    /// The link to the guard has ended.
+    pub fn leg_ended(&self) {
+        self.with(Instant::now(), |state, _| state.end_leg(End::Broken));
+    }
+
+    /// The link to the courier of `tail` has ended.
+    pub fn tail_ended(&self, tail: TailId) {
+        self.with(Instant::now(), |state, time| state.anchor.tail_ended(time, tail, Loss::Failed));
+    }
+
+    /// Runs `change`, and then sends whatever has come of it.
+    fn with<T>(&self, now: Instant, change: impl FnOnce(&mut State, Time) -> T) -> T {
+        let state = &mut *self.state.lock();
+        let result = change(state, self.clock.time(now));
+        state.act(now);
+        let held = state.anchor.held_bytes();
+        state.backlog.set(held);
+        if held > 0 && !state.backlog.has_room(held * YIELDS_BY, 1) {
+            state.anchor.shed();
+        }
+        let is_sooner = |at| state.wakes_at.is_none_or(|wakes_at| at < wakes_at);
+        if state.anchor.is_finished() || state.anchor.deadline().is_some_and(is_sooner) {
+            self.alarm.notify_one();
+        }
+        result
+    }
+}
+
+impl State {
+    fn try_forward(
+        &mut self,
+        relay: &Relay,
+        now: Instant,
+        time: Time,
+        frame: Frame<'_>,
+    ) -> Result<(), End> {
+        let port = &self.back.as_ref().ok_or(End::Broken)?.port;
+        match (frame.kind, &self.grant) {
+            (_, Some(grant)) if grant.is_revoked() => return Err(End::NoRoom),
+            (Kind::Note, _) => self.anchor.handle_note(time, frame.body)?,
+            (Kind::Run, None) => {
+                self.grant = Some(relay.reserve(port.lane, port.lane.middle_rate())?);
+                self.running = Some((port.add_running(), Meter::new(now)));
+            }
+            (Kind::Cell, Some(_)) => self.anchor.handle_cell(time, frame.body)?,
+            (Kind::Close, Some(_)) if frame.body == DRAIN => self.anchor.drain_leg(time),
+            _ => return Err(End::Broken),
+        }
+        Ok(())
+    }
+
+    /// Its tails go on, unless a client that is still there needs their room.
+    fn end_leg(&mut self, end: End) {
+        let Some(back) = self.back.take() else { return };
+        back.close(end);
+        self.running = None;
+        self.grant.iter_mut().for_each(Grant::give_way);
+        self.anchor.leg_ended();
+    }
+
+    fn act(&mut self, now: Instant) {
+        while let Some(action) = self.anchor.poll_action() {
+            let down = |kind, body: &[u8]| self.back.iter().for_each(|it| it.send(kind, body));
+            let up = |tail, kind, body: &[u8]| {
+                self.tails.get(&tail).into_iter().for_each(|(it, _)| it.send(kind, body));
+            };
+            match action {
+                Action::Cell(cell) => {
+                    if let (Some(back), Some((_, meter))) = (&self.back, &mut self.running) {
+                        let lane = back.port.lane;
+                        back.send_cell(now, meter.charge_cell(now, lane), lane, &cell);
+                    }
+                }
+                Action::Note(note) => down(Kind::Note, &note),
+                Action::Stalled(stalled) => down(Kind::Stalled, &[stalled.into()]),
+                Action::CloseLeg => self.end_leg(End::Broken),
+                Action::Open(tail) => {
+                    if let Some((onward, slot)) = self.tails.get_mut(&tail) {
+                        *slot = Some(onward.open());
+                    }
+                }
+                Action::Run(tail) => up(tail, Kind::Run, &[]),
+                Action::Skip(tail, cells) => up(tail, Kind::Skip, &[cells]),
+                Action::Drain(tail) => up(tail, Kind::Close, DRAIN),
+                Action::Close(tail) => {
+                    self.tails.remove(&tail).inspect(|(onward, _)| onward.close(End::Broken));
+                }
+            }
+        }
+    }
+}
