@@ -15,10 +15,10 @@ from history.verdict import Verdict
 GUARDS_MAX = 8
 # Each lane's tick and its batches up and down, as docs/reference/protocol.md gives them.
 BEATS = {
-    "pocket": (0.625, 321, 2717),
-    "reader": (0.1, 321, 3449),
-    "desk": (0.05, 26856, 26868),
-    "newsroom": (0.04, 342681, 342693),
+    "pocket": (0.625, 321, 2713),
+    "reader": (0.1, 321, 3445),
+    "desk": (0.05, 26856, 26864),
+    "newsroom": (0.04, 342681, 342689),
 }
 # For each record of up to 16 KiB, and for a new link.
 TLS_BYTES, TLS_RECORD_BYTES, HANDSHAKE_BYTES = 22, 16384, 2000

@@ -71,7 +71,7 @@ pub struct DownHeader {
     /// The tail that this cell is from.
     pub from: TailId,
     /// Its number among that tail's cells. The middle may have dropped some before it.
-    pub number: u32,
+    pub number: u16,
     /// The tail that the client should now send to.
     pub to: TailId,
     /// About how many cells earlier tails will still bring. It is 0 once they have brought all.
@@ -133,15 +133,15 @@ impl DownNote {
 }
 
 impl DownHeader {
-    pub const BYTES: usize = 9;
+    pub const BYTES: usize = 7;
 
     pub fn encode(self) -> [u8; Self::BYTES] {
-        let ([a0, a1], [n0, n1, n2, n3]) = (self.ack.to_le_bytes(), self.number.to_le_bytes());
-        [a0, a1, self.from, n0, n1, n2, n3, self.to, self.left]
+        let ([a0, a1], [n0, n1]) = (self.ack.to_le_bytes(), self.number.to_le_bytes());
+        [a0, a1, self.from, n0, n1, self.to, self.left]
     }
 
-    pub fn decode([a0, a1, from, n0, n1, n2, n3, to, left]: [u8; Self::BYTES]) -> Self {
-        let (ack, number) = (u16::from_le_bytes([a0, a1]), u32::from_le_bytes([n0, n1, n2, n3]));
+    pub fn decode([a0, a1, from, n0, n1, to, left]: [u8; Self::BYTES]) -> Self {
+        let (ack, number) = (u16::from_le_bytes([a0, a1]), u16::from_le_bytes([n0, n1]));
         Self { ack, from, number, to, left }
     }
 }
@@ -168,7 +168,7 @@ mod tests {
             assert_eq!((note.encode(), DownNote::decode(&bytes)), (bytes, Ok(Some(note))));
         }
         let header = DownHeader { ack: 1, from: 2, number: 3, to: 4, left: 5 };
-        assert_eq!(header.encode(), [1, 0, 2, 3, 0, 0, 0, 4, 5]);
+        assert_eq!(header.encode(), [1, 0, 2, 3, 0, 4, 5]);
         assert_eq!(DownHeader::decode(header.encode()), header);
     }
 

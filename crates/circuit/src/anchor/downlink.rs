@@ -16,7 +16,7 @@ const STANDING: Duration = Duration::from_secs(1);
 /// A tail's cell, or a note.
 pub struct Held {
     pub from: TailId,
-    pub number: u32,
+    pub number: u16,
     pub bytes: Vec<u8>,
 }
 

@@ -242,7 +242,7 @@ impl Anchor {
         if tail.cells == 0 {
             tail.round_trip = now.saturating_sub(tail.since);
         }
-        let number = tail.cells;
+        let number = tail.cells.try_into().map_err(|_| Broken)?;
         tail.cells += 1;
         if let Some(leg) = &mut self.leg {
             leg.downlink.push(Held { from: id, number, bytes: cell.to_vec() }, &shape);

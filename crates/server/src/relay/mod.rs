@@ -30,7 +30,7 @@ use shelf_net::{
     identity::{Contact, ServerId},
     lane::Lane,
     link,
-    roster::House,
+    roster::{House, Roster},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -89,7 +89,7 @@ impl Relay {
 
     /// Serves a guard as its middle, or a middle as its courier.
     pub fn accept_relay(self: &Arc<Self>, mut stream: Box<dyn Stream>, peer: ServerId) {
-        if !self.node.directory.current().may_relay(&peer, &self.node.id) {
+        if !is_next_house(&self.node.directory.current(), &peer, &self.node.id) {
             return;
         }
         let Some(place) = self.admission.relay_link(peer) else { return };
@@ -100,8 +100,11 @@ impl Relay {
             let Ok(Some(lane)) = read_first_byte(&mut stream).await.map(Lane::from_byte) else {
                 return;
             };
-            hold_from(RELAYS_HOLD_FROM, lane, &mut *stream);
             let node = relay.node.clone();
+            if !may_relay(&node.directory.current(), &peer, &node.id, lane) {
+                return;
+            }
+            hold_from(RELAYS_HOLD_FROM, lane, &mut *stream);
             if relay.house() == Some(House::Courier) {
                 let (mut end, waker) = (CourierLink::new(relay, lane), AtomicWaker::new());
                 node.while_admitted(&peer, link::run(stream, &mut end, &waker)).await;
@@ -133,7 +136,7 @@ impl Relay {
         self.node.directory.current().admitted(&self.node.id).map(|member| member.house)
     }
 
-    /// The link to the next hop, dialled if need be. `None` unless the roster makes it a neighbour.
+    /// The link to the next hop, dialled if need be. `None` unless the roster allows it.
     fn onward(self: &Arc<Self>, next: ServerId, lane: Lane) -> Option<Arc<Port>> {
         let roster = self.node.directory.current();
         let contact = roster.member(&next)?.contact;
@@ -141,7 +144,7 @@ impl Relay {
         if let Some(port) = ports.get(&(next, lane)) {
             return Some(port.clone());
         }
-        if !roster.may_relay(&self.node.id, &next) {
+        if !may_relay(&roster, &self.node.id, &next, lane) {
             return None;
         }
         let port = Port::new(lane, &self.admission.backlog);
@@ -172,6 +175,17 @@ impl Relay {
         self.onward.lock().remove(&(contact.id, port.lane));
         port.close();
     }
+}
+
+/// Steady lanes keep to a few neighbours, which keeps their links few and full. A visit may go to
+/// any server of the next house, or its path would tell a courier which guards it came through.
+fn may_relay(roster: &Roster, from: &ServerId, to: &ServerId, lane: Lane) -> bool {
+    if lane.is_spare() { is_next_house(roster, from, to) } else { roster.may_relay(from, to) }
+}
+
+fn is_next_house(roster: &Roster, from: &ServerId, to: &ServerId) -> bool {
+    let hops = roster.admitted(from).zip(roster.admitted(to));
+    hops.is_some_and(|(from, to)| from.house.next() == Some(to.house))
 }
 
 /// Reads the byte that names an accepted link's lane, or the tier of a fast start.

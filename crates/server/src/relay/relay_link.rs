@@ -22,6 +22,8 @@ use crate::Node;
 
 /// The side that dialled hangs up after this long without a circuit.
 const UNUSED_AFTER: Duration = Duration::from_secs(20);
+/// Visits go everywhere. A dial costs less than keeping a link to every server alive.
+const VISITS_UNUSED_AFTER: Duration = Duration::from_secs(3);
 
 pub struct RelayLink {
     /// Set on a middle's link from a guard, where circuits begin.
@@ -81,7 +83,8 @@ impl Endpoint for RelayLink {
         if self.port.circuits() > 0 {
             self.used_at = now;
         }
-        if now - self.used_at > UNUSED_AFTER { Err(LinkError::Unused) } else { Ok(()) }
+        let limit = if self.port.lane.is_spare() { VISITS_UNUSED_AFTER } else { UNUSED_AFTER };
+        if now - self.used_at > limit { Err(LinkError::Unused) } else { Ok(()) }
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
