@@ -2,10 +2,11 @@
 //!
 //! Walk the middles' and couriers' points in ring order from the block's position. Take each server
 //! unless its operator already has a copy or its house already has two. The holders are therefore
-//! the first middle, the first courier and the nearest other operator, and never a guard. When a
-//! server leaves or joins, no other server's copy moves. Fallbacks are taken by the same rule.
+//! the first middle, the first courier and the nearest other operator, and never a guard. If the
+//! first two share a zone, the third is from another, where one is near. Fallbacks are taken by the
+//! same rule.
 
-use std::{iter::from_fn, ops::RangeInclusive};
+use std::{collections::BTreeSet, iter::from_fn, ops::RangeInclusive};
 
 use crate::{
     identity::ServerId,
@@ -54,21 +55,28 @@ impl<'ring> Placement<'ring> {
     }
 
     /// Where the copies go when only `usable` servers can take or have one: the first such
-    /// candidates, up to [`COPIES`], that [may join](Self::may_join) those before.
+    /// candidates, up to [`COPIES`], that [may join](Self::may_join) those before. One zone gets
+    /// all three only if no other can take the last.
     pub fn choose(&self, mut usable: impl FnMut(&'ring Member) -> bool) -> Vec<&'ring Member> {
-        let mut chosen = Vec::with_capacity(COPIES);
+        let (mut chosen, mut last_resorts) = (Vec::with_capacity(COPIES), Vec::new());
         for &member in &self.order {
-            if chosen.len() < COPIES && self.may_join(&chosen, member) && usable(member) {
+            if chosen.len() == COPIES || !self.may_join(&chosen, member) {
+                continue;
+            } else if fills_zone(&chosen, member) {
+                last_resorts.push(member);
+            } else if usable(member) {
                 chosen.push(member);
             }
+        }
+        if chosen.len() < COPIES {
+            chosen.extend(last_resorts.into_iter().find(|member| usable(member)));
         }
         chosen
     }
 
     /// Whether `member` may have a copy beside `chosen`: no operator twice, and not all in one house.
     pub fn may_join(&self, chosen: &[&Member], member: &Member) -> bool {
-        is_new_operator(chosen, member)
-            && chosen.iter().filter(|other| other.house == member.house).count() < self.per_house
+        may_join(chosen, member, self.per_house)
     }
 }
 
@@ -96,6 +104,13 @@ pub fn holders(ring: &Ring, position: u64) -> Vec<&Member> {
             *left -= 1;
         }
     }
+    if let [first, second, third] = &mut holders[..]
+        && let two = [*first, *second]
+        && fills_zone(&two, third)
+    {
+        let is_apart = |it: &&Member| may_join(&two, it, per_house) && !fills_zone(&two, it);
+        *third = merged(ring, position, DEPTH).find(is_apart).unwrap_or(third);
+    }
     holders
 }
 
@@ -119,13 +134,20 @@ pub fn segment(ring: &Ring, position: u64) -> RangeInclusive<u64> {
 pub fn segments_of(ring: &Ring, id: &ServerId) -> Vec<RangeInclusive<u64>> {
     let mut segments = Vec::new();
     let leads = ring.arcs(id, 1);
-    // Going back from one of its points only puts servers ahead of it, so the first miss ends it.
+    let has_zones = ring.members().any(|it| it.zone.is_some());
+    let among_zones = ring.members().find(|it| has_zones && it.id() == *id);
+    // Going back from one of its points only puts servers ahead of it. So the first miss ends it,
+    // unless those can be passed over for their zone.
     for lead in &leads {
         let mut position = *lead.end();
-        while is_holder(ring, position, id) {
+        loop {
+            let holds = is_holder(ring, position, id);
+            if !holds && !among_zones.is_some_and(|it| may_hold_earlier(ring, position, it)) {
+                break;
+            }
             let segment = segment(ring, position);
             position = segment.start().wrapping_sub(1);
-            segments.push(segment);
+            segments.extend(holds.then_some(segment));
             if leads.binary_search_by_key(&position, |lead| *lead.end()).is_ok() {
                 break;
             }
@@ -133,6 +155,17 @@ pub fn segments_of(ring: &Ring, id: &ServerId) -> Vec<RangeInclusive<u64>> {
     }
     segments.sort_unstable_by_key(|segment| *segment.start());
     segments
+}
+
+/// False if too many of its house are ahead of `member`, whichever zone is passed over.
+fn may_hold_earlier(ring: &Ring, position: u64, member: &Member) -> bool {
+    let ahead = ring.candidates(position, member.house).take_while(|it| it.id() != member.id());
+    let ahead = Vec::from_iter(ahead);
+    let are_few_outside = |zone: Option<_>| {
+        let outside = ahead.iter().filter(|it| zone.is_none() || it.zone != zone);
+        BTreeSet::from_iter(outside.map(|it| it.operator)).len() < per_house(ring)
+    };
+    are_few_outside(None) || ahead.len() < DEPTH && ahead.iter().any(|it| are_few_outside(it.zone))
 }
 
 /// The first `depth` servers of each house, in ring order.
@@ -143,6 +176,16 @@ fn merged(ring: &Ring, position: u64, depth: usize) -> impl Iterator<Item = &Mem
         let (_, nearest) = heads.min_by_key(|(distance, _)| *distance)?;
         nearest.next().map(|(_, member)| member)
     })
+}
+
+fn may_join(chosen: &[&Member], member: &Member, per_house: usize) -> bool {
+    is_new_operator(chosen, member)
+        && chosen.iter().filter(|other| other.house == member.house).count() < per_house
+}
+
+/// Whether a copy on `member` would be the last, and leave all of them in one zone.
+fn fills_zone(chosen: &[&Member], member: &Member) -> bool {
+    chosen.len() == COPIES - 1 && chosen.iter().all(|other| other.shares_zone(member))
 }
 
 fn is_new_operator(chosen: &[&Member], member: &Member) -> bool {
@@ -168,6 +211,14 @@ mod tests {
             Member { operator, points: 64, ..Member::new(contact, House::ALL[index % 3], [7; 8]) }
         };
         (0..servers).map(member).collect()
+    }
+
+    /// Each house's servers take the letters of `zones` in turn. A dash is no zone.
+    fn zoned(mut fleet: Vec<Member>, zones: &str) -> Vec<Member> {
+        for (three, zone) in fleet.chunks_mut(3).zip(zones.chars().cycle()) {
+            three.iter_mut().for_each(|it| it.zone = zone.to_string().parse().ok());
+        }
+        fleet
     }
 
     fn ring(fleet: &[Member], is_present: impl Fn(&Member) -> bool) -> Ring {
@@ -230,6 +281,38 @@ mod tests {
     }
 
     #[test]
+    fn zones_move_only_the_third_copy_of_a_block_that_had_all_in_one() {
+        let plain = ring(&fleet(90, 1), |_| true);
+        for (zones, percent) in
+            [("-", 0..1), ("a", 0..1), ("a--", 2..5), ("abc", 7..12), ("ab", 20..26)]
+        {
+            let (ring, mut moved) = (ring(&zoned(fleet(90, 1), zones), |_| true), 0);
+            for position in positions() {
+                let (old, placement) = (holders(&plain, position), Placement::of(&ring, position));
+                let new = placement.holders();
+                assert_eq!(ids(&old[..2]), ids(&new[..2]));
+                assert_eq!(placement.choose(|_| true), new);
+                assert_eq!(fills_zone(&new[..2], new[2]), zones == "a");
+                moved += usize::from(old[2].id() != new[2].id());
+            }
+            assert!(percent.contains(&(moved / 20)), "{zones}: {moved} of 2,000");
+        }
+    }
+
+    #[test]
+    fn fallbacks_put_every_copy_in_one_zone_only_if_no_other_can_be_used() {
+        let ring = ring(&zoned(fleet(30, 1), "ab"), |_| true);
+        for position in positions() {
+            let placement = Placement::of(&ring, position);
+            for holder in placement.holders() {
+                let chosen = placement.choose(|member| member != *holder);
+                assert!(!fills_zone(&chosen[..2], chosen[2]));
+                assert_eq!(placement.choose(|it| it.shares_zone(holder)).len(), COPIES);
+            }
+        }
+    }
+
+    #[test]
     fn one_house_takes_all_copies_when_the_other_is_empty() {
         let ring = ring(&fleet(12, 1), |member| member.house != House::Middle);
         assert!(positions().all(|position| holders(&ring, position).len() == COPIES));
@@ -263,8 +346,9 @@ mod tests {
 
     #[test]
     fn a_servers_segments_are_exactly_where_it_is_a_holder() {
-        for (servers, per_operator) in [(3, 1), (6, 1), (30, 1), (30, 3)] {
-            let fleet = fleet(servers, per_operator);
+        let plain = [(3, 1), (6, 1), (30, 1), (30, 3)].map(|(all, each)| fleet(all, each));
+        let zoned = ["a", "ab", "abc", "aab-", "aaaaaaaaaaaaaab"].map(|it| zoned(fleet(45, 2), it));
+        for fleet in plain.into_iter().chain(zoned) {
             let ring = ring(&fleet, |member| Some(member) != fleet.get(7));
             for id in fleet.iter().take(9).map(Member::id) {
                 let segments = segments_of(&ring, &id);

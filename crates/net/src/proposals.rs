@@ -21,7 +21,7 @@ use crate::{
     identity::{Identity, ServerId},
     notices::{Editions, holders, subject},
     roster::{Member, Roster},
-    seats::{Group, rank},
+    seats::{Group, best},
     token::witness::Voucher,
     wire,
 };
@@ -162,17 +162,13 @@ impl Outcome {
 impl Voters {
     /// Each operator's best holder and, where operators are too few, their second best.
     fn of(roster: &Roster, group: Group, count: usize) -> Self {
-        let (mut ranked, mut places) = (holders(roster), BTreeMap::new());
-        ranked.sort_by_cached_key(|it| rank(it, group));
-        let mut rows = [Vec::new(), Vec::new()];
-        for member in ranked {
-            let place = places.entry(member.operator).and_modify(|it| *it += 1).or_insert(0);
-            rows.get_mut(*place).into_iter().for_each(|row: &mut Vec<_>| row.push(member));
-            if rows[0].len() == count {
-                break;
-            }
+        let holders = holders(roster);
+        let mut voters = best(holders.iter(), group, count);
+        if voters.len() < count {
+            let others = holders.iter().filter(|it| !voters.contains(it));
+            voters.extend(best(others, group, count - voters.len()));
         }
-        Self(rows.into_iter().flatten().take(count).collect())
+        Self(voters.into_iter().copied().collect())
     }
 
     pub fn include(&self, server: &ServerId) -> bool {

@@ -73,6 +73,10 @@ impl Ring {
         self.0[house.index()].present_count > 0
     }
 
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
+        self.0.iter().flat_map(|circle| &circle.admitted.members)
+    }
+
     /// The house's present servers in ring order from `position`, each once.
     pub fn candidates(&self, position: u64, house: House) -> impl Iterator<Item = &Member> {
         self.walk(position, house).map(|(_, member)| member)

@@ -1,7 +1,10 @@
 //! Which holders decide for a token or a feed.
 //!
 //! A hash puts each token and feed in one of 1,024 groups. A group's *seats* go to its best-ranked
-//! present holders, so a server that goes silent gives up its seat to the next.
+//! present holders, so a server that goes silent gives up its seat to the next. No zone gets over a
+//! third of them, or over its share of the holders if that is more, so a quorum outlasts its loss.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,13 +57,19 @@ impl Group {
     pub fn ranking(self, holders: &[Member], seats: usize) -> Vec<usize> {
         let mut ranked = Vec::from_iter(holders.iter().map(|it| rank(it, self)).zip(0..));
         ranked.sort_unstable();
-        let (mut tiers, mut others) = ([Vec::new(), Vec::new()], Vec::new());
+        let seated = best(holders.iter(), self, seats);
+        let (mut first, mut next, mut others) = (Vec::new(), Vec::new(), Vec::new());
         for (_, place) in ranked {
             let is_rival = |it: &usize| holders[*it].operator == holders[place].operator;
-            let open = tiers.iter_mut().find(|it| it.len() < seats && !it.iter().any(is_rival));
-            open.unwrap_or(&mut others).push(place);
+            if seated.get(first.len()).is_some_and(|it| it.id() == holders[place].id()) {
+                first.push(place);
+            } else if next.len() < seats && !next.iter().any(is_rival) {
+                next.push(place);
+            } else {
+                others.push(place);
+            }
         }
-        [tiers.concat(), others].concat()
+        [first, next, others].concat()
     }
 
     /// True only if `member` is not among the first `count` of the [ranking](Self::ranking). In a
@@ -117,22 +126,12 @@ impl Seats {
         (deputies.len() >= 2).then_some(Self { members, id, quorum })
     }
 
-    fn among<'a>(holders: impl Iterator<Item = &'a Member>, group: Group, count: usize) -> Self {
-        let mut best: Vec<(u64, &Member)> = Vec::with_capacity(count + 1);
-        for member in holders {
-            let rank = rank(member, group);
-            if best.len() == count && best.last().is_some_and(|(worst, _)| *worst <= rank) {
-                continue;
-            }
-            match best.iter().position(|(_, other)| other.operator == member.operator) {
-                Some(index) if best[index].0 <= rank => continue,
-                Some(index) => drop(best.remove(index)),
-                None => {}
-            }
-            best.insert(best.partition_point(|(other, _)| *other <= rank), (rank, member));
-            best.truncate(count);
-        }
-        let members = Vec::from_iter(best.into_iter().map(|(_, member)| *member));
+    fn among<'a>(
+        holders: impl Iterator<Item = &'a Member> + Clone,
+        group: Group,
+        count: usize,
+    ) -> Self {
+        let members = Vec::from_iter(best(holders, group, count).into_iter().copied());
         let quorum = ((members.len() + 3) / 2).min(members.len().max(1));
         Self { id: SeatsId::of("lanternshelf 4 seats", &members), members, quorum }
     }
@@ -164,6 +163,58 @@ impl SeatsId {
     }
 }
 
+/// Up to `count` holders of different operators, best first. Those of a zone that has its share
+/// give way, but only to the next `count`, and a large zone has a large share. Otherwise a few
+/// servers could take most seats by naming rare zones.
+pub(crate) fn best<'a>(
+    holders: impl Iterator<Item = &'a Member> + Clone,
+    group: Group,
+    count: usize,
+) -> Vec<&'a Member> {
+    let mut best = best_of_operators(holders.clone(), group, 2 * count);
+    let share = |zone| {
+        let (all, own) = (holders.clone().count(), holders.clone().filter(|it| it.zone == zone));
+        (own.count() * count + all / 2) / all
+    };
+    let (mut taken, mut seated, mut passed) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for member in best {
+        let place = *taken.entry(member.zone).and_modify(|it| *it += 1).or_insert(1);
+        if seated.len() == count {
+            break;
+        } else if member.zone.is_none() || place <= count / 3 || place <= share(member.zone) {
+            seated.push(member);
+        } else {
+            passed.push(member);
+        }
+    }
+    best = seated.into_iter().chain(passed).take(count).collect();
+    best.sort_by_key(|it| rank(it, group));
+    best
+}
+
+/// The best holder of each of the `count` best operators.
+fn best_of_operators<'a>(
+    holders: impl Iterator<Item = &'a Member>,
+    group: Group,
+    count: usize,
+) -> Vec<&'a Member> {
+    let mut best: Vec<(u64, &Member)> = Vec::with_capacity(count + 1);
+    for member in holders {
+        let rank = rank(member, group);
+        if best.len() == count && best.last().is_some_and(|(worst, _)| *worst <= rank) {
+            continue;
+        }
+        match best.iter().position(|(_, other)| other.operator == member.operator) {
+            Some(index) if best[index].0 <= rank => continue,
+            Some(index) => drop(best.remove(index)),
+            None => {}
+        }
+        best.insert(best.partition_point(|(other, _)| *other <= rank), (rank, member));
+        best.truncate(count);
+    }
+    best.into_iter().map(|(_, member)| member).collect()
+}
+
 /// A number that a server cannot choose, because a steward draws its salt after it has chosen
 /// its key.
 pub fn lot(member: &Member) -> u64 {
@@ -172,7 +223,7 @@ pub fn lot(member: &Member) -> u64 {
 }
 
 /// Rendezvous hashing with SplitMix64's mixer. It need not resist search, since the lot is drawn.
-pub(crate) fn rank(member: &Member, group: Group) -> u64 {
+fn rank(member: &Member, group: Group) -> u64 {
     let step = 0x9e37_79b9_7f4a_7c15_u64.wrapping_mul(group.0.into());
     let mut mixed = lot(member).wrapping_add(step);
     mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -189,13 +240,32 @@ mod tests {
     };
 
     #[test]
+    fn a_zone_gets_a_third_of_the_seats_or_its_share_and_rare_zones_gain_little() {
+        let seats_of_zone = |size: u8| {
+            let holder = |n: u8| {
+                let id = ServerId::of(&Identity::from_seed([n; 32]));
+                let contact = Contact { id, address: ([10, 0, 0, n], 1).into() };
+                let zone = "large".parse().ok().filter(|_| n < size);
+                Member { zone, ..Member::new(contact, House::Middle, [n; 8]) }
+            };
+            let holders = Vec::from_iter((0..120).map(holder));
+            let seats = Group::all().map(|group| best(holders.iter(), group, 12));
+            Vec::from_iter(seats.map(|all| all.iter().filter(|it| it.zone.is_some()).count()))
+        };
+        assert_eq!(seats_of_zone(40).into_iter().max(), Some(4));
+        let of_nine_tenths: usize = seats_of_zone(108).into_iter().sum();
+        assert!(of_nine_tenths > 10 * usize::from(GROUPS), "{of_nine_tenths}");
+    }
+
+    #[test]
     fn a_ranking_starts_with_the_seats_and_its_shortcut_leaves_out_no_keeper() {
         for operators in [3, 13, 30, 200] {
             let holder = |n: u8| {
                 let id = ServerId::of(&Identity::from_seed([n; 32]));
                 let contact = Contact { id, address: ([10, 0, 0, n], 1).into() };
                 let operator = Operator([n % operators; 4]);
-                Member { operator, ..Member::new(contact, House::Middle, [n; 8]) }
+                let zone = (n % 4).to_string().parse().ok().filter(|_| n > 50);
+                Member { operator, zone, ..Member::new(contact, House::Middle, [n; 8]) }
             };
             let (holders, mut cut_short) = (Vec::from_iter((0..200).map(holder)), 0);
             for group in Group::all().take(40) {

@@ -21,6 +21,7 @@ mod tests;
 mod update;
 mod vote;
 pub mod wire;
+mod zone;
 
 pub use address::is_public;
 pub use book::{Book, Entry, Stance};
@@ -29,7 +30,7 @@ pub use known::Known;
 pub use list::{List, SignedList, Tag};
 pub use member::{
     BANDWIDTH_MAX, BANDWIDTH_USUAL, House, Member, Operator, POINTS_MAX, POINTS_USUAL, PassState,
-    Standing, Zone,
+    Standing,
 };
 pub use network::{BadNetwork, CAPACITY_USUAL, FILE_VERSION, Network, STEWARDS_MAX};
 pub use snapshot::{Delta, Mark, Seal, Snapshot};
@@ -39,3 +40,4 @@ pub use table::{
 };
 pub use update::{BadUpdate, UPDATE_BYTES_MAX, Update, Versions};
 pub use vote::{Reason, Vote};
+pub use zone::{BadZone, Zone};

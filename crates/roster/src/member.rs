@@ -4,7 +4,10 @@ use std::{fmt, net::SocketAddr, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{Contact, ServerId};
+use crate::{
+    Zone,
+    identity::{Contact, ServerId},
+};
 
 /// Ring points of a server with its network's usual capacity.
 pub const POINTS_USUAL: u16 = 512;
@@ -26,10 +29,6 @@ pub enum House {
 /// Stands for the person or group that runs a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Operator(pub [u8; 4]);
-
-/// Stands for servers that could be lost together, such as those of one provider.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Zone(pub [u8; 4]);
 
 /// An admitted server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -122,12 +121,17 @@ impl Member {
         self.contact.id
     }
 
+    /// Whether the two could be lost together. A server with no zone shares one only with itself.
+    pub fn shares_zone(&self, other: &Self) -> bool {
+        self.zone.is_some() && self.zone == other.zone || self.id() == other.id()
+    }
+
     /// Whether the two servers would put one operator in two houses.
     pub fn is_rival_of(&self, other: &Self) -> bool {
         self.operator == other.operator && self.house != other.house && self.id() != other.id()
     }
 
-    /// Whether the two differ at most in what can change in place: address, points and bandwidth.
+    /// Whether the two differ at most in what can change in place: addresses, sizes and zone.
     pub fn is_same_admission(&self, other: &Self) -> bool {
         let fixed = |it: &Self| (it.id(), it.house, it.operator, it.salt);
         fixed(self) == fixed(other)

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
+use shelf_net::roster::Zone;
 
 pub const VERSION: u32 = 1;
 /// Below the ports that Linux hands to outgoing connections.
@@ -40,6 +41,8 @@ pub struct Topology {
     pub bandwidth: Option<u64>,
     /// The largest port and disk of a house are this many times the smallest.
     pub spread: Option<u32>,
+    /// How many zones there are, unless each server is its own.
+    pub zones: Option<usize>,
 }
 
 impl Topology {
@@ -59,6 +62,7 @@ impl Topology {
                 seeded: false,
                 bandwidth: None,
                 spread: None,
+                zones: None,
             }
         };
         (0..PLACEMENTS_MAX)
@@ -86,6 +90,11 @@ impl Topology {
         };
         let ip = Ipv4Addr::from_bits(self.first.ip().to_bits() + place as u32);
         SocketAddrV4::new(ip, self.first.port() + place as u16)
+    }
+
+    /// Each house's servers take the zones in turn.
+    pub fn zone_of(&self, server: usize) -> Option<Zone> {
+        format!("zone{}", (server / 3).checked_rem(self.zones?)?).parse().ok()
     }
 
     /// What a server may send each second. The ports of a house grow with the index.

@@ -44,6 +44,9 @@ pub struct Options {
     /// Make ports and disks differ up to this many times, around --bandwidth and --capacity
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub spread: Option<u32>,
+    /// Put server I in zone (I div 3) mod Z [default: each is its own]
+    #[arg(long, value_name = "Z", value_parser = RangedU64ValueParser::<usize>::new().range(1..=SERVERS_MAX as u64))]
+    pub zones: Option<usize>,
     /// How long a server may be silent before repair starts [default: 20s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub grace: Option<Duration>,
@@ -142,7 +145,7 @@ impl Testnet {
             options.grace.unwrap_or(GRACE_USUAL).as_secs(),
         )?;
         let bandwidth = options.bandwidth.map(|rate| rate.0);
-        let plan = Topology { bandwidth, spread: options.spread, ..plan };
+        let plan = Topology { bandwidth, spread: options.spread, zones: options.zones, ..plan };
         let net = Self { dir: dir.canonicalize()?, plan, tethered: false };
         net.check_room()?;
         let created = net.create_files().and_then(|()| net.save_plan());
@@ -190,6 +193,7 @@ impl Testnet {
         let member = |(server, house): (&(Node, Identity), _)| Member {
             points: Member::points_for(self.plan.capacity_of(server.0.index()), self.plan.capacity),
             bandwidth: self.plan.bandwidth_of(server.0.index()).unwrap_or(BANDWIDTH_USUAL),
+            zone: self.plan.zone_of(server.0.index()),
             ..Member::new(contact(server), house, shelf_runtime::random())
         };
         let members: Vec<_> = houses.map(member).collect();
@@ -236,6 +240,7 @@ impl Testnet {
             ("--capacity", options.capacity.is_some_and(|size| size.0 != plan.capacity)),
             ("--bandwidth", options.bandwidth.is_some_and(|rate| Some(rate.0) != plan.bandwidth)),
             ("--spread", options.spread.is_some_and(|times| Some(times) != plan.spread)),
+            ("--zones", options.zones.is_some_and(|count| Some(count) != plan.zones)),
             ("--grace", options.grace.is_some_and(|time| time.as_secs() != plan.grace_seconds)),
         ] {
             ensure!(

@@ -12,7 +12,7 @@ use std::{
 use shelf_net::{
     identity::ServerId,
     placement::{COPIES, PER_HOUSE},
-    roster::{House, Member, Operator},
+    roster::{House, Member, Operator, Zone},
 };
 use tokio::time::Instant;
 
@@ -37,6 +37,7 @@ pub struct Candidate {
     pub id: ServerId,
     operator: Operator,
     house: House,
+    zone: Option<Zone>,
     pub answer: Answer,
 }
 
@@ -110,6 +111,7 @@ impl Group {
             id: member.id(),
             operator: member.operator,
             house: member.house,
+            zone: member.zone,
             answer: Answer::NotAsked,
         });
         let (positions, candidates) = (positions.into(), candidates.collect());
@@ -254,8 +256,8 @@ impl Group {
         takers.into_iter().map(|it| self.candidates[it].id).collect()
     }
 
-    /// Goes down the candidates until three operators, not all of one house, have a copy or would
-    /// have taken one.
+    /// Goes down the candidates until three operators, not all of one house or zone, have a copy or
+    /// would have taken one.
     fn walk(&self, block: usize) -> Walk {
         self.walk_past(block, |_| false)
     }
@@ -293,8 +295,8 @@ impl Group {
         walk
     }
 
-    /// A house's third comes last. It gets a copy only if the other house cannot take one, which is
-    /// better than leaving the block with two.
+    /// A zone's third comes late, and a house's last. It gets a copy only if no other can take one,
+    /// which is better than leaving the block with two.
     fn one_per_operator(&self, candidates: impl IntoIterator<Item = usize>) -> Vec<usize> {
         let (mut firsts, operator) = (Vec::new(), |it: usize| self.candidates[it].operator);
         for candidate in candidates {
@@ -306,11 +308,26 @@ impl Group {
         for first in firsts {
             if self.has_place(&spread, first) { &mut spread } else { &mut rest }.push(first);
         }
+        rest.sort_by_key(|it| !self.fits_house(&spread, *it));
         [spread, rest].concat()
     }
 
-    /// Whether the house of `candidate` may have a copy beside those of `chosen`.
+    /// Whether the house and zone of `candidate` may have a copy beside those of `chosen`.
     fn has_place(&self, chosen: &[usize], candidate: usize) -> bool {
+        let others = || chosen.iter().map(|it| &self.candidates[*it]);
+        let zone = self.candidates[candidate].zone;
+        let fills_zone =
+            chosen.len() == COPIES - 1 && zone.is_some() && others().all(|it| it.zone == zone);
+        let is_better = |(index, rival): (usize, &Candidate)| {
+            rival.zone != zone
+                && others().all(|it| it.operator != rival.operator)
+                && self.fits_house(chosen, index)
+        };
+        self.fits_house(chosen, candidate)
+            && !(fills_zone && self.candidates.iter().enumerate().any(is_better))
+    }
+
+    fn fits_house(&self, chosen: &[usize], candidate: usize) -> bool {
         let house = self.candidates[candidate].house;
         chosen.iter().filter(|it| self.candidates[**it].house == house).count() < PER_HOUSE
             || self.candidates.iter().all(|it| it.house == house)
@@ -378,11 +395,12 @@ mod tests {
     use super::{Need::*, NextAction::*, *};
 
     /// One block, with a word for each candidate: its operator's digit, and what it said.
-    /// Operators from 7 up are couriers, and the rest middles.
+    /// Operators from 7 up are couriers, and the rest middles. A star puts it in the one zone.
     fn group(words: &str) -> Group {
         let candidate = |word: &str| {
             let given = |room, said| Answer::Given(room, vec![State::Said(said)]);
-            let answer = match &word[1..] {
+            let zone = "star".parse().ok().filter(|_| word.ends_with('*'));
+            let answer = match word[1..].trim_end_matches('*') {
                 "?" => Answer::NotAsked,
                 "silent" => Answer::Silent,
                 "other" => Answer::OtherVersion,
@@ -398,7 +416,7 @@ mod tests {
             };
             let operator = Operator([word.as_bytes()[0]; 4]);
             let house = if word < "7" { House::Middle } else { House::Courier };
-            Candidate { id: ServerId(PublicKey([0; 32])), operator, house, answer }
+            Candidate { id: ServerId(PublicKey([0; 32])), operator, house, zone, answer }
         };
         Group {
             candidates: words.split(' ').map(candidate).collect(),
@@ -451,6 +469,12 @@ mod tests {
             ("1holds 2holds 7reserve 3holds 8open", Offer(vec![4], Move)),
             ("1holds 2holds 7reserve 3holds 8holds", kept([0, 1, 4])),
             ("1holds 2holds 7reserve 3holds 8reserve", kept([0, 1, 3])),
+            // So does one zone, but before one house does.
+            ("1holds* 7holds* 2closed 3open* 8open", Offer(vec![4], ThirdCopy)),
+            ("1holds* 2holds* 7closed 3open 8open*", Offer(vec![4], ThirdCopy)),
+            ("1holds* 7holds* 2reserve 3holds* 8open", Offer(vec![4], Move)),
+            ("1holds* 7holds* 2reserve 3holds* 8holds", kept([0, 1, 4])),
+            ("1holds* 7holds* 2holds* 3?* 8?*", kept([0, 1, 2])),
         ] {
             assert_eq!(group(answers).plan(0), plan, "{answers}");
         }

@@ -14,7 +14,7 @@ use shelf_format::{COLUMNS, Pass, Stripe, StripeName};
 use shelf_net::{
     identity::{Identity, ServerId},
     placement,
-    roster::{self, House, Member, Network, NetworkFile, Operator},
+    roster::{self, House, Member, Network, NetworkFile, Operator, Zone},
 };
 use shelf_server::{Limits, Node, courier::Courier, steward::Order};
 
@@ -35,6 +35,8 @@ pub struct ClusterSpec {
     pub newcomers: usize,
     /// How many operators share the middles, and how many the couriers, if not one each.
     pub operators: Option<[usize; 2]>,
+    /// With this many zones, server `i` is in zone `i / 3 % zones`. Otherwise each is its own.
+    pub zones: Option<usize>,
     pub stewards: usize,
     /// Blocks that fit on each server.
     pub slots: usize,
@@ -61,6 +63,7 @@ impl Default for ClusterSpec {
             servers: 12,
             newcomers: 0,
             operators: None,
+            zones: None,
             stewards: 3,
             slots: 400,
             grace: Duration::from_secs(20),
@@ -71,6 +74,10 @@ impl Default for ClusterSpec {
 }
 
 impl ClusterSpec {
+    pub fn zone(&self, server: usize) -> Option<Zone> {
+        format!("zone{}", server / 3 % self.zones?).parse().ok()
+    }
+
     fn operator(&self, server: usize) -> Option<Operator> {
         let count = self.operators?[(server % 3).checked_sub(1)?];
         Some(Operator::named(&format!("{} {}", House::ALL[server % 3], server / 3 % count)))
@@ -99,7 +106,11 @@ impl Cluster {
             .enumerate()
             .map(|(i, it)| Member { bandwidth: bandwidth(i).unwrap_or(it.bandwidth), ..it })
             .enumerate()
-            .map(|(i, it)| Member { operator: plan.operator(i).unwrap_or(it.operator), ..it })
+            .map(|(i, it)| Member {
+                operator: plan.operator(i).unwrap_or(it.operator),
+                zone: plan.zone(i),
+                ..it
+            })
             .collect();
         let contacts = stewards.iter().map(|(machine, _)| machine.contact()).collect();
         let network = roster::found(

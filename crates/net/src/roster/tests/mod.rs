@@ -84,7 +84,7 @@ fn a_minority_changes_nothing_and_a_majority_does() {
         Fact::server(Member { points: 9, ..member(0) }),
         Fact::server(Member { bandwidth: BANDWIDTH_MAX, ..member(0) }),
         Fact::server(Member { salt: [1; 8], ..member(0) }),
-        Fact::server(Member { zone: Some(Zone([1; 4])), other_address, ..member(0) }),
+        Fact::server(Member { zone: "heron".parse().ok(), other_address, ..member(0) }),
         Fact::server(Listing { web_address: Some("wss://a.example/".into()), ..member(0).into() }),
         Fact::FrontPage(Some("feed".into())),
         Fact::Pass(pass(2)),

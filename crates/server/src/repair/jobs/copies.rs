@@ -60,6 +60,12 @@ impl Repair {
         for member in changed_holders(&new, &old) {
             note(&placement::segments_of(new.ring(), &member.id()));
         }
+        for member in HOLDER_HOUSES.iter().flat_map(|house| new.house(*house)) {
+            if old.member(&member.id()).is_some_and(|it| it.zone != member.zone) {
+                note(&placement::segments_of(old.ring(), &member.id()));
+                note(&placement::segments_of(new.ring(), &member.id()));
+            }
+        }
         let risk = if lost.is_empty() {
             Risk::default()
         } else {
