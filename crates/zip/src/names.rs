@@ -1,0 +1,49 @@
+//! From the bytes that a zip stores to a member's path.
+
+use std::borrow::Cow;
+
+use rawzip::{ZipFileHeaderRecord, extra_fields::ExtraFieldId};
+use shelf_format::printable::printable;
+
+use crate::ZipError;
+
+const PATH_BYTES_MAX: usize = 2048;
+const SHOWN_BYTES_MAX: usize = 200;
+
+/// The entry's path, and whether it is a folder. Only the top folder's path is empty.
+pub fn path_of(record: &ZipFileHeaderRecord) -> Result<(String, bool), ZipError> {
+    let name = decoded(record);
+    // Some programs for Windows write backslashes, although the format forbids it.
+    let is_folder = name.ends_with(['/', '\\']);
+    let parts = Vec::from_iter(name.split(['/', '\\']).filter(|part| !matches!(*part, "" | ".")));
+    let path = parts.join("/");
+    let is_absolute = matches!(name.as_bytes(), [b'/' | b'\\', ..] | [_, b':', b'/' | b'\\', ..]);
+    let is_sound = match path.len() {
+        0 => is_folder,
+        1..=PATH_BYTES_MAX => !is_absolute && !parts.contains(&"..") && !path.contains('\0'),
+        _ => false,
+    };
+    if is_sound { Ok((path, is_folder)) } else { Err(ZipError::BadName(shown(&name))) }
+}
+
+/// A name for an error.
+pub fn shown(name: &str) -> String {
+    printable(&name[..name.floor_char_boundary(SHOWN_BYTES_MAX)])
+}
+
+/// Many programs write UTF-8 without saying so. What else a name is in, a zip cannot say.
+fn decoded<'a>(record: &'a ZipFileHeaderRecord) -> Cow<'a, str> {
+    let stored = record.file_path().as_bytes();
+    let in_unicode = record.extra_fields().find_map(|(id, field)| {
+        let (&[version, ref checksum @ ..], name) = field.split_first_chunk::<5>()?;
+        let is_path = id == ExtraFieldId::INFO_ZIP_UNICODE_PATH && version == 1;
+        is_path.then_some((u32::from_le_bytes(*checksum), name))
+    });
+    // The checksum shows that no older program has renamed the entry since.
+    let in_unicode = in_unicode
+        .filter(|(checksum, name)| !name.is_empty() && *checksum == rawzip::crc32(stored));
+    match str::from_utf8(in_unicode.map_or(stored, |(_, name)| name)) {
+        Ok(name) => name.into(),
+        Err(_) => yore::code_pages::CP437.decode(stored),
+    }
+}
