@@ -8,7 +8,7 @@ mod member;
 mod names;
 
 pub use directory::{Child, Directory, Found};
-pub use member::{Member, ensure_no_bomb};
+pub use member::{Member, ensure_fair_growth, ensure_no_bomb};
 pub use rawzip::ReaderAt;
 
 /// The most zips that a path may lead through.

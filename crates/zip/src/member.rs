@@ -43,6 +43,11 @@ pub fn ensure_no_bomb<'a>(members: impl IntoIterator<Item = &'a Member>) -> Resu
     let (packed, size) = members.into_iter().fold((0, 0u64), |(packed, size), member| {
         (packed + member.packed_size, size.saturating_add(member.size))
     });
+    ensure_fair_growth(packed, size)
+}
+
+/// Refuses to make `size` bytes of `packed` ones, if only a bomb grows so.
+pub fn ensure_fair_growth(packed: u64, size: u64) -> Result<(), ZipError> {
     let is_bomb = size.saturating_sub(FREE_BYTES) / GROWTH_MAX > packed;
     if is_bomb { Err(ZipError::Bomb { packed, size }) } else { Ok(()) }
 }

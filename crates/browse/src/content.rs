@@ -1,0 +1,69 @@
+//! Bytes that can be read by ranges.
+
+use std::{future::ready, ops::Range};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use shelf_client::{FetchError, Publication};
+use shelf_format::layout::PIECE_BYTES;
+
+#[derive(Clone)]
+pub enum Content {
+    Published(Publication, Range<u64>),
+    Held(Bytes),
+}
+
+impl Content {
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Published(_, range) => range.end - range.start,
+            Self::Held(bytes) => bytes.len() as u64,
+        }
+    }
+
+    /// What lies past the end is left out.
+    pub fn part(&self, range: Range<u64>) -> Self {
+        let end = range.end.min(self.size());
+        let start = range.start.min(end);
+        match self {
+            Self::Published(publication, whole) => {
+                Self::Published(publication.clone(), whole.start + start..whole.start + end)
+            }
+            Self::Held(bytes) => Self::Held(bytes.slice(start as usize..end as usize)),
+        }
+    }
+
+    pub fn stream(self) -> BoxStream<'static, Result<Bytes, FetchError>> {
+        match self {
+            Self::Published(publication, range) => publication.read(range),
+            Self::Held(bytes) => stream::once(ready(Ok(bytes))).boxed(),
+        }
+    }
+
+    /// The caller bounds the size. `progress` is told the share that has come.
+    pub(crate) async fn read(self, progress: impl Fn(f64)) -> Result<Bytes, FetchError> {
+        if let Self::Held(bytes) = self {
+            return Ok(bytes);
+        }
+        let size = self.size();
+        let (mut parts, mut bytes) = (self.stream(), Vec::with_capacity(size as usize));
+        while let Some(part) = parts.try_next().await? {
+            bytes.extend_from_slice(&part);
+            progress(bytes.len() as f64 / size as f64);
+        }
+        Ok(bytes.into())
+    }
+
+    /// How far before `offset` a read can start at no more cost.
+    pub(crate) fn piece_start(&self, offset: u64) -> u64 {
+        let Self::Published(_, whole) = self else { return offset };
+        offset.saturating_sub((whole.start + offset) % PIECE_BYTES as u64)
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        if let Self::Held(bytes) = self { bytes.len() } else { 0 }
+    }
+}

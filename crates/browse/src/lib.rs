@@ -1,0 +1,149 @@
+//! A publication by paths, as a reader walks it.
+//!
+//! A path may lead on into a zip, as in `mail/2024.zip/march/memo.txt`. Where the publication is
+//! one file, the empty path is that file, and others lie inside it. Nothing here touches a disk.
+
+mod content;
+mod file;
+mod folder;
+mod kept;
+mod link;
+pub mod names;
+mod published;
+mod zipped;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shelf_client::{FetchError, Kind, Publication};
+use shelf_format::{folder::FolderError, printable::printable};
+use shelf_net::host::Host;
+pub use shelf_zip::{ZipError, is_zip_name};
+use tokio::sync::OnceCell;
+
+pub use self::{
+    content::Content,
+    file::{File, WHOLE_BYTES_MAX},
+    folder::{Folder, Row, Screen, Totals},
+    link::{Link, LinkError},
+    zipped::Zip,
+};
+use self::{kept::Kept, published::Published};
+
+#[derive(Debug, thiserror::Error)]
+pub enum BrowseError {
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error(transparent)]
+    Zip(#[from] ZipError),
+    #[error("the publication has no file or folder \"{}\"", printable(.0))]
+    NoSuchPath(Vec<u8>),
+    #[error("that is a folder, and not a file")]
+    NotAFile,
+    #[error("that is a file, and neither a folder nor a zip")]
+    NotAFolder,
+    #[error("\"{}\" must be read whole, and has over 128 MiB. Save it, and open it in another program", printable(.0))]
+    TooLarge(Vec<u8>),
+}
+
+/// Clones are cheap, and share what was read last.
+#[derive(Clone)]
+pub struct Browser(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    publication: Publication,
+    published: OnceCell<Published>,
+    zips: Kept<Arc<Zip>>,
+    files: Kept<Bytes>,
+}
+
+/// What a path leads to.
+#[derive(Clone)]
+pub enum Node {
+    File(File),
+    Folder(Folder),
+}
+
+impl Browser {
+    pub fn new(host: &Host, publication: Publication) -> Self {
+        Self(Arc::new(Shared {
+            host: host.clone(),
+            publication,
+            published: OnceCell::new(),
+            zips: Kept::new(|zip| zip.memory_bytes()),
+            files: Kept::new(Bytes::len),
+        }))
+    }
+
+    pub fn publication(&self) -> &Publication {
+        &self.0.publication
+    }
+
+    /// A zip at the end of `path` is a file, unless a slash follows it.
+    pub async fn find(&self, path: impl AsRef<[u8]>) -> Result<Node, BrowseError> {
+        let (wants_folder, path) = (path.as_ref().ends_with(b"/"), plain(path.as_ref()));
+        let missing = || BrowseError::NoSuchPath(path.clone());
+        let mut node = match self.publication().about() {
+            about if about.kind == Kind::File => {
+                Node::File(File::published(self, b"", 0..about.size))
+            }
+            _ => self.published().await?.find(self, &path).await?.ok_or_else(missing)?,
+        };
+        loop {
+            let Node::File(file) = &node else { return Ok(node) };
+            let rest = &path[file.path().len()..];
+            if rest.is_empty() && !wants_folder {
+                return Ok(node);
+            }
+            node = match file.inside(rest.strip_prefix(b"/").unwrap_or(rest)).await {
+                Err(BrowseError::NotAFolder) if !rest.is_empty() => None,
+                inside => inside?,
+            }
+            .ok_or_else(missing)?;
+        }
+    }
+
+    pub async fn file(&self, path: impl AsRef<[u8]>) -> Result<File, BrowseError> {
+        let Node::File(file) = self.find(path).await? else { return Err(BrowseError::NotAFile) };
+        Ok(file)
+    }
+
+    /// The folder or zip at `path`.
+    pub async fn folder(&self, path: impl AsRef<[u8]>) -> Result<Folder, BrowseError> {
+        match self.find([path.as_ref(), b"/"].concat()).await? {
+            Node::Folder(folder) => Ok(folder),
+            Node::File(_) => Err(BrowseError::NotAFolder),
+        }
+    }
+
+    /// Frees the files and zips that it keeps in memory.
+    pub fn forget(&self) {
+        self.0.zips.clear();
+        self.0.files.clear();
+    }
+
+    async fn published(&self) -> Result<&Published, BrowseError> {
+        self.0.published.get_or_try_init(|| Published::open(&self.0.host, self.publication())).await
+    }
+}
+
+/// `path` without empty parts and dots.
+fn plain(path: &[u8]) -> Vec<u8> {
+    let names = path.split(|byte| *byte == b'/').filter(|name| !matches!(*name, b"" | b"."));
+    Vec::from_iter(names).join(&b'/')
+}
+
+/// The path of what lies at `rest` in `folder`.
+pub fn joined(folder: &[u8], rest: &[u8]) -> Vec<u8> {
+    let slash: &[u8] = if folder.is_empty() || rest.is_empty() { b"" } else { b"/" };
+    [folder, slash, rest].concat()
+}
+
+/// What holds `path`, and its own name.
+pub fn split(path: &[u8]) -> (&[u8], &[u8]) {
+    let slash = path.iter().rposition(|byte| *byte == b'/');
+    slash.map_or((b"", path), |at| (&path[..at], &path[at + 1..]))
+}

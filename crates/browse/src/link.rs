@@ -1,0 +1,149 @@
+//! A link to one file or subfolder: the key, and then `?path=(…)`.
+//!
+//! The path is percent-encoded, so mail may wrap it. The bracket shows whether it was cut short.
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use shelf_format::{FileKey, KeyError};
+use zeroize::Zeroizing;
+
+const START: &str = "?path=(";
+/// Chat programs take `_`, `*` and `~` for styles.
+const ENCODED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-');
+
+/// Whoever has it can read the whole publication.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Link {
+    pub key: FileKey,
+    /// Empty for the whole publication.
+    pub path: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    #[error("the path after the key is damaged or cut short. Copy the link again, up to its \")\"")]
+    Path,
+    #[error("the text holds links to several files. Paste one key or link at a time")]
+    Several,
+}
+
+impl Link {
+    /// Finds the one key in `text` as [`FileKey::find`] does, with its path if it has one.
+    pub fn find(text: &str) -> Result<Self, LinkError> {
+        let (rest, links) = Self::split(text);
+        let key = FileKey::find(&rest)?;
+        let mut links = links.into_iter().collect::<Result<Vec<_>, _>>()?;
+        links.dedup();
+        let link = links.pop().unwrap_or(Self { key, path: Vec::new() });
+        if links.is_empty() { Ok(link) } else { Err(LinkError::Several) }
+    }
+
+    /// Every key and link in `text`, with an error for each damaged one.
+    pub fn find_all(text: &str) -> Vec<Result<Self, LinkError>> {
+        let mut found = Vec::new();
+        for (before, path) in stretches(text) {
+            let keys = FileKey::find_all(before).into_iter();
+            let mut links =
+                Vec::from_iter(keys.map(|key| Ok(Self { key: key?, path: Vec::new() })));
+            if let Some(path) = path
+                && let Some(last) = links.last_mut()
+                && let Ok(Self { key, .. }) = last
+                && ends_with(before, key)
+            {
+                *last = path.map(|path| Self { key: key.clone(), path });
+            }
+            found.extend(links);
+        }
+        found
+    }
+
+    pub fn expose_text(&self) -> Zeroizing<String> {
+        let key = self.key.expose_text();
+        if self.path.is_empty() {
+            return key;
+        }
+        let path = percent_encode(&self.path, ENCODED).to_string();
+        Zeroizing::new([&key, START, &path, ")"].concat())
+    }
+
+    /// `text` without its paths, which could pass for damaged keys, and the links that have one.
+    fn split(text: &str) -> (Zeroizing<String>, Vec<Result<Self, LinkError>>) {
+        let has_path = |link: &Result<Self, LinkError>| match link {
+            Ok(link) => !link.path.is_empty(),
+            Err(error) => *error == LinkError::Path,
+        };
+        let rest = Vec::from_iter(stretches(text).map(|(before, _)| before));
+        let links = if rest.len() > 1 { Self::find_all(text) } else { Vec::new() };
+        (Zeroizing::new(rest.join(" ")), links.into_iter().filter(has_path).collect())
+    }
+}
+
+/// Each stretch of `text` between paths, with the path that follows it.
+fn stretches(text: &str) -> impl Iterator<Item = (&str, Option<Result<Vec<u8>, LinkError>>)> {
+    let mut rest = Some(text);
+    std::iter::from_fn(move || {
+        let text = rest.take()?;
+        let mut marks = text.match_indices('?');
+        let Some((at, after)) = marks.find_map(|(at, _)| Some((at, after_start(&text[at..])?)))
+        else {
+            return Some((text, None));
+        };
+        let is_in_path = |it: char| it.is_ascii_alphanumeric() || "/.-%".contains(it) || is_gap(it);
+        let (path, after) = after.split_at(after.find(|it| !is_in_path(it)).unwrap_or(after.len()));
+        if !after.starts_with(')') {
+            rest = Some(&text[at + 1..]);
+            return Some((&text[..at], Some(Err(LinkError::Path))));
+        }
+        rest = Some(after);
+        Some((&text[..at], Some(Ok(percent_decode_str(&path.replace(is_gap, "")).collect()))))
+    })
+}
+
+fn after_start(text: &str) -> Option<&str> {
+    START.chars().try_fold(text, |text, next| text.trim_start_matches(is_gap).strip_prefix(next))
+}
+
+/// A web address later in the message may have a path too.
+fn ends_with(text: &str, key: &FileKey) -> bool {
+    let letters = text.chars().rev().filter(char::is_ascii_alphanumeric);
+    letters.zip(key.expose_text().chars().rev()).take(4).all(|(a, b)| a.eq_ignore_ascii_case(&b))
+}
+
+/// What wrapping and quoting put in.
+fn is_gap(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '>' | '\u{ad}' | '\u{200b}')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: &str = "shelf1qxyr57ylk2w7qjvupaf3xqwzzs8usznhfvzq72ue49psmpju9qlkjxetpxgcpzq6\
+        8p89030893ftenmxrkpg86rlmk6qhyqvaqzgl0fu9px4a59q8ysfr2336vrl37vjeg6qk9f90g4jfgl6j7d08\
+        9g8spf9hs0kms4aa33ne70h9hl60ukyswpzlf28cjchec4sg20pt3th2agqt5qqq6cmcevfe";
+
+    fn path_in(text: &str) -> Result<Vec<u8>, LinkError> {
+        Link::find(text).map(|link| link.path)
+    }
+
+    #[test]
+    fn a_link_keeps_any_path_wherever_mail_wraps_it() {
+        let path = ["a (1)/*Доклад*_?path=(".as_bytes(), b"\xff\n%41/shelf1qqpzry9x8gf2."].concat();
+        let text = Link { key: FileKey::find(KEY).unwrap(), path: path.clone() }.expose_text();
+        for at in 0..text.len() {
+            let wrapped = format!("> See ({}\r\n> {}). Regards", &text[..at], &text[at..]);
+            assert_eq!(path_in(&wrapped).as_ref(), Ok(&path), "{wrapped}");
+        }
+    }
+
+    #[test]
+    fn a_cut_or_second_path_is_refused_and_another_addresss_is_ignored() {
+        assert_eq!(path_in(&format!("{KEY}?path=(a/b")), Err(LinkError::Path));
+        let both = format!("{KEY}?path=(a) {KEY} {KEY}?path=(b)");
+        assert_eq!(path_in(&both), Err(LinkError::Several));
+        let paths = Link::find_all(&both).into_iter().map(|link| link.unwrap().path);
+        assert_eq!(Vec::from_iter(paths), [&b"a"[..], b"", b"b"]);
+        assert_eq!(path_in(&format!("{KEY} https://a.test/?path=(b)")), Ok(Vec::new()));
+    }
+}
