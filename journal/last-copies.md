@@ -64,3 +64,4 @@ Only the charged copy was booked against the room, though it draws two more. On 
 | A ninth, and a third | 21 to 40 | 0 |
 
 The cost is that a full holder turns real last copies down three times sooner, with an alarm. The longer flood still leaves under 40 slots free, so B551 stays open.
+On six seeds it leaves 22 to 38 of the reserve's 40 slots, so a rogue now takes under half of it, which is the design's bound. On one of them, one saved block then stays short after a loss.

@@ -72,4 +72,10 @@ Release builds, a little before the last fixes of closings and ledgers. No seed 
 | 2,100,000,000 | 600 | 2. Seed 244 is the steward that restarts on its last saved roster, before the judge allowed that. In 255 the first post is told "full" |
 | 2,100,001,000 | 1,829 | 4: seeds 1,139, 1,262, 1,266 and 1,291 |
 
-In those that were replayed (1,262, 1,266 and 1,291), a publish or post is told "full". In two, four holders have retired, so it may be true. In 1,266 a later post succeeds, so it is probably not (B580).
+In all four, a publish or post is told "full" (B580), and all four fleets have just three operators. Printing each disk's use at that moment showed two causes.
+
+- **1,139, 1,262 and 1,291: the answer was true.** Retirements had left one operator with one server, which must then hold every block: 408 of its 432 usable slots were taken. The scenario was wrong to demand a publish. Fleets of few operators now get disks on which one server fits everything. Faults and demands are the same.
+- **1,266: the answer was false,** with disks a fifth full. The estimate counts an operator's room as one copy at most, and gave none to an operator whose holders had not answered. With two operators heard, that leaves nothing. A courier could have chosen such answers too.
+  An unheard operator is now taken to be like the others. The plain mean would let one boaster lend its claim to all the unheard, and the median is zero once half are full, so the mean is taken after cutting the two roomiest to the third.
+
+The guess in the known issues, that small fleets were the cause, was wrong: it was few operators.

@@ -99,7 +99,7 @@ impl Vacancy {
         let fitting = |count: fn(&Slots) -> u64| {
             let limits = houses.iter().map(|house| house.stripes(count));
             let limits = limits.chain([stripes_well_placed(answers, points, count)]);
-            limits.fold(stripes(answers, points, count), u32::min)
+            limits.fold(stripes(roster, answers, count), u32::min)
         };
         let (usable, free) = (fitting(|it| it.usable), fitting(|it| it.free.min(it.usable)));
         let is_tight = 4 * full(answers) > answers.len()
@@ -235,21 +235,37 @@ fn uploading_max(answers: &[(Member, Slots)], points: u64) -> u32 {
     stripes.try_into().unwrap_or(u32::MAX)
 }
 
-/// How many stripes fit on holders with `points` in all, judging by `answers`.
-fn stripes(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -> u32 {
-    let mut by_operator = BTreeMap::new();
+/// How many stripes fit on all holders, judging by `answers`.
+fn stripes(roster: &Roster, answers: &[(Member, Slots)], count: fn(&Slots) -> u64) -> u32 {
+    let mut heard = BTreeMap::<_, (f64, f64)>::new();
     for (member, slots) in answers {
+        let (room, points) = heard.entry(member.operator).or_default();
         // Blocks fall at random, so disks fill unevenly. A stripe no longer fits once most are full.
-        let slots = count(slots) - count(slots).isqrt() / 2;
-        *by_operator.entry(member.operator).or_default() += u128::from(slots);
+        *room += (count(slots) - count(slots).isqrt() / 2) as f64;
+        *points += f64::from(member.points.max(1));
     }
-    let mut rooms: Vec<u128> = by_operator.into_values().collect();
-    rooms.sort_unstable_by(|a, b| b.cmp(a));
+    // Silence is not "full". An operator that was not heard is taken to be like the rest, of which
+    // the two roomiest count as the third, or their lies would be multiplied.
+    let rates = descending(heard.values().map(|(room, points)| room / points));
+    let Some(believed) = rates.iter().take(COPIES).next_back() else { return 0 };
+    let usual = heard.values().map(|(room, points)| room.min(believed * points)).sum::<f64>()
+        / heard.values().map(|(_, points)| points).sum::<f64>();
+    let mut rooms = BTreeMap::<_, f64>::new();
+    for member in holders(roster) {
+        let rate = heard.get(&member.operator).map_or(usual, |(room, points)| room / points);
+        *rooms.entry(member.operator).or_default() += rate * f64::from(member.points);
+    }
     // An operator holds one copy of a block at most, however much room it has or claims to have.
-    let without =
-        |largest: usize| rooms.iter().skip(largest).sum::<u128>() / (COPIES - largest) as u128;
-    let blocks = (0..COPIES).map(without).min().unwrap_or(0);
-    scale(blocks, answers, points)
+    let rooms = descending(rooms.into_values());
+    let without = |largest| rooms.iter().skip(largest).sum::<f64>() / (COPIES - largest) as f64;
+    let blocks = (0..COPIES).map(without).fold(f64::MAX, f64::min);
+    (blocks * USABLE_PERCENT as f64 / (100 * COLUMNS) as f64) as u32
+}
+
+fn descending(numbers: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_unstable_by(|a, b| b.total_cmp(a));
+    numbers
 }
 
 /// How many stripes fit before too much of the ring is full, whatever room the rest has.

@@ -302,6 +302,28 @@ fn a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full
     });
 }
 
+/// B580. A courier may leave out the holders that are slow, or that it chooses to.
+#[test]
+fn an_operator_that_is_not_heard_is_not_taken_for_full() {
+    World::run(19, async |world| {
+        let plan = ClusterSpec { operators: Some([1, 2]), ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let roster = cluster.servers[0].directory().current();
+        let [silent, other] = [2, 5].map(|it| cluster.servers[it].member.operator);
+        let room = |slots: &dyn Fn(&Member) -> Option<u64>| {
+            let answer = |it| slots(&it).map(|free| (it, Slots { free, usable: free }));
+            let answers = sample(&roster, &[1; 16]).into_iter().filter_map(answer);
+            Vacancy::of(&roster, &Vec::from_iter(answers)).usable
+        };
+        let whole = room(&|_| Some(1000));
+        assert!(whole > 50, "{whole}");
+        assert_eq!(room(&|it| (it.operator != silent).then_some(1000)), whole);
+        let boast = |it: &Member| if it.operator == other { 1 << 40 } else { 1000 };
+        assert_eq!(room(&|it| (it.operator != silent).then_some(boast(it))), whole);
+        assert_eq!(room(&|it| Some(if it.operator == silent { 0 } else { 1000 })), 0);
+    });
+}
+
 /// With over 48 holders, a client hears from only some, and cannot tell which stripes have no place.
 #[test]
 #[should_panic(expected = "B142:")]

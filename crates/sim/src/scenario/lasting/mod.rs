@@ -63,6 +63,10 @@ pub fn adapt(plan: &mut ClusterSpec, story: Story, rng: &mut impl Rng) {
     let few = [[1, 2], [2, 1], [2, 2], [3, 3]].map(Some);
     let share_with_few = if story == Story::Refill { 0.8 } else { 0.2 };
     plan.operators = one_of(rng, &few).filter(|_| rng.random_bool(share_with_few));
+    // An operator that is left with one server must fit every block on it, or "full" is true.
+    if plan.operators.is_some() {
+        plan.slots = story.slots(12) * 8 / 3;
+    }
     // A refill must last long enough to be interrupted.
     plan.limits.repair_rate = (story == Story::Refill).then(|| one_of(rng, &[100_000, 400_000]));
 }
