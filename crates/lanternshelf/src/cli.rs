@@ -89,7 +89,9 @@ fn run(command: Command) -> Result<()> {
         #[cfg(target_os = "linux")]
         Command::Steward(args) => shelf_admin::steward::run(args),
         #[cfg(target_os = "linux")]
-        Command::Testnet(command) => shelf_testnet::command::run(command),
+        Command::Testnet(command) => {
+            shelf_testnet::command::run(command, crate::commands::check::stripes)
+        }
         #[cfg(target_os = "linux")]
         Command::Demo(args) => shelf_testnet::demo::run(args),
         #[cfg(target_os = "linux")]

@@ -1,9 +1,13 @@
 //! `lanternshelf testnet`.
 
-use std::path::PathBuf;
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
+use shelf_format::StripeName;
 use shelf_runtime::Threads;
 
 use super::{Node, Options, Testnet, firewall::Direction, until_interrupted};
@@ -26,6 +30,15 @@ pub enum Command {
         /// Print JSON
         #[arg(long)]
         json: bool,
+    },
+    /// Print the servers that public placement names for each block of a file, as JSON. The key is
+    /// read from standard input
+    Holders {
+        #[command(flatten)]
+        place: Place,
+        /// The folder of a running client, which reads the file's index
+        #[arg(long)]
+        home: PathBuf,
     },
     /// Make a reporter's pass, which has an allowance
     Pass {
@@ -83,7 +96,8 @@ enum Fault {
     Heal,
 }
 
-pub fn run(command: Command) -> Result<()> {
+/// `stripes` reads a key, and asks the client in a home for that file's stripes.
+pub fn run(command: Command, stripes: fn(PathBuf) -> Result<Vec<StripeName>>) -> Result<()> {
     match command {
         Command::Up { place, options } => shelf_runtime::run(Threads::ONE, |machine| async move {
             let net = until_interrupted(Testnet::up(&machine, &place.dir, &options)).await?;
@@ -100,6 +114,10 @@ pub fn run(command: Command) -> Result<()> {
             let census = Testnet::open(&place.dir)?.census()?;
             println!("{}", if json { serde_json::to_string(&census)? } else { census.to_string() });
             Ok(())
+        }
+        Command::Holders { place, home } => {
+            let holders = Testnet::open(&place.dir)?.holders(&stripes(home)?)?;
+            Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&holders)?)?)
         }
         Command::Pass { place, allowance, output } => {
             Testnet::open(&place.dir)?.issue_pass(allowance, &output)

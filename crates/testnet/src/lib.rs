@@ -8,6 +8,7 @@ mod census;
 pub mod command;
 pub mod demo;
 mod firewall;
+mod holders;
 mod nodes;
 mod pass;
 mod plan;

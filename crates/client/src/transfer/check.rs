@@ -2,7 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::ready,
+    stream::{self, BoxStream},
+};
 use serde::{Deserialize, Serialize};
 use shelf_format::{COLUMNS, DATA_COLUMNS, StripeName};
 use shelf_net::{
@@ -50,8 +54,9 @@ pub(super) enum Finding {
     Unknown,
 }
 
-pub(super) async fn health(publication: &Publication) -> Result<Health, FetchError> {
-    let session = Session::new(publication.carrier());
+pub(super) fn stripes(
+    publication: &Publication,
+) -> BoxStream<'static, Result<StripeName, FetchError>> {
     let mut seen = BTreeSet::new();
     let unseen = move |name: &StripeName| {
         if seen.len() == REMEMBERED_MAX {
@@ -60,10 +65,12 @@ pub(super) async fn health(publication: &Publication) -> Result<Health, FetchErr
         ready(seen.insert(*name))
     };
     let names = publication.stacks().map_ok(|stack| stream::iter(*stack.stripes()).map(Ok));
-    let session = &session;
-    let mut reports = names
-        .try_flatten()
-        .try_filter(unseen)
+    names.try_flatten().try_filter(unseen).boxed()
+}
+
+pub(super) async fn health(publication: &Publication) -> Result<Health, FetchError> {
+    let session = &Session::new(publication.carrier());
+    let mut reports = stripes(publication)
         .map_ok(|name| async move { Ok::<_, FetchError>(Copies::confirmed(session, name).await?) })
         .try_buffer_unordered(CHECKS_AT_ONCE)
         .boxed();

@@ -242,6 +242,11 @@ impl Client {
         check::health(&self.open(key).await?).await
     }
 
+    /// Every stripe that the publication needs, each once. The root's come first.
+    pub async fn stripes(&self, key: &FileKey) -> Result<Vec<StripeName>, FetchError> {
+        futures::TryStreamExt::try_collect(check::stripes(&self.open(key).await?)).await
+    }
+
     /// Waits for the randomizers of one stripe, for no longer than an idle lane takes to bring them.
     /// They go before stories, which a fast start would take off the lane (R23).
     pub(crate) async fn await_randomizers(&self) {

@@ -2,7 +2,7 @@
 
 mod allowance;
 mod bar;
-mod check;
+pub mod check;
 pub mod feeds;
 mod fetch;
 mod home;

@@ -16,6 +16,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shelf_client::{Cost, Health, Reuse};
+use shelf_format::StripeName;
 use shelf_format::folder::MANIFEST_BYTES_MAX;
 use shelf_net::{awake::timeout, wire};
 use shelf_runtime::local;
@@ -100,6 +101,10 @@ pub enum Request {
     Stop,
     /// Gives the text of a network file that may be newer. The reply is the status.
     Network(String),
+    /// Asks for the names of a publication's stripes.
+    Stripes {
+        key: KeyText,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,6 +127,7 @@ pub enum Reply {
     Cost(Option<Cost>),
     Page(Zeroizing<String>),
     Feed(FeedReply),
+    Stripes(Vec<StripeName>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -173,6 +173,9 @@ async fn perform(
             };
             Reply::Listed { name: about.name.clone(), size: about.size, manifest }
         }
+        Request::Stripes { key } => {
+            Reply::Stripes(service.client().stripes(&FileKey::find(&key)?).await?)
+        }
         Request::Check { key } => {
             Reply::Checked(service.client().check(&FileKey::find(&key)?).await?)
         }
