@@ -3,6 +3,7 @@
 #[macro_use(eprintln)]
 extern crate shelf_runtime;
 
+pub mod bridge;
 mod roster;
 pub mod steward;
 mod unit;

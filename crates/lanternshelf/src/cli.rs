@@ -29,6 +29,9 @@ enum Command {
     /// Set up and run a volunteer's server
     #[cfg(target_os = "linux")]
     Server(shelf_admin::volunteer::Args),
+    /// Set up and run an unlisted way to your guard, for readers behind a block
+    #[cfg(target_os = "linux")]
+    Bridge(shelf_admin::bridge::Args),
     /// Found a network, and admit and watch its servers
     #[cfg(target_os = "linux")]
     Steward(shelf_admin::steward::Args),
@@ -86,6 +89,8 @@ fn run(command: Command) -> Result<()> {
         Command::App(command) => crate::commands::run(command),
         #[cfg(target_os = "linux")]
         Command::Server(args) => shelf_admin::volunteer::run(args),
+        #[cfg(target_os = "linux")]
+        Command::Bridge(args) => shelf_admin::bridge::run(args),
         #[cfg(target_os = "linux")]
         Command::Steward(args) => shelf_admin::steward::run(args),
         #[cfg(target_os = "linux")]

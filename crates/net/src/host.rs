@@ -71,6 +71,32 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     }
 }
 
+impl<S: Stream + ?Sized> Stream for Box<S> {
+    fn adopt(&mut self) -> io::Result<()> {
+        (**self).adopt()
+    }
+
+    fn raw_bytes_read(&self) -> u64 {
+        (**self).raw_bytes_read()
+    }
+
+    fn has_unread_bytes(&self) -> bool {
+        (**self).has_unread_bytes()
+    }
+
+    fn hold_batches(&mut self, from_bytes: usize) {
+        (**self).hold_batches(from_bytes);
+    }
+
+    fn expect_rate(&mut self, rate: u64) {
+        (**self).expect_rate(rate);
+    }
+
+    fn begin_batch(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
+        (**self).begin_batch(tick, interval, bytes)
+    }
+}
+
 /// An incoming connection. Clients prove no identity, so they have no `peer`.
 pub struct Accepted {
     pub stream: Box<dyn Stream>,
@@ -100,6 +126,14 @@ pub trait Platform: Send + Sync + 'static {
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
     /// The next incoming connection that finished its handshake.
     fn accept(&self) -> BoxFuture<'static, io::Result<Accepted>>;
+    /// The connection that a bridge carries inside its own, once that has finished its handshake.
+    fn accept_within(
+        &self,
+        _outer: Box<dyn Stream>,
+        _source: Source,
+    ) -> BoxFuture<'static, io::Result<Accepted>> {
+        async { Err(io::ErrorKind::Unsupported.into()) }.boxed()
+    }
     fn fill_random(&self, bytes: &mut [u8]);
     /// Time since 1970. It may be wrong and may jump, so no timeout depends on it.
     fn unix_time(&self) -> Duration;
@@ -116,6 +150,8 @@ pub enum Purpose {
     ClientLink = 0,
     RelayLink = 1,
     Calls = 2,
+    /// A bridge brings one client's connection.
+    Bridge = 3,
 }
 
 /// A cheap handle to a [`Platform`].
@@ -199,7 +235,7 @@ impl Accepted {
             self.turn_away().await?;
             return Err(io::Error::new(io::ErrorKind::Unsupported, "another protocol version"));
         }
-        [Purpose::ClientLink, Purpose::RelayLink, Purpose::Calls]
+        [Purpose::ClientLink, Purpose::RelayLink, Purpose::Calls, Purpose::Bridge]
             .into_iter()
             .find(|purpose| hello[1] == *purpose as u8)
             .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "unknown purpose"))

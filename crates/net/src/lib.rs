@@ -1,6 +1,7 @@
 //! What clients, servers and stewards share: roster, ring, links and messages.
 
 pub mod awake;
+pub mod bridge;
 pub mod checklist;
 pub mod copy_counts;
 pub mod entry;

@@ -6,16 +6,50 @@ use std::{
     net::IpAddr,
 };
 
-/// An IPv4 address, or an IPv6 /48, since one subscriber is often given that many.
+use serde::{Deserialize, Serialize};
+
+/// One subscriber, as far as a listener can tell.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Source(IpAddr);
+pub struct Source {
+    bridge: Option<Bridge>,
+    /// An IPv4 address, an IPv6 /48, since one subscriber is often given that many, or a bridge's
+    /// stand-in for either.
+    address: IpAddr,
+}
+
+/// A bridge, as its guard knows it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bridge {
+    pub id: BridgeId,
+    /// How much of the guard its readers may hold together.
+    pub percent: u8,
+}
+
+pub type BridgeId = [u8; 8];
+
+impl Source {
+    pub fn behind(bridge: Bridge, masked: [u8; 16]) -> Self {
+        Self { bridge: Some(bridge), address: masked.into() }
+    }
+
+    pub fn bridge(self) -> Option<Bridge> {
+        self.bridge
+    }
+
+    /// A stand-in that tells sources apart, and shows nothing without `mask`.
+    pub fn masked(self, mask: &[u8; 32]) -> [u8; 16] {
+        let hash = blake3::keyed_hash(mask, self.address.to_string().as_bytes());
+        std::array::from_fn(|at| hash.as_bytes()[at])
+    }
+}
 
 impl From<IpAddr> for Source {
     fn from(address: IpAddr) -> Self {
-        match address.to_canonical() {
-            IpAddr::V6(address) => Self(IpAddr::V6((address.to_bits() >> 80 << 80).into())),
-            address => Self(address),
-        }
+        let address = match address.to_canonical() {
+            IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 80 << 80).into()),
+            address => address,
+        };
+        Self { bridge: None, address }
     }
 }
 

@@ -1,6 +1,8 @@
 //! The real world behind [`shelf_net::host::Host`]: threads, sockets, files and processes.
 
+mod bridge;
 pub mod congestion;
+mod door;
 pub mod files;
 pub mod logging;
 mod machine;
@@ -16,11 +18,12 @@ mod timing;
 mod tls;
 #[cfg(unix)]
 mod unix;
+mod websocket;
 #[cfg(windows)]
 mod windows;
 
 pub use machine::{Machine, Threads, run};
-pub use reach::Reach;
+pub use reach::{Obstacle, Obstacles, Proxy, ProxyKind, Reach};
 pub use records::RecordsAt;
 pub use socket::Traffic;
 pub use system::{disk, local, terminal};

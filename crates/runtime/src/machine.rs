@@ -159,7 +159,7 @@ mod tests {
     use crate::Reach;
 
     fn server_host(machine: &Machine) -> Result<shelf_net::host::Host> {
-        let reach = Reach { private: true, socks5: None };
+        let reach = Reach::direct(true);
         machine.server_host(&Identity::from_seed([1; 32]), "127.0.0.1:0".parse()?, reach)
     }
 

@@ -8,38 +8,25 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
 use rustls::sign::CertifiedKey;
 use shelf_net::{
     host::{Accepted, Host, Platform, Pool, Stream},
     identity::{Contact, Identity},
-    source::{Source, Waiting},
+    source::Source,
 };
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::TcpListener,
     sync::{Mutex, mpsc},
-    task::JoinHandle,
-    time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{
-    Machine, Reach, Traffic,
-    machine::BLOCKING_THREADS_MAX,
-    overflow::Overflow,
-    socket::{Secured, Socket},
-    timing::rank,
-    tls,
+    Machine, Reach, door, machine::BLOCKING_THREADS_MAX, overflow::Overflow, timing::rank, tls,
 };
 
-/// Long enough for a handshake through Tor.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Past this the address with most unfinished handshakes loses its oldest.
-const HANDSHAKES_MAX: usize = 512;
 const ACCEPTED_QUEUE_MAX: usize = 64;
-const LISTEN_BACKLOG: u32 = 4096;
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct RealPlatform {
     machine: Machine,
@@ -50,6 +37,7 @@ struct RealPlatform {
     /// A server has none: strangers cause its jobs, so its threads have a limit.
     overflow: Option<Overflow>,
     credentials: Option<Arc<CertifiedKey>>,
+    acceptor: Option<TlsAcceptor>,
     incoming: Option<Arc<Mutex<mpsc::Receiver<Accepted>>>>,
 }
 
@@ -61,7 +49,7 @@ impl Machine {
 
     /// A client's host on loopback that dials from `address`, so that tests can play many machines.
     pub fn client_host_at(&self, address: Ipv4Addr) -> Host {
-        let platform = self.platform(Reach { private: true, socks5: None }, None);
+        let platform = self.platform(Reach::direct(true), None);
         Host::new(Arc::new(RealPlatform { home: Some(address.into()), ..platform }))
     }
 
@@ -78,7 +66,7 @@ impl Machine {
         reach: Reach,
     ) -> Result<Host> {
         let _work = self.runtime(Pool::Work).enter();
-        let listener = bind(listen).map_err(|error| explain_bind(listen, &error))?;
+        let listener = door::bind(listen)?;
         self.start_threads().context("cannot start threads")?;
         tokio::spawn(super::memory::trim_when_quiet(self.traffic().clone()));
         Ok(self.listening_host(identity, listener, reach))
@@ -88,12 +76,26 @@ impl Machine {
         let credentials = tls::credentials(identity);
         let acceptor = TlsAcceptor::from(Arc::new(tls::listener(credentials.clone())));
         let (accepted, incoming) = mpsc::channel(ACCEPTED_QUEUE_MAX);
-        let door = Door { acceptor, accepted, traffic: self.traffic().clone() };
+        let parts = (acceptor.clone(), accepted.clone(), self.traffic().clone());
+        let admit = move |tcp| {
+            let (acceptor, accepted, traffic) = parts.clone();
+            async move {
+                let connection = door::admit(&acceptor, tcp, traffic).await?;
+                accepted.send(connection).await.map_err(|_| io::ErrorKind::NotConnected.into())
+            }
+        };
         let home = listener.local_addr().ok().map(|address| address.ip());
-        self.runtime(Pool::Work).spawn(door.run(listener));
+        self.runtime(Pool::Work).spawn(async move {
+            tokio::select! {
+                biased;
+                () = accepted.closed() => {}
+                () = door::run(listener, admit) => {}
+            }
+        });
         let incoming = Some(Arc::new(Mutex::new(incoming)));
         Host::new(Arc::new(RealPlatform {
             home,
+            acceptor: Some(acceptor),
             incoming,
             ..self.platform(reach, Some(credentials))
         }))
@@ -108,6 +110,7 @@ impl Machine {
             jobs: Arc::default(),
             overflow: credentials.is_none().then(Overflow::default),
             credentials,
+            acceptor: None,
             incoming: None,
         }
     }
@@ -144,14 +147,18 @@ impl Platform for RealPlatform {
 
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         let connector = TlsConnector::from(Arc::new(tls::dialler(to.id, self.credentials.clone())));
-        let (home, address, reach) = (self.home, to.address, self.reach.clone());
+        let (home, to, reach) = (self.home, *to, self.reach.clone());
         let traffic = self.machine.traffic().clone();
-        async move {
-            let socket = Socket::new(reach.connect(home, address).await?, traffic)?;
-            let stream = connector.connect(address.ip().into(), socket).await?;
-            Ok(Box::new(Secured(stream.into())) as Box<dyn Stream>)
-        }
-        .boxed()
+        async move { reach.dial(home, to, connector, traffic).await }.boxed()
+    }
+
+    fn accept_within(
+        &self,
+        outer: Box<dyn Stream>,
+        source: Source,
+    ) -> BoxFuture<'static, io::Result<Accepted>> {
+        let acceptor = self.acceptor.clone().ok_or(io::ErrorKind::Unsupported);
+        async move { door::secure(&acceptor?, outer, source).await }.boxed()
     }
 
     fn accept(&self) -> BoxFuture<'static, io::Result<Accepted>> {
@@ -185,69 +192,6 @@ impl Platform for RealPlatform {
         let all = Duration::try_from(clock_gettime(UNSLEEPING)).unwrap_or_default();
         all.saturating_sub(FIRST.elapsed())
     }
-}
-
-/// Turns incoming sockets into finished handshakes.
-#[derive(Clone)]
-struct Door {
-    acceptor: TlsAcceptor,
-    accepted: mpsc::Sender<Accepted>,
-    traffic: Traffic,
-}
-
-impl Door {
-    async fn run(self, listener: TcpListener) {
-        let mut handshakes = Waiting::new(HANDSHAKES_MAX);
-        loop {
-            let next = tokio::select! {
-                biased;
-                () = self.accepted.closed() => return,
-                next = listener.accept() => next,
-            };
-            let Ok((tcp, from)) = next else {
-                // Out of descriptors, most likely: the backlog keeps callers until some are free.
-                sleep(ACCEPT_RETRY).await;
-                continue;
-            };
-            let source = Source::from(from.ip());
-            let handshake =
-                tokio::spawn(timeout(HANDSHAKE_TIMEOUT, self.clone().admit(tcp, source)));
-            if let Some(oldest) = handshakes.push(source, handshake, JoinHandle::is_finished) {
-                oldest.abort();
-            }
-            // Lets begun handshakes advance, so that a burst of honest callers evicts nobody.
-            tokio::task::yield_now().await;
-        }
-    }
-
-    async fn admit(self, tcp: TcpStream, source: Source) -> io::Result<()> {
-        let stream = self.acceptor.accept(Socket::new(tcp, self.traffic)?).await?;
-        let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let peer = key.map(tls::id_of).transpose().map_err(io::Error::other)?;
-        let accepted = Accepted { stream: Box::new(Secured(stream.into())), peer, source };
-        self.accepted.send(accepted).await.map_err(|_| io::ErrorKind::NotConnected.into())
-    }
-}
-
-fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
-
-fn explain_bind(address: SocketAddr, error: &io::Error) -> anyhow::Error {
-    let advice = match error.kind() {
-        io::ErrorKind::AddrInUse => {
-            "the port is in use. Stop what uses it, or choose another".into()
-        }
-        io::ErrorKind::AddrNotAvailable => {
-            "this machine has no such address. Behind a router, listen on 0.0.0.0".into()
-        }
-        io::ErrorKind::PermissionDenied => "not permitted. Choose a port above 1023".into(),
-        _ => error.to_string(),
-    };
-    anyhow!("cannot listen on {address}: {advice}")
 }
 
 #[cfg(test)]

@@ -165,44 +165,82 @@ impl AsyncWrite for Socket {
     }
 }
 
-/// A finished TLS connection. Each write becomes records at once, so their sizes follow from its.
-pub(super) struct Secured(pub(super) TlsStream<Socket>);
-
-impl Stream for Secured {
+impl Stream for Socket {
     fn adopt(&mut self) -> io::Result<()> {
-        let socket = self.0.get_mut().0;
-        let tcp = socket.tcp.take().ok_or(io::ErrorKind::NotConnected)?;
-        socket.tcp = Some(TcpStream::from_std(tcp.into_std()?)?);
+        let tcp = self.tcp.take().ok_or(io::ErrorKind::NotConnected)?;
+        self.tcp = Some(TcpStream::from_std(tcp.into_std()?)?);
         Ok(())
     }
 
     fn raw_bytes_read(&self) -> u64 {
-        self.0.get_ref().0.bytes_read
+        self.bytes_read
     }
 
     fn has_unread_bytes(&self) -> bool {
-        self.0.get_ref().0.tcp.as_ref().is_some_and(window::has_unread_bytes)
+        self.tcp.as_ref().is_some_and(window::has_unread_bytes)
     }
 
     fn hold_batches(&mut self, from_bytes: usize) {
-        self.0.get_mut().0.held_from_bytes = from_bytes;
+        self.held_from_bytes = from_bytes;
+    }
+
+    fn expect_rate(&mut self, rate: u64) {
+        self.receives_fast = rate > SLOW_RATE_MAX;
+    }
+
+    fn begin_batch(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
+        self.hold(tick, interval, bytes)
+    }
+}
+
+/// The methods of [`Stream`] that a layer leaves to the one below it.
+macro_rules! pass_down {
+    ($this:ident, $below:expr, $below_mut:expr) => {
+        fn adopt(&mut $this) -> io::Result<()> {
+            $below_mut.adopt()
+        }
+
+        fn raw_bytes_read(&$this) -> u64 {
+            $below.raw_bytes_read()
+        }
+
+        fn has_unread_bytes(&$this) -> bool {
+            $below.has_unread_bytes()
+        }
+
+        fn expect_rate(&mut $this, rate: u64) {
+            $below_mut.expect_rate(rate);
+        }
+
+        fn begin_batch(
+            &mut $this,
+            tick: tokio::time::Instant,
+            interval: std::time::Duration,
+            bytes: usize,
+        ) -> io::Result<()> {
+            $below_mut.begin_batch(tick, interval, bytes)
+        }
+    };
+}
+pub(super) use pass_down;
+
+/// A finished TLS connection. Each write becomes records at once, so their sizes follow from its.
+pub(super) struct Secured<S>(pub(super) TlsStream<S>);
+
+impl<S: Stream> Stream for Secured<S> {
+    pass_down!(self, self.0.get_ref().0, self.0.get_mut().0);
+
+    fn hold_batches(&mut self, from_bytes: usize) {
+        self.0.get_mut().0.hold_batches(from_bytes);
         // A batch is encrypted whole while it is held.
         match &mut self.0 {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(None),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(None),
         }
     }
-
-    fn expect_rate(&mut self, rate: u64) {
-        self.0.get_mut().0.receives_fast = rate > SLOW_RATE_MAX;
-    }
-
-    fn begin_batch(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
-        self.0.get_mut().0.hold(tick, interval, bytes)
-    }
 }
 
-impl AsyncRead for Secured {
+impl<S: Stream> AsyncRead for Secured<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -212,7 +250,7 @@ impl AsyncRead for Secured {
     }
 }
 
-impl AsyncWrite for Secured {
+impl<S: Stream> AsyncWrite for Secured<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,

@@ -65,7 +65,7 @@ impl Entrance {
     }
 
     fn start(&self, machine: &Machine, lane: Lane, fast_record: Option<FastRecord>) -> Client {
-        let host = machine.client_host(Reach { private: self.file.network.private, socks5: None });
+        let host = machine.client_host(Reach::direct(self.file.network.private));
         let steady = Settings::new(lane, self.file.directory(), shelf_runtime::random());
         Client::start(host, Settings { fast_record, ..steady }, self.pass.clone())
     }

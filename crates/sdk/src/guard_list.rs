@@ -28,7 +28,7 @@ pub(crate) fn carrier_settings(
     directory: Directory,
 ) -> Result<carrier::Settings, HomeError> {
     let (saved, secret) = (Saved::read(home)?, home.secret()?);
-    let (secret, guards) = match settings.socks5 {
+    let (secret, guards) = match settings.proxy() {
         Some(_) => (
             Zeroizing::new(blake3::derive_key("lanternshelf 1 proxied secret", &*secret)),
             saved.proxied,
@@ -52,8 +52,9 @@ pub(crate) fn save(
 ) -> Result<(), HomeError> {
     let mut saved = Saved::read(home)?;
     let guards: Vec<_> = guards.iter().map(ServerId::to_string).collect();
-    let list = if settings.socks5.is_some() { &mut saved.proxied } else { &mut saved.direct };
-    if guards.is_empty() || *list == guards {
+    let list = if settings.proxy().is_some() { &mut saved.proxied } else { &mut saved.direct };
+    // Bridges bring their own guards.
+    if settings.bridged || guards.is_empty() || *list == guards {
         return Ok(());
     }
     *list = guards;

@@ -27,6 +27,8 @@ const SECRET_PREFIX: &str =
     shelf_format::secrets::prefix("lanternshelf-secret-home-1: is a prefix");
 pub(crate) const GUARDS: &str = "saved-guards.toml";
 pub(crate) const VISITS: &str = "saved-visits.toml";
+pub(crate) const BRIDGES: &str = "saved-bridges.txt";
+pub(crate) const PROXY_LOGIN: &str = "saved-proxy-login";
 const PASS: &str = "saved.pass";
 const TOKENS: &str = "saved-tokens";
 const TOKENS_ROOM: &str = "saved-room";
@@ -47,6 +49,8 @@ pub(crate) const OWN_FILES: &[&str] = &[
     TOKENS_ROOM,
     SECRET,
     GUARDS,
+    BRIDGES,
+    PROXY_LOGIN,
     VISITS,
     FOLLOWS,
     CHANGES,
@@ -90,10 +94,10 @@ pub enum HomeError {
     /// The environment names a proxy, and the client has none.
     #[error(
         "{variable} names a proxy, which the client does not use by itself, so it has not connected. \
-         Start it with `--socks5 {address}` to use a SOCKS5 proxy, or with `--no-socks5` or without \
-         that variable to connect directly"
+         Start it with `{flags}` to use a proxy, or with `--no-proxy` or without that variable to \
+         connect directly"
     )]
-    Proxy { variable: String, address: String },
+    Proxy { variable: String, flags: String },
     /// The home has never been given a network.
     #[error("this home knows no network yet. Give it the network's network.toml")]
     NoNetwork,
@@ -122,6 +126,11 @@ pub struct Settings {
     // guards and passes a block: turn it on if either matters. The gain was not measured
     // (journal/fair-guards.md).
     pub socks5: Option<String>,
+    /// For a line that has no other way out.
+    pub http_proxy: Option<String>,
+    /// Whether it connects only to its [bridges](Home::save_bridges).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bridged: bool,
     /// Whether to follow the feed that the network names as its front page.
     #[serde(default = "yes")]
     pub front_page: bool,
@@ -134,7 +143,15 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { version: VERSION, lane: Lane::Reader, socks5: None, front_page: true, steady: true }
+        Self {
+            version: VERSION,
+            lane: Lane::Reader,
+            socks5: None,
+            http_proxy: None,
+            bridged: false,
+            front_page: true,
+            steady: true,
+        }
     }
 }
 

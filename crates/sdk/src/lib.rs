@@ -17,6 +17,7 @@ pub mod home;
 mod keeping;
 pub mod proxy;
 mod publishing;
+pub mod reach;
 pub mod saving;
 mod service;
 pub mod source;

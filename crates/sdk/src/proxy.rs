@@ -27,17 +27,21 @@ pub fn named() -> Option<(String, String)> {
 /// Call it before a client that has no proxy connects.
 pub fn ensure_none_is_named() -> Result<(), HomeError> {
     let Some((variable, value)) = named() else { return Ok(()) };
-    Err(HomeError::Proxy {
-        variable,
-        address: socks5_address(&value).unwrap_or("HOST:PORT").into(),
-    })
+    let flags = flags_for(&value).unwrap_or("--socks5 HOST:PORT".into());
+    Err(HomeError::Proxy { variable, flags })
 }
 
-/// Never one with a password, which must not reach a log.
-fn socks5_address(value: &str) -> Option<&str> {
-    let (scheme, address) = value.trim_end_matches('/').split_once("://")?;
-    let is_socks5 = ["socks", "socks5", "socks5h"].iter().any(|it| it.eq_ignore_ascii_case(scheme));
+/// Never with the password, which must not reach a log.
+fn flags_for(value: &str) -> Option<String> {
+    let (scheme, rest) = value.trim_end_matches('/').split_once("://")?;
+    let flag = match &*scheme.to_ascii_lowercase() {
+        "socks" | "socks5" | "socks5h" => "--socks5",
+        "http" => "--http-proxy",
+        _ => return None,
+    };
+    let address = rest.rsplit('@').next()?;
+    let login = if address == rest { "" } else { " --proxy-login FILE" };
     let is_plain = address.chars().all(|it| it.is_ascii_alphanumeric() || ".-:[]".contains(it));
     let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-    (is_socks5 && is_plain && has_port).then_some(address)
+    (is_plain && has_port).then(|| format!("{flag} {address}{login}"))
 }

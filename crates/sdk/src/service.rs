@@ -31,6 +31,7 @@ pub struct Service {
     pub(crate) keeper: Arc<Keeper>,
     home: Home,
     settings: Settings,
+    reach: Reach,
     pass: Option<PassKey>,
     secret: Zeroizing<[u8; 32]>,
     settled_at: OnceLock<Instant>,
@@ -60,16 +61,17 @@ impl Service {
         shelf_runtime::files::remove_drafts(home.path());
         let network = home.network()?.ok_or(HomeError::NoNetwork)?;
         let (settings, secret, pass) = (home.settings()?, home.secret()?, home.pass()?);
-        if settings.socks5.is_none() && !offline {
+        if settings.proxy().is_none() && !offline {
             crate::proxy::ensure_none_is_named()?;
         }
         home.mark_secret(&secret);
         home.forget_unchosen_visits();
-        let reach = Reach { private: network.network.private, socks5: settings.socks5.clone() };
         let mut carrier = guard_list::carrier_settings(&home, &settings, network.directory())?;
+        let reach = home.reach(&settings, &carrier.directory)?;
+        carrier.bridged = reach.bridges.iter().map(|line| line.guard()).collect();
         carrier.offline = offline;
         let pass_key = pass.as_ref().map(|pass| pass.key());
-        let host = machine.client_host(reach);
+        let host = machine.client_host(reach.clone());
         let client = match pass {
             Some(pass) if pass.is_rationed() => {
                 Client::start_rationed(host, carrier, pass, home.tokens()?)
@@ -93,6 +95,7 @@ impl Service {
             keeper,
             home,
             settings,
+            reach,
             pass: pass_key,
             secret,
             settled_at,
@@ -190,6 +193,7 @@ impl Service {
         Status::of(
             self.client.carrier(),
             &self.settings,
+            &self.reach,
             self.pass.as_ref(),
             self.client.wallet().map(crate::Allowance::of),
             self.settled_at.get().map(Instant::elapsed),

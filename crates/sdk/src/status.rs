@@ -4,8 +4,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use shelf_client::carrier::{self, Carrier, GuardChanges, Outage};
-use shelf_net::{lane::Lane, roster::PassState};
-use shelf_runtime::congestion;
+use shelf_net::{
+    lane::{Lane, WARM_LINKS},
+    roster::PassState,
+};
+use shelf_runtime::{Obstacle, Reach, congestion};
 
 use crate::{Allowance, home::Settings};
 
@@ -57,6 +60,11 @@ pub struct Status {
     pub guard_changes: GuardChanges,
     pub servers: usize,
     pub socks5: Option<String>,
+    pub http_proxy: Option<String>,
+    /// How many guards its bridges lead to, if it connects only to bridges.
+    pub bridged_guards: Option<usize>,
+    /// What is wrong with its proxy, its bridges or its own line, as far as that is known.
+    pub obstacles: Vec<Obstacle>,
     pub has_pass: bool,
     /// Whether the pass is current, or has some of its allowance left.
     pub can_publish: bool,
@@ -72,6 +80,7 @@ impl Status {
     pub(super) fn of(
         carrier: &Carrier,
         settings: &Settings,
+        reach: &Reach,
         pass: Option<&shelf_format::PassKey>,
         allowance: Option<Allowance>,
         settled_for: Option<Duration>,
@@ -102,6 +111,14 @@ impl Status {
             guard_changes: carrier.guard_changes(),
             servers: roster.len(),
             socks5: settings.socks5.clone(),
+            http_proxy: settings.http_proxy.clone(),
+            bridged_guards: settings.bridged.then(|| BTreeSet::from_iter(carrier.guards()).len()),
+            // That a proxy fails to reach some guard is no news while others answer.
+            obstacles: if link.ready && !settings.bridged {
+                Vec::new()
+            } else {
+                reach.obstacles.list()
+            },
             has_pass: pass.is_some(),
             can_publish: match &allowance {
                 Some(allowance) => allowance.left_bytes > 0,
@@ -118,6 +135,11 @@ impl Status {
         }
     }
 
+    /// The address of its proxy, of either kind.
+    pub fn proxy(&self) -> Option<&str> {
+        self.socks5.as_deref().or(self.http_proxy.as_deref())
+    }
+
     /// What the user should know, each with a next step. The page shows them too, so no flags.
     pub fn warnings(&self) -> Vec<String> {
         let small = format!(
@@ -130,6 +152,7 @@ impl Status {
         [
             (self.outage.is_some() && self.state != State::Connecting, trouble.as_str()),
             (self.too_small_to_hide_in, small.as_str()),
+            (self.bridged_guards.is_some_and(|it| it <= WARM_LINKS), FEW_BRIDGES),
             (self.clock_wrong, CLOCK_WRONG),
             (self.needs_bbr, congestion::NO_BBR),
             (self.has_pass && !self.can_publish && self.allowance.is_none(), stale_pass),
@@ -138,12 +161,15 @@ impl Status {
         .filter(|(applies, _)| *applies)
         .map(|(_, warning)| warning)
         .map(str::to_owned)
+        .chain(self.obstacles.iter().filter(|_| self.ready).map(Obstacle::to_string))
         .chain(self.allowance.iter().flat_map(Allowance::warnings))
         .collect()
     }
 
     /// Why a client lacks its lane, with a next step.
     pub fn trouble(&self) -> String {
+        let obstacles = Vec::from_iter(self.obstacles.iter().map(|it| &*it.text)).join("; ");
+        let obstructed = format!("offline: {obstacles}");
         let trouble = match self.outage {
             _ if self.offline => {
                 "offline: the client was started without the network, so only kept stories can be \
@@ -171,13 +197,18 @@ impl Status {
                 "offline: the network's servers run another version of Lanternshelf, which this \
                  one cannot talk to. Try later if they are being upgraded, or get their version"
             }
-            _ if self.socks5.is_some() => {
+            _ if !obstacles.is_empty() => &obstructed,
+            _ if self.bridged_guards.is_some() => {
+                "offline: no bridge answers. If your connection works, they may be blocked here, so \
+                 get others"
+            }
+            _ if self.proxy().is_some() => {
                 "offline: no guard answers through the proxy. Check that the proxy works; if it \
                  does, get a newer network file"
             }
             _ => {
                 "offline: no guard answers. If your connection works, the network may be blocked \
-                 here (go through a proxy such as Tor) or your network file may be too old"
+                 here (use bridges, or a proxy such as Tor) or your network file may be too old"
             }
         };
         // Lanternshelf does not mind a wrong clock, but Tor does.
@@ -185,6 +216,8 @@ impl Status {
     }
 }
 
+const FEW_BRIDGES: &str = "few bridges: yours lead to fewer than three guards, so one block or \
+    fault can cut you off. Get more, from other volunteers";
 const CLOCK_WRONG: &str = "clock wrong: this computer's date disagrees with the stewards'. Set the \
     date and time; if they are right, your server list is old, so get a new network file";
 

@@ -1,12 +1,18 @@
 //! Takes incoming connections, and hands each to the part that it is for.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    io,
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock},
+};
 
 use shelf_net::{
+    bridge::Ticket,
     host::{Accepted, Pool, Purpose, Stream},
     identity::ServerId,
     roster::House,
     rpc::Router,
+    source::BridgeId,
 };
 use tokio::{sync::Semaphore, time::timeout};
 
@@ -55,6 +61,8 @@ pub struct Door {
     /// Stewards skip the queue for bandwidth, but not the limit.
     steward_throttle: Throttle,
     visitors: Visitors,
+    /// No bridge is let in until this is known.
+    pub revoked_bridges: OnceLock<Vec<BridgeId>>,
 }
 
 impl Door {
@@ -76,6 +84,7 @@ impl Door {
             control: Arc::new(control),
             call_places,
             steward_throttle,
+            revoked_bridges: OnceLock::new(),
         })
     }
 
@@ -95,8 +104,25 @@ impl Door {
             (Purpose::ClientLink, _) => {
                 let _ = timeout(GREETING_TIMEOUT, self.relay.accept_client(stream, source)).await;
             }
+            (Purpose::Bridge, _) => {
+                let _ = timeout(2 * GREETING_TIMEOUT, self.accept_bridged(stream)).await;
+            }
             (Purpose::RelayLink, Some(peer)) => self.relay.accept_relay(stream, peer),
             (Purpose::Calls | Purpose::RelayLink, None) => {}
+        }
+    }
+
+    /// Takes the client that one of this guard's own bridges brings, and nothing else.
+    async fn accept_bridged(&self, mut stream: Box<dyn Stream>) -> io::Result<()> {
+        let source = Ticket::check(&self.node.identity, &mut *stream).await?;
+        let known = self.revoked_bridges.get().zip(source.bridge());
+        if known.is_none_or(|(revoked, bridge)| revoked.contains(&bridge.id)) {
+            return Ok(());
+        }
+        let mut client = self.node.host.platform().accept_within(stream, source).await?;
+        match client.purpose().await? {
+            Purpose::ClientLink => self.relay.accept_client(client.stream, source).await,
+            _ => Ok(()),
         }
     }
 

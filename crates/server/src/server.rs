@@ -38,7 +38,8 @@ pub struct Config {
 /// A running server. It takes no more connections once dropped.
 pub struct Server {
     parts: Arc<Parts>,
-    _door: Task,
+    door: Arc<Door>,
+    _greeting: Task,
 }
 
 struct Parts {
@@ -108,7 +109,12 @@ impl Server {
             registry,
         });
         let door = Door::new(node, fitness, relay, router, parts.control());
-        Self { parts, _door: host.spawn_owned(Pool::Work, door.run()) }
+        Self { parts, _greeting: host.spawn_owned(Pool::Work, door.clone().run()), door }
+    }
+
+    /// Lets in the bridges that this server has signed, but for these. Only the first call counts.
+    pub fn admit_bridges_except(&self, revoked: Vec<shelf_net::source::BridgeId>) {
+        let _ = self.door.revoked_bridges.set(revoked);
     }
 
     /// For tools that run errands with no circuit.

@@ -69,6 +69,9 @@ pub struct FaultArgs {
     /// The indexes name stewards, not servers
     #[arg(long)]
     stewards: bool,
+    /// The indexes name bridges, not servers
+    #[arg(long, conflicts_with = "stewards")]
+    bridges: bool,
     /// Which connections `cut` silences
     #[arg(long, value_enum, default_value = "both")]
     direction: Direction,
@@ -130,6 +133,7 @@ fn fault(args: &FaultArgs) -> Result<()> {
     let net = Testnet::open(&args.place.dir)?;
     let (node, count): (fn(usize) -> Node, _) = match args.stewards {
         true => (Node::Steward, net.plan.stewards),
+        false if args.bridges => (Node::Bridge, net.plan.bridges),
         false => (Node::Server, net.plan.servers),
     };
     let mut nodes: Vec<_> = args.index.iter().copied().map(node).collect();

@@ -59,6 +59,7 @@ impl Testnet {
         in_parallel(nodes, |node| match node {
             Node::Server(_) => volunteer::Folder::new(self.folder(*node)).wipe(),
             Node::Steward(_) => steward::Folder::new(self.folder(*node)).wipe(),
+            Node::Bridge(_) => Ok(()),
         })
     }
 
@@ -67,6 +68,7 @@ impl Testnet {
         // Stewards first, or they would drop the servers that stop before them.
         process::stop(&self.folders(&self.plan.steward_nodes().collect::<Vec<_>>()))?;
         process::stop(&self.folders(&self.plan.server_nodes().collect::<Vec<_>>()))?;
+        process::stop(&self.folders(&self.plan.bridge_nodes().collect::<Vec<_>>()))?;
         self.remove_firewall()
     }
 
@@ -121,6 +123,7 @@ impl Testnet {
         match node {
             Node::Server(_) => volunteer::Folder::new(self.folder(node)).log_path(),
             Node::Steward(_) => steward::Folder::new(self.folder(node)).log_path(),
+            Node::Bridge(_) => self.folder(node).join("output.log"),
         }
     }
 }

@@ -23,6 +23,7 @@ const PLACEMENTS_MAX: usize = 100;
 pub enum Node {
     Server(usize),
     Steward(usize),
+    Bridge(usize),
 }
 
 /// Every node has its own loopback address. So a firewall can cut one off, and no other network
@@ -43,6 +44,8 @@ pub struct Topology {
     pub spread: Option<u32>,
     /// How many zones there are, unless each server is its own.
     pub zones: Option<usize>,
+    #[serde(default)]
+    pub bridges: usize,
 }
 
 impl Topology {
@@ -63,6 +66,7 @@ impl Topology {
                 bandwidth: None,
                 spread: None,
                 zones: None,
+                bridges: 0,
             }
         };
         (0..PLACEMENTS_MAX)
@@ -79,6 +83,11 @@ impl Topology {
         (0..self.stewards).map(Node::Steward)
     }
 
+    /// They are in no roster, and not among the [`nodes`](Self::nodes).
+    pub fn bridge_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.bridges).map(Node::Bridge)
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
         self.server_nodes().chain(self.steward_nodes())
     }
@@ -87,6 +96,7 @@ impl Topology {
         let place = match node {
             Node::Server(index) => index,
             Node::Steward(index) => self.servers + index,
+            Node::Bridge(index) => self.servers + self.stewards + index,
         };
         let ip = Ipv4Addr::from_bits(self.first.ip().to_bits() + place as u32);
         SocketAddrV4::new(ip, self.first.port() + place as u16)
@@ -122,7 +132,7 @@ impl Topology {
     }
 
     pub fn ports(&self) -> RangeInclusive<u16> {
-        self.first.port()..=self.address(Node::Steward(self.stewards - 1)).port()
+        self.first.port()..=self.address(Node::Bridge(self.bridges)).port() - 1
     }
 }
 
@@ -137,11 +147,12 @@ impl Node {
         match self {
             Self::Server(_) => "server",
             Self::Steward(_) => "steward",
+            Self::Bridge(_) => "bridge",
         }
     }
 
     pub fn index(self) -> usize {
-        let (Self::Server(index) | Self::Steward(index)) = self;
+        let (Self::Server(index) | Self::Steward(index) | Self::Bridge(index)) = self;
         index
     }
 }

@@ -9,9 +9,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
-use shelf_admin::{steward, volunteer};
+use shelf_admin::{bridge, steward, volunteer};
 use shelf_format::Pass;
 use shelf_net::{
+    bridge::LINES_MAX,
     identity::{Contact, Identity, ServerId},
     lane::Lane,
     roster::{self, BANDWIDTH_USUAL, House, Member, Network, STEWARDS_MAX},
@@ -47,6 +48,9 @@ pub struct Options {
     /// Put server I in zone (I div 3) mod Z [default: each is its own]
     #[arg(long, value_name = "Z", value_parser = RangedU64ValueParser::<usize>::new().range(1..=SERVERS_MAX as u64))]
     pub zones: Option<usize>,
+    /// How many unlisted bridges, whose lines go to bridges.txt. They take the guards in turn
+    #[arg(long, value_name = "B", value_parser = RangedU64ValueParser::<usize>::new().range(0..=LINES_MAX as u64))]
+    pub bridges: Option<usize>,
     /// How long a server may be silent before repair starts [default: 20s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub grace: Option<Duration>,
@@ -110,6 +114,7 @@ impl Testnet {
         net.tethered = options.tethered;
         net.check_unchanged(options)?;
         net.tune(options)?;
+        net.add_bridges(options.bridges.unwrap_or(0))?;
         let was_down = net.plan.nodes().all(|node| net.pid(node).is_none());
         let mut starting = Starting { net: &mut net, is_undone: was_down };
         starting.net.start(machine).await?;
@@ -120,7 +125,7 @@ impl Testnet {
 
     async fn start(&mut self, machine: &Machine) -> Result<()> {
         // Stewards last, so that a slow start does not count against the grace period.
-        self.launch(self.plan.server_nodes())?;
+        self.launch(self.plan.server_nodes().chain(self.plan.bridge_nodes()))?;
         self.launch(self.plan.steward_nodes())?;
         let client = self.entrance()?.join(machine, Lane::Desk).await?;
         if !self.plan.seeded {
@@ -229,7 +234,26 @@ impl Testnet {
                 settings.network = network;
                 steward::Folder::new(folder).create(&settings, identity)
             }
+            Node::Bridge(_) => bail!("a bridge has no identity"),
         }
+    }
+
+    fn add_bridges(&mut self, count: usize) -> Result<()> {
+        if count <= self.plan.bridges {
+            return Ok(());
+        }
+        for node in (self.plan.bridges..count).map(Node::Bridge) {
+            let guard = Node::Server(node.index() % self.plan.servers.div_ceil(3) * 3);
+            let listen = self.plan.address(node).into();
+            let plan =
+                bridge::Plan { site: format!("http://{listen}").parse()?, listen, share: 100 };
+            bridge::create(&self.folder(node), &volunteer::Folder::new(self.folder(guard)), plan)?;
+            self.plan.bridges += 1;
+            self.save_plan()?;
+        }
+        let line = |node| Ok(format!("{}\n", bridge::line(&self.folder(node))?));
+        let lines = self.plan.bridge_nodes().map(line).collect::<Result<String>>()?;
+        files::write_secret(&self.dir.join("bridges.txt"), lines)
     }
 
     fn check_unchanged(&self, options: &Options) -> Result<()> {
@@ -240,6 +264,7 @@ impl Testnet {
             ("--capacity", options.capacity.is_some_and(|size| size.0 != plan.capacity)),
             ("--bandwidth", options.bandwidth.is_some_and(|rate| Some(rate.0) != plan.bandwidth)),
             ("--spread", options.spread.is_some_and(|times| Some(times) != plan.spread)),
+            ("--bridges", options.bridges.is_some_and(|count| count < plan.bridges)),
             ("--zones", options.zones.is_some_and(|count| Some(count) != plan.zones)),
             ("--grace", options.grace.is_some_and(|time| time.as_secs() != plan.grace_seconds)),
         ] {

@@ -55,7 +55,7 @@ pub async fn state(site: Shared) -> Json<Value> {
             "rate": status.down_bytes_per_second,
         })),
         "lanes": Lane::ALL.map(lane),
-        "proxied": status.socks5.is_some(),
+        "proxied": status.proxy().is_some(),
         "hasPass": status.has_pass,
         "allowance": status.allowance.as_ref().map(|it| {
             json!({ "left": it.left_bytes, "text": it.to_string(), "passId": it.pass_id })

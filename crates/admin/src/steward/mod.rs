@@ -171,7 +171,7 @@ fn serve(folder: Folder) -> Result<()> {
         eprintln!("The network does not name {id} as a steward. It waits to be added.");
     }
     shelf_runtime::run(Threads::ONE, async |machine| {
-        let reach = Reach { private: directory.network().private, socks5: None };
+        let reach = Reach::direct(directory.network().private);
         let host = machine.server_host(&identity, settings.listen, reach)?;
         eprintln!("Listening on {}. The log is {}.", settings.listen, folder.log_path().display());
         let (records, for_records) = (folder.records(), folder.clone());

@@ -140,7 +140,7 @@ impl Remote {
 
     fn connect<T>(&self, talk: impl AsyncFnOnce(Peers) -> Result<T>) -> Result<T> {
         shelf_runtime::run(Threads::ONE, |machine| {
-            let host = machine.dialling_host(&self.identity, Reach { private: true, socks5: None });
+            let host = machine.dialling_host(&self.identity, Reach::direct(true));
             talk(Peers::new(host, self.contact.id))
         })
     }

@@ -46,7 +46,7 @@ impl Outsider {
     pub async fn connect(folder: &Folder, machine: &Machine) -> Result<Self> {
         let (settings, identity) = (folder.settings()?, folder.identity()?);
         let (id, directory) = (ServerId::of(&identity), folder.directory(&settings)?);
-        let reach = Reach { private: directory.network().private, socks5: None };
+        let reach = Reach::direct(directory.network().private);
         let port = folder.lock_port();
         let is_running = process::running(folder.path()).is_some();
         // The listener lasts as long as the process, and a server that starts meanwhile must wait.

@@ -155,7 +155,7 @@ impl Folder {
     }
 
     /// The network, with the newest lists among its snapshot and those saved here.
-    pub(super) fn directory(&self, settings: &Settings) -> Result<Directory> {
+    pub(crate) fn directory(&self, settings: &Settings) -> Result<Directory> {
         crate::roster::load(&self.file(&settings.network), &self.file(ROSTER))
     }
 

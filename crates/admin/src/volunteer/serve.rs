@@ -54,7 +54,7 @@ pub fn run(folder: &Folder) -> Result<()> {
 
     shelf_runtime::run(settings.threads(), |machine| async move {
         let metrics_listener = metrics::listen(settings.metrics).await?;
-        let reach = Reach { private: directory.network().private, socks5: None };
+        let reach = Reach::direct(directory.network().private);
         let host = machine.server_host(&identity, settings.listen, reach)?;
         let mut registry = Registry::with_prefix(metrics::PREFIX);
         machine.traffic().register(&mut registry);
@@ -94,6 +94,7 @@ pub fn run(folder: &Folder) -> Result<()> {
             limits,
         };
         let server = Arc::new(Server::start_with(host.clone(), config, registry));
+        server.admit_bridges_except(settings.revoked_bridges()?);
         let own = folder.clone();
         server.read_request_with(move || super::apply::last_request(&own));
         if folder.file(RETIRING).exists() {

@@ -52,6 +52,8 @@ pub struct Settings {
     #[serde(default, deserialize_with = "amounts::rate")]
     pub repair_rate: Option<u64>,
     pub clients_max: usize,
+    #[serde(default)]
+    pub revoked_bridges: Vec<String>,
     #[serde(rename = "cache", deserialize_with = "amounts::size")]
     pub cache_bytes: usize,
     /// Relative to the server's folder, as is `blocks`.
@@ -77,7 +79,7 @@ impl Settings {
             bandwidth,
             repair_rate,
             clients_max,
-            // Memory is not returned once used, and small servers run by the hundred on one machine.
+            revoked_bridges: Vec::new(), // Memory is not returned once used, and small servers run by the hundred on one machine.
             cache_bytes: cache_bytes
                 .min((capacity.unwrap_or(0) / CAPACITY_PER_CACHE_BYTE).next_multiple_of(1 << 20)
                     as usize),
@@ -107,7 +109,11 @@ impl Settings {
             self.paced_threads.max(self.work_threads) <= Some(THREADS_MAX),
             "a pool may have at most {THREADS_MAX} threads"
         );
-        Ok(())
+        self.revoked_bridges().map(drop)
+    }
+
+    pub fn revoked_bridges(&self) -> Result<Vec<shelf_net::source::BridgeId>> {
+        self.revoked_bridges.iter().map(|id| crate::bridge::parse_id(id)).collect()
     }
 
     pub fn limits(&self) -> Limits {
@@ -202,6 +208,7 @@ impl Settings {
             bandwidth = optional("bandwidth", rate(self.bandwidth), "\"500 Mbit/s\""),
             repair_rate = optional("repair_rate", rate(self.repair_rate), "\"300 Mbit/s\""),
             clients_max = self.clients_max,
+            revoked_bridges = toml::Value::from(self.revoked_bridges.clone()),
             cache = quoted(&exact_size(self.cache_bytes as u64)),
             network = path(&self.network),
             blocks = path(&self.blocks),

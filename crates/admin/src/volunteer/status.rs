@@ -162,7 +162,7 @@ impl Folder {
     async fn ask<C: Call>(&self, machine: &Machine, call: &C) -> Result<C::Reply> {
         let (settings, identity) = (self.settings()?, self.identity()?);
         let server = Contact { id: ServerId::of(&identity), address: from_here(settings.listen) };
-        let host = machine.dialling_host(&identity, Reach { private: true, socks5: None });
+        let host = machine.dialling_host(&identity, Reach::direct(true));
         // Under the server's own id, the call would never leave this process.
         let peers = Peers::new(host, ServerId(PublicKey([0; 32])));
         let log = self.log_path();

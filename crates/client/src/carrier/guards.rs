@@ -52,7 +52,11 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
 
 /// Makes the list of guards from `old` and the present roster.
 pub fn renew(shared: &Shared, old: &[ServerId]) {
-    let guards = paths::renewed(old, &shared.secret, &shared.directory.current(), shared.lane);
+    let (Shared { secret, lane, bridged, .. }, roster) = (shared, shared.directory.current());
+    let guards = match bridged.is_empty() {
+        true => paths::renewed(old, secret, &roster, *lane),
+        false => paths::guards_among(secret, &roster, *lane, |id| bridged.contains(id)),
+    };
     shared.guards.lock().set_guards(guards, Instant::now());
 }
 

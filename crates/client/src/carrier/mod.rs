@@ -67,6 +67,8 @@ pub struct Settings {
     pub secret: [u8; 32],
     /// What [`Carrier::guards`] last gave, if anything. Guards stay for as long as they are admitted.
     pub guards: Vec<ServerId>,
+    /// The guards that its bridges lead to. If there are any, it uses no other.
+    pub bridged: Vec<ServerId>,
     /// What [`Carrier::fast_record`] last gave. Without one the client asks for no fast start.
     pub fast_record: Option<FastRecord>,
     /// Whether to ask for none even so. The record still notes its links, for a later start (R23).
@@ -83,6 +85,7 @@ impl Settings {
             directory,
             secret,
             guards: Vec::new(),
+            bridged: Vec::new(),
             fast_record: None,
             steady: false,
             offline: false,
@@ -105,6 +108,7 @@ struct Shared {
     directory: Directory,
     secret: Zeroizing<[u8; 32]>,
     offline: bool,
+    bridged: Vec<ServerId>,
     guards: Mutex<GuardSet>,
     mailbox: Arc<Mailbox>,
     /// The circuits of the steady links.
@@ -137,7 +141,8 @@ impl Shared {
 impl Carrier {
     /// Starts to dial its guards, and does not wait for them.
     pub fn start(host: Host, settings: Settings) -> Self {
-        let Settings { lane, directory, secret, guards, fast_record, steady, offline } = settings;
+        let Settings { lane, directory, secret, guards, bridged, fast_record, steady, offline } =
+            settings;
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
@@ -145,6 +150,7 @@ impl Carrier {
             directory,
             secret: Zeroizing::new(secret),
             offline,
+            bridged,
             guards: Mutex::new(GuardSet::new(lane, Instant::now())),
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),

@@ -36,10 +36,21 @@ pub struct Path {
 
 /// The client's guards, best first. Silent ones keep their places.
 pub fn guards(secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
+    guards_among(secret, roster, lane, |_| true)
+}
+
+/// The same for a client that can reach only some. Whoever lists them has no say in their order.
+pub fn guards_among(
+    secret: &[u8; 32],
+    roster: &Roster,
+    lane: Lane,
+    can_reach: impl Fn(&ServerId) -> bool,
+) -> Vec<Guard> {
     let mut ranked = roster.admitted_in(House::Guard).to_vec();
     let weights = Weights::of(&ranked);
     // An exponential race: each guard comes first in proportion to its weight.
     sort_by(&mut ranked, |it| -(-lot(secret, b"guard", it)).ln_1p() / weights.weight(it));
+    let ranked = Vec::from_iter(ranked.into_iter().filter(|it| can_reach(&it.id())));
     let count = if lane.links() > 1 { 2 * lane.links() } else { GUARDS.min(ranked.len()) };
     let repeats = (0..=u8::MAX).flat_map(|repeat| {
         ranked.iter().map(move |member| Guard { contact: member.contact, repeat })

@@ -1,4 +1,4 @@
-//! Finds a pass, a feed's secret, an identity key, or a home's secret or tokens, in bytes that are about to be published.
+//! Finds a pass, a feed's secret, an identity key, a bridge's ticket, or a home's secret or tokens, in bytes that are about to be published.
 //!
 //! It reads them as the parsers of those secrets do, so whatever they would accept is found.
 
@@ -13,11 +13,12 @@ use crate::{letters::Letters, pasted};
 const BECH32: &[u8] = pasted::ALPHABET.as_bytes();
 const HEX: &[u8] = b"0123456789abcdef";
 /// The first letters of each kind, with those of its version, and the alphabet of the rest.
-const KINDS: [(&[u8], &[u8]); 4] = [
+const KINDS: [(&[u8], &[u8]); 5] = [
     (prefix("shelfpass1q is a prefix").as_bytes(), BECH32),
     (prefix("shelfsecret1q is a prefix").as_bytes(), BECH32),
     (prefix("lanternshelfsecretkey1 is a prefix").as_bytes(), HEX),
     (prefix("lanternshelfsecrethome1 is a prefix").as_bytes(), HEX),
+    (prefix("lanternshelfsecretbridge1 is a prefix").as_bytes(), HEX),
 ];
 /// About the length of the seed. Prose that mentions a prefix does not go on so long in its alphabet.
 const BODY_CHARS: usize = 50;

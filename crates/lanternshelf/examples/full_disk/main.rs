@@ -41,7 +41,6 @@ use tokio::time::sleep;
 use self::disk::{MadeUpDisk, NoDisk, address, processor_nanos, stripe};
 
 const MINUTE: Duration = Duration::from_secs(60);
-const REACH: Reach = Reach { private: true, socks5: None };
 
 #[derive(Parser)]
 struct Args {
@@ -157,7 +156,7 @@ fn serve(me: u8, args: &Args, names: &[StripeName]) -> Result<()> {
     let store = Arc::new(Store::open(stored, &store_key, rng.random())?);
     let notices = Records::open(Arc::new(NoDisk), &store_key, rng.random())?;
     shelf_runtime::run(Threads { paced: 1, work: 2 }, async |machine| {
-        let host = machine.server_host(&key, own.address, REACH)?;
+        let host = machine.server_host(&key, own.address, Reach::direct(true))?;
         let limits = Limits { repair_rate: Some(37_500_000), ..Limits::default() };
         let config = Config {
             identity: Arc::new(key),
@@ -252,7 +251,7 @@ fn measure(args: &Args) -> Result<()> {
     shelf_runtime::run(Threads::ONE, async |machine| {
         let caller = |number| {
             Peers::new(
-                machine.dialling_host(&identity(number), REACH),
+                machine.dialling_host(&identity(number), Reach::direct(true)),
                 contacts[usize::from(number)].id,
             )
         };

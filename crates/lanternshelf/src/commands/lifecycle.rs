@@ -94,7 +94,10 @@ fn show(status: &Status, json: bool) -> Result<()> {
         0 => writeln!(out, "Fast start:  not now")?,
         seconds => writeln!(out, "Fast start:  up to {seconds} s more")?,
     }
-    writeln!(out, "Proxy:       {}", status.socks5.as_deref().unwrap_or("none"))?;
+    writeln!(out, "Proxy:       {}", status.proxy().unwrap_or("none"))?;
+    if let Some(guards) = status.bridged_guards {
+        writeln!(out, "Bridges:     to {guards} of the guards")?;
+    }
     writeln!(out, "Servers:     {}", status.servers)?;
     writeln!(out, "Can publish: {}", yes_or_no(status.can_publish))?;
     if let Some(allowance) = &status.allowance {

@@ -12,6 +12,7 @@ pub mod open;
 mod publish;
 pub mod start;
 mod terminal;
+mod way;
 
 use anyhow::Result;
 pub use home::HomeArg;

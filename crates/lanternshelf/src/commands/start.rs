@@ -15,12 +15,12 @@ use shelf_net::{fast_start, lane::Lane, roster::NetworkFile};
 use shelf_runtime::{disk::FolderLock, files, process};
 use shelf_sdk::{
     Status,
-    home::{self, Home, Settings},
+    home::{self, Home},
     proxy,
 };
 
 use crate::{
-    commands::HomeArg,
+    commands::{HomeArg, way::WayArgs},
     control::{self, Connection, Request},
 };
 
@@ -30,7 +30,8 @@ const BUSY_PATIENCE: Duration = Duration::from_secs(4);
 const DYING_FOR: Duration = Duration::from_secs(3);
 const OTHER_SETTINGS: &str =
     "the client is already running with other settings. Run `lanternshelf client stop` first";
-const OPTIONS: &str = "--lane sets the lane, and --socks5 a proxy";
+const OPTIONS: &str = "--lane sets the lane, --socks5 or --http-proxy a proxy, --proxy-login its \
+    password, and --bridges a way past a block";
 const POLL: Duration = Duration::from_millis(25);
 
 #[derive(Default, clap::Args)]
@@ -55,12 +56,8 @@ pub struct StartArgs {
     /// Forget the remembered pass. The allowance that it drew is kept
     #[arg(long, conflicts_with = "pass")]
     no_pass: bool,
-    /// Make every connection through this proxy, such as Tor or a bridge
-    #[arg(long, value_name = "HOST:PORT", value_parser = proxy_address)]
-    socks5: Option<String>,
-    /// Connect directly: forget the remembered proxy, and ignore ALL_PROXY and its like
-    #[arg(long, conflicts_with = "socks5")]
-    no_socks5: bool,
+    #[command(flatten)]
+    way: WayArgs,
     /// Do not follow the feed that the network names as its front page
     #[arg(long)]
     no_front_page: bool,
@@ -102,12 +99,9 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     let old = home.settings()?;
     let mut settings = old.clone();
     settings.lane = args.lane.unwrap_or(old.lane);
-    settings.socks5 = args.socks5.clone().or(old.socks5.clone()).filter(|_| !args.no_socks5);
     settings.front_page = (old.front_page || args.front_page) && !args.no_front_page;
     settings.steady = (old.steady || args.steady) && !args.no_steady;
-    if settings.socks5.is_none() && !args.no_socks5 && !args.offline {
-        proxy::ensure_none_is_named()?;
-    }
+    let way = args.way.choose(&home, &mut settings, args.offline)?;
     // What is given replaces what is remembered, even if that is damaged.
     let old_network =
         home.network().or_else(|error| given_network.as_ref().map(|_| None).ok_or(error))?;
@@ -119,12 +113,13 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         "that file is another network's, and this home keeps a pass, allowance, follows or unfinished \
          publishes of its own. Give the other network its own --home, or run `lanternshelf client erase`"
     );
+    way.check(&network)?;
     let pass = given_pass.or(old_pass.clone().filter(|_| !args.no_pass));
     let same_pass = pass.as_ref().map(Pass::key) == old_pass.as_ref().map(Pass::key);
 
     let child = Launched::default();
     if is_running(&home)? {
-        ensure!(settings == old && same_network && same_pass, OTHER_SETTINGS);
+        ensure!(settings == old && same_network && same_pass && way.is_remembered, OTHER_SETTINGS);
     } else {
         if !args.offline && !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
             eprintln!("Drawing the pass's allowance, if that is due. This start can take 40 s.");
@@ -140,7 +135,8 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
         }
         child.end_on_interrupt()?;
         let mut child = child.lock();
-        *child = Some(launch(&home, &settings, &network, pass.as_ref(), args.offline)?);
+        way.save(&home, &settings)?;
+        *child = Some(launch(&home, &network, pass.as_ref(), args.offline)?);
     }
     drop(turn);
     let was_stopped = child.lock().is_some();
@@ -255,14 +251,7 @@ fn merge(old: Option<NetworkFile>, given: Option<NetworkFile>) -> Option<(Networ
     }
 }
 
-fn launch(
-    home: &Home,
-    settings: &Settings,
-    network: &NetworkFile,
-    pass: Option<&Pass>,
-    offline: bool,
-) -> Result<Child> {
-    home.save_settings(settings)?;
+fn launch(home: &Home, network: &NetworkFile, pass: Option<&Pass>, offline: bool) -> Result<Child> {
     home.save_pass(pass)?;
     // With a full disk, the lists that were saved before will do.
     let is_saved =
@@ -297,18 +286,26 @@ fn wait_until(
     mut will_do: impl FnMut(&Status) -> Result<bool>,
 ) -> Result<Status> {
     let (mut waited, mut first_refused, mut trouble) = (Duration::ZERO, None, None);
+    let mut told = std::collections::BTreeSet::new();
     loop {
         let (began, is_late) = (Instant::now(), waited > START_PATIENCE);
         let status = control::status(home);
         let has_answered = status.is_ok();
         match status {
             Ok(status) if will_do(&status)? || status.offline => return Ok(status),
-            Ok(status) if is_late => bail!("{}\n{OPTIONS}", status.trouble()),
+            Ok(status) if is_late || status.obstacles.iter().any(|it| it.is_lasting) => {
+                bail!("{}\n{OPTIONS}", status.trouble())
+            }
             Ok(status) if status.state == shelf_sdk::State::Busy => {
                 let since = *first_refused.get_or_insert(waited);
                 ensure!(waited - since < BUSY_PATIENCE, "{}\n{OPTIONS}", status.trouble());
             }
-            Ok(status) => trouble = Some(status.trouble()),
+            Ok(status) => {
+                for obstacle in status.obstacles.iter().filter(|it| told.insert(it.text.clone())) {
+                    eprintln!("Still trying: {obstacle}");
+                }
+                trouble = Some(status.trouble());
+            }
             Err(_) if is_late && child.lock().is_none() => bail!(
                 "an app, or a client that does not answer, is running in this home. Close it, or \
                  choose another --home"
@@ -333,15 +330,4 @@ fn wait_until(
 
 pub(super) fn warn(status: &Status) {
     status.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
-}
-
-fn proxy_address(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port))
-            if !host.is_empty() && !host.contains(['/', '@']) && port.parse::<u16>().is_ok() =>
-        {
-            Ok(text.to_owned())
-        }
-        _ => Err("write it as HOST:PORT, such as 127.0.0.1:9050"),
-    }
 }

@@ -251,7 +251,7 @@ impl Uploader {
 fn warn_of_unused_proxy(home: &Home) {
     static WARNED: Once = Once::new();
     if let Some((variable, _)) = shelf_sdk::proxy::named()
-        && home.settings().is_ok_and(|it| it.socks5.is_none())
+        && home.settings().is_ok_and(|it| it.proxy().is_none())
     {
         WARNED.call_once(|| {
             eprintln!("warning: {variable} is set, but the running client uses no proxy")

@@ -1,5 +1,6 @@
 //! The real program, with real processes, sockets and disks. Nothing here has a speed limit.
 
+mod bridges;
 mod client;
 mod delivery;
 mod fast_start;

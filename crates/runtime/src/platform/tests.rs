@@ -4,15 +4,19 @@ use shelf_net::{
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
     sync::oneshot,
-    time::Instant,
+    time::{Instant, timeout},
 };
 
 use super::*;
-use crate::Threads;
+use crate::{
+    Threads,
+    door::{HANDSHAKES_MAX, bind},
+};
 
 fn local() -> Reach {
-    Reach { private: true, socks5: None }
+    Reach::direct(true)
 }
 
 fn on_a_server<F: Future<Output = ()>>(test: impl FnOnce(Machine, Host, Contact) -> F) {

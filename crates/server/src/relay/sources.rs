@@ -2,11 +2,12 @@
 //!
 //! Nothing is limited while there is room. When a newcomer finds none, a source that holds far more
 //! than the newcomer's loses its newest links, and may not open others for a while.
+//! Only a bridge has a fixed share, which holds for all of its readers together.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use shelf_net::source::Source;
+use shelf_net::source::{Bridge, Source};
 use tokio::{sync::oneshot, time::Instant};
 
 /// All of a guard, in the unit of a link's weight.
@@ -47,9 +48,9 @@ pub struct Place {
 }
 
 impl Sources {
-    /// Whether `source` has lately had to give way, and so may not add `weight`.
+    /// Whether `source` may not add `weight`: it has lately had to give way, or its bridge is full.
     pub fn is_capped(&self, source: Source, weight: u64) -> bool {
-        self.0.lock().holdings.get(&source).is_some_and(|holding| holding.is_capped(weight))
+        self.0.lock().is_capped(source, weight)
     }
 
     /// Whether some source would give way if `source` needed room for `weight`.
@@ -84,6 +85,19 @@ impl Sources {
 }
 
 impl Table {
+    fn is_capped(&self, source: Source, weight: u64) -> bool {
+        let own = self.holdings.get(&source);
+        let fills_bridge = |bridge: Bridge| {
+            let readers = Source::behind(bridge, [0; 16])..=Source::behind(bridge, [0xff; 16]);
+            let held = weight + self.holdings.range(readers).map(|it| it.1.weight).sum::<u64>();
+            let share = WHOLE / 100 * u64::from(bridge.percent);
+            // Half is kept for those who hold little, so that one address cannot shut the rest out.
+            let is_modest = own.map_or(0, |it| it.weight) <= share / CUT;
+            held > if is_modest { share } else { share / 2 }
+        };
+        own.is_some_and(|it| it.is_capped(weight)) || source.bridge().is_some_and(fills_bridge)
+    }
+
     /// The source that would give way, and the weight that it would keep in any case.
     fn greediest(&mut self, source: Source, weight: u64) -> Option<(&mut Holding, u64)> {
         let own = self.holdings.get(&source).map_or(0, |holding| holding.weight);
@@ -113,11 +127,12 @@ impl Place {
     /// Changes the link's weight, unless that would take its source past a cap.
     pub fn set_weight(&self, weight: u64) -> bool {
         let mut table = self.sources.0.lock();
-        let Some(holding) = table.holdings.get_mut(&self.source) else { return false };
-        let Some(&(old, _)) = holding.links.get(&self.serial) else { return false };
-        if weight > old && holding.is_capped(weight - old) {
+        let link = table.holdings.get(&self.source).and_then(|it| it.links.get(&self.serial));
+        let Some(&(old, _)) = link else { return false };
+        if weight > old && table.is_capped(self.source, weight - old) {
             return false;
         }
+        let holding = table.holdings.entry(self.source).or_default();
         holding.weight = holding.weight - old + weight;
         holding.links.entry(self.serial).and_modify(|link| link.0 = weight);
         true
@@ -168,6 +183,20 @@ mod tests {
         assert!(!sources.is_capped(source(2), LINK));
         drop((modest, greedy));
         assert!(sources.0.lock().holdings.is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_bridges_readers_share_its_cap_and_one_cannot_take_it_all() {
+        let sources = Arc::new(Sources::default());
+        let reader = |id, number| Source::behind(Bridge { id: [id; 8], percent: 26 }, [number; 16]);
+        let enter = |it| (!sources.is_capped(it, LINK)).then(|| sources.add(it, LINK));
+        let greedy = Vec::from_iter((0..64).filter_map(|_| enter(reader(1, 0))));
+        let mut modest = Vec::from_iter((1..64).filter_map(|it| enter(reader(1, it))));
+        assert_eq!((greedy.len(), modest.len()), (8, 8));
+        assert!(!modest[0].0.set_weight(2 * LINK));
+        assert!(enter(reader(2, 0)).is_some() && enter(source(1)).is_some());
+        modest.pop();
+        assert!(enter(reader(1, 99)).is_some());
     }
 
     #[tokio::test]

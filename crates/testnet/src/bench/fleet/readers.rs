@@ -106,7 +106,7 @@ pub async fn run(machine: Machine, args: Args) -> Result<()> {
     let addresses: Vec<_> = catalog.feeds()?.iter().map(|secret| secret.address()).collect();
     ensure!(args.follows <= addresses.len(), "--follows is more than the catalog has feeds");
     let audience = Arc::new(Audience {
-        host: machine.client_host(Reach { private: file.network.private, socks5: None }),
+        host: machine.client_host(Reach::direct(file.network.private)),
         directory: file.directory(),
         popularity: WeightedIndex::new((0..catalog.files.len()).map(weight))?,
         started: Mutex::default(),

@@ -75,7 +75,7 @@ struct Town {
 pub async fn run(machine: Machine, args: Args) -> Result<()> {
     let (file, catalog) = (files::read_network(&args.network)?, Catalog::read(&args.catalog)?);
     let town = Arc::new(Town {
-        host: machine.client_host(Reach { private: file.network.private, socks5: None }),
+        host: machine.client_host(Reach::direct(file.network.private)),
         directory: file.directory(),
         addresses: catalog.feeds()?.iter().map(|secret| secret.address()).collect(),
         end: args.end,
