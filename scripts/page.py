@@ -20,6 +20,7 @@ from pathlib import Path
 from browsing import (
     articles,
     documents,
+    folders,
     interruptions,
     paying,
     publishing,
@@ -47,6 +48,7 @@ SUITES = [
     *articles.SUITES,
     *saving.SUITES,
     *reading.SUITES,
+    *folders.SUITES,
     *publishing.SUITES,
     *documents.SUITES,
     *truth.SUITES,
@@ -167,7 +169,7 @@ def shoot(arguments: argparse.Namespace) -> None:
         desk.look_up(desk.publish(desk.files / "Harbour inquiry"))
         desk.save("#files [aria-label='Save summary.txt']")
         desk.start("#files [aria-label^='Save quay']")
-        desk.tab.click("#files [aria-label^='Read filings']")
+        folders.press(desk.tab, "Open filings", "Read witness statement.pdf")
         desk.tab.shows("#viewer canvas")
         desk.reach(MEGABYTE)
         capture("folder")

@@ -117,6 +117,10 @@ def a_pdf_is_searched_only_where_it_has_arrived(desk: Desk) -> None:
     at_page(tab, 21)
     tab.check_fit()
     tab.check_accessibility()
+    find(tab, "Sheet 33", "No match. Searched only")
+    tab.click("#viewer .find-all")
+    at_page(tab, 33)
+    assert tab.text(FOUND) == "Match 1 of 1, on page 33."
 
     # A small file arrives whole with its first page.
     read(desk, pdf([*sheets(30), b""]))

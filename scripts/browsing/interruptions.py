@@ -43,7 +43,7 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
     other.shows("#item-name", "good.txt")
     tab.activate()
     tab.click("#list-again")
-    tab.shows("#matches", "1,500 files")
+    tab.shows("#matches", "1,500 items")
     reached = desk.progress()
     desk.steer("Try again")
     desk.reach(reached + 1)

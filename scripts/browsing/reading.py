@@ -67,14 +67,18 @@ def a_folder_is_sorted_searched_and_saved(desk: Desk) -> None:
     for name in hard.values():
         desk.write(f"court/z/{unicodedata.normalize('NFD', name)}.txt", b"text")
     desk.look_up(desk.publish(desk.files / "court"))
-    tab.shows("#matches", "255 files, showing 100")
+    tab.shows("#matches", "6 items")
+    desk.save("#files [aria-label='Save day 1']")
+    assert len(os.listdir(desk.downloads / "day 1")) == 50
+    tab.fill("#filter", "filing")
+    tab.shows("#matches", "first 100 files")
     assert tab.texts(FILES)[:3] == [f"day 0/filing {it}.txt" for it in (0, 5, 10)]
     tab.click("#more")
-    tab.shows("#matches", "showing 200")
+    tab.shows("#matches", "first 200 files")
     for words, name in hard.items():
         tab.fill("#filter", words)
         tab.shows(FILES, unicodedata.normalize("NFD", name))
-        assert tab.text("#matches") == "1 file"
+        assert tab.text("#matches").startswith("1 file ")
     tab.fill("#filter", "137 FILING")
     tab.shows(FILES, "137")
     tab.click("#files [aria-label^=Read]")
@@ -95,7 +99,7 @@ def a_long_list_suits_the_keyboard_and_a_phone(desk: Desk) -> None:
     desk.look_up(desk.publish(desk.files / stem))
     tab.shows("#matches", "showing 100")
     tab.click("#filter")
-    tab.press(Keys.TAB * 3)
+    tab.press(Keys.TAB * 4)
     assert tab.has_focus("#more")
     tab.press(Keys.ENTER)
     tab.until(f"{query('#more')}.hidden")
@@ -103,7 +107,7 @@ def a_long_list_suits_the_keyboard_and_a_phone(desk: Desk) -> None:
     tab.press(Keys.HOME, Keys.PAGE_DOWN, Keys.ARROW_DOWN, Keys.ENTER)
     tab.shows("#viewer pre", "statement 11")
     tab.check_fit()
-    tab.press(Keys.TAB, Keys.ENTER)
+    tab.press(Keys.TAB * 3, Keys.ENTER)
     assert not tab.sees("#viewer") and tab.has_focus("#files li:nth-child(12) button")
     desk.save("#files [aria-label^=Save]")
     tab.check_fit()

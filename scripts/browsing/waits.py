@@ -61,6 +61,7 @@ def of_folder(desk: Desk, count: int) -> None:
 
     def search(text: str) -> float:
         desk.tab.fill("#filter", text)
+        desk.tab.click("#search-names")
         return timed(desk.tab.shows, "#files li", text)
 
     key = desk.keys[-1]

@@ -5,7 +5,7 @@ use std::{ops::Range, slice, sync::Arc};
 use bytes::Bytes;
 use shelf_zip::{DEPTH_MAX, Member, ZipError, is_zip_name};
 
-use crate::{BrowseError, Browser, Content, Folder, Node, Zip, joined, split};
+use crate::{BrowseError, Browser, Content, Folder, Node, Surroundings, Zip, joined, split};
 
 /// The largest file that is read into memory.
 pub const WHOLE_BYTES_MAX: u64 = 128 << 20;
@@ -40,6 +40,22 @@ impl File {
             b"" => self.browser.publication().about().name.as_bytes(),
             path => split(path).1,
         }
+    }
+
+    /// The folder that lists it.
+    pub fn folder_path(&self) -> &[u8] {
+        split(&self.path).0
+    }
+
+    /// What it can name by relative paths.
+    pub async fn surroundings(&self) -> Result<Surroundings, BrowseError> {
+        let inside = match &self.origin {
+            Origin::Zipped(_, member) => member.path().len(),
+            Origin::Plain(Content::Published(..)) if !self.path.is_empty() => self.path.len(),
+            Origin::Plain(_) => return Ok(Surroundings::new(Vec::new(), Some(Vec::new()))),
+        };
+        let top = self.browser.folder(&self.path[..self.path.len() - inside]).await?;
+        Ok(Surroundings::new(top.path().into(), top.short_list().await?))
     }
 
     pub fn size(&self) -> u64 {

@@ -121,10 +121,9 @@ impl Folder {
     /// Its children for a person: folders first and in natural order, unless there are too many.
     pub async fn screen(&self, from: u64) -> Result<Screen, BrowseError> {
         let count = self.totals.children;
-        if count > SHORT_ENTRIES_MAX {
+        let Some(mut rows) = self.few_children().await? else {
             return Ok(Screen::of(self.children(from, SCREEN_ROWS).await?, from, count));
-        }
-        let mut rows = self.children(0, count as usize).await?;
+        };
         rows.sort_by_cached_key(|row| (row.size.is_some(), natural(split(&row.path).1)));
         Ok(Screen::of(rows.into_iter().skip(from as usize), from, count))
     }
@@ -135,8 +134,7 @@ impl Folder {
         let is_match = |row: &Row| {
             row.size.is_some() && words.are_in(&printable(&row.path[self.path.len()..]))
         };
-        if self.is_short() {
-            let mut rows = self.walk(0, self.totals.entries as usize).await?;
+        if let Some(mut rows) = self.short_list().await? {
             rows.retain(is_match);
             rows.sort_by_cached_key(|row| {
                 Vec::from_iter(row.path.split(|byte| *byte == b'/').map(natural))
@@ -153,6 +151,22 @@ impl Folder {
             }
         }
         Ok(Screen { rows, next: (from < next && next < self.totals.entries).then_some(next) })
+    }
+
+    /// All of its [`children`](Self::children), if they are few.
+    pub(crate) async fn few_children(&self) -> Result<Option<Vec<Row>>, BrowseError> {
+        match self.totals.children {
+            count @ ..=SHORT_ENTRIES_MAX => self.children(0, count as usize).await.map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// Its whole [`walk`](Self::walk), if it [is short](Self::is_short).
+    pub(crate) async fn short_list(&self) -> Result<Option<Vec<Row>>, BrowseError> {
+        match self.is_short() {
+            true => self.walk(0, self.totals.entries as usize).await.map(Some),
+            false => Ok(None),
+        }
     }
 
     fn zipped_row(&self, rest: &str, file: Option<&Member>) -> Row {

@@ -10,6 +10,7 @@ mod kept;
 mod link;
 pub mod names;
 mod published;
+mod surroundings;
 mod zipped;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use self::{
     file::{File, WHOLE_BYTES_MAX},
     folder::{Folder, Row, Screen, Totals},
     link::{Link, LinkError},
+    surroundings::{FRONT_NAMES, Resolved, Surroundings, front_among},
     zipped::Zip,
 };
 use self::{kept::Kept, published::Published};
@@ -117,6 +119,30 @@ impl Browser {
             Node::Folder(folder) => Ok(folder),
             Node::File(_) => Err(BrowseError::NotAFolder),
         }
+    }
+
+    /// The file that the publication opens with: itself, or a folder's index.
+    pub async fn front(&self) -> Result<Option<File>, BrowseError> {
+        let top = match self.find("").await? {
+            Node::File(file) => return Ok(Some(file)),
+            Node::Folder(top) => top,
+        };
+        let paths = match top.few_children().await? {
+            Some(rows) => Vec::from_iter(front_among(&rows).map(|row| row.path.clone())),
+            None => FRONT_NAMES.map(Vec::from).into(),
+        };
+        for path in paths {
+            match self.file(path).await {
+                Err(BrowseError::NoSuchPath(_) | BrowseError::NotAFile) => {}
+                file => return file.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    /// The size of all its files. Until a folder's list has come, that counts too.
+    pub fn file_bytes(&self) -> u64 {
+        self.0.published.get().map_or(self.publication().about().size, Published::file_bytes)
     }
 
     /// Frees the files and zips that it keeps in memory.

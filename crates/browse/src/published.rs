@@ -21,6 +21,10 @@ impl Published {
         Ok(Self(Arc::new(host.blocking(move || Manifest::decode(&encoded, size)).await?)))
     }
 
+    pub fn file_bytes(&self) -> u64 {
+        Subtree(self.0.clone(), None).totals().bytes
+    }
+
     /// The folder at `path`, or the first file on the way there.
     pub async fn find(&self, browser: &Browser, path: &[u8]) -> Result<Option<Node>, BrowseError> {
         let folder =

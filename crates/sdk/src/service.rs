@@ -220,6 +220,11 @@ impl Service {
             .map_err(Error::BadFolder)
     }
 
+    /// Opens a publication, to list its folders and zips and to read single files.
+    pub async fn browse(&self, key: &crate::FileKey) -> Result<shelf_browse::Browser, FetchError> {
+        Ok(shelf_browse::Browser::new(self.host(), self.client.open(key).await?))
+    }
+
     /// An operation's error as one message for the user.
     pub fn explain(&self, error: &(dyn std::error::Error + 'static)) -> String {
         let causes = || std::iter::successors(Some(error), |error| error.source());

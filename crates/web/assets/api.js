@@ -8,7 +8,7 @@ const STOPPED = "the client has stopped. Run `lanternshelf open` to start it aga
 let locked = null;
 
 /** These may wait for the network, and are safe to repeat. So is any request that can be cancelled. */
-const SLOW = ["front", "review-post"];
+const SLOW = ["front", "top", "review-post"];
 const NOT_YET = 202;
 
 export async function call(name, body = {}, options = {}) {

@@ -48,11 +48,13 @@ export function supplier(place, { isHere, fewFiles, isStyled }, signal) {
   async function show({ file, data, spots = [], readers = [] }) {
     const fail = (text) => spots.forEach(({ status }) => setText(status, text));
     try {
+      if (size > BYTES_MAX) throw new Error("the article has too many, or too large");
       data ??= await call("article-file", { ...place, entry: file.entry }, { signal });
     } catch (error) {
       if (!signal.aborted && !(error instanceof Locked)) fail(`Picture not shown: ${error.message}`);
       return false;
     }
+    if (file?.size === null) size += data.length;
     for (const reader of readers) reader(new TextDecoder().decode(decoded(data)));
     if (spots.length === 0) return true;
     const loaded = await imageOf(data, spots[0].element.ownerDocument, signal);
@@ -73,6 +75,8 @@ export function supplier(place, { isHere, fewFiles, isStyled }, signal) {
     const wanted = pending.filter(({ spots }) => spots);
     if (wanted.length === 0) return;
     const total = wanted.reduce((sum, { file }) => sum + file.size, 0);
+    // The files of a large folder are not looked up before the reader asks.
+    const isSized = wanted.every(({ file }) => file.size !== null);
     const accept = () => {
       offer.nextElementSibling.focus({ preventScroll: true });
       offer.hidden = true;
@@ -80,7 +84,7 @@ export function supplier(place, { isHere, fewFiles, isStyled }, signal) {
     };
     const sheets = wanted.filter(({ readers }) => readers.length > 0).length;
     const kinds = [sheets > 0 && counted(sheets, "style sheet"), wanted.length > sheets && counted(wanted.length - sheets, "picture")];
-    offer.replaceChildren(make("button", { onclick: accept }, `Fetch ${kinds.filter(Boolean).join(" and ")} (${bytes(total)})`));
+    offer.replaceChildren(make("button", { onclick: accept }, `Fetch ${kinds.filter(Boolean).join(" and ")}${isSized ? ` (${bytes(total)})` : ""}`));
     offer.hidden = false;
   }
 

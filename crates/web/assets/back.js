@@ -1,34 +1,52 @@
-// Back and Escape leave what is open. The browser's history gets a depth, and no name or key.
+// Back, Forward and Escape. The browser's history gets a depth, and no name or key.
 
 import { byId } from "/view.js";
 
-/** Each has `isOpen()` and `leave()`. The innermost comes first. */
+/** Each has `depth()` and `leave()`. The innermost comes first. */
 const levels = [];
+/** What Forward does, the next step last. It is in this tab's memory only. */
+let ahead = [];
 /** Whether the page itself is going back, past something that was closed in another way. */
 let isTrimming = false;
+/** Whether the page is catching up with the history. */
+let isFollowing = false;
 
-const openLevels = () => levels.filter(({ isOpen }) => isOpen());
+const pageDepth = () => levels.reduce((sum, { depth }) => sum + depth(), 0);
 const historyDepth = () => history.state?.depth ?? 0;
+const leaveOne = () => levels.find(({ depth }) => depth() > 0)?.leave();
 
-/** Adds a level outside the earlier ones. Call `syncHistory` when it opens or closes. */
-export function addLevel(isOpen, leave) {
-  levels.push({ isOpen, leave });
+/**
+ * Adds a level outside the earlier ones. `leave` takes one step out of it, and returns a function
+ * that undoes that. Call `syncHistory` when its depth changes.
+ */
+export function addLevel(depth, leave) {
+  levels.push({ depth, leave });
 }
 
-/** Gives the history one entry for each level that is open. */
+/** Gives the history one entry for each step. */
 export function syncHistory() {
-  if (isTrimming || !byId("page")) return;
-  const depth = openLevels().length;
+  if (isTrimming || isFollowing || !byId("page")) return;
+  const depth = pageDepth();
+  if (depth !== historyDepth()) ahead = [];
   for (let next = historyDepth() + 1; next <= depth; next++) history.pushState({ depth: next }, "");
   isTrimming = historyDepth() > depth;
   if (isTrimming) history.go(depth - historyDepth());
 }
 
-function onPopState() {
-  if (!isTrimming && byId("page")) {
-    document.querySelectorAll("dialog[open]").forEach((dialog) => dialog.close());
-    const open = openLevels();
-    open.slice(0, Math.max(0, open.length - historyDepth())).forEach(({ leave }) => leave());
+async function followHistory() {
+  document.querySelectorAll("dialog[open]").forEach((dialog) => dialog.close());
+  while (pageDepth() < historyDepth() && ahead.length > 0) {
+    const before = pageDepth();
+    await ahead.pop()();
+    if (pageDepth() === before) ahead = [];
+  }
+  for (let steps = pageDepth() - historyDepth(); steps > 0; steps--) ahead.push(leaveOne());
+}
+
+async function onPopState() {
+  if (!isTrimming && !isFollowing && byId("page")) {
+    isFollowing = true;
+    await followHistory().finally(() => (isFollowing = false));
   }
   isTrimming = false;
   syncHistory();
@@ -38,17 +56,13 @@ function onPopState() {
 function onEscape({ key, target, defaultPrevented, isComposing, repeat }) {
   if (key !== "Escape" || defaultPrevented || isComposing || repeat || !byId("page")) return;
   const isTyping = target.matches?.("input, textarea") && target.value;
-  if (!isTyping && !document.fullscreenElement && !document.querySelector("dialog[open]")) openLevels()[0]?.leave();
+  if (!isTyping && !document.fullscreenElement && !document.querySelector("dialog[open]")) leaveOne();
 }
 
-const [item, viewer] = [byId("item"), byId("viewer")];
-// A file of a folder goes back to the folder's list. A folder that has an index is an article.
-const isInFolder = () => viewer.checkVisibility() && !byId("listing").hidden && byId("view").hidden;
-addLevel(isInFolder, () => viewer.querySelector(":scope > .actions > button:last-child").click());
-addLevel(() => item.checkVisibility(), () => byId("close").click());
 const watcher = new MutationObserver(syncHistory);
-for (const element of [item, viewer, ...document.querySelectorAll("[role=tabpanel]")]) watcher.observe(element, { attributeFilter: ["hidden"] });
+for (const element of [byId("item"), ...document.querySelectorAll("[role=tabpanel]")]) watcher.observe(element, { attributeFilter: ["hidden"] });
 // The list puts itself back where it was, and the browser need not store that place.
 history.scrollRestoration = "manual";
 addEventListener("popstate", onPopState);
 addEventListener("keydown", onEscape);
+addEventListener("locked", () => (ahead = []));

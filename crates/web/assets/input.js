@@ -3,7 +3,7 @@
 const DOUBLE_CLICK_MS = 500;
 const DOUBLE_CLICK_PIXELS = 8;
 const ROWS_PER_JUMP = 10;
-const CONTROLS = "button, a, summary, label, [type=checkbox]";
+const CONTROLS = "button, a, summary, label, [type=checkbox], #files .name";
 
 let last = null;
 

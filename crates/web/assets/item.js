@@ -1,14 +1,14 @@
 // The publication that is open: its facts, and the ways to save or view it.
 
 import { call } from "/api.js";
+import { addLevel } from "/back.js";
 import { bytes, duration, moment } from "/format.js";
-import { clearListing, showListing } from "/listing.js";
 import { pickSaveFolder } from "/picker.js";
-import { ask } from "/question.js";
+import { enter, leavePlaces, reach, showFront } from "/places.js";
 import { onState, refresh, state } from "/state.js";
 import { cautions, fingerprint } from "/story.js";
 import { announce, attempt, byId, foreign, latest, make, onChange, setText } from "/view.js";
-import { VERBS, closeViewer, view } from "/viewer.js";
+import { verbFor } from "/viewer.js";
 import { fetchSeconds } from "/waits.js";
 
 /** What a fetch takes beyond its size over the lane's rate. */
@@ -17,9 +17,13 @@ const ADDED_SECONDS = 0.5;
 const SMALL_BYTES_MAX = 1_000_000;
 /** A browser opens six connections to the client, and each download keeps one. */
 const BROWSER_DOWNLOADS_MAX = 3;
+/** An article with fewer files than this needs no search. */
+const SEARCH_ENTRIES_MIN = 10;
 
 /** The client's description, with the key and the options that it was opened with. */
 let item = null;
+/** The one that Back has left, which the client keeps open for Forward. */
+let left = null;
 
 const nextOpening = latest();
 const inItem = (work) => attempt("item-error", work);
@@ -37,13 +41,19 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
   const stories = await call("item-stories", { item: found.item }, { signal });
   const savedShare = await call("saved-share", { item: found.item }, { signal });
   closeItem();
-  item = { ...found, savedShare, key, into, onClose, copies, changes: state.feeds.changes };
+  showItem({ ...found, savedShare, key, into, onClose, copies, stories, changes: state.feeds.changes });
+  if (found.linked !== null) reach(found.linked);
+}
+
+function showItem(opened) {
+  const { into, copies, stories, name, size, viewer } = (item = opened);
   showStories(stories);
   setText(byId("item-name"), (copies.length > 0 && stories[0]?.title) || item.name || "Untitled");
   // A folder's size counts its list of files until that has come.
   setText(byId("item-size"), `${item.folder ? "at most " : ""}${bytes(item.size)}`);
   setText(byId("save"), item.folder ? "Save the whole folder" : "Save");
-  offerToView(found);
+  offerToView(item.folder || viewer === "zip" ? item.front : { name, size, viewer });
+  byId("search").hidden = true;
   byId("download").hidden = item.folder;
   byId("download").href = `/file/${item.item}?download=true`;
   into.append(byId("item"));
@@ -51,41 +61,35 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
   focusItem();
   // A story takes the place of the list, which may have been scrolled far down.
   if (byId("item-name").getBoundingClientRect().top < 0) scrollTo(0, 0);
-  if (item.folder) showListing(item.item, { save: (file) => inItem(() => save(file)), view: show, sized: showSize, listed: () => inItem(showFront) });
+  enter(item, ACTIONS);
   // These cost a few seconds of the lane at most, and are what the reader came for.
   const isQuiet = item.viewer === "text" || item.viewer === "image";
   const isCheap = item.isReady || (copies.length > 0 && item.size <= SMALL_BYTES_MAX);
-  if (item.viewer === "pdf" || item.viewer === "article" || (isQuiet && isCheap)) show(item.front);
+  if (item.viewer === "pdf" || item.viewer === "article" || (isQuiet && isCheap)) showFront(item.front);
 }
 
-/** `file` is the publication itself, or a folder's index. */
+/** `file` is the publication itself, or a folder's index if it has one. */
 function offerToView(file) {
   item.front = file;
-  setText(byId("view"), VERBS[file.viewer] ?? "");
-  byId("view").hidden = !file.viewer;
+  setText(byId("view"), file ? verbFor(file) : "");
+  byId("view").hidden = !file;
 }
 
 /** A folder with an index opens as that article. */
-async function showFront() {
+async function showTop() {
   const asked = item;
-  const front = await call("front", { item: item.item });
-  if (!front || item !== asked) return;
+  const [top, front] = await Promise.all([call("top", { item: item.item }), item.folder && call("front", { item: item.item })]);
+  if (item !== asked) return;
+  if (item.folder) setText(byId("item-size"), bytes(top.bytes));
+  byId("search").hidden = top.entries < SEARCH_ENTRIES_MIN && (Boolean(front) || !item.isIndexed);
   offerToView(front);
-  if (byId("viewer").hidden) show(front);
+  if (front) showFront(front, { ifIdle: true });
 }
 
-/** Shows a file of the open publication, or offers to save one that cannot be shown. */
-function show(file) {
-  file = { ...file, item: item.item };
-  return inItem(async () => {
-    if (file.viewer) return view(file, ARTICLE_ACTIONS);
-    const about = `It cannot be shown here. It has ${bytes(file.size)}.`;
-    if (await ask("Save this file?", { yes: "Save", no: "Back to the article" }, foreign(file.name), about)) await save(file);
-  });
-}
-
-const ARTICLE_ACTIONS = {
-  show,
+const ACTIONS = {
+  save: (file) => inItem(() => save(file)),
+  // The list shows any failure of this, and can try again.
+  onListed: () => (item.top ??= showTop().catch(() => item && (item.top = null))),
   open: (key, signal) => openItem(key, { into: item.into, onClose: item.onClose, signal, keepsLast: true }),
   async follow(text) {
     await call("follow", { text });
@@ -111,10 +115,6 @@ const showPosts = onChange((stories) => {
   byId("item-posts").replaceChildren(...(stories.length > 0 ? stories.flatMap(post) : [nobody]));
 });
 
-function showSize(size) {
-  setText(byId("item-size"), bytes(size));
-}
-
 function showWait() {
   const { isReady, size, storedBytes, savedShare, storyShare } = item;
   const seconds = fetchSeconds((storedBytes ?? size) * (1 - Math.max(savedShare, storyShare))) + ADDED_SECONDS;
@@ -132,6 +132,7 @@ async function updateSavedShare(transfers) {
 }
 
 function showStories(stories) {
+  item.stories = stories;
   // A notice has only a story's first key. Its page, which may come later, has the others.
   const keys = stories.map((story) => story.keys).find((keys) => keys.length > item.copies.length);
   if (keys && item.copies.length > 0) item.copies = keys;
@@ -157,17 +158,29 @@ export function focusItem() {
 }
 
 export function closeItem() {
-  if (!item) return;
-  call("close", { item: item.item }, { keepalive: true }).catch(() => {});
+  const open = item ?? left;
+  if (open) call("close", { item: open.item }, { keepalive: true }).catch(() => {});
+  hideItem();
+  left = null;
+}
+
+function hideItem() {
   item = null;
-  closeViewer();
-  clearListing();
+  leavePlaces();
   setText(byId("item-error"), "");
   byId("item").hidden = true;
 }
 
-async function save({ item, entry, name }) {
-  await call("save", { item, entry });
+/** As Close, but Forward can undo it. */
+function leaveItem() {
+  const leaving = (left = Object.assign(item, { top: null }));
+  hideItem();
+  leaving.onClose();
+  return () => left === leaving && showItem(left);
+}
+
+async function save({ entry, name }) {
+  await call("save", { item: item.item, entry });
   announce(`Saving ${name}. See Transfers, below.`);
   refresh();
 }
@@ -191,11 +204,12 @@ byId("download").onclick = (event) => {
   event.preventDefault();
   inItem(() => download(byId("download").href));
 };
-byId("view").onclick = () => show(item.front);
+byId("view").onclick = () => showFront(item.front);
 byId("save-in").onclick = () => inItem(pickSaveFolder);
 byId("close").onclick = () => {
   const { onClose } = item;
   closeItem();
   onClose();
 };
+addLevel(() => Number(byId("item").checkVisibility()), leaveItem);
 addEventListener("pagehide", () => byId("item") && closeItem());

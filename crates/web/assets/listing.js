@@ -1,76 +1,127 @@
-// The files of the open folder, a page at a time.
+// The list under the viewer: a folder, the files with certain names, or the results of a search.
+//
+// A listing has a folder's `entry`, and may have a `filter` for names or `words` to find in the
+// text. It also keeps what was loaded for it, so that going back to it fetches nothing.
 
 import { call } from "/api.js";
 import { bytes, counted, number } from "/format.js";
-import { arrowKeys } from "/input.js";
+import { arrowKeys, onEnter } from "/input.js";
+import { fillSnippets, moreResults } from "/results.js";
 import { attempt, button, byId, foreign, latest, make, quiet, setText } from "/view.js";
-import { VERBS } from "/viewer.js";
+import { verbFor } from "/viewer.js";
 
-/** A shorter list needs no search. */
-const SEARCH_FILES_MIN = 10;
+const [list, field, more] = ["files", "filter", "more"].map(byId);
+const nextLoad = latest();
+let item = null;
+let actions = null;
+let shown = null;
 
-const list = byId("files");
-const nextListing = latest();
-let folder = null;
-
-/** `actions` has a `save` and a `view`, which each take a file, `sized`, which takes the size of all files, and `listed`, which runs when the list has come. */
-export function showListing(item, actions) {
-  folder = { item, actions };
-  byId("listing").hidden = false;
-  load();
+/** `given` has `choose(row)`, `save(row)`, `list(listing)`, and `onListed()` for when a list has come. */
+export function openListings(opened, given) {
+  [item, actions] = [opened, given];
+  byId("search-text").hidden = !item.isIndexed;
+  setText(byId("search-label"), item.isIndexed ? "Search for words, or a “phrase in quotes”" : "Find a file by its name. This has no index of its text");
 }
 
-export function clearListing() {
-  nextListing();
-  byId("listing").hidden = byId("more").hidden = byId("search").hidden = true;
-  byId("filter").value = "";
-  list.replaceChildren();
+export function showListing(listing) {
+  if (listing === shown) return;
+  if (shown) shown.scrollTop = list.scrollTop;
+  const signal = nextLoad();
+  // The way stays in view while the same folder is searched.
+  if (listing && shown?.entry === listing.entry) listing.folder ??= shown?.folder;
+  shown = listing;
+  byId("listing").hidden = !listing;
+  const typed = listing?.words ?? listing?.filter ?? "";
+  if (field.value.trim() !== typed) field.value = typed;
+  list.replaceChildren(...(listing?.rows ?? []));
+  byId("listing-error").textContent = "";
+  if (!listing) return byId("way").replaceChildren();
+  list.scrollTop = listing.scrollTop ?? 0;
+  if (!listing.rows) return void load();
+  actions.onListed();
+  showState();
+  fillSnippets(item, listing, signal);
 }
 
 async function load() {
+  const [listing, signal] = [shown, nextLoad()];
+  const hadFocus = document.activeElement === more;
   if (document.activeElement === byId("list-again")) byId("matches").focus();
-  byId("list-again").hidden = true;
-  setText(byId("matches"), "Fetching the list of files…");
-  const { actions } = folder;
-  await showPage(0);
-  if (folder.actions === actions && list.children.length > 0) actions.listed();
+  showState(listing.words ? "Searching…" : "Fetching the list of files…");
+  await attempt("listing-error", async () => {
+    const rows = await (listing.words ? moreResults(item, listing, row, signal) : moreFiles(listing, signal));
+    (listing.rows ??= []).push(...rows);
+    list.append(...rows);
+    if (hadFocus) (rows[0]?.querySelector("button") ?? byId("matches")).focus();
+  });
+  if (signal.aborted || !list.isConnected) return;
+  showState();
+  fillSnippets(item, listing, signal);
 }
 
-async function showPage(skip) {
-  await attempt("listing-error", () => fetchPage(skip));
-  if (byId("listing-error")?.textContent) {
-    setText(byId("matches"), "");
-    byId("list-again").hidden = false;
+/** A search of a long list goes on until it has found something. */
+async function moreFiles(listing, signal) {
+  const { entry, filter = "" } = listing;
+  for (;;) {
+    const screen = await call("files", { item: item.item, entry, filter, from: listing.next ?? 0 }, { signal });
+    Object.assign(listing, { folder: screen, next: screen.next, hasMore: screen.next !== null });
+    listing.status = describe(screen, filter, (listing.rows?.length ?? 0) + screen.rows.length);
+    actions.onListed();
+    if (screen.rows.length > 0 || !listing.hasMore) return screen.rows.map((it) => row(it));
+    showState(`${listing.status}…`);
   }
 }
 
-async function fetchPage(skip) {
-  const search = { item: folder.item, filter: byId("filter").value, skip };
-  const { files, matches, bytes: size } = await call("files", search, { signal: nextListing() });
-  folder.actions.sized(size);
-  const rows = files.map((file) => row({ ...file, item: folder.item }));
-  if (skip === 0) list.replaceChildren();
-  list.append(...rows);
-  if (skip > 0) rows[0]?.querySelector("button").focus();
-  const shown = skip + files.length;
-  if (matches >= SEARCH_FILES_MIN) byId("search").hidden = false;
-  byId("more").hidden = shown >= matches;
-  setText(byId("matches"), counted(matches, "file") + (shown < matches ? `, showing ${number(shown)}` : ""));
+function describe({ children, entries, isShort, next }, filter, count) {
+  if (!filter) return children === 0 ? "This folder is empty" : counted(children, "item") + (next === null ? "" : `, showing ${number(count)}`);
+  if (next === null) return `${counted(count, "file has", "files have")} that in the name`;
+  return isShort ? `The first ${number(count)} files with that in the name` : `${counted(count, "file")} in the first ${number(next)} of ${number(entries)} names`;
 }
 
-function row(file) {
-  const { save, view } = folder.actions;
-  const controls = make(
-    "span",
-    { className: "controls" },
-    quiet(bytes(file.size)),
-    file.viewer && button(VERBS[file.viewer], file.name, () => view(file)),
-    button("Save", file.name, () => save(file)),
-  );
-  return make("li", {}, foreign(file.name, "name"), controls);
+/** `busy` says what is being waited for. */
+function showState(busy) {
+  const hasFailed = !busy && byId("listing-error").textContent !== "";
+  const isSearch = Boolean(shown.words || shown.filter);
+  setText(byId("matches"), busy ?? shown.status ?? "");
+  setText(byId("not-indexed"), shown.notIndexed ?? "");
+  setText(more, busy && isSearch ? "Stop" : isSearch ? "Find more" : "Show more");
+  more.hidden = busy ? !isSearch && !shown.hasMore : hasFailed || (Boolean(shown.rows) && !shown.hasMore);
+  more.onclick = busy && isSearch ? stop : load;
+  byId("list-again").hidden = !hasFailed;
+  showWay();
 }
+
+function stop() {
+  fillSnippets(item, shown, nextLoad());
+  showState();
+}
+
+function showWay() {
+  const { folder, filter, words } = shown;
+  const way = folder?.way.slice(0, words ? 1 : undefined) ?? [];
+  const step = ({ entry, name }, index) =>
+    index === way.length - 1 && !filter && !words
+      ? make("li", { ariaCurrent: "location" }, foreign(name))
+      : make("li", {}, make("button", { className: "link", onclick: () => actions.list({ entry }) }, foreign(name || "Untitled")));
+  byId("way").replaceChildren(...(way.length > 1 || words ? way.map(step) : []));
+}
+
+function row(file, below) {
+  const isFolder = file.size === null && !file.isResult;
+  const open = () => actions.choose(file);
+  const name = Object.assign(foreign(file.name, isFolder ? "name folder" : "name"), { onclick: () => getSelection().isCollapsed && opener.click() });
+  const opener = button(verbFor(file), file.name, () => (opener.focus(), open()));
+  const fact = isFolder ? "Folder" : file.size !== null && bytes(file.size);
+  return make("li", {}, name, make("span", { className: "controls" }, fact && quiet(fact), opener, button("Save", file.name, () => actions.save(file))), below);
+}
+
+const findNames = () => actions.list({ entry: shown.entry, filter: field.value.trim() });
+const searchText = () => (field.value.trim() ? actions.list({ entry: shown.entry, words: field.value.trim() }) : field.focus());
 
 arrowKeys(list);
-byId("filter").oninput = () => showPage(0);
-byId("more").onclick = () => showPage(list.children.length);
+// In a long list each search costs the lane, so it waits for a press.
+field.oninput = () => shown.folder?.isShort && !shown.words && findNames();
+onEnter(field, () => (item.isIndexed ? searchText() : findNames()));
+byId("search-text").onclick = searchText;
+byId("search-names").onclick = findNames;
 byId("list-again").onclick = load;

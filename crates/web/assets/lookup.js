@@ -67,7 +67,7 @@ function open(key, signal) {
 function offer(keys, damaged) {
   const row = (key, index) => {
     const look = () => inTab(() => whileLooking(key, (signal) => open(key, signal)));
-    const name = make("span", { className: "name" }, `Key ${index + 1}, ending in `, make("code", {}, key.slice(-ENDING_CHARS)));
+    const name = make("span", { className: "name" }, `Key ${index + 1}, ending in `, make("code", {}, key.slice(key.split("?")[0].length - ENDING_CHARS)));
     return make("li", {}, name, button("Look up", `key ${index + 1}`, look));
   };
   const [several, more] = [keys.length > 1, keys.length > 0 ? "more " : ""];

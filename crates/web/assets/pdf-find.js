@@ -1,7 +1,8 @@
-// Searches the pages of a PDF that have arrived. It makes the client fetch nothing.
+// Searches the pages of a PDF that have arrived. It fetches the rest only if the reader asks.
 
 import { Locked, call } from "/api.js";
-import { counted, number, sentence } from "/format.js";
+import { whileArriving } from "/arriving.js";
+import { bytes, counted, number, sentence } from "/format.js";
 import { latest, make, setText } from "/view.js";
 
 /** The most text of one document that is kept, in characters. */
@@ -26,18 +27,22 @@ function offsetsIn(text, words) {
 }
 
 /** Gives the search's controls. `turnTo(page)` must call `drawn` once that page is shown. */
-export function finder({ item, entry }, turnTo, closed) {
+export function finder(file, turnTo, closed) {
+  const { item, entry } = file;
   const field = make("input", { type: "search", className: "grows", autocomplete: "off", placeholder: "Find in this PDF", ariaLabel: "Find in this PDF" });
   const status = make("p", { className: "found quiet", role: "status" });
   const control = (className, text, ariaLabel, step) => make("button", { className, ariaLabel, onclick: () => find(step) }, text);
   const buttons = [control("find-next", "Find", "Find the next match", 1), control("find-previous", "↑", "Find the match before", -1)];
   for (const button of buttons) button.dataset.repeats = "";
+  const rest = make("button", { className: "find-all", hidden: true, onclick: findInAll }, `Fetch all ${bytes(file.size)}, and search every page`);
   const nextSearch = latest();
   /** Folded, by page. */
   const texts = new Map();
   let keptLength = 0;
   /** Whether more of the file may have arrived since the client was asked. */
   let isStale = true;
+  /** Whether all of the file has been fetched for the search. */
+  let isWhole = false;
   let shown = null;
   let words = "";
   /** The page of the chosen match, and its number there. */
@@ -49,23 +54,31 @@ export function finder({ item, entry }, turnTo, closed) {
     keptLength += text.length;
   }
 
-  async function readArrived(signal) {
+  async function readArrived(whole, signal) {
     for (let from = 0; isStale && from !== null && keptLength <= KEPT_MAX; ) {
       setText(status, `Searching from page ${number(from + 1)}…`);
-      const { pages, next } = await call("pdf-texts", { item, entry, from }, { signal });
+      const answer = call("pdf-texts", { item, entry, from, whole }, { signal });
+      const { pages, next } = await (whole && from === 0 ? whileArriving(file, status, answer) : answer);
       for (const [index, text] of pages) keep(index + 1, text);
       from = next;
     }
     isStale = false;
+    isWhole ||= whole;
   }
 
-  async function find(step) {
+  function findInAll() {
+    buttons[0].focus();
+    [isStale, chosen, rest.hidden] = [true, null, true];
+    find(1, true);
+  }
+
+  async function find(step, whole = false) {
     const signal = AbortSignal.any([closed, nextSearch()]);
     words = fold(field.value).trim();
     if (!words) return field.focus();
     let trouble = "";
     try {
-      await readArrived(signal);
+      await readArrived(whole, signal);
     } catch (error) {
       if (signal.aborted || error instanceof Locked) return;
       trouble = ` ${sentence(`the search broke off: ${error.message}`)}`;
@@ -79,6 +92,7 @@ export function finder({ item, entry }, turnTo, closed) {
     chosen = matches[index] ?? null;
     const found = chosen ? `Match ${number(index + 1)} of ${number(matches.length)}, on page ${number(chosen.page)}.` : "No match.";
     setText(status, `${found}${scope()}${trouble}`);
+    rest.hidden = isWhole || texts.size >= shown.count;
     if (chosen && chosen.page !== shown.page) turnTo(chosen.page);
     else mark();
   }
@@ -86,7 +100,7 @@ export function finder({ item, entry }, turnTo, closed) {
   /** Says what a search did not cover, so that "No match" misleads nobody. */
   function scope() {
     const blank = [...texts.values()].filter((text) => !text.trim()).length;
-    const partial = texts.size < shown.count ? ` Searched only what has arrived: ${number(texts.size)} of ${counted(shown.count, "page")}.` : "";
+    const partial = texts.size < shown.count ? ` Searched only what ${isWhole ? "could be read" : "has arrived"}: ${number(texts.size)} of ${counted(shown.count, "page")}.` : "";
     return partial + (blank > 0 ? ` ${counted(blank, "page has", "pages have")} no text to search.` : "");
   }
 
@@ -116,7 +130,9 @@ export function finder({ item, entry }, turnTo, closed) {
   function drawn(page, count, pieces) {
     isStale ||= !texts.has(page);
     keep(page, pieces.map(({ text }) => text).join(""));
+    const isFirst = !shown;
     shown = { page, count, pieces };
+    if (isFirst && (field.value = file.sought ?? "")) find(1);
     if (chosen && chosen.page !== page) {
       chosen = null;
       setText(status, "");
@@ -126,10 +142,10 @@ export function finder({ item, entry }, turnTo, closed) {
 
   field.oninput = () => {
     nextSearch();
-    [words, chosen] = ["", null];
+    [words, chosen, rest.hidden] = ["", null, true];
     setText(status, "");
     mark();
   };
   field.onkeydown = ({ key, shiftKey, isComposing }) => void (key === "Enter" && !isComposing && find(shiftKey ? -1 : 1));
-  return { controls: make("p", { className: "find actions", role: "search", ariaLabel: "This PDF" }, field, ...buttons), status, field, drawn };
+  return { controls: make("p", { className: "find actions", role: "search", ariaLabel: "This PDF" }, field, ...buttons), status, rest, field, drawn };
 }

@@ -159,6 +159,7 @@ function layout(zoom, search) {
     make("div", { className: "tools", hidden: true }, pager, zoom.controls),
     search.controls,
     make("div", { className: "state" }, search.status, make("p", { className: "progress quiet" })),
+    search.rest,
     control("again", "Try again", true),
     make(
       "div",

@@ -126,7 +126,14 @@ new MutationObserver(() => {
 document.addEventListener("visibilitychange", reload);
 new MutationObserver(reload).observe(byId("stories"), { attributeFilter: ["hidden"] });
 
-addLevel(() => chosen !== ALL && !byId("stories").hidden, () => choose(ALL));
+addLevel(
+  () => Number(chosen !== ALL && !byId("stories").hidden),
+  () => {
+    const left = chosen;
+    choose(ALL);
+    return () => choose(left);
+  },
+);
 arrowKeys(list);
 search.oninput = () => choose(chosen);
 search.onkeydown = (event) => {

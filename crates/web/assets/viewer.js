@@ -1,16 +1,16 @@
 // Shows a fetched file in the page, in a way that lets it run nothing and contact nobody.
 
-import { call, reasonOf } from "/api.js";
+import { Locked, call, reasonOf } from "/api.js";
+import { whileArriving } from "/arriving.js";
 import { Refused, showArticle } from "/article.js";
 import { isCutShort } from "/cut-short.js";
 import { bytes, sentence } from "/format.js";
 import { pdfReader } from "/pdf.js";
-import { button, byId, foreign, latest, make, relabel, setText } from "/view.js";
+import { ask } from "/question.js";
+import { announce, button, byId, foreign, latest, make, relabel, setText } from "/view.js";
 import { onKeys, zoomer } from "/zoom.js";
 
-export const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read", article: "Read" };
-
-const PROGRESS_MS = 400;
+const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read", article: "Read" };
 const TEXT_BYTES_MAX = 250_000;
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
@@ -18,10 +18,13 @@ const BYTE_ORDER_MARKS = { "255,254": "utf-16le", "254,255": "utf-16be" };
 const UNKNOWN_ENCODING = "This text's encoding cannot be shown here, so some characters are wrong. Save the file, and open it in an editor.";
 const NO_PICTURE = "Only sound is played. If the file has a picture, this browser cannot decode it: save the file, and open it in a player.";
 const NO_SOUND = "No sound is played. If the file has any, this browser cannot decode it: save the file, and open it in a player.";
+const LINK_ADVICE = "The link holds the key, so it opens the whole publication.";
 const CUT_PICTURE = "This file does not end as a picture does, so the picture may be cut short.";
 
 const viewer = byId("viewer");
 const nextViewing = latest();
+
+export const verbFor = ({ viewer }) => VERBS[viewer] ?? "Open";
 
 const addressOf = ({ item, entry }) => `/file/${item}${entry === undefined ? "" : `?entry=${entry}`}`;
 
@@ -38,39 +41,42 @@ export function closeViewer() {
   return nextViewing();
 }
 
-/** `actions` are what the links in an article can do. */
+/** `actions` has `save(file)` and `hide()`, and what links and attachments can do. */
 export async function view(file, actions) {
-  const opener = viewer.contains(document.activeElement) ? byId("item-name") : document.activeElement;
   const signal = closeViewer();
-  const hide = () => {
-    closeViewer();
-    (opener.isConnected ? opener : byId("item-name")).focus();
-  };
   const note = make("p", { className: "quiet", role: "status" }, "Loading…");
-  // These two show nothing until all of their bytes have come.
-  const leave = button(["text", "article"].includes(file.viewer) ? "Cancel" : "Hide", file.name, hide);
-  const bar = make("p", { className: "actions" }, foreign(file.name, "name"), leave);
+  const leave = button("Cancel", file.name, actions.hide);
+  // The publication has buttons of its own.
+  const own = file.entry === undefined ? [] : [button("Save", file.name, () => actions.save(file)), button("Copy link", `to ${file.name}`, () => copyLink(file))];
+  const bar = make("p", { className: "actions" }, foreign(file.name, "name"), ...own, leave);
   viewer.append(bar, note);
   viewer.hidden = false;
   viewer.focus();
   try {
+    if (file.size === null) file = { ...file, ...(await call("locate", { item: file.item, entry: file.entry }, { signal })).file };
     if (file.viewer === "article") await articleReader(file, { note, bar }, actions, signal);
-    else note.after(await ({ text: textReader, pdf: pdfReader }[file.viewer] ?? player)(file, note, signal));
-    relabel(leave, "Hide", file.name);
+    else note.after(await ({ video: player, audio: player, image: player, pdf: pdfReader }[file.viewer] ?? textReader)(file, note, signal, actions));
   } catch (error) {
-    if (!signal.aborted) hide();
-    throw error instanceof TypeError ? new Error("the fetch failed part of the way. Try again") : error;
+    if (signal.aborted || error instanceof Locked) return;
+    note.className = "error";
+    setText(note, sentence(error instanceof TypeError ? "the fetch failed part of the way. Try again" : error.message));
   }
+  relabel(leave, "Hide", file.name);
+}
+
+async function copyLink({ item, entry }) {
+  const link = await call("link", { item, entry }).catch((error) => announce(sentence(error.message)));
+  if (!link) return;
+  const isCopied = await navigator.clipboard.writeText(link).then(() => true, () => false);
+  if (isCopied) announce(`Copied. ${LINK_ADVICE}`);
+  else if (await ask("The link to this file", { yes: "Copy it", no: "Close" }, make("code", {}, link), LINK_ADVICE)) copyLink({ item, entry });
 }
 
 /** One that is past a limit is offered as its source, which is shown only in part. */
 async function articleReader(file, { note, bar }, actions, signal) {
   const source = button("Show the source", `of ${file.name}`, () => actions.show({ ...file, viewer: "text" }));
-  const progress = progressAfter(note, file.size);
-  const askProgress = () => call("arrived", { item: file.item }, { signal }).then((count) => (progress.value = count), () => {});
-  const timer = setInterval(askProgress, PROGRESS_MS);
   try {
-    await showArticle({ item: file.item }, file, note, actions, signal);
+    await whileArriving(file, note, showArticle({ item: file.item }, file, note, actions, signal));
     // The article's title comes first.
     viewer.append(bar);
     const { top } = viewer.getBoundingClientRect();
@@ -80,9 +86,6 @@ async function articleReader(file, { note, bar }, actions, signal) {
     if (!(error instanceof Refused)) throw error;
     note.className = "notice";
     setText(note, sentence(error.message));
-  } finally {
-    clearInterval(timer);
-    progress.remove();
   }
   bar.lastChild.before(source);
 }
@@ -119,6 +122,8 @@ async function player(file, note, signal) {
     shown.remove();
     note.className = "error";
     setText(note, "This cannot be shown here: the fetch failed, or the browser does not know the format. Try Save.");
+    // The client may know better.
+    startOf(file, 1, signal).catch((error) => error.name === "Error" && setText(note, sentence(error.message)));
   };
   element.src = addressOf(file);
   return shown;
@@ -133,6 +138,7 @@ function zoomable(photo, closed) {
 }
 
 async function textReader(file, note, signal) {
+  if (file.viewer !== "text") throw new Error("this kind of file cannot be shown here. Save it, and open it in another program");
   const progress = progressAfter(note, Math.min(file.size, TEXT_BYTES_MAX));
   const content = await startOf(file, TEXT_BYTES_MAX, signal, (count) => (progress.value += count));
   progress.remove();

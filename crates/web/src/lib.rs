@@ -5,6 +5,7 @@
 mod api;
 mod article;
 mod assets;
+mod entries;
 mod gate;
 mod listing;
 mod names;

@@ -25,6 +25,8 @@ pub enum Viewer {
     Article,
     /// As characters, markup included.
     Text,
+    /// As a folder.
+    Zip,
 }
 
 /// A plain, visible name that is safe in any folder, on a memory stick too.
@@ -61,6 +63,7 @@ pub fn presentation(name: &str) -> (Option<Viewer>, &'static str) {
         ".png" => (Viewer::Image, "image/png"),
         ".gif" => (Viewer::Image, "image/gif"),
         ".webp" => (Viewer::Image, "image/webp"),
+        ".zip" => (Viewer::Zip, "application/octet-stream"),
         ".pdf" => (Viewer::Pdf, "application/octet-stream"),
         ".txt" | ".csv" | ".tsv" | ".log" | ".json" | ".xml" | ".eml" | ".svg" => {
             (Viewer::Text, "application/octet-stream")

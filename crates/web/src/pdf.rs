@@ -18,6 +18,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use shelf_browse::Content;
 use shelf_client::FetchError;
 use shelf_format::{layout::PIECE_BYTES, printable::is_unprintable};
 pub use shelf_pdf::serve as serve_as_worker;
@@ -26,7 +27,7 @@ use tokio::time::timeout;
 
 use super::{
     api::{Answer, Refusal, Shared},
-    shelf::Item,
+    shelf::{Choice, Item},
 };
 
 /// The argument with which this program must run [`serve_as_worker`].
@@ -50,8 +51,8 @@ pub struct Drawing {
     /// By item and piece number.
     pieces: Mutex<LruCache<(String, u64), Bytes>>,
     progress: Mutex<Fetched>,
-    /// The page that was last shown, by the hash of a key and the entry. Never stored (R21).
-    places: Mutex<LruCache<(blake3::Hash, Option<usize>), u32>>,
+    /// The page that was last shown, by the hash of a key and a path. Never stored (R21).
+    places: Mutex<LruCache<blake3::Hash, u32>>,
 }
 
 /// The bytes that the current pages have taken from the network, of those known to be needed.
@@ -63,8 +64,8 @@ pub struct Fetched {
 
 #[derive(Deserialize)]
 pub struct Wanted {
-    item: String,
-    entry: Option<usize>,
+    #[serde(flatten)]
+    file: Choice,
     /// If there is none, the one that was last shown, or the first.
     page: Option<u32>,
     width: u16,
@@ -75,32 +76,37 @@ pub struct Wanted {
 
 #[derive(Deserialize)]
 pub struct Searched {
-    item: String,
-    entry: Option<usize>,
+    #[serde(flatten)]
+    file: Choice,
     from: u32,
+    /// Whether the reader has asked to fetch all of the file for the search.
+    #[serde(default)]
+    whole: bool,
 }
 
 pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
-    let item = site.shelf.find(&wanted.item)?;
-    let file = item.part(wanted.entry)?.range;
+    let (item, file) = site.chosen_file(&wanted.file).await?;
+    let content = item.content(&file).await.map_err(|error| site.refusal(error))?;
     let counted = site.drawing.pages.clone();
     if Arc::strong_count(&counted) == 2 {
         *site.drawing.progress.lock() = Fetched::default();
     }
-    let document = (blake3::hash(item.key.expose_text().as_bytes()), wanted.entry);
+    let document = blake3::Hasher::new()
+        .update(item.key.expose_text().as_bytes())
+        .update(file.path())
+        .finalize();
     let index = wanted.page.or(site.drawing.places.lock().get(&document).copied()).unwrap_or(0);
-    let is_thorough = wanted.thorough || item.publication.has_arrived();
-    let request = Request {
-        file_bytes: file.end - file.start,
-        page: index,
-        width: wanted.width,
-        is_thorough,
-    };
-    if let Some(fast) = site.service.client().carrier().fast_start() {
-        let ends = ends_of(&file, fast.tier.down_rate());
+    let is_thorough =
+        wanted.thorough || item.publication().has_arrived() || matches!(content, Content::Held(_));
+    let request =
+        Request { file_bytes: file.size(), page: index, width: wanted.width, is_thorough };
+    if let Some(fast) = site.service.client().carrier().fast_start()
+        && let Content::Published(_, range) = &content
+    {
+        let ends = ends_of(range, fast.tier.down_rate());
         site.drawing.pieces(&item, ends).await.map_err(|error| site.refusal(error))?;
     }
-    let page = draw(&site, &item, &file, request).await?;
+    let page = draw(&site, &item, &content, request).await?;
     site.drawing.places.lock().put(document, index);
     Ok(Json(describe(index, page)))
 }
@@ -109,7 +115,7 @@ pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
 async fn draw(
     site: &Shared,
     item: &Item,
-    file: &Range<u64>,
+    content: &Content,
     request: Request,
 ) -> Result<Page, Refusal> {
     // The shared pieces may not last from one worker to the next.
@@ -119,6 +125,13 @@ async fn draw(
         let (mut worker, mut step) = Worker::start(worker_command()?, Task::Draw(request)).await?;
         let mut pieces_left = FETCH_BYTES_MAX / PIECE;
         while let Demand::Fetch(ranges) = step {
+            let file = match content {
+                Content::Published(_, range) => range,
+                Content::Held(bytes) => {
+                    step = worker.supply(held_under(bytes, &ranges, &mut pieces_left)?).await?;
+                    continue;
+                }
+            };
             let numbers = pieces_under(file, &ranges, &mut pieces_left)?;
             let missing = numbers.iter().copied().filter(|it| !held.contains_key(&(it * PIECE)));
             let mut coming = pin!(site.drawing.pieces(item, missing.collect()));
@@ -139,17 +152,28 @@ async fn draw(
     Err(Error::TooMuch.into())
 }
 
-/// The text of pages whose bytes are here already. A search never asks the network for more.
+/// The text of pages whose bytes are here already. Unasked, a search fetches no more.
 pub async fn texts(site: Shared, Json(searched): Json<Searched>) -> Answer {
-    let item = site.shelf.find(&searched.item)?;
-    let file = item.part(searched.entry)?.range;
+    let (item, file) = site.chosen_file(&searched.file).await?;
+    let content = match searched.whole {
+        true => item.read(&file).await.map(Content::Held),
+        false => item.content(&file).await,
+    };
+    let content = content.map_err(|error| site.refusal(error))?;
     let _turn = site.drawing.turn.lock().await;
-    let task = Task::Read { file_bytes: file.end - file.start, from: searched.from };
+    let task = Task::Read { file_bytes: file.size(), from: searched.from };
     let (mut worker, mut step) = Worker::start(worker_command()?, task).await?;
     while let Demand::Fetch(ranges) = step {
-        let numbers = pieces_under(&file, &ranges, &mut (FETCH_BYTES_MAX / PIECE));
-        let pieces = site.drawing.arrived(&item, numbers.unwrap_or_default()).await;
-        step = worker.supply(pieces.into_iter().map(|it| clip(it, &file)).collect()).await?;
+        let pieces_left = &mut (FETCH_BYTES_MAX / PIECE);
+        let chunks = match &content {
+            Content::Held(bytes) => held_under(bytes, &ranges, pieces_left).unwrap_or_default(),
+            Content::Published(_, file) => {
+                let numbers = pieces_under(file, &ranges, pieces_left).unwrap_or_default();
+                let pieces = site.drawing.arrived(&item, numbers).await;
+                pieces.into_iter().map(|it| clip(it, file)).collect()
+            }
+        };
+        step = worker.supply(chunks).await?;
     }
     let Demand::Read(mut texts) = step else { return Err(Error::Damaged.into()) };
     texts.pages.iter_mut().for_each(|(_, text)| clean(text));
@@ -195,7 +219,7 @@ impl Drawing {
 
     /// As [`Self::pieces`] if that needs no network, and else none.
     async fn arrived(&self, item: &Item, numbers: BTreeSet<u64>) -> Vec<Chunk> {
-        if item.publication.has_arrived() {
+        if item.publication().has_arrived() {
             return self.pieces(item, numbers).await.unwrap_or_default();
         }
         let pieces = self.pieces.lock();
@@ -227,7 +251,7 @@ impl Drawing {
     /// Keeps each piece as it comes, so that a reader who turns away and back loses nothing.
     async fn read(&self, item: &Item, run: Range<u64>) -> Result<Vec<Chunk>, FetchError> {
         let (mut offset, mut chunks) = (run.start, Vec::new());
-        let mut parts = item.publication.read(run);
+        let mut parts = item.publication().read(run);
         // Each part is a whole number of pieces.
         while let Some(part) = parts.try_next().await? {
             for piece in part.chunks(PIECE_BYTES).map(Bytes::copy_from_slice) {
@@ -276,6 +300,17 @@ fn pieces_under(
         }
     }
     if numbers.is_empty() { Err(Error::Damaged) } else { Ok(numbers) }
+}
+
+/// The pieces that hold `ranges` of a PDF that is in memory.
+fn held_under(
+    pdf: &Bytes,
+    ranges: &[Range<u64>],
+    pieces_left: &mut u64,
+) -> Result<Vec<Chunk>, Error> {
+    let numbers = pieces_under(&(0..pdf.len() as u64), ranges, pieces_left)?;
+    let piece = |start: usize| (start as u64, pdf.slice(start..pdf.len().min(start + PIECE_BYTES)));
+    Ok(numbers.into_iter().map(|number| piece(number as usize * PIECE_BYTES)).collect())
 }
 
 /// The part of a piece that belongs to the PDF, at its offset there.

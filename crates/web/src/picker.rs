@@ -11,12 +11,10 @@ use std::{
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use shelf_browse::names::Natural;
 use shelf_format::printable::printable_path;
 
-use super::{
-    api::{Answer, Refusal, Shared},
-    listing::Natural,
-};
+use super::api::{Answer, Refusal, Shared};
 
 /// The page says when there are more, and a path can always be typed.
 const ENTRIES_MAX: usize = 1000;

@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 use super::{
     Site,
     api::{Answer, Refusal, Shared},
-    listing::file_bytes,
+    entries::Entries,
     picker::Place,
     random_id,
     shelf::Pasted,
@@ -29,6 +29,7 @@ const OUTDATED: &str = "this summary is old. Choose the file again";
 pub struct Reviewed {
     id: String,
     source: Arc<Source>,
+    entries: Arc<Entries>,
     hidden: bool,
     /// The tokens that the summary said it would cost.
     due: Option<u32>,
@@ -81,7 +82,8 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;
-    *site.reviewed.lock() = Some(Reviewed { id: review.id.clone(), source, hidden, due });
+    *site.reviewed.lock() =
+        Some(Reviewed { id: review.id.clone(), source, entries: Arc::default(), hidden, due });
     Ok(Json(review))
 }
 
@@ -102,7 +104,9 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
         return Ok(Json(json!({ "changed": "its cost" })));
     }
     let content = source.size().unwrap_or_default();
-    let files = source.folder().map_or(content, |survey| file_bytes(&survey.manifest));
+    let files = source
+        .folder()
+        .map_or(content, |survey| survey.manifest.entries().iter().filter_map(Entry::size).sum());
     let size = Size { content, files, stored: None };
     site.transfers.add(&site, Job::Publish { source, hidden, stand_out: named.stand_out }, size)?;
     Ok(Json(json!({})))
@@ -110,10 +114,10 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
 
 impl Site {
     /// What the summary with this id describes, for a preview.
-    pub fn reviewed_source(&self, id: &str) -> Result<Arc<Source>, Refusal> {
+    pub fn reviewed_source(&self, id: &str) -> Result<(Arc<Source>, Arc<Entries>), Refusal> {
         let reviewed = self.reviewed.lock();
         let reviewed = reviewed.as_ref().filter(|reviewed| reviewed.id == id);
-        reviewed.map(|reviewed| reviewed.source.clone()).ok_or(Refusal::new(OUTDATED))
+        reviewed.map(|it| (it.source.clone(), it.entries.clone())).ok_or(Refusal::new(OUTDATED))
     }
 }
 

@@ -10,10 +10,11 @@ use shelf_client::feeds::Story;
 use shelf_format::{feed::Address, printable::printable};
 use zeroize::Zeroizing;
 
+use shelf_browse::names::{Natural, Words, folded};
+
 use super::{
     Site,
     api::{Answer, Refusal, Shared},
-    listing::{Natural, Words, folded},
     shelf::{Choice, Pasted},
     timeline::{self, ReadMarks, Row, file_digest},
 };

@@ -11,11 +11,12 @@ use axum::{
 use futures::{StreamExt, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use shelf_client::Kind;
+use shelf_browse::BrowseError;
 
 use super::{
     api::{Refusal, Shared},
     names,
+    shelf::Choice,
 };
 
 /// If a browser ever showed a file as a page, it would have no origin and could load nothing.
@@ -47,12 +48,8 @@ pub async fn send(
     Query(which): Query<Which>,
     headers: HeaderMap,
 ) -> Result<Response, Refusal> {
-    let item = site.shelf.find(&id)?;
-    if item.publication.about().kind == Kind::Folder && which.entry.is_none() {
-        return Err(Refusal::new("a folder cannot be downloaded as one file. Use Save"));
-    }
-    let part = item.part(which.entry)?;
-    let size = part.range.end - part.range.start;
+    let (item, file) = site.chosen_file(&Choice { item: id, entry: which.entry }).await?;
+    let (size, save_name) = (file.size(), names::save_name(file.name()));
     let asked = headers.get(header::RANGE).and_then(|value| value.to_str().ok());
     let (status, range) = match asked.and_then(|asked| wanted(asked, size)).unwrap_or(Wanted::Whole)
     {
@@ -68,13 +65,12 @@ pub async fn send(
     if Arc::strong_count(&site.streams) - 1 > STREAMS_MAX {
         return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, CROWDED.into()));
     }
-    let mut pieces =
-        item.publication.read(part.range.start + range.start..part.range.start + range.end);
-    let first = pieces.next().await.transpose();
-    let first = first.map_err(|error| Refusal(StatusCode::BAD_GATEWAY, site.refusal(error).1))?;
-    let name = utf8_percent_encode(&part.save_name, NON_ALPHANUMERIC);
+    let failure = |error: BrowseError| Refusal(StatusCode::BAD_GATEWAY, site.refusal(error).1);
+    let mut pieces = item.content(&file).await.map_err(failure)?.part(range.clone()).stream();
+    let first = pieces.next().await.transpose().map_err(|error| failure(error.into()))?;
+    let name = utf8_percent_encode(&save_name, NON_ALPHANUMERIC);
     let described = [
-        (header::CONTENT_TYPE, names::presentation(&part.save_name).1.to_owned()),
+        (header::CONTENT_TYPE, names::presentation(&save_name).1.to_owned()),
         (header::CONTENT_LENGTH, (range.end - range.start).to_string()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename*=UTF-8''{name}")),
         (header::CONTENT_SECURITY_POLICY, FILE_POLICY.to_owned()),

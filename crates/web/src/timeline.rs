@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use shelf_client::feeds::Story;
 use shelf_format::feed::Address;
 
-use super::listing::Words;
+use shelf_browse::names::Words;
 
 /// Past this, each new mark pushes out another.
 const MARKS_MAX: usize = 1 << 18;

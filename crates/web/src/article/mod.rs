@@ -1,7 +1,6 @@
 //! Articles, and their previews. A confined worker parses each, and the page shows it in a sandbox.
 
 mod files;
-mod paths;
 mod targets;
 
 use axum::Json;
@@ -13,6 +12,7 @@ use shelf_article::{Error, Format, SOURCE_BYTES_MAX, WORKER_COMMAND, parse_confi
 use self::files::{Files, Place};
 use super::{
     api::{Answer, Refusal, Shared},
+    entries::Entry,
     names::{self, Viewer},
 };
 
@@ -22,25 +22,26 @@ const PICTURE_BYTES_MAX: u64 = 20_000_000;
 pub struct Wanted {
     #[serde(flatten)]
     place: Place,
-    /// An index into a folder's list.
     entry: Option<usize>,
 }
 
-/// The file that a publication opens with, if that is an article. Fetches nothing.
-pub async fn front(site: Shared, Json(place): Json<Place>) -> Answer {
+/// The file that a publication opens with, if that is an article.
+pub async fn front(site: Shared, Json(place): Json<Place>) -> Answer<Option<Entry>> {
     let files = Files::at(&site, &place)?;
-    Ok(Json(files.front().map_or(Value::Null, |file| file.describe())))
+    let front = files.front().await.map_err(|error| site.refusal(error))?;
+    Ok(Json(front.filter(|file| file.viewer == Some(Viewer::Article))))
 }
 
 /// Reads the article's own bytes and nothing that it names.
 pub async fn article(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
     let files = Files::at(&site, &wanted.place)?;
-    let file = files.file(wanted.entry)?;
+    let path = files.entries().path(wanted.entry)?;
+    let file = files.file(&path).await.map_err(|error| site.refusal(error))?;
     let format = names::article_format(&file.name).ok_or(Refusal::new("that is no article"))?;
-    if file.size > SOURCE_BYTES_MAX {
+    if file.size > Some(SOURCE_BYTES_MAX) {
         return Ok(refused(Error::TooLong));
     }
-    let source = files.read(&site, &file).await?;
+    let source = files.read(&site, &path).await.map_err(|error| site.refusal(error))?;
     let turn = site.parsing.lock().await;
     let parsed = match shelf_confine::worker(WORKER_COMMAND) {
         Ok(command) => parse_confined(command, format, source).await,
@@ -51,17 +52,18 @@ pub async fn article(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
         Ok(article) => article,
         Err(error) => return Ok(refused(error)),
     };
+    let around = files.surroundings(&path).await.map_err(|error| site.refusal(error))?;
     let feeds = site.service.feeds().clone();
     let describe = move || {
         let followed: Vec<_> = feeds.feeds().into_iter().map(|feed| feed.address).collect();
         json!({
-            "targets": targets::describe(&article.targets, &files, &file, &followed),
+            "targets": targets::describe(&article.targets, files.entries(), &around, &path, &followed),
             "parts": article.parts, "html": article.html, "body": article.body,
             "sheets": article.sheets, "isStyled": article.is_styled,
             "isPlain": format == Format::Markdown || !article.is_styled,
             "hasQuirks": article.has_quirks, "leftOut": article.left_out,
             "garbled": article.garbled, "isHere": files.is_here(),
-            "fewFiles": files.few_files(format),
+            "fewFiles": around.list().and_then(|list| files.few_files(list, format)),
         })
     };
     Ok(Json(site.service.host().blocking(describe).await))
@@ -70,20 +72,21 @@ pub async fn article(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
 /// A picture or a style sheet of the folder, in Base64.
 pub async fn used_file(site: Shared, Json(wanted): Json<Wanted>) -> Answer<String> {
     let files = Files::at(&site, &wanted.place)?;
-    let file = files.file(wanted.entry)?;
+    let path = files.entries().path(wanted.entry)?;
+    let file = files.file(&path).await.map_err(|error| site.refusal(error))?;
     if !is_picture(&file) && !is_sheet(&file) {
         return Err(Refusal::new("that is no picture or style sheet that an article can use"));
     }
-    let content = files.read(&site, &file).await?;
+    let content = files.read(&site, &path).await.map_err(|error| site.refusal(error))?;
     Ok(Json(site.service.host().blocking(move || BASE64.encode(&content)).await))
 }
 
-fn is_picture(file: &files::File) -> bool {
-    names::presentation(&file.name).0 == Some(Viewer::Image) && file.size <= PICTURE_BYTES_MAX
+fn is_picture(file: &Entry) -> bool {
+    names::presentation(&file.name).0 == Some(Viewer::Image) && file.size <= Some(PICTURE_BYTES_MAX)
 }
 
-fn is_sheet(file: &files::File) -> bool {
-    file.name.to_ascii_lowercase().ends_with(".css") && file.size <= SOURCE_BYTES_MAX
+fn is_sheet(file: &Entry) -> bool {
+    file.name.to_ascii_lowercase().ends_with(".css") && file.size <= Some(SOURCE_BYTES_MAX)
 }
 
 /// Not a failure: the page can still show the source.

@@ -2,26 +2,33 @@
 
 use serde_json::{Value, json};
 use shelf_article::Target;
+use shelf_browse::{Resolved, Surroundings};
 use shelf_format::{FileKey, feed::Address, printable::printable};
 
-use super::{
-    files::{File, Files},
-    is_picture, is_sheet,
-    paths::Paths,
-};
+use super::{is_picture, is_sheet};
+use crate::entries::{Entries, Entry};
 
 /// The most of an address or a path that is shown.
 const SHOWN_BYTES_MAX: usize = 2000;
 
-pub fn describe(targets: &[Target], files: &Files, from: &File, followed: &[Address]) -> Value {
-    let paths = files.manifest().map(Paths::of).unwrap_or_default();
-    let find = |path: &str| files.entry(paths.resolve(&from.path, path)?);
+pub fn describe(
+    targets: &[Target],
+    entries: &Entries,
+    around: &Surroundings,
+    from: &[u8],
+    followed: &[Address],
+) -> Value {
+    let find = |path: &str| match around.resolve(from, path) {
+        Resolved::Listed(row) => Some(entries.describe(&row.path, &row.path, row.size)),
+        Resolved::Unlisted(path) => Some(entries.describe(&path, &path, None)),
+        Resolved::Missing => None,
+    };
     targets.iter().map(|target| describe_one(target, find, followed)).collect()
 }
 
 fn describe_one(
     target: &Target,
-    find: impl Fn(&str) -> Option<File>,
+    find: impl Fn(&str) -> Option<Entry>,
     followed: &[Address],
 ) -> Value {
     let shown = |text: &str| printable(&text[..text.floor_char_boundary(SHOWN_BYTES_MAX)]);
@@ -32,7 +39,7 @@ fn describe_one(
         Target::Embedded(data) => json!({ "kind": "embedded", "data": data }),
         Target::Path(path) => match find(path) {
             Some(file) => {
-                json!({ "kind": "file", "file": file.describe(), "isPicture": is_picture(&file), "isSheet": is_sheet(&file) })
+                json!({ "kind": "file", "file": file, "isPicture": is_picture(&file), "isSheet": is_sheet(&file) })
             }
             None => missing(path),
         },

@@ -10,6 +10,7 @@ use axum::Json;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
+use shelf_browse::{Node, split};
 use shelf_client::Ticket;
 use shelf_sdk::{FileKey, Service, saving::Destination};
 
@@ -18,7 +19,6 @@ use self::transfer::{Phase, Save, Transfer};
 use super::{
     Site,
     api::{Answer, Refusal, Shared},
-    listing::file_bytes,
     names,
     shelf::Choice,
 };
@@ -153,9 +153,18 @@ impl Transfers {
 
 /// Starts a save, or resumes the listed one that has the same content.
 pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
-    let item = site.shelf.find(&choice.item)?;
-    let part = item.part(choice.entry)?;
-    let is_same = |save: &Save| save.key == item.key && save.to.only == part.only;
+    let (item, path) = site.chosen(&choice)?;
+    let only = (!path.is_empty()).then_some(path);
+    let about = item.publication().about();
+    let (name, files) = match &only {
+        // This must not wait for the folder's list.
+        None => (about.name.as_bytes(), item.browser.file_bytes()),
+        Some(path) => match item.browser.find(path).await.map_err(|error| site.refusal(error))? {
+            Node::File(file) => (split(path).1, file.size()),
+            Node::Folder(folder) => (split(path).1, folder.totals().bytes),
+        },
+    };
+    let is_same = |save: &Save| save.key == item.key && save.to.only == only;
     let same = {
         let list = site.transfers.0.lock();
         list.iter().find(|it| it.unfinished_save().is_some_and(is_same)).map(|it| it.id.clone())
@@ -163,20 +172,11 @@ pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
     if let Some(id) = same {
         return resume(&site, &id, true).await.map(Json);
     }
-    let path = free_path(&site, part.save_name, None).await?;
-    let content = part.range.end - part.range.start;
-    let is_whole = part.only.is_none();
-    let size = Size {
-        content,
-        files: item
-            .listing
-            .get()
-            .filter(|_| is_whole)
-            .map_or(content, |it| file_bytes(&it.manifest)),
-        stored: item.publication.stored_bytes().filter(|_| is_whole),
-    };
-    let to = Destination { only: part.only, ..Destination::new(path) };
-    let job = Job::Save(Box::new(Save { key: item.key.clone(), name: part.name, to }));
+    let (path, name) = (free_path(&site, names::save_name(name), None).await?, name.into());
+    let stored = item.publication().stored_bytes().filter(|_| only.is_none());
+    let size = Size { content: if only.is_none() { about.size } else { files }, files, stored };
+    let to = Destination { only, ..Destination::new(path) };
+    let job = Job::Save(Box::new(Save { key: item.key.clone(), name, to }));
     site.transfers.add(&site, job, size).map(|_| Json(()))
 }
 

@@ -148,6 +148,7 @@ impl Transfer {
         if !self.is_stopped() {
             return;
         }
+        self.size.content = self.content();
         (self.reached, self.progress) = (self.done(), Progress::default());
         let (id, job, progress) = (self.id.clone(), self.job.clone(), self.progress.clone());
         let (has_begun, ticket) = (self.reached > 0, job.ticket());
@@ -177,7 +178,7 @@ impl Transfer {
                 ("post", printable(&post.title), printable(feed.name()))
             }
         };
-        let Size { content, files, stored } = self.size;
+        let (Size { files, stored, .. }, content) = (self.size, self.content());
         let shown = |bytes: u64| (bytes as f64 / content.max(1) as f64 * files as f64).round();
         let mut view = json!({
             "id": self.id, "kind": kind, "name": name, "where": place,
@@ -215,7 +216,13 @@ impl Transfer {
     }
 
     pub fn done(&self) -> u64 {
-        self.progress.done().max(self.reached).min(self.size.content)
+        self.progress.done().max(self.reached).min(self.content())
+    }
+
+    /// A save from a zip counts the packed bytes.
+    fn content(&self) -> u64 {
+        let is_save = matches!(self.job, Job::Save(_));
+        self.progress.total().filter(|_| is_save).unwrap_or(self.size.content)
     }
 }
 
