@@ -5,6 +5,7 @@
 //! of a file, and talks only to its parent, over its standard input and output. Each message is a
 //! 32-bit length and that many bytes of postcard.
 
+pub mod files;
 mod limits;
 
 use std::{

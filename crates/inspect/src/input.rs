@@ -303,17 +303,7 @@ impl Read for Reader<'_> {
 
 impl Seek for Reader<'_> {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.position = seek_target(to, self.position, self.input.len)?;
+        self.position = shelf_confine::files::seek_target(to, self.position, self.input.len)?;
         Ok(self.position)
     }
-}
-
-/// Where `to` leads from `position`, in a file of `len` bytes.
-pub fn seek_target(to: SeekFrom, position: u64, len: u64) -> io::Result<u64> {
-    let target = match to {
-        SeekFrom::Start(offset) => Some(offset),
-        SeekFrom::End(offset) => len.checked_add_signed(offset),
-        SeekFrom::Current(offset) => position.checked_add_signed(offset),
-    };
-    Ok(target.ok_or(io::ErrorKind::InvalidInput)?)
 }

@@ -1,22 +1,13 @@
-//! The confined process that parses files, and its parent's hold on it.
-//!
-//! The worker can open nothing. Its parent tells it a file's size, and sends the bytes that it asks
-//! for. One worker checks file after file, and a new one takes over if it dies.
+//! The check and the search for secrets, as tasks of a confined process.
 
 use std::{
-    io::{self, BufReader, Read, Seek, SeekFrom},
-    process::{Child, ChildStdin, ChildStdout, Command, Stdio},
-    sync::{
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc,
-    },
-    thread,
+    io::{self, Read, Seek, SeekFrom},
+    ops::ControlFlow,
     time::Duration,
 };
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_confine::{receive, send};
+use shelf_confine::files::{FileWorker, Serve, Served, TimeLimit, serve_tasks, serving};
 use shelf_format::printable::is_unprintable;
 use shelf_unpack::{BareSecret, GAVE_UP};
 
@@ -30,13 +21,8 @@ const TIME_MAX: Duration = Duration::from_secs(60);
 const BYTES_PER_SECOND_MIN: u64 = 1 << 20;
 /// How many times as long the plain search may take. It is the last, and may unpack far more.
 const PLAIN_TIME_FACTOR: u32 = 30;
-/// Time is counted in steps, so that a pause of the whole job or a sleep costs just one.
-const TIME_STEP: Duration = Duration::from_millis(100);
-const READ_BYTES: std::ops::RangeInclusive<u64> = 16 << 10..=1 << 20;
-const MESSAGE_BYTES_MAX: u32 = 16 << 20;
 /// More than a sound worker sends for one file.
 const DETAILS_BYTES_MAX: usize = 64 << 20;
-const NO_WORKER: &str = "files cannot be checked safely on this computer";
 
 /// What the parent asks for, with the file's size if that is known.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -48,31 +34,23 @@ enum Task {
     SecretsPlainly(u64, BareSecret),
 }
 
-/// Gives the worker up to so many bytes from an offset on. `None` if it may not ask for them.
-type Serve<'a> = &'a mut dyn FnMut(u64, u64) -> io::Result<Option<Vec<u8>>>;
-
 #[derive(Serialize, Deserialize)]
-enum Message {
-    /// The limits are in place.
-    Confined,
-    /// An offset and a length. The parent answers with the bytes.
-    Read(u64, u64),
+enum Told {
     Found(Finding),
-    Done(Vec<Unread>),
+    Unread(Vec<Unread>),
 }
 
 /// Checks files in a confined process.
 pub struct Checker {
-    command: Box<dyn Fn() -> io::Result<Command>>,
     time_max: Duration,
-    worker: Option<Worker>,
+    worker: FileWorker,
 }
 
 impl Default for Checker {
     /// Runs this program with [`WORKER_COMMAND`].
     fn default() -> Self {
-        let command = Box::new(|| shelf_confine::worker(WORKER_COMMAND));
-        Self { command, time_max: TIME_MAX, worker: None }
+        let worker = FileWorker::new(|| shelf_confine::worker(WORKER_COMMAND));
+        Self { time_max: TIME_MAX, worker }
     }
 }
 
@@ -115,70 +93,48 @@ impl Checker {
         mut file: impl Read + Seek,
     ) -> io::Result<Option<Report>> {
         let size = file.seek(SeekFrom::End(0))?;
-        self.run(task(size), &mut |offset, len| {
-            let Some(left) = size.checked_sub(offset).filter(|left| *left > 0) else {
-                return Ok(None);
-            };
-            let mut bytes = vec![0; len.min(left) as usize];
-            file.seek(SeekFrom::Start(offset))?;
-            file.read_exact(&mut bytes).map(|()| Some(bytes))
-        })
+        self.run(task(size), &mut serving(file, size))
     }
 
-    /// `None` if the worker has found a secret.
+    /// `None` if the worker has found a secret. The worker is not trusted.
     fn run(&mut self, task: Task, serve: Serve) -> io::Result<Option<Report>> {
-        let no_worker = |_| io::Error::new(io::ErrorKind::Unsupported, NO_WORKER);
-        let mut worker = match self.worker.take() {
-            Some(worker) => worker,
-            None => (self.command)().and_then(Worker::start).map_err(no_worker)?,
+        let time_for = |size| self.time_max + Duration::from_secs(size / BYTES_PER_SECOND_MIN);
+        let limit = match task {
+            Task::Details(size) | Task::Secrets(size, _) => TimeLimit::InAll(time_for(size)),
+            Task::SecretsPlainly(size, _) => TimeLimit::InAll(time_for(size) * PLAIN_TIME_FACTOR),
+            // One piece of a pipe may complete a whole archive, which is then searched from memory.
+            Task::SecretsInStream(_) => TimeLimit::AfterEachRead(self.time_max * PLAIN_TIME_FACTOR),
         };
-        let time_for = |size| Duration::from_secs(size / BYTES_PER_SECOND_MIN);
-        // One piece of a pipe may complete a whole archive, which is then searched from memory.
-        let time_for_piece = self.time_max * PLAIN_TIME_FACTOR;
-        let mut time_left = match task {
-            Task::Details(size) | Task::Secrets(size, _) => self.time_max + time_for(size),
-            Task::SecretsPlainly(size, _) => (self.time_max + time_for(size)) * PLAIN_TIME_FACTOR,
-            Task::SecretsInStream(_) => time_for_piece,
-        };
-        let is_serving = &AtomicBool::new(false);
-        let Worker { child, pipes } = &mut worker;
-        let mut report = Report::default();
-        let end = thread::scope(|scope| {
-            let (set_time, times) = mpsc::channel();
-            // Killing the worker ends whatever we are waiting for.
-            scope.spawn(move || {
-                loop {
-                    match times.recv_timeout(TIME_STEP) {
-                        Ok(time) => time_left = time,
-                        Err(mpsc::RecvTimeoutError::Disconnected) => break,
-                        // A slow disk or a silent pipe is not the worker's fault.
-                        Err(_) if is_serving.load(Relaxed) => {}
-                        Err(_) if time_left > TIME_STEP => time_left -= TIME_STEP,
-                        Err(_) => break drop(child.kill()),
-                    }
+        let printable = |text: String| text.replace(is_unprintable, "");
+        let (mut report, mut held, mut has_secret) = (Report::default(), 0, false);
+        let is_done = self.worker.run(&task, limit, serve, &mut |told| {
+            match told {
+                Told::Found(Finding::Secret) => {
+                    has_secret = !matches!(task, Task::Details(_));
+                    return ControlFlow::Break(());
                 }
-            });
-            pipes.follow(task, &mut report, &mut move |offset, len| {
-                is_serving.store(true, Relaxed);
-                let served = serve(offset, len);
-                is_serving.store(false, Relaxed);
-                // A pipe's size is not known, so the worker's time starts anew with each piece.
-                if matches!(task, Task::SecretsInStream(_)) {
-                    let _ = set_time.send(time_for_piece);
+                Told::Found(Finding::Format(name)) => report.format = formats::known_name(&name),
+                Told::Found(Finding::Detail(kind, value, part)) => {
+                    held += size_of::<Detail>() + value.len() + part.len();
+                    let (value, part) = (printable(value), printable(part));
+                    report.details.push(Detail { kind, value, part });
                 }
-                served
-            })
+                Told::Unread(unread) => {
+                    let clean = |it: Unread| Unread { part: printable(it.part), ..it };
+                    report.unread = unread.into_iter().map(clean).collect();
+                }
+            }
+            if held < DETAILS_BYTES_MAX {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
         })?;
-        let unread = match end {
-            End::Done(unread) => Some(unread),
-            End::BrokeOff => None,
-            End::Secret => return Ok(None),
-        };
         report.details.sort_by(|a, b| (a.kind, &a.value).cmp(&(b.kind, &b.value)));
-        self.worker = unread.is_some().then_some(worker);
-        let broke_off = || vec![Unread { part: String::new(), reason: Reason::BrokeOff }];
-        report.unread = unread.unwrap_or_else(broke_off);
-        Ok(Some(report))
+        if !is_done {
+            report.unread = vec![Unread { part: String::new(), reason: Reason::BrokeOff }];
+        }
+        Ok((!has_secret).then_some(report))
     }
 }
 
@@ -190,166 +146,53 @@ fn verdict(report: Option<Report>) -> io::Result<bool> {
     }
 }
 
-/// How a worker's task ended.
-enum End {
-    Done(Vec<Unread>),
-    BrokeOff,
-    Secret,
-}
-
-/// Dropping this kills the process.
-struct Worker {
-    child: Child,
-    pipes: Pipes,
-}
-
-struct Pipes {
-    to: ChildStdin,
-    from: BufReader<ChildStdout>,
-}
-
-impl Worker {
-    fn start(mut command: Command) -> io::Result<Self> {
-        let mut child =
-            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-        let (to, from) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
-        let mut worker = Self { child, pipes: Pipes { to, from: BufReader::new(from) } };
-        match receive(&mut worker.pipes.from, MESSAGE_BYTES_MAX)? {
-            Message::Confined => Ok(worker),
-            _ => Err(io::ErrorKind::InvalidData.into()),
-        }
-    }
-}
-
-impl Drop for Worker {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
-    }
-}
-
-impl Pipes {
-    /// Serves one task. The worker is not trusted.
-    fn follow(&mut self, task: Task, report: &mut Report, serve: Serve) -> io::Result<End> {
-        let printable = |text: String| text.replace(is_unprintable, "");
-        let (mut is_alive, mut held) = (send(&mut self.to, &task).is_ok(), 0);
-        while is_alive && held < DETAILS_BYTES_MAX {
-            match receive(&mut self.from, MESSAGE_BYTES_MAX) {
-                Ok(Message::Read(offset, len)) => {
-                    let Some(bytes) = serve(offset, len.min(*READ_BYTES.end()))? else { break };
-                    is_alive = send(&mut self.to, &Bytes::from(bytes)).is_ok();
-                }
-                Ok(Message::Found(Finding::Secret)) if !matches!(task, Task::Details(_)) => {
-                    return Ok(End::Secret);
-                }
-                Ok(Message::Found(Finding::Format(name))) => {
-                    report.format = formats::known_name(&name)
-                }
-                Ok(Message::Found(Finding::Detail(kind, value, part))) => {
-                    held += size_of::<Detail>() + value.len() + part.len();
-                    report.details.push(Detail {
-                        kind,
-                        value: printable(value),
-                        part: printable(part),
-                    });
-                }
-                Ok(Message::Done(unread)) => {
-                    let clean = |it: Unread| Unread { part: printable(it.part), ..it };
-                    return Ok(End::Done(unread.into_iter().map(clean).collect()));
-                }
-                _ => break,
-            }
-        }
-        Ok(End::BrokeOff)
-    }
-}
-
 /// The worker's whole life: confines the process, and checks files until its input closes.
 pub fn serve() -> io::Result<()> {
-    shelf_confine::this_process().ok_or(io::Error::other(NO_WORKER))?;
-    send(io::stdout(), &Message::Confined)?;
-    while let Ok(task) = receive(io::stdin(), u32::MAX) {
-        let file = |size| Served { size, position: 0, start: 0, bytes: Bytes::new() };
-        // If the parent is gone, the next read fails too.
-        let tell = |finding| drop(send(io::stdout(), &Message::Found(finding)));
-        let unread = match task {
-            Task::Details(size) => inspect_telling(file(size), &tell)?.unread,
-            Task::Secrets(size, bare) => {
-                secrets::in_file(file(size), bare, &tell).map(|()| Vec::new())?
+    serve_tasks(|task, tell| {
+        let found = |finding| tell(Told::Found(finding));
+        match task {
+            Task::Details(size) => {
+                tell(Told::Unread(inspect_telling(Served::new(size), &found)?.unread));
             }
+            Task::Secrets(size, bare) => secrets::in_file(Served::new(size), bare, &found)?,
             Task::SecretsPlainly(size, bare) => {
-                if shelf_unpack::packs_secret(&mut file(size), bare)? {
-                    tell(Finding::Secret);
+                if shelf_unpack::packs_secret(&mut Served::new(size), bare)? {
+                    found(Finding::Secret);
                 }
-                Vec::new()
             }
-            // The parent shows its end by sending no bytes.
-            Task::SecretsInStream(bare) => {
-                secrets::in_stream(file(u64::MAX), bare, &tell).map(|()| Vec::new())?
-            }
-        };
-        send(io::stdout(), &Message::Done(unread))?;
-    }
-    Ok(())
-}
-
-/// The file as the worker sees it.
-struct Served {
-    size: u64,
-    position: u64,
-    /// The last bytes that the parent sent, and their offset.
-    bytes: Bytes,
-    start: u64,
-}
-
-impl Read for Served {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.position >= self.size {
-            return Ok(0);
+            Task::SecretsInStream(bare) => secrets::in_stream(Served::new(u64::MAX), bare, &found)?,
         }
-        if !(self.start..self.start + self.bytes.len() as u64).contains(&self.position) {
-            let len = (buffer.len() as u64).clamp(*READ_BYTES.start(), *READ_BYTES.end());
-            send(io::stdout(), &Message::Read(self.position, len))?;
-            (self.start, self.bytes) = (self.position, receive(io::stdin(), u32::MAX)?);
-        }
-        let count = (&self.bytes[(self.position - self.start) as usize..]).read(buffer)?;
-        self.position += count as u64;
-        Ok(count)
-    }
-}
-
-impl Seek for Served {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.position = crate::input::seek_target(to, self.position, self.size)?;
-        Ok(self.position)
-    }
+        Ok(())
+    })
 }
 
 #[cfg(all(test, unix))]
 mod tests {
-    use std::io::Cursor;
+    use std::{io::Cursor, process::Command};
+
+    use shelf_confine::files::{Message, NO_WORKER, TIME_STEP};
 
     use super::*;
     use crate::{Coverage, Kind};
 
     /// A checker whose worker says `messages`, and then runs the shell command `end`.
-    fn scripted(messages: &[Message], end: &str) -> Checker {
+    fn scripted(messages: &[Message<Told>], end: &str) -> Checker {
         let bytes = messages.iter().flat_map(shelf_confine::frame);
         let bytes: String = bytes.map(|byte| format!("\\{byte:03o}")).collect();
         let script = format!("printf '{bytes}'; {end}");
-        let command = Box::new(move || {
+        let worker = FileWorker::new(move || {
             let mut command = Command::new("sh");
             command.args(["-c", &script]);
             Ok(command)
         });
-        Checker { command, time_max: Duration::from_millis(500), worker: None }
+        Checker { time_max: Duration::from_millis(500), worker }
     }
 
     #[test]
     fn a_worker_that_dies_hangs_or_misbehaves_leaves_each_file_partly_checked() {
         let start = || {
             let author = Finding::Detail(Kind::Author, "Ann\x1b".into(), String::new());
-            let found = [Finding::Format("PDF".into()), author].map(Message::Found);
+            let found = [Finding::Format("PDF".into()), author].map(Told::Found).map(Message::Tell);
             [Message::Confined].into_iter().chain(found)
         };
         for (last, end) in [

@@ -62,6 +62,7 @@ enum Command {
 
 /// Runs the command that the program's arguments name.
 pub fn main() -> ExitCode {
+    shelf_document::serve_if_worker();
     let is_bare = env::args_os().len() == 1;
     let double_click = is_bare.then(open::Args::for_double_click).flatten();
     let is_double_click = double_click.is_some();

@@ -262,7 +262,7 @@ fn refers(dict: &Dict<'_>) -> bool {
     })
 }
 
-fn load(bytes: Vec<u8>) -> Result<Pdf, Error> {
+pub fn load(bytes: Vec<u8>) -> Result<Pdf, Error> {
     Pdf::new(bytes).map_err(|error| match error {
         LoadPdfError::Decryption(_) => Error::Locked,
         LoadPdfError::Invalid => Error::Damaged,

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     annotations::Note,
-    arrived::{Texts, read_arrived},
+    arrived::{Texts, read_arrived, read_whole},
     render::{WIDTH_MAX, draw},
     strings::decode_string,
     text::{Text, Transcriber, Word},

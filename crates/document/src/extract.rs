@@ -1,0 +1,238 @@
+//! All the text of a file, and of the files inside it, for searching.
+
+use std::{
+    cell::RefCell,
+    io::{self, BufReader, Cursor, Read, Seek, SeekFrom},
+};
+
+use serde::{Deserialize, Serialize};
+use shelf_zip::{Directory, ReaderAt, is_zip_name};
+
+use crate::{
+    Error, Kind, Result,
+    charset::decode_stream,
+    kind::START_BYTES,
+    mail::{Mail, messages},
+    markup::Stripper,
+    office, read_whole, tables,
+};
+
+/// How many mails and zips may lie inside each other.
+const DEPTH_MAX: usize = 12;
+/// What may be unpacked from a file at first, and for each of its bytes. It stops a bomb.
+const UNPACKED_BYTES_FIRST: u64 = 64 << 20;
+const UNPACKED_BYTES_PER_BYTE: u64 = 200;
+/// What a file inside another counts for, beside its bytes.
+pub const FILE_COST: u64 = 1024;
+const TEXT_CHUNK_BYTES: usize = 256 << 10;
+
+/// What is told of a file. Its own text comes first, and then each file that lies inside it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extracted {
+    /// More of the current file's text. A word may go on in the next piece.
+    Text(String),
+    /// Some or all of the current file could not be read.
+    Missing,
+    /// What follows is of the attachment or member with this path in the outermost file.
+    Inner(String),
+}
+
+/// How many bytes may be unpacked from a file of `size` bytes, and how much text it may give.
+pub fn allowance(size: u64) -> u64 {
+    size.saturating_mul(UNPACKED_BYTES_PER_BYTE).saturating_add(UNPACKED_BYTES_FIRST)
+}
+
+/// A walk through one file.
+pub struct Extraction<'a> {
+    /// Opens only what leads to this inner path. The outermost file's is empty.
+    pub only: Option<&'a str>,
+    /// Whether to leave out the kinds whose parsers need confining.
+    pub is_cautious: bool,
+    pub bytes_left: u64,
+    pub tell: &'a mut dyn FnMut(Extracted),
+}
+
+/// Where a file lies.
+#[derive(Clone, Copy, Default)]
+struct Place<'a> {
+    path: &'a str,
+    depth: usize,
+    zips: usize,
+}
+
+impl Extraction<'_> {
+    pub fn run(mut self, name: &str, mut file: impl Read + Seek) {
+        let read = match is_zip_name(name) {
+            true => self.zip(Place::default(), &mut file),
+            false => self.file(name, Place::default(), &mut file),
+        };
+        self.note(read.is_ok());
+    }
+
+    fn file(&mut self, name: &str, place: Place, file: &mut dyn Read) -> Result {
+        if is_zip_name(name) {
+            return self.zip(place, &mut Cursor::new(read_whole(file)?));
+        }
+        let mut start = Vec::with_capacity(START_BYTES);
+        if file.take(START_BYTES as u64).read_to_end(&mut start)? == 0 {
+            return Ok(());
+        }
+        let file = start.chain(file);
+        let is_whole = match Kind::of_file(name, &start)? {
+            Kind::Text | Kind::Csv => {
+                // UTF-16 with no byte order mark may pass for UTF-8, with a zero after each letter.
+                let mut has_zeros = false;
+                let is_garbled = decode_stream(&start, file, |text| {
+                    has_zeros |= text.contains('\0');
+                    self.text(text);
+                })?;
+                !is_garbled && !has_zeros
+            }
+            Kind::Html => {
+                let mut stripper = Stripper::new();
+                let is_garbled = decode_stream(&start, file, |it| self.text(&stripper.push(it)))?;
+                self.text(&stripper.finish());
+                !is_garbled
+            }
+            _ if self.is_cautious => return Err(Error::NoWorker),
+            Kind::Mail => return self.mail(place, &read_whole(file)?),
+            Kind::Mailbox => {
+                return messages(BufReader::with_capacity(64 << 10, file))?.try_for_each(|it| {
+                    it.and_then(|(name, bytes)| self.attachment(place, &name, &bytes))
+                });
+            }
+            Kind::Word => {
+                let (text, is_whole) = office::text_of(&read_whole(file)?)?;
+                self.text(&text);
+                // One with no text is likely to hold a scan.
+                is_whole && !text.trim().is_empty()
+            }
+            Kind::Sheets => return self.sheets(&read_whole(file)?),
+            Kind::Pdf => {
+                shelf_pdf::read_whole(read_whole(file)?, |page| self.text(&unwrapped(page)))
+                    .map_err(|_| Error::Damaged)?
+            }
+        };
+        self.note(is_whole);
+        Ok(())
+    }
+
+    fn mail(&mut self, place: Place, bytes: &[u8]) -> Result {
+        let mail = Mail::parse(bytes)?;
+        let attachments = Vec::from_iter(mail.attachments());
+        let mut texts = Vec::from_iter(mail.headers().into_iter().map(|(_, value)| value));
+        texts.extend([mail.body(), mail.other_body()]);
+        texts.extend(attachments.iter().map(|(name, _)| name.clone()));
+        self.text(&texts.join("\n"));
+        self.note(!mail.is_damaged());
+        attachments.iter().try_for_each(|(name, bytes)| self.attachment(place, name, bytes))
+    }
+
+    fn sheets(&mut self, bytes: &[u8]) -> Result {
+        for (name, sheet) in tables::sheets(bytes)? {
+            let mut text = name + "\n";
+            for row in sheet.iter().flat_map(tables::Sheet::rows).filter(|row| !row.is_empty()) {
+                text.extend([&row.join("\t"), "\n"]);
+                if text.len() > TEXT_CHUNK_BYTES / 2 {
+                    self.text(&std::mem::take(&mut text));
+                }
+            }
+            self.text(&text);
+            self.note(sheet.is_some());
+        }
+        Ok(())
+    }
+
+    fn zip(&mut self, place: Place, file: &mut dyn ReadSeek) -> Result {
+        if place.zips == shelf_zip::DEPTH_MAX {
+            return Err(Error::TooMuch);
+        }
+        let place = Place { zips: place.zips + 1, ..place };
+        let size = file.seek(SeekFrom::End(0))?;
+        let directory =
+            Directory::read(&Seeking(RefCell::new(file)), size).map_err(|_| Error::Damaged)?;
+        for member in directory.files() {
+            self.inner(place, member.path(), member.size(), |walk, place| {
+                let extent = member.extent();
+                file.seek(SeekFrom::Start(extent.start))?;
+                let room = (extent.end - extent.start).clamp(1, 256 << 10) as usize;
+                let opened = member.open(BufReader::with_capacity(room, &mut *file));
+                walk.file(member.path(), place, &mut opened.map_err(|_| Error::Damaged)?)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn attachment(&mut self, place: Place, name: &str, mut bytes: &[u8]) -> Result {
+        let size = bytes.len() as u64;
+        self.inner(place, name, size, |walk, place| walk.file(name, place, &mut bytes))
+    }
+
+    /// Tells of the file `name` inside the one at `outer`. It fails if no more can be listed.
+    fn inner(
+        &mut self,
+        outer: Place,
+        name: &str,
+        size: u64,
+        read: impl FnOnce(&mut Self, Place) -> Result,
+    ) -> Result {
+        let path = &if outer.depth == 0 { name.into() } else { format!("{}/{name}", outer.path) };
+        let leads_to = |wanted: &str| {
+            wanted.strip_prefix(path).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        };
+        if !self.only.is_none_or(leads_to) {
+            return Ok(());
+        }
+        self.spend(FILE_COST)?;
+        (self.tell)(Extracted::Inner(path.clone()));
+        let place = Place { path, depth: outer.depth + 1, ..outer };
+        let is_read =
+            place.depth <= DEPTH_MAX && self.spend(size).and_then(|()| read(self, place)).is_ok();
+        self.note(is_read);
+        Ok(())
+    }
+
+    fn spend(&mut self, bytes: u64) -> Result {
+        self.bytes_left = self.bytes_left.checked_sub(bytes).ok_or(Error::TooMuch)?;
+        Ok(())
+    }
+
+    fn text(&mut self, mut text: &str) {
+        while !text.is_empty() {
+            let (piece, rest) = text.split_at(text.floor_char_boundary(TEXT_CHUNK_BYTES));
+            (self.tell)(Extracted::Text(piece.into()));
+            text = rest;
+        }
+    }
+
+    fn note(&mut self, is_whole: bool) {
+        if !is_whole {
+            (self.tell)(Extracted::Missing);
+        }
+    }
+}
+
+/// A page's lines. In Chinese, Japanese and Thai a line may end inside a word, so those are joined.
+fn unwrapped(page: &str) -> String {
+    let runs_on = |it| matches!(it, '\u{e00}'..='\u{eff}' | '\u{3040}'..='\u{9fff}');
+    page.lines().fold(String::new(), |mut text, line| {
+        if line.starts_with(runs_on) && text.chars().nth_back(1).is_some_and(runs_on) {
+            text.pop();
+        }
+        text + line + "\n"
+    })
+}
+
+trait ReadSeek: Read + Seek {}
+
+impl<T: Read + Seek> ReadSeek for T {}
+
+struct Seeking<'a>(RefCell<&'a mut dyn ReadSeek>);
+
+impl ReaderAt for Seeking<'_> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let mut file = self.0.borrow_mut();
+        file.seek(SeekFrom::Start(offset))?;
+        file.read(buffer)
+    }
+}

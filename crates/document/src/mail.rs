@@ -1,0 +1,160 @@
+//! A mail's headers, body and attachments, and a mailbox's messages.
+
+use std::{borrow::Cow, collections::HashSet, io::BufRead};
+
+use mail_parser::{
+    Addr, HeaderName, HeaderValue, Message, MessageParser, MessagePart, MimeHeaders, PartType,
+    mailbox::mbox::MessageIterator,
+};
+use shelf_format::printable::is_unprintable;
+
+use crate::{Error, Result, markup};
+
+const NAME_BYTES_MAX: usize = 200;
+const SUBJECT_CHARS_MAX: usize = 45;
+const HEADERS: [HeaderName; 8] = {
+    use HeaderName::*;
+    [From, Sender, ReplyTo, To, Cc, Bcc, Date, Subject]
+};
+
+pub struct Mail<'a>(Message<'a>);
+
+impl<'a> Mail<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self> {
+        let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii_start();
+        let is_mail = |it: &Message| it.headers().iter().any(|header| !header.name.is_other());
+        MessageParser::default().parse(bytes).filter(is_mail).map(Self).ok_or(Error::Damaged)
+    }
+
+    /// Those that mail programs show.
+    pub fn headers(&self) -> Vec<(String, String)> {
+        let mut shown = Vec::new();
+        for name in &HEADERS {
+            for header in self.0.headers().iter().filter(|header| header.name == *name) {
+                let value = match &header.value {
+                    HeaderValue::Address(list) if list.first().is_some() => {
+                        Vec::from_iter(list.iter().map(address)).join(", ")
+                    }
+                    HeaderValue::Text(text) => text.to_string(),
+                    _ => {
+                        let range = header.offset_start as usize..header.offset_end as usize;
+                        let raw = self.0.raw_message.get(range).unwrap_or_default();
+                        String::from_utf8_lossy(raw).trim().into()
+                    }
+                };
+                shown.push((name.as_str().into(), value));
+            }
+        }
+        shown
+    }
+
+    /// The plain text, or else the text of the HTML.
+    pub fn body(&self) -> String {
+        self.text_of(self.0.text_body.iter())
+    }
+
+    /// The text of HTML that comes beside a plain body. It may say more.
+    pub fn other_body(&self) -> String {
+        let plain: HashSet<_> = self.0.text_body.iter().collect();
+        self.text_of(self.0.html_body.iter().filter(|id| !plain.contains(id)))
+    }
+
+    fn text_of<'i>(&self, ids: impl Iterator<Item = &'i u32>) -> String {
+        let texts = ids.filter_map(|id| match &self.0.part(*id)?.body {
+            PartType::Text(text) => Some(text.replace("\r\n", "\n")),
+            PartType::Html(html) => Some(markup::text_of(html)),
+            _ => None,
+        });
+        Vec::from_iter(texts).join("\n")
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.0.parts.iter().any(|part| {
+            part.is_encoding_problem
+                || matches!(&part.body, PartType::Text(text) | PartType::Html(text)
+                    if part.attachment_name().is_none() && text.contains('\u{fffd}'))
+        })
+    }
+
+    /// Each with a name of its own.
+    pub fn attachments(&self) -> impl Iterator<Item = (String, Cow<'_, [u8]>)> {
+        let mut taken = HashSet::new();
+        self.0.attachments().zip(1..).map(move |(part, number)| {
+            let mut name = name_of(part, number);
+            while !taken.insert(name.clone()) {
+                name = format!("{number} {name}");
+            }
+            (name, self.content_of(part))
+        })
+    }
+
+    /// The parser turns text into UTF-8, which would spoil a file whose charset it was not told.
+    fn content_of<'p>(&'p self, part: &'p MessagePart) -> Cow<'p, [u8]> {
+        use mail_parser::{
+            Encoding,
+            decoders::{base64::base64_decode, quoted_printable::quoted_printable_decode},
+        };
+        let has_charset = part.content_type().is_some_and(|it| it.has_attribute("charset"));
+        let raw = self.0.raw_message.get(part.offset_body as usize..part.offset_end as usize);
+        raw.filter(|_| part.is_text() && !has_charset)
+            .and_then(|raw| match part.encoding {
+                Encoding::None => Some(raw.into()),
+                Encoding::Base64 => base64_decode(raw).map(Cow::from),
+                Encoding::QuotedPrintable => quoted_printable_decode(raw).map(Cow::from),
+            })
+            .unwrap_or(part.contents().into())
+    }
+}
+
+/// A mailbox's messages, named by number and subject.
+pub fn messages(
+    mut mailbox: impl BufRead,
+) -> Result<impl Iterator<Item = Result<(String, Vec<u8>)>>> {
+    if mailbox.fill_buf()?.starts_with("\u{feff}".as_bytes()) {
+        mailbox.consume(3);
+    }
+    // The parser would pass over all that comes before such a line.
+    let start = mailbox.fill_buf()?.trim_ascii_start();
+    if !start.is_empty() && !start.starts_with(b"From ") {
+        return Err(Error::Damaged);
+    }
+    Ok(MessageIterator::new(mailbox).zip(1..).map(|(message, number)| {
+        let bytes = message?.unwrap_contents();
+        let name = message_name(MessageParser::default().parse_headers(&bytes).as_ref(), number);
+        Ok((name, bytes))
+    }))
+}
+
+fn address(address: &Addr) -> String {
+    match (address.name(), address.address()) {
+        (Some(name), Some(address)) => format!("{name} <{address}>"),
+        (name, address) => name.or(address).unwrap_or_default().into(),
+    }
+}
+
+fn name_of(part: &MessagePart, number: u64) -> String {
+    let given = part.attachment_name().map(file_name);
+    match (given.filter(|name| !name.trim_matches('.').is_empty()), &part.body) {
+        (Some(name), PartType::Message(_)) if !name.ends_with(".eml") => name + ".eml",
+        (Some(name), _) => name,
+        (None, PartType::Message(message)) => message_name(Some(message), number),
+        (None, PartType::Text(_)) => format!("attachment {number}.txt"),
+        (None, _) => {
+            let ending = part.content_type().and_then(|it| it.subtype());
+            let is_plain = |it: &&str| it.len() < 6 && it.chars().all(char::is_alphanumeric);
+            format!("attachment {number}.{}", ending.filter(is_plain).unwrap_or("bin"))
+        }
+    }
+}
+
+fn message_name(message: Option<&Message>, number: u64) -> String {
+    let subject = message.and_then(Message::subject).unwrap_or("message");
+    let subject = String::from_iter(subject.chars().take(SUBJECT_CHARS_MAX));
+    format!("{number} {}.eml", file_name(&subject))
+}
+
+/// It keeps the end of a long name, which tells the kind.
+fn file_name(given: &str) -> String {
+    let name = given.replace(|it| is_unprintable(it) || matches!(it, '/' | '\\'), "_");
+    name[name.ceil_char_boundary(name.len().saturating_sub(NAME_BYTES_MAX))..].trim().into()
+}

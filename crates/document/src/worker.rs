@@ -1,0 +1,227 @@
+//! The confined process that parses documents, and its parent's side.
+
+use std::{
+    io::{self, Cursor, Read, Seek, SeekFrom},
+    ops::ControlFlow,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shelf_confine::files::{FileWorker, Served, TimeLimit, serve_tasks, serving};
+
+use crate::{
+    Error, Extracted, FILE_BYTES_MAX, Kind, Result, Shown,
+    extract::{Extraction, FILE_COST, allowance},
+    read_whole, show,
+};
+
+const WORKER_COMMAND: &str = "read-lanternshelf-documents";
+/// For one file, and a second more for each of these bytes.
+const SHOW_TIME_MAX: Duration = Duration::from_secs(10);
+const EXTRACT_TIME_MAX: Duration = Duration::from_secs(30);
+const BYTES_PER_SECOND_MIN: u64 = 200_000;
+
+static CAN_BE_WORKER: AtomicBool = AtomicBool::new(false);
+
+/// Lets this program parse documents, in confined copies of itself. Call it first in `main`.
+///
+/// In such a copy it never returns. A program that does not call it reads only text, HTML and CSV.
+pub fn serve_if_worker() {
+    if std::env::args_os().nth(1).is_some_and(|argument| argument == WORKER_COMMAND) {
+        let served = serve_tasks(|task: Task, tell| {
+            task.run(Served::new(task.size), false, &mut |told| tell(told));
+            Ok(())
+        });
+        std::process::exit(served.is_err().into());
+    }
+    CAN_BE_WORKER.store(true, Relaxed);
+}
+
+/// Parses one file after another. Its methods block.
+pub struct Parser(Mode);
+
+enum Mode {
+    Confined(FileWorker),
+    Here { is_cautious: bool },
+}
+
+impl Default for Parser {
+    /// See [`serve_if_worker`].
+    fn default() -> Self {
+        Self(match CAN_BE_WORKER.load(Relaxed) {
+            true => Mode::Confined(FileWorker::new(|| shelf_confine::worker(WORKER_COMMAND))),
+            false => Mode::Here { is_cautious: true },
+        })
+    }
+}
+
+impl Parser {
+    /// Parses in this process, with no limit on time or memory. It is not for strangers' files.
+    pub fn unconfined() -> Self {
+        Self(Mode::Here { is_cautious: false })
+    }
+
+    /// What to show of the file with this name and content.
+    pub fn show(&mut self, name: &str, bytes: &[u8]) -> Result<Shown> {
+        self.ask(name, bytes, Job::Show)?.0.ok_or(Error::TooMuch)
+    }
+
+    /// The content of an attachment that [`show`](Self::show) lists.
+    pub fn attachment(&mut self, name: &str, bytes: &[u8], attachment: &str) -> Result<Bytes> {
+        Ok(self.ask(name, bytes, Job::Attachment(attachment.into()))?.1.into())
+    }
+
+    /// Tells the text of `file` and of all that lies in it, until `take` breaks off. An error
+    /// means that `file` itself could not be read.
+    pub fn extract(
+        &mut self,
+        name: &str,
+        file: impl Read + Seek,
+        take: &mut dyn FnMut(Extracted) -> ControlFlow<()>,
+    ) -> io::Result<()> {
+        self.extract_only(name, file, None, take)
+    }
+
+    /// Passes on the text at the path `inner` in a file, or its own if that is empty, until `take`
+    /// breaks off. It says whether nothing was missing until then.
+    pub fn text_at(
+        &mut self,
+        name: &str,
+        bytes: &[u8],
+        inner: &str,
+        take: &mut dyn FnMut(&str) -> ControlFlow<()>,
+    ) -> bool {
+        let (mut is_there, mut is_whole) = (inner.is_empty(), true);
+        let read = self.extract_only(name, Cursor::new(bytes), Some(inner.into()), &mut |told| {
+            match told {
+                Extracted::Text(text) if is_there => return take(&text),
+                Extracted::Missing if is_there => is_whole = false,
+                Extracted::Inner(path) => is_there = path == inner,
+                _ => {}
+            }
+            ControlFlow::Continue(())
+        });
+        read.is_ok() && is_there && is_whole
+    }
+
+    fn extract_only(
+        &mut self,
+        name: &str,
+        mut file: impl Read + Seek,
+        only: Option<String>,
+        take: &mut dyn FnMut(Extracted) -> ControlFlow<()>,
+    ) -> io::Result<()> {
+        let size = file.seek(SeekFrom::End(0))?;
+        let task = Task { name: name.into(), size, job: Job::Extract { only } };
+        let (mut told_bytes, mut flow) = (0, ControlFlow::Continue(()));
+        let is_done = self.run(&task, EXTRACT_TIME_MAX, file, &mut |told| {
+            let Told::Extracted(told) = told else { return ControlFlow::Break(()) };
+            told_bytes += match &told {
+                Extracted::Text(text) => text.len() as u64,
+                Extracted::Inner(path) => FILE_COST.max(path.len() as u64),
+                Extracted::Missing => 0,
+            };
+            if told_bytes > allowance(size) {
+                return ControlFlow::Break(());
+            }
+            flow = take(told);
+            flow
+        })?;
+        if !is_done && flow.is_continue() {
+            let _ = take(Extracted::Missing);
+        }
+        Ok(())
+    }
+
+    fn ask(&mut self, name: &str, bytes: &[u8], job: Job) -> Result<(Option<Shown>, Vec<u8>)> {
+        let task = Task { name: name.into(), size: bytes.len() as u64, job };
+        let (mut shown, mut content) = (Ok(None), Vec::new());
+        let ran = self.run(&task, SHOW_TIME_MAX, Cursor::new(bytes), &mut |told| {
+            match told {
+                Told::Shown(it) => shown = Ok(Some(it)),
+                Told::Failed(error) => shown = Err(error),
+                Told::Bytes(it) if (content.len() as u64) < FILE_BYTES_MAX => content.extend(&*it),
+                _ => return ControlFlow::Break(()),
+            }
+            ControlFlow::Continue(())
+        });
+        if ran? { Ok((shown?, content)) } else { Err(Error::TooMuch) }
+    }
+
+    /// Says whether the task came to its end.
+    fn run(
+        &mut self,
+        task: &Task,
+        time: Duration,
+        mut file: impl Read + Seek,
+        take: &mut dyn FnMut(Told) -> ControlFlow<()>,
+    ) -> io::Result<bool> {
+        let time = TimeLimit::InAll(time + Duration::from_secs(task.size / BYTES_PER_SECOND_MIN));
+        let is_cautious = match &mut self.0 {
+            Mode::Here { is_cautious } => *is_cautious,
+            Mode::Confined(worker) => {
+                match worker.run(task, time, &mut serving(&mut file, task.size), take) {
+                    Err(error) if error.kind() == io::ErrorKind::Unsupported => true,
+                    ran => return ran,
+                }
+            }
+        };
+        file.rewind()?;
+        let mut goes_on = true;
+        task.run(file, is_cautious, &mut |told| goes_on = goes_on && take(told).is_continue());
+        Ok(goes_on)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Task {
+    name: String,
+    size: u64,
+    job: Job,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Job {
+    Show,
+    Attachment(String),
+    Extract { only: Option<String> },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Told {
+    Shown(Shown),
+    Bytes(Bytes),
+    Extracted(Extracted),
+    Failed(Error),
+}
+
+impl Task {
+    fn run(&self, mut file: impl Read + Seek, is_cautious: bool, tell: &mut dyn FnMut(Told)) {
+        let mut whole = || {
+            let bytes = read_whole(&mut file)?;
+            let kind = Kind::of_file(&self.name, &bytes)?;
+            let is_plain = matches!(kind, Kind::Text | Kind::Html | Kind::Csv);
+            if is_cautious && !is_plain { Err(Error::NoWorker) } else { Ok(bytes) }
+        };
+        let done = match &self.job {
+            Job::Show => whole()
+                .and_then(|bytes| show::show(&self.name, &bytes))
+                .map(|shown| tell(Told::Shown(shown))),
+            Job::Attachment(wanted) => {
+                whole().and_then(|bytes| show::attachment(&self.name, &bytes, wanted)).map(|it| {
+                    it.chunks(1 << 20).for_each(|it| tell(Told::Bytes(Bytes::copy_from_slice(it))));
+                })
+            }
+            Job::Extract { only } => {
+                let (only, bytes_left) = (only.as_deref(), allowance(self.size));
+                let tell = &mut |told| tell(Told::Extracted(told));
+                return Extraction { only, is_cautious, bytes_left, tell }.run(&self.name, file);
+            }
+        };
+        if let Err(error) = done {
+            tell(Told::Failed(error));
+        }
+    }
+}

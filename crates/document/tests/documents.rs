@@ -1,0 +1,232 @@
+//! What is shown of each kind of file, and the text that is searched.
+
+use std::{
+    collections::BTreeMap,
+    io::{Cursor, Write},
+    ops::ControlFlow,
+};
+
+use data_encoding::BASE64_MIME;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use shelf_document::{Document, Error, Extracted, Parser, SHOWN_CELLS_MAX, Shown};
+
+const IVAN: &[u8] = b"\xc8\xe2\xe0\xed";
+
+fn show(name: &str, bytes: &[u8]) -> Shown {
+    Parser::unconfined().show(name, bytes).unwrap()
+}
+
+fn rows(name: &str, bytes: &[u8]) -> Vec<Vec<String>> {
+    let Document::Tables(mut tables) = show(name, bytes).document else { panic!("no table") };
+    tables.remove(0).rows
+}
+
+/// By inner path, the text and whether it is whole.
+fn texts(name: &str, bytes: &[u8]) -> BTreeMap<String, (String, bool)> {
+    let mut all = vec![(String::new(), (String::new(), true))];
+    let mut take = |told| {
+        match told {
+            Extracted::Text(text) => all.last_mut().unwrap().1.0.push_str(&text),
+            Extracted::Missing => all.last_mut().unwrap().1.1 = false,
+            Extracted::Inner(path) => all.push((path, (String::new(), true))),
+        }
+        ControlFlow::Continue(())
+    };
+    Parser::unconfined().extract(name, Cursor::new(bytes), &mut take).unwrap();
+    all.into_iter().collect()
+}
+
+fn zip(members: &[(&str, &[u8])]) -> Vec<u8> {
+    let mut zip = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for (name, bytes) in members {
+        zip.start_file(*name, zip::write::SimpleFileOptions::default()).unwrap();
+        zip.write_all(bytes).unwrap();
+    }
+    zip.finish().unwrap().into_inner()
+}
+
+const RELATIONS: &str = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
+
+fn relation(kind: &str, target: &str) -> Vec<u8> {
+    format!(
+        "<Relationships xmlns='http://schemas.openxmlformats.org/package/2006/relationships'>\
+         <Relationship Id='r1' Type='{RELATIONS}/{kind}' Target='{target}'/></Relationships>"
+    )
+    .into()
+}
+
+fn docx() -> Vec<u8> {
+    let body =
+        b"<w:document xmlns:w='http://schemas.openxmlformats.org/wordprocessingml/2006/main'>\
+        <w:body><w:p><w:r><w:t>Off</w:t></w:r><w:r><w:t>shore</w:t></w:r></w:p>\
+        <w:p><w:r><w:t>trust</w:t></w:r></w:p></w:body></w:document>";
+    zip(&[
+        ("[Content_Types].xml", b"<Types/>"),
+        ("_rels/.rels", &relation("officeDocument", "word/document.xml")),
+        ("word/document.xml", body),
+    ])
+}
+
+fn xlsx() -> Vec<u8> {
+    let book = format!(
+        "<workbook xmlns:r='{RELATIONS}'><sheets><sheet name='Fees' r:id='r1'/></sheets></workbook>"
+    );
+    let sheet = b"<worksheet><sheetData><row r='1'><c r='A1' t='inlineStr'><is><t>Ann</t></is></c>\
+        <c r='C1'><v>0.30000000000000004</v></c><c r='D1' s='1'><v>45352</v></c></row>\
+        </sheetData></worksheet>";
+    let styles =
+        b"<styleSheet><cellXfs><xf numFmtId='0'/><xf numFmtId='14'/></cellXfs></styleSheet>";
+    zip(&[
+        ("_rels/.rels", &relation("officeDocument", "xl/workbook.xml")),
+        ("xl/workbook.xml", book.as_bytes()),
+        ("xl/_rels/workbook.xml.rels", &relation("worksheet", "worksheets/sheet1.xml")),
+        ("xl/worksheets/sheet1.xml", sheet),
+        ("xl/styles.xml", styles),
+    ])
+}
+
+fn mail(attachments: &[(&str, &[u8])]) -> Vec<u8> {
+    let mut mail = "From: =?koi8-r?B?6dfBzg==?= <ivan@example.org>\nSubject: Fees\n\
+        Content-Type: multipart/mixed; boundary=b\n\n--b\n\
+        Content-Type: text/plain; charset=iso-8859-1\n\
+        Content-Transfer-Encoding: quoted-printable\n\nZ=FCr=\nich\n"
+        .to_owned();
+    for (name, bytes) in attachments {
+        mail += &format!(
+            "--b\nContent-Disposition: attachment; filename=\"{name}\"\n\
+             Content-Transfer-Encoding: base64\n\n{}",
+            BASE64_MIME.encode(bytes)
+        );
+    }
+    (mail + "--b--\n").into()
+}
+
+#[test]
+fn a_mail_is_decoded_and_each_attachment_has_a_name_of_its_own() {
+    let mail = mail(&[("a.txt", b"one"), ("a.txt", IVAN), ("../b", b"three")]);
+    for name in ["x.EML", "cur/1700000000.host,S=12"] {
+        let Document::Mail { headers, body, attachments } = show(name, &mail).document else {
+            panic!("no mail")
+        };
+        assert_eq!(headers[0], ("From".into(), "Иван <ivan@example.org>".into()));
+        assert_eq!(body, "Zürich");
+        assert!(attachments.iter().map(|it| &it.name).eq(["a.txt", "2 a.txt", ".._b"]));
+    }
+    let content = |name| Parser::unconfined().attachment("x.eml", &mail, name);
+    assert_eq!(content("2 a.txt").unwrap(), IVAN);
+    assert_eq!(content("b"), Err(Error::NoSuchAttachment));
+}
+
+#[test]
+fn text_is_read_in_its_declared_charset_and_is_never_garbled_silently() {
+    for (name, start) in [
+        ("a.html", "<meta charset=windows-1251>"),
+        ("a.xml", "<?xml version='1.0' encoding='windows-1251'?>"),
+        ("a.txt", "-*- coding: cp1251 -*-\n"),
+    ] {
+        for word in [IVAN, "Иван".as_bytes()] {
+            let bytes = [start.as_bytes(), word].concat();
+            let (text, is_whole) = texts(name, &bytes).remove("").unwrap();
+            assert!(text.ends_with("Иван") && is_whole, "{text}");
+            assert_eq!(show(name, &bytes), Shown { document: Document::Text(text), is_cut: false });
+        }
+    }
+    assert_eq!(texts("a", b"\xff\xfeh\0i\0")[""], ("hi".into(), true));
+    for unclear in [IVAN, b"h\0i\0"] {
+        assert!(show("a.txt", unclear).is_cut && !texts("a.txt", unclear)[""].1);
+    }
+    let long = "ж".repeat(200_000);
+    assert!(texts("a.txt", format!(" {long}").as_bytes())[""] == (format!(" {long}"), true));
+}
+
+#[test]
+fn html_gives_the_words_that_a_browser_shows() {
+    let html = b"<title>A</title><style>p{}</style><script>if (a<b) x()</script><!-- no -->\
+        <p>Off<b>shore</b>\n tr&uuml;st<table><tr><td>1<td>2</table>end";
+    assert_eq!(texts("a.htm", html)[""].0, "A\nOffshore trüst\n1\t2\nend");
+}
+
+#[test]
+fn word_is_text_and_sheets_are_tables() {
+    assert_eq!(show("a.doc", &docx()).document, Document::Text("Offshore\ntrust".into()));
+    let odt =
+        zip(&[("content.xml", b"<text:p>Off<text:span>shore</text:span><text:s/>it</text:p>")]);
+    assert_eq!(texts("a.odt", &odt)[""].0, "Offshore it");
+    assert_eq!(rows("a.xlsx", &xlsx()), [["Ann", "", "0.3", "2024-03-01"]]);
+    assert_eq!(texts("a.xlsx", &xlsx())[""].0, "Fees\nAnn\t\t0.3\t2024-03-01\n");
+    for csv in [
+        "name,sum\nAnn,\"1,5\"\n",
+        "\u{feff}name;sum\r\nAnn;1,5\r\n",
+        "name\tsum\nAnn\t1,5",
+        "sep=;\r\nname;sum\r\nAnn;1,5",
+    ] {
+        assert_eq!(rows("a.csv", csv.as_bytes()), [["name", "sum"], ["Ann", "1,5"]], "{csv}");
+    }
+    assert!(show("a.csv", "1,2\n".repeat(SHOWN_CELLS_MAX / 2 + 1).as_bytes()).is_cut);
+}
+
+#[test]
+fn files_inside_files_have_paths_and_those_that_cannot_be_read_say_so() {
+    let inner = zip(&[("b/c.docx", &docx()), ("scan.png", b"\x89PNG\0"), ("bad.pdf", b"%PDF-")]);
+    let mailbox =
+        [b"From a\n", &mail(&[])[..], b"\nFrom b\n", &mail(&[("a.zip", &inner)])].concat();
+    let outer = zip(&[("Inbox", &mailbox)]);
+    let all = texts("all.zip", &outer);
+    assert!(all["Inbox/1 Fees.eml"].0.contains("Zürich"));
+    assert_eq!(all["Inbox/2 Fees.eml/a.zip/b/c.docx"].0, "Offshore\ntrust");
+    let missing = all.iter().filter(|it| !it.1.1).map(|it| it.0.rsplit('/').next().unwrap());
+    assert!(missing.eq(["bad.pdf", "scan.png"]));
+    for (path, expected) in all {
+        let mut text = String::new();
+        let is_whole = Parser::unconfined().text_at("all.zip", &outer, &path, &mut |piece| {
+            text += piece;
+            ControlFlow::Continue(())
+        });
+        assert_eq!((text, is_whole), expected, "{path}");
+    }
+}
+
+#[test]
+fn bombs_and_deep_nests_are_cut_short_and_say_so() {
+    let spaces = zip(&[("a.txt", &vec![b' '; 40 << 20])]);
+    let bomb = texts("a.zip", &zip(&[("1.zip", &spaces), ("2.zip", &spaces)]));
+    assert!(bomb["1.zip/a.txt"].1 && bomb["2.zip/a.txt"] == (String::new(), false));
+    let zips = (0..9).fold(Vec::new(), |inner, _| zip(&[("a.zip", &inner)]));
+    let mails = (0..15).fold(Vec::new(), |inner, _| mail(&[("a.eml", &inner)]));
+    for (nest, depth) in [(texts("a.zip", &zips), 5), (texts("a.eml", &mails), 14)] {
+        assert_eq!((nest.len(), nest.values().last().unwrap().1), (depth, false));
+    }
+}
+
+#[test]
+fn a_program_with_no_worker_parses_only_plain_kinds() {
+    assert_eq!(Parser::default().show("a.docx", &docx()), Err(Error::NoWorker));
+    assert_eq!(Parser::default().show("a.png", b"\x89PNG\0"), Err(Error::UnknownKind));
+    assert!(Parser::default().show("a.csv", b"1,2").is_ok());
+}
+
+#[test]
+fn mutated_files_cause_no_panic_and_what_cannot_be_shown_is_counted() {
+    let samples = [
+        ("a.eml", mail(&[("a.zip", &zip(&[("b.txt", b"text")]))])),
+        ("a.mbox", [b"From a\n", &mail(&[])[..]].concat()),
+        ("a.docx", docx()),
+        ("a.xlsx", xlsx()),
+        ("a.csv", b"sep=;\na;\"b\"\"\n\";c\n".into()),
+        ("a.html", b"<meta charset=shift_jis><pre>a&amp;</pre><script><!--</script>".into()),
+    ];
+    for seed in 0..3000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (name, mut bytes) = samples[seed as usize % samples.len()].clone();
+        for _ in 0..random.random_range(1..4) {
+            let at = random.random_range(0..bytes.len());
+            match random.random_range(0..4) {
+                0 => bytes.truncate(at + 1),
+                1 => bytes.extend_from_within(at..),
+                _ => bytes[at] = random.random(),
+            }
+        }
+        let is_whole = texts(name, &bytes)[""].1;
+        assert!(Parser::unconfined().show(name, &bytes).is_ok() || !is_whole, "seed {seed}");
+    }
+}
