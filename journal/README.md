@@ -24,6 +24,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [circuits](circuits.md): The handshake, and how paths are chosen.
 - [legs-and-tails](legs-and-tails.md): Cut the circuit at the middle, and let the middle keep time (B111, B516).
 - [legs-and-tails-held-back](legs-and-tails-held-back.md): The circuits that are cut at the middle are built, and not yet good enough to land.
+- [bridges](bridges.md): A bridge is a secret path on a real website, to one guard (B521 to B523).
 - [congestion](congestion.md): Use BBR on every socket.
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.
 - [full-root](full-root.md): Fill the root stack, and let the first feed circuits live longer.

@@ -70,6 +70,11 @@ impl Outsider {
                 ". The server is stopped, so this command answered"
             };
             pass(format!("The port at {address} is open, when tried from here{by}"))
+        } else if self.is_running && self.is_reached_by_stewards() {
+            pass(format!(
+                "The stewards have lately reached this server at {address}. A try from here \
+                 fails, as it does behind many routers"
+            ))
         } else {
             fail(format!(
                 "This server does not answer at {address}. If this machine has a new address, put \
@@ -86,6 +91,13 @@ impl Outsider {
             fail(format!("{stewards}. Allow outgoing TCP, or ask for a newer network file"))
         };
         vec![inbound, outbound]
+    }
+
+    fn is_reached_by_stewards(&self) -> bool {
+        let roster = self.directory.current();
+        self.stewards_heard >= self.directory.network().majority()
+            && roster.member(&self.id).map(|it| it.contact.address)
+                == Some(self.settings.public_address())
     }
 
     /// What a steward needs to admit this server by hand.
