@@ -52,7 +52,7 @@ impl Shape {
     /// bunched would wait at the middle for ever.
     pub fn slot(&self) -> Duration {
         match self.payload_bytes[Direction::Up as usize] {
-            ..=SMALL_CELL_BYTES => (self.tick * 3 / 4).min(SMALL_SLOT_MAX),
+            ..=SMALL_CELL_BYTES => (self.tick / 2).min(SMALL_SLOT_MAX),
             _ => self.tick * 24 / 25,
         }
     }

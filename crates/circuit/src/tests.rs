@@ -188,7 +188,7 @@ impl Path {
                 self.tips[at].1.skip(cells);
                 self.seen.push((now, tail, Seen::Skip));
             }
-            Action::Drain(tail) => self.anchor.tail_ended(now, tail, Loss::Failed),
+            Action::Drain(tail, _) => self.anchor.tail_ended(now, tail, Loss::Failed),
             Action::Close(tail) => {
                 self.tips.retain(|it| it.0 != tail);
                 self.seen.push((now, tail, Seen::Close));
@@ -302,6 +302,22 @@ fn a_courier_that_never_answers_is_reported_and_the_leg_goes_on() {
     let tail = path.order(Start::Next, 2);
     path.until(14 * SECOND);
     assert_eq!((path.count(Told::Built(tail)), path.count(Told::Cell(tail))), (1, 39));
+}
+
+#[test]
+fn a_tail_whose_courier_answers_after_its_beat_waits_for_the_next() {
+    for (answers_at, runs_at) in [(1900, 2), (2100, 4)] {
+        let mut path = Path::running(Time::ZERO, 2);
+        path.until(SECOND - STEP);
+        let order = path.anchor.poll_order(SECOND).unwrap();
+        path.until(answers_at * MS);
+        let (tip, reply) = Tip::answer(&key(1), SHAPE, &order.share).unwrap();
+        path.tips.push((order.tail, tip, None));
+        path.anchor.handle_built(path.now, order.tail, &reply).unwrap();
+        path.until(10 * SECOND);
+        assert_eq!(path.times(order.tail, Seen::Run), [runs_at * SECOND]);
+        assert_eq!(path.count(Told::Cell(order.tail)), 39);
+    }
 }
 
 #[test]

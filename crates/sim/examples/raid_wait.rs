@@ -41,6 +41,9 @@ struct Args {
     clients: usize,
     #[arg(long, default_value = "reader")]
     lane: Lane,
+    /// Readers are visitors, every file has 1 MiB, and the wait is the plain one
+    #[arg(long)]
+    visit: bool,
     /// Between any two machines
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u64,
@@ -140,7 +143,7 @@ fn run(seed: u64, args: &Args) -> Outcome {
             |index: usize| 20f64.powf((index / 3) as f64 / (args.servers / 3 - 1) as f64);
         let port = |index| args.port_min.map(|min| (min as f64 * times_min(index)) as u64);
         let cluster = Cluster::start_uneven(&world, plan, port);
-        let files = publish(&cluster).await;
+        let files = publish(&cluster, args.visit).await;
         let _loss = lose_packets(&world, round_trip, args.loss_percent / 100.0);
         let victims = cluster.pick(args.servers / 10);
         let mut killed: Vec<_> = victims.iter().map(|it| it.id()).collect();
@@ -153,19 +156,19 @@ fn run(seed: u64, args: &Args) -> Outcome {
         };
         let outcome = RefCell::default();
         let readers =
-            (0..args.clients).map(|_| read(seed, args.lane, &cluster, &files, &raid, &outcome));
+            (0..args.clients).map(|_| read(seed, args, &cluster, &files, &raid, &outcome));
         tokio::join!(join_all(readers), strike);
         outcome.into_inner()
     })
 }
 
 /// The benchmark's sizes, by rank.
-async fn publish(cluster: &Cluster) -> Vec<(FileKey, usize)> {
+async fn publish(cluster: &Cluster, visit: bool) -> Vec<(FileKey, usize)> {
     let publisher = cluster.client(Lane::Desk).await;
     let mut files = Vec::new();
-    for rank in 0..FILES {
+    for rank in 0..if visit { FILES / 4 } else { FILES } {
         let place = (0.5 + rank as f64 * std::f64::consts::GOLDEN_RATIO).fract();
-        let size = (10_000.0 * 100f64.powf(place)) as usize;
+        let size = if visit { 1 << 20 } else { (10_000.0 * 100f64.powf(place)) as usize };
         let key = publisher.publish_bytes("file", cluster.world.random_bytes(size)).await;
         files.push((key.expect("the file is saved"), size));
     }
@@ -195,7 +198,7 @@ fn lose_packets(world: &World, round_trip: Duration, loss: f64) -> Tap {
 /// One reader, who rests a second on average and fetches the file of rank R with weight 1/R.
 async fn read(
     seed: u64,
-    lane: Lane,
+    args: &Args,
     cluster: &Cluster,
     files: &[(FileKey, usize)],
     raid: &Raid,
@@ -203,9 +206,14 @@ async fn read(
 ) {
     let mut rng = cluster.world.rng();
     sleep(Duration::from_millis(rng.random_range(0..2000))).await;
-    let client = cluster.start_client(cluster.world.machine(None), lane, None);
+    let (machine, lane) = (cluster.world.machine(None), args.lane);
+    let client = match args.visit {
+        true => cluster.visitor(machine, lane, None, rng.random()),
+        false => cluster.start_client(machine, lane, None),
+    };
     sleep_until(raid.at - CALM).await;
-    let popularity = WeightedIndex::new((1..=FILES).map(|rank| 1.0 / rank as f64)).expect("sound");
+    let popularity =
+        WeightedIndex::new((1..=files.len()).map(|rank| 1.0 / rank as f64)).expect("sound");
     let fetch = async {
         let mut times = Vec::new();
         loop {
@@ -227,7 +235,8 @@ async fn read(
             () if began > raid.at + AFTERMATH => ("later", 0.0),
             () => (hit, left),
         };
-        let added = (ended - began).as_secs_f64() - size as f64 / lane.down_rate() as f64;
+        let least = if args.visit { 0.0 } else { size as f64 / lane.down_rate() as f64 };
+        let added = (ended - began).as_secs_f64() - least;
         let began = (began - raid.at).as_secs_f64() - (raid.at - began).as_secs_f64();
         outcome.borrow_mut().fetches.push(Fetch { seed, hit, size, began, added, left });
     }

@@ -45,7 +45,8 @@ pub enum Action {
     /// To a courier.
     Run(TailId),
     Skip(TailId, u8),
-    Drain(TailId),
+    /// With the number of ticks that the tail has had.
+    Drain(TailId, u32),
     /// The tail is forgotten. Its courier is told so, if it does not know.
     Close(TailId),
 }
@@ -134,9 +135,11 @@ impl Anchor {
         self.send_down(now, true);
         let leg = self.leg.as_mut().ok_or(Broken)?;
         let standing = leg.downlink.take_standing(now, &shape).min(u8::MAX.into()) as u8;
-        let running = self.tails.iter().find(|tail| tail.stage == Stage::Running);
-        let skip = running.filter(|_| standing > 0).map(|tail| Action::Skip(tail.id, standing));
-        self.actions.extend(skip);
+        let running = self.tails.iter_mut().find(|tail| tail.stage == Stage::Running);
+        if let Some(tail) = running.filter(|_| standing > 0) {
+            tail.skipped += u32::from(standing);
+            self.actions.push_back(Action::Skip(tail.id, standing));
+        }
         Ok(())
     }
 
@@ -220,7 +223,7 @@ impl Anchor {
         let tail =
             self.tail(id).filter(|it| it.stage == Stage::Asked && reply.len() == REPLY_BYTES);
         let tail = tail.ok_or(Broken)?;
-        (tail.stage, tail.since) = (Stage::Built, now);
+        tail.built(now);
         if let Some((start, _)) = tail.span {
             self.tails.iter_mut().filter(|it| it.id != id).for_each(|it| it.cut(start));
         }
@@ -333,7 +336,7 @@ impl Anchor {
             let (next, action) = match stage {
                 Stage::Built => (Stage::Open, Action::Open(id)),
                 Stage::Open => (Stage::Running, Action::Run(id)),
-                Stage::Running => (Stage::Draining, Action::Drain(id)),
+                Stage::Running => (Stage::Draining, Action::Drain(id, tail.ticks(&shape))),
                 Stage::Asked | Stage::Draining => {
                     self.tail_ended(now, id, Loss::Failed);
                     continue;

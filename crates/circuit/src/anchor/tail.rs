@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::{BEAT, Shape, Time, message::TailId, shape::beat_from};
+use crate::{BEAT, Shape, Time, message::TailId, shape::beat_from, tip::LAST_CELLS_MAX};
 
 /// Every link has room for one more cell in this many.
 const CELLS_PER_SPARE_CELL: u32 = 100;
@@ -36,7 +36,9 @@ pub struct Tail {
     pub waiting: VecDeque<Vec<u8>>,
     /// How many cells have come down.
     pub cells: u32,
-    /// How long the first of them took.
+    /// And how many the courier was told to leave out.
+    pub skipped: u32,
+    /// How long the first cell took.
     pub round_trip: Duration,
     /// When all of them would have been due.
     pub due_at: Time,
@@ -56,6 +58,7 @@ impl Tail {
             slot_at: now,
             waiting: VecDeque::new(),
             cells: 0,
+            skipped: 0,
             round_trip: Duration::ZERO,
             due_at: now,
             is_stalled: false,
@@ -65,6 +68,14 @@ impl Tail {
     /// Starts a standby. Like any other tail, it ends on a beat.
     pub fn begin(&mut self, now: Time) {
         self.span = Some((now, beat_from(now) + self.life));
+    }
+
+    /// Has it wait for the next beat, if its handshake has missed its own.
+    pub fn built(&mut self, now: Time) {
+        (self.stage, self.since) = (Stage::Built, now);
+        if self.span.is_some_and(|(start, _)| start < now) {
+            self.span = Some((beat_from(now), beat_from(now) + self.life));
+        }
     }
 
     /// Has it end at `time`, if that is sooner.
@@ -78,11 +89,7 @@ impl Tail {
             Stage::Asked => Some(self.since + shape.lead() + BEAT),
             Stage::Built => self.span.map(|(start, _)| start.saturating_sub(shape.head_start())),
             Stage::Open => self.span.map(|(start, _)| start),
-            Stage::Running => {
-                // The next tail's handshake takes a cell, for which a brief tail must leave room.
-                let room = shape.tick * u32::from(self.life < shape.tick * CELLS_PER_SPARE_CELL);
-                self.span.map(|(_, end)| end.saturating_sub(room))
-            }
+            Stage::Running => self.stops_at(shape),
             Stage::Draining => Some(self.since + shape.round_trip_max()),
         }
     }
@@ -93,20 +100,29 @@ impl Tail {
         (Stage::Built..Stage::Draining).contains(&self.stage) && self.span.is_some_and(is_due)
     }
 
-    /// Whether it has had a cell for each tick that it ran. More would take the next tail's room.
-    pub fn has_sent_all(&self, shape: &Shape) -> bool {
-        let ran_for = |(start, _)| self.since.saturating_sub(start);
-        self.stage == Stage::Draining
-            && self.span.is_some_and(|it| self.cells >= shape.ticks_in(ran_for(it)))
+    /// When its courier is told to stop. The next tail's handshake takes a cell, for which a brief
+    /// tail must leave room.
+    fn stops_at(&self, shape: &Shape) -> Option<Time> {
+        let room = shape.tick * u32::from(self.life < shape.tick * CELLS_PER_SPARE_CELL);
+        self.span.map(|(_, end)| end.saturating_sub(room))
     }
 
-    /// About how many more cells its courier will send. It is never 0 while one may come.
+    /// How many ticks it runs for. More cells than that would take the next tail's room.
+    pub fn ticks(&self, shape: &Shape) -> u32 {
+        let span = self.span.zip(self.stops_at(shape));
+        span.map_or(0, |((start, _), stop)| shape.ticks_in(stop.saturating_sub(start)))
+    }
+
+    pub fn has_sent_all(&self, shape: &Shape) -> bool {
+        self.stage == Stage::Draining && self.cells >= self.ticks(shape)
+    }
+
+    /// How many more cells an honest courier will send. It is never 0 while one may come.
     pub fn cells_left(&self, now: Time, shape: &Shape) -> u32 {
-        let stops_at = match self.stage {
-            Stage::Asked | Stage::Built => return 0,
-            Stage::Open | Stage::Running => self.deadline(shape).unwrap_or(now),
-            Stage::Draining => self.since,
+        let Some(stop) = self.stops_at(shape).filter(|_| self.stage >= Stage::Open) else {
+            return 0;
         };
-        shape.ticks_in((stops_at + self.round_trip).saturating_sub(now)).max(1)
+        let most = shape.ticks_in((stop + self.round_trip).saturating_sub(now)) + LAST_CELLS_MAX;
+        self.ticks(shape).saturating_sub(self.cells + self.skipped).clamp(1, most)
     }
 }

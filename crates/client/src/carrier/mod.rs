@@ -186,7 +186,8 @@ impl Carrier {
             if status.circuits >= self.lane().links() * CIRCUITS_PER_LINK && !self.is_opening()
                 || status.ready && usable_for >= FULL_RATE_WAIT
             {
-                return;
+                let flows_at = self.shared.pipes.all().iter().map(|pipe| pipe.flows_at).max();
+                return tokio::time::sleep_until(flows_at.unwrap_or_else(Instant::now)).await;
             }
             usable_for += READY_POLL * u32::from(status.ready);
             sleep(READY_POLL).await;

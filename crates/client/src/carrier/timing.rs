@@ -212,8 +212,6 @@ pub fn standby_term(lane: Lane, is_renewal: bool) -> Range<Duration> {
 
 // Errands.
 
-/// What a courier usually takes to have a read's answer ready.
-pub const READ_TIME: Duration = tenths(LINK_ROUND_TRIP, 20);
 /// What it usually takes to store a stripe.
 pub const STORE_TIME: Duration = tenths(LINK_ROUND_TRIP, 35);
 /// How often the flows that wait in line are told that the line moves.
@@ -278,7 +276,7 @@ mod tests {
             ascending!(lane => catch_up_time(Duration::ZERO), late.start / 2);
             // Reads keep a circuit full, and an honest courier's answers are waited for.
             ascending!(lane => trip, idle_ahead(lane), flow_ahead(lane), lane_ahead(lane));
-            ascending!(lane => trip + READ_TIME, read_patience(lane), trip_max);
+            ascending!(lane => trip * 2, read_patience(lane), trip_max);
             ascending!(lane => ANSWER_WITHIN + trip_max + block_time(lane), stalling_after(lane));
             ascending!(lane => DISTRUST_DELAY.end + trip, shunned_for(lane), stalling_after(lane));
             // A circuit lasts for its work, and for the building of the next.

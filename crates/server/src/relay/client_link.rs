@@ -107,7 +107,7 @@ impl ClientLink {
         if mode == Mode::Active {
             let (relay, lane) = (&self.relay, self.port.lane);
             let priority = priority_of(&self.place, priority);
-            let rate = || relay.grant(lane, lane.link_rate(Direction::Down), priority);
+            let rate = || relay.grant(lane, lane.guard_rate(), priority);
             self.active = relay.admission.client(priority).and_then(|place| Some((place, rate()?)));
             if self.active.is_none() {
                 self.make_room();
@@ -296,7 +296,7 @@ impl Endpoint for ClientLink {
             }
             Kind::Cell | Kind::Note | Kind::Run | Kind::Close => {
                 if let Some(hop) = self.port.hop(frame.circuit) {
-                    hop.forward(&self.relay, now, frame);
+                    hop.forward(now, frame);
                 }
             }
             _ => return Err(LinkError::Violation),

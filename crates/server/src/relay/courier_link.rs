@@ -100,7 +100,13 @@ impl CourierLink {
             }
             (Kind::Skip, Some(end)) => end.tip.skip(*frame.body.first().ok_or(End::Broken)?),
             // The answering `Close` follows the last cell down.
-            (Kind::Close, Some(_)) if frame.body == DRAIN => return Err(End::Broken),
+            (Kind::Close, Some(end)) if frame.body.starts_with(DRAIN) => {
+                let ticks = frame.body.last_chunk().filter(|_| end.rate.is_some());
+                for _ in 0..ticks.map_or(0, |it| end.tip.ticks_owed(u32::from_le_bytes(*it))) {
+                    self.queue_cell(frame.circuit);
+                }
+                return Err(End::Broken);
+            }
             (Kind::Close, _) => self.remove(frame.circuit),
             (_, Some(_)) => return Err(End::Broken),
             // It crossed a `Close` on the way.

@@ -67,7 +67,8 @@ impl Relay {
         self.node.host.spawn(Pool::Paced, async move {
             let (_place, Ok(())) = (place, stream.adopt()) else { return };
             stream.hold_batches(FAST_BATCH_BYTES);
-            let (port, now) = (Port::for_fast_link(tier, &relay.admission.backlog), Instant::now());
+            let (port, now) =
+                (Port::new(tier.key_lane(), &relay.admission.backlog), Instant::now());
             let up_rate = tier.beat(Direction::Up).rate();
             let mut end = FastLink {
                 relay,
@@ -171,7 +172,7 @@ impl Endpoint for FastLink {
             (Kind::Create, _) => self.create(frame)?,
             (Kind::Run, Some(hop)) if !self.may_run(hop.lane) => return Err(LinkError::Violation),
             (Kind::Cell | Kind::Note | Kind::Run | Kind::Close, Some(hop)) => {
-                hop.forward(&self.relay, now, frame);
+                hop.forward(now, frame);
             }
             // It crossed a `Close` on the way.
             (Kind::Cell | Kind::Note | Kind::Run | Kind::Close, None) => {}

@@ -18,7 +18,6 @@ use tokio::time::Instant;
 use super::{
     Relay,
     admission::Share,
-    bandwidth::Grant,
     meter::Meter,
     pace::STALLED_AFTER,
     port::{End, Outlet, Passage, Port, RunningSlot},
@@ -52,7 +51,7 @@ struct State {
 
 struct Running {
     /// `None` once it drains, when no more cells may go up.
-    room: Option<(Option<Grant>, [RunningSlot; 2])>,
+    room: Option<[RunningSlot; 2]>,
     /// By direction.
     cells: [Meter; 2],
 }
@@ -76,8 +75,8 @@ impl Hop {
     }
 
     /// Handles a frame from the client.
-    pub fn forward(&self, relay: &Relay, now: Instant, frame: Frame<'_>) {
-        let result = self.try_forward(relay, now, frame);
+    pub fn forward(&self, now: Instant, frame: Frame<'_>) {
+        let result = self.try_forward(now, frame);
         self.settle(result);
     }
 
@@ -118,12 +117,12 @@ impl Hop {
         Ok(())
     }
 
-    fn try_forward(&self, relay: &Relay, now: Instant, frame: Frame<'_>) -> Result<(), End> {
+    fn try_forward(&self, now: Instant, frame: Frame<'_>) -> Result<(), End> {
         let State { onward, is_built, notes_due, running, .. } = &mut *self.state.lock();
         let onward = onward.as_ref().filter(|_| *is_built).ok_or(End::Broken)?;
         match (frame.kind, running.as_mut()) {
             (Kind::Close, Some(running)) if frame.body == DRAIN => {
-                // A guard only set aside room for cells that go up. The next circuit needs it now.
+                // The next circuit needs its place now.
                 running.room.take().inspect(|_| onward.send(Kind::Close, DRAIN));
             }
             (Kind::Cell, Some(running)) if running.room.is_some() => {
@@ -136,14 +135,9 @@ impl Hop {
                 onward.send(Kind::Note, frame.body);
             }
             (Kind::Run, None) => {
-                // What goes down was set aside with the client's link. A fast link's covers both ways.
-                let rate = self.lane.relay_rate(Direction::Up);
-                let grant = (!self.back.port.is_fast_link).then(|| relay.reserve(self.lane, rate));
-                let grant = grant.transpose()?;
                 onward.send(Kind::Run, &[]);
                 let slots = [self.back.port.add_running(), onward.port.add_running()];
-                *running =
-                    Some(Running { room: Some((grant, slots)), cells: [Meter::new(now); 2] });
+                *running = Some(Running { room: Some(slots), cells: [Meter::new(now); 2] });
             }
             _ => return Err(End::Broken),
         }
@@ -188,9 +182,6 @@ impl Hop {
         direction: Direction,
         cell: &[u8],
     ) -> Result<Duration, End> {
-        if matches!(&running.room, Some((Some(rate), _)) if rate.is_revoked()) {
-            return Err(End::NoRoom);
-        }
         let lead = running.cells[direction as usize].charge_cell(now, self.lane);
         let is_sound = cell.len() == self.lane.cell_bytes(direction, 2)
             && lead <= self.lane.longer_of(BURST_MAX, BURST_TICKS);

@@ -253,7 +253,9 @@ impl State {
                 }
                 Action::Run(tail) => up(tail, Kind::Run, &[]),
                 Action::Skip(tail, cells) => up(tail, Kind::Skip, &[cells]),
-                Action::Drain(tail) => up(tail, Kind::Close, DRAIN),
+                Action::Drain(tail, ticks) => {
+                    up(tail, Kind::Close, &[DRAIN, &ticks.to_le_bytes()].concat());
+                }
                 Action::Close(tail) => {
                     self.tails.remove(&tail).inspect(|(onward, _)| onward.close(End::Broken));
                 }

@@ -15,7 +15,6 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use shelf_circuit::{Broken, message::TailId};
 use shelf_net::{
-    fast_start::Tier,
     lane::Lane,
     link::frame::{CircuitId, Kind, NO_CIRCUIT},
 };
@@ -30,8 +29,6 @@ const LEAD_TICKS: u32 = 3;
 
 pub struct Port {
     pub lane: Lane,
-    /// Whether it is a client's link for a fast start.
-    pub is_fast_link: bool,
     pub queue: Mutex<Queue>,
     pub waker: AtomicWaker,
     /// Set when a circuit ends for lack of room, here or further on.
@@ -75,17 +72,8 @@ pub struct RunningSlot(Arc<Port>);
 
 impl Port {
     pub fn new(lane: Lane, backlog: &Backlog) -> Arc<Self> {
-        Self::of_kind(lane, false, backlog)
-    }
-
-    pub fn for_fast_link(tier: Tier, backlog: &Backlog) -> Arc<Self> {
-        Self::of_kind(tier.key_lane(), true, backlog)
-    }
-
-    fn of_kind(lane: Lane, is_fast_link: bool, backlog: &Backlog) -> Arc<Self> {
         Arc::new(Self {
             lane,
-            is_fast_link,
             queue: Mutex::new(Queue::new(backlog.for_link())),
             waker: AtomicWaker::new(),
             met_no_room: AtomicBool::new(false),

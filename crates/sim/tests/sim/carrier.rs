@@ -144,7 +144,9 @@ fn a_distrusted_courier_is_not_replaced_by_itself() {
 /// Changes each frame that asks for a drain on links of that kind.
 fn alter_drains(world: &World, links: Option<Purpose>, alter: fn(&mut [u8])) -> Tap {
     world.tap(move |packet| {
-        let is_drain = |it: &[u8]| it[0] == Kind::Close as u8 && it[3..] == [1, 0, 0, DRAIN[0]];
+        let is_drain = |it: &[u8]| {
+            it[0] == Kind::Close as u8 && [1, 5].contains(&it[3]) && it[4..] == [0, 0, DRAIN[0]]
+        };
         if packet.purpose == links
             && let Some(at) = packet.bytes.windows(HEADER_BYTES + 1).position(is_drain)
         {

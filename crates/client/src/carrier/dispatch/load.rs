@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use shelf_circuit::mux::{MessageId, REFUSED};
+use shelf_circuit::mux::{HEADER_BYTES, MessageId, REFUSED};
 use shelf_format::BLOCK_BYTES;
 use shelf_net::lane::{Direction, Lane};
 use tokio::time::Instant;
@@ -19,7 +19,7 @@ use super::Part;
 use crate::carrier::{
     flow::{FlowState, Reach},
     pipe::{CircuitRole, Pipe, Serial},
-    timing::{self, PROGRESS_INTERVAL, READ_TIME, STORE_TIME},
+    timing::{self, PROGRESS_INTERVAL, STORE_TIME},
 };
 
 /// Kept free of other errands, so that there is always room for reads.
@@ -52,7 +52,7 @@ pub struct Load {
     distrusts: u32,
     shunned_until: Duration,
     shuns: u32,
-    /// The time that one more read is likely to need, going by the latest.
+    /// While holders are slow: the time that one more read is likely to need, going by the latest.
     lag: Duration,
     /// The cells that have arrived, as time.
     age: Duration,
@@ -92,6 +92,10 @@ pub struct Sent {
     pub part: Option<Part>,
     /// Bytes at the end of the answer that another circuit has been asked for.
     pub surplus: usize,
+    /// What has come of an answer that is no read's.
+    pub answer: Vec<u8>,
+    /// The next tail has been asked too. Whichever answers first counts.
+    is_repeated: bool,
     /// The circuit's age when this was sent.
     sent_at: Duration,
     /// And its cover for ordinary flows.
@@ -262,6 +266,8 @@ impl Load {
             overdue_at: may_move.then_some(self.cover[class] + part.patience),
             part: Some(part),
             surplus: 0,
+            answer: Vec::new(),
+            is_repeated: false,
             sent_at: self.age,
             cover_at: self.cover[0],
             order: self.sent_count,
@@ -286,9 +292,9 @@ impl Load {
         let sent = self.sent.get_mut(&id)?;
         if sent.received == 0 && sent.asked > 0 && !sent.is_idle {
             // While holders are slow, a block that is cut short costs more than the cover does.
-            let is_starved = self.cover[0] - sent.cover_at > 2 * READ_TIME;
+            let is_starved = self.cover[0] - sent.cover_at > timing::round_trip(self.lane);
             let block_time = timing::transfer_time(self.lane, Direction::Down, BLOCK_BYTES);
-            self.lag = self.age - sent.sent_at + block_time * u32::from(is_starved);
+            self.lag = (self.age - sent.sent_at + block_time) * u32::from(is_starved);
         }
         sent.received += bytes;
         if bytes > 0 {
@@ -408,8 +414,9 @@ impl Load {
 
     /// Returns all that is wanted but the start of each flow's reads, which `cells` will bring.
     pub fn hand_over(&mut self, cells: u32) -> Vec<Part> {
-        let coming = self.lane.circuit_bytes_in(Direction::Down, self.lane.tick() * cells);
-        let share = coming / self.flows().max(1);
+        // Counting on one byte too many would cost a round trip.
+        let per_cell = self.lane.payload_bytes(Direction::Down) - 3 * HEADER_BYTES;
+        let share = per_cell * cells as usize / self.flows().max(1);
         let has_all_left = self.pipe.outgoing.lock().queued_bytes() == 0;
         let mut in_turn: Vec<_> = self.sent.values_mut().collect();
         in_turn.sort_by_key(|sent| (sent.received == 0, sent.order));
@@ -417,13 +424,19 @@ impl Load {
         for sent in in_turn {
             let Some(part) = &mut sent.part else { continue };
             let room = rooms.entry(sent.flow).or_insert(share);
-            let ready_in = (sent.sent_at + READ_TIME).saturating_sub(self.age);
-            let in_time =
-                coming.saturating_sub(self.lane.circuit_bytes_in(Direction::Down, ready_in));
-            let will_come = !sent.is_idle && (has_all_left || ready_in.is_zero());
+            // The cells that will still come take about as long as an answer does.
+            let cells_ago = self.lane.ticks_in(self.age - sent.sent_at);
+            let in_time = match sent.received {
+                0 => per_cell * cells_ago.min(cells).saturating_sub(1) as usize,
+                _ => usize::MAX,
+            };
+            let will_come = !sent.is_idle && (has_all_left || cells_ago > cells);
             let kept = if will_come { part.range.len().min(*room).min(in_time) } else { 0 };
             *room -= kept;
-            if kept == 0 {
+            if sent.asked == 0 {
+                sent.is_repeated = true;
+                moved.push(part.clone());
+            } else if kept == 0 {
                 moved.extend(sent.part.take());
             } else if kept < part.range.len() {
                 let cut = part.range.start + kept as u32;
@@ -447,7 +460,8 @@ impl Load {
     pub fn take_all(&mut self) -> Vec<Part> {
         (self.message_bytes, self.overdue) = (0, 0);
         self.reading = Default::default();
-        std::mem::take(&mut self.sent).into_values().filter_map(|sent| sent.part).collect()
+        let sent = std::mem::take(&mut self.sent).into_values();
+        sent.filter(|sent| !sent.is_repeated).filter_map(|sent| sent.part).collect()
     }
 }
 

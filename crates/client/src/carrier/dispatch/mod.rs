@@ -175,11 +175,7 @@ impl Dispatcher {
     fn requeue(&mut self, mut parts: Vec<Part>) {
         parts.sort_by_key(|part| (part.job, part.range.start));
         for part in parts.into_iter().rev() {
-            let Some(pending) = self.jobs.get_mut(&part.job) else { continue };
-            if let Question::Whole { .. } = pending.job.question {
-                pending.bytes.clear();
-                pending.couriers.clear();
-            }
+            let Some(pending) = self.jobs.get(&part.job) else { continue };
             queue_of(&mut self.queues, &pending.job.flow, &part, self.turns).push_front(part);
         }
     }
@@ -269,11 +265,15 @@ impl Dispatcher {
                 pending.job.flow.bytes_read.fetch_add(count as u64, Relaxed);
                 pending.missing == 0
             }
-            Question::Whole { .. } if pending.bytes.len() + count > ANSWER_BYTES_MAX => {
+            Question::Whole { .. } if sent.answer.len() + count > ANSWER_BYTES_MAX => {
                 return Err(Refusal::Malformed);
             }
             Question::Whole { .. } => {
-                pending.bytes.extend(fragment.bytes);
+                sent.answer.extend(fragment.bytes);
+                pending.couriers.clear();
+                if fragment.last {
+                    pending.bytes = std::mem::take(&mut sent.answer);
+                }
                 fragment.last
             }
         };
