@@ -189,15 +189,10 @@ impl Lane {
         self.link_rate(direction) / CIRCUITS_PER_LINK as u64 * 106 / 100
     }
 
-    /// What a guard sends for one active link and its legs.
-    pub const fn guard_rate(self) -> u64 {
-        self.link_rate(Direction::Down) + CIRCUITS_PER_LINK as u64 * self.relay_rate(Direction::Up)
-    }
-
     /// What a middle sends for one running leg and its tails. Slots come more often than ticks.
     pub fn middle_rate(self) -> u64 {
         let bytes = frame::HEADER_BYTES + self.cell_bytes(Direction::Up, 1);
-        let slots = Beat { tick: self.shape().slot(), bytes }.rate();
+        let slots = (bytes as f64 / self.shape().slot().as_secs_f64()) as u64;
         self.relay_rate(Direction::Down) + self.relay_rate(Direction::Up).max(slots)
     }
 

@@ -451,7 +451,8 @@ impl Circuit {
         let is_cut = self.running.as_ref().is_some_and(|running| running.is_cut);
         let life = self.current().map_or(Duration::ZERO, |tail| tail.life);
         has_stopped
-            || is_cut && has_spare
+            // Where room is short, a spare might not get the place at a middle that this leg has.
+            || is_cut && has_spare && !self.lacked_room()
             || self.losses_in_a_row >= LOSSES_MAX
             || self.pulse.is_kept_waiting(life)
     }
@@ -462,8 +463,7 @@ impl Circuit {
                 .current
                 .zip(self.current())
                 .map(|((_, at), it)| at + timing::urgent_after(self.lane, it.life));
-            let urgent_at = is_late_at.into_iter().chain(running.leaves_at).min();
-            self.make_cell(urgent_at.is_none_or(|at| now >= at), outbox, now);
+            self.make_cell(is_late_at.is_none_or(|at| now >= at), outbox, now);
         }
     }
 

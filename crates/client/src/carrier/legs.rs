@@ -203,7 +203,8 @@ impl Legs {
     ) {
         let spares = self.count(Circuit::is_spare);
         self.close_where(outbox, now, true, |it| it.has_failed(timeout, patience, spares > 0));
-        let stranded = self.circuits.values_mut().filter(|it| it.is_between_tails());
+        let stranded =
+            self.circuits.values_mut().filter(|it| it.is_between_tails() && !it.lacked_room());
         if stranded.take(spares).map(|circuit| circuit.drain(outbox, now)).count() > 0 {
             self.hurry(now);
         }

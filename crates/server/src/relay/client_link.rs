@@ -45,7 +45,7 @@ pub struct ClientLink {
     port: Arc<Port>,
     place: Place,
     schedule: Schedule,
-    active: Option<(Share, Grant)>,
+    active: Option<(Share, [Grant; 2])>,
     warm_rate: Option<Grant>,
     /// What the opening beat sends beyond the steady one.
     opening_rate: Option<Share>,
@@ -107,7 +107,12 @@ impl ClientLink {
         if mode == Mode::Active {
             let (relay, lane) = (&self.relay, self.port.lane);
             let priority = priority_of(&self.place, priority);
-            let rate = || relay.grant(lane, lane.guard_rate(), priority);
+            // Both ways at once. Booked as its legs began to run, a rush would overfill the guard.
+            let up = CIRCUITS_PER_LINK as u64 * lane.relay_rate(Direction::Up);
+            let rate = || {
+                let down = relay.grant(lane, lane.link_rate(Direction::Down), priority)?;
+                Some([down, relay.grant(lane, up, Priority::Admitted)?])
+            };
             self.active = relay.admission.client(priority).and_then(|place| Some((place, rate()?)));
             if self.active.is_none() {
                 self.make_room();
@@ -224,7 +229,7 @@ impl Endpoint for ClientLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
-        if self.active.take_if(|(_, rate)| rate.is_revoked()).is_some() {
+        if self.active.take_if(|(_, rates)| rates.iter().any(Grant::is_revoked)).is_some() {
             self.refuse();
         }
         let served = if self.active.is_some() { self.port.running() } else { self.port.circuits() };

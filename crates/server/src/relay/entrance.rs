@@ -135,7 +135,7 @@ impl Relay {
             admission.client_links.has_room() && self.has_room(Lane::Reader, rate)
         };
         let fits_active = || {
-            let rate = self.lane_rate().saturating_add(lane.guard_rate());
+            let rate = self.lane_rate().saturating_add(lane.link_rate(Direction::Down));
             fits_warm()
                 && admission.client(Priority::Newcomer).is_some()
                 && rate <= admission.bandwidth.for_newcomers(node, lane)

@@ -33,7 +33,7 @@ const POCKET_SPARE_CIRCUITS: usize = 6;
 /// together would otherwise queue for most of a tick.
 const UP_SLACK_BYTES: usize = 160;
 /// Tails' cells never arrive together, but the frames that begin and end them do.
-const TAIL_SLACK_BYTES: usize = 48;
+const TAIL_SLACK_BYTES: usize = 24;
 /// Handshakes come on top of the rate, in whole units of this size.
 const HANDSHAKE_UNIT_BYTES: usize = 1280;
 const HANDSHAKE_UNITS_MAX: usize = 32;

@@ -427,7 +427,7 @@ impl Load {
             // The cells that will still come take about as long as an answer does.
             let cells_ago = self.lane.ticks_in(self.age - sent.sent_at);
             let in_time = match sent.received {
-                0 => per_cell * cells_ago.min(cells).saturating_sub(1) as usize,
+                0 => per_cell * cells_ago.saturating_sub(1) as usize,
                 _ => usize::MAX,
             };
             let will_come = !sent.is_idle && (has_all_left || cells_ago > cells);

@@ -246,7 +246,7 @@ fn a_retired_circuit_keeps_only_what_its_last_cells_can_bring() {
         rig.answer_all(1);
         (0..5).for_each(|_| rig.cell(0, Vec::new()));
         rig.handle(Event::Draining(rig.pipes[0].serial, 2));
-        let kept = LANE.circuit_bytes_in(Direction::Down, 2 * LANE.tick()) as u32;
+        let kept = 2 * (CELL_BYTES - 3 * mux::HEADER_BYTES) as u32;
         let [(moved, ref rest)] = rig.asked(1)[..] else { panic!("one slice") };
         assert_eq!(*rest, kept..first.end);
 
@@ -257,6 +257,22 @@ fn a_retired_circuit_keeps_only_what_its_last_cells_can_bring() {
         rig.answer_all(1);
         assert_eq!(outcome.try_recv().unwrap().unwrap().bytes, content(0..20_000));
         assert!(rig.dispatcher.draining.is_empty());
+    }
+}
+
+#[test]
+fn a_call_is_asked_again_at_a_handover_and_the_first_whole_answer_counts() {
+    for first in [0, 1] {
+        let (mut rig, (reply, mut outcome)) = (Rig::new(), oneshot::channel());
+        let question = Question::Whole { message: vec![1; 40].into(), nature: Nature::default() };
+        let (flow, route) = (rig.flow.clone(), Route::Any);
+        rig.handle(Event::Ask(Request { flow, question, route, reply }));
+        rig.asked(0);
+        rig.handle(Event::Draining(rig.pipes[0].serial, 2));
+        rig.answer(1 - first, 1, vec![9; 2000], 1);
+        rig.answer(first, 1, content(0..2000), 2);
+        let Delivered { bytes, couriers } = outcome.try_recv().unwrap().unwrap();
+        assert_eq!((bytes.to_vec(), couriers), (content(0..2000), vec![courier(first as u8)]));
     }
 }
 
