@@ -45,7 +45,6 @@ impl<S: Stream> WebSocket<S> {
         is_wanted: impl Fn(&str) -> bool + Unpin,
     ) -> io::Result<(Self, Option<IpAddr>)> {
         let mut forwarded_for = None;
-        #[expect(clippy::result_large_err, reason = "the library's type")]
         let answer = |request: &Request, response: Response| {
             // Earlier entries are the caller's own claims.
             let header = request.headers().get_all("x-forwarded-for").into_iter().next_back();
