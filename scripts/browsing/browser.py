@@ -183,11 +183,11 @@ class Tab:
         assert not violations, violations
 
     def check_fit(self) -> None:
-        """Nothing sticks out of a phone's screen, and no name is squeezed."""
+        """Nothing sticks out of a phone's screen, and no name is squeezed. Tables scroll."""
         self.resize(*NARROW)
         self.until(f"innerWidth == {NARROW[0]}")
         unfit = self.value(
-            f"""{every("body *")}.filter((it) => {{
+            f"""{every("body :not(.cells *)")}.filter((it) => {{
               const box = it.getBoundingClientRect();
               return it.checkVisibility() && (box.right > innerWidth || (it.matches(".name") && box.width < 200));
             }}).map((it) => it.outerHTML.slice(0, 200))"""

@@ -127,7 +127,9 @@ def a_text_in_another_encoding_says_so(desk: Desk) -> None:
     for name, is_shown in zip(texts, (False, False, True, True), strict=True):
         desk.tab.click(f"[aria-label='Read {name}']")
         desk.tab.shows("#viewer pre")
-        assert ("encoding cannot be shown" in desk.tab.text("#viewer")) != is_shown
+        assert ("in an encoding" in desk.tab.text("#viewer")) != is_shown
+    desk.tab.click("#viewer .whole")
+    desk.tab.until(f"{query('#viewer pre')}?.textContent.length == 100_000")
 
 
 def a_player_seeks_without_fetching_what_lies_between(desk: Desk) -> None:

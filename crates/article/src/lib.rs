@@ -67,7 +67,7 @@ pub struct Article {
     pub has_quirks: bool,
     /// Whether a script, a control, embedded content or some front matter was dropped.
     pub left_out: bool,
-    /// Whether some bytes were not Unicode.
+    /// Whether some bytes were no characters.
     pub garbled: bool,
 }
 
@@ -147,7 +147,7 @@ pub fn parse(format: Format, source: &[u8]) -> Result<Article, Error> {
     if source.len() as u64 > SOURCE_BYTES_MAX {
         return Err(Error::TooLong);
     }
-    let (text, _, garbled) = encoding_rs::UTF_8.decode(source);
+    let (text, garbled) = shelf_document::decode(source);
     let (html, has_more) = match format {
         Format::Markdown => markdown::to_html(&text),
         Format::Html => (text.into(), false),

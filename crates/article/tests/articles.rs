@@ -114,6 +114,8 @@ fn text_runs_as_its_author_says_or_as_most_of_it_does() {
 #[test]
 fn a_wrong_encoding_is_reported() {
     assert!(parse(Html, b"caf\xe9").unwrap().garbled);
+    let declared = parse(Html, b"<meta charset=windows-1251>\xdf").unwrap();
+    assert!(!declared.garbled && declared.parts == [Part::Text("Я".into())]);
     assert_eq!(parse(Html, b"\xff\xfe\xe9\0").unwrap().parts, [Part::Text("é".into())]);
 }
 

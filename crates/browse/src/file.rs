@@ -3,6 +3,7 @@
 use std::{ops::Range, slice, sync::Arc};
 
 use bytes::Bytes;
+use shelf_document::{Error, Kind};
 use shelf_zip::{DEPTH_MAX, Member, ZipError, is_zip_name};
 
 use crate::{BrowseError, Browser, Content, Folder, Node, Surroundings, Zip, joined, split};
@@ -12,11 +13,15 @@ pub const WHOLE_BYTES_MAX: u64 = 128 << 20;
 
 #[derive(Clone)]
 pub struct File {
-    browser: Browser,
+    pub(crate) browser: Browser,
     path: Vec<u8>,
     origin: Origin,
     /// How many zips it lies in.
     depth: usize,
+    /// How many bytes of the publication it comes from.
+    published_bytes: u64,
+    /// The length of [`Self::folder_path`].
+    folder_len: usize,
 }
 
 #[derive(Clone)]
@@ -27,8 +32,16 @@ enum Origin {
 
 impl File {
     pub(crate) fn published(browser: &Browser, path: &[u8], range: Range<u64>) -> Self {
+        let (published_bytes, folder_len) = (range.end - range.start, split(path).0.len());
         let origin = Origin::Plain(Content::Published(browser.publication().clone(), range));
-        Self { browser: browser.clone(), path: path.into(), origin, depth: 0 }
+        Self {
+            browser: browser.clone(),
+            path: path.into(),
+            origin,
+            depth: 0,
+            published_bytes,
+            folder_len,
+        }
     }
 
     pub fn path(&self) -> &[u8] {
@@ -42,9 +55,9 @@ impl File {
         }
     }
 
-    /// The folder that lists it.
+    /// The folder that lists it, or the mail that it is attached to.
     pub fn folder_path(&self) -> &[u8] {
-        split(&self.path).0
+        &self.path[..self.folder_len]
     }
 
     /// What it can name by relative paths.
@@ -108,6 +121,11 @@ impl File {
 
     /// The folder at `rest` inside this file, or the first file on the way there.
     pub(crate) async fn inside(&self, rest: &[u8]) -> Result<Option<Node>, BrowseError> {
+        if !is_zip_name(self.name())
+            && matches!(self.kind().await?, Some(Kind::Mail | Kind::Mailbox))
+        {
+            return Ok(self.attachment(rest).await?.map(Node::File));
+        }
         let (browser, zip) = (self.browser.clone(), self.as_zip().await?);
         let Ok(rest) = str::from_utf8(rest) else { return Ok(None) };
         if zip.directory.has_folder(rest) {
@@ -118,8 +136,34 @@ impl File {
         Ok(ends.find_map(|end| zip.directory.file(&rest[..end])).map(|member| {
             let path = joined(&self.path, member.path().as_bytes());
             let origin = Origin::Zipped(zip.clone(), member.clone());
-            Node::File(Self { browser, path, origin, depth: self.depth + 1 })
+            let packed_bytes = member.extent().end - member.extent().start;
+            let (published_bytes, folder_len) =
+                (self.published_bytes.min(packed_bytes), split(&path).0.len());
+            Node::File(Self {
+                browser,
+                path,
+                origin,
+                depth: self.depth + 1,
+                published_bytes,
+                folder_len,
+            })
         }))
+    }
+
+    /// The attachment with which `rest` starts.
+    async fn attachment(&self, rest: &[u8]) -> Result<Option<Self>, BrowseError> {
+        let name = rest.split(|byte| *byte == b'/').next().filter(|name| !name.is_empty());
+        let name = String::from_utf8_lossy(name.ok_or(BrowseError::NotAFolder)?).into_owned();
+        let path = joined(&self.path, name.as_bytes());
+        let read = async {
+            let mail = self.read_all().await?;
+            self.parse(mail, move |parser, mail, bytes| parser.attachment(mail, bytes, &name)).await
+        };
+        let origin = match self.browser.0.files.get_or(&path, read).await {
+            Err(BrowseError::Document(Error::NoSuchAttachment)) => return Ok(None),
+            bytes => Origin::Plain(Content::Held(bytes?)),
+        };
+        Ok(Some(Self { browser: self.browser.clone(), path, origin, ..*self }))
     }
 
     async fn as_zip(&self) -> Result<Arc<Zip>, BrowseError> {
@@ -148,16 +192,6 @@ impl File {
             }
             _ => self.content().await?,
         };
-        Zip::open(&self.browser.0.host, content, self.published_bytes()).await
-    }
-
-    /// How many bytes of the publication it comes from.
-    fn published_bytes(&self) -> u64 {
-        match &self.origin {
-            Origin::Plain(content) => content.size(),
-            Origin::Zipped(zip, member) => {
-                zip.published_bytes.min(member.extent().end - member.extent().start)
-            }
-        }
+        Zip::open(&self.browser.0.host, content, self.published_bytes).await
     }
 }

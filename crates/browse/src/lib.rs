@@ -1,7 +1,8 @@
 //! A publication by paths, as a reader walks it.
 //!
-//! A path may lead on into a zip, as in `mail/2024.zip/march/memo.txt`. Where the publication is
-//! one file, the empty path is that file, and others lie inside it. Nothing here touches a disk.
+//! A path may lead on into a zip or a mail, as in `2024.zip/march.eml/memo.pdf`. Where the
+//! publication is one file, the empty path is that file, and others lie inside it.
+//! Nothing here touches a disk.
 
 mod content;
 mod file;
@@ -10,6 +11,7 @@ mod kept;
 mod link;
 pub mod names;
 mod published;
+mod showing;
 mod surroundings;
 mod zipped;
 
@@ -27,6 +29,7 @@ pub use self::{
     file::{File, WHOLE_BYTES_MAX},
     folder::{Folder, Row, Screen, Totals},
     link::{Link, LinkError},
+    showing::{FIRST_BYTES, Showing},
     surroundings::{FRONT_NAMES, Resolved, Surroundings, front_among},
     zipped::Zip,
 };
@@ -40,6 +43,8 @@ pub enum BrowseError {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Zip(#[from] ZipError),
+    #[error(transparent)]
+    Document(#[from] shelf_document::Error),
     #[error("the publication has no file or folder \"{}\"", printable(.0))]
     NoSuchPath(Vec<u8>),
     #[error("that is a folder, and not a file")]
@@ -60,6 +65,7 @@ struct Shared {
     published: OnceCell<Published>,
     zips: Kept<Arc<Zip>>,
     files: Kept<Bytes>,
+    parsing: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// What a path leads to.
@@ -77,6 +83,7 @@ impl Browser {
             published: OnceCell::new(),
             zips: Kept::new(|zip| zip.memory_bytes()),
             files: Kept::new(Bytes::len),
+            parsing: Arc::default(),
         }))
     }
 

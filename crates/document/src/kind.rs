@@ -45,8 +45,8 @@ impl Kind {
             .ok_or(crate::Error::UnknownKind)
     }
 
-    /// Mail programs give their files no endings.
-    fn of_start(start: &[u8]) -> Option<Self> {
+    /// The kind that a file's first bytes show. Mail programs give their files no endings.
+    pub fn of_start(start: &[u8]) -> Option<Self> {
         static MAIL: LazyLock<Regex> = LazyLock::new(|| {
             let headers = r"(?:[\w-]+:.*\n(?:[ \t]+\S.*\n)*)*";
             let known = "(?i:received|message-id|mime-version|from):";

@@ -15,7 +15,7 @@ mod worker;
 
 pub use charset::decode;
 pub use extract::Extracted;
-pub use kind::Kind;
+pub use kind::{Kind, START_BYTES};
 use serde::{Deserialize, Serialize};
 pub use worker::{Parser, serve_if_worker};
 

@@ -8,8 +8,8 @@ const PROGRESS_MS = 400;
 
 /** Shows a bar after the status line `note` until `answer` has come, and returns that. */
 export async function whileArriving({ item, size }, note, answer) {
-  const progress = make("progress", { max: size, value: 0, ariaLabel: "How much has arrived" });
-  const timer = setInterval(() => call("arrived", { item }).then((count) => (progress.value = count), () => {}), PROGRESS_MS);
+  const progress = make("progress", { value: 0, ariaLabel: "How much has arrived" });
+  const timer = setInterval(() => call("arrived", { item }).then((share) => (progress.value = share), () => {}), PROGRESS_MS);
   setText(note, `Loading ${bytes(size)}…`);
   note.after(progress);
   try {

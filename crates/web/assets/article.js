@@ -51,7 +51,7 @@ export async function showArticle(place, file, note, actions, signal) {
   function warn() {
     const missing = article.targets.filter(({ kind }) => kind === "missing").length;
     const warnings = [
-      article.garbled && "This article is not in UTF-8, so some characters are wrong.",
+      article.garbled && "This article is not in UTF-8 or the encoding that it names, so some characters are wrong.",
       lacking.size > 0 && "Some of this article's style sheets are not here. Without them, numbers can run together or lose their signs.",
       place.review && missing > 0 && `${counted(missing, "link or picture names a file", "links or pictures name files")} that readers will not get. Publish a folder that holds all of them, with the article as index.md or index.html.`,
     ].filter(Boolean);

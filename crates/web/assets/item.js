@@ -7,8 +7,7 @@ import { pickSaveFolder } from "/picker.js";
 import { enter, leavePlaces, reach, showFront } from "/places.js";
 import { onState, refresh, state } from "/state.js";
 import { cautions, fingerprint } from "/story.js";
-import { announce, attempt, byId, foreign, latest, make, onChange, setText } from "/view.js";
-import { verbFor } from "/viewer.js";
+import { announce, attempt, byId, foreign, latest, make, onChange, setText, verbFor } from "/view.js";
 import { fetchSeconds } from "/waits.js";
 
 /** What a fetch takes beyond its size over the lane's rate. */

@@ -7,8 +7,7 @@ import { call } from "/api.js";
 import { bytes, counted, number } from "/format.js";
 import { arrowKeys, onEnter } from "/input.js";
 import { fillSnippets, moreResults } from "/results.js";
-import { attempt, button, byId, foreign, latest, make, quiet, setText } from "/view.js";
-import { verbFor } from "/viewer.js";
+import { attempt, button, byId, foreign, latest, make, quiet, setText, verbFor } from "/view.js";
 
 const [list, field, more] = ["files", "filter", "more"].map(byId);
 const nextLoad = latest();
@@ -16,7 +15,7 @@ let item = null;
 let actions = null;
 let shown = null;
 
-/** `given` has `choose(row)`, `save(row)`, `list(listing)`, and `onListed()` for when a list has come. */
+/** `given` has `choose(row)`, `save(row)`, `list(listing)`, `reach(entry)`, and `onListed()` for when a list has come. */
 export function openListings(opened, given) {
   [item, actions] = [opened, given];
   byId("search-text").hidden = !item.isIndexed;
@@ -102,7 +101,7 @@ function showWay() {
   const step = ({ entry, name }, index) =>
     index === way.length - 1 && !filter && !words
       ? make("li", { ariaCurrent: "location" }, foreign(name))
-      : make("li", {}, make("button", { className: "link", onclick: () => actions.list({ entry }) }, foreign(name || "Untitled")));
+      : make("li", {}, make("button", { className: "link", onclick: () => actions.reach(entry) }, foreign(name || "Untitled")));
   byId("way").replaceChildren(...(way.length > 1 || words ? way.map(step) : []));
 }
 

@@ -22,8 +22,8 @@ const here = () => trail.at(-1);
 
 /** `outer` has what concerns the whole publication: `save(file)`, `open(key)`, `follow(address)` and `onListed()`. */
 export function enter(opened, outer) {
-  [item, actions] = [opened, { ...outer, show, hide }];
-  openListings(item, { ...outer, choose, list });
+  [item, actions] = [opened, { ...outer, show, hide, replace }];
+  openListings(item, { ...outer, choose, list, reach });
   trail = [{ listing: item.folder || item.viewer === "zip" ? {} : null }];
   render({});
 }
@@ -47,7 +47,7 @@ export function showFront(file, { ifIdle = false } = {}) {
 export function reach(entry) {
   return attempt("item-error", async () => {
     const { file, folder } = await call("locate", { item: item.item, entry }, { signal: nextMove() });
-    const listing = here().listing && { entry: folder ?? undefined };
+    const listing = (folder ?? trail[0].listing) === null ? null : { entry: folder ?? undefined };
     go(file?.viewer === "zip" ? { listing: { entry } } : { listing, file });
   });
 }
@@ -71,6 +71,11 @@ function list(listing) {
   else go({ listing }, here().isChosen || (wasTyping && (listing.filter || listing.words)));
 }
 
+/** Shows the open file in another way. */
+function replace(file) {
+  go({ ...here(), file }, true);
+}
+
 function hide() {
   const { listing, isChosen } = here();
   if (isChosen || (!listing && trail.length > 1)) leave();
@@ -92,15 +97,13 @@ function leave() {
 
 function render(from) {
   const { listing, file, focused } = here();
-  const hadFocus = card.contains(document.activeElement);
   nextMove();
   byId("item-error").textContent = "";
   showListing(listing);
   if (!file) closeViewer();
   else if (file !== from.file) view({ ...file, item: item.item }, actions);
-  if (hadFocus && viewer.hidden && !card.contains(document.activeElement)) {
-    (card.contains(focused ?? null) ? focused : byId(listing ? "matches" : "item-name")).focus();
-  }
+  const isSeen = (element) => element !== document.body && element?.checkVisibility();
+  if (from.listing !== undefined && !isSeen(document.activeElement)) (isSeen(focused) ? focused : byId(listing ? "matches" : "item-name")).focus();
   syncHistory();
 }
 

@@ -4,6 +4,7 @@ import { Locked } from "/api.js";
 import { sentence } from "/format.js";
 
 const TOAST_MS = 5000;
+const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read", article: "Read" };
 
 let toastTimer;
 
@@ -19,6 +20,15 @@ export function make(tag, properties = {}, ...children) {
 export const foreign = (text, className = "") => make("bdi", { className }, text);
 
 export const quiet = (...children) => make("span", { className: "quiet" }, ...children);
+
+/** `text` in parts, with the first `sought` in it marked. */
+export function withMark(text, sought) {
+  const at = sought ? text.indexOf(sought) : -1;
+  return at < 0 ? [text] : [text.slice(0, at), make("mark", {}, sought), text.slice(at + sought.length)];
+}
+
+/** What the button that shows a file says. */
+export const verbFor = ({ viewer }) => VERBS[viewer] ?? "Open";
 
 /** `about` tells a screen reader which row the button belongs to. */
 export function button(label, about, onclick) {

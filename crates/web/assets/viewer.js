@@ -4,18 +4,15 @@ import { Locked, call, reasonOf } from "/api.js";
 import { whileArriving } from "/arriving.js";
 import { Refused, showArticle } from "/article.js";
 import { isCutShort } from "/cut-short.js";
-import { bytes, sentence } from "/format.js";
+import { documentReader } from "/documents.js";
+import { sentence } from "/format.js";
 import { pdfReader } from "/pdf.js";
 import { ask } from "/question.js";
 import { announce, button, byId, foreign, latest, make, relabel, setText } from "/view.js";
 import { onKeys, zoomer } from "/zoom.js";
 
-const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read", article: "Read" };
-const TEXT_BYTES_MAX = 250_000;
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
-const BYTE_ORDER_MARKS = { "255,254": "utf-16le", "254,255": "utf-16be" };
-const UNKNOWN_ENCODING = "This text's encoding cannot be shown here, so some characters are wrong. Save the file, and open it in an editor.";
 const NO_PICTURE = "Only sound is played. If the file has a picture, this browser cannot decode it: save the file, and open it in a player.";
 const NO_SOUND = "No sound is played. If the file has any, this browser cannot decode it: save the file, and open it in a player.";
 const LINK_ADVICE = "The link holds the key, so it opens the whole publication.";
@@ -23,8 +20,6 @@ const CUT_PICTURE = "This file does not end as a picture does, so the picture ma
 
 const viewer = byId("viewer");
 const nextViewing = latest();
-
-export const verbFor = ({ viewer }) => VERBS[viewer] ?? "Open";
 
 const addressOf = ({ item, entry }) => `/file/${item}${entry === undefined ? "" : `?entry=${entry}`}`;
 
@@ -48,20 +43,23 @@ export async function view(file, actions) {
   const leave = button("Cancel", file.name, actions.hide);
   // The publication has buttons of its own.
   const own = file.entry === undefined ? [] : [button("Save", file.name, () => actions.save(file)), button("Copy link", `to ${file.name}`, () => copyLink(file))];
-  const bar = make("p", { className: "actions" }, foreign(file.name, "name"), ...own, leave);
+  const bar = make("p", { className: "actions" }, foreign(file.name, "name"), make("span", { className: "controls" }, ...own, leave));
   viewer.append(bar, note);
   viewer.hidden = false;
   viewer.focus();
   try {
     if (file.size === null) file = { ...file, ...(await call("locate", { item: file.item, entry: file.entry }, { signal })).file };
     if (file.viewer === "article") await articleReader(file, { note, bar }, actions, signal);
-    else note.after(await ({ video: player, audio: player, image: player, pdf: pdfReader }[file.viewer] ?? textReader)(file, note, signal, actions));
+    else note.after(await ({ video: player, audio: player, image: player, pdf: pdfReader }[file.viewer] ?? documentReader)(file, note, signal, actions));
   } catch (error) {
     if (signal.aborted || error instanceof Locked) return;
     note.className = "error";
     setText(note, sentence(error instanceof TypeError ? "the fetch failed part of the way. Try again" : error.message));
   }
   relabel(leave, "Hide", file.name);
+  // On a phone, the publication's own card fills the first screen.
+  const isLow = viewer.getBoundingClientRect().top > innerHeight * 0.6;
+  if (isLow && own.length > 0 && file.viewer !== "article" && document.activeElement === viewer) viewer.scrollIntoView();
 }
 
 async function copyLink({ item, entry }) {
@@ -87,14 +85,7 @@ async function articleReader(file, { note, bar }, actions, signal) {
     note.className = "notice";
     setText(note, sentence(error.message));
   }
-  bar.lastChild.before(source);
-}
-
-function progressAfter(note, size) {
-  const progress = make("progress", { max: size, value: 0, ariaLabel: "How much has arrived" });
-  setText(note, `Loading ${bytes(size)}…`);
-  note.after(progress);
-  return progress;
+  bar.lastChild.lastChild.before(source);
 }
 
 async function player(file, note, signal) {
@@ -137,40 +128,8 @@ function zoomable(photo, closed) {
   return make("div", {}, make("div", { className: "tools" }, zoom.controls), zoom.frame);
 }
 
-async function textReader(file, note, signal) {
-  if (file.viewer !== "text") throw new Error("this kind of file cannot be shown here. Save it, and open it in another program");
-  const progress = progressAfter(note, Math.min(file.size, TEXT_BYTES_MAX));
-  const content = await startOf(file, TEXT_BYTES_MAX, signal, (count) => (progress.value += count));
-  progress.remove();
-  const encoding = BYTE_ORDER_MARKS[content.subarray(0, 2).join()] ?? "utf-8";
-  // As a stream, a character that the cut has split is left out, and is no error.
-  const stream = file.size > TEXT_BYTES_MAX;
-  const decode = (fatal) => new TextDecoder(encoding, { fatal }).decode(content, { stream });
-  let isShown;
-  try {
-    // UTF-16 with no mark passes for UTF-8, but is full of zeros.
-    isShown = !decode(true).includes("\0");
-  } catch {
-    isShown = false;
-  }
-  setText(note, [!isShown && UNKNOWN_ENCODING, stream && "This is only the start. Save the file to read it all."].filter(Boolean).join(" "));
-  if (!isShown) note.className = "notice";
-  return make("pre", { tabIndex: 0 }, decode(false).replace(/\r\n?/g, "\n"));
-}
-
-async function startOf(file, length, signal, onBytes = () => {}) {
+async function startOf(file, length, signal) {
   const response = await fetch(addressOf(file), { headers: { Range: `bytes=0-${length - 1}` }, signal });
   if (!response.ok) throw new Error(await reasonOf(response));
-  const [reader, parts] = [response.body.getReader(), []];
-  for (let part = await reader.read(); !part.done; part = await reader.read()) {
-    parts.push(part.value);
-    onBytes(part.value.length);
-  }
-  const content = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
-  let at = 0;
-  for (const part of parts) {
-    content.set(part, at);
-    at += part.length;
-  }
-  return content;
+  return new Uint8Array(await response.arrayBuffer());
 }

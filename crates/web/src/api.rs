@@ -14,8 +14,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    Site, article, assets, gate, listing, overview, pdf, peer::Caller, picker, posting, publishing,
-    shelf, stories, stream, transfers, unfinished, waiting,
+    Site, article, assets, documents, gate, listing, overview, pdf, peer::Caller, picker, posting,
+    publishing, shelf, stories, stream, transfers, unfinished, waiting,
 };
 
 /// Room for a whole pasted message.
@@ -44,6 +44,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/front", post(article::front))
         .route("/api/article", post(article::article))
         .route("/api/article-file", post(article::used_file))
+        .route("/api/document", post(documents::show))
         .route("/api/pdf", post(pdf::page))
         .route("/api/pdf-texts", post(pdf::texts))
         .route("/api/save", post(transfers::save))

@@ -5,6 +5,7 @@
 mod api;
 mod article;
 mod assets;
+mod documents;
 mod entries;
 mod gate;
 mod listing;

@@ -52,7 +52,7 @@ pub async fn locate(site: Shared, Json(choice): Json<Choice>) -> Answer {
         Node::Folder(_) => json!({ "folder": choice.entry }),
         Node::File(file) => json!({
             "folder": item.entries.number(file.folder_path()),
-            "file": item.entries.describe(&path, &path, Some(file.size())),
+            "file": item.entries.describe(&path, file.name(), Some(file.size())),
         }),
     }))
 }

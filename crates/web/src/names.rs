@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use shelf_article::Format;
+use shelf_document::Kind;
 use shelf_format::{
     printable::{is_unprintable, printable_path},
     windows_names::legal_on_windows,
@@ -23,7 +24,7 @@ pub enum Viewer {
     Pdf,
     /// Rebuilt from its Markdown or HTML, in a sandbox.
     Article,
-    /// As characters, markup included.
+    /// As characters, markup included, or as a mail or tables.
     Text,
     /// As a folder.
     Zip,
@@ -65,10 +66,9 @@ pub fn presentation(name: &str) -> (Option<Viewer>, &'static str) {
         ".webp" => (Viewer::Image, "image/webp"),
         ".zip" => (Viewer::Zip, "application/octet-stream"),
         ".pdf" => (Viewer::Pdf, "application/octet-stream"),
-        ".txt" | ".csv" | ".tsv" | ".log" | ".json" | ".xml" | ".eml" | ".svg" => {
-            (Viewer::Text, "application/octet-stream")
-        }
+        ".svg" => (Viewer::Text, "application/octet-stream"),
         _ if article_format(name).is_some() => (Viewer::Article, "application/octet-stream"),
+        _ if Kind::of(name).is_some() => (Viewer::Text, "application/octet-stream"),
         _ => return (None, "application/octet-stream"),
     };
     (Some(viewer), content_type)

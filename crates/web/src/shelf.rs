@@ -1,12 +1,6 @@
 //! The publications whose keys the user has pasted. The page names each by a random id.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use axum::{Json, http::StatusCode};
 use bytes::Bytes;
@@ -40,8 +34,8 @@ pub struct Item {
     pub key: FileKey,
     pub browser: Browser,
     pub entries: Entries,
-    /// The bytes that have come so far of the file that is being read whole.
-    arrived: AtomicU64,
+    /// The share that has come so far of the file that is being read whole.
+    arrived: Mutex<f64>,
 }
 
 #[derive(Deserialize)]
@@ -112,10 +106,13 @@ impl Item {
 
     /// Reads `file` into memory, and counts its bytes for [`arrived`].
     pub async fn read(&self, file: &File) -> Result<Bytes, BrowseError> {
-        let count =
-            |share| self.arrived.store((share * file.size() as f64) as u64, Ordering::Relaxed);
-        count(0.0);
-        file.read_all_with(count).await
+        file.read_all_with(self.progress()).await
+    }
+
+    /// Starts a new count for [`arrived`].
+    pub fn progress(&self) -> impl Fn(f64) {
+        *self.arrived.lock() = 0.0;
+        |share| *self.arrived.lock() = share
     }
 }
 
@@ -147,7 +144,7 @@ pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
     let Link { key, path } = Link::find(&opening.key).map_err(|error| site.refusal(error))?;
     let browser = site.service.browse(&key).await.map_err(|error| site.refusal(error))?;
     let item =
-        Item { id: random_id(), key, browser, entries: Entries::default(), arrived: 0.into() };
+        Item { id: random_id(), key, browser, entries: Entries::default(), arrived: 0.0.into() };
     let about = item.publication().about();
     let folder = about.kind == Kind::Folder;
     let reply = json!({
@@ -169,8 +166,8 @@ pub async fn link(site: Shared, Json(choice): Json<Choice>) -> Answer<Zeroizing<
     Ok(Json(Link { key: item.key.clone(), path }.expose_text()))
 }
 
-pub async fn arrived(site: Shared, Json(choice): Json<Choice>) -> Answer<u64> {
-    Ok(Json(site.shelf.find(&choice.item)?.arrived.load(Ordering::Relaxed)))
+pub async fn arrived(site: Shared, Json(choice): Json<Choice>) -> Answer<f64> {
+    Ok(Json(*site.shelf.find(&choice.item)?.arrived.lock()))
 }
 
 /// The share of a publication that an unfinished save holds already.

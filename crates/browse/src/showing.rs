@@ -1,0 +1,69 @@
+//! What a reader is shown of a text, a mail, a Word file or a table.
+
+use bytes::Bytes;
+use shelf_document::{Document, Error, Kind, Parser, START_BYTES, Shown};
+
+use crate::{BrowseError, File};
+
+/// Of a longer text or CSV file, only so much is fetched before the reader asks for the rest.
+pub const FIRST_BYTES: u64 = 250_000;
+
+pub enum Showing {
+    Whole(Shown),
+    /// The first [`FIRST_BYTES`].
+    Start(Shown),
+    /// A PDF, which is drawn page by page.
+    Pages,
+}
+
+impl File {
+    /// By its name, or else by its first bytes.
+    pub async fn kind(&self) -> Result<Option<Kind>, BrowseError> {
+        if let Some(kind) = Kind::of(self.name()) {
+            return Ok(Some(kind));
+        }
+        Ok(Kind::of_start(&self.content().await?.part(0..START_BYTES as u64).read(drop).await?))
+    }
+
+    /// Markup is shown as its source. `progress` is told the share that has come.
+    pub async fn show(&self, whole: bool, progress: impl Fn(f64)) -> Result<Showing, BrowseError> {
+        let kind = self.kind().await?.ok_or(Error::UnknownKind)?;
+        let is_lines = matches!(kind, Kind::Text | Kind::Html | Kind::Csv);
+        let show = move |parser: &mut Parser, name: &str, bytes: &[u8]| {
+            parser.show(if kind == Kind::Html { ".txt" } else { name }, bytes)
+        };
+        if kind == Kind::Pdf {
+            return Ok(Showing::Pages);
+        }
+        if whole || !is_lines || self.size() <= FIRST_BYTES {
+            return self.parse(self.read_all_with(progress).await?, show).await.map(Showing::Whole);
+        }
+        let start = self.content().await?.part(0..FIRST_BYTES).read(progress).await?;
+        let mut shown = self.parse(start.slice(..clean_end(&start)), show).await?;
+        if let Document::Tables(tables) = &mut shown.document {
+            // The cut may have shortened a number in the last row.
+            tables.iter_mut().for_each(|table| drop(table.rows.pop()));
+        }
+        Ok(Showing::Start(shown))
+    }
+
+    /// One of a publication's files is parsed at a time, which bounds the memory.
+    pub(crate) async fn parse<T: Send + 'static>(
+        &self,
+        bytes: Bytes,
+        job: impl FnOnce(&mut Parser, &str, &[u8]) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, BrowseError> {
+        let (shared, name) = (&self.browser.0, String::from_utf8_lossy(self.name()).into_owned());
+        let turn = shared.parsing.clone().lock_owned().await;
+        let parse = move || (job(&mut Parser::default(), &name, &bytes), turn).0;
+        Ok(shared.host.blocking(parse).await?)
+    }
+}
+
+/// Where to cut the start of a text, so that no character of UTF-8 is split.
+fn clean_end(start: &[u8]) -> usize {
+    match str::from_utf8(start) {
+        Err(error) if error.error_len().is_none() => error.valid_up_to(),
+        _ => start.len(),
+    }
+}

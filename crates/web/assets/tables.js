@@ -1,0 +1,54 @@
+// The sheets of a spreadsheet or a CSV file. Each cell is text, and no formula is run.
+
+import { counted, number } from "/format.js";
+import { foreign, make, setText, withMark } from "/view.js";
+
+const [ROWS_PER_PAGE, CELLS_PER_PAGE] = [200, 10_000];
+const NUMBER = /^[-+−]?[\d\s.,]+%?$/;
+
+/** Starts at the sheet and page that hold the text `sought`. */
+export function tableReader(tables, sought) {
+  if (tables.length === 0) return make("p", { className: "quiet" }, "It has no sheets.");
+  const place = make("div");
+  const soughtRow = ({ rows }) => (sought ? rows.findIndex((row) => row.some((cell) => cell.includes(sought))) : -1);
+  const choose = (chosen) => {
+    tabs.forEach((tab, index) => (tab.ariaPressed = String(index === chosen)));
+    place.replaceChildren(sheet(tables[chosen], Math.max(0, soughtRow(tables[chosen])), sought));
+  };
+  const tabs = tables.map(({ name }, index) => make("button", { onclick: () => choose(index) }, foreign(name || `Sheet ${index + 1}`)));
+  choose(Math.max(0, tables.findIndex((table) => soughtRow(table) >= 0)));
+  return make("div", {}, tables.length > 1 && make("p", { className: "sheets actions", role: "group", ariaLabel: "Sheets" }, ...tabs), place);
+}
+
+function sheet({ name, rows }, firstRow, sought) {
+  const width = rows.reduce((widest, row) => Math.max(widest, row.length), 0);
+  if (width === 0) return make("p", { className: "quiet" }, "This sheet is empty.");
+  const perPage = Math.min(ROWS_PER_PAGE, Math.ceil(CELLS_PER_PAGE / width));
+  const [body, status] = [make("tbody"), make("span", { className: "quiet", role: "status" })];
+  const columns = Array.from({ length: width }, (_, column) => make("th", { scope: "col" }, letters(column)));
+  const table = make("table", {}, make("thead", {}, make("tr", {}, make("td"), ...columns)), body);
+  const frame = make("div", { className: "cells", tabIndex: 0, role: "region", ariaLabel: name || "The table" }, table);
+  const cell = (text = "") => make("td", { dir: "auto", className: NUMBER.test(text) ? "number" : "" }, make("div", {}, ...withMark(text, sought)));
+  const line = (row, index) => make("tr", {}, make("th", { scope: "row" }, number(start + index + 1)), ...columns.map((_, column) => cell(row[column])));
+  let start;
+  const turnTo = (wanted) => {
+    if (wanted < 0 || wanted >= rows.length) return;
+    start = wanted;
+    const end = Math.min(rows.length, start + perPage);
+    body.replaceChildren(...rows.slice(start, end).map(line));
+    frame.scrollTop = 0;
+    [previous.ariaDisabled, next.ariaDisabled] = [String(start === 0), String(end === rows.length)];
+    setText(status, rows.length > perPage ? `Rows ${number(start + 1)} to ${number(end)} of ${number(rows.length)}` : counted(rows.length, "row"));
+  };
+  const turner = (text, step) => {
+    const button = make("button", { className: text.toLowerCase(), ariaLabel: `${text} rows`, hidden: rows.length <= perPage, onclick: () => turnTo(start + step) }, text);
+    button.dataset.repeats = "";
+    return button;
+  };
+  const [previous, next] = [turner("Previous", -perPage), turner("Next", perPage)];
+  turnTo(firstRow - (firstRow % perPage));
+  return make("div", {}, frame, make("p", { className: "actions" }, previous, next, status));
+}
+
+/** A to Z, then AA. */
+const letters = (column) => (column < 26 ? "" : letters(Math.floor(column / 26) - 1)) + String.fromCharCode(65 + (column % 26));

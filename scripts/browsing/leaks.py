@@ -1,0 +1,98 @@
+"""What leaks contain: mail, Word files and tables."""
+
+from __future__ import annotations
+
+from email.message import EmailMessage
+
+from .articles import reads
+from .browser import every
+from .desk import Desk, Suite
+from .folders import lists, press, zipped
+from .samples import page_saying, pdf
+
+MARKUP = "<img src=x onerror=alert(1)>"
+SCHEMAS = "http://schemas.openxmlformats.org"
+RELATION = f"{SCHEMAS}/officeDocument/2006/relationships"
+
+
+def relations(kind: str, *targets: str) -> bytes:
+    rows = "".join(
+        f'<Relationship Id="r{number}" Type="{RELATION}/{kind}" Target="{target}"/>'
+        for number, target in enumerate(targets)
+    )
+    space = f"{SCHEMAS}/package/2006/relationships"
+    return f'<Relationships xmlns="{space}">{rows}</Relationships>'.encode()
+
+
+def workbook(sheets: dict[str, int]) -> bytes:
+    """Each sheet has one number."""
+    names = "".join(
+        f'<sheet name="{it}" r:id="r{number}"/>' for number, it in enumerate(sheets)
+    )
+    sheet = '<worksheet><sheetData><row r="1"><c r="A1"><v>{}</v></c></row></sheetData></worksheet>'
+    return zipped(
+        {
+            "_rels/.rels": relations("officeDocument", "xl/workbook.xml"),
+            "xl/workbook.xml": f'<workbook xmlns:r="{RELATION}"><sheets>{names}</sheets></workbook>'.encode(),
+            "xl/_rels/workbook.xml.rels": relations(
+                "worksheet", *(f"worksheets/{it}.xml" for it in sheets)
+            ),
+            **{
+                f"xl/worksheets/{it}.xml": sheet.format(sheets[it]).encode()
+                for it in sheets
+            },
+        }
+    )
+
+
+def mail(body: str, attachments: dict[str, bytes]) -> bytes:
+    message = EmailMessage()
+    message["From"], message["Subject"] = "ann@port.example", f"Счёт {MARKUP}"
+    message.set_content(body, charset="koi8-r", cte="quoted-printable")
+    for name, content in attachments.items():
+        message.add_attachment(content, "application", "octet-stream", filename=name)
+    return message.as_bytes()
+
+
+def a_mail_is_read_with_its_attachments(desk: Desk) -> None:
+    tab = desk.tab
+    rows = "".join(f'{it};"a;b";{MARKUP}{";wide" * 20}\r\n' for it in range(1, 251))
+    attachments = {
+        "pay.csv": rows.encode(),
+        "books.xlsx": workbook({"Open": 12, "Secret": 3400}),
+        "more.zip": zipped({"scan": pdf([page_saying("Deed")]), "tool.exe": b"MZ\0"}),
+    }
+    # As a mail program stores it, with no ending.
+    desk.write("inbox/1", mail(f"Оплати в пятницу. {MARKUP}", attachments))
+    desk.write("inbox/old.html", "<meta charset=windows-1251>Доклад".encode("cp1251"))
+    desk.look_up(desk.publish(desk.files / "inbox"))
+    press(tab, "Read old.html")
+    reads(tab, "body", "Доклад")
+    press(tab, "Open 1")
+    tab.shows("#viewer pre", f"Оплати в пятницу. {MARKUP}")
+    assert f"Счёт {MARKUP}" in tab.texts("#viewer dd")
+    tab.check_fit()
+    tab.check_accessibility()
+
+    press(tab, "Read pay.csv")
+    tab.click("#viewer .next")
+    tab.shows("#viewer", "Rows 201 to 250 of 250")
+    assert tab.texts("#viewer tbody td")[:3] == ["201", "a;b", MARKUP]
+    assert not tab.value(f"{every('#item img')}.length")
+    tab.check_fit()
+    tab.check_accessibility()
+    tab.driver.back()
+    press(tab, "Read books.xlsx")
+    tab.click("#viewer .sheets > :last-child")
+    tab.shows("#viewer tbody td", "3400")
+    tab.driver.back()
+    press(tab, "Open more.zip", "Open scan")
+    tab.shows("#viewer", "Page 1 of 1")
+    lists(tab, "scan", "tool.exe")
+    press(tab, "Open tool.exe")
+    tab.shows("#viewer", "cannot be shown")
+    tab.click("#way li:nth-child(2) button")
+    tab.shows("#viewer", "3 attachments")
+
+
+SUITES = [Suite("reader", [a_mail_is_read_with_its_attachments])]
