@@ -2,7 +2,7 @@
 
 pub mod awake;
 pub mod bridge;
-pub mod checklist;
+pub mod broadcast;
 pub mod copy_counts;
 pub mod entry;
 pub mod errand;

@@ -1,4 +1,4 @@
-//! How clients and servers talk about feeds: errands, news and editions.
+//! How clients and servers talk about feeds: errands and editions.
 //!
 //! Every holder keeps the heads of every feed. [`crate::proposals`] confirms and numbers posts.
 
@@ -11,15 +11,11 @@ use shelf_format::{
 };
 
 use crate::{
-    checklist::Audit,
-    identity::ServerId,
     placement::HOLDER_HOUSES,
     proposals::PostErrand,
     roster::{Member, Network, Roster},
 };
 
-/// How far back a courier can list new notices.
-pub const NEWS_WINDOW: Duration = Duration::from_secs(20 * 60);
 /// How far apart the clocks of two servers may be.
 pub const SKEW_MAX: Duration = Duration::from_secs(60);
 
@@ -30,34 +26,10 @@ const PERIOD_MAX: Duration = Duration::from_secs(10 * 60);
 /// What a client asks of a courier about feeds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedErrand {
-    /// The notices of all feeds that have appeared lately. Answer: [`News`].
-    News(Since),
     /// One feed's heads, of the notices that have appeared. Answer: a `Vec<Notice>`.
     Lookup(FeedId),
     /// A step of a post or a closing.
     Propose(PostErrand),
-    /// One part of the list of all current notices. Answer: a [`Checklist`](crate::checklist).
-    Checklist(u8),
-    /// The same from each of these holders. Answer: a `Vec<Option<SignedList>>`.
-    Audit(Audit, Vec<ServerId>),
-}
-
-/// Where a list of new notices starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Since {
-    /// For a circuit's first request. A cursor would link it to an earlier circuit.
-    SecondsAgo(u32),
-    /// The `next` of this courier's last answer.
-    Cursor(u64),
-}
-
-/// New notices, in the order that one courier saw them appear.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct News {
-    pub notices: Vec<Notice>,
-    pub next: u64,
-    /// Whether the answer was cut short.
-    pub more: bool,
 }
 
 /// The fixed moments at which one feed's entries appear. Each feed has its own, so that a

@@ -35,10 +35,15 @@ const BLOCK_CALLS: [RangeInclusive<u8>; 7] =
 /// A guard hands in the blocks that it held before, and says whether it has any left.
 const DRAIN: u8 = 57;
 const DRAINED: u8 = 58;
+/// Guards ask holders for the notices that they broadcast.
+const BROADCAST_CALLS: RangeInclusive<u8> = 195..=197;
 
 /// Whether this server answers a call of this kind from `peer`. Calls about blocks run between
 /// holders only, because a guard could match them to its clients (R10).
 pub fn allows(node: &Node, peer: &ServerId, kind: u8) -> bool {
+    if BROADCAST_CALLS.contains(&kind) {
+        return node.directory.current().admitted(peer).is_some_and(|it| it.house == House::Guard);
+    }
     if !BLOCK_CALLS.iter().any(|kinds| kinds.contains(&kind)) {
         return true;
     }

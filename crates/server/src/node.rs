@@ -11,7 +11,10 @@ use shelf_net::{
 };
 
 use crate::{
-    courier::SpareReads, displaced::Displaced, notices::Notices, retirement::Retirement,
+    courier::SpareReads,
+    displaced::Displaced,
+    notices::{Bulletin, Notices},
+    retirement::Retirement,
     throttle::Throttle,
 };
 
@@ -41,6 +44,8 @@ pub struct Node {
     pub(crate) throttle: Throttle,
     /// The notices of feeds, which the holder keeps and the courier reads.
     pub(crate) notices: OnceLock<Weak<Notices>>,
+    /// What a guard broadcasts of them.
+    pub(crate) bulletin: parking_lot::RwLock<Bulletin>,
     pub(crate) displaced: Displaced,
     pub(crate) retirement: Retirement,
     /// Reads the volunteer's latest request to the stewards. It may block.
@@ -100,6 +105,7 @@ impl Node {
             spare_reads: Arc::default(),
             throttle,
             notices: OnceLock::new(),
+            bulletin: Default::default(),
             displaced: Displaced::default(),
             request: Default::default(),
             retirement: Retirement::default(),

@@ -64,8 +64,9 @@ export function timelineNotes(feeds) {
   ];
 }
 
-function progressOf({ checking, found, total }) {
+function progressOf({ checking, found, unconfirmed, total }) {
   if (checking) return state.state === "offline" ? "Not checked while offline" : "Looking for its newest stories…";
+  if (!found && unconfirmed) return "Nothing has come yet";
   if (!found) return "Not found: it has no entry yet, or it is on another network";
   return total === 0 && "It has no entries";
 }

@@ -68,13 +68,13 @@ pub async fn entries(site: Shared, Json(place): Json<Place>) -> Answer {
     let secret = read(&site, &place.into_path()).await?;
     let entries = site.service.feeds().own_entries(&secret).await;
     let entries = entries.map_err(|error| site.refusal(error))?;
-    let replaced = replacements(entries.iter().map(|(number, entry)| (*number, entry.replaces)));
-    let views = entries.iter().rev().map(|(number, entry)| {
+    let replaced = replacements(&Vec::from_iter(entries.iter().map(|(number, it)| (*number, it))));
+    let views = entries.iter().zip(replaced).rev().map(|((number, entry), replaced_by)| {
         json!({
             "number": number, "title": printable(&entry.title), "edition": entry.edition,
             "written": entry.title,
             "key": entry.keys[0].expose_text(), "copies": entry.keys.len(),
-            "replaces": entry.replaces, "replacedBy": replaced.get(number),
+            "replaces": entry.replaces, "replacedBy": replaced_by,
         })
     });
     Ok(Json(views.collect()))

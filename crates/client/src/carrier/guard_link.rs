@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::{
     Shared,
+    broadcast::BroadcastIntake,
     circuit::Circuit,
     guard_set::{LinkHealth, LinkRole},
     legs::Legs,
@@ -45,7 +46,6 @@ pub struct GuardLink {
     guard: Guard,
     /// How long the guard took to let the link in.
     round_trip: Duration,
-    made_at: Instant,
     outbox: Outbox,
     schedule: Schedule,
     /// Since when the link waits for its guard to begin this mode's opening.
@@ -63,6 +63,7 @@ pub struct GuardLink {
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
     roster: RosterIntake,
+    broadcast: BroadcastIntake,
 }
 
 impl GuardLink {
@@ -70,11 +71,11 @@ impl GuardLink {
         let (lane, now) = (shared.lane, Instant::now());
         let mut link = Self {
             roster: RosterIntake::new(&shared.host, &shared.directory),
+            broadcast: BroadcastIntake::new(&shared, guard.contact.id),
             legs: Legs::new(shared.clone(), guard, lane, None),
             shared,
             guard,
             round_trip,
-            made_at: now,
             outbox: Outbox::default(),
             schedule: Schedule::new(lane, Mode::Warm, now),
             awaits_opening: Some(now),
@@ -102,10 +103,6 @@ impl GuardLink {
         self.schedule = Schedule::new(self.shared.lane, mode, now);
         self.schedule.end_opening();
         self.awaits_opening = Some(now);
-        if mode == Mode::Active {
-            let mut newest = self.shared.newest_link.lock();
-            *newest = (*newest).max(Some(self.made_at));
-        }
         let lately = timing::take_over_within(self.shared.lane);
         if mode == Mode::Active && self.shared.guards.lock().was_served_within(lately, now) {
             self.legs.hurry(now);
@@ -353,6 +350,7 @@ impl Endpoint for GuardLink {
                 }
                 self.begin_opening(now);
             }
+            Kind::Broadcast => self.broadcast.take(frame.body),
             Kind::Roster => self.roster.take(frame.body)?,
             _ if self.legs.handle_frame(frame, &mut self.outbox, now) => {
                 self.throughput.count_cell()

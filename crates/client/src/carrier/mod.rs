@@ -4,6 +4,7 @@
 //! [`circuit`]) keeps the links and knows nothing of demand. The other ([`dispatch`]) spreads errands over
 //! whatever circuits are running, and cannot touch a link.
 
+mod broadcast;
 mod circuit;
 mod couriers;
 mod dispatch;
@@ -43,6 +44,7 @@ use zeroize::Zeroizing;
 
 pub(crate) use self::weights::Weights;
 use self::{
+    broadcast::Heard,
     dispatch::Dispatcher,
     fast::FastState,
     flow::Reach,
@@ -114,8 +116,7 @@ struct Shared {
     /// The circuits of the steady links.
     pipes: Pipes,
     wakefulness: Mutex<Wakefulness>,
-    /// When the newest steady link that has carried circuits was made.
-    newest_link: Mutex<Option<Instant>>,
+    heard: Arc<Mutex<Heard>>,
     /// Those of a fast start. They are listed apart, so that they affect no steady link (R8).
     fast_pipes: Pipes,
     fast: Mutex<FastState>,
@@ -155,7 +156,7 @@ impl Carrier {
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
             wakefulness: Mutex::new(Wakefulness::new(Instant::now())),
-            newest_link: Mutex::new(None),
+            heard: Heard::new(),
             fast_pipes: Pipes::new(),
             fast: Mutex::new(FastState::new(fast_record, steady)),
         });
@@ -206,10 +207,9 @@ impl Carrier {
         start.elapsed().min(self.shared.wakefulness.lock().observe(Instant::now()))
     }
 
-    /// Whether circuits have run on a link that was made after `time`. A spare link that takes
-    /// over is not new.
-    pub(crate) fn has_new_link_since(&self, time: Instant) -> bool {
-        *self.shared.newest_link.lock() > Some(time)
+    /// What its guards have broadcast.
+    pub(crate) fn heard(&self) -> parking_lot::MutexGuard<'_, Heard> {
+        self.shared.heard.lock()
     }
 
     /// The client's guards, best first, to be kept for its next start. Never log them (R15).

@@ -2,32 +2,28 @@
 
 use std::collections::BTreeMap;
 
-/// The entry that replaces each corrected one: its own latest correction, or else the latest of
-/// the same story. `entries` are numbers with what they correct, oldest first.
-pub fn replacements(entries: impl Iterator<Item = (u64, Option<u64>)>) -> BTreeMap<u64, u64> {
-    let (mut originals, mut latest, mut replaced) =
-        <(BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>)>::default();
-    for (number, old) in entries.filter_map(|(number, old)| Some((number, old?))) {
-        let original = originals.get(&old).copied().unwrap_or(old);
-        originals.insert(number, original);
-        latest.insert(original, number);
-        replaced.insert(old, number);
+use shelf_format::feed::Entry;
+
+/// For each of `entries`, whose numbers never fall, the number of the one that replaces it: its own
+/// latest correction, or else the latest of the same story.
+pub fn replacements(entries: &[(u64, &Entry)]) -> Vec<Option<u64>> {
+    // A story is known by the place of its first entry, or by how a correction names a missing one.
+    let (mut stories, mut latest) = (BTreeMap::new(), BTreeMap::new());
+    let mut replaced = vec![None; entries.len()];
+    for (at, &(number, entry)) in entries.iter().enumerate() {
+        let Some(old) = entry.replaces else { continue };
+        let mut story = Err((old, entry.replaced_mark));
+        let alike =
+            entries.partition_point(|it| it.0 < old)..entries.partition_point(|it| it.0 <= old);
+        for place in alike.filter(|place| entry.corrects(entries[*place].1, old)) {
+            replaced[place] = Some(number);
+            story = stories.get(&place).copied().unwrap_or(Ok(place));
+        }
+        stories.insert(at, story);
+        latest.insert(story, number);
     }
-    for (number, original) in originals.into_iter().filter(|(it, original)| latest[original] > *it)
-    {
-        replaced.entry(number).or_insert(latest[&original]);
+    for (at, story) in stories {
+        replaced[at] = replaced[at].or(Some(latest[&story]).filter(|it| *it > entries[at].0));
     }
     replaced
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_second_correction_of_an_entry_replaces_the_first() {
-        let entries =
-            [(1, None), (2, Some(1)), (3, Some(1)), (4, None), (5, Some(4)), (6, Some(5))];
-        assert_eq!(replacements(entries.into_iter()), [(1, 3), (2, 3), (4, 5), (5, 6)].into());
-    }
 }

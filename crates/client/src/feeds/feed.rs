@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use shelf_format::{
     FileKey,
-    feed::{Address, CLOSINGS_MAX, Entry, Headlines, Link, Notice, Page, Pointer, heads},
+    feed::{Address, Brief, CLOSINGS_MAX, Entry, Headlines, Link, Notice, Page, Pointer, heads},
 };
-use shelf_net::wire;
+use shelf_net::{broadcast::State, wire};
 use tokio::time::Instant;
 
 use super::{
@@ -37,6 +37,12 @@ pub(super) struct Feed {
     pub(super) name: Option<String>,
     /// Of the genuine notices so far, highest first.
     pub(super) heads: Vec<Notice>,
+    /// The short form of a later notice than those.
+    pub(super) brief: Option<Brief>,
+    /// Of the brief, or else of the heads.
+    pub(super) state: Option<State>,
+    /// How much of the broadcast has been searched for it.
+    pub(super) serial: Option<u64>,
     /// Empty unless closings differ or the feed is forked. An entry then stands only if each leads to it.
     closers: BTreeSet<Closer>,
     pub(super) read: BTreeSet<PageName>,
@@ -99,6 +105,9 @@ impl Feed {
             address,
             name: None,
             heads: Vec::new(),
+            brief: None,
+            state: None,
+            serial: None,
             closers: BTreeSet::new(),
             read: BTreeSet::new(),
             heard_at: None,
@@ -129,8 +138,68 @@ impl Feed {
         for unread in self.unread.iter_mut().filter(|it| outdated.contains(&it.link)) {
             unread.reason = Reason::Outdated;
         }
+        let reach = (notice.edition, own.last());
+        let is_later = |it: &Brief| {
+            let last = it.open(&self.address).map_or(0, |it| it.last());
+            notice.closed.is_none() && (it.edition, last) > reach
+        };
+        if !self.brief.as_ref().is_some_and(is_later) {
+            (self.brief, self.lookups.needs_notice) = (None, false);
+            self.state = State::of(self.heads.iter().map(Notice::mark));
+        }
         self.read_heads(heard_at);
         true
+    }
+
+    /// As [`Self::hear`]. The whole notice is needed too, unless the headlines join on to the
+    /// entries that are known.
+    pub(super) fn hear_brief(&mut self, brief: Brief, heard_at: Option<Instant>) -> bool {
+        let Some(headlines) = self.open_brief(&brief) else { return false };
+        let adds_nothing = headlines.last() <= self.last();
+        if adds_nothing && self.edition() == Some(brief.edition) {
+            return false;
+        }
+        let joins =
+            headlines.is_whole && (headlines.first == 1 || !self.lacks(headlines.first - 1));
+        self.take_brief(brief, headlines, heard_at);
+        if adds_nothing || !joins || self.is_forked() {
+            self.lookups.need_notice();
+        }
+        true
+    }
+
+    pub(super) fn restore_brief(&mut self, brief: Brief, needs_notice: bool) {
+        if let Some(headlines) = self.open_brief(&brief) {
+            self.take_brief(brief, headlines, None);
+            self.lookups.needs_notice |= needs_notice;
+        }
+    }
+
+    /// The headlines of `brief`, unless it is known, outdated or forged.
+    fn open_brief(&self, brief: &Brief) -> Option<Headlines> {
+        let is_known = self.state == State::of([brief.mark()]);
+        let is_outdated = self.closed().is_some() || self.edition() > Some(brief.edition);
+        (!is_known && !is_outdated).then(|| brief.open(&self.address))?
+    }
+
+    fn take_brief(&mut self, brief: Brief, headlines: Headlines, heard_at: Option<Instant>) {
+        self.add_headlines(headlines, brief.edition, heard_at);
+        (self.state, self.brief) = (State::of([brief.mark()]), Some(brief));
+    }
+
+    fn add_headlines(&mut self, headlines: Headlines, edition: u64, heard_at: Option<Instant>) {
+        let (last, Headlines { name, first, entries, is_whole }) = (headlines.last(), headlines);
+        self.name = if is_whole { Some(name) } else { self.name.take().or(Some(name)) };
+        self.known_through = self.known_through.or(is_whole.then_some(last));
+        for (number, entry) in (first..).zip(entries) {
+            let heard_at = heard_at.filter(|_| is_recent(&entry, edition));
+            self.add_entry(number, entry, !is_whole, heard_at);
+        }
+    }
+
+    /// That of its latest notice.
+    pub(super) fn edition(&self) -> Option<u64> {
+        self.heads.iter().map(|it| it.edition).chain(self.brief.as_ref().map(|it| it.edition)).max()
     }
 
     /// Takes the heads' headlines, and queues their pages.
@@ -145,18 +214,13 @@ impl Feed {
             self.closers.clear();
         }
         for (pointer, head) in opened {
-            let (closer, last) = (self.closers.get(&closer(&pointer)).copied(), pointer.last());
+            let closer = self.closers.get(&closer(&pointer)).copied();
             let headlines = head.headlines(&self.address);
             // A page is then read only for what came before them.
             let whole = headlines.as_ref().filter(|it| it.is_whole && pointer.merged.is_empty());
             let reason = whole.map_or(Reason::Newest, |it| Reason::Earlier(it.first - 1));
-            if let Some(Headlines { name, first, entries, is_whole }) = headlines {
-                self.name = if is_whole { Some(name) } else { self.name.take().or(Some(name)) };
-                self.known_through = self.known_through.or(is_whole.then_some(last));
-                for (number, entry) in (first..).zip(entries) {
-                    let heard_at = heard_at.filter(|_| is_recent(&entry, head.edition));
-                    self.add_entry(number, entry, !is_whole, heard_at);
-                }
+            if let Some(headlines) = headlines {
+                self.add_headlines(headlines, head.edition, heard_at);
             }
             self.want(pointer.newest, reason, closer);
             self.want(pointer.merged, Reason::Merged, closer);
@@ -270,8 +334,10 @@ impl Feed {
     }
 
     pub(super) fn is_checking(&self) -> bool {
-        let is_awaited = |it: &Unread| it.reason == Reason::Newest || it.closer.is_some();
-        self.lookups.is_behind() || self.unread.iter().any(is_awaited)
+        let is_recent = |it: &Unread| !self.urgency_of(it).can_wait() && !it.copies.is_failing();
+        let is_awaited =
+            |it: &Unread| it.reason == Reason::Newest || it.closer.is_some() || is_recent(it);
+        self.lookups.is_behind() || self.lookups.needs_notice || self.unread.iter().any(is_awaited)
     }
 
     pub(super) fn is_forked(&self) -> bool {
@@ -285,7 +351,7 @@ impl Feed {
 
     /// Each item with its time, newest first. No entry counts as newer than one after it.
     pub(super) fn timeline(&self) -> impl Iterator<Item = (u64, Place, &Item)> {
-        let mut time = self.heads.iter().map(|notice| notice.edition).max().unwrap_or(u64::MAX);
+        let mut time = self.edition().unwrap_or(u64::MAX);
         self.items.iter().rev().map(move |(place, item)| {
             time = time.min(item.entry.edition);
             (time, *place, item)
@@ -302,19 +368,13 @@ impl Feed {
     /// The stories, newest first. With `key`, only those that list it.
     pub(super) fn stories(&self, key: Option<&FileKey>) -> Vec<Story> {
         let standing = self.items.iter().filter(|((number, _), it)| !self.disowns(*number, it));
-        let corrections =
-            super::replacements(standing.map(|((number, _), item)| (*number, item.entry.replaces)));
-        // A correction from one branch is not of the other's entry with that number.
-        let is_replaced = |number, item: &Item, by| {
-            let applies = |it: &Entry| {
-                it.replaces.is_some_and(|old| old != number) || it.corrects(&item.entry, number)
-            };
-            self.versions(by).any(|(_, it)| applies(&it.entry))
-        };
+        let (places, entries): (Vec<_>, Vec<_>) =
+            standing.map(|(at, it)| (*at, (at.0, &it.entry))).unzip();
+        let replaced = super::replacements(&entries);
         let listed = self
             .timeline()
             .filter(|(.., item)| key.is_none_or(|key| item.entry.keys.contains(key)));
-        let story = |(edition, (number, _), item): (u64, Place, &Item)| Story {
+        let story = |(edition, place @ (number, _), item): (u64, Place, &Item)| Story {
             feed: self.name.clone().unwrap_or_default(),
             address: self.address.clone(),
             number,
@@ -332,10 +392,7 @@ impl Feed {
             is_failing: item.copies.is_failing(),
             is_new: self.is_new(edition, number, item),
             replaces: item.entry.replaces,
-            replaced_by: corrections
-                .get(&number)
-                .copied()
-                .filter(|by| is_replaced(number, item, *by)),
+            replaced_by: places.binary_search(&place).ok().and_then(|at| replaced[at]),
             disowned: self.disowns(number, item),
             forked: self.is_shared(number),
         };

@@ -10,24 +10,24 @@ use std::{
 use rand::Rng;
 use shelf_format::{
     FileKey,
-    feed::{Address, CLOSINGS_MAX, FeedId, HEADS_MAX, Notice},
+    feed::{Address, CLOSINGS_MAX, Notice},
     layout::PIECE_BYTES,
 };
-use shelf_net::{checklist::digest_of, identity::ServerId};
+use shelf_net::identity::ServerId;
 use tokio::time::Instant;
 
 use super::{
     FOLLOWS_MAX, FollowError, Followed, Settings, Story,
-    checklists::Checklists,
     feed::{Feed, Place},
+    listening::Cause,
     lookups::Lookups,
     snapshot::kept_bytes,
     tasks::Rank,
 };
 use crate::Client;
 
-/// A feed is looked up about this often, in case all couriers hid its notice.
-const RECHECK: Duration = Duration::from_secs(6 * 3600);
+/// A feed that stays unconfirmed is looked up about this often.
+const RECHECK: Duration = Duration::from_secs(10 * 60);
 
 pub(super) struct Library {
     pub(super) client: Client,
@@ -39,7 +39,8 @@ pub(super) struct Library {
     pub(super) is_front_page_borrowed: bool,
     /// The reader keeps follows and stories.
     pub(super) is_kept: bool,
-    pub(super) checklists: Checklists,
+    /// The start or the return that the feeds' holds count from.
+    pub(super) woke_at: Instant,
     /// Counts the downloads that have been started.
     pub(super) downloads: u64,
     /// Some stories are in memory only because nothing needs their room yet.
@@ -48,6 +49,7 @@ pub(super) struct Library {
 
 impl Library {
     pub(super) fn new(client: Client, settings: Settings) -> Self {
+        let woke_at = client.carrier().heard().woke_at;
         Self {
             client,
             settings,
@@ -55,7 +57,7 @@ impl Library {
             front_page: None,
             is_front_page_borrowed: false,
             is_kept: false,
-            checklists: Checklists::default(),
+            woke_at,
             downloads: 0,
             has_leftovers: false,
         }
@@ -66,13 +68,14 @@ impl Library {
         &mut self,
         addresses: &[Address],
         follows_max: usize,
+        cause: Cause,
     ) -> Result<(), FollowError> {
         let new: BTreeSet<_> = addresses.iter().filter(|it| !self.feeds.contains_key(it)).collect();
         if !new.is_empty() && self.feeds.len() + new.len() > follows_max {
             return Err(FollowError);
         }
         for address in new {
-            let lookups = Lookups::new(Instant::now(), self.recheck());
+            let lookups = Lookups::new(self.hold(cause));
             self.feeds.insert(address.clone(), Feed::new(address.clone(), lookups));
         }
         self.is_front_page_borrowed &= !addresses.iter().any(|it| self.is_front_page(it));
@@ -84,17 +87,16 @@ impl Library {
     pub(super) fn follow_from_now(&mut self, addresses: &[Address]) -> Result<(), FollowError> {
         let now = self.client.carrier().host().unix_time().as_secs();
         let new = BTreeSet::from_iter(addresses.iter().filter(|it| !self.feeds.contains_key(it)));
-        self.follow(addresses, FOLLOWS_MAX)?;
+        self.follow(addresses, FOLLOWS_MAX, Cause::Asked)?;
         let added = self.feeds.values_mut().filter(|feed| new.contains(&feed.address));
         added.for_each(|feed| feed.followed_at = Some(now));
+        self.listen();
         Ok(())
     }
 
     /// A reader who unfollows the front page does not get the next one either.
     pub(super) fn unfollow(&mut self, address: &Address) -> bool {
         let was_followed = self.feeds.remove(address).is_some();
-        // What is forgotten here may be newer than the checklists.
-        self.checklists.outdate(address.id());
         self.settings.front_page &= !(was_followed && self.is_front_page(address));
         self.allot_memory();
         was_followed
@@ -120,72 +122,25 @@ impl Library {
         }
         let new = named.filter(|new| self.settings.front_page && !self.feeds.contains_key(new));
         self.is_front_page_borrowed =
-            new.is_some_and(|new| self.follow(&[new], FOLLOWS_MAX).is_ok());
+            new.is_some_and(|new| self.follow(&[new], FOLLOWS_MAX, Cause::FrontPage).is_ok());
     }
 
     pub(super) fn is_front_page(&self, address: &Address) -> bool {
         self.front_page.as_ref() == Some(address)
     }
 
-    /// Takes a courier's news of any feeds. Says whether a followed feed had some.
-    pub(super) fn announced(&mut self, notices: &[Notice]) -> bool {
-        let (mut heard, mut seen) = (false, BTreeMap::new());
-        // Only followed feeds' notices are verified. Hundreds of forged ones for a single feed
-        // would take long enough to show the courier that follow (R20).
-        let mut count = |feed| *seen.entry(feed).and_modify(|it| *it += 1).or_insert(1);
-        for notice in notices.iter().rev().filter(|notice| count(notice.feed()) <= HEADS_MAX) {
-            // A repeated or forged notice must not make the checklists worthless.
-            let mut is_old = false;
-            for (_, feed) in self.feeds.range_mut(addresses(notice.feed())) {
-                is_old = !feed.hear(notice, Some(Instant::now()));
-                if !is_old {
-                    feed.lookups.announced();
-                    heard = true;
-                }
-            }
-            if !is_old {
-                self.checklists.outdate(notice.feed());
-            }
-        }
-        if heard {
-            self.allot_memory();
-        }
-        heard
-    }
-
     /// Takes a courier's answer to a lookup.
     pub(super) fn looked_up(&mut self, address: &Address, found: Vec<Notice>, courier: ServerId) {
-        let recheck = self.recheck();
+        let rest = self.client.carrier().host().rng().random_range(RECHECK / 2..RECHECK * 3 / 2);
         let Some(feed) = self.feeds.get_mut(address) else { return };
-        feed.lookups.answered(courier, Instant::now(), recheck);
-        if found.is_empty() && feed.heads.is_empty() {
+        feed.lookups.answered(courier, Instant::now(), rest);
+        if found.is_empty() && feed.state.is_none() {
             feed.known_through = Some(0);
         }
         if found.iter().take(CLOSINGS_MAX).filter(|notice| feed.hear(notice, None)).count() > 0 {
             self.allot_memory();
         }
-        self.weigh_checklists(|feed| feed == address.id());
-    }
-
-    /// Has every feed checked afresh, because notices may have been missed.
-    pub(super) fn catch_up(&mut self) {
-        self.checklists = Checklists::default();
-        let rechecks: Vec<_> = self.feeds.keys().map(|_| self.recheck()).collect();
-        for (feed, recheck) in self.feeds.values_mut().zip(rechecks) {
-            feed.lookups = Lookups::new(Instant::now(), recheck);
-        }
-        self.weigh_checklists(|_| true);
-    }
-
-    /// Decides again which of the `chosen` feeds need a lookup.
-    pub(super) fn weigh_checklists(&mut self, chosen: impl Fn(FeedId) -> bool) {
-        for feed in self.feeds.values_mut().filter(|feed| chosen(feed.address.id())) {
-            feed.lookups.weigh(self.checklists.check(&feed.heads), Instant::now());
-        }
-    }
-
-    fn recheck(&self) -> Duration {
-        self.client.carrier().host().rng().random_range(RECHECK / 2..RECHECK * 3 / 2)
+        self.listen();
     }
 
     pub(super) fn followed(&self) -> Vec<Followed> {
@@ -196,8 +151,8 @@ impl Library {
             closed: feed.closed().is_some(),
             forked: feed.is_forked(),
             checking: feed.is_checking(),
-            unconfirmed: feed.lookups.doubted == Some(digest_of(&feed.heads)),
-            is_found: !feed.heads.is_empty(),
+            unconfirmed: feed.lookups.is_unconfirmed(),
+            is_found: feed.state.is_some(),
         };
         self.feeds.values().map(view).collect()
     }
@@ -369,11 +324,4 @@ impl Library {
 /// The most that a story takes, with its index and its head, in memory or on the disk.
 fn memory_for(size: u64) -> u64 {
     kept_bytes(size + size / 128 + PIECE_BYTES as u64)
-}
-
-/// Every address that a notice of `feed` could be for.
-fn addresses(feed: FeedId) -> std::ops::RangeInclusive<Address> {
-    let bound =
-        |rest| Address::from_bytes(&std::array::from_fn(|at| *feed.0.get(at).unwrap_or(&rest)));
-    bound(0)..=bound(u8::MAX)
 }

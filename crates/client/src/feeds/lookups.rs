@@ -2,52 +2,92 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use shelf_net::identity::ServerId;
+use shelf_net::{broadcast::Standing, identity::ServerId};
 use tokio::time::Instant;
 
-use super::{COURIERS, checklists::Finding, tasks::Circuit};
+use super::tasks::Circuit;
+use crate::carrier::paths::PATHS_PER_GUARD;
 
-/// Only so many couriers are asked if all checklists but one have the notice. More would show
-/// every follow to a courier that lies alone.
-const FEW: usize = 3;
+/// Any courier can hide a notice, so this many are asked before the feed rests.
+const COURIERS: usize = PATHS_PER_GUARD - 1;
+
+/// The earliest times for a feed's requests, after a start or an absence.
+#[derive(Clone, Copy)]
+pub(super) struct Hold {
+    pub lookups: Instant,
+    /// For those that no index calls for.
+    pub blind_lookups: Instant,
+    pub pages: Instant,
+    pub stories: Instant,
+}
 
 pub(super) struct Lookups {
-    /// `None` while the feed waits for a checklist, or needs no lookup.
-    due_at: Option<Instant>,
-    /// When the feed is looked up anyway, in case every courier so far hid its notice.
-    recheck_at: Instant,
-    /// After a follow or an absence: the couriers that have answered, until they are enough.
-    heard: Option<BTreeSet<ServerId>>,
-    answers: usize,
-    /// There is reason to think that the known notice is not the newest.
-    is_behind: bool,
+    pub(super) hold: Hold,
+    standing: Standing,
+    /// The broadcast's short form did not have all that is new.
+    pub(super) needs_notice: bool,
+    due_at: Instant,
+    /// The couriers that have answered since the feed last lacked nothing.
+    heard: BTreeSet<ServerId>,
+    /// When any courier may be asked again.
+    rests_until: Instant,
     /// The circuit that was asked last, and whether its answer is awaited.
     asked: Option<(u64, bool)>,
-    /// The digest of heads that the last audit did not confirm.
-    pub(super) doubted: Option<[u8; 32]>,
 }
 
 impl Lookups {
-    /// For a feed of which notices may have been missed.
-    pub(super) fn new(now: Instant, recheck: Duration) -> Self {
+    pub(super) fn new(hold: Hold) -> Self {
         Self {
-            due_at: Some(now),
-            recheck_at: now + recheck,
-            heard: Some(BTreeSet::new()),
-            answers: 0,
-            is_behind: true,
+            hold,
+            standing: Standing::Unknown,
+            needs_notice: false,
+            due_at: hold.lookups,
+            heard: BTreeSet::new(),
+            rests_until: hold.lookups,
             asked: None,
-            doubted: None,
         }
     }
 
-    /// Has every courier asked again.
-    pub(super) fn begin(&mut self, now: Instant) {
-        (self.due_at, self.heard) = (Some(now), Some(BTreeSet::new()));
+    pub(super) fn restart(&mut self, hold: Hold) {
+        *self = Self { needs_notice: self.needs_notice, asked: self.asked, ..Self::new(hold) };
     }
 
+    pub(super) fn need_notice(&mut self) {
+        self.needs_notice = true;
+        self.heard.clear();
+    }
+
+    /// Takes what the index says, and says whether that is new.
+    pub(super) fn judge(
+        &mut self,
+        standing: Standing,
+        now: Instant,
+        delay: impl FnOnce() -> Duration,
+    ) -> bool {
+        let before = std::mem::replace(&mut self.standing, standing);
+        if before == Standing::Current && standing != before {
+            self.due_at = self.due_at.max(now + delay());
+        }
+        if !self.is_wanted() {
+            self.heard.clear();
+        }
+        standing != before
+    }
+
+    /// Whether something may be missing, and no courier has been heard yet.
     pub(super) fn is_behind(&self) -> bool {
-        self.is_behind
+        self.is_wanted() && self.heard.is_empty()
+    }
+
+    /// Whether newer entries may exist, though couriers have been asked.
+    pub(super) fn is_unconfirmed(&self) -> bool {
+        self.standing != Standing::Current && !self.heard.is_empty()
+    }
+
+    /// Whether something is known to be missing, and more couriers are worth asking at once.
+    pub(super) fn is_urgent(&self) -> bool {
+        let is_missing = self.needs_notice || self.standing == Standing::Behind;
+        self.is_behind() || is_missing && self.heard.len() < COURIERS
     }
 
     pub(super) fn is_awaited(&self) -> bool {
@@ -57,9 +97,12 @@ impl Lookups {
     /// Since when a lookup has been due that `circuit` may make.
     pub(super) fn due(&self, circuit: Circuit, now: Instant) -> Option<Instant> {
         let is_free = self.asked.is_none_or(|(last, awaits)| !awaits && last != circuit.serial);
-        let has_answered = self.heard.as_ref().is_some_and(|it| it.contains(&circuit.courier));
-        let due_at = self.due_at.filter(|_| self.is_behind || !has_answered);
-        Some(due_at.unwrap_or(self.recheck_at)).filter(|due_at| is_free && *due_at <= now)
+        let rests = self.heard.len() >= COURIERS || self.heard.contains(&circuit.courier);
+        let is_blind = self.standing == Standing::Unknown && !self.needs_notice;
+        let waits =
+            [rests.then_some(self.rests_until), is_blind.then_some(self.hold.blind_lookups)];
+        let due_at = waits.into_iter().flatten().fold(self.due_at, Instant::max);
+        (self.is_wanted() && is_free && due_at <= now).then_some(due_at)
     }
 
     pub(super) fn ask(&mut self, circuit: u64) {
@@ -70,31 +113,16 @@ impl Lookups {
         self.asked = self.asked.map(|(circuit, _)| (circuit, false));
     }
 
-    /// Counts an answer. After the last, the next is due in `recheck`.
-    pub(super) fn answered(&mut self, courier: ServerId, now: Instant, recheck: Duration) {
-        self.unanswered();
-        (self.answers, self.is_behind) = (self.answers + 1, false);
-        self.heard.iter_mut().for_each(|heard| heard.extend([courier]));
-        self.heard.take_if(|heard| heard.len() >= COURIERS || now >= self.recheck_at);
-        self.recheck_at = now + recheck;
-        self.due_at = self.heard.is_some().then_some(now);
+    /// After a rest, as many couriers are asked again.
+    pub(super) fn answered(&mut self, courier: ServerId, now: Instant, rest: Duration) {
+        if now >= self.rests_until {
+            self.heard.clear();
+        }
+        (self.asked, self.rests_until) = (None, now + rest);
+        self.heard.insert(courier);
     }
 
-    /// A courier has just announced a notice of the feed, which is as good as a first answer.
-    pub(super) fn announced(&mut self) {
-        self.is_behind = false;
-    }
-
-    /// Takes what the checklists say of the known notice.
-    pub(super) fn weigh(&mut self, finding: Finding, now: Instant) {
-        let Some(heard) = &self.heard else { return };
-        let soon = Some(self.due_at.unwrap_or(now));
-        (self.due_at, self.is_behind) = match finding {
-            Finding::Awaited => (None, self.is_behind),
-            Finding::Unknown => (soon, self.is_behind),
-            Finding::Current => (None, false),
-            Finding::Disputed => (soon.filter(|_| heard.len() < FEW), false),
-            Finding::Outdated => (soon, self.answers < FEW),
-        };
+    fn is_wanted(&self) -> bool {
+        self.needs_notice || self.standing != Standing::Current
     }
 }

@@ -1,21 +1,18 @@
 //! Following feeds, fetching their stories ahead in place of cover, and posting to them.
 //!
-//! [`news`] hears the notices of all feeds, and [`checklists`] finds what was missed while away.
-//! [`audit`] checks both. None shows an interest in any feed.
+//! [`listening`] takes titles from the guards' broadcast, which shows no interest in any feed.
 //! [`library`] holds what is known of the followed ones, and
 //! [`tasks`] says what to fetch next. [`worker`] fetches that, one feed to a short-lived circuit
 //! (R20). [`post`] adds entries.
 
-mod audit;
-mod checklists;
 mod copies;
 mod corrections;
 mod couriers;
 mod download;
 mod feed;
 mod library;
+mod listening;
 mod lookups;
-mod news;
 mod old_snapshots;
 mod post;
 mod snapshot;
@@ -25,7 +22,6 @@ mod worker;
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use shelf_format::{
     FileKey,
     feed::{Address, Entry, FeedSecret},
@@ -35,7 +31,6 @@ use shelf_net::{
     host::{Pool, Task},
     lane::Lane,
     notices::FeedErrand,
-    wire,
 };
 use tokio::sync::watch;
 
@@ -48,7 +43,7 @@ pub use self::{
 };
 use crate::{
     Client,
-    carrier::{Delivered, Failure, Flow, Route, paths::PATHS_PER_GUARD},
+    carrier::{Delivered, Failure, Flow, Route},
 };
 
 /// The most feeds that one client follows. Each that has news needs a circuit of its own.
@@ -57,8 +52,6 @@ pub const FOLLOWS_MAX: usize = 256;
 pub const ENTRIES_MAX: usize = 1000;
 /// The default for [`Settings::memory_bytes`].
 pub const MEMORY_BYTES: u64 = 128 << 20;
-/// The couriers that short-lived circuits go round. Any of them can hide a notice, so all are asked.
-const COURIERS: usize = PATHS_PER_GUARD - 1;
 
 /// What to follow by default, and how much to fetch ahead.
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +69,7 @@ pub struct Settings {
 pub struct Feeds {
     shared: Arc<Shared>,
     poster: Arc<Poster>,
-    _tasks: Arc<[Task; 3]>,
+    _tasks: Arc<[Task; 2]>,
 }
 
 /// A feed that is followed. Its name is any text at all: not yet safe for a page or a terminal.
@@ -90,9 +83,9 @@ pub struct Followed {
     pub closed: bool,
     /// It has shown two different entries under one number, or has dropped one.
     pub forked: bool,
-    /// Its newest entries have not been read yet.
+    /// Some of its recent entries may not have been read yet.
     pub checking: bool,
-    /// Servers beyond the client's own couriers do not confirm that it has the newest entries.
+    /// Couriers were asked, and holders still do not confirm that it has the newest entries.
     pub unconfirmed: bool,
     /// Whether it has a notice. If not, nothing has been posted, or it is on another network.
     pub is_found: bool,
@@ -156,7 +149,7 @@ impl Settings {
 }
 
 impl Feeds {
-    /// Starts to listen for notices. Every client does, whether or not it follows anything.
+    /// Starts with no follow but the front page.
     pub fn start(client: &Client, settings: Settings) -> Self {
         let mut library = Library::new(client.clone(), settings);
         library.update_front_page();
@@ -165,8 +158,7 @@ impl Feeds {
         let shared = Arc::new(Shared { client: client.clone(), library, changes });
         let host = client.carrier().host();
         let tasks = [
-            host.spawn_owned(Pool::Work, news::listen(shared.clone())),
-            host.spawn_owned(Pool::Work, audit::run(shared.clone())),
+            host.spawn_owned(Pool::Work, listening::listen(shared.clone())),
             host.spawn_owned(Pool::Work, worker::supervise(shared.clone())),
         ];
         Self { shared, poster: Arc::new(Poster::new(client.clone())), _tasks: Arc::new(tasks) }
@@ -336,9 +328,4 @@ impl From<Result<Delivered, Failure>> for Reply {
 
 async fn call(flow: &Flow, errand: FeedErrand) -> Reply {
     flow.call(Errand::Feed(errand), Route::Any).await.into()
-}
-
-/// One try of an errand on a pinned flow.
-async fn ask<T: DeserializeOwned>(flow: &Flow, errand: FeedErrand) -> Option<T> {
-    wire::decode(&flow.call(Errand::Feed(errand), Route::Any).await.ok()?.bytes).ok()
 }

@@ -52,6 +52,7 @@ impl OldSnapshot {
             address: old.address,
             name: old.name,
             heads: old.notice.into_iter().map(Into::into).collect(),
+            brief: None,
             read: old.newest_read.iter().map(|link| page_name(link, None)).collect(),
             has_dropped: old.forked,
             entries: old.entries.into_iter().map(entry).collect(),

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use shelf_format::{
     FileKey,
-    feed::{Address, Entry, Link, Notice},
+    feed::{Address, Brief, Entry, Link, Notice},
 };
 
 use super::{
@@ -16,6 +16,7 @@ use super::{
     copies::Copies,
     feed::{Closer, Feed, PageName, Reason},
     library::Library,
+    listening::Cause,
 };
 use crate::transfer::Prefetched;
 
@@ -46,6 +47,8 @@ pub(super) struct Kept {
     pub address: Address,
     pub name: Option<String>,
     pub heads: Vec<Notice>,
+    /// With whether its notice was still needed.
+    pub brief: Option<(Brief, bool)>,
     pub read: BTreeSet<PageName>,
     pub has_dropped: bool,
     pub entries: Vec<KeptEntry>,
@@ -74,6 +77,7 @@ impl Snapshot {
                 address,
                 name: None,
                 heads: Vec::new(),
+                brief: None,
                 read: BTreeSet::new(),
                 has_dropped: false,
                 entries: Vec::new(),
@@ -149,7 +153,7 @@ impl Library {
         let addresses =
             Vec::from_iter(snapshot.follows.iter().chain(former).map(|it| it.address.clone()));
         // Follows that were made before the passphrase must not lock the kept ones out.
-        self.follow(&addresses, usize::MAX)?;
+        self.follow(&addresses, usize::MAX, Cause::Kept)?;
         for kept in snapshot.follows.into_iter().chain(snapshot.front_page) {
             if let Some(feed) = self.feeds.get_mut(&kept.address) {
                 feed.restore(kept);
@@ -178,7 +182,7 @@ impl Library {
         }
         self.spare_restored(&early);
         self.allot_memory();
-        self.weigh_checklists(|feed| addresses.iter().any(|address| address.id() == feed));
+        self.listen();
         Ok(())
     }
 }
@@ -199,6 +203,7 @@ impl Feed {
             address: self.address.clone(),
             name: self.name.clone(),
             heads: self.heads.clone(),
+            brief: self.brief.clone().map(|it| (it, self.lookups.needs_notice)),
             read: self.read.clone(),
             has_dropped: self.has_dropped,
             entries,
@@ -222,6 +227,9 @@ impl Feed {
             }
         }
         kept.heads.iter().for_each(|notice| _ = self.hear(notice, None));
+        if let Some((brief, needs_notice)) = kept.brief {
+            self.restore_brief(brief, needs_notice);
+        }
         for (link, reason, closer) in kept.unread {
             self.want([link], reason, closer);
         }

@@ -3,18 +3,20 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use shelf_format::feed::{Address, Link, PAGE_BYTES_MAX, Page};
-use shelf_net::{identity::ServerId, lane::Lane, notices::NEWS_WINDOW, wire};
+use shelf_net::{identity::ServerId, lane::Lane, wire};
 use tokio::time::Instant;
 
 use super::{
     copies::{Copies, Reply},
     download::{Download, Slice},
-    feed::{Feed, Item, Place, Reason},
+    feed::{Feed, Item, Place, Reason, Unread},
     library::Library,
 };
 
 /// News that is this late is no longer fresh, and takes its place by age.
 pub(super) const FRESH_FOR: Duration = Duration::from_secs(5 * 60);
+/// A story counts as news for this long after its edition.
+const NEWS_WINDOW: Duration = Duration::from_secs(20 * 60);
 /// A story of this age goes after all newer ones, however small it is.
 const OLD_AFTER: Duration = Duration::from_secs(2 * 24 * 3600);
 /// A lookup that has waited this long for an idle circuit goes before stories.
@@ -125,7 +127,7 @@ impl Feed {
     /// The most urgent task that `circuit` may try.
     pub(super) fn next_task(&self, circuit: Circuit, now: Instant) -> Option<(Urgency, Task)> {
         let lookup = self.lookups.due(circuit, now).map(|due_at| match due_at {
-            at if self.lookups.is_behind() => Urgency::FirstLookup(at),
+            at if self.lookups.is_urgent() => Urgency::FirstLookup(at),
             at if at + LOOKUP_OVERDUE <= now => Urgency::OverdueLookup(at),
             at => Urgency::Lookup(at),
         });
@@ -133,28 +135,32 @@ impl Feed {
 
         // Pages are read one at a time, since each can make the next needless.
         let page = self.unread.iter().find(|unread| unread.copies.allows(&circuit.courier, now));
-        let page = page.and_then(|unread| {
-            let link = &unread.link;
-            let urgency = match unread.reason {
-                Reason::Newest => Urgency::NewestPage(Age::of(self.heard_at, link.edition)),
-                // Only a long fork can have other entries with these numbers.
-                Reason::Earlier(number) if !self.lacks(number) && unread.closer.is_none() => {
-                    Urgency::OldPage(Reverse(link.edition))
-                }
-                _ if link.number.saturating_add(TITLES_FIRST) > self.last() => {
-                    Urgency::RecentPage(Reverse(link.edition))
-                }
-                _ => Urgency::OldPage(Reverse(link.edition)),
-            };
+        let page = page.filter(|_| now >= self.lookups.hold.pages).and_then(|unread| {
+            let urgency = self.urgency_of(unread);
             titles_are_coming |= !urgency.can_wait();
-            has_unasked(&unread.copies).then(|| (urgency, Task::Page(link.clone())))
+            has_unasked(&unread.copies).then(|| (urgency, Task::Page(unread.link.clone())))
         });
 
         // The next page would have to queue behind a story's slices.
         let story = self.askable(circuit, now).next().filter(|_| !titles_are_coming);
+        let story = story.filter(|_| now >= self.lookups.hold.stories);
         let story = story.map(|(rank, place, _)| (Urgency::Story(rank), Task::Story(place)));
         let tasks = lookup.map(|urgency| (urgency, Task::Lookup)).into_iter();
         tasks.chain(page).chain(story).min_by_key(|(urgency, _)| *urgency)
+    }
+
+    pub(super) fn urgency_of(&self, Unread { link, reason, closer, .. }: &Unread) -> Urgency {
+        match *reason {
+            Reason::Newest => Urgency::NewestPage(Age::of(self.heard_at, link.edition)),
+            // Only a long fork can have other entries with these numbers.
+            Reason::Earlier(number) if !self.lacks(number) && closer.is_none() => {
+                Urgency::OldPage(Reverse(link.edition))
+            }
+            _ if link.number.saturating_add(TITLES_FIRST) > self.last() => {
+                Urgency::RecentPage(Reverse(link.edition))
+            }
+            _ => Urgency::OldPage(Reverse(link.edition)),
+        }
     }
 
     /// Whether over `bytes` of stories wait for a circuit.

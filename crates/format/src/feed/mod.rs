@@ -13,7 +13,7 @@ pub mod v1;
 
 pub use address::{Address, AddressError, FeedId, FeedSecret, NAME_BYTES_MAX, SecretError};
 pub use lineage::{CLOSINGS_MAX, HEADS_MAX, Rank, heads, parents};
-pub use notice::{Author, Headlines, NOTICE_BYTES_MAX, Notice};
+pub use notice::{Author, Brief, Headlines, NOTICE_BYTES_MAX, Notice};
 pub use page::{
     COPIES_MAX, Entry, Keys, Link, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer, TITLE_BYTES_MAX,
 };

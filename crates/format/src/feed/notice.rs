@@ -62,6 +62,16 @@ pub(super) enum Form {
     Second { lineage: Lineage, headlines: Bytes },
 }
 
+/// As much of an open notice as checks and decrypts its headlines.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Brief {
+    key: PublicKey,
+    pub edition: u64,
+    body: [u8; 16],
+    headlines: Bytes,
+    signature: Signature,
+}
+
 /// The last entries of a notice's page, each with only its first key.
 #[derive(Serialize, Deserialize)]
 pub struct Headlines {
@@ -151,6 +161,37 @@ impl Author {
     }
 }
 
+impl Brief {
+    /// The feed that it is for.
+    pub fn feed(&self) -> FeedId {
+        FeedId::of(&self.key)
+    }
+
+    /// That of its notice.
+    pub fn mark(&self) -> [u8; 32] {
+        Label::Notice.hash(&[&self.statement()])
+    }
+
+    /// Its headlines, if the owner of `address` signed them.
+    pub fn open(&self, address: &Address) -> Option<Headlines> {
+        let is_signed = || self.key.signed(NOTICE_LABEL, &self.statement(), &self.signature);
+        (self.feed() == address.id() && is_signed()).then(|| self.decrypt(address))?
+    }
+
+    fn decrypt(&self, address: &Address) -> Option<Headlines> {
+        let text = unseal(address, &self.body, &self.headlines)?;
+        let (mut found, _padding): (Headlines, _) =
+            postcard::take_from_bytes(text.strip_prefix(&[VERSION])?).ok()?;
+        found.entries.iter_mut().for_each(|it| it.date(self.edition));
+        (found.name.len() <= NAME_BYTES_MAX && is_sound(found.first, &found.entries))
+            .then_some(found)
+    }
+
+    fn statement(&self) -> Zeroizing<Vec<u8>> {
+        encode(&(self.key, self.edition, None::<u64>, self.body, &self.headlines))
+    }
+}
+
 impl Form {
     fn closing() -> Self {
         Self::Second { lineage: Lineage::default(), headlines: Bytes::new() }
@@ -203,13 +244,21 @@ impl Notice {
 
     /// The headlines of a notice that has been [opened](Self::open), if it has any.
     pub fn headlines(&self, address: &Address) -> Option<Headlines> {
+        self.brief()?.decrypt(address)
+    }
+
+    /// Its short form, if it is open and has headlines.
+    pub fn brief(&self) -> Option<Brief> {
+        let Self { key, edition, signature, .. } = *self;
         let Form::Second { headlines, .. } = &self.form else { return None };
-        let text = unseal(address, &self.body(), headlines).filter(|_| self.closed.is_none())?;
-        let (mut found, _padding): (Headlines, _) =
-            postcard::take_from_bytes(text.strip_prefix(&[VERSION])?).ok()?;
-        found.entries.iter_mut().for_each(|it| it.date(self.edition));
-        (found.name.len() <= NAME_BYTES_MAX && is_sound(found.first, &found.entries))
-            .then_some(found)
+        let brief =
+            || Brief { key, edition, body: self.body(), headlines: headlines.clone(), signature };
+        (self.closed.is_none() && !headlines.is_empty()).then(brief)
+    }
+
+    /// Names the notice to those who may have only its [`Brief`].
+    pub fn mark(&self) -> [u8; 32] {
+        Label::Notice.hash(&[&self.statement()])
     }
 
     /// In version 2, headlines can be checked and decrypted with only the [`Self::body`] of the rest.
@@ -239,6 +288,11 @@ impl Notice {
 }
 
 impl Headlines {
+    /// The number of the last entry.
+    pub fn last(&self) -> u64 {
+        self.first + self.entries.len() as u64 - 1
+    }
+
     /// The padded text of as many of the page's last entries as are recent and fit in `room`.
     fn text(page: &Page, edition: u64, room: usize) -> Option<Zeroizing<Vec<u8>>> {
         let is_old =
@@ -250,7 +304,8 @@ impl Headlines {
             let first = page.first + from as u64;
             let is_whole = page.entries[from..].iter().all(|it| it.keys.len() == 1)
                 && page.merged.is_empty()
-                && (first > 1 || page.earlier.is_none());
+                // The page that merged a branch is the next one's earlier page.
+&& page.earlier.as_ref().is_none_or(|it| it.number < first);
             let mut text = encode(&Self { name: page.name.clone(), first, entries, is_whole });
             let padded = text.len().next_multiple_of(HEADLINE_STEP_BYTES);
             text.resize(padded, 0);

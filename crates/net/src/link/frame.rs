@@ -17,7 +17,7 @@ pub const MODE_ACTIVE: &[u8] = &[1];
 pub const MODE_FAILOVER: &[u8] = &[2];
 /// The body of a guard's `Mode` that lets the link run one more circuit while it opens.
 pub const OPENS_WITH_RELIEF: &[u8] = &[1];
-/// Set in the first byte of a guard's `Roster` frame if that ends an update.
+/// Set in the first byte of a guard's `Roster` or `Broadcast` frame if that ends an update or item.
 pub const PIECE_IS_LAST: u8 = 1;
 /// Set there if the update is part of the recap, and not news.
 pub const PIECE_OF_RECAP: u8 = 2;
@@ -54,6 +54,8 @@ pub enum Kind {
     Ping,
     /// Middle to courier: leave out so many cells. One byte.
     Skip,
+    /// Guard to client: a piece of an [item](crate::broadcast::Item), after a byte of flags.
+    Broadcast = 20,
 }
 
 pub struct Frame<'a> {
@@ -76,7 +78,7 @@ impl Kind {
         use Kind::*;
         let kinds =
             [Cell, Create, Note, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Skip];
-        kinds.into_iter().find(|kind| *kind as u8 == byte)
+        kinds.into_iter().chain([Broadcast]).find(|kind| *kind as u8 == byte)
     }
 }
 

@@ -1,29 +1,26 @@
 //! The notices that one server knows. It touches no disk or socket, and reads no clock.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use shelf_format::{
-    PassKey,
-    feed::{FeedId, Notice},
-};
-use shelf_net::{
-    notices::{NEWS_WINDOW, News, Since},
-    wire,
-};
+use shelf_format::{PassKey, feed::FeedId};
+use shelf_net::broadcast::State;
 use shelf_store::RecordId;
 
 use super::{
-    Stamped,
+    NEW_FEEDS_PERCENT, Stamped,
     holding::{Held, Holding},
+    intake::BOARD_BYTES_MAX,
     records::{self, Index, Loaded},
 };
-use crate::spread::{Bucket, Digest};
+use crate::spread::{self, Bucket, Digest, Keepers};
 
-/// Fifty times what the target's 20,000 posts a day leave in the window.
-const LOG_MAX: usize = 16_384;
-/// An answer ends once it has passed this size.
-const NEWS_BYTES: usize = 8 * 1024;
+/// The notices that other holders get, or those that guards get.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum View {
+    Spread,
+    Shown,
+}
 
 /// Every feed's [`Holding`], and how much of that is on the disk.
 #[derive(Default)]
@@ -31,12 +28,8 @@ pub(super) struct Board {
     feeds: BTreeMap<FeedId, Feed>,
     /// When a notice appears.
     due: BTreeSet<(u64, FeedId)>,
-    /// When each recent notice appeared here, oldest first.
-    log: VecDeque<(u64, FeedId, Digest)>,
-    /// The cursor of the first item in `log`.
-    log_start: u64,
     /// The digests of the buckets that have not changed since they were last asked for.
-    digests: BTreeMap<Bucket, Digest>,
+    digests: BTreeMap<(Bucket, View), Digest>,
     /// The size of all notices, and of those that each pass has stamped.
     pub bytes: usize,
     stamped_bytes: BTreeMap<PassKey, usize>,
@@ -68,7 +61,7 @@ pub(super) fn bucket_of(feed: FeedId) -> Bucket {
 impl Board {
     pub fn load(&mut self, id: FeedId, Loaded { holding, index, needed }: Loaded, now: u64) {
         self.feeds.entry(id).or_default().index = index;
-        self.change(id, now, false, |it| *it = holding);
+        self.change(id, now, |it| *it = holding);
         self.note_saved(id, &needed);
     }
 
@@ -92,13 +85,34 @@ impl Board {
         self.feeds.range(bound(0)..=bound(u8::MAX)).map(|(_, feed)| &feed.holding)
     }
 
-    pub fn digest(&mut self, bucket: Bucket) -> Digest {
-        if !self.digests.contains_key(&bucket) {
-            let spread = self.bucket(bucket).flat_map(|it| &it.0).filter(|it| it.is_spread);
-            let hash = blake3::hash(Vec::from_iter(spread.map(|it| it.digest)).as_flattened());
-            self.digests.insert(bucket, *hash.as_bytes().first_chunk().expect("a hash is longer"));
+    pub fn digest(&mut self, bucket: Bucket, view: View) -> Digest {
+        if let Some(digest) = self.digests.get(&(bucket, view)) {
+            return *digest;
         }
-        self.digests[&bucket]
+        let is_seen = |it: &&Held| if view == View::Shown { it.is_shown } else { it.is_spread };
+        let seen = self.bucket(bucket).flat_map(|it| &it.0).filter(is_seen);
+        let digest = spread::digest(&Vec::from_iter(seen.map(|it| it.digest)));
+        *self.digests.entry((bucket, view)).or_insert(digest)
+    }
+
+    pub fn shown_digests(&mut self) -> Vec<Digest> {
+        Keepers::All.buckets().map(|bucket| self.digest(bucket, View::Shown)).collect()
+    }
+
+    /// What followers get of each feed, and whether that is a closing.
+    pub fn states(&self) -> Vec<(FeedId, State, bool)> {
+        let state = |(id, feed): (&FeedId, &Feed)| {
+            let shown = || feed.holding.0.iter().filter(|it| it.is_shown);
+            let is_closed = shown().any(|it| it.notice().closed.is_some());
+            Some((*id, State::of(shown().map(|it| it.mark))?, is_closed))
+        };
+        self.feeds.iter().filter_map(state).collect()
+    }
+
+    /// Whether memory allows another notice of `feed`.
+    pub fn has_room_for(&self, feed: &FeedId) -> bool {
+        let percent = if self.feeds.contains_key(feed) { 100 } else { NEW_FEEDS_PERCENT };
+        self.bytes <= BOARD_BYTES_MAX / 100 * percent
     }
 
     /// Whether it would keep `stamped`, which it lacks.
@@ -106,14 +120,8 @@ impl Board {
         self.holding(&stamped.notice.feed()).clone().take(stamped.clone(), is_pin, now).is_some()
     }
 
-    /// Changes one feed. Notices that appear by that are listed if they are news, or recent.
-    pub fn change<T>(
-        &mut self,
-        id: FeedId,
-        now: u64,
-        is_news: bool,
-        change: impl FnOnce(&mut Holding) -> T,
-    ) -> T {
+    /// Changes one feed.
+    pub fn change<T>(&mut self, id: FeedId, now: u64, change: impl FnOnce(&mut Holding) -> T) -> T {
         let feed = self.feeds.entry(id).or_default();
         let before = feed.holding.clone();
         let outcome = change(&mut feed.holding);
@@ -124,27 +132,18 @@ impl Board {
         }
         for held in &feed.holding.0 {
             *self.stamped_bytes.entry(held.stamped.stamp.pass).or_default() += held.bytes;
-            let was_shown = before.0.iter().any(|it| it.is_shown && it.digest == held.digest);
-            let is_recent = held.notice().edition.saturating_add(NEWS_WINDOW.as_secs()) >= now;
-            if held.is_shown && !was_shown && (is_news || is_recent) {
-                // A clock that jumps back must not put the log out of order.
-                let now = self.log.back().map_or(now, |(last, ..)| now.max(*last));
-                self.log.push_back((now, id, held.digest));
-            }
         }
         let gone = before.0.iter().map(|it| it.stamped.stamp.pass);
         for pass in Vec::from_iter(gone.filter(|it| self.stamped_bytes[it] == 0)) {
             self.stamped_bytes.remove(&pass);
         }
-        let is_old = |time: u64| time + NEWS_WINDOW.as_secs() < now;
-        while self.log.len() > LOG_MAX || self.log.front().is_some_and(|(time, ..)| is_old(*time)) {
-            self.log.pop_front();
-            self.log_start += 1;
-        }
         self.due.extend(feed.holding.next_edition(now).map(|edition| (edition, id)));
-        self.digests.remove(&bucket_of(id));
+        for view in [View::Spread, View::Shown] {
+            self.digests.remove(&(bucket_of(id), view));
+        }
         if feed.holding.0.is_empty() {
             self.feeds.remove(&id);
+            self.unsaved.remove(&id);
         } else {
             self.unsaved.insert(id);
         }
@@ -163,32 +162,10 @@ impl Board {
             && time <= now
         {
             self.due.pop_first();
-            self.change(id, now, true, |it| it.settle(now));
+            self.change(id, now, |it| it.settle(now));
             changed.insert(id);
         }
         changed
-    }
-
-    /// The notices that have appeared here since `since`, and are still shown.
-    pub fn news(&self, since: Since, now: u64) -> News {
-        let start = match since {
-            Since::Cursor(cursor) => cursor.saturating_sub(self.log_start) as usize,
-            Since::SecondsAgo(ago) => {
-                self.log.partition_point(|(time, ..)| time + u64::from(ago) < now)
-            }
-        };
-        let (mut at, mut bytes, mut notices) = (start.min(self.log.len()), 0, Vec::<Notice>::new());
-        while bytes < NEWS_BYTES
-            && let Some((_, id, digest)) = self.log.get(at)
-        {
-            at += 1;
-            for notice in self.holding(id).notices(|it: &Held| it.is_shown && it.digest == *digest)
-            {
-                bytes += wire::encode(notice).len();
-                notices.push(notice.clone());
-            }
-        }
-        News { notices, next: self.log_start + at as u64, more: at < self.log.len() }
     }
 
     /// What to write for those of `feeds` that are unsaved, and whether that is all of them.

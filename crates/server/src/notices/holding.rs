@@ -18,6 +18,7 @@ pub(super) struct Holding(pub Vec<Held>);
 pub(super) struct Held {
     pub stamped: Stamped,
     pub digest: Digest,
+    pub mark: [u8; 32],
     pub bytes: usize,
     pub is_pin: bool,
     /// A head of all the notices.
@@ -31,7 +32,8 @@ pub(super) struct Held {
 impl Held {
     pub fn new(stamped: Stamped, is_pin: bool) -> Self {
         let (digest, bytes) = (stamped.digest(), wire::encode(&stamped).len());
-        Self { stamped, digest, bytes, is_pin, is_head: false, is_shown: false, is_spread: false }
+        let (mark, [is_head, is_shown, is_spread]) = (stamped.notice.mark(), [false; 3]);
+        Self { stamped, digest, mark, bytes, is_pin, is_head, is_shown, is_spread }
     }
 
     pub fn notice(&self) -> &Notice {

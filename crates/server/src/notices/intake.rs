@@ -8,14 +8,12 @@ use std::{
 
 use shelf_format::feed::Notice;
 use shelf_net::{
-    notices::{Editions, NEWS_WINDOW, holders, subject},
+    notices::{Editions, holders, subject},
     roster::{Member, Operator, PassState},
     token::was_permit_key,
 };
 
-use super::{
-    NEW_FEEDS_PERCENT, Notices, PINS_MAX, Stamped, holding::Held, voting::is_free_closing,
-};
+use super::{Notices, PINS_MAX, Stamped, board::View, holding::Held, voting::is_free_closing};
 use crate::{
     expiring::Expiring,
     spread::{Arrival, Bucket, Digest, Keepers, Set, Spread},
@@ -23,7 +21,9 @@ use crate::{
 
 /// Notices that the disk has no room for stay in memory. This is more than the largest file takes,
 /// so a small holder knows every feed that the large ones have let in.
-const BOARD_BYTES_MAX: usize = 64 << 20;
+pub(super) const BOARD_BYTES_MAX: usize = 64 << 20;
+/// A holder that is catching up passes on only notices that are newer than this.
+const NEWS_WINDOW: Duration = Duration::from_secs(20 * 60);
 /// The notices that all holders together take on one operator's word, between their starts.
 const HEARSAY_MAX: usize = 4096;
 /// Room for all that a new server is offered while it catches up.
@@ -37,7 +37,7 @@ pub(super) struct Words {
     taken: BTreeMap<Operator, usize>,
 }
 
-enum Finding {
+pub(super) enum Finding {
     Genuine,
     /// It may be taken later.
     Unknown,
@@ -74,7 +74,7 @@ impl Set for Notices {
     }
 
     fn digest(&self, bucket: Bucket) -> Digest {
-        self.board.lock().digest(bucket)
+        self.board.lock().digest(bucket, View::Spread)
     }
 
     fn items(&self, bucket: Bucket) -> Vec<(Digest, Stamped)> {
@@ -97,7 +97,8 @@ impl Set for Notices {
         let (new, held): (Vec<_>, _) =
             items.into_iter().partition(|it| self.board.lock().wants(it, is_owed, now));
         let this = self.clone();
-        let check = move || Vec::from_iter(new.into_iter().map(|it| (this.check(&it, &from), it)));
+        let check = move |it: Stamped| (this.check(&it, &from, this.shares(&it.notice.feed())), it);
+        let check = move || Vec::from_iter(new.into_iter().map(check));
         let (checked, mut is_all) = (self.node.host.blocking(check).await, true);
 
         let is_news = arrival == Arrival::Pushed || self.is_caught_up();
@@ -105,21 +106,18 @@ impl Set for Notices {
         for (finding, stamped) in checked.into_iter().map(|(it, new)| (Some(it), new)).chain(held) {
             let (mut board, notice) = (self.board.lock(), stamped.notice.clone());
             let holding = board.holding(&notice.feed());
-            let percent = if holding.0.is_empty() { NEW_FEEDS_PERCENT } else { 100 };
             let is_pin = is_owed
                 && notice.closed.is_none()
                 && holding.notices(|it| it.is_pin).count() < PINS_MAX - 1;
             let is_false = matches!(finding, Some(Finding::False));
             match finding {
-                Some(Finding::Genuine) if board.bytes <= BOARD_BYTES_MAX / 100 * percent => {
+                Some(Finding::Genuine) if board.has_room_for(&notice.feed()) => {
                     let is_recent = notice.edition.saturating_add(NEWS_WINDOW.as_secs()) >= now;
                     self.take(&mut board, stamped, is_pin, is_news || is_recent);
                 }
                 Some(Finding::False) => {}
                 Some(_) => is_all = false,
-                None => {
-                    _ = board.change(notice.feed(), now, false, |it| it.pin(&notice, PINS_MAX - 1))
-                }
+                None => _ = board.change(notice.feed(), now, |it| it.pin(&notice, PINS_MAX - 1)),
             }
             is_all &= !is_owed || is_false || board.holding(&notice.feed()).keeps(&notice);
         }
@@ -130,13 +128,18 @@ impl Set for Notices {
 }
 
 impl Notices {
-    fn listed(&self, bucket: Bucket, chosen: impl Fn(&Held) -> bool) -> Vec<(Digest, Stamped)> {
+    pub(super) fn listed(
+        &self,
+        bucket: Bucket,
+        chosen: impl Fn(&Held) -> bool,
+    ) -> Vec<(Digest, Stamped)> {
         let board = self.board.lock();
         let held = board.bucket(bucket).flat_map(|it| &it.0).filter(|it| chosen(it));
         held.map(|it| (it.digest, it.stamped.clone())).collect()
     }
 
-    fn check(&self, stamped: &Stamped, from: &Member) -> Finding {
+    /// `shares` is the room that its feed has paid for.
+    pub(super) fn check(&self, stamped: &Stamped, from: &Member, shares: u8) -> Finding {
         let (Stamped { notice, stamp }, directory) = (stamped, &self.node.directory);
         if !notice.is_signed() || !stamp.covers(&subject(notice)) {
             return Finding::False;
@@ -151,7 +154,7 @@ impl Notices {
         let budget = usize::from(may_be_old(notice)) * HEARSAY_MAX / holders(&roster).len().max(1);
         let is_taken = notice.edition <= editions.horizon(self.now())
             && (is_stamped
-                || is_free_closing(notice, self.board.lock().holding(&notice.feed()).shares())
+                || is_free_closing(notice, shares)
                 || self.words.lock().believe(stamped.digest(), from.operator, budget));
         if is_taken { Finding::Genuine } else { Finding::Unknown }
     }

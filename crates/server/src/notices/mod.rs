@@ -2,17 +2,20 @@
 //!
 //! [`holding`] is the rule for one feed, [`board`] has them all, and [`records`] are their form on the
 //! disk. [`intake`] takes notices from other holders, [`voting`] signs for posts, [`errands`] answers
-//! followers, and [`forwarder`] serves posters.
+//! followers, and [`forwarder`] serves posters. [`showing`] answers guards, which are [`listening`] so
+//! as to broadcast a [`bulletin`].
 
 mod board;
-mod checklists;
+mod bulletin;
 mod errands;
 mod forwarder;
 mod holding;
 mod intake;
 mod line;
+mod listening;
 mod ration;
 mod records;
+mod showing;
 mod voting;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -27,7 +30,7 @@ use shelf_format::{
     Stamp,
     feed::{FeedId, NOTICE_BYTES_MAX, Notice},
 };
-use shelf_net::{host::Pool, rpc::Router};
+use shelf_net::{broadcast::Seal, host::Pool, rpc::Router};
 use shelf_store::{RECORD_BYTES_MAX, RecordId, Records, StoreError};
 use tokio::{
     sync::Notify,
@@ -36,12 +39,16 @@ use tokio::{
 
 use self::{
     board::{Board, Save},
-    checklists::Checklists,
     intake::Words,
     line::Lines,
     ration::Rations,
+    showing::Parts,
 };
-pub(crate) use self::{errands::answer, forwarder::Forwarder};
+pub(crate) use self::{
+    bulletin::{Bulletin, Cursor},
+    errands::answer,
+    forwarder::Forwarder,
+};
 pub use self::{
     holding::PINS_MAX,
     records::{Stored, stored},
@@ -81,7 +88,8 @@ pub struct Notices {
     capacity_bytes: usize,
     /// Wakes the task that shows notices.
     changed: Notify,
-    checklists: Checklists,
+    /// The index that was last signed for a guard.
+    sealed: tokio::sync::Mutex<Option<(Seal, Parts)>>,
     lines: Mutex<Lines>,
     rations: Mutex<Rations>,
     words: Mutex<Words>,
@@ -110,7 +118,7 @@ pub fn start(node: &Arc<Node>, mut disk: Records, router: &mut Router, registry:
         disk: Arc::new(Mutex::new(disk)),
         writing: tokio::sync::Mutex::new(()),
         changed: Notify::new(),
-        checklists: Checklists::default(),
+        sealed: Default::default(),
         lines: Mutex::default(),
         rations: Mutex::new(Rations::new()),
         words: Mutex::new(Words::new()),
@@ -119,7 +127,8 @@ pub fn start(node: &Arc<Node>, mut disk: Records, router: &mut Router, registry:
     });
     node.notices.get_or_init(|| Arc::downgrade(&notices));
     voting::routes(&notices, router);
-    checklists::route(&notices, router);
+    showing::routes(&notices, router);
+    listening::start(&notices, registry);
     spread::start(&notices, router);
     node.host.spawn(Pool::Work, notices.clone().show());
     node.host.spawn(Pool::Work, notices.keep_saving());
@@ -148,7 +157,7 @@ impl Notices {
     /// Puts a checked notice on the board, and passes it on if it is news.
     fn take(&self, board: &mut Board, stamped: Stamped, is_pin: bool, is_news: bool) {
         let (feed, now) = (stamped.notice.feed(), self.now());
-        let taken = board.change(feed, now, is_news, |it| it.take(stamped, is_pin, now));
+        let taken = board.change(feed, now, |it| it.take(stamped, is_pin, now));
         if let Some(stamped) = taken.filter(|_| is_news) {
             self.spread.push(board::bucket_of(feed), stamped);
         }

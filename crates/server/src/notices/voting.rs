@@ -31,8 +31,8 @@ const SPREAD_CHECK: Duration = Duration::from_millis(50);
 const OPEN_PERCENT: usize = 88;
 /// A pass gets no more room once its feeds have this many times what is free. So none can take it all.
 const PASS_FACTOR: usize = 4;
-/// A closing may link to other branches, which takes up to so many more shares.
-const CLOSING_SHARES: u8 = 2;
+/// A closing may link to seven other branches, which takes up to so many more shares.
+const CLOSING_SHARES: u8 = 4;
 
 /// Asks a seat for its vote.
 #[derive(Clone, Serialize, Deserialize)]
@@ -162,7 +162,7 @@ impl Notices {
     /// Agrees only once `notice` is pinned on the disk.
     async fn give_receipt(&self, notice: &Notice) -> Outcome {
         let feed = notice.feed();
-        if !self.board.lock().change(feed, self.now(), true, |it| it.pin(notice, PINS_MAX)) {
+        if !self.board.lock().change(feed, self.now(), |it| it.pin(notice, PINS_MAX)) {
             return Outcome::Refused;
         }
         let saved = self.save(&[feed].into()).await;

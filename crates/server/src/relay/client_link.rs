@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
@@ -28,6 +29,7 @@ use super::{
     roster_feed::{Piece, RosterFeed},
     sources::Place,
 };
+use crate::notices::Cursor;
 
 const DEAD_AFTER: Duration = Duration::from_secs(10);
 const CIRCUITS_MAX: usize = 8;
@@ -38,6 +40,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_BURST: Duration = Duration::from_secs(6);
 /// Each answer to a ping is a batch beyond the link's rate, so only this many are given at once.
 const PINGS_BURST: u32 = 3;
+/// The most padding that one batch fills. A fast lane's could overrun the client.
+const FILLED_BYTES_MAX: usize = 64 * 1024;
 
 /// One client's link, warm or active.
 pub struct ClientLink {
@@ -63,6 +67,9 @@ pub struct ClientLink {
     pings: Meter,
     /// `None` until the client has asked for updates.
     roster: Option<RosterFeed>,
+    /// Its place in the broadcast, and the rest of the item that is on its way.
+    broadcast: (Cursor, Bytes),
+    is_recaps_turn: bool,
 }
 
 impl ClientLink {
@@ -71,9 +78,12 @@ impl ClientLink {
         let warm_rate = Beat::steady(lane, Mode::Warm, Direction::Down).rate();
         let up_rate = Beat::opening(lane, Mode::Active, Direction::Up).rate();
         let priority = priority_of(&place, Priority::Admitted);
+        let cursor = relay.node.bulletin.read().cursor();
         let mut link = Self {
             // A warm link costs as little as a reader's, whatever its lane.
             warm_rate: relay.grant(Lane::Reader, warm_rate, priority),
+            broadcast: (cursor, Bytes::new()),
+            is_recaps_turn: false,
             relay,
             port,
             place,
@@ -186,7 +196,7 @@ impl ClientLink {
     }
 
     /// Adds as much of the roster as a batch of `size` has room for.
-    fn feed_roster(&mut self, size: usize, now: Instant) {
+    fn feed_roster(&mut self, size: usize) {
         let Some(feed) = &mut self.roster else { return };
         let (directory, queue) = (&self.relay.node.directory, &self.port.queue);
         let has_room = || {
@@ -199,13 +209,39 @@ impl ClientLink {
         {
             queue.lock().outbox.push_bulk(Kind::Roster, NO_CIRCUIT, &[&[flags], &bytes]);
         }
-        // The recap takes only the place of this batch's padding, so nothing ever waits behind it.
-        let padding = || match &queue.lock().outbox {
-            outbox if outbox.bulk_bytes() > 0 => 0,
-            outbox => size.saturating_sub(outbox.queued_bytes() + HEADER_BYTES + 1),
+    }
+
+    /// The roster's recap and the broadcast take the place of this batch's padding, so nothing ever
+    /// waits behind them. They take turns to go first.
+    fn fill_padding(&mut self, size: usize, now: Instant) {
+        let (node, outbox) = (&self.relay.node, &mut self.port.queue.lock().outbox);
+        let size = if outbox.bulk_bytes() > 0 {
+            0
+        } else {
+            size.min(outbox.queued_bytes() + FILLED_BYTES_MAX)
         };
-        while let Some(Piece { flags, bytes }) = feed.recap_piece(directory, padding(), now) {
-            queue.lock().outbox.push(Kind::Roster, NO_CIRCUIT, &[&[flags], &bytes]);
+        self.is_recaps_turn ^= true;
+        for is_recap in [self.is_recaps_turn, !self.is_recaps_turn] {
+            while let room @ 1.. = size.saturating_sub(outbox.queued_bytes() + HEADER_BYTES + 1) {
+                let (cursor, unsent) = &mut self.broadcast;
+                let (kind, piece) = if is_recap {
+                    (
+                        Kind::Roster,
+                        self.roster
+                            .as_mut()
+                            .and_then(|it| it.recap_piece(&node.directory, room, now)),
+                    )
+                } else {
+                    if unsent.is_empty() {
+                        // The link's beat must not wait for a writer.
+                        let item = node.bulletin.try_read().and_then(|it| it.next(cursor, now));
+                        *unsent = item.unwrap_or_default();
+                    }
+                    (Kind::Broadcast, (!unsent.is_empty()).then(|| Piece::cut(unsent, room, 0)))
+                };
+                let Some(Piece { flags, bytes }) = piece else { break };
+                outbox.push(kind, NO_CIRCUIT, &[&[flags], &bytes]);
+            }
         }
     }
 }
@@ -266,7 +302,8 @@ impl Endpoint for ClientLink {
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
         let size = self.schedule.beat(Direction::Down).bytes;
         self.port.queue.lock().release(now, size);
-        self.feed_roster(size, now);
+        self.feed_roster(size);
+        self.fill_padding(size, now);
         self.port.queue.lock().outbox.fill(batch, size);
     }
 

@@ -77,7 +77,7 @@ impl RosterFeed {
             };
             feed.unsent = update;
         }
-        let piece = Piece::cut(&mut feed.unsent, room.min(PIECE_BYTES_MAX), PIECE_OF_RECAP);
+        let piece = Piece::cut(&mut feed.unsent, room, PIECE_OF_RECAP);
         if let Some(made_from) = feed.made_from.as_ref().filter(|_| feed.unsent.is_empty()) {
             // A client that needed this update could not use the news that overtook it.
             self.updates = directory.updates_since(made_from).into();
@@ -98,8 +98,8 @@ impl RosterFeed {
 }
 
 impl Piece {
-    fn cut(unsent: &mut Bytes, bytes_max: usize, flags: u8) -> Self {
-        let bytes = unsent.split_to(unsent.len().min(bytes_max));
+    pub fn cut(unsent: &mut Bytes, room: usize, flags: u8) -> Self {
+        let bytes = unsent.split_to(unsent.len().min(room).min(PIECE_BYTES_MAX));
         Self { flags: if unsent.is_empty() { flags | PIECE_IS_LAST } else { flags }, bytes }
     }
 }

@@ -87,7 +87,7 @@ pub(super) fn routes<S: Set>(set: &Arc<S>, router: &mut Router) {
     router.route::<Pull<S>>(move |peer, pull: Pull<S>| {
         let shared = this.spread().circles.lock().shared_with(&peer);
         let is_allowed = pull.known.keys().all(|bucket| shared.binary_search(bucket).is_ok());
-        ready(is_allowed.then(|| page(&*this, pull)))
+        ready(is_allowed.then(|| page(|bucket| this.items(bucket), pull)))
     });
 }
 
@@ -129,10 +129,14 @@ async fn hear<S: Set>(set: Arc<S>, peer: ServerId, Tell(items, arrival): Tell<S>
     }
 }
 
-fn page<S: Set>(set: &S, Pull { known, from, .. }: Pull<S>) -> Page<S> {
+/// Answers a pull from each bucket's `items`.
+pub(crate) fn page<S: Set>(
+    items: impl Fn(Bucket) -> Vec<(Digest, S::Item)>,
+    Pull { known, from, .. }: Pull<S>,
+) -> Page<S> {
     let mut page = Page { items: Vec::new(), lacking: BTreeMap::new(), next: None };
     for (bucket, mut known) in known {
-        for (digest, item) in BTreeMap::from_iter(set.items(bucket)) {
+        for (digest, item) in BTreeMap::from_iter(items(bucket)) {
             if known.remove(&digest) || (bucket, digest) < from {
                 continue;
             }

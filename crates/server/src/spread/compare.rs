@@ -78,24 +78,12 @@ async fn compare<S: Set>(set: &Arc<S>, peer: Member, turns: &Semaphore) -> Optio
     Some(())
 }
 
-async fn exchange<S: Set>(set: &Arc<S>, peer: Member, mut buckets: VecDeque<Bucket>) -> Option<()> {
-    let mut from = (0, Digest::default());
-    while !buckets.is_empty() {
-        let (mut pull, mut named) =
-            (Pull::<S> { known: BTreeMap::new(), from, set: PhantomData }, 0);
-        for bucket in &buckets {
-            let known = BTreeSet::from_iter(set.items(*bucket).into_iter().map(|(it, _)| it));
-            named += known.len();
-            pull.known.insert(*bucket, known);
-            if named >= KNOWN_MAX {
-                break;
-            }
-        }
+async fn exchange<S: Set>(set: &Arc<S>, peer: Member, buckets: VecDeque<Bucket>) -> Option<()> {
+    let known = |bucket| set.items(bucket).into_iter().map(|(it, _)| it).collect();
+    let fetch = |pull: Pull<S>| async move {
         let reply = set.spread().node.peers.call(&peer.contact, &pull, CALL_TIMEOUT).await;
-        let Page { items, lacking, next } = reply.ok()??;
-        if items.len() > S::ITEMS_MAX || next.is_some_and(|next| next <= from) {
-            return None;
-        }
+        let Page { items, lacking, next } =
+            reply.ok()?.filter(|it| it.items.len() <= S::ITEMS_MAX)?;
         if !items.is_empty() {
             set.take_in(peer, items, Arrival::Compared).await;
         }
@@ -105,8 +93,30 @@ async fn exchange<S: Set>(set: &Arc<S>, peer: Member, mut buckets: VecDeque<Buck
             ours.extend(items.filter(|(it, _)| lacking.contains(it)).map(|(_, item)| item));
         }
         tell(&**set, &peer.contact, &ours, Arrival::Compared).await;
-        let is_done = |it: &Bucket| pull.known.contains_key(it) && next.is_none_or(|at| *it < at.0);
-        buckets.retain(|it| !is_done(it));
+        Some(next)
+    };
+    pull_pages(buckets, known, fetch).await
+}
+
+/// Asks for `buckets` page by page. `fetch` takes one page in, and returns its `next`.
+pub(crate) async fn pull_pages<S, F: Future<Output = Option<Option<(Bucket, Digest)>>>>(
+    mut buckets: VecDeque<Bucket>,
+    known: impl Fn(Bucket) -> BTreeSet<Digest>,
+    fetch: impl Fn(Pull<S>) -> F,
+) -> Option<()> {
+    let mut from = (0, Digest::default());
+    while !buckets.is_empty() {
+        let (mut pull, mut named) =
+            (Pull::<S> { known: BTreeMap::new(), from, set: PhantomData }, 0);
+        for bucket in &buckets {
+            named += pull.known.entry(*bucket).or_insert(known(*bucket)).len();
+            if named >= KNOWN_MAX {
+                break;
+            }
+        }
+        let asked = BTreeSet::from_iter(pull.known.keys().copied());
+        let next = fetch(pull).await.filter(|next| next.is_none_or(|it| it > from))?;
+        buckets.retain(|it| !asked.contains(it) || next.is_some_and(|at| *it >= at.0));
         from = next.unwrap_or(from);
     }
     Some(())

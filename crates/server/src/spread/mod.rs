@@ -28,6 +28,7 @@ use tokio::{
 };
 
 use self::circles::Circles;
+pub(crate) use self::{calls::page, compare::pull_pages};
 pub use self::{
     calls::{Kept, Page, Pull, Summary, Tell},
     circles::Keepers,
@@ -112,6 +113,14 @@ pub fn start<S: Set>(set: &Arc<S>, router: &mut Router) {
     host.spawn(Pool::Work, compare::with_partners(set.clone()));
     host.spawn(Pool::Work, compare::now_and_then(set.clone()));
     host.spawn(Pool::Work, hand_over::at_retirement(set.clone()));
+}
+
+/// The digest of anything's encoding.
+pub(crate) fn digest(value: &impl Serialize) -> Digest {
+    *blake3::hash(&shelf_net::wire::encode(value))
+        .as_bytes()
+        .first_chunk()
+        .expect("a hash is longer")
 }
 
 impl<S: Set> Spread<S> {

@@ -9,7 +9,7 @@ use shelf_net::{
     lane::Direction,
     link::{
         Endpoint, LinkError, Outbox,
-        frame::{CircuitId, Frame, NO_CIRCUIT},
+        frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
     },
 };
 use tokio::time::Instant;
@@ -21,6 +21,7 @@ use super::{
 };
 use crate::carrier::{
     Shared,
+    broadcast::BroadcastIntake,
     circuit::Circuit,
     legs::Legs,
     paths::{self, Guard},
@@ -38,6 +39,7 @@ pub struct FastLink<'a> {
     opened_at: Instant,
     outbox: Outbox,
     line: LineMonitor,
+    broadcast: BroadcastIntake,
     patience: Patience,
     keys: Legs,
     feeds: FeedLegs<'a>,
@@ -61,6 +63,7 @@ impl<'a> FastLink<'a> {
     ) -> Self {
         let (tier, now) = (grant.tier, Instant::now());
         Self {
+            broadcast: BroadcastIntake::new(&shared, guard.contact.id),
             keys: Legs::new(shared.clone(), guard, tier.key_lane(), Some(KEY_LIFE)),
             feeds: FeedLegs::new(shared.clone(), guard, tier, feeds),
             shared,
@@ -215,6 +218,10 @@ impl Endpoint for FastLink<'_> {
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
         let id = frame.circuit;
+        if frame.kind == Kind::Broadcast {
+            self.broadcast.take(frame.body);
+            return Ok(());
+        }
         if id == NO_CIRCUIT {
             return Err(LinkError::Refused);
         }

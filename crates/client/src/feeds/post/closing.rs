@@ -140,10 +140,10 @@ impl Closing {
             .flat_map(|it| it.newest.iter_mut().chain(&mut it.mirrored))
             .for_each(shorten);
         let mut all = Pointer::merging([&opened[..], &pinned].concat());
-        let of_heads =
-            Vec::from_iter(opened.iter().flat_map(|it| it.newest.iter().chain(&it.merged)));
-        all.merged.sort_by_key(|link| of_heads.iter().all(|it| it.keys[0] != link.keys[0]));
-        all.merged.truncate(HEADS_MAX);
+        // Each branch's newest page leads to its others.
+        let newest = Vec::from_iter(opened.iter().chain(&pinned).flat_map(|it| &it.newest));
+        all.merged.sort_by_key(|link| newest.iter().all(|it| it.keys[0] != link.keys[0]));
+        all.merged.truncate(2 * HEADS_MAX - 1);
         all.merged.iter_mut().for_each(shorten);
         vec![all]
     }

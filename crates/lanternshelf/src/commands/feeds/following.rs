@@ -75,7 +75,7 @@ pub fn follows(args: ListArgs) -> Result<()> {
         let notes = notes([
             feed.front_page.then_some("the network's front page"),
             feed.checking.then_some("newest entries not read yet"),
-            (!feed.found && !feed.checking)
+            (!feed.found && !feed.checking && !feed.unconfirmed)
                 .then_some("not found: no entry yet, or on another network"),
             feed.unconfirmed.then_some(UNCONFIRMED),
             feed.closed.then_some("CLOSED"),

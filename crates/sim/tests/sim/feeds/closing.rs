@@ -223,14 +223,14 @@ fn a_closing_disowns_an_entry_that_it_does_not_lead_to() {
     for has_seen_true_page in [true, false] {
         World::run(9, async |world| {
             let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
-            let (owner, reader) =
-                (User::reporter(&cluster, Lane::Desk).await, User::reader(&cluster).await);
+            let owner = User::reporter(&cluster, Lane::Desk).await;
             let (key, hand) = (owner.publish(&world, 1000).await, ByHand::new(&cluster, &feed));
             owner.post(&feed, "True", &key).await;
             let truth = hand.look().await.unwrap()[0].open(&feed.address()).unwrap();
             let closing = owner.feeds.prepare_closing(&feed, None).await.unwrap();
             hand.overwrite(&false_history(&owner, &key).await).await;
             sleep(2 * cluster.plan.grace).await;
+            let reader = User::reader(&cluster).await;
             reader.follow(&feed);
             wait_for("the lie", 90 * SECOND, || reader.titles() == ["False"]).await;
             if has_seen_true_page {

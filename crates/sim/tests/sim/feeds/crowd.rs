@@ -54,7 +54,7 @@ impl Crowd {
         let key = self.reporter.publish(&self.cluster.world, 100).await;
         let posts = stream::iter(&self.feeds).map(|feed| self.reporter.post(feed, "First", &key));
         posts.buffer_unordered(8).count().await;
-        sleep(2 * self.cluster.plan.grace).await;
+        sleep(2 * self.cluster.plan.grace + shelf_net::broadcast::ROUND).await;
         for (reader, follows) in &self.readers {
             follows.iter().for_each(|feed| reader.follow(&self.feeds[*feed]));
         }
@@ -149,7 +149,7 @@ fn from_edition_to_ready_when_feeds_queue_for_circuits() {
 }
 
 #[test]
-fn after_a_start_a_new_title_goes_first_then_every_title_and_then_the_new_story() {
+fn after_a_start_every_title_is_there_and_a_new_story_overtakes_the_old_ones() {
     World::run(1, async |world| {
         let cluster = start(&world, 12);
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
@@ -165,12 +165,12 @@ fn after_a_start_a_new_title_goes_first_then_every_title_and_then_the_new_story(
         let reader = User::reader(&cluster).await;
         sleep(5 * SECOND).await;
         feeds.iter().for_each(|feed| reader.follow(feed));
+        assert_eq!(reader.titles().len(), FOLLOWS - 1);
         reporter.post(&feeds[0], "New", &new).await;
         let ready = || Vec::from_iter(reader.ready().into_iter().map(|story| story.title));
         let is_checking = || reader.feeds.feeds().iter().any(|feed| feed.checking);
         wait_for("the new title", 600 * SECOND, || reader.titles().contains(&"New".into())).await;
-        assert!(is_checking());
-        wait_for("every title", 600 * SECOND, || !is_checking()).await;
+        assert!(!is_checking());
         assert!(ready().is_empty() && reader.titles().len() == FOLLOWS);
         wait_for("a story", 600 * SECOND, || !ready().is_empty()).await;
         assert_eq!(ready(), ["New"]);

@@ -10,7 +10,7 @@ use shelf_format::feed::{FeedSecret, Notice, Pointer};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
-    notices::{Editions, FeedErrand, News},
+    notices::{Editions, FeedErrand},
     proposals::{Outcome, PostErrand, Proposal, Vote, VoterRole, seats},
     roster::House,
     rpc::Call,
@@ -53,17 +53,12 @@ fn lying_courier(world: &World) -> Lie {
             altered.iter_mut().for_each(|notice| notice.round += 1000);
             let told = Vec::from_iter([None, oldest, altered][lie].clone());
             Ok(match asked {
-                FeedErrand::Lookup(_) => wire::encode(&told).into(),
-                FeedErrand::News(_) => {
-                    let news: News = wire::decode(&answer).unwrap();
-                    seen.extend(news.notices);
-                    wire::encode(&News { notices: told, ..news }).into()
+                FeedErrand::Lookup(_) => {
+                    seen.extend(wire::decode::<Vec<Notice>>(&answer).unwrap());
+                    wire::encode(&told).into()
                 }
                 FeedErrand::Propose(PostErrand::Peek(_)) => wire::encode(&told).into(),
                 FeedErrand::Propose(_) => answer.slice(..answer.len() / lie),
-                FeedErrand::Checklist(_) | FeedErrand::Audit(..) => {
-                    answer.slice(..answer.len() / (lie + 1))
-                }
             })
         }
         .boxed()

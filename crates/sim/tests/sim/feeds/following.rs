@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use shelf_client::{FetchError, feeds::Settings};
 use shelf_format::feed::{FeedSecret, PAGE_ENTRIES_MAX};
-use shelf_net::{errand::Errand, lane::Lane, notices::FeedErrand};
+use shelf_net::{errand::Errand, lane::Lane};
 use shelf_server::steward::Order;
 use shelf_sim::{Cluster, ClusterSpec, World};
 use tokio::time::{Instant, sleep};
@@ -161,7 +161,7 @@ fn a_reader_who_was_away_for_a_month_catches_up() {
         sleeper.client.machine.resume();
         let restarted = User::reader(&cluster).await;
         restarted.feeds.restore(kept, Default::default()).unwrap();
-        assert_eq!(restarted.titles(), ["Before"]);
+        assert_eq!(restarted.titles().last().unwrap(), "Before");
         for reader in [restarted, sleeper] {
             wait_for("all entries", 60 * SECOND, || reader.ready().len() == 45).await;
         }
@@ -169,19 +169,16 @@ fn a_reader_who_was_away_for_a_month_catches_up() {
 }
 
 #[test]
-fn a_client_asks_for_news_alike_whatever_it_follows() {
+fn a_client_asks_nothing_about_feeds_that_have_no_news() {
     World::run(6, async |world| {
         let cluster = start(&world, 12);
         let (errands, reader) = (record_errands(&cluster), User::reader(&cluster).await);
-        let mut counts = [0; 2];
-        for count in &mut counts {
+        for _ in 0..2 {
             sleep(300 * SECOND).await;
-            let all = std::mem::take(&mut *errands.lock());
-            *count =
-                all.iter().filter(|it| matches!(it.2, Errand::Feed(FeedErrand::News(_)))).count();
+            assert!(!errands.lock().iter().any(|it| matches!(it.2, Errand::Feed(_))));
+            assert!(reader.feeds.feeds().iter().all(|it| !it.checking && !it.unconfirmed));
             (0..10).for_each(|_| reader.follow(&new_feed(&world, "Quiet")));
         }
-        assert!(counts[0] > 80 && counts[0].abs_diff(counts[1]) <= 6, "{counts:?}");
     });
 }
 

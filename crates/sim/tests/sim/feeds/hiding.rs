@@ -1,16 +1,53 @@
-//! Couriers that keep a feed's newest notice from a follower.
+//! Guards and couriers that keep a feed's newest notice from a follower.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shelf_format::feed::Notice;
 use shelf_net::{
-    checklist::{Checklist, SignedList},
-    identity::Identity,
-    notices::{FeedErrand, News},
+    broadcast::Item,
+    host::Purpose,
+    link::frame::{Deframer, Kind, NO_CIRCUIT, PIECE_IS_LAST, header},
+    notices::FeedErrand,
     wire,
 };
+use shelf_sim::world::Tap;
 
 use super::*;
+
+/// Every guard spoils the `chosen` items of its broadcast, on steady links that are made from now on.
+pub fn spoil(world: &World, chosen: fn(&Item) -> bool) -> Tap {
+    let mut links = BTreeMap::new();
+    world.tap(move |packet| {
+        if packet.purpose != Some(Purpose::ClientLink) {
+            return;
+        }
+        if packet.from_dialler {
+            // The byte that names the lane.
+            if packet.bytes.len() == 1 {
+                links.insert(packet.connection, (Deframer::new(1 << 20), Vec::new()));
+            }
+            return;
+        }
+        let Some((frames, item)) = links.get_mut(&packet.connection) else { return };
+        frames.extend(&packet.bytes);
+        while let Some(frame) = frames.next_frame().unwrap() {
+            let (Kind::Broadcast, [flags, piece @ ..]) = (frame.kind, &*frame.body) else {
+                continue;
+            };
+            item.extend(piece);
+            if flags & PIECE_IS_LAST != 0 && chosen(&wire::decode(&std::mem::take(item)).unwrap()) {
+                let sent =
+                    [&header(frame.kind, NO_CIRCUIT, frame.body.len())[..], frame.body].concat();
+                let at = packet.bytes.windows(sent.len()).position(|it| it == sent).unwrap();
+                packet.bytes[at + sent.len() - 1] ^= 1;
+            }
+        }
+    })
+}
+
+pub fn is_head(item: &Item) -> bool {
+    matches!(item, Item::Head(_))
+}
 
 #[test]
 fn three_lying_couriers_in_a_row_hide_an_entry_only_briefly() {
@@ -31,6 +68,7 @@ fn three_lying_couriers_in_a_row_hide_an_entry_only_briefly() {
                 async move { honest.answer(errand).await }.boxed()
             })));
         }
+        let _guards_lie = spoil(&world, is_head);
         let reader = User::reader(&cluster).await;
         reader.follow(&feed);
         sleep(900 * SECOND).await;
@@ -49,39 +87,19 @@ async fn post_old(cluster: &Cluster, reporter: &User, feed: &FeedSecret) -> (Not
     (wire::decode::<Vec<Notice>>(&answer.unwrap().bytes).unwrap().remove(0), key)
 }
 
-/// The next `count` couriers that are asked for news or a checklist stand by `old` for good. If
-/// they `repeat` it, that is as news.
-fn recruit(cluster: &Cluster, count: usize, old: &Notice, repeat: bool) {
-    recruit_for(cluster, count, old, repeat, "pass");
-}
-
-fn recruit_for(cluster: &Cluster, count: usize, old: &Notice, repeat: bool, audits: &'static str) {
+/// The next `count` couriers that are asked for a feed's heads stand by `old` for good.
+fn recruit(cluster: &Cluster, count: usize, old: &[&Notice]) {
     let liars = Arc::new(Mutex::new(BTreeSet::new()));
     for courier in cluster.house(House::Courier) {
-        let (liars, old, id) = (liars.clone(), old.clone(), courier.id());
+        let (liars, lie, id) = (liars.clone(), wire::encode(&old), courier.id());
         courier.set_courier_lie(Some(Arc::new(move |honest, errand: Errand| {
             let mut liars = liars.lock();
-            let notices = Vec::from_iter(repeat.then(|| old.clone()));
-            let lie = match errand {
-                Errand::Feed(FeedErrand::Lookup(_)) => Some(wire::encode(&vec![&old])),
-                Errand::Feed(FeedErrand::News(_)) => {
-                    Some(wire::encode(&News { notices, next: 0, more: false }))
-                }
-                Errand::Feed(FeedErrand::Checklist(_)) => {
-                    Some(wire::encode(&Checklist::new([0; 32], &[old.digest()])))
-                }
-                Errand::Feed(FeedErrand::Audit(..)) if audits == "refuse" => Some(Vec::new()),
-                Errand::Feed(FeedErrand::Audit(audit, _)) if audits == "forge" => {
-                    let list = wire::encode(&Checklist::new([0; 32], &[old.digest()])).into();
-                    let signed = SignedList::new(audit, &Identity::from_seed([1; 32]), list);
-                    Some(wire::encode(&vec![Some(signed); 5]))
-                }
-                _ => None,
-            };
-            match lie.filter(|_| liars.contains(&id) || liars.len() < count && liars.insert(id)) {
-                Some(lie) => std::future::ready(Ok(lie.into())).boxed(),
-                None => async move { honest.answer(errand).await }.boxed(),
+            if matches!(errand, Errand::Feed(FeedErrand::Lookup(_)))
+                && (liars.contains(&id) || liars.len() < count && liars.insert(id))
+            {
+                return std::future::ready(Ok(lie.clone().into())).boxed();
             }
+            async move { honest.answer(errand).await }.boxed()
         })));
     }
 }
@@ -99,8 +117,9 @@ fn couriers_that_stand_by_an_old_notice_hide_nothing_from_a_reader_who_comes_bac
         reporter.post(&feed, "New", &key).await;
         reporter.client.machine.kill();
         sleep(200 * SECOND).await;
-        for (liars, repeat, is_kept) in [(3, false, true), (1, true, true), (4, true, false)] {
-            recruit(&cluster, liars, &old, repeat);
+        for (liars, has_index, is_kept) in [(3, false, true), (1, true, true), (4, true, false)] {
+            let _guards_lie = spoil(&world, if has_index { is_head } else { |_| true });
+            recruit(&cluster, liars, &[&old]);
             let reader = User::reader(&cluster).await;
             match is_kept {
                 true => reader.feeds.restore(first.feeds.snapshot(), BTreeMap::new()).unwrap(),
@@ -113,27 +132,44 @@ fn couriers_that_stand_by_an_old_notice_hide_nothing_from_a_reader_who_comes_bac
     });
 }
 
-/// On this lane a circuit lasts longest, so news must be asked for from furthest back.
+/// On this lane a circuit lasts longest.
 #[test]
-fn four_couriers_in_a_row_hide_no_news_from_a_reader_who_is_online() {
+fn its_guards_and_four_couriers_in_a_row_hide_no_news_from_a_reader_who_is_online() {
     World::run(5, async |world| {
         let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+        let _guards_lie = spoil(&world, is_head);
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let (old, key) = post_old(&cluster, &reporter, &feed).await;
         reporter.follow(&feed);
         sleep(200 * SECOND).await;
         let posted = reporter.post(&feed, "New", &key).await;
-        recruit(&cluster, 4, &old, false);
+        recruit(&cluster, 4, &[&old]);
         assert_eq!(reporter.titles(), ["Old"]);
         reporter.wait_for_edition(posted).await;
+        wait_for("the next index", 65 * SECOND, || reporter.feeds.feeds()[0].checking).await;
         wait_for("the new entry", 200 * SECOND, || reporter.titles() == ["New", "Old"]).await;
     });
 }
 
-/// K51. They pass audits on, or refuse them, or answer them in the holders' place.
 #[test]
-fn a_reader_is_told_while_all_five_couriers_hide_an_entry_and_gets_it_once_one_stops() {
-    for audits in ["pass", "refuse", "forge"] {
+fn one_honest_guard_beats_any_number_of_lying_couriers() {
+    World::run(6, async |world| {
+        let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+        post_old(&cluster, &User::reporter(&cluster, Lane::Desk).await, &feed).await;
+        recruit(&cluster, usize::MAX, &[]);
+        let reader = User::reader(&cluster).await;
+        reader.follow(&feed);
+        assert_eq!(reader.titles(), ["Old"]);
+    });
+}
+
+/// K51. The guards pass the index on, or drop its seals, or alter its rows.
+#[test]
+fn a_reader_is_told_while_its_guards_and_five_couriers_hide_an_entry_and_gets_it_once_one_stops() {
+    let lies: [fn(&Item) -> bool; 3] =
+        [is_head, |it| !matches!(it, Item::Add(_)), |it| !matches!(it, Item::Seals { .. })];
+    let cases = lies.into_iter().flat_map(|lie| [(lie, 0), (lie, 1)]);
+    crate::in_parallel(cases, |&(lie, shown)| {
         World::run(6, async |world| {
             let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
             let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -141,39 +177,55 @@ fn a_reader_is_told_while_all_five_couriers_hide_an_entry_and_gets_it_once_one_s
             reporter.post(&feed, "New", &key).await;
             reporter.client.machine.kill();
             sleep(200 * SECOND).await;
-            recruit_for(&cluster, 5, &old, true, audits);
+            let _guards_lie = spoil(&world, lie);
+            recruit(&cluster, usize::MAX, &[&old][..shown]);
             let reader = User::reader(&cluster).await;
             reader.follow(&feed);
-            wait_for("an entry", 60 * SECOND, || !reader.titles().is_empty()).await;
-            // A refusal is tried again, at each of the sixteen parts.
-            let limit = SECOND * if audits == "pass" { 900 } else { 2400 };
-            let is_told = || reader.feeds.feeds()[0].unconfirmed;
-            wait_for("the warning", limit, is_told).await;
-            assert_eq!(reader.titles(), ["Old"]);
-            recruit(&cluster, 4, &old, true);
+            let is_told = || {
+                let feed = reader.feeds.feeds().remove(0);
+                assert!(feed.checking || feed.unconfirmed, "it is shown as up to date");
+                feed.unconfirmed
+            };
+            wait_for("the warning", 60 * SECOND, is_told).await;
+            for _ in 0..200 {
+                sleep(SECOND).await;
+                assert!(is_told() && reader.titles() == ["Old"][..shown]);
+            }
+            recruit(&cluster, 4, &[&old][..shown]);
             wait_for("the entry", 1200 * SECOND, || reader.titles() == ["New", "Old"]).await;
-            assert!(!is_told());
+            let has_index = !lie(&Item::Clear);
+            assert_eq!(reader.feeds.feeds()[0].unconfirmed, !has_index);
         });
-    }
+    });
 }
 
+/// It runs past a full hour, when the panels change.
 #[test]
-fn audits_of_an_honest_network_doubt_nothing_and_cause_no_lookup() {
+fn an_honest_network_raises_no_doubt_and_causes_no_lookup() {
     World::run(7, async |world| {
-        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
-        let reporter = User::reporter(&cluster, Lane::Desk).await;
-        post_old(&cluster, &reporter, &feed).await;
-        let reader = User::reader(&cluster).await;
-        reporter.client.machine.kill();
+        let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+        let now = cluster.servers[0].machine.host().unix_time().as_secs();
+        sleep(Duration::from_secs((3600 + 3200 - now % 3600) % 3600)).await;
+        let reporter = User::reporter(&cluster, Lane::Reader).await;
+        let (_, key) = post_old(&cluster, &reporter, &feed).await;
+        let (errands, reader) = (record_errands(&cluster), User::reader(&cluster).await);
         reader.follow(&feed);
-        sleep(120 * SECOND).await;
-        let errands = record_errands(&cluster);
-        for _ in 0..110 {
-            sleep(10 * SECOND).await;
-            assert!(!reader.feeds.feeds()[0].unconfirmed);
-        }
-        let count = |is: fn(&Errand) -> bool| errands.lock().iter().filter(|it| is(&it.2)).count();
-        assert!(count(|it| matches!(it, Errand::Feed(FeedErrand::Audit(..)))) >= 31);
-        assert_eq!(count(|it| matches!(it, Errand::Feed(FeedErrand::Lookup(_)))), 0);
+        let posting = async {
+            for _ in 0..3 {
+                reporter.post(&feed, "More", &reporter.publish(&world, 100).await).await;
+            }
+            reporter.post(&feed, "Last", &key).await
+        };
+        let watching = async {
+            for _ in 0..1100 {
+                sleep(SECOND).await;
+                assert!(!reader.feeds.feeds()[0].unconfirmed);
+            }
+        };
+        tokio::join!(biased; posting, watching);
+        assert_eq!(reader.titles().len(), 5);
+        assert!(
+            !errands.lock().iter().any(|it| matches!(it.2, Errand::Feed(FeedErrand::Lookup(_))))
+        );
     });
 }

@@ -12,18 +12,14 @@ use shelf_format::{
     FileKey, StripeName,
     feed::{FeedId, FeedSecret},
 };
-use shelf_net::{
-    errand::Errand,
-    notices::{FeedErrand, Since},
-    proposals::PostErrand,
-    roster::House,
-};
+use shelf_net::{errand::Errand, notices::FeedErrand, proposals::PostErrand, roster::House};
 use shelf_sim::World;
 use tokio::time::sleep;
 
 use super::{
     SECOND, User,
     crowd::{Crowd, popularity},
+    hiding,
 };
 
 /// The errands of each circuit.
@@ -35,8 +31,6 @@ struct Circuit {
     reader: Option<u8>,
     is_long_lived: bool,
     feeds: BTreeSet<usize>,
-    /// How far back its first request for news reached.
-    span: Option<u32>,
 }
 
 /// No real feed's id starts like this. Its last two bytes tell the judge whose a circuit is.
@@ -89,6 +83,8 @@ pub async fn stack_owners(
 
 /// The readers' circuits while they catch up, and those that began during steady posting.
 async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Vec<Circuit>; 2] {
+    // So that catching up takes lookups.
+    let guards_lie = hiding::spoil(&world, hiding::is_head);
     let crowd = Crowd::gather(&world, feeds, readers).await;
     let seen = Seen::default();
     for courier in crowd.cluster.house(House::Courier) {
@@ -102,6 +98,7 @@ async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Ve
     }
     let run = async {
         crowd.open_feeds().await;
+        drop(guards_lie);
         let last_early = *seen.lock().last_key_value().unwrap().0;
         crowd.post_steadily(feeds as u32 * 3 / 4, SECOND * 5).await;
         sleep(60 * SECOND).await;
@@ -127,9 +124,6 @@ async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Ve
                 Errand::Feed(FeedErrand::Lookup(id)) => {
                     circuit.feeds.extend(ids.iter().position(|other| other == id));
                 }
-                Errand::Feed(FeedErrand::News(Since::SecondsAgo(span))) => {
-                    circuit.span = Some(*span)
-                }
                 _ => {}
             }
         }
@@ -142,15 +136,14 @@ async fn observe(world: World, feeds: usize, readers: usize, polls: bool) -> [Ve
 }
 
 /// The chance that two circuits of one reader outscore two of different readers. A shared feed
-/// counts for more, the rarer it is, and so does a shared unusual span.
+/// counts for more, the rarer it is.
 fn auc(circuits: &[Circuit]) -> f64 {
     let mut scores = Vec::new();
     for (at, one) in circuits.iter().enumerate() {
         for other in &circuits[..at] {
             let shared = one.feeds.intersection(&other.feeds);
             let feeds: f64 = shared.map(|feed| 1.0 - popularity(*feed).ln()).sum();
-            let span = one.span.filter(|span| other.span == Some(*span)).unwrap_or(0);
-            let score = (feeds * 1000.0) as u64 * 10_000 + u64::from(span.saturating_sub(80));
+            let score = (feeds * 1000.0) as u64;
             scores.push((score, one.reader == other.reader));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shelf_client::feeds::Post;
+use shelf_client::feeds::{Post, replacements};
 use shelf_format::feed::{Entry, Link, Page, Pointer};
 use shelf_net::errand::Refusal;
 use shelf_sim::{cluster::SimServer, world::Snapshot};
@@ -132,7 +132,10 @@ fn a_follower_lists_the_newest_titles_before_it_has_read_any_page() {
             (story.feed == "Lantern") && story.keys == [key] && reader.feeds.feeds()[0].checking
         );
         record_errands(&cluster);
-        wait_for("the page", 120 * SECOND, || reader.ready().len() == 2).await;
+        wait_for("the page", 120 * SECOND, || {
+            reader.ready().len() == 2 && !reader.feeds.feeds()[0].checking
+        })
+        .await;
         assert_eq!((reader.titles().len(), reader.feeds.stories()[0].keys.len()), (2, 2));
     });
 }
@@ -188,6 +191,70 @@ fn a_correction_marks_no_other_entry_that_has_the_same_number() {
     });
 }
 
+/// B557, and a second correction of one story.
+#[test]
+fn two_entries_with_one_number_are_each_marked_by_their_own_correction() {
+    World::run(5, async |world| {
+        let key = User::reporter(&start(&world, 12), Lane::Desk).await.publish(&world, 1).await;
+        let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1);
+        let of =
+            |old| Entry { replaces: Some(1), replaced_mark: Some(entry(old).mark()), ..entry("") };
+        let entries = [entry("Here"), entry("There"), of("Here"), of("There"), of("There")];
+        let numbered = Vec::from_iter([1, 1, 2, 3, 4].into_iter().zip(&entries));
+        assert_eq!(replacements(&numbered), [Some(2), Some(4), None, Some(4), None]);
+    });
+}
+
+/// B553.
+#[test]
+fn a_feed_is_not_read_yet_until_its_older_titles_have_come() {
+    World::run(3, async |world| {
+        let (cluster, feeds) = (start(&world, 12), [(); 3].map(|()| new_feed(&world, "Lantern")));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        for feed in &feeds {
+            let posts = (0..20).map(|at| post(&at.to_string(), &key));
+            reporter.feeds.post_all(feed, posts.collect()).await.unwrap();
+        }
+        sleep(90 * SECOND).await;
+        let reader = User::reader(&cluster).await;
+        feeds.iter().for_each(|feed| reader.follow(feed));
+        wait_for("all", 120 * SECOND, || reader.feeds.feeds().iter().all(|it| !it.checking)).await;
+        assert_eq!(reader.titles().len(), 60);
+    });
+}
+
+/// The short form of a notice cannot say that a branch was merged, so it sends followers to the page.
+#[test]
+fn a_follower_who_was_away_during_a_fork_finds_the_other_branch() {
+    World::run(4, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let (reporter, all) = (User::reporter(&cluster, Lane::Desk).await, holders(&cluster));
+        let key = reporter.publish(&world, 1000).await;
+        let empty = all.iter().map(|it| it.notice_disk.snapshot()).collect();
+        reporter.post(&feed, "Lost", &key).await;
+        let signed = swap_disks(&all, empty);
+        let posts = (0..20).map(|at| post(&at.to_string(), &key));
+        reporter.feeds.post_all(&feed, posts.collect()).await.unwrap();
+        cluster.house(House::Guard).for_each(|it| it.restart());
+        sleep(2 * cluster.plan.grace).await;
+        let reader = User::reader(&cluster).await;
+        reader.follow(&feed);
+        sleep(120 * SECOND).await;
+        assert_eq!(reader.titles().len(), 20);
+        reader.client.machine.kill();
+        swap_disks(&all[..4], signed);
+        for title in ["Joined", "Later"] {
+            sleep(cluster.plan.grace).await;
+            reporter.post(&feed, title, &key).await;
+        }
+        sleep(90 * SECOND).await;
+        let back = User::reader(&cluster).await;
+        back.feeds.restore(reader.feeds.snapshot(), Default::default()).unwrap();
+        wait_for("every entry", 120 * SECOND, || back.titles().len() == 23).await;
+    });
+}
+
 /// B552. With seven other branches, the closing also has as many notices as eight closings would be.
 #[test]
 fn a_closing_stands_by_a_branch_that_only_its_signer_keeps() {
@@ -213,4 +280,25 @@ fn a_closing_stands_by_a_branch_that_only_its_signer_keeps() {
             assert_eq!(seen, [("Pinned".into(), false)]);
         });
     }
+}
+
+/// B552.
+#[test]
+fn a_closing_stands_by_as_many_branches_as_a_post_merges() {
+    World::run(6, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        for (edition, holder) in (1..).zip(holders(&cluster)) {
+            let entry = Entry::new(edition.to_string(), key.clone().into(), 1000);
+            let page = Page::after("Lantern", &Pointer::default(), None, &[entry]);
+            let keys =
+                reporter.client.publish_bytes("", page.encode().into()).await.unwrap().into();
+            let pointer = Pointer::default().advanced(Link { number: 1, edition, keys });
+            give_pins(&cluster, holder, &[feed.notice(&[], edition, &pointer, None)]).await;
+        }
+        assert_eq!(reporter.feeds.close(&feed, None).await.unwrap().number, 1);
+        let seen = super::closing::seen_by_newcomer(&cluster, &feed).await;
+        assert!(seen.len() == 8 && seen.iter().all(|(_, is_disowned)| !is_disowned), "{seen:?}");
+    });
 }

@@ -20,6 +20,7 @@ mod outages;
 mod own_guard;
 mod posting;
 mod repeats;
+mod starts;
 mod starved;
 mod twins;
 mod visits;

@@ -9,11 +9,10 @@ use shelf_format::{
     feed::{Link, Notice, Pointer},
 };
 use shelf_net::{
-    checklist::{Checklist, part_of},
     errand::{Errand, Refusal},
     lane::Lane,
-    notices::{FeedErrand, News, Since},
-    proposals::{Outcome, PEEK, PostErrand, Step},
+    notices::FeedErrand,
+    proposals::{Outcome, PostErrand, Step},
     roster::House,
     wire,
 };
@@ -115,7 +114,7 @@ fn a_step_reaches_the_acceptors_once_although_its_circuit_ends_before_the_moment
 }
 
 #[test]
-fn no_client_is_shown_a_notice_before_its_edition_and_no_guard_hears_of_it() {
+fn no_client_or_guard_is_shown_a_notice_before_its_edition() {
     World::run(2, async |world| {
         let (cluster, feed) = (start(&world, 60), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -133,27 +132,15 @@ fn no_client_is_shown_a_notice_before_its_edition_and_no_guard_hears_of_it() {
         let ask = async |errand| {
             carrier.flow().call(Errand::Feed(errand), Default::default()).await.unwrap().bytes
         };
-        let shown = async || {
-            let (found, news, list, newest) = futures::join!(
-                ask(FeedErrand::Lookup(id)),
-                ask(FeedErrand::News(Since::SecondsAgo(80))),
-                ask(FeedErrand::Checklist(part_of(id))),
-                ask(FeedErrand::Propose(PostErrand::Peek(feed.author(PEEK)))),
-            );
-            let newest = wire::decode::<Vec<Notice>>(&newest).unwrap().remove(0);
-            [
-                !wire::decode::<Vec<Notice>>(&found).unwrap().is_empty(),
-                !wire::decode::<News>(&news).unwrap().notices.is_empty(),
-                wire::decode::<Checklist>(&list).unwrap().contains(&newest.digest()),
-            ]
+        let is_found = async || {
+            !wire::decode::<Vec<Notice>>(&ask(FeedErrand::Lookup(id)).await).unwrap().is_empty()
         };
-        assert_eq!(shown().await, [false; 3]);
+        assert!(told_guards.take().is_empty() && !is_found().await);
         sleep(SECOND).await;
-        assert_eq!(shown().await[..2], [true; 2]);
-        // A courier gives the same checklist for so long.
-        sleep(20 * SECOND).await;
-        assert_eq!(shown().await, [true; 3]);
-        assert!(told_guards.take().is_empty());
+        assert!(is_found().await);
+        sleep(SECOND).await;
+        assert!(!told_guards.take().is_empty());
+        assert!(cluster.house(House::Guard).all(|it| it.metric("broadcast_feeds") == 1.0));
         for server in &cluster.servers {
             let expected = f64::from(server.member.house != House::Guard);
             assert_eq!(server.metric("feeds"), expected);

@@ -10,23 +10,13 @@ use futures::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use rand::Rng;
 use shelf_client::feeds::{Settings, Snapshot, StoryName};
-use shelf_format::feed::{FeedId, FeedSecret, Notice};
-use shelf_net::{
-    checklist::{Checklist, PARTS, part_of},
-    errand::{Errand, Refusal},
-    lane::Lane,
-    notices::FeedErrand,
-    roster::House,
-    wire,
-};
+use shelf_format::feed::{FeedId, FeedSecret};
+use shelf_net::{errand::Errand, lane::Lane, notices::FeedErrand, roster::House};
 use shelf_sim::{Cluster, ClusterSpec, World, world::Conditions};
 use tokio::time::{Instant, sleep};
 
 use super::{SECOND, User, new_feed, post, record_errands, start, wait_for};
 use crate::in_parallel;
-
-/// Feeds on the network that the reader does not follow.
-const OTHER_FEEDS: usize = 20_000;
 
 struct Newsstand {
     cluster: Cluster,
@@ -77,31 +67,18 @@ impl Newsstand {
         (reader.feeds.snapshot(), stories.collect())
     }
 
-    /// Until it is out of reach of a client's first request for news.
+    /// Until every guard's index has it.
     async fn let_news_age(&self) {
         sleep(2 * self.cluster.plan.grace + 90 * SECOND).await;
     }
 
-    /// Moves the servers apart, and adds the other feeds to what couriers answer.
+    /// Moves the servers apart, and notes what couriers are asked about.
     async fn grow(&self) -> LookedUp {
         let (world, looked_up) = (&self.cluster.world, LookedUp::default());
-        let mut digests = vec![Vec::new(); PARTS.into()];
-        let flow = self.reporter.client.carrier().flow();
-        for id in self.feeds.iter().map(|feed| feed.address().id()) {
-            let answer = flow.call(Errand::Feed(FeedErrand::Lookup(id)), Default::default()).await;
-            let notice: Option<Notice> = wire::decode(&answer.unwrap().bytes).unwrap();
-            digests[usize::from(part_of(id))].push(notice.unwrap().digest());
-        }
-        let mut rng = world.rng();
-        (0..OTHER_FEEDS).for_each(|at| digests[at % usize::from(PARTS)].push(rng.random()));
         for courier in self.cluster.house(House::Courier) {
-            let lists =
-                digests.iter().map(|part| wire::encode(&Checklist::new(rng.random(), part)));
-            let (lists, looked_up) = (Vec::from_iter(lists), looked_up.clone());
+            let looked_up = looked_up.clone();
             courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
-                if let Errand::Feed(FeedErrand::Checklist(part)) = errand {
-                    return std::future::ready(Ok(lists[usize::from(part)].clone().into())).boxed();
-                } else if let Errand::Feed(FeedErrand::Lookup(id)) = errand {
+                if let Errand::Feed(FeedErrand::Lookup(id)) = errand {
                     looked_up.lock().insert(id);
                 }
                 async move { honest.answer(errand).await }.boxed()
@@ -117,10 +94,6 @@ impl Newsstand {
         let world = &self.cluster.world;
         let client = self.cluster.visitor(world.machine(None), lane, None, world.rng().random());
         User::of(client, Settings::for_lane(lane))
-    }
-
-    fn ids(&self, count: usize) -> BTreeSet<FeedId> {
-        self.feeds[..count].iter().map(|feed| feed.address().id()).collect()
     }
 }
 
@@ -139,13 +112,15 @@ fn a_new_home_has_ten_feeds_within_seconds_on_every_lane() {
         stand.post_news(10).await;
         stand.grow().await;
         for (lane, limits) in
-            [(Lane::Reader, [6.0, 15.0]), (Lane::Desk, [6.0, 15.0]), (Lane::Pocket, [25.0, 90.0])]
+            [(Lane::Reader, [5.0, 15.0]), (Lane::Desk, [5.0, 15.0]), (Lane::Pocket, [5.0, 90.0])]
         {
             let reader = stand.visitor(lane);
             stand.feeds.iter().for_each(|feed| reader.follow(feed));
             let waits = waits(&reader, 20).await;
             println!("{lane}: titles and stories after {waits:.1?} s");
-            assert!(waits[0] <= limits[0] && waits[1] <= limits[1], "{lane}: {waits:?}");
+            // Stories are held back for up to the time between editions.
+            let hold = stand.cluster.plan.grace.as_secs_f64();
+            assert!(waits[0] <= limits[0] && waits[1] <= hold + limits[1], "{lane}: {waits:?}");
         }
     });
 }
@@ -196,7 +171,7 @@ async fn come_back<const N: usize>(
         assert!(reader.feeds.stories().iter().all(|it| it.is_new == (it.title == "News")));
         sleep(30 * SECOND).await;
         assert!(reader.feeds.feeds().iter().all(|feed| !feed.checking));
-        assert!(std::mem::take(&mut *looked_up.lock()) == stand.ids(changed), "a quiet lookup");
+        assert!(looked_up.lock().is_empty(), "a lookup");
         *titles = waits[0];
     }
     titles
@@ -204,10 +179,10 @@ async fn come_back<const N: usize>(
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
-fn a_returning_reader_gets_the_news_of_a_hundred_feeds_and_looks_up_no_quiet_one() {
+fn a_returning_reader_gets_the_news_of_a_hundred_feeds_and_looks_up_none() {
     let lanes = [Lane::Reader, Lane::Desk, Lane::Pocket];
     let titles = World::run(2, async |world| come_back(world, [100, 30], lanes).await);
-    assert!(titles[0] <= 15.0 && titles[1] <= 15.0 && titles[2] <= 90.0, "{titles:?}");
+    assert!(titles.iter().all(|wait| *wait <= 5.0), "{titles:?}");
 }
 
 #[test]
@@ -222,103 +197,9 @@ fn news_between_the_start_and_the_passphrase_is_not_missed() {
         reader.feeds.restore(snapshot, stories).unwrap();
         wait_for("the news", 20 * SECOND, || reader.ready().len() == 5).await;
         sleep(60 * SECOND).await;
-        let errands = errands.lock();
-        let looked_up = errands.iter().filter_map(|(.., errand)| match errand {
-            Errand::Feed(FeedErrand::Lookup(id)) => Some(*id),
-            _ => None,
-        });
-        assert_eq!(looked_up.collect::<BTreeSet<_>>(), stand.ids(1));
-    });
-}
-
-#[test]
-fn a_client_asks_five_couriers_for_checklists_at_each_start_or_wake_and_at_no_other_time() {
-    World::run(7, async |world| {
-        let cluster = start(&world, 24);
-        let (errands, reader) = (record_errands(&cluster), User::reader(&cluster).await);
-        let asked = async |span: Duration| {
-            sleep(span).await;
-            let errands = std::mem::take(&mut *errands.lock()).into_iter();
-            let parts = errands.filter_map(|(_, courier, errand)| match errand {
-                Errand::Feed(FeedErrand::Checklist(part)) => Some((part, courier)),
-                _ => None,
-            });
-            parts.collect::<BTreeSet<_>>().len()
-        };
-        assert_eq!(asked(120 * SECOND).await, 5 * usize::from(PARTS));
-        reader.follow(&new_feed(&world, "Quiet"));
-        assert_eq!(asked(700 * SECOND).await, 0);
-        reader.client.machine.pause();
-        sleep(700 * SECOND).await;
-        reader.client.machine.resume();
-        assert_eq!(asked(180 * SECOND).await, 5 * usize::from(PARTS));
-    });
-}
-
-#[test]
-fn a_client_stops_asking_for_checklists_where_there_are_only_four_couriers() {
-    World::run(7, async |world| {
-        let cluster = start(&world, 12);
-        let (errands, _reader) = (record_errands(&cluster), User::reader(&cluster).await);
-        let asked = async |span: Duration| {
-            sleep(span).await;
-            let errands = std::mem::take(&mut *errands.lock()).into_iter();
-            errands.filter(|it| matches!(it.2, Errand::Feed(FeedErrand::Checklist(_)))).count()
-        };
-        let (at_first, later) = (asked(120 * SECOND).await, asked(1700 * SECOND).await);
-        let parts = usize::from(PARTS);
-        assert!(at_first >= 3 * parts && at_first + later <= 4 * parts, "{at_first} and {later}");
-        assert_eq!(asked(700 * SECOND).await, 0);
-    });
-}
-
-#[test]
-fn a_courier_makes_a_checklist_once_for_a_rush_of_clients() {
-    World::run(8, async |world| {
-        let cluster = start(&world, 12);
-        sleep(10 * SECOND).await;
-        let server = cluster.house(House::Courier).next().unwrap();
-        let courier = server.with(|it| it.courier().clone()).unwrap();
-        let ask = |part| courier.answer(Errand::Feed(FeedErrand::Checklist(part)));
-        let rush = BTreeSet::from_iter(join_all((0..60).map(|_| ask(3).map(Result::unwrap))).await);
-        assert_eq!(rush.len(), 1);
-        sleep(21 * SECOND).await;
-        assert!(!rush.contains(&ask(3).await.unwrap()));
-        assert_eq!(ask(PARTS).await, Err(Refusal::Malformed));
-    });
-}
-
-/// Couriers of version 0.3 refuse. A liar repeats the checklists from before the news.
-#[test]
-fn couriers_that_refuse_checklists_or_repeat_old_ones_hide_no_news() {
-    World::run(4, async |world| {
-        let stand = Newsstand::open(&world, 4).await;
-        let (snapshot, stories) = stand.visit_once().await;
-        let (flow, mut old) = (stand.reporter.client.carrier().flow(), Vec::new());
-        for errand in (0..PARTS).map(|part| Errand::Feed(FeedErrand::Checklist(part))) {
-            old.push(flow.call(errand, Default::default()).await.unwrap().bytes);
-        }
-        stand.post_news(2).await;
-        for (liars, refuses) in [(usize::MAX, true), (2, false)] {
-            let reader = stand.visitor(Lane::Reader);
-            let first = Arc::new(Mutex::new(BTreeSet::new()));
-            for courier in stand.cluster.house(House::Courier) {
-                let (old, first, id) = (old.clone(), first.clone(), courier.id());
-                courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
-                    let mut first = first.lock();
-                    if let Errand::Feed(FeedErrand::Checklist(part)) = errand
-                        && (first.contains(&id) || first.len() < liars && first.insert(id))
-                    {
-                        let old = old[usize::from(part)].clone();
-                        let answer = if refuses { Err(Refusal::Malformed) } else { Ok(old) };
-                        return std::future::ready(answer).boxed();
-                    }
-                    async move { honest.answer(errand).await }.boxed()
-                })));
-            }
-            reader.feeds.restore(snapshot.clone(), stories.clone()).unwrap();
-            wait_for("the news", 30 * SECOND, || reader.ready().len() == 8).await;
-        }
+        assert!(
+            !errands.lock().iter().any(|it| matches!(it.2, Errand::Feed(FeedErrand::Lookup(_))))
+        );
     });
 }
 
@@ -367,6 +248,7 @@ fn a_long_story_takes_several_circuits_at_once_and_is_right_though_a_courier_lie
                 })));
             }
             let reader = stand.visitor(Lane::Reader);
+            sleep(stand.cluster.plan.grace).await;
             reader.follow(&stand.feeds[0]);
             let [_, wait] = waits(&reader, 1).await;
             let asked = std::mem::take(&mut *asked.lock());

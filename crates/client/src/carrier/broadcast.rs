@@ -1,0 +1,171 @@
+//! Takes in what guards [broadcast](shelf_net::broadcast). It knows of no follow, so every client
+//! does the same work: it keeps the newest heads unchecked, and checks the index once a minute.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use shelf_format::feed::{CLOSINGS_MAX, FeedId};
+use shelf_net::{
+    broadcast::{FRESH_SECONDS, Head, ITEM_BYTES_MAX, Index, Item, ROUND, ROWS_MAX, Row, panel},
+    host::{Host, Pool, Task},
+    identity::ServerId,
+    link::frame::PIECE_IS_LAST,
+    roster::Directory,
+    wire,
+};
+use tokio::{sync::mpsc, time::Instant};
+
+/// For the heads of all guards. It holds a day of the target's posts.
+const KEPT_BYTES_MAX: usize = 12 << 20;
+/// What a head takes in memory beyond its encoding.
+const OVERHEAD_BYTES: usize = 200;
+/// Items that wait to be read: two seconds of the fastest visit.
+const WAITING_MAX: usize = 4096;
+/// Guards speak every round, so a longer silence means that the client was away.
+const ABSENCE: Duration = ROUND.saturating_mul(3);
+
+/// What has come from all guards.
+pub struct Heard {
+    /// Apart, so that one guard's forgeries displace nothing of another's.
+    guards: BTreeMap<ServerId, Heads>,
+    /// Counts the heads that have come.
+    pub serial: u64,
+    pub index: Option<Arc<Index>>,
+    /// When the client started, or came back after an absence.
+    pub woke_at: Instant,
+    /// By the wall clock, which goes on while a laptop sleeps.
+    last_at: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Heads {
+    /// By feed and serial, with what each takes.
+    all: BTreeMap<(FeedId, u64), (Head, usize)>,
+    by_edition: BTreeSet<(u64, (FeedId, u64))>,
+    bytes: usize,
+}
+
+/// One link's part.
+pub struct BroadcastIntake {
+    partial: Vec<u8>,
+    queue: mpsc::Sender<Vec<u8>>,
+    _reader: Task,
+}
+
+impl Heard {
+    pub(super) fn new() -> Arc<Mutex<Self>> {
+        let (guards, serial, index, last_at) = Default::default();
+        Arc::new(Mutex::new(Self { guards, serial, index, woke_at: Instant::now(), last_at }))
+    }
+
+    /// The heads of `feed` that have come since `serial`, oldest first. Any may be forged.
+    pub fn since(&self, feed: FeedId, serial: u64) -> Vec<Head> {
+        let kept = self.guards.values().flat_map(|it| it.of(feed, serial));
+        let mut heads = Vec::from_iter(kept.map(|(_, (head, _))| head.clone()));
+        heads.sort_by_key(Head::edition);
+        heads
+    }
+
+    fn keep(&mut self, guard: ServerId, head: Head, bytes: usize) {
+        let (heads, key) = (self.guards.entry(guard).or_default(), (head.feed(), self.serial));
+        if heads.of(key.0, 0).any(|(_, (kept, _))| *kept == head) {
+            return;
+        }
+        if let Some(first) = { heads.of(key.0, 0).nth_back(CLOSINGS_MAX - 1).map(|(it, _)| *it) } {
+            heads.remove(first);
+        }
+        heads.by_edition.insert((head.edition(), key));
+        heads.all.insert(key, (head, bytes));
+        (heads.bytes, self.serial) = (heads.bytes + bytes, self.serial + 1);
+        while self.guards.values().map(|it| it.bytes).sum::<usize>() > KEPT_BYTES_MAX
+            && let Some(most) = self.guards.values_mut().max_by_key(|it| it.bytes)
+            && let Some(&(_, oldest)) = most.by_edition.first()
+        {
+            most.remove(oldest);
+        }
+    }
+}
+
+impl Heads {
+    fn of(
+        &self,
+        feed: FeedId,
+        serial: u64,
+    ) -> std::collections::btree_map::Range<'_, (FeedId, u64), (Head, usize)> {
+        self.all.range((feed, serial)..=(feed, u64::MAX))
+    }
+
+    fn remove(&mut self, key: (FeedId, u64)) {
+        if let Some((head, bytes)) = self.all.remove(&key) {
+            self.by_edition.remove(&(head.edition(), key));
+            self.bytes -= bytes;
+        }
+    }
+}
+
+impl BroadcastIntake {
+    pub(super) fn new(shared: &super::Shared, guard: ServerId) -> Self {
+        let (queue, waiting) = mpsc::channel(WAITING_MAX);
+        let (host, directory) = (shared.host.clone(), shared.directory.clone());
+        let reading = read(waiting, guard, shared.heard.clone(), host, directory);
+        Self { partial: Vec::new(), queue, _reader: shared.host.spawn_owned(Pool::Work, reading) }
+    }
+
+    /// Takes the body of a `Broadcast` frame. Nothing in it ends the link.
+    pub(super) fn take(&mut self, body: &[u8]) {
+        let Some((flags, piece)) = body.split_first() else { return };
+        self.partial.extend(&piece[..piece.len().min(ITEM_BYTES_MAX - self.partial.len())]);
+        if flags & PIECE_IS_LAST != 0 {
+            let _ = self.queue.try_send(std::mem::take(&mut self.partial));
+        }
+    }
+}
+
+async fn read(
+    mut waiting: mpsc::Receiver<Vec<u8>>,
+    guard: ServerId,
+    heard: Arc<Mutex<Heard>>,
+    host: Host,
+    directory: Directory,
+) {
+    let (mut rows, mut rests_until) = (BTreeSet::<Row>::new(), Instant::now());
+    while let Some(bytes) = waiting.recv().await {
+        let (now, mut locked) = (host.unix_time(), heard.lock());
+        if locked.last_at.replace(now).is_some_and(|last| last.abs_diff(now) > ABSENCE) {
+            (locked.woke_at, locked.index) = (Instant::now(), None);
+        }
+        let (now, item) = (now.as_secs(), wire::decode(&bytes));
+        if let Ok(Item::Head(head)) = item {
+            locked.keep(guard, head, bytes.len() + OVERHEAD_BYTES);
+            continue;
+        }
+        drop(locked);
+        match item {
+            Ok(Item::Add(some)) if rows.len() < ROWS_MAX => rows.extend(some.iter()),
+            Ok(Item::Remove(some)) => some.iter().for_each(|row| _ = rows.remove(&row)),
+            Ok(Item::Clear) => rows.clear(),
+            Ok(Item::Seals { hour, seals })
+                if Instant::now() >= rests_until
+                    && [now.saturating_sub(FRESH_SECONDS), now + FRESH_SECONDS]
+                        .iter()
+                        .any(|it| it / 3600 == hour) =>
+            {
+                rests_until = Instant::now() + ROUND / 60;
+                let panel = panel(&directory.current(), &guard, hour);
+                let Some(new) = Index::check(rows.iter().copied().collect(), &seals, &panel, now)
+                else {
+                    continue;
+                };
+                let index = &mut heard.lock().index;
+                if index.as_ref().is_none_or(|old| old.time <= new.time) {
+                    *index = Some(Arc::new(new));
+                }
+            }
+            _ => {}
+        }
+    }
+}

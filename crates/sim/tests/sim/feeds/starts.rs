@@ -1,0 +1,37 @@
+//! What a follower asks must not show when it started (B111).
+
+use std::collections::BTreeMap;
+
+use shelf_net::notices::Editions;
+
+use super::*;
+
+/// At the target, 46 clients start each second and a middle leaves 16 guards of 1,000, so a crowd of
+/// ten needs the start to be unknown by 14 s. Holders see every visit, and so need far more.
+#[test]
+fn a_follower_has_its_news_at_once_and_its_first_errand_does_not_date_its_start() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 9, grace: 600 * SECOND, ..ClusterSpec::default() };
+        let (cluster, feed) = (Cluster::start(&world, plan), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Reader).await;
+        reporter.follow(&feed);
+        let kept = reporter.feeds.snapshot();
+        let posted = reporter.post(&feed, "News", &reporter.publish(&world, 1000).await).await;
+        reporter.wait_for_edition(posted).await;
+        reporter.client.machine.kill();
+        let (errands, mut delays) = (record_errands(&cluster), Vec::new());
+        for _ in 0..12 {
+            let started = Instant::now();
+            let reader = User::of(cluster.reader(), Settings::for_lane(Lane::Reader));
+            reader.feeds.restore(kept.clone(), BTreeMap::new()).unwrap();
+            wait_for("the title", 5 * SECOND, || reader.titles() == ["News"]).await;
+            let limit = Editions::period(&cluster.network.network) + 30 * SECOND;
+            wait_for("the story", limit, || reader.ready().len() == 1).await;
+            reader.client.machine.kill();
+            delays.push(std::mem::take(&mut *errands.lock())[0].0 - started);
+        }
+        delays.sort();
+        let is_spread = delays[9] - delays[2] >= 140 * SECOND;
+        assert!(is_spread, "the first request came after {delays:?}");
+    });
+}
