@@ -116,6 +116,11 @@ impl Listing {
         member.contact.address = self.moving_to.unwrap_or(member.contact.address);
         member
     }
+
+    /// All of it, as it will be after the move.
+    pub fn moved(&self) -> Self {
+        Self { member: self.after_move(), moving_to: None, ..self.clone() }
+    }
 }
 
 impl Fact {

@@ -14,6 +14,7 @@ mod seeding;
 mod status;
 mod succession;
 mod unpaid;
+mod zones;
 
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
@@ -87,6 +88,8 @@ enum Command {
     },
     /// Admit a server or change its details by hand, with no application
     Admit(orders::Admit),
+    /// Put admitted servers in a zone, so that no company has all the copies of a block
+    Zone(zones::Args),
     /// Put servers out of the network, which starts the repair of their blocks
     Revoke {
         /// The servers' ids or cards
@@ -139,6 +142,7 @@ pub fn run(args: Args) -> Result<()> {
             .and_then(|_| crate::unit::text("steward", folder.path()))
             .map(|text| print!("{text}")),
         Command::Admit(admit) => orders::admit(&Remote::of(&folder)?, &admit),
+        Command::Zone(args) => zones::set(&Remote::of(&folder)?, &args),
         Command::Queue { json } => queue::show(&Remote::of(&folder)?, json),
         Command::Approve(args) => queue::approve(&Remote::of(&folder)?, &args),
         Command::Reject(numbers) => queue::reject(&Remote::of(&folder)?, &numbers),

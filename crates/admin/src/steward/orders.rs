@@ -7,7 +7,7 @@ use shelf_format::{feed::Address, pass::PassKey};
 use shelf_net::{
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Fact, House, Member, Operator, Reason, Subject, Table},
+    roster::{Fact, House, Listing, Member, Operator, Reason, Subject, Table, Zone},
 };
 use shelf_server::steward::{Agenda, Order, Orders};
 
@@ -33,10 +33,13 @@ pub struct Admit {
     /// What the server can send, which sets its share of the clients and circuits
     #[arg(long, value_name = "RATE", value_parser = parse_rate, default_value = "1Gbit/s")]
     bandwidth: u64,
+    /// The company that hosts it [default: as listed, or a zone of its own]
+    #[arg(long, value_name = "NAME")]
+    zone: Option<Zone>,
 }
 
 pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
-    let Admit { card, house, operator, capacity, bandwidth } = admit;
+    let Admit { card, house, operator, capacity, bandwidth, zone } = admit;
     ensure!(!operator.trim().is_empty(), "--operator needs a label");
     ensure!(
         !card.address.ip().is_unspecified() && card.address.port() != 0,
@@ -56,9 +59,14 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
              rough. If most servers are this small, found the network with --usual-capacity."
         );
     }
-    let base = base(&directory.table(), *card, *house);
-    let member =
-        Member { points, operator: Operator::named(operator), bandwidth: *bandwidth, ..base };
+    let base = base(&directory.table(), *card, *house).member;
+    let member = Member {
+        points,
+        operator: Operator::named(operator),
+        bandwidth: *bandwidth,
+        zone: zone.or(base.zone),
+        ..base
+    };
     remote.order(Order::Admit(member))?;
     let (agenda, slot) = (remote.agenda()?, directory.network().steward(&remote.id()));
     let votes = Vec::from_iter(
@@ -83,10 +91,11 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
     Ok(())
 }
 
-/// A server to fill in. It has a new salt, and whatever the table has that no command sets.
-pub fn base(table: &Table, contact: Contact, house: House) -> Member {
+/// A server to fill in: as the table has it, or else with a new salt.
+pub fn base(table: &Table, contact: Contact, house: House) -> Listing {
     let new = || Member::new(contact, house, shelf_runtime::random());
-    table.listing(&contact.id).map_or_else(new, |it| Member { contact, house, ..it.member })
+    let listing = table.listing(&contact.id).cloned().unwrap_or_else(|| new().into());
+    Listing { member: Member { contact, house, ..listing.member }, ..listing }
 }
 
 pub fn revoke(remote: &Remote, ids: &[ServerId]) -> Result<()> {
@@ -104,18 +113,16 @@ pub fn decide(remote: &Remote, verb: &str, decisions: Vec<(String, Order)>) -> R
             eprintln!("{name}: {error}");
             continue;
         }
-        let is_listed = |member: Member| {
-            table
-                .listing(&member.id())
-                .is_some_and(|it| Member { salt: it.member.salt, ..member } == it.member)
-        };
+        let is_listed =
+            |new: &Listing| table.listing(&new.member.id()).is_some_and(|it| is_same(it, new));
         let is_in_force = match order {
-            Order::Approve(member) => is_listed(*member),
-            Order::Second(vote) => vote
-                .row
-                .fact
-                .listing()
-                .map_or(table.has(&vote.row), |it| is_listed(it.after_move())),
+            Order::Admit(member) => {
+                table.listing(&member.id()).is_some_and(|it| it.after_move() == *member)
+            }
+            Order::Approve(listing) => is_listed(listing),
+            Order::Second(vote) => {
+                vote.row.fact.listing().map_or(table.has(&vote.row), |it| is_listed(&it.moved()))
+            }
             Order::Revoke(id) => table.listing(id).is_none(),
             _ => true,
         };
@@ -160,15 +167,27 @@ pub fn capacity_of(member: &Member, usual_capacity: u64) -> String {
     }
 }
 
+/// Whether `new` would change nothing of `old`.
+pub fn is_same(old: &Listing, new: &Listing) -> bool {
+    let member = Member { salt: old.member.salt, ..new.member };
+    Listing { member, moving_to: old.moving_to, ..new.clone() } == *old
+}
+
+/// The end of a line about a server.
+pub fn in_zone(zone: Option<Zone>) -> String {
+    zone.map_or_else(String::new, |it| format!(", zone {it}"))
+}
+
 /// In words, how `new` differs from `old`.
-pub fn differences(old: &Member, new: &Member, usual_capacity: u64) -> String {
-    let fields = |it: &Member| {
+pub fn differences(old: &Listing, new: &Listing, usual_capacity: u64) -> String {
+    let fields = |Listing { member: it, .. }: &Listing| {
         [
             ("house", it.house.to_string()),
             ("operator", it.operator.to_string()),
             ("address", it.contact.address.to_string()),
             ("capacity", capacity_of(it, usual_capacity)),
             ("bandwidth", exact_rate(it.bandwidth)),
+            ("zone", it.zone.map_or("(none)".into(), String::from)),
         ]
     };
     let changed = fields(old).into_iter().zip(fields(new)).filter(|(old, new)| old != new);

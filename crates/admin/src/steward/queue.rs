@@ -14,7 +14,7 @@ use shelf_format::printable::printable;
 use shelf_net::{
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Fact, House, Listing, Member, Operator, Standing, Subject},
+    roster::{Fact, House, Listing, Member, Operator, Standing, Subject, Zone},
 };
 use shelf_server::steward::{Agenda, ListQueue, Order, Queued, Reject};
 
@@ -39,14 +39,17 @@ pub struct Approve {
     /// Give them this operator label, as when you know that several labels are one person
     #[arg(long)]
     operator: Option<String>,
+    /// Put new servers in this zone, and not the one that they name
+    #[arg(long, value_name = "NAME")]
+    zone: Option<Zone>,
 }
 
 /// An application, with the entry that approving it would make.
 struct Proposal {
     queued: Queued,
     /// What is listed now, if this is a change.
-    listed: Option<Member>,
-    member: Member,
+    listed: Option<Listing>,
+    wanted: Listing,
     was_revoked: bool,
 }
 
@@ -59,6 +62,7 @@ struct QueueRow<'a> {
     capacity: Option<u64>,
     bandwidth: u64,
     operator: &'a str,
+    zone: Option<Zone>,
     note: &'a str,
     /// What it would change about a server that is already listed.
     change: Option<String>,
@@ -96,12 +100,24 @@ pub fn approve(remote: &Remote, args: &Approve) -> Result<()> {
     let chosen = args.numbers.choose(remote)?;
     let proposals = propose(remote, chosen, args.house, args.operator.as_deref())?;
     let (mut decisions, mut diskless) = (Vec::new(), Vec::new());
-    for Proposal { queued, member, .. } in proposals {
+    let table = remote.agenda()?.table;
+    for Proposal { queued, mut wanted, .. } in proposals {
+        let member = &mut wanted.member;
+        if let Some(zone) = args.zone.filter(|it| Some(*it) != member.zone) {
+            ensure!(
+                table.listing(&queued.id).is_none(),
+                "number {} is admitted already, so nothing was approved. Use `lanternshelf steward \
+                 zone {} --zone {zone}`",
+                queued.number,
+                queued.id
+            );
+            member.zone = Some(zone);
+        }
         if queued.application.request.capacity.is_none() && HOLDER_HOUSES.contains(&member.house) {
             diskless.push(queued.number.to_string());
             continue;
         }
-        decisions.push((format!("number {}", queued.number), Order::Approve(member)));
+        decisions.push((format!("number {}", queued.number), Order::Approve(wanted)));
     }
     orders::decide(remote, "Approved", decisions)?;
     ensure!(
@@ -164,31 +180,25 @@ fn propose(
     for queued in queue {
         let Queued { id, application, .. } = &queued;
         let listed = agenda.table.listing(id).map(|it| {
-            if it.moving_to == Some(application.request.address) {
-                it.after_move()
-            } else {
-                it.member
-            }
+            if it.moving_to == Some(application.request.address) { it.moved() } else { it.clone() }
         });
-        let listed = listed.or(own.get(id).copied());
+        let listed = listed.or(own.get(id).copied().map(Listing::from));
+        let old = listed.as_ref().map(|it| it.member);
         let label = Operator::named(operator.unwrap_or(&application.operator));
-        let operator = listed.filter(|_| operator.is_none()).map_or(label, |it| it.operator);
-        let house = (house.or(listed.map(|it| it.house)).or(houses.of(&operator)))
+        let operator = old.filter(|_| operator.is_none()).map_or(label, |it| it.operator);
+        let house = (house.or(old.map(|it| it.house)).or(houses.of(&operator)))
             .or(others.get(id).map(|it| it.house))
             .unwrap_or_else(|| houses.neediest(application.request.capacity.is_some()));
-        let member = Member {
-            points: application.request.points(&network),
-            operator,
-            bandwidth: application.request.bandwidth,
-            ..orders::base(
-                &agenda.table,
-                Contact { id: *id, address: application.request.address },
-                house,
-            )
-        };
-        houses.add(&member, !own.contains_key(id));
+        let contact = Contact { id: *id, address: application.request.address };
+        let base = orders::base(&agenda.table, contact, house);
+        // A first application does not undo the zone that the stewards gave in answer to it.
+        let corrected = old.filter(|_| !application.operator.is_empty()).and_then(|it| it.zone);
+        let mut wanted = application.request.applied_to(&network, base);
+        wanted.member =
+            Member { operator, zone: corrected.or(wanted.member.zone), ..wanted.member };
+        houses.add(&wanted.member, !own.contains_key(id));
         let was_revoked = revoked.contains(&Subject::Server(*id));
-        proposals.push(Proposal { queued, listed, member, was_revoked });
+        proposals.push(Proposal { queued, listed, wanted, was_revoked });
     }
     proposals.sort_by_key(|it| it.queued.number);
     Ok(proposals)
@@ -214,18 +224,18 @@ fn entries(agenda: &Agenda, slot: Option<usize>) -> (Entries, Entries) {
 impl Proposal {
     fn line(&self, usual_capacity: u64) -> QueueRow<'_> {
         let Queued { number, application, .. } = &self.queued;
-        let is_in_force =
-            self.listed.is_some_and(|it| Member { salt: it.salt, ..self.member } == it);
-        let old = self.listed.filter(|_| !is_in_force);
+        let is_in_force = self.listed.as_ref().is_some_and(|it| orders::is_same(it, &self.wanted));
+        let old = self.listed.as_ref().filter(|_| !is_in_force);
         QueueRow {
             number: *number,
-            card: self.member.contact.to_string(),
-            house: self.member.house,
+            card: self.wanted.member.contact.to_string(),
+            house: self.wanted.member.house,
+            zone: self.wanted.member.zone,
             capacity: application.request.capacity,
             bandwidth: application.request.bandwidth,
             operator: &application.operator,
             note: &application.note,
-            change: old.map(|old| orders::differences(&old, &self.member, usual_capacity)),
+            change: old.map(|old| orders::differences(old, &self.wanted, usual_capacity)),
             was_revoked: self.was_revoked,
             is_in_force,
         }
@@ -249,6 +259,7 @@ fn table(lines: &[QueueRow]) -> Result<String> {
         } else {
             let disk = capacity.map_or("no disk".into(), |bytes| ByteSize(bytes).to_string());
             write!(text, "{disk}, {}, operator {:?}", exact_rate(*bandwidth), printable(operator))?;
+            text.push_str(&orders::in_zone(line.zone));
         }
         if !note.is_empty() {
             write!(text, ", note {:?}", printable(note))?;

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal, Write as _};
 
 use anyhow::{Context, Result, ensure};
-use shelf_net::roster::{House, Member};
+use shelf_net::roster::{House, Listing, Member};
 use shelf_server::steward::{Decision, Order, Orders};
 
 use super::{orders, remote::Remote, succession::find_steward};
@@ -39,19 +39,26 @@ pub fn run(remote: &Remote, steward: &str, confirmed: bool) -> Result<()> {
 
 fn in_words(decision: Decision, usual_capacity: u64) -> String {
     match decision {
-        Decision::Admit(it) => format!("admit   {}  {}", it.contact, describe(&it, usual_capacity)),
+        Decision::Admit(it) => {
+            format!("admit   {}  {}", it.member.contact, describe(&it, usual_capacity))
+        }
         Decision::Change { from, to } => {
-            format!("change  {}  {}", from.contact, orders::differences(&from, &to, usual_capacity))
+            format!(
+                "change  {}  {}",
+                from.member.contact,
+                orders::differences(&from, &to, usual_capacity)
+            )
         }
         Decision::Revoke(it) => format!("revoke  {}  {}", it.contact, it.house),
     }
 }
 
-fn describe(member: &Member, usual_capacity: u64) -> String {
-    let Member { house, operator, bandwidth, .. } = member;
+fn describe(Listing { member, .. }: &Listing, usual_capacity: u64) -> String {
+    let Member { house, operator, bandwidth, zone, .. } = member;
     let disk = match house {
         House::Guard => String::new(),
         _ => format!("{}, ", orders::capacity_of(member, usual_capacity)),
     };
-    format!("{house}, {disk}{}, operator {operator}", crate::volunteer::exact_rate(*bandwidth))
+    let rate = crate::volunteer::exact_rate(*bandwidth);
+    format!("{house}, {disk}{rate}, operator {operator}{}", orders::in_zone(*zone))
 }

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use shelf_net::{
     identity::ServerId,
-    roster::{Directory, House, Member, PassState, Poll, Standing, Subject},
+    roster::{Directory, House, Member, PassState, Poll, Standing, Subject, Zone},
 };
 use shelf_server::{
     steward::{Agenda, Distrust, ListGrants, Report},
@@ -22,14 +22,15 @@ use super::{
     advice::{Outlook, files_in},
     health::{self, Trouble},
     houses::HOUSE_SERVERS_MIN,
-    orders::{front_page_name, pass_id},
+    orders::{front_page_name, in_zone, pass_id},
     remote::Remote,
     succession::command_for,
     unpaid::UnpaidStatus,
+    zones::ZoneStatus,
 };
 use crate::volunteer::rough_rate;
 
-/// Without `--all`, no more servers than this are listed.
+/// Without `--all`, no more servers or zones than this are listed.
 const SERVERS_SHOWN_MAX: usize = 20;
 
 #[derive(Serialize)]
@@ -58,6 +59,7 @@ struct Status {
     /// By house, in bytes a second.
     bandwidth: BTreeMap<House, Outlook>,
     unpaid: Vec<UnpaidStatus>,
+    zones: Vec<ZoneStatus>,
     /// What to do.
     next: Vec<String>,
     steward_cards: Vec<StewardStatus>,
@@ -83,6 +85,7 @@ struct ServerStatus {
     card: String,
     house: House,
     operator: String,
+    zone: Option<Zone>,
     points: u16,
     bandwidth: u64,
     standing: &'static str,
@@ -172,6 +175,7 @@ impl Status {
             room_for_files: Outlook::of_room(report).map(|it| files_in(it.free)),
             bandwidth: House::ALL.into_iter().filter_map(lanes).collect(),
             unpaid: report.unpaid.iter().map(UnpaidStatus::new).collect(),
+            zones: ZoneStatus::all(roster.members()),
             next: Vec::new(),
             steward_cards: steward_cards.collect(),
             passes: passes.collect(),
@@ -194,7 +198,7 @@ impl Status {
         if self.doubt == Some(Distrust::ManyMissing) {
             next.push(
                 "Check this machine's connection. If the overdue servers are really gone, revoke \
-                 them, which starts repair"
+                 them, which restores all three copies"
                     .into(),
             );
         }
@@ -213,6 +217,7 @@ impl Status {
                 next.push(format!("The {house}s' bandwidth is running out. Admit more {house}s"));
             }
         }
+        next.extend(self.zones.iter().filter_map(ZoneStatus::warning));
         if self.applications > 0 {
             next.push(format!("Review {} applications: `steward queue`", self.applications));
         }
@@ -262,6 +267,13 @@ impl Status {
         });
         writeln!(text, "room      {}", room.as_deref().unwrap_or("not measured yet"))?;
         self.unpaid.iter().try_for_each(|it| writeln!(text, "unpaid    {it}"))?;
+        for zone in self.zones.iter().take(if all { usize::MAX } else { SERVERS_SHOWN_MAX }) {
+            writeln!(text, "zone      {zone}")?;
+        }
+        let is_alone = |it: &&ServerStatus| it.zone.is_none() && it.standing != "minority";
+        if let count @ 1.. = self.servers.iter().filter(is_alone).count() {
+            writeln!(text, "zone      {count} servers have none, so each counts as its own")?;
+        }
         writeln!(text, "overdue   {} present servers do not answer this steward", self.missing)?;
         writeln!(text, "front     {}", self.front_page.as_deref().unwrap_or("no front page"))?;
         for PassStatus { id, state } in &self.passes {
@@ -283,6 +295,7 @@ impl Status {
                 card,
                 house,
                 operator,
+                zone,
                 points,
                 bandwidth,
                 standing,
@@ -293,8 +306,9 @@ impl Status {
             let (rate, us) = (rough_rate(*bandwidth), if *ours { "" } else { ", not this one" });
             writeln!(
                 text,
-                "server    {card} {standing}, {house}, operator {operator}, {points} points, \
+                "server    {card} {standing}, {house}, operator {operator}{}, {points} points, \
                  {rate}, listed by {votes} of {stewards} stewards{us}{}",
+                in_zone(*zone),
                 running(version.as_deref())
             )?;
         }
@@ -333,6 +347,7 @@ fn servers(
             card: member.contact.to_string(),
             house: member.house,
             operator: member.operator.to_string(),
+            zone: member.zone,
             points: member.points,
             bandwidth: member.bandwidth,
             standing: match roster.standing(id) {

@@ -4,7 +4,7 @@ use std::{fs, net::SocketAddr, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use shelf_net::{identity::Contact, rpc::Peers};
+use shelf_net::{identity::Contact, roster::Zone, rpc::Peers};
 use shelf_runtime::{Machine, files};
 use shelf_server::steward::{
     Application, Correction, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress, Request,
@@ -31,6 +31,9 @@ pub struct Introduction {
     /// A label for you, the same on all your servers. Its hash is public, so use no real name
     #[arg(long, value_name = "LABEL", value_parser = text_of::<OPERATOR_BYTES_MAX>)]
     pub operator: Option<String>,
+    /// The company that hosts the server, such as Hetzner, or at home your Internet provider. It is public
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<Zone>,
     /// A line for the stewards alone, such as who can vouch for you
     #[arg(long, value_name = "TEXT", value_parser = text_of::<NOTE_BYTES_MAX>)]
     pub note: Option<String>,
@@ -58,26 +61,30 @@ pub async fn run(folder: &Folder, machine: &Machine, args: Args) -> Result<()> {
     if shrinks {
         resize::plan(folder, settings)?;
     }
-    let is_correction = args.address.is_some() || args.capacity.is_some();
+    let is_correction =
+        args.address.is_some() || args.capacity.is_some() || args.introduction.zone.is_some();
     send(folder, &outsider, args.introduction, is_correction).await
 }
 
-/// Fails unless a majority of the stewards have the application, or have approved it.
-pub async fn send(
+/// What to ask the stewards for. It is saved first.
+pub fn note_request(
     folder: &Folder,
     outsider: &Outsider,
-    introduction: Introduction,
+    zone: Option<Zone>,
     is_correction: bool,
-) -> Result<()> {
+) -> Result<Request> {
     let Outsider { settings, directory, host, id, .. } = outsider;
-    let (network, peers) = (directory.network(), Peers::new(host.clone(), *id));
+    let (network, last) = (directory.network(), last_request(folder));
+    let has_zone = directory.current().admitted(id).is_some_and(|it| it.zone.is_some());
     let request = Request {
-        serial: last_request(folder)
+        serial: last
             .map_or(0, |it| it.serial.saturating_add(1))
             .max(host.unix_time().as_millis() as u64),
         address: settings.public_address(),
         capacity: settings.capacity,
         bandwidth: settings.offered_bandwidth(),
+        // Once the stewards have given a zone, only --zone asks for another.
+        zone: zone.or(last.and_then(|it| it.zone).filter(|_| !has_zone)),
     };
     // Asking for what is listed already withdraws a waiting change only if that is meant.
     if directory
@@ -90,6 +97,19 @@ pub async fn send(
             serde_json::to_vec(&(REQUEST_VERSION, request))?,
         )?;
     }
+    Ok(request)
+}
+
+/// Fails unless a majority of the stewards have the application, or have approved it.
+pub async fn send(
+    folder: &Folder,
+    outsider: &Outsider,
+    introduction: Introduction,
+    is_correction: bool,
+) -> Result<()> {
+    let Outsider { directory, host, id, .. } = outsider;
+    let (network, peers) = (directory.network(), Peers::new(host.clone(), *id));
+    let request = note_request(folder, outsider, introduction.zone, is_correction)?;
     let application = Application {
         request,
         operator: introduction.operator.unwrap_or_default(),

@@ -8,7 +8,7 @@ use shelf_net::{
     host::{Host, Purpose},
     identity::{Contact, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Directory, Member, Standing},
+    roster::{Directory, Member, Standing, Zone},
     rpc::Peers,
 };
 use shelf_runtime::{Machine, Reach, congestion, process};
@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use super::{
     Folder, Settings,
     amounts::{exact_rate, exact_size},
+    apply::last_request,
     folder::SETTINGS,
 };
 
@@ -101,12 +102,13 @@ impl Outsider {
     }
 
     /// What a steward needs to admit this server by hand.
-    pub fn request(&self) -> String {
+    pub fn request(&self, zone: Option<Zone>) -> String {
         let card = Contact { id: self.id, address: self.settings.public_address() };
         let flag = |name: &str, amount: String| format!(" --{name} {}", amount.replace(' ', ""));
         let capacity = self.settings.capacity.map(|bytes| flag("capacity", exact_size(bytes)));
         let bandwidth = flag("bandwidth", exact_rate(self.settings.offered_bandwidth()));
-        format!("{card}{}{bandwidth}", capacity.unwrap_or_default())
+        let zone = zone.map(|it| flag("zone", it.into()));
+        format!("{card}{}{bandwidth}{}", capacity.unwrap_or_default(), zone.unwrap_or_default())
     }
 
     /// The stewards list only servers that they reach, which makes this the test from outside.
@@ -122,7 +124,8 @@ impl Outsider {
                 "The stewards list this server at {listed}, but it is at {ours}. {APPLY}"
             )),
             Standing::Present => {
-                pass(format!("The stewards list this server as a {}", member.house))
+                let zone = member.zone.map(|it| format!(" in zone {it}")).unwrap_or_default();
+                pass(format!("The stewards list this server as a {}{zone}", member.house))
             }
             _ => fail(format!(
                 "The stewards admitted it, but have not reached it at {listed}. Check that it runs, \
@@ -174,7 +177,7 @@ pub async fn run(folder: &Folder, machine: &Machine) -> Result<()> {
         None => fail(format!(
             "The stewards have not admitted it. If you have not applied, run `lanternshelf server \
              apply --operator LABEL`, or send them:\n{}",
-            outsider.request()
+            outsider.request(last_request(folder).and_then(|it| it.zone))
         )),
     });
     findings.extend(member.and_then(|member| outsider.capacity(&member)));
@@ -184,6 +187,11 @@ pub async fn run(folder: &Folder, machine: &Machine) -> Result<()> {
         let (listed, ours) = (exact_rate(listed), exact_rate(ours));
         println!(
             "WARNING The stewards count on a bandwidth of {listed}, but it is {ours}. {APPLY}"
+        );
+    }
+    if member.is_some_and(|it| it.zone.is_none()) {
+        println!(
+            "note    It has no zone. Name its hosting company with `lanternshelf server apply --zone NAME`"
         );
     }
     if !congestion::is_bbr_allowed() {

@@ -91,8 +91,12 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
         let outsider = Outsider::connect(folder, &machine).await?;
         outsider.reachability().await.iter().for_each(|finding| eprintln!("{finding}"));
         eprintln!("Made this server. Start it with `lanternshelf server run`.");
-        println!("{}", outsider.request());
+        let zone = args.introduction.zone;
+        println!("{}", outsider.request(zone));
         if args.introduction.operator.is_none() {
+            if zone.is_some() {
+                apply::note_request(folder, &outsider, zone, false)?;
+            }
             eprintln!("Then run `lanternshelf server apply`, or send the stewards that line.");
             return Ok(());
         }

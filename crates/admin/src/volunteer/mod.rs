@@ -43,7 +43,7 @@ pub struct Args {
 enum Command {
     /// Make a new server. With --operator, also apply to the stewards
     Init(init::Args),
-    /// Ask the stewards to admit this server, or to list its new address, capacity or bandwidth
+    /// Ask the stewards to admit this server, or to list its new address, capacity, bandwidth or zone
     Apply(apply::Args),
     /// Run the server in the foreground
     Run,

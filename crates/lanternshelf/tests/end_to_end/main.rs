@@ -32,3 +32,4 @@ mod stored;
 mod support;
 mod testnet;
 mod volunteer;
+mod zones;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    roster::{Fact, Member, Reason, Shelf, Subject, Table, Vote},
+    roster::{Fact, Listing, Member, Reason, Shelf, Subject, Table, Vote},
     rpc::Call,
 };
 
@@ -29,10 +29,10 @@ pub struct Agenda {
 }
 
 /// What a vote would do to a server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decision {
-    Admit(Member),
-    Change { from: Member, to: Member },
+    Admit(Listing),
+    Change { from: Listing, to: Listing },
     Revoke(Member),
 }
 
@@ -57,10 +57,8 @@ impl Agenda {
                 return None;
             }
             let decision = match (self.table.listing(&id), vote.row.fact.listing()) {
-                (None, to) => Decision::Admit(to?.after_move()),
-                (Some(from), Some(to)) => {
-                    Decision::Change { from: from.member, to: to.after_move() }
-                }
+                (None, to) => Decision::Admit(to?.moved()),
+                (Some(from), Some(to)) => Decision::Change { from: from.clone(), to: to.moved() },
                 (Some(from), None) => Decision::Revoke(from.member),
             };
             Some((decision, vote.clone()))

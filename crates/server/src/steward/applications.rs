@@ -12,7 +12,7 @@ use shelf_net::{
     host::Purpose,
     identity::{Contact, ServerId},
     records::{Saved, State},
-    roster::{BANDWIDTH_MAX, Fact, House, Network, Reason, SERVERS_MAX, Shelf, Subject},
+    roster::{BANDWIDTH_MAX, Fact, House, Listing, Network, Reason, SERVERS_MAX, Shelf, Subject},
     rpc::Call,
 };
 use tokio::time::timeout;
@@ -141,6 +141,13 @@ impl Application {
             && (1..=BANDWIDTH_MAX).contains(&self.request.bandwidth)
             && self.operator.len() <= OPERATOR_BYTES_MAX
             && self.note.len() <= NOTE_BYTES_MAX
+    }
+
+    /// Admitting a new server grants its application, whatever label and zone the stewards give it.
+    fn is_granted(&self, network: &Network, listing: &Listing) -> bool {
+        let corrected = listing.member.zone.filter(|_| !self.operator.is_empty());
+        Request { zone: corrected.or(self.request.zone), ..self.request }
+            .is_granted(network, listing)
     }
 
     fn source(&self) -> IpAddr {
@@ -332,7 +339,7 @@ impl Shared {
                 }
                 // Only a change has no label.
                 None => !application.operator.is_empty() && !was_granted.contains(number),
-                _ if listings().any(|it| application.request.is_granted(&network, it)) => {
+                _ if listings().any(|it| application.is_granted(&network, it)) => {
                     granted.insert(*number) && !is_dismissed(id)
                 }
                 _ => !was_granted.contains(number),
@@ -377,7 +384,7 @@ mod tests {
     fn queued(server: u8, address: &str) -> Queued {
         let (operator, note) = ("heron".into(), String::new());
         let address = address.parse().unwrap();
-        let request = Request { serial: 0, address, capacity: None, bandwidth: 9 };
+        let request = Request { serial: 0, address, capacity: None, bandwidth: 9, zone: None };
         let application = Application { request, operator, note };
         Queued { number: 0, id: ServerId(PublicKey([server; 32])), received: 0, application }
     }

@@ -113,19 +113,26 @@ fn reason(order: &Order) -> Reason {
 
 /// The listing that an order asks for, if any. An admitted server keeps its salt.
 fn wanted(order: &Order, table: &Table) -> Option<Listing> {
-    let member = match order {
-        Order::Admit(member) | Order::Approve(member) => *member,
+    let asked @ Listing { member, .. } = &match order {
+        Order::Admit(member) => {
+            let listed = table.listing(&member.id()).cloned();
+            Listing { member: *member, ..listed.unwrap_or((*member).into()) }
+        }
+        Order::Approve(listing) => listing.clone(),
         Order::Second(vote) => return vote.row.fact.listing().cloned(),
         _ => return None,
     };
-    let Some(listed) = table.listing(&member.id()) else { return Some(member.into()) };
+    let web_address = asked.web_address.clone().filter(|_| member.house == House::Guard);
+    let Some(listed) = table.listing(&member.id()) else {
+        return Some(Listing { member: *member, moving_to: None, web_address });
+    };
     let (Member { contact, salt, .. }, Contact { address, .. }) = (listed.member, member.contact);
     // Only a steward's own order calls off a move that is approved.
     let approved = listed.moving_to.filter(|_| matches!(order, Order::Approve(_)));
     Some(Listing {
-        member: Member { contact, salt, ..member },
+        member: Member { contact, salt, ..*member },
         moving_to: Some(address).filter(|it| *it != contact.address).or(approved),
-        web_address: listed.web_address.clone().filter(|_| member.house == House::Guard),
+        web_address,
     })
 }
 

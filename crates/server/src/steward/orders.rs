@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shelf_format::pass::PassKey;
 use shelf_net::{
     identity::{Contact, ServerId},
-    roster::{Bound, House, Member, PASSES_MAX, POINTS_MAX, Vote},
+    roster::{Bound, House, Listing, Member, PASSES_MAX, POINTS_MAX, Vote},
     rpc::Call,
 };
 
@@ -17,7 +17,7 @@ pub enum Order {
     /// until it answers, and one with a new address stays at its old one until it answers at the new.
     Admit(Member),
     /// Like `Admit`, but refused if it is a change that the volunteer no longer asks for.
-    Approve(Member),
+    Approve(Listing),
     /// Votes as another steward has.
     Second(Vote),
     Revoke(ServerId),

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     identity::Contact,
-    roster::{House, Listing, Member, Network},
+    roster::{House, Listing, Member, Network, Zone},
     rpc::{Call, Peers},
 };
 
@@ -25,6 +25,8 @@ pub struct Request {
     pub capacity: Option<u64>,
     /// Bytes a second.
     pub bandwidth: u64,
+    /// `None` leaves it as it is listed.
+    pub zone: Option<Zone>,
 }
 
 /// Asks a server for its volunteer's latest request, if there is one. It answers only stewards.
@@ -37,17 +39,27 @@ impl Call for AskRequest {
 }
 
 impl Request {
-    /// The ring points that it earns.
-    pub fn points(&self, network: &Network) -> u16 {
-        Member::points_for(self.capacity.unwrap_or(0), network.usual_capacity)
+    /// `listing` with all that it asks for. Every field that a volunteer sets goes through here.
+    pub fn applied_to(&self, network: &Network, mut listing: Listing) -> Listing {
+        let member = &mut listing.member;
+        member.contact.address = self.address;
+        member.points = Member::points_for(self.capacity.unwrap_or(0), network.usual_capacity);
+        member.bandwidth = self.bandwidth;
+        member.zone = self.zone.or(member.zone);
+        listing
     }
 
-    /// Whether `listing` says all that it asks for.
+    /// Whether `listing` says all that it asks for. A move may be still to come, and a guard's
+    /// points count for nothing.
     pub fn is_granted(&self, network: &Network, listing: &Listing) -> bool {
-        let Listing { member, moving_to, .. } = listing;
-        (member.contact.address == self.address || *moving_to == Some(self.address))
-            && member.bandwidth == self.bandwidth
-            && (member.house == House::Guard || member.points == self.points(network))
+        let mut wanted = self.applied_to(network, listing.clone());
+        if listing.moving_to == Some(self.address) {
+            wanted.member.contact = listing.member.contact;
+        }
+        if listing.member.house == House::Guard {
+            wanted.member.points = listing.member.points;
+        }
+        wanted == *listing
     }
 
     /// Whether a vote to put `wanted` in place of `listed` is for this very request.

@@ -88,7 +88,7 @@ fn the_network_outlives_all_its_founders_and_an_old_file_still_works() {
         sleep(4 * GRACE).await;
         assert_eq!(newcomer.directory().network().stewards, cards(&[dee, eli, fay]));
         for steward in [eli, fay] {
-            assert_eq!(order(steward, Order::Approve(newcomer.member)).await, Some(Ok(())));
+            assert_eq!(order(steward, Order::Approve(newcomer.member.into())).await, Some(Ok(())));
             sleep(SECOND).await;
         }
         sleep(GRACE).await;

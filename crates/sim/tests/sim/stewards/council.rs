@@ -120,7 +120,8 @@ pub async fn move_server(
     member: Member,
 ) -> SimServer {
     let moved = cluster.start_elsewhere(server);
-    decide(stewards, Order::Approve(Member { contact: moved.member.contact, ..member })).await;
+    decide(stewards, Order::Approve(Member { contact: moved.member.contact, ..member }.into()))
+        .await;
     server.kill();
     sleep(2 * GRACE).await;
     moved

@@ -14,7 +14,7 @@ fn approving_a_newcomer_keeps_a_revocation_that_waits() {
         let [ann, bo, _] = &cluster.stewards[..] else { unreachable!() };
         let (seized, newcomer) = (&cluster.servers[1], &cluster.servers[9]);
         decide(&[ann], Order::Revoke(seized.id())).await;
-        decide(&[ann], Order::Approve(newcomer.member)).await;
+        decide(&[ann], Order::Approve(newcomer.member.into())).await;
         second(bo, ann).await;
         let standings = [seized, newcomer].map(|it| standing(&cluster, it));
         assert_eq!(standings, [Standing::Stranger, Standing::Present]);
@@ -29,7 +29,7 @@ fn a_steward_that_was_away_does_not_bring_a_revoked_server_back() {
         let seized = &cluster.servers[1];
         cy.machine.kill();
         decide(&[ann, bo], Order::Revoke(seized.id())).await;
-        decide(&[ann, bo], Order::Approve(cluster.servers[9].member)).await;
+        decide(&[ann, bo], Order::Approve(cluster.servers[9].member.into())).await;
         assert_eq!(second(ann, cy).await, []);
         let dee = &candidate(&cluster).await;
         change(&[ann, bo], &[ann, cy, dee]).await.unwrap();
@@ -50,13 +50,14 @@ fn a_new_steward_seconds_what_was_decided_before_it_came() {
         let (seized, from) = (cluster.servers[1].member, cluster.servers[2].member);
         let to = Member { bandwidth: 2 * from.bandwidth, ..from };
         decide(&[ann], Order::Revoke(seized.id())).await;
-        decide(&[ann], Order::Approve(to)).await;
+        decide(&[ann], Order::Approve(to.into())).await;
         let dee = &candidate(&cluster).await;
         change(&[ann, bo], &[ann, bo, dee]).await.unwrap();
         cy.machine.kill();
         assert_eq!(second(ann, dee).await, []);
         let seconded = second(dee, ann).await;
-        let expected = [Decision::Revoke(seized), Decision::Change { from, to }];
+        let expected =
+            [Decision::Revoke(seized), Decision::Change { from: from.into(), to: to.into() }];
         assert!(seconded.len() == 2 && expected.iter().all(|it| seconded.contains(it)));
     });
 }
@@ -70,8 +71,8 @@ fn one_wrong_date_hides_no_later_decision() {
         let to = Member { bandwidth: 2 * from.bandwidth, ..from };
         sign_with_wrong_date(bo, YEAR_SECONDS).await;
         for (order, decision) in [
-            (Order::Approve(from), Decision::Admit(from)),
-            (Order::Approve(to), Decision::Change { from, to }),
+            (Order::Approve(from.into()), Decision::Admit(from.into())),
+            (Order::Approve(to.into()), Decision::Change { from: from.into(), to: to.into() }),
             (Order::Revoke(to.id()), Decision::Revoke(to)),
         ] {
             decide(&[ann], order).await;
@@ -178,6 +179,7 @@ pub(super) async fn apply(
 ) -> Result<Progress, ApplyError> {
     let application = Application {
         request: Request {
+            zone: None,
             serial: factor,
             address: server.member.contact.address,
             capacity: None,
@@ -220,7 +222,7 @@ fn an_application_that_a_majority_granted_keeps_its_number_until_it_is_approved_
         let numbers =
             async || Vec::from_iter(cy.steward().queue().await.iter().map(|it| it.number));
         let faster = |it: &SimServer, times| {
-            Order::Approve(Member { bandwidth: times * it.member.bandwidth, ..it.member })
+            Order::Approve(Member { bandwidth: times * it.member.bandwidth, ..it.member }.into())
         };
         for guard in guards {
             apply(guard, cy, 2).await.unwrap();
@@ -242,7 +244,7 @@ fn a_second_address_is_backed_for_thirty_days() {
         let (all, member) = (Vec::from_iter(&cluster.stewards), cluster.servers[1].member);
         let mut moved = member;
         moved.contact.address = NOWHERE;
-        decide(&all, Order::Approve(moved)).await;
+        decide(&all, Order::Approve(moved.into())).await;
         for (days, backed) in [(29, 1), (2, 0)] {
             all.iter().for_each(|it| it.machine.jump_clock(days * 24 * 3600));
             // The month is counted by the dates of signed lists.
@@ -325,9 +327,9 @@ fn one_signer_cannot_undo_a_change_that_the_third_steward_never_saw() {
         let changed = Member { bandwidth: 2 * old.bandwidth, ..old };
         let listed = || cluster.servers[0].directory().current().member(&old.id()).copied();
         cy.machine.kill();
-        decide(&[ann, bo], Order::Approve(changed)).await;
+        decide(&[ann, bo], Order::Approve(changed.into())).await;
         assert_eq!(listed(), Some(changed));
-        decide(&[ann], Order::Approve(old)).await;
+        decide(&[ann], Order::Approve(old.into())).await;
         assert_eq!(listed(), Some(changed), "B37: one steward changed a server");
     });
 }

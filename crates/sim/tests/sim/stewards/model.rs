@@ -113,7 +113,7 @@ impl History<'_> {
                 others.choose(&mut self.rng).map(|bandwidth| Member { bandwidth, ..old })
             }
         };
-        let approve = |it| Order::Approve(Member { salt: self.rng.random(), ..it });
+        let approve = |it| Order::Approve(Member { salt: self.rng.random(), ..it }.into());
         decide(&[steward], wanted.map_or(Order::Revoke(member.id()), approve)).await;
         self.model.proposed.insert(subject, (wanted, [id(steward)].into()));
     }
@@ -130,7 +130,9 @@ impl History<'_> {
             let backers = Vec::from_iter(self.up.iter().filter(|it| backers.contains(&id(it))));
             decide(
                 &backers,
-                wanted.map_or(Order::Revoke(self.servers[*subject].id()), Order::Approve),
+                wanted.map_or(Order::Revoke(self.servers[*subject].id()), |it| {
+                    Order::Approve(it.into())
+                }),
             )
             .await;
         }

@@ -10,7 +10,8 @@ async fn correct(server: &SimServer, to: &[&SimSteward], member: Member) -> Vec<
     let Member { contact, bandwidth, .. } = member;
     let (operator, note) = Default::default();
     let serial = server.machine.host().unix_time().as_millis() as u64;
-    let request = Request { serial, address: contact.address, capacity: None, bandwidth };
+    let request =
+        Request { serial, address: contact.address, capacity: None, bandwidth, zone: None };
     server.with(|it| it.read_request_with(move || Some(request)));
     let application = Application { request, operator, note };
     let (peers, call) = (Peers::new(server.machine.host(), server.id()), Correction(application));
@@ -43,7 +44,7 @@ fn a_steward_takes_back_its_approval_of_a_change_that_is_withdrawn_or_replaced()
                 mistake.contact.address = NOWHERE;
             }
             correct(guard, &all, mistake).await;
-            decide(&[ann], Order::Approve(mistake)).await;
+            decide(&[ann], Order::Approve(mistake.into())).await;
             ann.restart();
             sleep(GRACE).await;
             let replies = correct(guard, &all, wanted).await;
@@ -52,7 +53,7 @@ fn a_steward_takes_back_its_approval_of_a_change_that_is_withdrawn_or_replaced()
             assert_eq!(listed(&cluster, guard), guard.member);
             // It can be asked for again.
             correct(guard, &all, mistake).await;
-            decide(&[ann], Order::Approve(mistake)).await;
+            decide(&[ann], Order::Approve(mistake.into())).await;
             assert_eq!(second(bo, ann).await.len(), 1);
             assert_eq!(listed(&cluster, guard).bandwidth, mistake.bandwidth);
         });
@@ -71,7 +72,7 @@ fn so_does_one_that_was_restored_after_its_approval() {
                 mistake.contact.address = NOWHERE;
             }
             correct(guard, &[ann, bo, cy], mistake).await;
-            decide(&[ann], Order::Approve(mistake)).await;
+            decide(&[ann], Order::Approve(mistake.into())).await;
             ann.restore(&first_backup(&cluster));
             sleep(3 * GRACE).await;
             correct(guard, &[ann, bo, cy], guard.member).await;
@@ -89,7 +90,7 @@ fn nobody_seconds_a_withdrawn_change_that_an_absent_steward_approved() {
         let guard = &cluster.servers[3];
         let mistake = faster(guard.member, 2);
         correct(guard, &[ann, bo, cy], mistake).await;
-        decide(&[ann], Order::Approve(mistake)).await;
+        decide(&[ann], Order::Approve(mistake.into())).await;
         ann.machine.kill();
         correct(guard, &[bo, cy], guard.member).await;
         let (_, vote) = offered(bo, ann).await.remove(0);
@@ -109,7 +110,7 @@ fn a_server_cannot_withdraw_what_a_majority_approved_or_a_steward_proposed() {
         let (guard, all) = (&cluster.servers[3], [ann, bo, cy]);
         let [twice, thrice] = [2, 3].map(|times| faster(guard.member, times));
         correct(guard, &all, twice).await;
-        decide(&[ann, bo], Order::Approve(twice)).await;
+        decide(&[ann, bo], Order::Approve(twice.into())).await;
         assert!(!correct(guard, &all, guard.member).await.contains(&Progress::Approved));
         assert_eq!(listed(&cluster, guard), twice);
         decide(&[ann], Order::Admit(thrice)).await;
@@ -126,10 +127,10 @@ fn a_change_is_not_taken_for_a_withdrawn_one_that_named_the_other_approved_addre
         let (guard, all) = (&cluster.servers[3], Vec::from_iter(&cluster.stewards));
         let mut moved = guard.member;
         moved.contact.address = NOWHERE;
-        decide(&all, Order::Approve(moved)).await;
+        decide(&all, Order::Approve(moved.into())).await;
         correct(guard, &all, faster(guard.member, 2)).await;
         correct(guard, &all, faster(moved, 2)).await;
-        decide(&all, Order::Approve(faster(moved, 2))).await;
+        decide(&all, Order::Approve(faster(moved, 2).into())).await;
         assert_eq!(listed(&cluster, guard), faster(guard.member, 2));
     });
 }
@@ -139,7 +140,7 @@ async fn withdraw_behind_anns_back(cluster: &Cluster) -> SimSteward {
     let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
     let guard = &cluster.servers[3];
     correct(guard, &[ann, bo, cy], faster(guard.member, 2)).await;
-    decide(&[ann], Order::Approve(faster(guard.member, 2))).await;
+    decide(&[ann], Order::Approve(faster(guard.member, 2).into())).await;
     ann.machine.kill();
     correct(guard, &[bo, cy], guard.member).await;
     ann.restart();
@@ -192,9 +193,13 @@ fn a_new_steward_seconds_a_change_that_was_asked_for_again() {
         correct(guard, &[ann, bo, cy], wanted).await;
         correct(guard, &[ann, bo, cy], guard.member).await;
         correct(guard, &[ann, bo], wanted).await;
-        decide(&[ann], Order::Approve(wanted)).await;
+        decide(&[ann], Order::Approve(wanted.into())).await;
         let di = candidate(&cluster).await;
         change(&[ann, bo], &[ann, cy, &di]).await.unwrap();
-        assert_eq!(try_order(&di, Order::Approve(wanted)).await, Ok(()), "B442: it was refused");
+        assert_eq!(
+            try_order(&di, Order::Approve(wanted.into())).await,
+            Ok(()),
+            "B442: it was refused"
+        );
     });
 }
