@@ -159,9 +159,9 @@ impl Copies {
         6 * seen >= 5 * COLUMNS * COPIES
     }
 
-    /// Whether three quarters of its holders answered.
+    /// Whether five in eight of its holders answered, as they do when a third of all is gone.
     pub(super) fn few_are_silent(&self) -> bool {
-        4 * self.0.0.iter().map(|it| usize::from(it.unknown)).sum::<usize>() <= COLUMNS * COPIES
+        8 * self.0.0.iter().map(|it| usize::from(it.unknown)).sum::<usize>() <= 3 * COLUMNS * COPIES
     }
 
     fn find(&self, is_enough: impl Fn([u8; COLUMNS]) -> bool) -> Finding {

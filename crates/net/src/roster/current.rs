@@ -1,6 +1,9 @@
 //! The roster at one moment: the table in force, without the servers that most stewards miss.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use shelf_format::pass::PassKey;
@@ -68,6 +71,20 @@ impl Roster {
             network.stewards.iter().map(|it| (*it, issuer(&it.id, &token_keys))).collect();
         let absent = network.stewards.iter().map(|it| it.id).filter(is_missed).collect();
         Self { present, passes, issuers, token_keys, absent, table, ring }
+    }
+
+    /// The roster as it would be if `gone` were silent too.
+    pub fn without(&self, gone: &BTreeSet<ServerId>) -> Self {
+        let stays = |it: &Member| !gone.contains(&it.id()) && self.member(&it.id()).is_some();
+        Self {
+            present: self.present.each_ref().map(|all| all.iter().copied().filter(stays).collect()),
+            passes: self.passes.clone(),
+            issuers: self.issuers.clone(),
+            token_keys: self.token_keys.clone(),
+            absent: self.absent.clone(),
+            table: self.table.clone(),
+            ring: Ring::new(House::ALL.map(|house| self.ring.admitted(house).clone()), stays),
+        }
     }
 
     /// A present server.

@@ -3,11 +3,11 @@
 //! Blocks are named by ring position, which a server knows without reading its disk. Only saved
 //! copies count. A list that is too long is cut to its limit.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress, CheckedBlock};
-use shelf_net::{identity::ServerId, rpc::Call};
+use shelf_net::{identity::ServerId, roster::Tag, rpc::Call};
 use shelf_store::Summary;
 
 use super::Charge;
@@ -22,6 +22,8 @@ pub const BLOCKS_MAX: usize = 16;
 pub const PROOFS_MAX: usize = 64;
 /// Blocks in one [`Stranded`].
 pub const STRANDED_MAX: usize = 256;
+/// How often a steward says again who is [`Missing`].
+pub const MISSING_REPEATED: Duration = Duration::from_secs(60);
 
 /// How much a server will take. Past anything but `Open`, copies may lie with later candidates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,6 +100,10 @@ pub struct Rebuild(pub Vec<BlockAddress>);
 /// "I have the only copy of these, and those who should take them do not answer me."
 #[derive(Serialize, Deserialize)]
 pub struct Stranded(pub Vec<BlockAddress>);
+
+/// From a steward: "These have been gone for the grace period, and are too many to drop yet."
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missing(pub BTreeSet<Tag>);
 
 /// After a refusal: "Was that because my operator has used up its budget with you?"
 #[derive(Serialize, Deserialize)]
@@ -198,4 +204,5 @@ calls! {
     115: TakeOver => Vec<bool>;
     130: ListCharges => Vec<Charge>;
     131: IsOverBudget => bool;
+    205: Missing => ();
 }

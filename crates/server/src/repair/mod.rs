@@ -4,6 +4,7 @@
 //! feeds it events, and carries out its [`jobs`]. [`serve`] answers other servers. The rules for a
 //! single block are in [`plan`], and [`budget`] bounds what one operator can have stored unpaid.
 
+mod absent;
 pub mod alarm;
 mod budget;
 pub mod calls;
@@ -16,7 +17,7 @@ mod serve;
 mod survey;
 mod twins;
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -39,6 +40,7 @@ use tokio::{
 
 pub use self::budget::{Charge, bucket};
 use self::{
+    absent::{Calls, Outcome, Reports},
     alarm::Alarm,
     budget::Budget,
     calls::{Intake, LIST_MAX, Need, Possession},
@@ -55,8 +57,6 @@ use crate::{
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A retirement that has moved nothing for this long tries the unreadable slots again.
 const RELIST_PAUSE: Duration = Duration::from_secs(10);
-/// A peer of another version then counts as silent, since a liar can answer so for ever.
-const UPGRADE_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Peers that one job calls at once.
 const FAN_OUT: usize = 32;
 
@@ -76,8 +76,8 @@ pub struct Repair {
     budget: Mutex<Budget>,
     /// Why a retiring holder's blocks are still here, by the last survey of each range.
     delays: Mutex<RangeInclusiveMap<u64, Delay>>,
-    /// The peers that answer that they speak another version, and since when.
-    other_versions: Mutex<BTreeMap<ServerId, Instant>>,
+    reports: Reports,
+    calls: Mutex<Calls>,
     refusing: Alarm,
     refused: Alarm,
     lone_copy: Alarm,
@@ -111,7 +111,8 @@ impl Repair {
             job_thread: Semaphore::new(1),
             budget: Mutex::default(),
             delays: Mutex::default(),
-            other_versions: Mutex::default(),
+            reports: Reports::default(),
+            calls: Mutex::default(),
             refusing: Alarm::start(&node, registry, alarm::REFUSING),
             refused: Alarm::start(&node, registry, alarm::REFUSED),
             lone_copy: Alarm::start(&node, registry, alarm::LONE_COPY),
@@ -120,6 +121,8 @@ impl Repair {
             peers,
         });
         serve::add_routes(&repair, router);
+        repair.route_missing(router);
+        repair.node.host.spawn(Pool::Work, repair.clone().follow_reports());
         repair.node.host.spawn(Pool::Work, repair.clone().hand_over_all());
         repair.node.host.spawn(Pool::Work, repair.clone().run(generation, repair.holder.changes()));
         repair
@@ -171,7 +174,7 @@ impl Repair {
                 biased;
                 next = self.node.directory.changed(generation) => {
                     generation = next;
-                    Event::RosterChanged(self.node.directory.current())
+                    Event::RosterChanged(self.roster())
                 }
                 Some(event) = jobs.next() => event,
                 1.. = inbox.recv_many(&mut changes, LIST_MAX) => continue,
@@ -217,19 +220,14 @@ impl Repair {
     ) -> Result<C::Reply, CallError> {
         let contact = self.node.directory.current().admitted(&peer).map(|it| it.contact);
         let reply = self.peers.call(&contact.ok_or(CallError::Unreachable)?, call, limit).await;
-        let mut other_versions = self.other_versions.lock();
-        match reply {
-            Err(CallError::OtherVersion) => {
-                _ = other_versions.entry(peer).or_insert_with(Instant::now)
-            }
-            _ => _ = other_versions.remove(&peer),
-        }
+        let outcome = match reply {
+            Err(CallError::OtherVersion) => Outcome::OtherVersion,
+            // One with a slow disk still answers pings.
+            Err(_) if self.peers.is_suspect(&peer) => Outcome::Silent,
+            _ => Outcome::Answered,
+        };
+        self.calls.lock().note(Instant::now(), peer, outcome);
         reply
-    }
-
-    /// Whether the peer is waiting to be upgraded. Nothing is known of its blocks, and none is lost.
-    fn speaks_other_version(&self, peer: &ServerId) -> bool {
-        self.other_versions.lock().get(peer).is_some_and(|since| since.elapsed() < UPGRADE_TIME)
     }
 
     /// Whether a saved copy is here. Repair neither counts nor sends any other (R17).

@@ -28,6 +28,8 @@ pub struct Group {
     pub candidates: Vec<Candidate>,
     /// Whether a copy has been awaited for too long. One accepted offer, or else all silence, is then passed over.
     pub is_overdue: bool,
+    /// Whether two copies will do for now, wherever they are.
+    pub is_sparing: bool,
     /// Whether to ask retiring servers which of the blocks they still have.
     pub asks_retiring: bool,
 }
@@ -38,6 +40,8 @@ pub struct Candidate {
     operator: Operator,
     house: House,
     zone: Option<Zone>,
+    /// Whether its silence has lasted so long that it is passed over.
+    pub is_out_of_reach: bool,
     pub answer: Answer,
 }
 
@@ -112,10 +116,18 @@ impl Group {
             operator: member.operator,
             house: member.house,
             zone: member.zone,
+            is_out_of_reach: false,
             answer: Answer::NotAsked,
         });
         let (positions, candidates) = (positions.into(), candidates.collect());
-        Self { range, positions, candidates, is_overdue: false, asks_retiring: false }
+        Self {
+            range,
+            positions,
+            candidates,
+            is_overdue: false,
+            is_sparing: false,
+            asks_retiring: false,
+        }
     }
 
     /// Splits the blocks into runs that got the same answers, and so have the same plan.
@@ -128,11 +140,14 @@ impl Group {
 
     /// What to do next for a block that this server holds.
     pub fn plan(&self, block: usize) -> NextAction {
+        let is_passed = |it: &Candidate| {
+            matches!(it.answer, Answer::Silent) && (self.is_overdue || it.is_out_of_reach)
+        };
         match self.plan_along(self.walk(block), block) {
             // Those that stay silent and on the roster may be out of this server's reach alone.
             // It may also be on the small side of a partition, so this uses nobody's reserve.
-            NextAction::Short if self.is_overdue => {
-                let mut walk = self.walk_past(block, |it| matches!(it.answer, Answer::Silent));
+            NextAction::Short if self.candidates.iter().any(is_passed) => {
+                let mut walk = self.walk_past(block, is_passed);
                 walk.vacant.retain(|it| self.room(*it) == Some(Intake::Open));
                 self.plan_along(walk, block)
             }
@@ -152,7 +167,8 @@ impl Group {
             let covered = self.one_per_operator(holders.iter().chain(&walk.expected).copied());
             let willing = walk.vacant.iter().filter(|it| says(it, Possession::Lacks));
             let filled = self.one_per_operator(covered.iter().chain(willing).copied());
-            let fillers = filled.iter().take(COPIES).skip(covered.len());
+            let wanted = if self.is_sparing { 2 } else { COPIES };
+            let fillers = filled.iter().take(wanted).skip(covered.len());
             return self.offer_copies(block, &holders, awaiting.chain(fillers).copied().collect());
         };
         // A move never eats into the repair reserve.
@@ -164,7 +180,7 @@ impl Group {
         better.retain(|it| !holders.contains(it));
         let moves: Vec<_> =
             better.iter().filter(|it| says(it, Possession::Lacks)).copied().collect();
-        if moves.is_empty() {
+        if moves.is_empty() || self.is_sparing {
             NextAction::Kept { keepers, is_moving: !better.is_empty() }
         } else {
             NextAction::Offer(moves, Need::Move)
@@ -262,7 +278,7 @@ impl Group {
         self.walk_past(block, |_| false)
     }
 
-    fn walk_past(&self, block: usize, is_skipped: fn(&Candidate) -> bool) -> Walk {
+    fn walk_past(&self, block: usize, is_skipped: impl Fn(&Candidate) -> bool) -> Walk {
         let (mut walk, mut operators, mut counted) = (Walk::default(), Vec::new(), Vec::new());
         let mut may_pass_over = self.is_overdue;
         for (index, candidate) in self.candidates.iter().enumerate() {
@@ -402,7 +418,7 @@ mod tests {
             let zone = "star".parse().ok().filter(|_| word.ends_with('*'));
             let answer = match word[1..].trim_end_matches('*') {
                 "?" => Answer::NotAsked,
-                "silent" => Answer::Silent,
+                "silent" | "far" => Answer::Silent,
                 "other" => Answer::OtherVersion,
                 "holds" => given(Intake::Open, Possession::Holds),
                 "awaits" => given(Intake::Open, Possession::Awaits),
@@ -416,7 +432,14 @@ mod tests {
             };
             let operator = Operator([word.as_bytes()[0]; 4]);
             let house = if word < "7" { House::Middle } else { House::Courier };
-            Candidate { id: ServerId(PublicKey([0; 32])), operator, house, zone, answer }
+            Candidate {
+                id: ServerId(PublicKey([0; 32])),
+                operator,
+                house,
+                zone,
+                is_out_of_reach: word.ends_with("far"),
+                answer,
+            }
         };
         Group {
             candidates: words.split(' ').map(candidate).collect(),
@@ -450,6 +473,8 @@ mod tests {
             ("1holds 2holds 3awaits 4?", Offer(vec![2], ThirdCopy)),
             // Silence starts no repair.
             ("1holds 2holds 3silent 4open", Short),
+            ("1holds 2holds 3far 4open", Offer(vec![3], ThirdCopy)),
+            ("1holds 2holds 3far 4silent 5open", Short),
             // Past a server that turned blocks away, the copy may be on its way to the next.
             ("1holds 2holds 3crowded 4?", Ask(vec![3])),
             ("1holds 2holds 3crowded 4awaits", Offer(vec![3], ThirdCopy)),
@@ -487,6 +512,19 @@ mod tests {
         assert_eq!(group.plan(0), Offer(vec![3], ThirdCopy));
         group.candidates[3].record_offer(0, true, true);
         assert_eq!(group.plan(0), Short);
+    }
+
+    #[test]
+    fn while_servers_are_missing_only_a_last_copy_is_copied_and_only_once() {
+        for (answers, plan) in [
+            ("1holds 2open 3open", Offer(vec![1], SecondCopy)),
+            ("1holds 2accepted 3open", Short),
+            ("1holds 2awaits 3open", Offer(vec![1], SecondCopy)),
+            ("1holds 2holds 3open", Short),
+            ("1holds 2open 3holds 4holds", Kept { keepers: [0, 2, 3], is_moving: true }),
+        ] {
+            assert_eq!(Group { is_sparing: true, ..group(answers) }.plan(0), plan, "{answers}");
+        }
     }
 
     #[test]

@@ -71,7 +71,8 @@ impl Repair {
             let requests;
             let step = move |repair: &Self| {
                 for (peer, request, reply) in replies {
-                    record(&mut groups, request, reply, repair.speaks_other_version(&peer));
+                    let is_other_version = repair.calls.lock().speaks_other_version(&peer);
+                    record(&mut groups, request, reply, is_other_version);
                 }
                 (next_requests(&groups, plan), groups)
             };
@@ -119,7 +120,7 @@ impl Repair {
         }
         let blocks = addresses.len();
         let prepare = move |repair: &Self| {
-            let roster = repair.node.directory.current();
+            let roster = repair.roster();
             addresses.sort_by_cached_key(BlockAddress::position);
             let group = |at| {
                 let placement = Placement::of(roster.ring(), at);

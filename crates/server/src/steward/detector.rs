@@ -44,6 +44,8 @@ pub(super) struct FailureDetector {
     arrival: bool,
     /// For how long too many have been missing, while over half answered.
     many_missing_for: Duration,
+    /// The most that have been missing since they last fell by a sixteenth, and that time then.
+    peak: (usize, Duration),
     distrust: Option<Distrust>,
 }
 
@@ -57,6 +59,13 @@ struct PeerState {
     unanswered_since: Option<Instant>,
     /// The part of that time in which we trusted ourselves.
     silence: Duration,
+    /// Whether it has been gone for the grace period, with too many others to be dropped.
+    is_missing: bool,
+}
+
+/// Whether so many of `all` servers are `missing` that the fault may be the observer's.
+pub(crate) fn are_many(missing: usize, all: usize) -> bool {
+    missing > (all / 4).max(MISSING_ALLOWED_MIN)
 }
 
 impl FailureDetector {
@@ -70,6 +79,7 @@ impl FailureDetector {
             gathering_until: now + GATHERING_MAX,
             arrival: false,
             many_missing_for: Duration::ZERO,
+            peak: (0, Duration::ZERO),
             distrust: None,
         }
     }
@@ -131,12 +141,19 @@ impl FailureDetector {
         let listed =
             self.servers.iter().filter(|(id, it)| it.listed && !self.retired.contains(id)).count();
         let missing = self.overdue().filter(|id| !self.retired.contains(id)).count();
-        let are_many_missing = missing > (listed / 4).max(MISSING_ALLOWED_MIN);
+        let are_many_missing = are_many(missing, listed);
         if !are_many_missing || 2 * missing >= listed {
             self.many_missing_for = Duration::ZERO;
         } else if now >= self.waking_until {
             self.many_missing_for += elapsed;
         }
+        // Servers that are coming back need no repair.
+        if 16 * missing < 15 * self.peak.0 || self.many_missing_for.is_zero() {
+            self.peak = (missing, self.many_missing_for);
+        }
+        self.peak.0 = self.peak.0.max(missing);
+        let is_lasting =
+            now >= self.waking_until && self.many_missing_for - self.peak.1 >= self.grace;
         self.distrust = match () {
             () if now < self.waking_until => Some(Distrust::Stalled),
             () if are_many_missing && self.many_missing_for < MANY_MISSING_MAX => {
@@ -150,6 +167,7 @@ impl FailureDetector {
         let gathering = std::mem::take(&mut self.arrival) && now < self.gathering_until;
         for server in self.servers.values_mut() {
             let Some(since) = server.unanswered_since else { continue };
+            server.is_missing |= is_lasting && now - since >= self.grace;
             match self.distrust {
                 Some(Distrust::ManyMissing) => {
                     (server.heard, server.silence) = (false, Duration::ZERO)
@@ -168,6 +186,11 @@ impl FailureDetector {
             false => !server.heard || server.unanswered_since.is_some(),
         };
         self.servers.iter().filter(move |(_, server)| is_silent(server)).map(|(id, _)| *id)
+    }
+
+    /// The servers whose blocks get a second copy before anyone is dropped.
+    pub fn missing(&self) -> impl Iterator<Item = ServerId> {
+        self.servers.iter().filter(|(_, server)| server.is_missing).map(|(id, _)| *id)
     }
 
     pub fn unanswered_for(&self, id: &ServerId, now: Instant) -> Duration {

@@ -47,6 +47,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+pub(crate) use self::detector::are_many;
 pub use self::{
     agenda::{Agenda, Decision, ListVotes},
     applications::{
@@ -68,6 +69,7 @@ use self::{detector::FailureDetector, probes::Probes};
 use crate::{
     gossip,
     mint::{Ledger, Mint},
+    repair::calls::Missing,
 };
 
 const JOIN_POLL_MAX: Duration = Duration::from_secs(10);
@@ -123,6 +125,7 @@ struct Shared {
     save: tokio::sync::Mutex<Save>,
     detector: Mutex<FailureDetector>,
     probes: Mutex<Probes>,
+    missing: Mutex<Arc<Missing>>,
     /// The revisions of the directory and the desk that the detector has followed.
     followed: Mutex<Option<(u64, u64)>>,
     /// Our list has changed.
@@ -172,6 +175,7 @@ impl Steward {
             detector: Mutex::new(FailureDetector::new(directory.network().grace, Instant::now())),
             save: tokio::sync::Mutex::new(save),
             probes: Mutex::default(),
+            missing: Mutex::default(),
             followed: Mutex::default(),
             has_news: Notify::new(),
             leaving: Mutex::default(),
@@ -398,6 +402,7 @@ impl Shared {
                 self.desk.caught_up.store(true, Ordering::Release);
             }
             self.detector.lock().tick(Instant::now());
+            self.note_missing();
             let distrust = self.detector.lock().distrust();
             match distrust {
                 _ if std::mem::replace(&mut last_distrust, distrust) == distrust => {}

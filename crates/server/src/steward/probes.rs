@@ -7,6 +7,7 @@ use rand::Rng;
 use shelf_net::{
     host::{Pool, Task},
     identity::{Contact, ServerId},
+    roster::{House, Roster, Tag},
     rpc::{CallError, Peers},
 };
 use tokio::{
@@ -17,6 +18,7 @@ use tokio::{
 use super::Shared;
 use crate::{
     gossip::{self, Swapped},
+    repair::calls::{MISSING_REPEATED, Missing},
     version::Version,
 };
 
@@ -29,6 +31,7 @@ const BEAT_MAX: Duration = Duration::from_secs(30);
 const GAP_MIN: Duration = Duration::from_millis(100);
 /// News goes to about a thousand servers a second, and what comes meanwhile goes together.
 const NEWS_GAP_PER_SERVER: Duration = Duration::from_millis(1);
+const TELL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Probes(BTreeMap<ServerId, Probe>);
@@ -143,9 +146,36 @@ async fn probe(
         .await
 }
 
+impl Shared {
+    /// Works out what the probes tell the holders.
+    pub(super) fn note_missing(&self) {
+        let (roster, detector) = (self.directory.current(), self.detector.lock());
+        let holders = detector.missing().filter(|id| is_holder(&roster, id));
+        *self.missing.lock() = Arc::new(Missing(holders.map(|id| Tag::of(&id)).collect()));
+    }
+
+    /// `told` is what the peer last heard from us, and when.
+    async fn tell_missing(&self, peer: &Contact, told: &mut (Arc<Missing>, Instant)) {
+        let missing = self.missing.lock().clone();
+        let is_due =
+            missing != told.0 || !missing.0.is_empty() && told.1.elapsed() >= MISSING_REPEATED;
+        if is_due
+            && is_holder(&self.directory.current(), &peer.id)
+            && self.peers.call(peer, &*missing, TELL_TIMEOUT).await.is_ok()
+        {
+            *told = (missing, Instant::now());
+        }
+    }
+}
+
+fn is_holder(roster: &Roster, id: &ServerId) -> bool {
+    roster.member(id).is_some_and(|it| it.house != House::Guard)
+}
+
 async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
     let mut rng = shared.host.rng();
     let grace = shared.directory.network().grace;
+    let mut told = (Arc::default(), Instant::now());
     loop {
         let started = Instant::now();
         shared.detector.lock().asked(&contact.id, started);
@@ -187,6 +217,7 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
         };
         if has_answered && !is_deaf {
             shared.detector.lock().answered(&contact.id);
+            shared.tell_missing(&contact, &mut told).await;
         } else if is_unknown {
             shared.detector.lock().forgive(&contact.id);
         }

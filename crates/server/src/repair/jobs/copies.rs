@@ -119,7 +119,9 @@ impl Repair {
 
     /// As many of the saved blocks in `due` as one survey takes, in ring order, and what is left.
     fn groups(&self, now: Instant, due: Due) -> (Vec<(Group, Attempt)>, Due) {
-        let roster = self.node.directory.current();
+        let (roster, is_sparing) = (self.roster(), self.is_sparing());
+        let grace = self.node.directory.network().grace;
+        let out_of_reach = self.calls.lock().out_of_reach(now, &roster, grace);
         let patience = self.machine.lock().patience(now);
         let (mut groups, mut postponed, mut blocks) = (Vec::new(), Vec::new(), 0);
         for (range, attempt) in due {
@@ -142,6 +144,10 @@ impl Repair {
                 if !positions.is_empty() {
                     let mut group = self.own_group(&roster, start..=end, positions);
                     group.is_overdue = attempt.short_since.is_some_and(|at| now > at + patience);
+                    group.is_sparing = is_sparing;
+                    for candidate in &mut group.candidates {
+                        candidate.is_out_of_reach = out_of_reach.contains(&candidate.id);
+                    }
                     groups.push((group, attempt));
                 }
             }
@@ -177,7 +183,9 @@ impl Repair {
         let mut delay = Delay::Copying;
         for run in group.runs() {
             let NextAction::Kept { keepers, is_moving } = group.plan(run.start) else {
-                (is_short, is_settled) = (true, false);
+                // A copy that is put off is not overdue.
+                is_short |= !group.is_sparing || group.holders(run.start).len() < 2;
+                is_settled = false;
                 delay = delay.max(group.delay(run.start));
                 if is_late && group.copies(run.start) < 2 {
                     self.lone_copy.raise();

@@ -5,6 +5,7 @@ mod circuits;
 mod homes;
 mod linking;
 mod notices;
+mod outages;
 mod paying;
 mod posts;
 mod reporters;

@@ -148,6 +148,9 @@ fn two_servers_of_one_operator_do_not_second_each_other() {
         sleep(P4 / 6).await;
         assert_eq!(cluster.census().under_replicated(), 0);
         let charged = cluster.metric("repair_charged_blocks") as usize;
-        assert!(charged >= 6 * COLUMNS, "only {charged} were charged");
+        // Once 16 columns have been charged for, another may be decoded before it is pulled.
+        let decoded = cluster.metric("repair_stripes_decoded") as usize;
+        println!("{charged} charged, {decoded} decoded");
+        assert!(charged + decoded >= 6 * COLUMNS, "only {charged} were charged");
     });
 }

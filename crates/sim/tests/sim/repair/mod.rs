@@ -16,6 +16,7 @@ mod retiring;
 mod rogues;
 mod twins;
 mod upgrade;
+mod zones;
 
 use std::time::Duration;
 
