@@ -14,6 +14,7 @@ mod merkle;
 pub mod pass;
 mod pasted;
 pub mod printable;
+pub mod ranged;
 mod rival;
 pub mod secrets;
 pub mod signing;

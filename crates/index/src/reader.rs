@@ -1,0 +1,202 @@
+//! Finds the files that may match a query, best first, with few reads.
+
+use std::ops::Range;
+
+use shelf_format::ranged::Ranged;
+
+use crate::{
+    Counts, FILES_MAX, IndexError, Numbers, Query, Result, ensure, hash,
+    lists::{self, COLUMNS, Column, Posting},
+    paths,
+    table::Table,
+};
+
+const ALL: usize = usize::MAX;
+/// Of a longer column of weights only so many leaves are read. Later files get the least weight.
+const WEIGHT_LEAVES: usize = 2;
+/// Roughly what it costs to rule a file out by reading it.
+const FILE_COST_BYTES: u64 = 16 << 10;
+const FOLLOWERS_BYTES_MAX: u64 = 256 << 10;
+/// The guides to all paths are read along with the terms', which saves a wait, up to this length.
+const PATH_GUIDES_BYTES_MAX: u64 = 32 << 10;
+/// How many files' paths are read at once for a new edition.
+const NUMBERS_STEP: u32 = 1 << 16;
+
+/// An index that is read by ranges.
+pub struct Index<R> {
+    table: Table<R>,
+}
+
+struct Wanted {
+    key: Vec<u8>,
+    /// The classes that must follow it.
+    followers: u16,
+}
+
+impl Wanted {
+    fn keys(&self, column: Column) -> Range<Vec<u8>> {
+        lists::keys_of(&self.key, column)
+    }
+}
+
+/// A file and its score.
+type Scored = (u32, f32);
+
+impl<R: Ranged> Index<R> {
+    pub async fn open(source: R) -> Result<Self> {
+        Ok(Self { table: Table::open(source).await? })
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.table.counts
+    }
+
+    /// The numbers of all files that match, best first. Unless the query
+    /// [is settled by the index](Query::is_settled_by_index), there may be others among them.
+    pub async fn candidates(&mut self, query: &Query) -> Result<Vec<u32>> {
+        let (mut terms, mut leaves, mut guides) = (Vec::new(), Vec::new(), Vec::new());
+        for (term, followers) in query.terms() {
+            let term = Wanted { key: lists::key(&term).to_vec(), followers };
+            leaves.push((term.keys(Column::Files), ALL));
+            leaves.push((term.keys(Column::Weights), WEIGHT_LEAVES));
+            guides.push(term.key.clone()..term.keys(Column::Followers).end);
+            terms.push(term);
+        }
+        let all_paths = path_keys(0..FILES_MAX);
+        if self.table.guide_bytes(&all_paths) <= PATH_GUIDES_BYTES_MAX {
+            guides.push(all_paths);
+        }
+        self.table.forget_leaves();
+        self.table.read_guides(&guides).await?;
+        self.table.read_leaves(&leaves).await?;
+        let mut found = self.having_all(&terms)?;
+
+        let worth = FOLLOWERS_BYTES_MAX.min(found.len() as u64 * FILE_COST_BYTES);
+        leaves.clear();
+        for term in terms.iter().filter(|term| term.followers != 0) {
+            let keys = term.keys(Column::Followers);
+            if self.table.leaves_of(&keys).map(|leaf| leaf.bytes()).sum::<u64>() <= worth {
+                leaves.push((keys, ALL));
+            }
+        }
+        if !leaves.is_empty() {
+            drop(found);
+            self.table.read_leaves(&leaves).await?;
+            found = self.having_all(&terms)?;
+        }
+        found.sort_unstable_by(|one, other| other.1.total_cmp(&one.1).then(one.0.cmp(&other.0)));
+        Ok(found.into_iter().map(|(file, _)| file).collect())
+    }
+
+    /// Goes by the leaves that are read.
+    fn having_all(&self, terms: &[Wanted]) -> Result<Vec<Scored>> {
+        let mut counted = Vec::new();
+        for term in terms {
+            let mut count = 0;
+            self.postings(term, |_| count += 1)?;
+            ensure(count <= self.table.counts.indexed as usize)?;
+            counted.push((count, term));
+        }
+        counted.sort_by_key(|(count, _)| *count);
+        let mut found = Vec::with_capacity(counted[0].0);
+        self.postings(counted[0].1, |posting| found.push((posting.file, 0.0)))?;
+        for (count, term) in counted {
+            let rarity = (self.table.counts.indexed as f32 / count as f32).ln_1p();
+            let (mut at, mut kept) = (0, 0);
+            self.postings(term, |posting| {
+                at += found[at..].iter().take_while(|it| it.0 < posting.file).count();
+                // No followers at all means that they were not read.
+                let may_lead = posting.followers == 0 || term.followers & !posting.followers == 0;
+                if found.get(at).is_some_and(|it| it.0 == posting.file) && may_lead {
+                    let often = f32::from(1u8 << posting.weight);
+                    found[kept] = (posting.file, found[at].1 + rarity * often / (often + 1.2));
+                    kept += 1;
+                }
+            })?;
+            found.truncate(kept);
+        }
+        Ok(found)
+    }
+
+    /// Passes on a term's postings in order, with as much of their columns as is read.
+    fn postings(&self, term: &Wanted, mut visit: impl FnMut(Posting)) -> Result<()> {
+        let mut others = std::collections::BTreeMap::new();
+        for column in [Column::Weights, Column::Followers] {
+            self.table.scan(&term.keys(column), |key, value| {
+                others.insert((column as u8, first_file(&key[term.key.len()..])?), value);
+                ensure(others.len() <= FILES_MAX as usize / 64)
+            })?;
+        }
+        let mut next = 0;
+        self.table.scan(&term.keys(Column::Files), |key, value| {
+            let suffix = &key[term.key.len()..];
+            let columns = if !suffix.is_empty() { 1 } else { 2 + usize::from(term.followers != 0) };
+            let first = first_file(suffix)?;
+            let mut list = lists::decode(value, first, &COLUMNS[..columns])?;
+            for column in [Column::Weights, Column::Followers] {
+                let Some(value) = others.get(&(column as u8, first)) else { continue };
+                let more = lists::decode(value, first, &[column])?;
+                ensure(more.len() == list.len())?;
+                for (posting, more) in list.iter_mut().zip(more) {
+                    posting.weight |= more.weight;
+                    posting.followers |= more.followers;
+                }
+            }
+            ensure(list[0].file >= next)?;
+            next = list[list.len() - 1].file + 1;
+            list.into_iter().for_each(&mut visit);
+            Ok(())
+        })
+    }
+
+    /// The paths of these files. They cannot lead out of a folder, but are a stranger's bytes.
+    pub async fn paths(&mut self, files: &[u32]) -> Result<Vec<Vec<u8>>> {
+        let wanted = Vec::from_iter(files.iter().map(|file| (path_keys(*file..file + 1), ALL)));
+        self.table.forget_leaves();
+        self.table.read_leaves(&wanted).await?;
+        let paths = files.iter().zip(&wanted).map(|(file, (keys, _))| {
+            let mut group = Vec::new();
+            self.table.scan(keys, |_, value| paths::decode(value).map(|it| group = it))?;
+            let path = group.into_iter().nth((file % paths::GROUP) as usize);
+            path.filter(|path| !path.is_empty()).ok_or(IndexError::Malformed)
+        });
+        paths.collect()
+    }
+
+    /// Reads every path, for a new edition's index.
+    pub async fn numbers(&mut self) -> Result<Numbers> {
+        let mut numbers = Numbers::default();
+        for start in (0..FILES_MAX).step_by(NUMBERS_STEP as usize) {
+            let indexed = self.table.counts.indexed as usize;
+            if numbers.known.len() == indexed {
+                break;
+            }
+            let keys = path_keys(start..start + NUMBERS_STEP);
+            self.table.forget_leaves();
+            self.table.read_leaves(&[(keys.clone(), ALL)]).await?;
+            self.table.scan(&keys, |key, value| {
+                let group = paths::decode(value)?.into_iter().zip(paths::first_file(key)?..);
+                for (path, file) in group.filter(|(path, _)| !path.is_empty()) {
+                    numbers.known.push((hash(&path), file));
+                    numbers.next = file + 1;
+                }
+                ensure(numbers.known.len() <= indexed)
+            })?;
+        }
+        numbers.known.sort_unstable();
+        Ok(numbers)
+    }
+}
+
+fn path_keys(files: Range<u32>) -> Range<Vec<u8>> {
+    paths::key(files.start)..[paths::key(files.end - 1), vec![0]].concat()
+}
+
+/// What the end of a list's key says of its first file.
+fn first_file(suffix: &[u8]) -> Result<u32> {
+    match *suffix {
+        [] => Ok(0),
+        [0, _, a, b, c, d] => Ok(u32::from_be_bytes([a, b, c, d])),
+        _ => Err(IndexError::Malformed),
+    }
+}

@@ -1,0 +1,19 @@
+//! A sorted table in three layers of blocks: leaves hold the entries, guides list the leaves, and
+//! the root lists the guides.
+//!
+//! No block holds an offset, and keys decide where blocks end. So an edition that changes a few
+//! entries changes a few blocks.
+
+mod read;
+mod write;
+
+pub use read::Table;
+pub use write::TableWriter;
+
+const VERSION: u8 = 1;
+/// The last block. It ends with the root, and starts with the guides if they fit too.
+const TAIL_BYTES: usize = 32 << 10;
+/// The root's length and the version.
+const TRAILER_BYTES: usize = 3;
+const BLOCK_BYTES_MAX: u64 = 256 << 10;
+const KEY_BYTES_MAX: usize = 40;

@@ -1,0 +1,193 @@
+//! Finds entries by their keys, and trusts nothing that it reads.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use shelf_format::ranged::Ranged;
+
+use super::{BLOCK_BYTES_MAX, KEY_BYTES_MAX, TAIL_BYTES, VERSION};
+use crate::{Counts, IndexError, Result, ensure, take, take_after};
+
+/// What one search may read and hold.
+const HELD_BYTES_MAX: u64 = 48 << 20;
+/// What a block counts for at least, so that tiny ones cannot cause endless reads.
+const BLOCK_COST_MIN: u64 = 4 << 10;
+/// How many times its length a guide may take in memory.
+const GUIDE_COST: u64 = 16;
+
+/// A block, and a key that is not above its first.
+#[derive(Clone)]
+pub struct Block {
+    key: Vec<u8>,
+    place: Range<u64>,
+}
+
+impl Block {
+    pub fn bytes(&self) -> u64 {
+        self.place.end - self.place.start
+    }
+}
+
+struct Guide {
+    block: Block,
+    /// Where its leaves lie.
+    covered: Range<u64>,
+    /// Empty until it is read.
+    leaves: Vec<Block>,
+}
+
+pub struct Table<R> {
+    source: R,
+    pub counts: Counts,
+    tail: Bytes,
+    guides: Vec<Guide>,
+    /// By offset.
+    leaves: BTreeMap<u64, Bytes>,
+    guides_cost: u64,
+    leaves_cost: u64,
+}
+
+impl<R: Ranged> Table<R> {
+    pub async fn open(source: R) -> Result<Self> {
+        let tail_start = source.size().saturating_sub(TAIL_BYTES as u64);
+        let tail = source.read_at(tail_start..source.size()).await?;
+        let (front, length) = match &tail[..] {
+            [front @ .., high, low, VERSION] => (front, u16::from_be_bytes([*high, *low])),
+            [.., version] if *version > VERSION => return Err(IndexError::Newer),
+            _ => return Err(IndexError::Malformed),
+        };
+        let root_start = front.len().checked_sub(length.into()).ok_or(IndexError::Malformed)?;
+        let (mut root, end) = (&front[root_start..], tail_start + root_start as u64);
+        let counts: Counts = take(&mut root)?;
+        ensure(counts.indexed <= crate::FILES_MAX)?;
+        let (mut listed, mut key, mut free) = (Vec::new(), Vec::new(), 0..end);
+        while !root.is_empty() {
+            next_key(&mut root, &mut key)?;
+            let (length, covered) = take(&mut root)?;
+            listed.push((key.clone(), length, claim(&mut free, covered, u64::MAX)?));
+        }
+        let guides = listed.into_iter().map(|(key, length, covered)| {
+            let place = claim(&mut free, length, BLOCK_BYTES_MAX)?;
+            Ok(Guide { block: Block { key, place }, covered, leaves: Vec::new() })
+        });
+        let (guides, leaves) = (guides.collect::<Result<_>>()?, BTreeMap::new());
+        Ok(Self { source, counts, tail, guides, leaves, guides_cost: 0, leaves_cost: 0 })
+    }
+
+    /// The length of the guides that cover `keys`.
+    pub fn guide_bytes(&self, keys: &Range<Vec<u8>>) -> u64 {
+        self.guides[self.guides_of(keys)].iter().map(|guide| guide.block.bytes()).sum()
+    }
+
+    fn guides_of(&self, keys: &Range<Vec<u8>>) -> Range<usize> {
+        covering(&self.guides, |guide| &guide.block, keys)
+    }
+
+    /// Reads the guides that cover these keys, all at once.
+    pub async fn read_guides(&mut self, keys: &[Range<Vec<u8>>]) -> Result<()> {
+        let mut wanted = Vec::from_iter(keys.iter().flat_map(|keys| self.guides_of(keys)));
+        wanted.retain(|at| self.guides[*at].leaves.is_empty());
+        wanted.sort_unstable();
+        wanted.dedup();
+        let places = Vec::from_iter(wanted.iter().map(|at| self.guides[*at].block.place.clone()));
+        self.guides_cost += cost(&places) * GUIDE_COST;
+        for (at, bytes) in wanted.into_iter().zip(self.read(&places).await?) {
+            let guide = &mut self.guides[at];
+            let (mut bytes, mut free) = (&bytes[..], guide.covered.clone());
+            let (mut key, mut leaves) = (Vec::new(), Vec::new());
+            while !bytes.is_empty() {
+                next_key(&mut bytes, &mut key)?;
+                let place = claim(&mut free, take(&mut bytes)?, BLOCK_BYTES_MAX)?;
+                leaves.push(Block { key: key.clone(), place });
+            }
+            ensure(free.is_empty())?;
+            guide.leaves = leaves;
+        }
+        Ok(())
+    }
+
+    /// The leaves that may hold `keys`, once their guides are read.
+    pub fn leaves_of(&self, keys: &Range<Vec<u8>>) -> impl Iterator<Item = &Block> {
+        let guides = self.guides[self.guides_of(keys)].iter();
+        guides.flat_map(|guide| &guide.leaves[covering(&guide.leaves, |leaf| leaf, keys)])
+    }
+
+    /// Reads, all at once, the first so many leaves of each range of keys.
+    pub async fn read_leaves(&mut self, wanted: &[(Range<Vec<u8>>, usize)]) -> Result<()> {
+        self.read_guides(&Vec::from_iter(wanted.iter().map(|it| it.0.clone()))).await?;
+        let mut places = BTreeMap::new();
+        for (keys, count) in wanted {
+            let leaves = self.leaves_of(keys).take(*count);
+            places.extend(leaves.map(|leaf| (leaf.place.start, leaf.place.clone())));
+        }
+        places.retain(|start, _| !self.leaves.contains_key(start));
+        let places = Vec::from_iter(places.into_values());
+        self.leaves_cost += cost(&places);
+        let leaves = self.read(&places).await?;
+        self.leaves.extend(places.iter().map(|place| place.start).zip(leaves));
+        Ok(())
+    }
+
+    pub fn forget_leaves(&mut self) {
+        (self.leaves, self.leaves_cost) = Default::default();
+    }
+
+    /// Passes on the entries with these keys, as far as their leaves are read.
+    pub fn scan<'a>(
+        &'a self,
+        keys: &Range<Vec<u8>>,
+        mut visit: impl FnMut(&[u8], &'a [u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut key = Vec::new();
+        for leaf in self.leaves_of(keys).map_while(|leaf| self.leaves.get(&leaf.place.start)) {
+            let mut bytes = &leaf[..];
+            // Its first key must be spelled out, or it would depend on where a scan began.
+            ensure(bytes.starts_with(&[0]))?;
+            while !bytes.is_empty() {
+                next_key(&mut bytes, &mut key)?;
+                let value = take(&mut bytes)?;
+                if keys.contains(&key) {
+                    visit(&key, value)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `places` are in order.
+    async fn read(&self, places: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        if self.guides_cost.max(self.leaves_cost) > HELD_BYTES_MAX {
+            return Err(IndexError::TooCommon);
+        }
+        let tail_start = self.source.size() - self.tail.len() as u64;
+        let (far, near) = places.split_at(places.partition_point(|it| it.start < tail_start));
+        let mut blocks =
+            if far.is_empty() { Vec::new() } else { self.source.read_many(far).await? };
+        let in_tail = |offset| (offset - tail_start) as usize;
+        blocks.extend(near.iter().map(|it| self.tail.slice(in_tail(it.start)..in_tail(it.end))));
+        Ok(blocks)
+    }
+}
+
+fn cost(places: &[Range<u64>]) -> u64 {
+    places.iter().map(|place| BLOCK_COST_MIN.max(place.end - place.start)).sum()
+}
+
+fn covering<T>(all: &[T], block: fn(&T) -> &Block, keys: &Range<Vec<u8>>) -> Range<usize> {
+    let start = all.partition_point(|it| block(it).key <= keys.start).saturating_sub(1);
+    start..all.partition_point(|it| block(it).key < keys.end)
+}
+
+/// Takes a key that must be above the one before.
+fn next_key(bytes: &mut &[u8], key: &mut Vec<u8>) -> Result<()> {
+    let previous = key.clone();
+    take_after(bytes, key)?;
+    ensure(key.len() <= KEY_BYTES_MAX && *key > previous)
+}
+
+/// Takes `length` bytes off the front of `free`.
+fn claim(free: &mut Range<u64>, length: u64, most: u64) -> Result<Range<u64>> {
+    ensure((1..=most.min(free.end - free.start)).contains(&length))?;
+    free.start += length;
+    Ok(free.start - length..free.start)
+}

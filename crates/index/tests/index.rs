@@ -1,0 +1,317 @@
+//! An index against a plain scan of the same text, and against those who forge one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    io,
+    ops::Range,
+};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use shelf_format::ranged::Ranged;
+use shelf_index::{
+    Builder, Counts, Index, IndexError, Matcher, Numbers, Query, QueryError, Scratch,
+};
+
+type Files = BTreeMap<String, String>;
+
+#[derive(Default)]
+struct Memory(Mutex<Vec<u8>>);
+
+impl Scratch for Memory {
+    fn put(&self, bytes: &[u8]) -> io::Result<Range<u64>> {
+        let mut all = self.0.lock();
+        all.extend(bytes);
+        Ok((all.len() - bytes.len()) as u64..all.len() as u64)
+    }
+
+    fn get(&self, place: Range<u64>) -> io::Result<Vec<u8>> {
+        Ok(self.0.lock()[place.start as usize..place.end as usize].into())
+    }
+}
+
+fn now<T>(future: impl Future<Output = T> + Send) -> T {
+    future.now_or_never().unwrap()
+}
+
+fn blocks<'a>(
+    files: impl IntoIterator<Item = (&'a String, &'a String)>,
+    memory_bytes: usize,
+    numbers: Numbers,
+) -> Vec<Vec<u8>> {
+    let (scratch, mut blocks) = (Memory::default(), Vec::new());
+    let builder = Builder::new(&scratch, memory_bytes);
+    for (path, text) in files {
+        let mut file = builder.file(path.clone().into());
+        file.push(text).unwrap();
+        if path.ends_with(".pdf") {
+            file.lacks_text();
+        }
+        file.finish().unwrap();
+    }
+    let mut keep = |block: &[u8]| {
+        blocks.push(block.into());
+        Ok(())
+    };
+    builder.finish(numbers, &mut keep).unwrap();
+    blocks
+}
+
+fn build(files: &Files) -> Bytes {
+    blocks(files, 1 << 24, Numbers::default()).concat().into()
+}
+
+fn candidates(index: impl Ranged, query: &str) -> Result<Vec<String>, IndexError> {
+    let mut index = now(Index::open(index))?;
+    let files = now(index.candidates(&query.parse().unwrap()))?;
+    Ok(now(index.paths(&files))?.iter().map(|path| String::from_utf8_lossy(path).into()).collect())
+}
+
+/// With the match in brackets.
+fn snippet(text: &str, query: &str) -> Option<String> {
+    let query = query.parse().unwrap();
+    let mut matcher = Matcher::new(&query);
+    matcher.push(text);
+    let mut snippet = matcher.finish()?;
+    snippet.text.insert(snippet.matched.end, ']');
+    snippet.text.insert(snippet.matched.start, '[');
+    Some(snippet.text)
+}
+
+fn named(files: &[(&str, &str)]) -> Files {
+    files.iter().map(|(path, text)| (path.to_string(), text.to_string())).collect()
+}
+
+/// Words of very uneven frequency, each with a space on either side. The first file is huge.
+fn corpus(count: usize) -> Files {
+    let mut random = StdRng::seed_from_u64(1);
+    let file = |number| {
+        let length = if number == 0 { 20 * count } else { random.random_range(1..80) };
+        let words = (0..length).map(|_| match 1_000_000_f64.powf(random.random()) as u32 {
+            rank if rank % 7 == 0 => {
+                let han = |digit: char| char::from_u32(0x4e00 + digit as u32).unwrap();
+                rank.to_string().chars().map(han).collect()
+            }
+            rank if rank % 11 == 0 => format!("{}{rank}", "long".repeat(7)),
+            rank => format!("w{rank}"),
+        });
+        (
+            format!("box{}/{number}.txt", number % 9),
+            format!(" {} ", Vec::from_iter(words).join(" ")),
+        )
+    };
+    (0..count).map(file).collect()
+}
+
+#[test]
+fn a_search_finds_just_what_a_scan_finds() {
+    let (files, mut random) = (corpus(3000), StdRng::seed_from_u64(2));
+    let (index, mut ruled_out, mut read_in_vain) = (build(&files), 0, 0);
+    let has = |text: &str, word: &str| match word.is_ascii() {
+        true => text.contains(&format!(" {word} ")),
+        false => text.contains(word),
+    };
+    for round in 0..200 {
+        let text = files.values().take(if round % 5 == 0 { 1 } else { 3000 }).choose(&mut random);
+        let words = Vec::from_iter(text.unwrap().split_whitespace());
+        let Some(words) = words.windows(1 + round % 3).choose(&mut random) else { continue };
+        let with_all = files.iter().filter(|(_, text)| words.iter().all(|word| has(text, word)));
+        let is_phrase = round % 2 == 0 && words.concat().is_ascii();
+        let query = if is_phrase { format!("\"{}\"", words.join(" ")) } else { words.join(" ") };
+        let expected = with_all.clone().filter(|it| !is_phrase || has(it.1, &words.join(" ")));
+
+        let mut found = candidates(index.clone(), &query).unwrap();
+        let offered = found.len();
+        if !query.parse::<Query>().unwrap().is_settled_by_index() {
+            found.retain(|path| snippet(&files[path], &query).is_some());
+        }
+        found.sort();
+        assert!(found.iter().eq(expected.map(|it| it.0)), "{query}");
+        if is_phrase {
+            ruled_out += with_all.count() - offered;
+            read_in_vain += offered - found.len();
+        }
+    }
+    assert!(ruled_out > 3 * read_in_vain && read_in_vain > 0, "{ruled_out} {read_in_vain}");
+}
+
+#[test]
+fn no_phrase_is_lost_where_a_long_file_is_counted_in_parts() {
+    let text = String::from_iter((0..14_010).map(|number| format!("w{number} ")));
+    let index = build(&named(&[("a", &text)]));
+    for number in 13_990..14_009 {
+        assert_eq!(
+            candidates(index.clone(), &format!("w{number}-w{}", number + 1)).unwrap(),
+            ["a"]
+        );
+    }
+}
+
+#[test]
+fn files_that_dwell_on_the_rarer_word_come_first_and_unread_ones_are_counted() {
+    let long = format!("bank bank {}", "x ".repeat(5000));
+    let index = build(&named(&[
+        ("a", &long),
+        ("b", "bank bank bank bank bribe"),
+        ("c", "bank bank bribe bribe bribe bribe"),
+        ("empty", ""),
+        ("scan.pdf", ""),
+        ("../out", "bank"),
+    ]));
+    assert_eq!(candidates(index.clone(), "BANK").unwrap(), ["b", "c", "a"]);
+    assert_eq!(candidates(index.clone(), "bank bribe").unwrap(), ["c", "b"]);
+    assert!(candidates(index.clone(), "bank ban").unwrap().is_empty());
+    assert_eq!(now(Index::open(index)).unwrap().counts(), Counts { indexed: 3, unread: 2 });
+    assert!(candidates(build(&Files::new()), "bank").unwrap().is_empty());
+}
+
+#[test]
+fn a_snippet_is_one_line_of_text_around_the_match() {
+    let text = format!("{0}paid\x1b[2J\u{202e} to\n José  Núñez, {0}", "filler ".repeat(3000));
+    let shown = snippet(&text, "“jose nunez” paid").unwrap();
+    assert!(shown.starts_with("…filler") && shown.ends_with("filler…") && shown.len() < 170);
+    assert!(shown.contains("paid [2J to [José Núñez], filler"), "{shown}");
+    assert_eq!(snippet(&text, "\"nunez jose\""), None);
+    assert_eq!(snippet("a a a b", "\"a a b\"").unwrap(), "a [a a b]");
+    assert_eq!(snippet("東京。都、東京都に", "東京都").unwrap(), "東京。都、[東京都]に");
+    assert_eq!("\"\" +".parse::<Query>().err(), Some(QueryError::Empty));
+    assert_eq!("a ".repeat(65).parse::<Query>().err(), Some(QueryError::TooLong));
+    assert!(snippet(&"a ".repeat(64), &"a-".repeat(64)).is_some());
+}
+
+#[test]
+fn the_bytes_depend_on_neither_order_nor_memory() {
+    let files = corpus(2000);
+    assert!(blocks(files.iter().rev(), 100_000, Numbers::default()).concat() == build(&files));
+}
+
+#[test]
+fn the_example_in_the_docs_is_what_is_built() {
+    let index = build(&named(&[("a.txt", "Meet at noon, at 東京"), ("b/c.pdf", "NOON")]));
+    let hex = String::from_iter(index.iter().map(|byte| format!("{byte:02x}")));
+    let page = include_str!("../../../docs/reference/search.md");
+    assert!(page.replace([' ', '\n'], "").contains(&format!("```{hex}```")), "{hex}");
+}
+
+#[test]
+fn an_edition_keeps_most_blocks_and_nothing_of_a_removed_file() {
+    let mut files = corpus(30_000);
+    files.insert("a/informant.txt".into(), "zzyzx w1 w2 w500".into());
+    let old = blocks(&files, 1 << 24, Numbers::default());
+    files.remove("a/informant.txt");
+    files.extend(named(&[("box3/new.txt", "fresh w1")]));
+    let numbers = now(now(Index::open(Bytes::from(old.concat()))).unwrap().numbers()).unwrap();
+    let new = blocks(&files, 1 << 24, numbers);
+
+    let kept: HashSet<_> = old.iter().collect();
+    let changed = new.iter().filter(|block| !kept.contains(block)).count();
+    assert!(changed < 20 && new.len() > 300, "{changed} of {}", new.len());
+    let holds = |blocks: &[Vec<u8>], it: &[u8]| blocks.concat().windows(4).any(|part| part == it);
+    assert!([b"zyzx", b"mant"].iter().all(|it| holds(&old, *it) && !holds(&new, *it)));
+    let (new, fresh) = (Bytes::from(new.concat()), build(&files));
+    for query in ["zzyzx", "fresh", "w500", "w1 w300"] {
+        let found = |index: &Bytes| BTreeSet::from_iter(candidates(index.clone(), query).unwrap());
+        assert_eq!(found(&new), found(&fresh));
+    }
+}
+
+/// Bytes that end with `tail`. It notes the length of each round of reads.
+struct Watched<'a> {
+    size: u64,
+    tail: Bytes,
+    reads: &'a Mutex<Vec<u64>>,
+}
+
+impl Ranged for Watched<'_> {
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    async fn read_at(&self, range: Range<u64>) -> io::Result<Bytes> {
+        Ok(self.read_many(&[range]).await?.remove(0))
+    }
+
+    async fn read_many(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
+        self.reads.lock().push(ranges.iter().map(|range| range.end - range.start).sum());
+        let start = self.size - self.tail.size();
+        let ranges = Vec::from_iter(ranges.iter().map(|it| it.start - start..it.end - start));
+        self.tail.read_many(&ranges).await
+    }
+}
+
+#[test]
+fn a_search_waits_three_times_and_reads_little() {
+    let (tail, reads) = (build(&corpus(10_000)), &Mutex::default());
+    assert!(tail.len() > 1_000_000);
+    assert!(
+        !candidates(Watched { size: tail.size(), tail, reads }, "w1 w3000").unwrap().is_empty()
+    );
+    let reads = reads.lock();
+    assert!(reads.len() == 3 && reads.iter().sum::<u64>() < 150_000, "{reads:?}");
+}
+
+fn postcard(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).unwrap()
+}
+
+/// An index that claims `indexed` files, and has one guide for leaves of `covered` bytes.
+fn forged(leaves: &[u8], guide: &[u8], covered: u64, indexed: u32) -> Bytes {
+    let root = postcard(&(indexed, 0u8, 0u8, &[0u8][..], guide.len(), covered));
+    [leaves, guide, &root, &[0, root.len() as u8, 1]].concat().into()
+}
+
+#[test]
+fn forged_indexes_are_refused_before_much_is_read() {
+    let sound = build(&named(&[("aa/x", "word"), ("b", "word")]));
+    let leaf = &sound[..sound.len() - 14];
+    let around = |leaf: &[u8], indexed| {
+        forged(leaf, &postcard(&(0u8, &[0u8][..], leaf.len())), leaf.len() as u64, indexed)
+    };
+    assert_eq!(candidates(around(leaf, 2), "word").unwrap(), ["aa/x", "b"]);
+    let mut escaping = leaf.to_vec();
+    let at = leaf.windows(3).position(|it| it == b"aa/").unwrap();
+    escaping[at..at + 2].fill(b'.');
+    let twice = [leaf, leaf].concat();
+    for index in [around(leaf, 1), around(leaf, u32::MAX), around(&escaping, 2), around(&twice, 9)]
+    {
+        assert!(matches!(candidates(index, "word"), Err(IndexError::Malformed)));
+    }
+    assert!(matches!(candidates(Bytes::from(vec![2]), "word"), Err(IndexError::Newer)));
+
+    // One word's list claims a gigabyte.
+    let chunk =
+        |n: u32| postcard(&(0u8, [&leaf[2..7], &[0, 0], &n.to_be_bytes()].concat(), 250_000u32));
+    let tail = forged(&[], &Vec::from_iter((0..4000).flat_map(chunk)), 1_000_000_000, 9);
+    let bomb = Watched { size: 1_000_000_000 + tail.size(), tail, reads: &Mutex::default() };
+    assert!(matches!(candidates(bomb, "word"), Err(IndexError::TooCommon)));
+}
+
+#[test]
+fn mutated_indexes_cause_no_panic() {
+    let long = (0..1100).map(|number| (format!("{number:04}"), "w1 w2".into()));
+    let (samples, mut refused) = ([build(&corpus(4)), build(&long.collect())], 0);
+    for seed in 0..4000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut bytes = samples[seed as usize % 2].to_vec();
+        for _ in 0..random.random_range(1..4) {
+            let from = if random.random() { 0 } else { bytes.len() - 24 };
+            let at = random.random_range(from..bytes.len());
+            match random.random_range(0..4) {
+                0 => drop(bytes.splice(at..at, [255; 9])),
+                1 => bytes[at] = 0,
+                _ => bytes[at] = random.random(),
+            }
+        }
+        let read = now(async {
+            let mut index = Index::open(Bytes::from(bytes)).await?;
+            let files = index.candidates(&"w1-w2".parse().unwrap()).await?;
+            assert!(files.len() <= index.counts().indexed as usize, "seed {seed}");
+            index.paths(&files[..files.len().min(3)]).await?;
+            index.numbers().await
+        });
+        refused += u32::from(read.is_err());
+    }
+    assert!((2000..4000).contains(&refused), "{refused}");
+}
