@@ -57,9 +57,7 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=60)
     parser.add_argument("--readers", type=int, default=5, help="of each kind")
     parser.add_argument("--lane", default="reader")
-    parser.add_argument(
-        "--steady", action="store_true", help="as clients are by default"
-    )
+    parser.add_argument("--steady", action="store_true", help="go without a visit")
     args = parser.parse_args()
     with (
         network(args.servers, "--grace", f"{GRACE_SECONDS}s") as net,

@@ -179,7 +179,7 @@ def shoot(arguments: argparse.Namespace) -> None:
         desk.confirm()
         desk.review(desk.files / "Harbour inquiry")
         capture("publish")
-        desk = new_desk("reader", starts_fast=True)
+        desk = new_desk("reader")
         stories.fill_room(desk)
         capture("page")
         desk.tab.click("#timeline .opener")

@@ -42,9 +42,9 @@ class Desk:
         net.cleanup.callback(self.stop)
         self.first_link = self.link(
             *("--network", net.dir / "network.toml", "--lane", lane),
-            *("--pass", net.dir / "publish.pass", "--downloads", self.downloads),
+            *("--downloads", self.downloads),
             *(("--socks5", proxy.address) if proxy else ()),
-            *(("--no-steady",) if starts_fast else ()),
+            *(["--no-steady"] if starts_fast else ["--pass", net.dir / "publish.pass"]),
         )
         self.origin = self.first_link.partition("/#")[0]
         self.tab = Tab(driver, self.first_link)

@@ -383,8 +383,8 @@ def a_fast_start_shows_its_end_and_waits_allow_for_it(desk: Desk) -> None:
     tab = desk.tab
     assert not tab.sees("#fast-left") and not tab.sees("#fast-start")
     small = desk.publish(desk.write("small.bin", os.urandom(5 * MEGABYTE)))
-    desk.reopen("reader", "--no-steady")
-    tab.shows("#fast-left", "for up to 2:")
+    desk.reopen("reader", "--no-steady", "--no-pass")
+    tab.shows("#fast-left", "for up to 9:")
     tab.shows("#fast-start", "whether you read or not")
     tab.check_fit()
     tab.check_accessibility()
@@ -393,7 +393,7 @@ def a_fast_start_shows_its_end_and_waits_allow_for_it(desk: Desk) -> None:
     assert not re.search("fast|speed", " ".join(tab.texts("button")), re.IGNORECASE)
     desk.save()
 
-    # The end is three minutes away, so the page is told that one second is left.
+    # The end is ten minutes away, so the page is told that one second is left.
     tab.value("""(window.fetch = ((real) => async (path, ...rest) => {
       const reply = await real(path, ...rest);
       if (path != "/api/state") return reply;

@@ -29,8 +29,8 @@ CALM_SECONDS = 6
 SETTLING_SECONDS_MAX, QUIET_SECONDS, RUNNABLE_MAX = 240, 6, 100
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
 RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 6, 4
-# Before each visit. Ten have an absence that would do for a fast start, and three do not.
-RETURNS_AWAY_SECONDS = [0, 1, 7.5, 16, 16, 7.5, *[16] * 7]
+# Before each visit.
+RETURNS_AWAY_SECONDS = [0, 1, 7.5, 16, *[1] * 9]
 
 
 @contextmanager
@@ -182,7 +182,7 @@ def crowd(record: Recorder, clients_max: int) -> None:
 
 
 def returns(record: Recorder) -> None:
-    """Homes come back more often than they may have a fast start. Half are killed, not stopped."""
+    """Homes come back again and again, and each time have a visit. Half are killed, not stopped."""
     promises, grace = ["P2", "P3", "R8", "R21", "R23"], RETURNS_GRACE_SECONDS
     with stage(record, promises, CROWD_SERVERS, grace=grace) as (_, load):
         load.publish(load.join_unlimited(), 10_000)

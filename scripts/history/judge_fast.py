@@ -1,4 +1,4 @@
-"""Judges fast starts from the kernel's counts of the bytes on each client's links."""
+"""Judges visits from the kernel's counts of the bytes on each client's links."""
 
 from __future__ import annotations
 
@@ -24,11 +24,11 @@ CAUSE_SECONDS = 4
 FAST_BYTES = {"reader": 100_000, "pocket": 40_000}
 # Between the first link and the first look, and between the last tick and the next look.
 EDGE_SECONDS = 2
-STARTS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 8, 2, 24 * 3600
-# The last link is remembered to a fifth of a grace period.
-SURE_ABSENCE_GRACES = 2.2
+VISITS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 5, 2, 24 * 3600
+# A client rounds a visit's cost up by less than this share of a whole one.
+ROUNDING = 0.1
 # What readers are told that a fast start adds, both ways, less the packets' headers.
-COST_BYTES = {"reader": 202e6, "pocket": 11e6}
+COST_BYTES = {"reader": 233e6, "pocket": 11e6}
 # All the payload of the steady lane's cells.
 UP_RATES = {"reader": 2240, "desk": 525_040}
 
@@ -220,16 +220,12 @@ def rare(run: Timeline) -> Verdict:
 
 def judge_home(run: Timeline, joins: list[Event], verdict: Verdict) -> int:
     """Returns the count of its fast starts."""
-    grace, days = run.plan["grace"], Counter[int]()
-    left = {it["client"]: it for it in run.events["leave"]}
-    for last, join in zip([None, *joins], joins, strict=False):
+    grace, spent, count = run.plan["grace"], Counter[int](), 0
+    for join in joins:
         fast, day = fast_seconds(run, join), int(join["end"] // DAY_SECONDS)
-        # It had no link for at least and at most this long.
-        least = join["start"] - left[last["client"]]["end"] if last else math.inf
-        most = join["end"] - left[last["client"]]["start"] if last else math.inf
-        is_due = join["is_fast"] and days[day] < STARTS_A_DAY
-        begins = [join["end"]] * (is_due and most >= ABSENCE_GRACES * grace)
-        begins += absences(run.looks[join["client"]], grace) * is_due
+        whole = COST_BYTES[join["lane"]]
+        begins = [join["end"], *absences(run.looks[join["client"]], grace)]
+        begins *= join["is_fast"] and spent[day] <= (VISITS_A_DAY - 1) * whole
         stray = [
             it
             for it in fast
@@ -242,17 +238,15 @@ def judge_home(run: Timeline, joins: list[Event], verdict: Verdict) -> int:
         verdict.require(
             not stray, f"fast for {len(stray)} s too many: {describe(join)}"
         )
-        days[day] += sum(
-            any(at < it.end and it.start < at + FAST_SECONDS for it in fast)
-            for at in begins
-        )
         cost = fast_bytes(run, join)
-        is_cheap = cost <= COST_BYTES[join["lane"]] * max(1, len(begins))
-        verdict.require(is_cheap, f"a fast start took {cost} B: {describe(join)}")
-        is_sure = is_due and least >= SURE_ABSENCE_GRACES * grace + EDGE_SECONDS
-        if is_sure and run.is_calm(join["end"]):
-            verdict.require(fast, f"no fast start was given: {describe(join)}")
-    return days.total()
+        is_cheap = cost <= whole * max(1, len(begins))
+        verdict.require(is_cheap, f"a visit took {cost} B: {describe(join)}")
+        is_sure = spent[day] <= (VISITS_A_DAY - 1 - count * ROUNDING) * whole
+        if begins and is_sure and run.is_calm(join["end"]):
+            verdict.require(fast, f"no visit was given: {describe(join)}")
+        spent[day] += cost
+        count += bool(fast)
+    return count
 
 
 def absences(looks: list[Event], grace: float) -> list[float]:

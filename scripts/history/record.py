@@ -51,7 +51,8 @@ LANE_RATES = {
 # How long one feed's turn lasts, as docs/reference/feeds.md gives it.
 TURN_SECONDS = {"pocket": 105, "reader": 15, "desk": 30, "newsroom": 30}
 STRIPE_BYTES = 512 << 10
-FAST_SECONDS = 180
+# The longest visit, and the time between the marks on which visits step down.
+FAST_SECONDS, MARK_SECONDS = 600, 20
 # A test network's default.
 GRACE_SECONDS = 20
 

@@ -13,7 +13,7 @@ from history.timeline import stacks
 KEY, STRIPE, ALL = "shelf1qqqqqqqqqqqqqqqqqqqzk", "00aa11bb22cc33dd", (1 << 24) - 1
 LINK = "192.0.2.1:50000 198.51.100.1:7400"
 GUARD = LINK.split()[1]
-FAST_LINK, FAST_RATE = "192.0.2.1:50002 198.51.100.1:7400", 1_000_000
+FAST_LINK, FAST_RATE = "192.0.2.1:50002 198.51.100.1:7400", 350_000
 NO_ALLOWANCE = "the pass has 0 MiB of its allowance left"
 
 Record = dict[str, Event]
@@ -143,12 +143,12 @@ def fast_for(seconds: int, rate: int = FAST_RATE) -> Callable[[int], int]:
 def twins(
     busy: Callable[[int], int], idle: Callable[[int], int] | None = None
 ) -> Record:
-    names: Event = {"idle": "i", "busy": "b", "lane": "reader", "until": 1195}
+    names: Event = {"idle": "i", "busy": "b", "lane": "reader", "until": 1615}
     return (
         {"twins": event("twins", 1000, 1000, **names)}
-        | visit("i", 1000, 196, idle or fast_for(180))
-        | visit("b", 1000, 196, busy)
-        | {f"work {at}": fetch(at, at + 20, client="b") for at in range(1000, 1200, 20)}
+        | visit("i", 1000, 616, idle or fast_for(600))
+        | visit("b", 1000, 616, busy)
+        | {f"work {at}": fetch(at, at + 20, client="b") for at in range(1000, 1620, 20)}
     )
 
 
@@ -167,7 +167,7 @@ def sound() -> Record:
         links(lambda _: (3400, 35000))
         | feed()
         | passes()
-        | twins(fast_for(180))
+        | twins(fast_for(600))
         | {
             "plan": event(
                 "plan", 0, 0, servers=10, slots=30, grace=20, promises=list(PROMISES)
@@ -263,19 +263,19 @@ def with_twins(
 def held_up(first: int, second: int, *, is_lost: bool = True) -> Record:
     """The busy twin gets this much more in two seconds. Its line loses a packet in the first."""
     record = with_twins(
-        lambda at: fast_for(180)(at) + {90: first, 91: second}.get(at, 0)
+        lambda at: fast_for(600)(at) + {90: first, 91: second}.get(at, 0)
     )
-    for at in range(90, 180):
+    for at in range(90, 600):
         record[f"watch b {at}"]["links"][FAST_LINK][2] = 2 * is_lost
     return record
 
 
-def returning(away: int, *are_fast: bool) -> Record:
-    """One home's visits of 10 s, with this long between them."""
+def returning(stay: int, *are_fast: bool) -> Record:
+    """One home's visits of so many seconds, a second apart."""
     record = sound()
     for number, is_fast in enumerate(are_fast):
-        start, fast = 2000 + number * (10 + away), fast_for(10 * is_fast)
-        record |= visit(f"v{number}", start, 10, fast, owner="v")
+        start, fast = 2000 + number * (stay + 1), fast_for(stay * is_fast)
+        record |= visit(f"v{number}", start, stay, fast, owner="v")
     return record
 
 
@@ -355,7 +355,7 @@ def dialling(guards: int) -> Record:
 
 def two_fast_links() -> Record:
     record = sound()
-    for at in range(30):
+    for at in range(85):
         counts = record[f"watch i {at}"]["links"]
         counts["192.0.2.1:50003 198.51.100.1:7400"] = counts[FAST_LINK]
     return record
@@ -453,18 +453,18 @@ DOCTORED: dict[str, dict[str, Record]] = {
     },
     "R7": {
         "one second has more": with_twins(
-            lambda at: fast_for(180)(at) + 300_000 * (at == 90)
+            lambda at: fast_for(600)(at) + 115_000 * (at == 90)
         ),
         "one second has less": with_twins(
-            lambda at: fast_for(180)(at) - 300_000 * (at == 90)
+            lambda at: fast_for(600)(at) - 115_000 * (at == 90)
         ),
-        "bytes come late with no loss": held_up(-300_000, 300_000, is_lost=False),
-        "bytes come early": held_up(300_000, -300_000),
-        "a loss hides more bytes": held_up(-50_000, 300_000),
-        "a loss hides fewer bytes": held_up(-300_000, 50_000),
-        "every second has a little more": with_twins(fast_for(180, 1_015_000)),
-        "the busy one's ends later": with_twins(fast_for(182), fast_for(180)),
-        "the idle one has none": with_twins(fast_for(180), fast_for(0)),
+        "bytes come late with no loss": held_up(-115_000, 115_000, is_lost=False),
+        "bytes come early": held_up(115_000, -115_000),
+        "a loss hides more bytes": held_up(-19_000, 115_000),
+        "a loss hides fewer bytes": held_up(-115_000, 19_000),
+        "every second has a little more": with_twins(fast_for(600, 355_500)),
+        "the busy one's ends later": with_twins(fast_for(602), fast_for(600)),
+        "the idle one has none": with_twins(fast_for(600), fast_for(0)),
         "neither has one": with_twins(fast_for(0), fast_for(0)),
         "neither is busy": without("work"),
         "there are no twins": without("twins"),
@@ -539,12 +539,11 @@ DOCTORED: dict[str, dict[str, Record]] = {
         | {"theft": publish(172, client="t", error=NO_ALLOWANCE)},
     },
     "R23": {
-        "a second comes too soon": returning(39, True, True),
-        "a ninth comes in one day": returning(50, *[True] * 9),
-        "one is due and does not come": returning(50, True, False),
+        "a sixth whole one comes in a day": returning(600, *[True] * 6),
+        "one is due and does not come": returning(10, True, False),
         "a steady client has one": changed("join i", is_fast=False),
-        "one lasts too long": with_twins(fast_for(184), fast_for(184)),
-        "one costs too much": with_twins(*[fast_for(180, 1_113_000)] * 2),
+        "one lasts too long": with_twins(fast_for(604), fast_for(604)),
+        "one costs too much": with_twins(*[fast_for(600, 380_000)] * 2),
         "one has two links": two_fast_links(),
         "a publish is faster": fast_publish(9),
         "none was seen": without("watch"),
@@ -631,17 +630,17 @@ class JudgeTest(unittest.TestCase):
         self.assertIn(told, judge(record.values())["R7"].figures[0])
 
     def test_a_lost_packet_may_hold_bytes_up_until_the_next_second(self) -> None:
-        self.assertEqual(broken(held_up(-300_000, 300_000)), [])
+        self.assertEqual(broken(held_up(-115_000, 115_000)), [])
 
     def test_a_slowed_guard_may_send_less(self) -> None:
         self.assertNotIn("P6", broken(hindered()))
 
     def test_twins_may_be_a_moment_apart(self) -> None:
-        self.assertEqual(broken(with_twins(fast_for(181))), [])
+        self.assertEqual(broken(with_twins(fast_for(601))), [])
 
     def test_fast_starts_may_come_when_they_are_due(self) -> None:
-        self.assertEqual(broken(returning(40, True, True)), [])
-        self.assertEqual(broken(returning(50, *[True] * 8, False)), [])
+        self.assertEqual(broken(returning(10, *[True] * 12)), [])
+        self.assertEqual(broken(returning(600, *[True] * 5, False)), [])
         self.assertNotIn("R23", broken(fast_publish(10)))
 
     def test_a_wipe_excuses_only_the_copies_that_it_erased(self) -> None:

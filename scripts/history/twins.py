@@ -10,9 +10,9 @@ from testnet import in_parallel, run
 
 from history.feeds import Feeds
 from history.load import Client, Job, Load, copy_home, running
-from history.record import FAST_SECONDS, Event
+from history.record import FAST_SECONDS, MARK_SECONDS, Event
 
-LANES = ["reader", "pocket", "desk"]
+LANES = ["pocket", "reader", "reader"]
 WATCHED_SECONDS = FAST_SECONDS + 15
 FETCHES_AT_ONCE, WATCH_SECONDS = 3, 1
 # The steady `reader` lane takes 45 s to send it.
@@ -28,17 +28,21 @@ class Twins:
         network = load.network / "network.toml"
         run("client", "start", "--home", self.first, "--network", network, "--offline")
         run("client", "stop", "--home", self.first)
-        self.clients = in_parallel(self.join, LANES * 2)
+        # Twins on either side of a mark would step down at different times.
+        time.sleep(-time.time() % MARK_SECONDS + 1)
+        # Only the last has a pass, with which its visit carries nothing.
+        self.clients = in_parallel(self.join, range(2 * len(LANES)))
         self.ends_at = time.time() + WATCHED_SECONDS
         self.pairs = list(zip(self.clients, self.clients[len(LANES) :], strict=False))
         for idle, busy in self.pairs:
             names: Event = {"idle": idle.home.name, "busy": busy.home.name}
             load.record.note("twins", lane=idle.lane, until=self.ends_at, **names)
 
-    def join(self, lane: str) -> Client:
+    def join(self, place: int) -> Client:
+        lane, has_pass = LANES[place % len(LANES)], place == 2 * len(LANES) - 1
         home = self.load.new_home(f"twin-{lane}")
         copy_home(self.first, home)
-        options = "--pass", self.load.network / "publish.pass"
+        options = ["--pass", self.load.network / "publish.pass"] * has_pass
         return self.load.must_join(lane, *options, home=home, is_fast=True)
 
     def await_end(self) -> None:
@@ -71,7 +75,7 @@ class Twins:
             lambda: load.fetch(client, load.choose(client.lane, FETCHES_AT_ONCE))
         )
         jobs = [self.feeds.watch(client), *[fetching] * FETCHES_AT_ONCE]
-        if client.lane != "pocket":
+        if client is self.clients[-1]:
             jobs.append(lambda _: self.publish(client))
         return jobs
 

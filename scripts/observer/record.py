@@ -30,8 +30,8 @@ SLOW_WRITES, STALL_READS, STALL_WORK = 1, 2, 4
 LEAKS = {"leaky": 8, "faint": 16}
 # Too long to fetch in a spell: on `newsroom`, and on the lanes that readers use.
 FILE_BYTES, SHORTER_FILE_BYTES = 48 << 20, 8 << 20
-# The lane of a fast start's key circuits stands for a `reader` client in its fast start.
-FAST_START, FAST_START_SECONDS = "sprint", 180
+# This lane stands for a `reader` client on the first step of its visit.
+FAST_START, FAST_START_SECONDS = "sprint", 120
 # Short enough for `pocket` to fetch ahead, and too long for `desk` to finish in a spell.
 STORY_BYTES = 3 << 20
 # It sets the time between editions, so a run with a feed cannot have the usual hour.
@@ -372,7 +372,7 @@ class Run:
                 if client.lane in ("pocket", "reader")
                 else {client.lane}
             )
-            # A fast start's feed circuits run on the lane of `reader`.
+            # A visitor's steady circuits run on the lane of `reader`.
             alike |= {FAST_START} if "reader" in alike else set()
             if sum(other.lane in alike for other in clients) == 1:
                 for house, name in enumerate(["guard to middle", "middle to courier"]):

@@ -1,12 +1,12 @@
 //! How a client's link begins: it names its lane, and the guard lets it in, sets it a puzzle first,
 //! or turns it away.
 
-use std::io;
+use std::{io, time::Duration};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
-    fast_start::Tier,
+    fast_start::MARK,
     host::{Host, Stream, is_other_version},
     lane::Lane,
     link::LinkError,
@@ -16,15 +16,18 @@ use crate::{
 pub const PUZZLE_BITS_MAX: u8 = 22;
 /// The guard's first byte when it has no room. Any other is a puzzle's bits, and 0 is no puzzle.
 const FULL: u8 = 0xfd;
-/// Set in a fast link's first byte when it asks for a remainder.
-const REMAINDER: u8 = 0x10;
+/// The unit of [`Welcome::since_mark`] on the wire.
+const MARK_UNIT: Duration = Duration::from_millis(100);
 
-/// What a client asks of its guard for a fast link.
+/// What a guard grants a visit.
 #[derive(Clone, Copy)]
-pub struct FastRequest {
-    pub tier: Tier,
-    /// Whether this guard has ended a faster link of the same fast start. New fast starts go first.
-    pub is_remainder: bool,
+pub struct Welcome {
+    /// The lane that was asked for, or a step below it.
+    pub lane: Lane,
+    /// By the guard's clock, so that a wrong one at the client does not make it stand out.
+    pub since_mark: Duration,
+    /// About how many clients the network has online. It is sent as a power of two.
+    pub crowd: u64,
 }
 
 /// Asks for a number whose hash under `challenge` starts with `bits` zero bits.
@@ -53,17 +56,19 @@ pub async fn enter(host: &Host, stream: &mut dyn Stream, lane: Lane) -> Result<(
     if stream.read_u8().await? == 0 { Ok(()) } else { Err(LinkError::Refused) }
 }
 
-/// The client's side of a fast link. It returns the tier that the guard grants: `asked`, or a lower
-/// one.
-pub async fn enter_fast(stream: &mut dyn Stream, asked: FastRequest) -> Result<Tier, LinkError> {
-    send(stream, &[asked.tier.byte() | (REMAINDER * u8::from(asked.is_remainder))]).await?;
+/// The client's side of a visit's link.
+pub async fn visit(stream: &mut dyn Stream, asked: Lane) -> Result<Welcome, LinkError> {
+    send(stream, &[asked as u8]).await?;
     let answer = stream.read_u8().await.ok();
-    asked.tier.and_below().find(|tier| Some(tier.byte()) == answer).ok_or(LinkError::Refused)
+    let lane = asked.and_below().find(|it| Some(*it as u8) == answer).ok_or(LinkError::Refused)?;
+    let since_mark = MARK.min(MARK_UNIT * stream.read_u8().await?.into());
+    Ok(Welcome { lane, since_mark, crowd: 1 << stream.read_u8().await?.min(63) })
 }
 
-/// The guard's only word before a fast link starts.
-pub async fn decide_fast(stream: &mut dyn Stream, granted: Option<Tier>) -> io::Result<()> {
-    send(stream, &[granted.map_or(FULL, Tier::byte)]).await
+/// The guard's only word before a visit's link starts.
+pub async fn welcome(stream: &mut dyn Stream, welcome: Welcome) -> io::Result<()> {
+    let since_mark = welcome.since_mark.div_duration_f32(MARK_UNIT) as u8;
+    send(stream, &[welcome.lane as u8, since_mark, welcome.crowd.max(1).ilog2() as u8]).await
 }
 
 /// Sets the client a puzzle, and fails unless it sends the answer.
@@ -82,14 +87,6 @@ pub async fn decide(stream: &mut dyn Stream, is_admitted: bool) -> io::Result<()
 async fn send(stream: &mut dyn Stream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
-}
-
-impl FastRequest {
-    /// Reads a link's first byte. `None` if that names no tier.
-    pub fn from_byte(byte: u8) -> Option<Self> {
-        let tier = Tier::from_byte(byte & !REMAINDER)?;
-        Some(Self { tier, is_remainder: byte & REMAINDER != 0 })
-    }
 }
 
 impl Puzzle {

@@ -1,179 +1,107 @@
-//! A fast start: a second link that a client keeps for its first minutes, in room that the fleet
-//! has to spare. Everything about that link follows from its tier, and nothing from demand (R7).
-//!
-//! It runs **key circuits**, which carry what the reader asks for, and **feed circuits**, which
-//! are many, thin and brief, so that each feed can have a courier of its own.
+//! A visit's fast start: one more link that a client keeps for its first minutes, in room that the
+//! fleet has to spare. Its lane follows one timetable for everyone, and never demand (R7).
 
-use std::{ops::Range, time::Duration};
-
-use shelf_circuit::message::HANDSHAKE_BYTES_MAX;
+use std::time::Duration;
 
 use crate::{
-    lane::{CIRCUITS_PER_LINK, Direction, Lane},
-    link::{frame::HEADER_BYTES, schedule::Beat},
+    lane::{Direction, Lane},
+    link::schedule::{Beat, Mode, opening_time},
 };
 
-/// How long a fast start lasts, unless a guard takes its room back.
-pub const LENGTH: Duration = Duration::from_secs(180);
-/// Feed circuits are ordinary readers' circuits, and share the links between relays with those.
-pub const FEED_LANE: Lane = Lane::Reader;
-/// How long a key circuit's tails run. Its courier knows when each began.
-pub const KEY_LIFE: Range<Duration> = Lane::Sprint.turn();
-/// For this long, the client sends more, to build its first circuits.
-pub const OPENING: Duration = Duration::from_millis(1500);
+/// The longest that a visit lasts.
+pub const LENGTH: Duration = Duration::from_secs(600);
+/// Visits step down together, on multiples of this. A fetch that spans a step shows when that
+/// was, and so dates its reader's start only to within this.
+pub const MARK: Duration = Duration::from_secs(20);
+/// A day's visits may cost as much as this many whole ones.
+pub const WHOLE_VISITS_A_DAY: u64 = 5;
 
-/// The first byte of a fast link is this plus its tier, which is no lane's byte.
-const FIRST_BYTE: u8 = 0x80;
-/// Room beyond the cells, without which one stall would delay the link for ever.
-const SLACK_PERCENT: usize = 1;
+/// A mark is this long before a beat, so that the next step's first tails catch the beat after.
+const MARK_LEAD: Duration = Duration::from_millis(750);
+/// What a packet carries on an ordinary line, and what TCP and IPv6 add to it.
+const PACKET_BYTES: u64 = 1428;
+const PACKET_HEADER_BYTES: u64 = 72;
 
-/// One of the fixed rates of a fast start.
+/// One row of the timetable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Tier {
-    /// For lines of 10 Mbit/s or more.
-    High,
-    /// For 4 Mbit/s.
-    Medium,
-    /// For 1 Mbit/s, and for `pocket`.
-    Low,
-    /// For lanes that are fast already, and lack only the circuits to catch up on feeds.
-    FeedsOnly,
+pub struct Step {
+    /// The fastest that a visit may be. It is slower if its line or the fleet lacks the room.
+    pub lane: Lane,
+    /// Counted from the last mark before the visit began.
+    pub until: Duration,
 }
 
-impl Tier {
-    pub const ALL: [Self; 4] = [Self::High, Self::Medium, Self::Low, Self::FeedsOnly];
-
-    /// What a client of `lane` asks for.
-    pub const fn first(lane: Lane) -> Self {
-        match lane {
-            Lane::Reader => Self::High,
-            Lane::Pocket => Self::Low,
-            _ => Self::FeedsOnly,
-        }
-    }
-
-    /// This tier, and those that a client may step down to.
-    pub fn and_below(self) -> impl Iterator<Item = Self> {
-        std::iter::successors(Some(self), |tier| match tier {
-            Self::High => Some(Self::Medium),
-            Self::Medium => Some(Self::Low),
-            Self::Low | Self::FeedsOnly => None,
-        })
-    }
-
-    /// How it is named on the wire.
-    pub const fn byte(self) -> u8 {
-        FIRST_BYTE + self as u8
-    }
-
-    pub fn from_byte(byte: u8) -> Option<Self> {
-        Self::ALL.into_iter().find(|tier| tier.byte() == byte)
-    }
-
-    /// The lane of its key circuits, whose tick is the link's.
-    pub const fn key_lane(self) -> Lane {
-        [Lane::Sprint, Lane::Jog, Lane::Reader, Lane::Reader][self as usize]
-    }
-
-    pub const fn key_circuits(self) -> usize {
-        [2, 2, 1, 0][self as usize]
-    }
-
-    /// How many feed circuits run at once.
-    pub const fn feed_circuits(self) -> usize {
-        [10, 6, 2, 10][self as usize]
-    }
-
-    /// How long a feed circuit's tails run.
-    pub const fn feed_life(self) -> Range<Duration> {
-        KEY_LIFE
-    }
-
-    /// The most circuits of `lane` that may run at once.
-    pub fn circuits_max(self, lane: Lane) -> usize {
-        usize::from(lane == self.key_lane()) * self.key_circuits()
-            + usize::from(lane == FEED_LANE) * self.feed_circuits()
-    }
-
-    /// The longest cell on the link.
-    pub fn cell_bytes_max(self, direction: Direction) -> usize {
-        self.key_lane().cell_bytes(direction, 2).max(FEED_LANE.cell_bytes(direction, 2))
-    }
-
-    /// File bytes a second that its key circuits bring.
-    pub const fn down_rate(self) -> u64 {
-        self.key_lane().down_rate() / CIRCUITS_PER_LINK as u64 * self.key_circuits() as u64
-    }
-
-    /// The link's batches: a cell for each circuit's tick, and room to build the next circuits.
-    pub const fn beat(self, direction: Direction) -> Beat {
-        let (key_lane, tick) = (self.key_lane(), self.key_lane().tick());
-        let key_cells = self.key_circuits() * (HEADER_BYTES + key_lane.cell_bytes(direction, 2));
-        let feed_cells = self.feed_circuits() * (HEADER_BYTES + FEED_LANE.cell_bytes(direction, 2));
-        let cells = key_cells + share_of(feed_cells, tick, FEED_LANE.tick());
-        // Tails' handshakes travel in cells. This is for legs that are built again, and their standbys.
-        let handshakes = 2 * HANDSHAKE_BYTES_MAX * self.feed_circuits();
-        let building = HEADER_BYTES + share_of(handshakes, tick, self.feed_life().start);
-        Beat { tick, bytes: cells + building + cells * SLACK_PERCENT / 100 }
-    }
-
-    /// The client's batches for the first [`OPENING`].
-    pub const fn opening_beat(self) -> Beat {
-        let steady = self.beat(Direction::Up);
-        let handshakes = 3 * HANDSHAKE_BYTES_MAX * (3 * self.key_circuits() + self.feed_circuits());
-        Beat { bytes: steady.bytes + share_of(handshakes, steady.tick, OPENING), ..steady }
-    }
-
-    /// What a whole fast start sends and receives, before TCP and IP add their headers.
-    pub const fn bytes(self) -> u64 {
-        let (up, down) = (self.beat(Direction::Up).rate(), self.beat(Direction::Down).rate());
-        let opening = (self.opening_beat().rate() - up) * OPENING.as_millis() as u64 / 1000;
-        (up + down) * LENGTH.as_secs() + opening
-    }
+/// The timetable of a client on `lane`.
+pub fn steps(lane: Lane) -> impl DoubleEndedIterator<Item = Step> {
+    let marks: &[_] = match lane {
+        Lane::Pocket => &[(Lane::Stroll, 20)],
+        _ => &[(Lane::Sprint, 7), (Lane::Jog, 18), (Lane::Trot, 22), (Lane::Walk, 30)],
+    };
+    marks.iter().map(|&(lane, marks)| Step { lane, until: MARK * marks })
 }
 
-/// What falls on one `tick` of `bytes` that are spread over `span`.
-const fn share_of(bytes: usize, tick: Duration, span: Duration) -> usize {
-    (bytes as u128 * tick.as_millis()).div_ceil(span.as_millis()) as usize
+/// How long ago the last mark was.
+pub fn since_mark(unix_time: Duration) -> Duration {
+    Duration::from_millis(((unix_time + MARK_LEAD).as_millis() % MARK.as_millis()) as u64)
+}
+
+/// The most that the first `span` of a visit adds to the count of a metered line, both ways.
+pub fn bytes_in(lane: Lane, span: Duration) -> u64 {
+    let mut from = Duration::ZERO;
+    let cost = |Step { lane, until }| {
+        let time = until.min(span).saturating_sub(std::mem::replace(&mut from, until));
+        let opening = time.min(opening_time(lane));
+        metered(Beat::opening, lane, Mode::Active, opening)
+            + metered(Beat::steady, lane, Mode::Active, time - opening)
+    };
+    steps(lane).map(cost).sum()
+}
+
+/// What a link sends and receives in `time`, with headers, and an acknowledgement for every other packet.
+fn metered(beat: fn(Lane, Mode, Direction) -> Beat, lane: Lane, mode: Mode, time: Duration) -> u64 {
+    let one_way = |direction| {
+        let beat = beat(lane, mode, direction);
+        let packets = (beat.bytes as u64).div_ceil(PACKET_BYTES);
+        let headers = (packets + packets.div_ceil(2)) * PACKET_HEADER_BYTES;
+        let rate = beat.rate() + headers * 1000 / beat.tick.as_millis() as u64;
+        rate * time.as_millis() as u64 / 1000
+    };
+    one_way(Direction::Up) + one_way(Direction::Down)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::lane::WARM_LINKS;
 
     #[test]
-    fn a_fast_start_costs_what_readers_are_told() {
-        for (lane, bytes_max) in [(Lane::Reader, 220_000_000), (Lane::Pocket, 12_000_000)] {
-            let steady = lane.monthly_bytes() * LENGTH.as_secs() / (30 * 24 * 3600);
-            assert!(Tier::first(lane).bytes() + steady < bytes_max, "{lane}");
+    fn ten_minutes_on_all_of_a_visitors_links_cost_no_more_than_is_promised() {
+        for (lane, bytes_max) in [(Lane::Reader, 275_000_000), (Lane::Pocket, 15_000_000)] {
+            let link = |mode| {
+                metered(Beat::opening, lane, mode, opening_time(lane))
+                    + metered(Beat::steady, lane, mode, LENGTH)
+            };
+            let all =
+                bytes_in(lane, LENGTH) + link(Mode::Active) + WARM_LINKS as u64 * link(Mode::Warm);
+            assert!((bytes_max / 100 * 95..=bytes_max).contains(&all), "{lane}: {all}");
+        }
+    }
+
+    /// So a guard that lowers one client's rate only moves it to another crowd.
+    #[test]
+    fn every_rate_that_a_guard_can_grant_is_a_step_of_everyones_timetable() {
+        for lane in Lane::ALL {
+            let lanes = Vec::from_iter(steps(lane).map(|step| step.lane));
+            assert!(lanes.first().into_iter().flat_map(|it| it.and_below()).eq(lanes.clone()));
+            assert!(steps(lane).map(|step| step.until).chain([LENGTH]).is_sorted());
         }
     }
 
     #[test]
-    fn each_tier_fits_its_line_beside_the_steady_link() {
-        for (tier, bits) in [(Tier::High, 10e6), (Tier::Medium, 4e6), (Tier::Low, 1e6)] {
-            let rate = tier.beat(Direction::Down).rate() + Lane::Reader.link_rate(Direction::Down);
-            assert!(rate as f64 * 8.0 < bits * 0.92, "{tier:?}: {rate}");
-        }
-    }
-
-    #[test]
-    fn sizes_are_those_of_the_protocol_document() {
-        let table = include_str!("../../../docs/reference/protocol.md");
-        for tier in Tier::ALL {
-            let [up, down] = [Direction::Up, Direction::Down].map(|way| tier.beat(way));
-            let (feeds, life) = (tier.feed_circuits(), tier.feed_life().start.as_secs_f32());
-            let tick = up.tick.as_millis();
-            let row = format!("| {feeds}, {life} s | {tick} ms | {} / {} |", up.bytes, down.bytes);
-            assert!(table.contains(&row), "{row}");
-        }
-    }
-
-    #[test]
-    fn no_tier_is_taken_for_a_lane() {
-        for tier in Tier::ALL {
-            assert_eq!(Tier::from_byte(tier.byte()), Some(tier));
-            assert_eq!(Lane::from_byte(tier.byte()), None);
+    fn each_step_fits_its_line_beside_the_steady_link() {
+        for (step, bits) in steps(Lane::Reader).zip([10e6, 4e6, 1.5e6, 0.7e6]) {
+            let rate = [step.lane, Lane::Reader].map(|it| it.link_rate(Direction::Down));
+            assert!((rate[0] + rate[1]) as f64 * 8.0 < bits * 0.92, "{step:?}: {rate:?}");
         }
     }
 }

@@ -30,6 +30,19 @@ const SLACK_PERCENT: usize = 2;
 const SLACK_BYTES_MIN: usize = (1 + CIRCUITS_PER_LINK) * frame::HEADER_BYTES + 1;
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
+/// Each lane's name, its rates down and up, and its tick in milliseconds.
+const TABLE: [(&str, u64, u64, u64); 10] = [
+    ("reader", 32 * KIB, 2 * KIB, 100),
+    ("desk", 512 * KIB, 512 * KIB, 50),
+    ("newsroom", 8 * MIB, 8 * MIB, 40),
+    ("archive", 96 * MIB, 8 * MIB, 40),
+    ("pocket", 4 * KIB, 320, 625),
+    ("sprint", 864 * KIB, 14 * KIB, 50),
+    ("jog", 320 * KIB, 6 * KIB, 50),
+    ("trot", 96 * KIB, 3 * KIB, 100),
+    ("walk", 32 * KIB, 2 * KIB, 100),
+    ("stroll", 18 * KIB, 2 * KIB, 160),
+];
 
 /// A fixed rate in each direction, chosen before a client starts.
 ///
@@ -45,11 +58,17 @@ pub enum Lane {
     Newsroom,
     Archive,
     Pocket,
-    /// No client runs on this lane or the next. They are for a fast start's key circuits.
+    /// No client is started on this lane or those after it. They are the steps of a visit.
     #[serde(skip)]
     Sprint,
     #[serde(skip)]
     Jog,
+    #[serde(skip)]
+    Trot,
+    #[serde(skip)]
+    Walk,
+    #[serde(skip)]
+    Stroll,
 }
 
 /// A name that is no lane's.
@@ -63,7 +82,7 @@ impl Lane {
         [Self::Pocket, Self::Reader, Self::Desk, Self::Newsroom, Self::Archive];
 
     /// Those that run only in room that no other lane wants.
-    pub const SPARE: [Self; 2] = [Self::Jog, Self::Sprint];
+    pub const SPARE: [Self; 5] = [Self::Stroll, Self::Walk, Self::Trot, Self::Jog, Self::Sprint];
 
     /// The inverse of `lane as u8`.
     pub fn from_byte(byte: u8) -> Option<Self> {
@@ -71,33 +90,49 @@ impl Lane {
     }
 
     /// Whether it is one of [`Self::SPARE`].
-    pub fn is_spare(self) -> bool {
-        Self::SPARE.contains(&self)
+    pub const fn is_spare(self) -> bool {
+        self as u8 >= Self::Sprint as u8
+    }
+
+    /// The next step down, for when there is no room for this one.
+    pub const fn lower(self) -> Option<Self> {
+        match self {
+            Self::Reader => Some(Self::Pocket),
+            Self::Sprint => Some(Self::Jog),
+            Self::Jog => Some(Self::Trot),
+            Self::Trot => Some(Self::Walk),
+            _ => None,
+        }
+    }
+
+    /// This lane, and each step down from it.
+    pub fn and_below(self) -> impl Iterator<Item = Self> {
+        std::iter::successors(Some(self), |lane| lane.lower())
     }
 
     /// As users write it.
     pub const fn name(self) -> &'static str {
-        ["reader", "desk", "newsroom", "archive", "pocket", "sprint", "jog"][self as usize]
+        TABLE[self as usize].0
     }
 
     /// File bytes a second.
     pub const fn down_rate(self) -> u64 {
-        [32 * KIB, 512 * KIB, 8 * MIB, 96 * MIB, 4 * KIB, 864 * KIB, 256 * KIB][self as usize]
+        TABLE[self as usize].1
     }
 
     /// File bytes a second.
     pub const fn up_rate(self) -> u64 {
-        [2 * KIB, 512 * KIB, 8 * MIB, 8 * MIB, 320, 14 * KIB, 5 * KIB][self as usize]
+        TABLE[self as usize].2
     }
 
     /// How many guards carry the lane at once.
     pub const fn links(self) -> usize {
-        [1, 1, 1, 8, 1, 1, 1][self as usize]
+        if matches!(self, Self::Archive) { 8 } else { 1 }
     }
 
     /// The time between a client link's batches, and between a circuit's cells.
     pub const fn tick(self) -> Duration {
-        Duration::from_millis([100, 50, 40, 40, 625, 50, 50][self as usize])
+        Duration::from_millis(TABLE[self as usize].3)
     }
 
     /// Whether it is one of the costly lanes, which give way to readers when servers are full.
@@ -144,8 +179,13 @@ impl Lane {
     /// How long an ordinary tail runs. It must outlast the order for the next, and on a fast lane
     /// the upload of a stripe.
     pub const fn turn(self) -> Range<Duration> {
-        let (least, most) =
-            [(12, 18), (24, 36), (24, 36), (24, 36), (90, 124), (4, 4), (4, 4)][self as usize];
+        let (least, most) = match self {
+            Self::Reader => (12, 18),
+            Self::Desk | Self::Newsroom | Self::Archive => (24, 36),
+            Self::Pocket => (90, 124),
+            Self::Stroll => (8, 12),
+            _ => (4, 4),
+        };
         Duration::from_secs(least)..Duration::from_secs(most)
     }
 
@@ -198,12 +238,12 @@ impl Lane {
 
     /// The most errands that one circuit may have unanswered.
     pub const fn errands_max(self) -> usize {
-        [256, 1024, 4096, 4096, 256, 1024, 256][self as usize]
+        [256, 1024, 4096, 4096, 256, 1024, 256, 256, 256, 256][self as usize]
     }
 
     /// Errands that a courier starts each tick: several times what it takes to fill the lane.
     pub const fn errands_per_tick(self) -> u32 {
-        [2, 8, 32, 32, 4, 4, 2][self as usize]
+        [2, 8, 32, 32, 4, 4, 2, 2, 2, 2][self as usize]
     }
 
     /// The most bytes that unanswered errands may add up to.
@@ -249,7 +289,7 @@ mod tests {
     #[test]
     fn sizes_are_those_of_the_protocol_document() {
         let table = include_str!("../../../docs/reference/protocol.md");
-        for lane in Lane::ALL {
+        for lane in Lane::ALL.into_iter().chain(Lane::SPARE) {
             let (links, tick) = (lane.links(), lane.tick().as_millis());
             let both = |size: fn(Lane, Direction) -> usize| {
                 format!("{} / {}", size(lane, Direction::Up), size(lane, Direction::Down))
@@ -257,6 +297,16 @@ mod tests {
             let (payload, batch) = (both(Lane::payload_bytes), both(Lane::batch_bytes));
             let row = format!("| `{lane}` | {links} | {tick} ms | {payload} | {batch} |");
             assert!(table.contains(&row), "{row}");
+        }
+    }
+
+    #[test]
+    fn a_tails_handshake_comes_down_in_one_cell() {
+        for lane in Lane::ALL.into_iter().chain(Lane::SPARE) {
+            assert!(
+                lane.payload_bytes(Direction::Down) > shelf_circuit::onion::REPLY_BYTES,
+                "{lane}"
+            );
         }
     }
 

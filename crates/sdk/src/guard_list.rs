@@ -38,10 +38,8 @@ pub(crate) fn carrier_settings(
     let guards: Result<_, _> = guards.iter().map(|id| id.parse()).collect();
     let guards = guards.map_err(|_| HomeError::DamagedSecret(home.path().join(GUARDS)))?;
     let fresh = carrier::Settings::new(settings.lane, directory, *secret);
-    // A home that has always been steady needs no record of its visits.
-    let steady = settings.steady;
-    let fast_record = home.fast_record().or_else(|| (!steady).then(Default::default));
-    Ok(carrier::Settings { guards, fast_record, steady, ..fresh })
+    let fast_record = (!settings.steady).then(|| home.fast_record().unwrap_or_default());
+    Ok(carrier::Settings { guards, fast_record, ..fresh })
 }
 
 /// Saves the list of a client that runs with `settings`, if it has changed.

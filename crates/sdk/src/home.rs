@@ -134,11 +134,13 @@ pub struct Settings {
     /// Whether to follow the feed that the network names as its front page.
     #[serde(default = "yes")]
     pub front_page: bool,
-    /// Whether to go without fast starts. They bring 1 MiB in 2 s instead of 33, and are off because
-    /// a courier with a watcher of the line can then name the reader. Turn them on only where nobody
-    /// watches the line (journal/b66-fast-start-by-choice.md). Version 0.4 never wrote `false`.
+    /// Whether to go without visits. It is off, since a megabyte then takes 33 s instead of 2. Turn
+    /// it on where data is dear (journal/one-visit-for-everyone.md). Version 0.4 never wrote `false`.
     #[serde(default = "yes")]
     pub steady: bool,
+    /// Whether the user has been told what visits cost, or that this home goes without.
+    #[serde(default)]
+    pub knows_of_visits: bool,
 }
 
 impl Default for Settings {
@@ -150,7 +152,8 @@ impl Default for Settings {
             http_proxy: None,
             bridged: false,
             front_page: true,
-            steady: true,
+            steady: false,
+            knows_of_visits: false,
         }
     }
 }

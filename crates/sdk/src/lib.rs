@@ -40,15 +40,14 @@ pub use shelf_format::feed::{Address, FeedSecret};
 pub use shelf_runtime::{Machine, files::read_network};
 pub use status::{State, Status};
 
-use shelf_net::lane::Lane;
+use shelf_net::{fast_start, lane::Lane};
 
 /// What a client sends and receives in 30 days, before TCP and IP add their headers.
 pub fn monthly_bytes(lane: Lane) -> u64 {
     lane.monthly_bytes()
 }
 
-/// What a fast start on `lane` adds to a metered line's count.
+/// What a whole visit on `lane` adds to a metered line's count.
 pub fn fast_start_bytes(lane: Lane) -> u64 {
-    // For the headers of TCP and IP, and for acknowledgements.
-    shelf_net::fast_start::Tier::first(lane).bytes() * 108 / 100
+    fast_start::bytes_in(lane, fast_start::LENGTH)
 }

@@ -15,6 +15,9 @@ use crate::{Allowance, home::Settings};
 /// Below these, a few spies or one observer can cover most paths.
 const CROWD_SERVERS_MIN: usize = 100;
 const CROWD_OPERATORS_MIN: usize = 30;
+/// With fewer online, so few start in the same seconds that the time of a request at launch
+/// points to its reader about one time in three.
+const LAUNCH_CROWD_MIN: u64 = 1 << 16;
 /// Stewards' clocks and ours may differ by this much without anyone being wrong.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 /// Stewards sign hourly, so a connected client's newest lists are never this old.
@@ -50,7 +53,7 @@ pub struct Status {
     /// For how much longer that is more than the lane's rate. A guard may end it sooner.
     #[serde(default)]
     pub fast_seconds_left: u64,
-    /// Whether the client goes without fast starts.
+    /// Whether the client goes without visits.
     #[serde(default)]
     pub steady: bool,
     /// Why the client lacks its lane, or part of it.
@@ -71,6 +74,9 @@ pub struct Status {
     /// Only for a reporter's pass.
     pub allowance: Option<Allowance>,
     pub too_small_to_hide_in: bool,
+    /// Whether too few clients are online to hide a request that is made right at the start.
+    #[serde(default)]
+    pub launch_stands_out: bool,
     pub clock_wrong: bool,
     /// Whether the lane sends more than this system's TCP can over a distant, lossy path.
     pub needs_bbr: bool,
@@ -128,6 +134,8 @@ impl Status {
             too_small_to_hide_in: directory.network().private
                 || roster.len() < CROWD_SERVERS_MIN
                 || operators.len() < CROWD_OPERATORS_MIN,
+            launch_stands_out: carrier.crowd().is_some_and(|crowd| crowd < LAUNCH_CROWD_MIN)
+                && carrier.fast_start().is_some(),
             clock_wrong: clock_wrong(carrier.host().unix_time(), directory.signed_at(), caught_up),
             needs_bbr: settings.lane.is_fast()
                 && !directory.network().private
@@ -153,6 +161,7 @@ impl Status {
             (self.outage.is_some() && self.state != State::Connecting, trouble.as_str()),
             (self.too_small_to_hide_in, small.as_str()),
             (self.bridged_guards.is_some_and(|it| it <= WARM_LINKS), FEW_BRIDGES),
+            (self.launch_stands_out, LAUNCH_STANDS_OUT),
             (self.clock_wrong, CLOCK_WRONG),
             (self.needs_bbr, congestion::NO_BBR),
             (self.has_pass && !self.can_publish && self.allowance.is_none(), stale_pass),
@@ -179,11 +188,12 @@ impl Status {
                 "network busy: servers have no room for this lane, and fast lanes give way to \
                  readers. Try later, or use a slower lane"
             }
-            Some(Outage::Full) if self.lane == Lane::Pocket => {
+            Some(Outage::Full) if self.lane == Lane::Pocket || self.state == State::Busy => {
                 "network busy: servers have no room for more clients. Try later"
             }
             Some(Outage::Full) => {
-                "network busy: servers have no room on this lane. Try later, or use a slower lane"
+                "servers are short of room, so this client runs at a lower rate for now. It goes back \
+                 to its own by itself"
             }
             Some(Outage::NoPath) => {
                 "offline: your connection works and a guard answers, but no server behind it does. \
@@ -218,6 +228,10 @@ impl Status {
 
 const FEW_BRIDGES: &str = "few bridges: yours lead to fewer than three guards, so one block or \
     fault can cut you off. Get more, from other volunteers";
+const LAUNCH_STANDS_OUT: &str = "too few people use this network to hide a request at launch: \
+    someone who watches your line and runs a server could match it to your start. Wait a few \
+    minutes before you open anything sensitive";
+
 const CLOCK_WRONG: &str = "clock wrong: this computer's date disagrees with the stewards'. Set the \
     date and time; if they are right, your server list is old, so get a new network file";
 

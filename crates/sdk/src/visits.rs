@@ -1,5 +1,4 @@
-//! Keeps the little that a home must know of its last visit, to ask for no more fast starts than
-//! it may (R23).
+//! Keeps the little that a home must know of its visits, to stay within a day's ration (R23).
 
 use std::time::Duration;
 
@@ -12,8 +11,8 @@ use crate::{
     home::{Home, HomeError, VISITS},
 };
 
-const VERSION: u32 = 1;
-/// The record itself changes five times in a grace period.
+const VERSION: u32 = 2;
+/// The record itself changes sixteen times in a visit.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -23,10 +22,21 @@ struct Saved {
     record: FastRecord,
 }
 
+/// Version 1, which 0.4 and 0.5 wrote.
+#[derive(Deserialize)]
+struct Counted {
+    linked_at: u64,
+    starts: u8,
+}
+
 impl Home {
-    /// `None` until the home has had a fast start. A damaged record costs one more at most.
+    /// `None` until the home has had a visit. A damaged record costs one more at most.
     pub fn fast_record(&self) -> Option<FastRecord> {
-        let saved: Saved = files::read_toml(&self.path().join(VISITS)).ok()?;
+        let path = self.path().join(VISITS);
+        if let Ok(Counted { linked_at, starts }) = files::read_toml(&path) {
+            return Some(FastRecord::after(starts, Duration::from_secs(linked_at)));
+        }
+        let saved: Saved = files::read_toml(&path).ok()?;
         (saved.version == VERSION).then_some(saved.record)
     }
 

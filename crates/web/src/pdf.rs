@@ -100,10 +100,10 @@ pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
         wanted.thorough || item.publication().has_arrived() || matches!(content, Content::Held(_));
     let request =
         Request { file_bytes: file.size(), page: index, width: wanted.width, is_thorough };
-    if let Some(fast) = site.service.client().carrier().fast_start()
+    if let Some(fast) = site.service.client().carrier().fast_start_for_fetches()
         && let Content::Published(_, range) = &content
     {
-        let ends = ends_of(range, fast.tier.down_rate());
+        let ends = ends_of(range, fast.lane.down_rate());
         site.drawing.pieces(&item, ends).await.map_err(|error| site.refusal(error))?;
     }
     let page = draw(&site, &item, &content, request).await?;

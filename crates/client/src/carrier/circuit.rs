@@ -93,16 +93,15 @@ pub enum Wish {
 }
 
 impl Circuit {
-    /// `prefix` is what the link's `Create` frames start with.
     pub fn create(
         shared: &Arc<Shared>,
         (guard, path): (ServerId, Path),
         lane: Lane,
-        (id, prefix): (CircuitId, &[u8]),
+        id: CircuitId,
         outbox: &mut Outbox,
     ) -> Self {
         let (leg, share) = Leg::create(path.middle.0, lane.shape(), shared.host.random());
-        outbox.push_by_kind(Kind::Create, id, &[prefix, path.middle.as_bytes(), &share]);
+        outbox.push_by_kind(Kind::Create, id, &[path.middle.as_bytes(), &share]);
         Self {
             path,
             lane,
@@ -287,11 +286,6 @@ impl Circuit {
             .for_each(|running| _ = running.leaves_at.get_or_insert(now + delay));
     }
 
-    /// Gives its next tails another purpose.
-    pub fn set_role(&mut self, role: CircuitRole) {
-        self.running.iter_mut().for_each(|running| running.role = role);
-    }
-
     /// The tail to order now, if any: when it begins, its courier, and the range of its life.
     pub fn wants(&mut self, now: Instant) -> Option<(Start, Wish, Range<Duration>)> {
         let (lane, shared) = (self.lane, &self.shared);
@@ -424,7 +418,10 @@ impl Circuit {
                 uplink_free,
                 self.tails.values().any(|it| it.pipe.is_some()),
             ),
-            None => self.pulse.age_building(time, uplink_free, self.standby.is_none()),
+            None => {
+                let is_idle = self.lane.is_spare() && self.leg.is_built() && self.tails.is_empty();
+                self.pulse.age_building(time, uplink_free, self.standby.is_none() && !is_idle)
+            }
         }
     }
 

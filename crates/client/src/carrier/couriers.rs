@@ -1,11 +1,13 @@
 //! Which courier a leg's next tail goes to.
 //!
-//! Each path has a short list that the client's secret fixes for the day. Only the middle's word
-//! passes a courier over, so a guard cannot steer the choice by ending legs (R9).
+//! A steady path has a short list that the client's secret fixes for the day. A visit draws each
+//! tail's courier anew, from the whole house. Only the middle's word passes a courier over, so a
+//! guard cannot steer the choice by ending legs (R9).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use shelf_net::identity::ServerId;
+use rand::Rng;
+use shelf_net::{identity::ServerId, lane::Lane, roster::House};
 use tokio::time::Instant;
 
 use super::{
@@ -13,12 +15,17 @@ use super::{
     circuit::{Circuit, Wish},
     paths::{self, Guard, Path},
     timing::{DISTRUST_FOR, JUST_LOST_FOR, lost_for},
+    weights::Weights,
 };
 
 /// What a link remembers of the couriers behind its guard.
 #[derive(Default)]
 pub struct Couriers {
     lists: BTreeMap<Path, Vec<ServerId>>,
+    /// A visit has this in place of `lists`: every courier, with its weight.
+    house: Vec<(ServerId, f64)>,
+    /// Those in the guard's zone, whose provider would see both ends of the path.
+    too_near: BTreeSet<ServerId>,
     records: BTreeMap<ServerId, Record>,
     turns: u64,
 }
@@ -34,11 +41,24 @@ struct Record {
 
 impl Couriers {
     /// Takes the lists of today's `paths` through `guard`.
-    pub fn draw(&mut self, shared: &Shared, guard: &Guard, day: u64, paths: &[Path]) {
+    pub fn draw(
+        &mut self,
+        shared: &Shared,
+        (guard, lane): (&Guard, Lane),
+        day: u64,
+        paths: &[Path],
+    ) {
         let roster = shared.directory.current();
         let list =
             |path: &Path| (*path, paths::couriers(&shared.secret, &roster, guard, day, path));
-        self.lists = paths.iter().map(list).collect();
+        if lane.is_spare() {
+            let weights = Weights::of(roster.admitted_in(House::Courier));
+            let house = roster.house(House::Courier).iter();
+            self.house = house.map(|it| (it.id(), weights.weight(it))).collect();
+        } else {
+            self.lists = paths.iter().map(list).collect();
+        }
+        self.too_near = paths::too_near(&roster, guard);
         self.records.retain(|id, _| roster.admitted(id).is_some());
     }
 
@@ -71,6 +91,9 @@ impl Couriers {
         taken: &[ServerId],
         now: Instant,
     ) -> Option<ServerId> {
+        if !self.house.is_empty() {
+            return self.draw_any(shared, taken, now);
+        }
         let list = self.lists.get(path)?;
         let place = |courier| list.iter().position(|it| *it == courier);
         let objections = |(index, courier): &(usize, &ServerId)| {
@@ -86,17 +109,7 @@ impl Couriers {
             };
             // Only the long-lived circuit has time for a large upload.
             let is_too_slow = wish != Wish::Round && !shared.can_store(courier);
-            // Of those that have failed, the one that has had longest to recover.
-            let lost_until = self.record(courier).lost_until.filter(|until| *until > now);
-            let just_lost = self.just_lost(courier, now);
-            (
-                just_lost,
-                taken.contains(courier),
-                lost_until,
-                self.is_distrusted(courier, now),
-                is_too_slow,
-                order,
-            )
+            (self.faults(courier, taken, now), is_too_slow, self.too_near.contains(courier), order)
         };
         let best = *list.iter().enumerate().min_by_key(objections)?.1;
         if wish == Wish::Round {
@@ -106,9 +119,28 @@ impl Couriers {
         Some(best)
     }
 
+    /// An exponential race: among those with as few faults, each wins in proportion to its weight.
+    fn draw_any(&self, shared: &Shared, taken: &[ServerId], now: Instant) -> Option<ServerId> {
+        let mut rng = shared.host.rng();
+        let best = self.house.iter().min_by_key(|(courier, weight)| {
+            let time = -(-rng.random::<f64>()).ln_1p() / weight;
+            (self.faults(courier, taken, now), self.too_near.contains(courier), time.to_bits())
+        });
+        best.map(|(courier, _)| *courier)
+    }
+
+    /// What speaks against `courier`, weightiest first.
+    fn faults(&self, courier: &ServerId, taken: &[ServerId], now: Instant) -> impl Ord + use<> {
+        // Of those that have failed, the one that has had longest to recover.
+        let lost_until = self.record(courier).lost_until.filter(|until| *until > now);
+        let is_distrusted = self.is_distrusted(courier, now);
+        (self.just_lost(courier, now), taken.contains(courier), lost_until, is_distrusted)
+    }
+
     /// Whether `path` has a courier that `fits`, and that has not just failed.
     pub fn has_any(&self, path: &Path, now: Instant, fits: impl Fn(&ServerId) -> bool) -> bool {
-        let mut list = self.lists.get(path).into_iter().flatten();
+        let house = self.house.iter().map(|(courier, _)| courier);
+        let mut list = self.lists.get(path).into_iter().flatten().chain(house);
         list.any(|courier| self.just_lost(courier, now).is_none() && fits(courier))
     }
 

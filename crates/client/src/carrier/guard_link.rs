@@ -4,12 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
     host::Stream,
-    lane::{CIRCUITS_PER_LINK, Direction},
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Endpoint, LinkError, Outbox,
         frame::{
-            CircuitId, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT,
-            OPENS_WITH_RELIEF,
+            Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT, OPENS_WITH_RELIEF,
         },
         schedule::{Mode, Schedule},
     },
@@ -23,7 +22,7 @@ use super::{
     guard_set::{LinkHealth, LinkRole},
     legs::Legs,
     liveness::Liveness,
-    paths::{self, Guard, PATHS_PER_GUARD},
+    paths::{Guard, PATHS_PER_GUARD},
     pipe::CircuitRole,
     roster_intake::RosterIntake,
     shortage::Shortage,
@@ -37,13 +36,12 @@ use super::{
 const CIRCUITS_ENOUGH: usize = 4;
 /// More at once would only delay the first of them on a slow uplink, once it has opened.
 const BUILDING_MAX: usize = 2;
-/// Below this much slack in a batch, a handshake takes one cell's place.
-const HANDSHAKE_ROOM_MIN: usize = 128;
 
 /// One link, warm or active.
 pub struct GuardLink {
     shared: Arc<Shared>,
     guard: Guard,
+    lane: Lane,
     /// How long the guard took to let the link in.
     round_trip: Duration,
     outbox: Outbox,
@@ -56,10 +54,6 @@ pub struct GuardLink {
     shortage: Shortage,
     throughput: Throughput,
     legs: Legs,
-    last_id: CircuitId,
-    /// The roster's generation and the day that its paths were drawn for.
-    drawn_for: Option<(u64, u64)>,
-    batches: usize,
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
     roster: RosterIntake,
@@ -67,14 +61,15 @@ pub struct GuardLink {
 }
 
 impl GuardLink {
-    pub fn new(shared: Arc<Shared>, guard: Guard, round_trip: Duration) -> Self {
-        let (lane, now) = (shared.lane, Instant::now());
+    pub fn new(shared: Arc<Shared>, guard: Guard, lane: Lane, round_trip: Duration) -> Self {
+        let now = Instant::now();
         let mut link = Self {
             roster: RosterIntake::new(&shared.host, &shared.directory),
             broadcast: BroadcastIntake::new(&shared, guard.contact.id),
-            legs: Legs::new(shared.clone(), guard, lane, None),
+            legs: Legs::new(shared.clone(), guard, lane),
             shared,
             guard,
+            lane,
             round_trip,
             outbox: Outbox::default(),
             schedule: Schedule::new(lane, Mode::Warm, now),
@@ -83,9 +78,6 @@ impl GuardLink {
             liveness: Liveness::new(lane, now),
             shortage: Shortage::new(lane),
             throughput: Throughput::new(lane, now),
-            last_id: NO_CIRCUIT,
-            drawn_for: None,
-            batches: 0,
             unjudged_bytes: 0,
         };
         link.schedule.end_opening();
@@ -100,16 +92,16 @@ impl GuardLink {
     }
 
     fn set_mode(&mut self, mode: Mode, now: Instant) {
-        self.schedule = Schedule::new(self.shared.lane, mode, now);
+        self.schedule = Schedule::new(self.lane, mode, now);
         self.schedule.end_opening();
         self.awaits_opening = Some(now);
-        let lately = timing::take_over_within(self.shared.lane);
+        let lately = timing::take_over_within(self.lane);
         if mode == Mode::Active && self.shared.guards.lock().was_served_within(lately, now) {
             self.legs.hurry(now);
         }
         self.liveness.set_mode(mode, now);
-        self.shortage = Shortage::new(self.shared.lane);
-        self.throughput = Throughput::new(self.shared.lane, now);
+        self.shortage = Shortage::new(self.lane);
+        self.throughput = Throughput::new(self.lane, now);
         self.legs
             .close_where(&mut self.outbox, now, false, |it| it.is_sending() || it.is_draining());
         self.restart_clocks();
@@ -128,7 +120,7 @@ impl GuardLink {
     fn begin_opening(&mut self, now: Instant) {
         let Some(since) = self.awaits_opening.take() else { return };
         let start = if self.is_active() { since } else { now };
-        self.schedule = Schedule::new(self.shared.lane, self.schedule.mode(), start);
+        self.schedule = Schedule::new(self.lane, self.schedule.mode(), start);
         self.restart_clocks();
         self.should_hurry = !self.is_active() || self.count(Circuit::is_usable) == 0;
     }
@@ -196,14 +188,6 @@ impl GuardLink {
         }
     }
 
-    fn draw_paths(&mut self, now: Instant) {
-        let Shared { secret, directory, host, .. } = &*self.shared;
-        let draw = (directory.generation(), paths::day(secret, host.unix_time()));
-        if self.drawn_for.replace(draw) != Some(draw) {
-            self.legs.draw(draw.1, &mut self.outbox, now);
-        }
-    }
-
     /// Starts a leg on a path that lacks one, if it is time to.
     fn build_one(&mut self, now: Instant) -> Option<()> {
         let is_short = self.is_active() && self.shortage.is_short();
@@ -231,8 +215,7 @@ impl GuardLink {
             .filter(is_due)
             .min_by_key(|it| (retry_at(it), self.shared.pipes.sharing(&it.path)));
         let path = best?.path;
-        self.last_id = self.legs.free_id(self.last_id);
-        self.legs.build(path, (self.last_id, &[]), &mut self.outbox);
+        self.legs.build(path, &mut self.outbox);
         Some(())
     }
 
@@ -251,7 +234,7 @@ impl GuardLink {
     fn judge_throughput(&mut self, now: Instant) {
         let mut guards = self.shared.guards.lock();
         if guards.crowded_until > Some(now) {
-            self.throughput = Throughput::new(self.shared.lane, now);
+            self.throughput = Throughput::new(self.lane, now);
         }
         let lacks_room = guards.refused_lately(now) && self.count(Circuit::is_serving) == 0;
         if self.throughput.is_too_low(lacks_room, now) {
@@ -272,7 +255,7 @@ impl GuardLink {
 
 impl Endpoint for GuardLink {
     fn cell_bytes_max(&self) -> usize {
-        self.shared.lane.cell_bytes(Direction::Down, 2)
+        self.lane.cell_bytes(Direction::Down, 2)
     }
 
     fn interval(&self) -> Duration {
@@ -309,7 +292,7 @@ impl Endpoint for GuardLink {
         for circuit in self.legs.circuits.values_mut().filter(|it| it.is_relieved(now)) {
             circuit.drain(&mut self.outbox, now);
         }
-        self.draw_paths(now);
+        self.legs.draw(&mut self.outbox, now);
         self.run_spares(now);
         self.legs.order_tails(self.schedule.is_opening(), &mut self.outbox, now);
         while self.build_one(now).is_some() && self.schedule.is_opening() {}
@@ -317,30 +300,13 @@ impl Endpoint for GuardLink {
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
-        let size = self.schedule.beat(Direction::Up).bytes;
-        let slack = self.schedule.spare_bytes(Direction::Up);
-        // A new circuit's first cells carry the errands that its forerunner took with it.
-        let is_starting = self.count(|it| it.courier().is_some() && !it.pulse.has_served()) > 0
-            && self.count(Circuit::is_spare) > 0;
-        let crowded = self.outbox.bulk_bytes() > 0
-            && !is_starting
-            && slack < HANDSHAKE_ROOM_MIN
-            && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
-        self.batches += 1;
-        let resting = crowded.then_some(self.batches % CIRCUITS_PER_LINK);
-        let running = self.legs.circuits.values_mut().filter(|circuit| circuit.is_sending());
-        for (index, circuit) in running.enumerate() {
-            if resting != Some(index) {
-                circuit.queue_cell(&mut self.outbox, now);
-            }
-        }
-        self.outbox.fill(batch, size);
+        self.legs.fill(&self.schedule, &mut self.outbox, now, batch);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
         let (id, kind) = (frame.circuit, frame.kind);
         if kind == Kind::Close && frame.flag() {
-            self.shared.guards.lock().refused(now);
+            self.shared.guards.lock().refused(&self.guard, now);
         }
         match kind {
             Kind::Close if id == NO_CIRCUIT => return Err(LinkError::Refused),
@@ -357,7 +323,7 @@ impl Endpoint for GuardLink {
             }
             _ => {
                 if self.legs.circuits.get(&id).is_some_and(Circuit::has_just_lacked_room) {
-                    self.shared.guards.lock().refused(now);
+                    self.shared.guards.lock().refused(&self.guard, now);
                 }
                 self.run_spares(now);
                 self.legs.order_tails(self.schedule.is_opening(), &mut self.outbox, now);
@@ -380,7 +346,7 @@ impl Endpoint for GuardLink {
     fn handle_pause(&mut self, pause: Duration) {
         self.liveness.excuse(pause);
         if pause > LINE_PAUSE {
-            self.throughput = Throughput::new(self.shared.lane, Instant::now());
+            self.throughput = Throughput::new(self.lane, Instant::now());
         }
     }
 
@@ -393,11 +359,11 @@ impl Endpoint for GuardLink {
             self.judge_throughput(now);
         }
         let mut guards = self.shared.guards.lock();
-        let round_trip = timing::round_trip_through(self.shared.lane, self.round_trip);
+        let round_trip = timing::round_trip_through(self.lane, self.round_trip);
         let (due_at, patience) = (self.liveness.due_at(), guards.link_patience.limit(round_trip));
         // Bytes behind a lost packet show that the guard still sends.
         let is_sending = now >= due_at + patience / 2 && stream.has_unread_bytes();
-        let patience = if is_sending { timing::patience(self.shared.lane).end } else { patience };
+        let patience = if is_sending { timing::patience(self.lane).end } else { patience };
         let (overdue_at, silent_at) = (due_at + patience / 2, due_at + patience);
         let leave_at = if now >= overdue_at { guards.overdue(&self.guard, now) } else { None };
         let circuits = self.circuits_as(guards.role(&self.guard));

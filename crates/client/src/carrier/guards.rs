@@ -23,12 +23,13 @@ use super::{
     guard_link::GuardLink,
     guard_set::Loss,
     paths::{self, Guard},
-    timing::{DIAL_TIMEOUT, REVIEW_INTERVAL},
+    timing::{DIAL_TIMEOUT, REVIEW_INTERVAL, STEP_UP_AFTER},
 };
 
-/// Keeps the links. `generation` is that of the roster that the list of guards was made from.
+/// Keeps the links, on a lower lane while servers have no room for the client's own.
+/// `generation` is that of the roster that the list of guards was made from.
 pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
-    let mut links = FuturesUnordered::new();
+    let (mut links, mut steps_up_at) = (FuturesUnordered::new(), None);
     loop {
         let now = Instant::now();
         shared.wakefulness.lock().observe(now);
@@ -36,6 +37,14 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
             generation = shared.directory.generation();
             let old = shared.guards.lock().ids();
             renew(&shared, &old);
+        }
+        let lower = shared.step.lock().lower();
+        let lower = lower.filter(|_| shared.guards.lock().should_step_down(now));
+        if let Some(lane) = lower.or(steps_up_at.filter(|at| *at <= now).map(|_| shared.lane)) {
+            steps_up_at = lower.map(|_| now + shared.host.rng().random_range(STEP_UP_AFTER));
+            links.clear();
+            *shared.step.lock() = lane;
+            shared.guards.lock().change_lane(lane, now);
         }
         let (dials, is_settled) = {
             let mut guards = shared.guards.lock();
@@ -78,15 +87,17 @@ async fn dial_and_run(
     shared: &Arc<Shared>,
     guard: Guard,
 ) -> Result<std::convert::Infallible, LinkError> {
+    let lane = *shared.step.lock();
     let dial = async {
         let mut stream = shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
         let asked_at = Instant::now();
-        entry::enter(&shared.host, &mut *stream, shared.lane).await?;
+        entry::enter(&shared.host, &mut *stream, lane).await?;
         Ok::<_, LinkError>((stream, asked_at.elapsed()))
     };
     let (mut stream, round_trip) = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
     let waker = Arc::new(AtomicWaker::new());
     shared.guards.lock().linked(&guard, waker.clone(), Instant::now());
     stream.hold_batches(0);
-    Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard, round_trip), &waker).await)
+    Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard, lane, round_trip), &waker)
+        .await)
 }

@@ -1,14 +1,15 @@
 //! The legs of one link, and what every kind of link does with them.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::Rng;
 use shelf_net::{
     identity::ServerId,
-    lane::Lane,
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Outbox,
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
+        schedule::Schedule,
     },
 };
 use tokio::time::Instant;
@@ -23,36 +24,54 @@ use super::{
     timing::{self, DISTRUST_DELAY},
 };
 
-/// The legs on a guard's six paths: some that run, and spares.
+/// Below this much slack in a batch, a handshake takes one cell's place.
+const HANDSHAKE_ROOM_MIN: usize = 128;
+
+/// The legs on a guard's paths: some that run, and spares.
 pub struct Legs {
     pub circuits: BTreeMap<CircuitId, Circuit>,
     pub slots: Slots,
     shared: Arc<Shared>,
     guard: Guard,
     lane: Lane,
-    /// The range of every tail's life, where that is not the lane's own.
-    life: Option<Range<Duration>>,
+    last_id: CircuitId,
+    /// The roster's generation and the day that its paths were drawn for.
+    drawn_for: Option<(u64, u64)>,
+    batches: usize,
     couriers: Couriers,
     /// Until then a spare takes over at once. Otherwise a leg waits for the beat.
     hurries_until: Instant,
 }
 
 impl Legs {
-    pub fn new(
-        shared: Arc<Shared>,
-        guard: Guard,
-        lane: Lane,
-        life: Option<Range<Duration>>,
-    ) -> Self {
-        let (circuits, slots, couriers) = Default::default();
-        Self { circuits, slots, shared, guard, lane, life, couriers, hurries_until: Instant::now() }
+    pub fn new(shared: Arc<Shared>, guard: Guard, lane: Lane) -> Self {
+        let (circuits, slots, couriers, drawn_for, batches) = Default::default();
+        Self {
+            circuits,
+            slots,
+            shared,
+            guard,
+            lane,
+            last_id: NO_CIRCUIT,
+            drawn_for,
+            batches,
+            couriers,
+            hurries_until: Instant::now(),
+        }
     }
 
-    /// Takes the paths of `day` from the roster, and closes legs that use a server that has left it.
-    pub fn draw(&mut self, day: u64, outbox: &mut Outbox, now: Instant) {
-        let roster = self.shared.directory.current();
-        let today = paths::paths(&self.shared.secret, &roster, &self.guard, day);
-        self.couriers.draw(&self.shared, &self.guard, day, &today);
+    /// Takes today's paths from the roster if either is new, and closes legs that use a server
+    /// that has left it.
+    pub fn draw(&mut self, outbox: &mut Outbox, now: Instant) {
+        let Shared { secret, directory, host, .. } = &*self.shared;
+        let (generation, day) = (directory.generation(), paths::day(secret, host.unix_time()));
+        if self.drawn_for.replace((generation, day)) == Some((generation, day)) {
+            return;
+        }
+        let roster = directory.current();
+        let draw = if self.lane.is_spare() { paths::of_visit } else { paths::paths };
+        let today = draw(secret, &roster, &self.guard, day);
+        self.couriers.draw(&self.shared, (&self.guard, self.lane), day, &today);
         for path in &today {
             // A leg is still good if only its path's first courier has changed.
             let is_free = self.count(|it| it.path == *path) == 0;
@@ -71,18 +90,12 @@ impl Legs {
         self.circuits.values().filter(|circuit| test(circuit)).count()
     }
 
-    /// `prefix` is what the link's `Create` frames start with.
-    pub fn build(&mut self, path: Path, (id, prefix): (CircuitId, &[u8]), outbox: &mut Outbox) {
-        let hops = (self.guard.contact.id, path);
-        self.circuits
-            .insert(id, Circuit::create(&self.shared, hops, self.lane, (id, prefix), outbox));
-    }
-
-    /// A number after `last` that no leg has.
-    pub fn free_id(&self, last: CircuitId) -> CircuitId {
-        let mut ids = (1..=CircuitId::MAX).map(|step| last.wrapping_add(step));
-        ids.find(|id| *id != NO_CIRCUIT && !self.circuits.contains_key(id))
-            .expect("it has few legs")
+    pub fn build(&mut self, path: Path, outbox: &mut Outbox) {
+        let mut ids = (1..=CircuitId::MAX).map(|step| self.last_id.wrapping_add(step));
+        let id = ids.find(|id| *id != NO_CIRCUIT && !self.circuits.contains_key(id));
+        let (id, hops) = (id.expect("it has few legs"), (self.guard.contact.id, path));
+        self.circuits.insert(id, Circuit::create(&self.shared, hops, self.lane, id, outbox));
+        self.last_id = id;
     }
 
     /// Notes that tails have just been lost, here or on another link.
@@ -96,22 +109,30 @@ impl Legs {
 
     /// The best leg to put to work now.
     pub fn best_ready(&self, now: Instant) -> Option<CircuitId> {
-        let ready = self.circuits.iter().filter(|(_, it)| it.is_built());
+        let ready = self.circuits.iter().filter(|(_, it)| it.is_built() && self.may_run(&it.path));
         ready.min_by_key(|(_, it)| self.objections(it, now)).map(|(id, _)| *id)
+    }
+
+    /// A visit's running legs share a middle. Two that were seen together would tell a guard
+    /// which of its clients it is.
+    pub fn may_run(&self, path: &Path) -> bool {
+        !self.lane.is_spare()
+            || self.count(|it| it.is_running() && it.path.middle != path.middle) == 0
     }
 
     /// What speaks against running `circuit`, weightiest first.
     fn objections(&self, circuit: &Circuit, now: Instant) -> impl Ord + use<> {
         let path = circuit.standby_path().unwrap_or(circuit.path);
+        let has_courier = !self.lane.is_spare() || circuit.is_spare();
         let shares_middle = self.count(|it| it.is_running() && it.path.middle == path.middle);
         (
             self.is_in_a_hurry(now) && !circuit.is_spare(),
             self.slots.was_full(&circuit.path, now),
-            self.couriers.was_lost(&path.courier, now),
-            self.taken(NO_CIRCUIT).contains(&path.courier),
-            self.couriers.is_distrusted(&path.courier, now),
+            has_courier && self.couriers.was_lost(&path.courier, now),
+            has_courier && self.taken(NO_CIRCUIT).contains(&path.courier),
+            has_courier && self.couriers.is_distrusted(&path.courier, now),
             shares_middle,
-            self.shared.pipes.sharing(&path),
+            (!self.lane.is_spare()).then(|| self.shared.pipes.sharing(&path)),
         )
     }
 
@@ -130,7 +151,7 @@ impl Legs {
         }
         let wish = if role == CircuitRole::LongLived { Wish::First } else { Wish::Round };
         let courier = self.couriers.choose(&self.shared, &circuit.path, wish, &taken, now);
-        let life = self.life.clone().unwrap_or(self.lane.turn());
+        let life = self.lane.turn();
         circuit.run(role, (courier.unwrap_or(circuit.path.courier), life), outbox, now);
     }
 
@@ -140,6 +161,10 @@ impl Legs {
         self.circuits.values_mut().for_each(|circuit| self.couriers.learn(circuit, now));
         let misplaced = self.circuits.iter().filter(|(id, it)| self.is_misplaced(**id, it, now));
         let misplaced = Vec::from_iter(misplaced.map(|(id, _)| *id));
+        // A standby's handshake goes at once, so it would date a visit's start more finely than a beat.
+        let is_starting = self.lane.is_spare()
+            && !self.is_in_a_hurry(now)
+            && self.count(Circuit::is_serving) == 0;
         let mut wanted = Vec::new();
         for (id, circuit) in &mut self.circuits {
             if misplaced.contains(id) {
@@ -148,7 +173,8 @@ impl Legs {
                     circuit.liar().map(|_| self.shared.host.rng().random_range(DISTRUST_DELAY));
                 circuit.leave_tail(delay.unwrap_or_default(), now);
             }
-            if circuit.is_running() || has_room || outbox.bulk_bytes() == 0 && wanted.is_empty() {
+            let has_room = has_room || outbox.bulk_bytes() == 0 && wanted.is_empty();
+            if circuit.is_running() || has_room && !is_starting {
                 wanted.extend(circuit.wants(now).map(|want| (*id, want)));
             }
         }
@@ -156,9 +182,7 @@ impl Legs {
             let taken = if self.circuits[&id].is_running() { self.taken(id) } else { Vec::new() };
             let circuit = self.circuits.get_mut(&id).expect("it was just found");
             match self.couriers.choose(&self.shared, &circuit.path, wish, &taken, now) {
-                Some(courier) => {
-                    circuit.order(start, (courier, self.life.clone().unwrap_or(life)), outbox)
-                }
+                Some(courier) => circuit.order(start, (courier, life), outbox),
                 None if circuit.is_running()
                     && !circuit.is_between_tails()
                     && circuit.is_serving() => {}
@@ -208,6 +232,34 @@ impl Legs {
         if stranded.take(spares).map(|circuit| circuit.drain(outbox, now)).count() > 0 {
             self.hurry(now);
         }
+    }
+
+    /// Makes the link's next batch, with a cell for each running leg.
+    pub fn fill(
+        &mut self,
+        schedule: &Schedule,
+        outbox: &mut Outbox,
+        now: Instant,
+        batch: &mut Vec<u8>,
+    ) {
+        let size = schedule.beat(Direction::Up).bytes;
+        let slack = schedule.spare_bytes(Direction::Up);
+        // A new circuit's first cells carry the errands that its forerunner took with it.
+        let is_starting = self.count(|it| it.courier().is_some() && !it.pulse.has_served()) > 0
+            && self.count(Circuit::is_spare) > 0;
+        let crowded = outbox.bulk_bytes() > 0
+            && !is_starting
+            && slack < HANDSHAKE_ROOM_MIN
+            && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
+        self.batches += 1;
+        let resting = crowded.then_some(self.batches % CIRCUITS_PER_LINK);
+        let running = self.circuits.values_mut().filter(|circuit| circuit.is_sending());
+        for (index, circuit) in running.enumerate() {
+            if resting != Some(index) {
+                circuit.queue_cell(outbox, now);
+            }
+        }
+        outbox.fill(batch, size);
     }
 
     /// Says whether the frame was a cell from a courier.

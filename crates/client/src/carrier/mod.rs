@@ -71,10 +71,11 @@ pub struct Settings {
     pub guards: Vec<ServerId>,
     /// The guards that its bridges lead to. If there are any, it uses no other.
     pub bridged: Vec<ServerId>,
-    /// What [`Carrier::fast_record`] last gave. Without one the client asks for no fast start.
+    /// What [`Carrier::fast_record`] last gave. Without one the client is steady.
     pub fast_record: Option<FastRecord>,
-    /// Whether to ask for none even so. The record still notes its links, for a later start (R23).
-    pub steady: bool,
+    /// Whether it can publish. Its visits then carry only cover: a guard that could hurry its
+    /// fetches could hurry the publish that follows one, and so recognise it (R23).
+    pub publishes: bool,
     /// Whether to open no connection at all.
     pub offline: bool,
 }
@@ -89,7 +90,7 @@ impl Settings {
             guards: Vec::new(),
             bridged: Vec::new(),
             fast_record: None,
-            steady: false,
+            publishes: false,
             offline: false,
         }
     }
@@ -106,7 +107,11 @@ pub struct Carrier {
 
 struct Shared {
     host: Host,
+    /// The lane that it was started on.
     lane: Lane,
+    /// That of its steady links now: the same, or a step lower while servers have no room.
+    step: Mutex<Lane>,
+    publishes: bool,
     directory: Directory,
     secret: Zeroizing<[u8; 32]>,
     offline: bool,
@@ -117,7 +122,7 @@ struct Shared {
     pipes: Pipes,
     wakefulness: Mutex<Wakefulness>,
     heard: Arc<Mutex<Heard>>,
-    /// Those of a fast start. They are listed apart, so that they affect no steady link (R8).
+    /// Those of a visit. They are listed apart, so that they affect no steady link (R8).
     fast_pipes: Pipes,
     fast: Mutex<FastState>,
 }
@@ -132,9 +137,7 @@ impl Shared {
     fn pipes_for(&self, role: CircuitRole) -> &Pipes {
         match role {
             CircuitRole::LongLived | CircuitRole::ShortLived => &self.pipes,
-            CircuitRole::Relief | CircuitRole::Keys | CircuitRole::Feed | CircuitRole::Unused => {
-                &self.fast_pipes
-            }
+            CircuitRole::Relief | CircuitRole::Keys | CircuitRole::Unused => &self.fast_pipes,
         }
     }
 }
@@ -142,12 +145,14 @@ impl Shared {
 impl Carrier {
     /// Starts to dial its guards, and does not wait for them.
     pub fn start(host: Host, settings: Settings) -> Self {
-        let Settings { lane, directory, secret, guards, bridged, fast_record, steady, offline } =
+        let Settings { lane, directory, secret, guards, bridged, fast_record, publishes, offline } =
             settings;
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
             lane,
+            step: Mutex::new(lane),
+            publishes,
             directory,
             secret: Zeroizing::new(secret),
             offline,
@@ -158,7 +163,7 @@ impl Carrier {
             wakefulness: Mutex::new(Wakefulness::new(Instant::now())),
             heard: Heard::new(),
             fast_pipes: Pipes::new(),
-            fast: Mutex::new(FastState::new(fast_record, steady)),
+            fast: Mutex::new(FastState::new(fast_record)),
         });
         let generation = shared.directory.generation();
         guards::renew(&shared, &guards);
@@ -227,9 +232,9 @@ impl Carrier {
         self.shared.offline
     }
 
-    /// The lane that it was started on.
+    /// The lane that it was started on, or a step lower while servers have no room for that.
     pub fn lane(&self) -> Lane {
-        self.shared.lane
+        *self.shared.step.lock()
     }
 
     /// The roster, which guards keep up to date.
@@ -291,16 +296,9 @@ impl Carrier {
         self.circuits(CircuitRole::LongLived)
     }
 
-    /// A fast start's key circuits. They are on the steady link's six paths, so they are for what
-    /// the reader asks for and what everyone does, and never for a followed feed (R20).
+    /// A visit's running circuits. Each lasts a few seconds, and has a courier that is drawn anew.
     pub fn fast_circuits(&self) -> Vec<CircuitHandle> {
         self.circuits(CircuitRole::Keys)
-    }
-
-    /// A fast start's running feed circuits, oldest first. Each lasts a few seconds, and no flow
-    /// uses one unless it keeps to it.
-    pub fn feed_circuits(&self) -> Vec<CircuitHandle> {
-        self.circuits(CircuitRole::Feed)
     }
 
     fn circuits(&self, role: CircuitRole) -> Vec<CircuitHandle> {

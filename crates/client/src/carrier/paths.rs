@@ -1,11 +1,11 @@
 //! Which guards and paths a client may use. They follow from its secret and the roster alone,
 //! so no failure, forced or not, ever leads to a new draw (R9).
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use shelf_net::{
     identity::{Contact, ServerId},
-    lane::Lane,
+    lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS},
     roster::{House, Member, Roster},
 };
 
@@ -18,6 +18,12 @@ pub const PATHS_PER_GUARD: usize = 6;
 pub const COURIERS_PER_PATH: usize = 6;
 
 const GUARDS: usize = 8;
+/// All that a guard can steer a visit to, by refusing the others.
+const MIDDLES_PER_VISIT: usize = 3;
+/// A guard's zone is avoided only if the couriers elsewhere are so many, and have this share of the
+/// weight. Otherwise a few servers in a zone of their own would see every fetch.
+const ELSEWHERE_MIN: usize = 4;
+const ELSEWHERE_SHARE_MIN: f64 = 1.0 / 3.0;
 const DAY: u64 = 24 * 60 * 60;
 
 /// A place in the list of guards. A lane with many links lists a small network's guards again.
@@ -46,11 +52,8 @@ pub fn guards_among(
     lane: Lane,
     can_reach: impl Fn(&ServerId) -> bool,
 ) -> Vec<Guard> {
-    let mut ranked = roster.admitted_in(House::Guard).to_vec();
-    let weights = Weights::of(&ranked);
-    // An exponential race: each guard comes first in proportion to its weight.
-    sort_by(&mut ranked, |it| -(-lot(secret, b"guard", it)).ln_1p() / weights.weight(it));
-    let ranked = Vec::from_iter(ranked.into_iter().filter(|it| can_reach(&it.id())));
+    let mut ranked = race(secret, b"guard", roster, House::Guard);
+    ranked.retain(|it| can_reach(&it.id()));
     let count = if lane.links() > 1 { 2 * lane.links() } else { GUARDS.min(ranked.len()) };
     let repeats = (0..=u8::MAX).flat_map(|repeat| {
         ranked.iter().map(move |member| Guard { contact: member.contact, repeat })
@@ -71,7 +74,37 @@ pub fn renewed(old: &[ServerId], secret: &[u8; 32], roster: &Roster, lane: Lane)
     let newcomers: Vec<_> = fresh.iter().filter(|guard| !list.contains(guard)).collect();
     list.extend(newcomers);
     list.truncate(fresh.len());
+    span_zones(&mut list, secret, roster);
     list
+}
+
+/// If all the guards that a client links to are in one zone, the last gives its place to the best
+/// of another. That one must rank well by itself, or a zone of one server would have every client.
+fn span_zones(list: &mut Vec<Guard>, secret: &[u8; 32], roster: &Roster) {
+    let Some(first) = list.first().and_then(|it| roster.admitted(&it.contact.id)) else { return };
+    let is_apart =
+        |guard: &Guard| roster.admitted(&guard.contact.id).is_some_and(|it| !it.shares_zone(first));
+    if list.get(..=WARM_LINKS).is_none_or(|linked| linked.iter().any(is_apart)) {
+        return;
+    }
+    let ranked = race(secret, b"guard", roster, House::Guard).into_iter().take(2 * GUARDS);
+    let ranked = ranked.map(|it| Guard { contact: it.contact, repeat: 0 });
+    if let Some(other) = list.iter().copied().chain(ranked).find(is_apart) {
+        list.remove(list.iter().position(|it| *it == other).unwrap_or(list.len() - 1));
+        list.insert(WARM_LINKS, other);
+    }
+}
+
+/// The couriers to avoid behind `guard`, since one provider would see both ends of the path.
+pub fn too_near(roster: &Roster, guard: &Guard) -> BTreeSet<ServerId> {
+    let (guard, house) = (roster.admitted(&guard.contact.id), roster.admitted_in(House::Courier));
+    let (near, far): (Vec<Member>, _) =
+        house.iter().partition(|it| guard.is_some_and(|guard| guard.shares_zone(it)));
+    let weights = Weights::of(house);
+    let weight = |members: &[Member]| members.iter().map(|it| weights.weight(it)).sum::<f64>();
+    let can_avoid =
+        far.len() >= ELSEWHERE_MIN && weight(&far) >= weight(house) * ELSEWHERE_SHARE_MIN;
+    near.iter().filter(|_| can_avoid).map(Member::id).collect()
 }
 
 /// Paths are drawn again once a day, at a moment that differs between clients.
@@ -86,7 +119,8 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
         [House::Middle, House::Courier].map(|house| Weights::of(roster.admitted_in(house)));
     let ranked =
         |draw: &[u8], weights, from: &ServerId| ranked(secret, roster, draw, weights, from);
-    let middles = ranked(&draw, &weights[0], &guard.contact.id);
+    let (middles, too_near) =
+        (ranked(&draw, &weights[0], &guard.contact.id), too_near(roster, guard));
     let mut paths: Vec<Path> = Vec::new();
     for middle in middles.iter().map(Member::id).cycle().take(PATHS_PER_GUARD) {
         let draw = [&draw[..], middle.as_bytes()].concat();
@@ -94,10 +128,23 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
             .iter()
             .map(|courier| Path { middle, courier: courier.id() })
             .filter(|path| !paths.contains(path))
-            .min_by_key(|path| paths.iter().filter(|used| used.courier == path.courier).count());
+            .min_by_key(|path| {
+                let uses = paths.iter().filter(|used| used.courier == path.courier).count();
+                (too_near.contains(&path.courier), uses)
+            });
         paths.extend(least_used);
     }
     paths
+}
+
+/// The same for a visit: any middles, each with paths for a link's running legs and a spare. Their
+/// couriers only tell the paths apart, since each tail's is drawn anew.
+pub fn of_visit(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
+    let draw = [b"visit", &path_draw(guard, day)[..]].concat();
+    let middles = race(secret, &draw, roster, House::Middle).into_iter().map(|it| it.id());
+    let middles = middles.filter(|id| roster.member(id).is_some()).take(MIDDLES_PER_VISIT);
+    let couriers = || roster.admitted_in(House::Courier).iter().take(CIRCUITS_PER_LINK + 1);
+    middles.flat_map(|middle| couriers().map(move |it| Path { middle, courier: it.id() })).collect()
 }
 
 /// The only couriers that tails on `path` will go to on `day`, in order.
@@ -112,7 +159,13 @@ pub fn couriers(
     let weights = Weights::of(roster.admitted_in(House::Courier));
     let others =
         ranked(secret, roster, &draw, &weights, &path.middle).into_iter().map(|it| it.id());
-    let others = others.filter(|id| *id != path.courier);
+    let (mut others, too_near) = (Vec::from_iter(others), too_near(roster, guard));
+    others.retain(|id| *id != path.courier);
+    others.sort_by_key(|id| too_near.contains(id));
+    // One of those stays on the list, for the day that every other zone is down.
+    if let Some(at) = others.iter().position(|id| too_near.contains(id)) {
+        others.swap(at, at.min(COURIERS_PER_PATH - 2));
+    }
     [path.courier].into_iter().chain(others).take(COURIERS_PER_PATH).collect()
 }
 
@@ -124,6 +177,14 @@ pub fn share(secret: &[u8; 32], guard: &ServerId, path: &Path) -> f64 {
 
 fn path_draw(guard: &Guard, day: u64) -> Vec<u8> {
     [b"path", &guard.contact.id.as_bytes()[..], &[guard.repeat], &day.to_le_bytes()].concat()
+}
+
+/// All of a house, by an exponential race: each comes first in proportion to its weight.
+fn race(secret: &[u8; 32], draw: &[u8], roster: &Roster, house: House) -> Vec<Member> {
+    let mut ranked = roster.admitted_in(house).to_vec();
+    let weights = Weights::of(&ranked);
+    sort_by(&mut ranked, |it| -(-lot(secret, draw, it)).ln_1p() / weights.weight(it));
+    ranked
 }
 
 /// The neighbours of `from`. Each is among the first few about in proportion to its weight.
@@ -145,7 +206,7 @@ fn sort_by(members: &mut [Member], key: impl Fn(&Member) -> f64) {
 }
 
 /// A number from 0 to 1 that only this client can work out.
-pub fn lot(secret: &[u8; 32], draw: &[u8], member: &Member) -> f64 {
+fn lot(secret: &[u8; 32], draw: &[u8], member: &Member) -> f64 {
     (score(secret, draw, member.id().as_bytes()) >> 11) as f64 / (1u64 << 53) as f64
 }
 
@@ -156,7 +217,7 @@ fn score(secret: &[u8; 32], draw: &[u8], subject: &[u8]) -> u64 {
 
 #[cfg(test)]
 pub mod tests {
-    use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
+    use std::{net::SocketAddr, sync::Arc};
 
     use shelf_format::Pass;
     use shelf_net::{

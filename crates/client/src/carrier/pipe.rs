@@ -35,11 +35,9 @@ pub enum CircuitRole {
     ShortLived,
     /// A third, for about a second after a change of guard. Only fetches use it.
     Relief,
-    /// A fast start's, for fetches and for flows that keep to it.
+    /// A visit's, for fetches and for flows that keep to it.
     Keys,
-    /// A fast start's, only for flows that keep to it.
-    Feed,
-    /// A feed circuit that runs only because the timetable says so.
+    /// A visit's, on a client that can publish. It carries only cover.
     Unused,
 }
 
@@ -96,6 +94,8 @@ pub struct Mailbox {
     serials: AtomicU64,
     /// Each [`SteadyPace`] holds a clone.
     steady_paces: Arc<()>,
+    /// Until then, fetches keep off the steady circuits.
+    awaits_visit_until: Mutex<Option<Instant>>,
 }
 
 /// Keeps fetches to the steady lane's two circuits until it is dropped.
@@ -240,8 +240,8 @@ impl Pipes {
 impl Mailbox {
     pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<Event>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let (backlog_bytes, serials, steady_paces) = Default::default();
-        (Arc::new(Self { events, backlog_bytes, serials, steady_paces }), inbox)
+        let (backlog_bytes, serials, steady_paces, awaits_visit_until) = Default::default();
+        (Arc::new(Self { events, backlog_bytes, serials, steady_paces, awaits_visit_until }), inbox)
     }
 
     pub fn steady_pace(&self) -> SteadyPace {
@@ -251,6 +251,14 @@ impl Mailbox {
     /// Whether any [`SteadyPace`] is held.
     pub fn is_pace_steady(&self) -> bool {
         Arc::strong_count(&self.steady_paces) > 1
+    }
+
+    pub fn await_visit(&self, until: Option<Instant>) {
+        *self.awaits_visit_until.lock() = until;
+    }
+
+    pub fn awaits_visit(&self, now: Instant) -> bool {
+        *self.awaits_visit_until.lock() > Some(now) && !self.is_pace_steady()
     }
 
     pub fn send(&self, event: Event) {

@@ -24,7 +24,7 @@ pub enum State {
     Connecting,
     Online,
     Offline,
-    /// Servers answer, but have no room for this lane.
+    /// Servers answer, but have no room for this lane, and it has no lower step.
     Busy,
 }
 
@@ -50,16 +50,20 @@ impl Carrier {
         let now = Instant::now();
         let (circuits, changed_at) = self.shared.pipes.count();
         let outage = self.shared.guards.lock().outage(now);
+        let (lane, is_lowered) = (self.lane(), self.lane() != self.shared.lane);
         let state = match circuits {
             1.. => State::Online,
-            0 if self.shared.guards.lock().is_shut_out(now) => State::Busy,
+            0 if lane.lower().is_none() && self.shared.guards.lock().is_shut_out(now) => {
+                State::Busy
+            }
             0 if now - changed_at < NO_CIRCUIT_TIMEOUT && !self.stays_offline() => {
                 State::Connecting
             }
             0 => State::Offline,
         };
-        let is_short = circuits < self.lane().links() * CIRCUITS_PER_LINK;
+        let is_short = circuits < lane.links() * CIRCUITS_PER_LINK;
         let outage = (circuits == 0 || is_short && outage == Outage::Full).then_some(outage);
+        let outage = outage.or(is_lowered.then_some(Outage::Full));
         Status { ready: circuits > 0, state, circuits, outage }
     }
 }

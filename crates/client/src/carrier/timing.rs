@@ -137,6 +137,8 @@ pub const RETURN_AFTER_REFUSAL: Duration = tenths(MEMORY, 600);
 pub const SERVED_FOR: Duration = tenths(MEMORY, 40);
 /// For this long after a refusal, the client puts a lack of circuits down to full servers.
 pub const BUSY_FOR: Duration = MEMORY;
+/// A reader that has stepped down tries its own lane again after this long. Each try interrupts it.
+pub const STEP_UP_AFTER: Range<Duration> = tenths(MEMORY, 100)..tenths(MEMORY, 200);
 /// How long `ready` waits for the whole lane once part of it works.
 pub const FULL_RATE_WAIT: Duration = tenths(LINE_PAUSE, 20);
 pub const READY_POLL: Duration = Duration::from_millis(20);
@@ -162,9 +164,10 @@ pub fn rebuild_after(failures: u32) -> Duration {
 
 /// Added to that while the link has enough circuits, since a handshake takes room from cells.
 pub const REBUILD_WITH_ENOUGH: Duration = MEMORY;
-/// A key circuit waits this long for one on an earlier path, which covers the ticks of three relays
-/// both ways, at the slowest fast start's pace.
+/// A visit's leg waits this long for one on an earlier path, whose guard may have to dial its middle.
 pub const OVERTAKE_AFTER: Duration = tenths(LINK_ROUND_TRIP, 40);
+/// Fetches wait this long for a visit's first tails, or its next, before they take steady ones.
+pub const VISIT_GAP_MAX: Duration = tenths(LINE_PAUSE, 35);
 /// A path on which a hop had no room is run only in place of a failed one for this long.
 pub const FULL_FOR: Duration = tenths(MEMORY, 40);
 /// A courier that has failed is not tried for this long, if the path has any other.

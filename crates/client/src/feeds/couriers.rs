@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_format::feed::Address;
-use shelf_net::{fast_start::LENGTH, identity::ServerId, roster::House};
+use shelf_net::{identity::ServerId, roster::House};
 use tokio::time::Instant;
 
 use crate::carrier::{Carrier, CircuitHandle};
@@ -36,22 +36,19 @@ pub(super) enum Choice<'a> {
 impl Couriers {
     pub(super) fn update(&mut self, carrier: &Carrier, now: Instant) {
         // Between two links of one fast start, what couriers have seen is kept.
-        let Some(fast) = carrier.fast_start() else { return };
-        let waits = fast.tier.key_circuits() > 0;
+        let Some(fast) = carrier.fast_start_for_fetches() else { return };
         if self.ends_at != Some(fast.ends_at) {
             let couriers = carrier.directory().current().house(House::Courier).len();
             *self = Self {
                 feeds: BTreeMap::new(),
                 are_many: couriers >= COURIERS_MIN,
-                steady_rests_until: waits.then(|| fast.ends_at - LENGTH + WAIT_FOR_CIRCUITS),
+                steady_rests_until: Some(now + WAIT_FOR_CIRCUITS),
                 ends_at: Some(fast.ends_at),
             };
         }
-        if waits && !carrier.feed_circuits().is_empty() {
+        if !carrier.fast_circuits().is_empty() {
             self.steady_rests_until = Some(fast.ends_at.min(now + WAIT_FOR_CIRCUITS));
         }
-        let keys = carrier.fast_circuits().into_iter().map(|circuit| circuit.courier());
-        self.feeds.extend(keys.map(|courier| (courier, None)));
     }
 
     pub(super) fn choice(&self, circuit: &CircuitHandle, now: Instant) -> Choice<'_> {

@@ -91,10 +91,10 @@ pub(super) async fn supervise(shared: Arc<Shared>) {
 /// Has one worker for each running circuit. Says whether some are of a fast start.
 fn renew(workers: &mut Vec<Worker>, carrier: &Carrier) -> bool {
     workers.retain(|worker| worker.handle.is_running());
-    let own = [carrier.short_lived(), carrier.feed_circuits()].concat();
-    let shared = [carrier.long_lived(), carrier.fast_circuits()].map(|all| all.into_iter().next());
+    let own = [carrier.short_lived(), carrier.fast_circuits()].concat();
+    let shared = carrier.long_lived().into_iter().next();
     let own = own.into_iter().map(|handle| (handle, false));
-    let shared = shared.into_iter().flatten().map(|handle| (handle, true));
+    let shared = shared.into_iter().map(|handle| (handle, true));
     for (handle, is_shared) in own.chain(shared) {
         if workers.iter().all(|worker| worker.circuit.serial != handle.serial()) {
             workers.push(Worker::new(carrier, handle, is_shared));

@@ -68,12 +68,13 @@ impl Client {
     pub fn start(host: Host, settings: Settings, pass: Option<Pass>) -> Self {
         let unlimited = pass.filter(|pass| !pass.is_rationed());
         let payer = unlimited.map(|pass| (Payer::Unlimited(Arc::new(pass)), Vec::new()));
+        let settings = Settings { publishes: payer.is_some(), ..settings };
         Self::with_payer(Carrier::start(host, settings), payer)
     }
 
     /// Starts a publisher whose pass has an allowance, which it draws into `file`.
     pub fn start_rationed(host: Host, settings: Settings, pass: Pass, file: WalletFile) -> Self {
-        let carrier = Carrier::start(host, settings);
+        let carrier = Carrier::start(host, Settings { publishes: true, ..settings });
         let (wallet, drawing) = Wallet::start(carrier.clone(), pass, file);
         Self::with_payer(
             carrier,

@@ -32,6 +32,8 @@ const OTHER_SETTINGS: &str =
     "the client is already running with other settings. Run `lanternshelf client stop` first";
 const OPTIONS: &str = "--lane sets the lane, --socks5 or --http-proxy a proxy, --proxy-login its \
     password, and --bridges a way past a block";
+const STAYS_STEADY: &str = "This home stays steady, as it was. With --no-steady, each start \
+    begins with a fast visit, as new homes do.";
 const POLL: Duration = Duration::from_millis(25);
 
 #[derive(Default, clap::Args)]
@@ -44,10 +46,10 @@ pub struct StartArgs {
     /// The fixed rate of the link: pocket, reader, desk, newsroom or archive [default: reader]
     #[arg(long)]
     lane: Option<Lane>,
-    /// Go without fast starts again, as is the default
+    /// Go without the fast visit that each start begins with, to save data
     #[arg(long)]
     steady: bool,
-    /// Run faster for the first three minutes. It costs about 200 MB on reader, and can give you away
+    /// Begin each start with a fast visit again, as is the default
     #[arg(long, conflicts_with = "steady")]
     no_steady: bool,
     /// The pass that lets this client publish
@@ -130,9 +132,17 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
                  It shows that the home had that pass; `lanternshelf client erase` removes it."
             );
         }
-        if old.steady && !settings.steady {
-            explain_fast_start(settings.lane);
+        if !args.offline {
+            let is_news = !old.knows_of_visits || old.lane != settings.lane || !same_pass;
+            if !settings.steady && (is_news || old.steady) {
+                explain_visits(settings.lane, pass.is_some());
+            } else if !old.knows_of_visits && !args.steady {
+                eprintln!("{STAYS_STEADY}");
+            }
         }
+        // An offline start says nothing, so the next must say what it has changed.
+        settings.knows_of_visits =
+            !args.offline || args.steady || old.knows_of_visits && settings == old;
         child.end_on_interrupt()?;
         let mut child = child.lock();
         way.save(&home, &settings)?;
@@ -229,15 +239,21 @@ fn is_running(home: &Home) -> Result<bool> {
     }
 }
 
-fn explain_fast_start(lane: Lane) {
+fn explain_visits(lane: Lane, has_pass: bool) {
+    let Some(last) = fast_start::steps(lane).next_back() else { return };
+    let [visit, day] = [1, fast_start::WHOLE_VISITS_A_DAY]
+        .map(|count| ByteSize(count * shelf_sdk::fast_start_bytes(lane)).display().si());
     eprintln!(
-        "A fast start uses up to {} in the first {} minutes, whether or not you read anything, and \
-         up to 8 times a day. Someone who watches your line and also runs a server can often tell \
-         what you fetch in those minutes. Publishing straight after such a fetch can expose you to \
-         your guard. --steady turns it off.",
-        ByteSize(shelf_sdk::fast_start_bytes(lane)).display().si(),
-        fast_start::LENGTH.as_secs() / 60,
+        "Each start begins with a fast visit. It uses up to {visit} in {} minutes, whether or not \
+         you read anything, and visits use at most {day} a day. --steady turns them off.",
+        last.until.as_secs().div_ceil(60),
     );
+    if has_pass {
+        eprintln!(
+            "With a pass, the visit only makes you look like other readers, and fetches keep the \
+             lane's rate. Otherwise your guard could recognise what you publish after reading."
+        );
+    }
 }
 
 /// The newest lists of both files, and whether the network is the remembered one.

@@ -11,6 +11,8 @@ use crate::lane::{CIRCUITS_PER_LINK, Direction, Lane, WARM_BATCH_BYTES, WARM_TIC
 
 /// While it opens, a slow link has room for one handshake in each of these.
 const HANDSHAKE_BEAT: Beat = Beat { tick: Duration::from_millis(100), bytes: 1300 };
+/// What a visit's link has for headlines on each of those ticks, with a sixth more of its own rate.
+const HEADLINES_BYTES: usize = 3000;
 /// What TLS adds to a record, which holds 16 KiB at most.
 const RECORD_BYTES: usize = 22;
 
@@ -38,9 +40,9 @@ pub struct Schedule {
 }
 
 /// For this long after it opens or changes mode, a link has room to build all its circuits. After
-/// that it needs room only to replace them.
+/// that it needs room only to replace them. A visit's also brings the latest headlines meanwhile.
 pub fn opening_time(lane: Lane) -> Duration {
-    lane.longer_of(Duration::from_secs(2), 6)
+    lane.longer_of(Duration::from_secs(if lane.is_spare() { 12 } else { 2 }), 6)
 }
 
 /// For how long a link that has just become active can run one more circuit, in the room that
@@ -68,10 +70,17 @@ impl Beat {
         let steady = Self::steady(lane, mode, direction);
         match mode {
             Mode::Warm => HANDSHAKE_BEAT,
-            Mode::Active if lane.is_fast() => steady,
             Mode::Active => {
-                let handshakes = lane.tick().as_millis() / HANDSHAKE_BEAT.tick.as_millis();
-                Self { bytes: steady.bytes + handshakes as usize * HANDSHAKE_BEAT.bytes, ..steady }
+                let bytes = match (lane.is_spare(), direction) {
+                    (false, _) if lane.is_fast() => 0,
+                    // A visit's link has not been warm, so it has all of its legs to build.
+                    (true, Direction::Up) if lane.is_fast() => 2 * HANDSHAKE_BEAT.bytes,
+                    (true, Direction::Down) => HEADLINES_BYTES + lane.down_rate() as usize / 64,
+                    _ => HANDSHAKE_BEAT.bytes,
+                };
+                let share =
+                    bytes as u128 * lane.tick().as_millis() / HANDSHAKE_BEAT.tick.as_millis();
+                Self { bytes: steady.bytes + share as usize, ..steady }
             }
         }
     }

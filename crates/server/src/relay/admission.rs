@@ -7,7 +7,7 @@ use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
-use shelf_net::{identity::ServerId, lane::Lane};
+use shelf_net::{identity::ServerId, lane::Lane, roster::House};
 
 use super::{
     backlog::Backlog,
@@ -64,7 +64,7 @@ impl Admission {
         let (clients_reserved, active) = (clients.div_ceil(3), "Client links that are active");
         let admission = Self {
             client_links: quota("client_links", "Client links", links, Gauge::default()),
-            fast_links: quota("fast_links", "Fast starts", u64::MAX, Gauge::default()),
+            fast_links: quota("fast_links", "Links of visits", u64::MAX, Gauge::default()),
             clients: quota("clients", active, clients + clients_reserved, Gauge::default()),
             clients_reserved,
             circuits: quota(
@@ -82,7 +82,7 @@ impl Admission {
         let Bandwidth { allotted, revocations, spare, .. } = admission.bandwidth.clone();
         spare.register(registry);
         registry.register("lane_rate_bytes", "Bytes a second promised to lanes", allotted);
-        let help = "Links and circuits of fast lanes that gave way to readers";
+        let help = "Links and circuits that gave way to slower lanes";
         registry.register("relay_revocations", help, revocations);
         let help = "Clients and circuits refused for lack of room";
         registry.register("relay_refusals", help, admission.refusals.clone());
@@ -93,6 +93,14 @@ impl Admission {
     pub fn client(&self, priority: Priority) -> Option<Share> {
         let kept_back = if priority == Priority::Newcomer { self.clients_reserved } else { 0 };
         self.clients.take_within(1, self.clients.limit - kept_back)
+    }
+
+    /// About how many clients the network has, if other guards are as busy for their size.
+    pub fn crowd(&self, node: &Node) -> u64 {
+        let roster = node.directory.current();
+        let all: f64 = roster.house(House::Guard).iter().map(|it| it.bandwidth as f64).sum();
+        let own = roster.admitted(&node.id).map_or(all, |it| it.bandwidth as f64);
+        (self.clients.taken.get() as f64 * all / own.max(1.0)) as u64
     }
 
     /// Room for a link to open at `rate` beyond its steady beat. Openings may also borrow a quarter

@@ -2,7 +2,9 @@
 //!
 //! Guards admit newcomers only while the fleet could still carry them with a tenth of its servers
 //! down. Clients that were already served may use the rest, and then the room of fast lanes.
-//! What is allotted to nobody goes to fast starts, which count for nothing here: see [`Spare`].
+//! `pocket` is the step that a reader falls to, so it may even take the room of a reader. That one
+//! then steps down too, which frees room for six more.
+//! What is allotted to nobody goes to visits, which count for nothing here: see [`Spare`].
 
 use std::{
     collections::BTreeMap,
@@ -17,9 +19,10 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use shelf_net::{
     lane::Lane,
     roster::{House, Roster},
+    source::Source,
 };
 
-use super::spare::{Borrower, Ceiling, Loan, Spare};
+use super::spare::{Ceiling, Loan, Need, Spare};
 use crate::{Limits, Node, node::LaneRates};
 
 /// The share of a house that newcomers leave free: a tenth, and some for uneven luck.
@@ -33,7 +36,7 @@ const FAST_SHARE: f64 = 0.75;
 const LENT_SHARE: f64 = 0.97;
 /// What a middle or courier does not lend, so that not every new circuit has to take some back.
 const UNLENT_SHARE: f64 = 0.02;
-/// So few links of fast starts cannot use up the circuits that are there to spare.
+/// So few links of visits cannot use up the circuits that are there to spare.
 const CLIENTS_PER_FAST_LINK: u64 = 8;
 
 /// Who asks for bandwidth.
@@ -49,7 +52,7 @@ pub enum Priority {
 #[derive(Clone, Default)]
 pub struct Bandwidth {
     pub allotted: Gauge,
-    /// Counts the grants that fast lanes gave up for slower ones.
+    /// Counts the grants that lanes gave up for slower ones.
     pub revocations: Counter,
     pub spare: Spare,
     books: Arc<Mutex<Books>>,
@@ -57,13 +60,24 @@ pub struct Bandwidth {
 
 #[derive(Default)]
 struct Books {
-    /// The grants of fast lanes, by rate and serial, each with its flag for being revoked.
-    fast: BTreeMap<(u64, u64), Arc<AtomicBool>>,
-    /// Likewise, those of tails whose clients have gone.
-    orphans: BTreeMap<(u64, u64), Arc<AtomicBool>>,
+    /// Each with its flag for being revoked. The last gives way first.
+    grants: BTreeMap<Key, Arc<AtomicBool>>,
     serials: u64,
     /// The limits, and the roster's generation that they were worked out for.
     limits: Option<(u64, RateLimits)>,
+}
+
+/// A grant's class, rate and serial.
+type Key = (Class, u64, u64);
+
+/// Each gives way to those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Pocket,
+    Reader,
+    Fast,
+    /// A tail whose client has gone.
+    Orphan,
 }
 
 #[derive(Clone, Copy)]
@@ -84,9 +98,8 @@ pub enum Grant {
 
 pub struct Allotment {
     bandwidth: Bandwidth,
-    /// Its rate and serial.
-    key: (u64, u64),
-    is_revoked: Option<Arc<AtomicBool>>,
+    key: Key,
+    is_revoked: Arc<AtomicBool>,
 }
 
 impl Bandwidth {
@@ -99,27 +112,32 @@ impl Bandwidth {
     /// Allots `rate` to a client of `lane`, if there is room for its priority.
     pub fn grant(&self, node: &Node, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
         if lane.is_spare() {
-            return self.lend(node, rate, None).map(Grant::Lent);
+            return self.lend(node, Need::circuit(lane, rate), u64::MAX);
         }
-        self.grant_within(self.limits(node), lane.is_fast(), rate, priority)
+        self.grant_within(self.limits(node), lane, rate, priority)
     }
 
-    /// Lends `rate` to a fast start. A guard names the `borrower`.
-    pub fn lend(&self, node: &Node, rate: u64, borrower: Option<Borrower>) -> Option<Loan> {
+    /// Lends a visit's link the fastest step that there is room for, from `asked` down.
+    pub fn lend_to(&self, node: &Node, source: Source, asked: Lane) -> Option<(Lane, Grant)> {
         let links = (node.limits.clients_max as u64).div_ceil(CLIENTS_PER_FAST_LINK);
-        let ceiling = Ceiling {
-            rate: self.limits(node).lendable.saturating_sub(self.allotted.get() as u64),
-            loans: if borrower.is_some() { links } else { u64::MAX },
-        };
-        self.spare.lend(ceiling, rate, borrower)
+        asked.and_below().find_map(|it| Some((it, self.lend(node, Need::link(it, source), links)?)))
+    }
+
+    fn lend(&self, node: &Node, need: Need, loans: u64) -> Option<Grant> {
+        let rate = self.limits(node).lendable.saturating_sub(self.allotted.get() as u64);
+        self.spare.lend(Ceiling { rate, loans }, need).map(Grant::Lent)
     }
 
     /// Whether an admitted client of `lane` would be granted `rate` now.
     pub fn has_room(&self, node: &Node, lane: Lane, rate: u64) -> bool {
         let total = self.limits(node).total;
         let books = self.books.lock();
-        let revocable = books.fast.keys().filter(|_| !lane.is_fast()).map(|(rate, _)| rate);
-        self.allotted.get() as u64 - revocable.sum::<u64>() + rate <= total
+        let weaker = books.grants.keys().rev().take_while(|(class, ..)| *class > Class::of(lane));
+        let mut needed = self.allotted.get() as u64 + rate;
+        [0].into_iter().chain(weaker.map(|(_, rate, _)| *rate)).any(|freed| {
+            needed -= freed;
+            needed <= total
+        })
     }
 
     /// How much may be allotted in all, once a newcomer of `lane` has its rate.
@@ -142,19 +160,19 @@ impl Bandwidth {
     fn grant_within(
         &self,
         limits: RateLimits,
-        is_fast: bool,
+        lane: Lane,
         rate: u64,
         priority: Priority,
     ) -> Option<Grant> {
         let limit = match priority {
-            Priority::Newcomer => limits.for_newcomers(is_fast),
+            Priority::Newcomer => limits.for_newcomers(lane.is_fast()),
             Priority::Admitted => limits.total,
         };
-        let books = &mut *self.books.lock();
+        let (books, class) = (&mut *self.books.lock(), Class::of(lane));
+        let claim = if priority == Priority::Admitted { class } else { Class::Fast };
         while self.allotted.get() as u64 + rate > limit {
-            let may_displace = !is_fast && priority == Priority::Admitted;
-            let fast = || may_displace.then(|| books.fast.pop_last())?;
-            let ((largest, _), is_revoked) = books.orphans.pop_last().or_else(fast)?;
+            let weakest = books.grants.last_entry().filter(|it| it.key().0 > claim)?;
+            let ((_, largest, _), is_revoked) = weakest.remove_entry();
             is_revoked.store(true, Relaxed);
             self.allotted.dec_by(largest as i64);
             self.revocations.inc();
@@ -162,8 +180,8 @@ impl Bandwidth {
         self.allotted.inc_by(rate as i64);
         self.spare.take_back(limits.with_loans.saturating_sub(self.allotted.get() as u64));
         books.serials += 1;
-        let (key, is_revoked) = ((rate, books.serials), is_fast.then(Arc::default));
-        books.fast.extend(is_revoked.clone().map(|flag| (key, flag)));
+        let (key, is_revoked) = ((class, rate, books.serials), Arc::<AtomicBool>::default());
+        books.grants.insert(key, is_revoked.clone());
         Some(Grant::Allotted(Allotment { bandwidth: self.clone(), key, is_revoked }))
     }
 }
@@ -171,17 +189,18 @@ impl Bandwidth {
 impl Grant {
     /// From now on, any other grant that needs its room takes it. That is so for loans already.
     pub fn give_way(&mut self) {
-        let Self::Allotted(Allotment { bandwidth, key, is_revoked }) = self else { return };
-        let books = &mut *bandwidth.books.lock();
-        if is_revoked.is_none() || books.fast.remove(key).is_some() {
-            books.orphans.insert(*key, is_revoked.get_or_insert_default().clone());
+        let Self::Allotted(Allotment { bandwidth, key, .. }) = self else { return };
+        let grants = &mut bandwidth.books.lock().grants;
+        if let Some(flag) = grants.remove(key) {
+            key.0 = Class::Orphan;
+            grants.insert(*key, flag);
         }
     }
 
     /// Whether another has taken its room. Its owner must then stop sending.
     pub fn is_revoked(&self) -> bool {
         match self {
-            Self::Allotted(it) => it.is_revoked.as_ref().is_some_and(|flag| flag.load(Relaxed)),
+            Self::Allotted(it) => it.is_revoked.load(Relaxed),
             Self::Lent(loan) => loan.is_revoked(),
         }
     }
@@ -189,11 +208,18 @@ impl Grant {
 
 impl Drop for Allotment {
     fn drop(&mut self) {
-        let Books { fast, orphans, .. } = &mut *self.bandwidth.books.lock();
-        if self.is_revoked.is_none()
-            || fast.remove(&self.key).or(orphans.remove(&self.key)).is_some()
-        {
-            self.bandwidth.allotted.dec_by(self.key.0 as i64);
+        if self.bandwidth.books.lock().grants.remove(&self.key).is_some() {
+            self.bandwidth.allotted.dec_by(self.key.1 as i64);
+        }
+    }
+}
+
+impl Class {
+    fn of(lane: Lane) -> Self {
+        match lane {
+            Lane::Pocket => Self::Pocket,
+            Lane::Reader => Self::Reader,
+            _ => Self::Fast,
         }
     }
 }
@@ -251,19 +277,21 @@ mod tests {
     fn admitted_readers_get_the_reserve_and_then_the_room_of_the_largest_fast_lane() {
         let bandwidth = Bandwidth::default();
         let limits = RateLimits { total: 100, newcomers: 80, lendable: 90, with_loans: 100 };
-        let ask = |is_fast, rate, priority| bandwidth.grant_within(limits, is_fast, rate, priority);
-        let fast = [40, 20].map(|rate| ask(true, rate, Newcomer).unwrap());
-        assert!(ask(true, 1, Newcomer).is_none() && ask(true, 41, Admitted).is_none());
-        let mut slow = vec![ask(false, 20, Newcomer).unwrap()];
-        assert!(ask(false, 1, Newcomer).is_none());
+        let ask = |lane, rate, priority| bandwidth.grant_within(limits, lane, rate, priority);
+        let fast = [40, 20].map(|rate| ask(Lane::Desk, rate, Newcomer).unwrap());
+        assert!(ask(Lane::Desk, 1, Newcomer).is_none() && ask(Lane::Desk, 41, Admitted).is_none());
+        let mut slow = vec![ask(Lane::Reader, 20, Newcomer).unwrap()];
+        assert!(ask(Lane::Reader, 1, Newcomer).is_none());
 
-        slow.push(ask(false, 20, Admitted).unwrap());
+        slow.push(ask(Lane::Reader, 20, Admitted).unwrap());
         assert_eq!(fast.each_ref().map(Grant::is_revoked), [false, false]);
-        slow.push(ask(false, 40, Admitted).unwrap());
+        slow.push(ask(Lane::Reader, 40, Admitted).unwrap());
         assert_eq!(fast.each_ref().map(Grant::is_revoked), [true, false]);
         drop(fast);
         assert_eq!(bandwidth.allotted.get(), 80);
-        assert!(ask(false, 21, Admitted).is_none());
+        assert!(ask(Lane::Reader, 21, Admitted).is_none());
+        slow.push(ask(Lane::Pocket, 21, Admitted).unwrap());
+        assert_eq!(Vec::from_iter(slow.iter().map(Grant::is_revoked)), [false, false, true, false]);
         drop(slow);
         assert_eq!(bandwidth.allotted.get(), 0);
     }

@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use shelf_net::{
+    fast_start,
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Endpoint, LinkError,
@@ -43,13 +44,15 @@ const PINGS_BURST: u32 = 3;
 /// The most padding that one batch fills. A fast lane's could overrun the client.
 const FILLED_BYTES_MAX: usize = 64 * 1024;
 
-/// One client's link, warm or active.
+/// One client's link, warm or active. A visit's is active for all its life.
 pub struct ClientLink {
     relay: Arc<Relay>,
     port: Arc<Port>,
-    place: Place,
+    /// A visit has one only behind a bridge. Otherwise its loan is what addresses share.
+    place: Option<Place>,
+    made_at: Instant,
     schedule: Schedule,
-    active: Option<(Share, [Grant; 2])>,
+    active: Option<(Share, Vec<Grant>)>,
     warm_rate: Option<Grant>,
     /// What the opening beat sends beyond the steady one.
     opening_rate: Option<Share>,
@@ -74,21 +77,38 @@ pub struct ClientLink {
 
 impl ClientLink {
     pub fn new(relay: Arc<Relay>, port: Arc<Port>, place: Place) -> Self {
+        let warm_rate = Beat::steady(port.lane, Mode::Warm, Direction::Down).rate();
+        // A warm link costs little, whatever its lane.
+        let warm_rate =
+            relay.grant(Lane::Pocket, warm_rate, priority_of(&place, Priority::Admitted));
+        let mut link =
+            Self { warm_rate, place: Some(place), ..Self::in_mode(Mode::Warm, relay, port) };
+        match link.warm_rate {
+            Some(_) => link.open(Mode::Warm, link.made_at),
+            None => link.refuse(),
+        }
+        link
+    }
+
+    pub fn of_visit(relay: Arc<Relay>, port: Arc<Port>, place: Option<Place>, loan: Grant) -> Self {
+        let active = relay.admission.fast_links.take(1).map(|share| (share, vec![loan]));
+        Self { active, place, ..Self::in_mode(Mode::Active, relay, port) }
+    }
+
+    fn in_mode(mode: Mode, relay: Arc<Relay>, port: Arc<Port>) -> Self {
         let (lane, now) = (port.lane, Instant::now());
-        let warm_rate = Beat::steady(lane, Mode::Warm, Direction::Down).rate();
         let up_rate = Beat::opening(lane, Mode::Active, Direction::Up).rate();
-        let priority = priority_of(&place, Priority::Admitted);
         let cursor = relay.node.bulletin.read().cursor();
-        let mut link = Self {
-            // A warm link costs as little as a reader's, whatever its lane.
-            warm_rate: relay.grant(Lane::Reader, warm_rate, priority),
+        Self {
             broadcast: (cursor, Bytes::new()),
             is_recaps_turn: false,
             relay,
             port,
-            place,
-            schedule: Schedule::new(lane, Mode::Warm, now),
+            place: None,
+            made_at: now,
+            schedule: Schedule::new(lane, mode, now),
             active: None,
+            warm_rate: None,
             opening_rate: None,
             awaits_opening: false,
             is_going_warm: false,
@@ -98,12 +118,7 @@ impl ClientLink {
             intake: Intake::new(up_rate, REQUEST_INTERVAL, REQUEST_BURST),
             pings: Meter::new(now),
             roster: None,
-        };
-        match link.warm_rate {
-            Some(_) => link.open(Mode::Warm, now),
-            None => link.refuse(),
         }
-        link
     }
 
     fn set_mode(&mut self, mode: Mode, priority: Priority, now: Instant) {
@@ -111,17 +126,19 @@ impl ClientLink {
             return;
         }
         (self.active, self.opening_rate) = (None, None);
-        if !self.place.set_weight(self.relay.weight(self.port.lane, mode)) {
+        let Some(place) = &self.place else { return };
+        if !place.set_weight(self.relay.weight(self.port.lane, mode)) {
             return self.refuse();
         }
         if mode == Mode::Active {
             let (relay, lane) = (&self.relay, self.port.lane);
-            let priority = priority_of(&self.place, priority);
+            let claim = if lane == Lane::Pocket { Priority::Admitted } else { priority };
+            let [priority, claim] = [priority, claim].map(|it| priority_of(place, it));
             // Both ways at once. Booked as its legs began to run, a rush would overfill the guard.
             let up = CIRCUITS_PER_LINK as u64 * lane.relay_rate(Direction::Up);
             let rate = || {
-                let down = relay.grant(lane, lane.link_rate(Direction::Down), priority)?;
-                Some([down, relay.grant(lane, up, Priority::Admitted)?])
+                let down = relay.grant(lane, lane.link_rate(Direction::Down), claim)?;
+                Some(vec![down, relay.grant(lane, up, Priority::Admitted)?])
             };
             self.active = relay.admission.client(priority).and_then(|place| Some((place, rate()?)));
             if self.active.is_none() {
@@ -186,11 +203,12 @@ impl ClientLink {
 
     /// Has a far greedier address give way, so that this client's next try finds room.
     fn make_room(&self) {
-        self.relay.entrance.make_room(self.place.source(), 0);
+        let place = self.place.iter().filter(|_| !self.port.lane.is_spare());
+        place.for_each(|it| _ = self.relay.entrance.make_room(it.source(), 0));
     }
 
     fn refuse(&mut self) {
-        self.relay.admission.refusals.inc();
+        self.relay.admission.refusals.inc_by((!self.port.lane.is_spare()).into());
         self.port.queue.lock().push(Kind::Close, NO_CIRCUIT, &[&[1]]);
         (self.refused, self.new_phase) = (Some(3), Some(Duration::ZERO));
     }
@@ -265,7 +283,12 @@ impl Endpoint for ClientLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
-        if self.active.take_if(|(_, rates)| rates.iter().any(Grant::is_revoked)).is_some() {
+        let is_over = self.port.lane.is_spare() && now - self.made_at > fast_start::LENGTH;
+        if self
+            .active
+            .take_if(|(_, rates)| is_over || rates.iter().any(Grant::is_revoked))
+            .is_some()
+        {
             self.refuse();
         }
         let served = if self.active.is_some() { self.port.running() } else { self.port.circuits() };
@@ -315,7 +338,7 @@ impl Endpoint for ClientLink {
         self.intake.count_frame(now, frame.kind)?;
         match frame.kind {
             _ if self.refused.is_some() => {}
-            Kind::Mode => match &*frame.body {
+            Kind::Mode if !self.port.lane.is_spare() => match &*frame.body {
                 // Running circuits would go on without the rate that was set aside for them.
                 MODE_WARM if self.port.running() == 0 => self.is_going_warm = true,
                 MODE_ACTIVE => self.go_active(Priority::Newcomer, now),
@@ -327,7 +350,7 @@ impl Endpoint for ClientLink {
                 self.roster = Some(RosterFeed::new(&self.relay.node.directory, now));
             }
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
-                Hop::create(&self.relay, &self.port, self.port.lane, frame);
+                Hop::create(&self.relay, &self.port, frame);
             }
             Kind::Run
                 if self.active.is_none()

@@ -2,12 +2,13 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::task::AtomicWaker;
+use futures::{future::OptionFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use shelf_net::{
-    entry::{self, FastRequest, PUZZLE_BITS_MAX},
-    host::{Pool, Stream},
+    entry::{self, PUZZLE_BITS_MAX, Welcome},
+    fast_start,
+    host::{FAST_BATCH_BYTES, Pool, Stream},
     lane::{Direction, Lane},
     link::{
         self,
@@ -27,7 +28,6 @@ use super::{
     port::Port,
     read_first_byte,
     sources::{Sources, WHOLE},
-    spare::Borrower,
 };
 
 /// About 20 ms of one core.
@@ -86,11 +86,10 @@ impl Relay {
             return Ok(());
         }
         let byte = read_first_byte(&mut stream).await?;
-        if let Some(request) = FastRequest::from_byte(byte) {
-            return self.accept_fast(stream, Borrower { source, request }).await;
+        let lane = Lane::from_byte(byte).ok_or(io::ErrorKind::InvalidData)?;
+        if lane.is_spare() {
+            return self.accept_visit(stream, source, lane).await;
         }
-        let lane = Lane::from_byte(byte).filter(|lane| !lane.is_spare());
-        let lane = lane.ok_or(io::ErrorKind::InvalidData)?;
         let is_admitted = self.admit(&mut *stream, source, lane).await?;
         let Some(share) = is_admitted.then(|| self.admission.client_links.take(1)).flatten() else {
             self.admission.refusals.inc();
@@ -107,6 +106,40 @@ impl Relay {
             tokio::select! {
                 biased;
                 _ = displaced => {}
+                _ = link::run(stream, &mut end, &waker) => {}
+            }
+            port.close();
+        });
+        Ok(())
+    }
+
+    /// Starts a visit's link, on the lane that is asked for or a step below it.
+    async fn accept_visit(
+        self: &Arc<Self>,
+        mut stream: Box<dyn Stream>,
+        source: Source,
+        asked: Lane,
+    ) -> io::Result<()> {
+        let (Self { admission, node, .. }, sources) = (&**self, &self.entrance.sources);
+        let weight = |lane| self.weight(lane, Mode::Active);
+        let fits = asked.and_below().find(|lane| sources.can_lend(source, weight(*lane)));
+        let Some((lane, loan)) = fits.and_then(|it| admission.bandwidth.lend_to(node, source, it))
+        else {
+            return entry::decide(&mut *stream, false).await;
+        };
+        let (place, displaced) = source.bridge().map(|_| sources.add(source, weight(lane))).unzip();
+        let since_mark = fast_start::since_mark(node.host.unix_time());
+        entry::welcome(&mut *stream, Welcome { lane, since_mark, crowd: admission.crowd(node) })
+            .await?;
+        let relay = self.clone();
+        node.host.spawn(Pool::Paced, async move {
+            let Ok(()) = stream.adopt() else { return };
+            stream.hold_batches(FAST_BATCH_BYTES);
+            let (port, waker) = (Port::new(lane, &relay.admission.backlog), AtomicWaker::new());
+            let mut end = ClientLink::of_visit(relay, port.clone(), place, loan);
+            tokio::select! {
+                biased;
+                Some(_) = OptionFuture::from(displaced) => {}
                 _ = link::run(stream, &mut end, &waker) => {}
             }
             port.close();
@@ -132,7 +165,7 @@ impl Relay {
         let (warm, active) = (self.weight(lane, Mode::Warm), self.weight(lane, Mode::Active));
         let fits_warm = || {
             let rate = Beat::steady(lane, Mode::Warm, Direction::Down).rate();
-            admission.client_links.has_room() && self.has_room(Lane::Reader, rate)
+            admission.client_links.has_room() && self.has_room(Lane::Pocket, rate)
         };
         let fits_active = || {
             let rate = self.lane_rate().saturating_add(lane.link_rate(Direction::Down));

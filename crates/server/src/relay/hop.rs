@@ -32,8 +32,7 @@ const NOTES_PER_NOTE: u8 = 2;
 const NOTES_DUE_MAX: u8 = 2 * NOTES_PER_NOTE;
 
 pub struct Hop {
-    /// That of its links, except that a fast link carries circuits of two lanes.
-    pub lane: Lane,
+    lane: Lane,
     back: Outlet,
     state: Mutex<State>,
 }
@@ -58,7 +57,7 @@ struct Running {
 
 impl Hop {
     /// Answers a client's `Create` by passing its share to the middle that it names.
-    pub fn create(relay: &Arc<Relay>, port: &Arc<Port>, lane: Lane, frame: Frame<'_>) {
+    pub fn create(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
         let Some((back, place)) = port.accept(relay, frame.circuit) else { return };
         let state = State {
             onward: None,
@@ -68,7 +67,7 @@ impl Hop {
             stall_reports: Meter::new(Instant::now()),
             place: Some(place),
         };
-        let hop = Arc::new(Self { lane, back, state: Mutex::new(state) });
+        let hop = Arc::new(Self { lane: port.lane, back, state: Mutex::new(state) });
         port.insert(frame.circuit, Passage::Hop(hop.clone()));
         let result = hop.connect(relay, frame.body);
         hop.settle(result);
@@ -84,10 +83,6 @@ impl Hop {
     pub fn backward(&self, now: Instant, frame: Frame<'_>) {
         let result = self.try_backward(now, frame);
         self.settle(result);
-    }
-
-    pub fn is_running(&self) -> bool {
-        self.state.lock().running.as_ref().is_some_and(|running| running.room.is_some())
     }
 
     /// Tells the client that a link further on went silent, or came back.

@@ -7,7 +7,6 @@ mod client_link;
 mod courier_link;
 mod entrance;
 mod errands;
-mod fast_link;
 mod headroom;
 mod hop;
 mod junction;
@@ -188,7 +187,7 @@ fn is_next_house(roster: &Roster, from: &ServerId, to: &ServerId) -> bool {
     hops.is_some_and(|(from, to)| from.house.next() == Some(to.house))
 }
 
-/// Reads the byte that names an accepted link's lane, or the tier of a fast start.
+/// Reads the byte that names an accepted link's lane.
 async fn read_first_byte(stream: &mut Box<dyn Stream>) -> io::Result<u8> {
     timeout(LANE_TIMEOUT, stream.read_u8()).await?
 }

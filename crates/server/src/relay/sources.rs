@@ -53,6 +53,13 @@ impl Sources {
         self.0.lock().is_capped(source, weight)
     }
 
+    /// Whether the bridge of `source`, if any, has `weight` to spare for a visit. Visits stay within
+    /// a third of its share, so that they shut no steady link out.
+    pub fn can_lend(&self, source: Source, weight: u64) -> bool {
+        let kept = |bridge: Bridge| WHOLE / 100 * u64::from(bridge.percent) / 3 * 2;
+        source.bridge().is_none_or(|bridge| !self.is_capped(source, weight + kept(bridge)))
+    }
+
     /// Whether some source would give way if `source` needed room for `weight`.
     pub fn can_make_room(&self, source: Source, weight: u64) -> bool {
         self.0.lock().greediest(source, weight).is_some()

@@ -1,18 +1,22 @@
-//! P6 on a fast start's link: every write has its tier's size and keeps its tick, both ways, and
-//! the link lasts exactly as long as a fast start does (R7, R8).
+//! P6 on a visit's links: every write has its lane's size and keeps its tick, both ways, and each
+//! link lasts exactly as long as its step of the timetable (R7, R8).
 
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_net::{
-    fast_start::{LENGTH, OPENING, Tier},
+    fast_start::{LENGTH, steps},
     lane::{Direction, Lane},
+    link::schedule::{Beat, Mode, opening_time},
 };
 
 use super::steady::{Break, Excuse};
 use crate::{Packet, world::MachineId};
 
-/// A client counts its fast start from before it dials, and a guard from when it grants.
+/// A guard's answer takes no longer than this to reach its client.
 const DIAL_TIME: Duration = Duration::from_secs(1);
+
+/// Added to each origin, which may be before the world began.
+const SHIFT: Duration = LENGTH;
 
 #[derive(Default)]
 pub struct Watch {
@@ -24,10 +28,11 @@ pub struct Watch {
 
 struct Link {
     client: MachineId,
-    tier: Tier,
+    client_lane: Lane,
+    lane: Lane,
     asked_at: Duration,
-    /// When the client first asked for this fast start, perhaps on an earlier link.
-    began_at: Duration,
+    /// The mark that its visit counts from, once this link or an earlier one has been granted.
+    origin: Option<Duration>,
     has_answer: bool,
     /// The times of the first and the last batch: up, and down.
     batches: [Option<(Duration, Duration)>; 2],
@@ -47,31 +52,47 @@ impl Watch {
         }
         let fault = match (self.links.get_mut(&packet.connection), packet.fast_start_asked()) {
             (Some(link), _) => link.see(packet),
-            (None, Some(tier)) => Some(self.open(packet, lane, tier)),
+            (None, Some(asked)) => self.open(packet, lane, asked),
             (None, None) => return false,
         };
         breaks.extend(fault.map(|(needs, what)| described(client, packet.at, needs, &what)));
         true
     }
 
-    fn open(&mut self, packet: &Packet, lane: Lane, tier: Tier) -> (Option<Excuse>, String) {
+    fn open(
+        &mut self,
+        packet: &Packet,
+        client_lane: Lane,
+        lane: Lane,
+    ) -> Option<(Option<Excuse>, String)> {
         let (client, asked_at) = (packet.from, packet.at);
         let earlier = self.links.values().rfind(|link| link.client == client);
-        let began_at = earlier.map(|link| link.began_at).filter(|at| asked_at < *at + LENGTH);
-        let (began_at, has_answer, batches) = (began_at.unwrap_or(asked_at), false, [None; 2]);
-        let link = Link { client, tier, asked_at, began_at, has_answer, batches };
+        let length = steps(client_lane).next_back().map_or(LENGTH, |step| step.until);
+        let origin =
+            earlier.and_then(|link| link.origin).filter(|at| asked_at + SHIFT < *at + length);
+        let is_next_step = earlier.is_some_and(|link| {
+            link.lane.lower() == Some(lane) && link.ends_at().abs_diff(asked_at) < DIAL_TIME
+        });
+        let (has_answer, batches) = (false, [None; 2]);
+        let link = Link { client, client_lane, lane, asked_at, origin, has_answer, batches };
         self.links.insert(packet.connection, link);
-        let is_allowed = Tier::first(lane).and_below().any(|it| it == tier);
-        (is_allowed.then_some(Excuse::GuardChange), format!("opened as {tier:?}"))
+        let is_allowed = steps(client_lane).any(|step| step.lane == lane);
+        (!is_next_step)
+            .then(|| (is_allowed.then_some(Excuse::GuardChange), format!("opened as {lane}")))
     }
 
-    /// The links that ended before their fast start, while their client ran on.
+    /// The links that ended before their step, while their client ran on.
     pub fn early_ends(&self) -> Vec<Break> {
         let early = self.links.values().filter_map(|link| {
             let at = link.batches[0].map_or(link.asked_at, |(_, last)| last);
-            let due = (link.began_at + LENGTH).min(self.alive_at[&link.client]);
+            let due = link.ends_at().min(self.alive_at[&link.client]);
             (at + DIAL_TIME < due).then(|| {
-                described(link.client, at + link.tick(), Some(Excuse::GuardChange), "ended early")
+                described(
+                    link.client,
+                    at + link.lane.tick(),
+                    Some(Excuse::GuardChange),
+                    "ended early",
+                )
             })
         });
         early.collect()
@@ -79,8 +100,10 @@ impl Watch {
 }
 
 impl Link {
-    fn tick(&self) -> Duration {
-        self.tier.key_lane().tick()
+    fn ends_at(&self) -> Duration {
+        let until =
+            steps(self.client_lane).find(|it| it.lane == self.lane).map_or(LENGTH, |it| it.until);
+        self.origin.map_or(self.asked_at + until, |origin| origin + until - SHIFT)
     }
 
     /// What is wrong with a write, and the least that could explain it.
@@ -88,26 +111,30 @@ impl Link {
         let (at, size) = (packet.at + packet.delay, packet.bytes.len());
         let direction = if packet.from_dialler { Direction::Up } else { Direction::Down };
         if direction == Direction::Down && !std::mem::replace(&mut self.has_answer, true) {
-            let granted = packet.bytes.first().copied().and_then(Tier::from_byte);
-            let asked = std::mem::replace(&mut self.tier, granted.unwrap_or(Tier::Low));
-            return (granted != Some(asked))
-                .then(|| (Some(Excuse::GuardChange), format!("was granted {granted:?}")));
+            let &[lane, tenths, _] = &packet.bytes[..] else {
+                return Some((Some(Excuse::GuardChange), "was refused".to_owned()));
+            };
+            self.origin.get_or_insert(at + SHIFT - Duration::from_millis(100) * tenths.into());
+            let asked = std::mem::replace(&mut self.lane, Lane::from_byte(lane)?);
+            return (self.lane != asked)
+                .then(|| (Some(Excuse::GuardChange), format!("was granted {}", self.lane)));
         }
         let batches = &mut self.batches[usize::from(direction == Direction::Down)];
         let (first, last) = (batches.map_or(at, |it| it.0), batches.map(|it| it.1));
         *batches = Some((first, at));
-        let (age, tick) = (at.saturating_sub(first), self.tick());
-        let is_opening = direction == Direction::Up && size == self.tier.opening_beat().bytes;
-        let is_steady = size == self.tier.beat(direction).bytes;
+        let (age, tick, opening) =
+            (at.saturating_sub(first), self.lane.tick(), opening_time(self.lane));
+        let [is_opening, is_steady] = [Beat::opening, Beat::steady]
+            .map(|beat| beat(self.lane, Mode::Active, direction).bytes == size);
         // The link begins up to a tick before its first batch.
-        let may_be_steady = direction == Direction::Down || age + tick >= OPENING;
+        let may_be_steady = age + tick >= opening;
         let fault = Some(Excuse::Fault);
         let (needs, what) = match last {
-            _ if is_opening && age >= OPENING => (None, "kept its opening beat".to_owned()),
+            _ if is_opening && age >= opening => (None, "kept its opening beat".to_owned()),
             _ if !(is_opening || is_steady && may_be_steady) => {
                 (fault, format!("wrote {size} bytes"))
             }
-            _ if age > LENGTH + DIAL_TIME => (fault, "outlasted a fast start".to_owned()),
+            _ if at > self.ends_at() + DIAL_TIME => (fault, "outlasted its step".to_owned()),
             Some(last) if at != last + tick => {
                 (fault, format!("waited {:?}", at.saturating_sub(last)))
             }
@@ -118,5 +145,5 @@ impl Link {
 }
 
 fn described(client: MachineId, at: Duration, needs: Option<Excuse>, what: &str) -> Break {
-    Break { client, at, needs, what: format!("a fast link of machine {}, {what}", client.0) }
+    Break { client, at, needs, what: format!("a visit's link of machine {}, {what}", client.0) }
 }

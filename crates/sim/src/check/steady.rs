@@ -2,7 +2,7 @@
 //!
 //! Links may open, pause or change between warm and active only at times that the scenario
 //! excuses, such as while a guard has a fault (R7). An opening beat must end on time.
-//! A fast start's link is held to its tier in the same way, and has the same excuses.
+//! A visit's link is held to its step in the same way, and has the same excuses.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use shelf_net::{entry::FastRequest, fast_start::Tier, host::Purpose, rpc::Call, wire};
+use shelf_net::{host::Purpose, lane::Lane, rpc::Call, wire};
 
 use super::{MachineId, World};
 
@@ -56,11 +56,11 @@ impl Packet {
         self.bytes.get(8).copied().filter(|_| is_request)
     }
 
-    /// The tier that it asks for, if it opens a fast start's link.
-    pub fn fast_start_asked(&self) -> Option<Tier> {
+    /// The lane that it asks for, if it opens a visit's link.
+    pub fn fast_start_asked(&self) -> Option<Lane> {
         let is_up = self.purpose == Some(Purpose::ClientLink) && self.from_dialler;
         let &[byte] = &self.bytes[..] else { return None };
-        FastRequest::from_byte(byte).filter(|_| is_up).map(|it| it.tier)
+        Lane::from_byte(byte).filter(|lane| is_up && lane.is_spare())
     }
 
     /// Its whole calls of one kind.

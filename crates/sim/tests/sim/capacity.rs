@@ -1,4 +1,4 @@
-//! A fleet with uneven ports, filled with readers: who is refused, and who keeps their service.
+//! A fleet with uneven ports, filled with readers: who steps down, and who keeps their service.
 
 use std::time::Duration;
 
@@ -55,6 +55,10 @@ fn with_circuits(clients: &[SimClient], circuits: usize) -> usize {
     clients.iter().filter(|client| client.carrier().status().circuits >= circuits).count()
 }
 
+fn has_stepped_down(reader: &SimClient) -> bool {
+    reader.carrier().lane() == Lane::Pocket
+}
+
 /// Kills or freezes `victims`, and checks that everyone in `clients` is served from 10 s after.
 async fn assert_served_without(cluster: &Cluster, victims: &[usize], clients: &[SimClient]) {
     for (count, victim) in victims.iter().map(|index| &cluster.servers[*index]).enumerate() {
@@ -64,6 +68,7 @@ async fn assert_served_without(cluster: &Cluster, victims: &[usize], clients: &[
         sleep(10 * SECOND).await;
         println!("{} of {} at the full rate", with_circuits(clients, 2), clients.len());
         assert_eq!(with_circuits(clients, 1), clients.len());
+        assert!(!clients.iter().any(has_stepped_down));
     }
     assert!(with_circuits(clients, 2) * 100 >= clients.len() * 98);
 }
@@ -104,11 +109,55 @@ fn when_one_of_four_full_guards_fails_its_readers_get_in_ahead_of_newcomers() {
         let cluster = fleet(&world, 12, 2_000_000, 1.0);
         let crowd = join(&cluster, Lane::Reader, usable(&cluster, Lane::Reader)).await;
         let (admitted, refused): (Vec<_>, Vec<_>) =
-            crowd.into_iter().partition(|client| client.carrier().status().ready);
+            crowd.into_iter().partition(|it| it.carrier().status().ready && !has_stepped_down(it));
         println!("{} admitted, {} refused", admitted.len(), refused.len());
         assert!(admitted.len() > 2 * refused.len() && !refused.is_empty());
-        assert!(refused.iter().all(|client| client.carrier().status().state == State::Busy));
+        assert!(refused.iter().all(has_stepped_down));
         assert_served_without(&cluster, &[0], &admitted).await;
+        assert_eq!(with_circuits(&refused, 1), refused.len());
+    });
+}
+
+#[test]
+fn with_lanes_72_percent_full_and_a_third_gone_every_reader_is_served_and_later_has_its_rate_again()
+{
+    World::run(6, async |world| {
+        let cluster = fleet(&world, 27, 600_000, 1.0);
+        let readers = join(&cluster, Lane::Reader, usable(&cluster, Lane::Reader) * 72 / 100).await;
+        assert_eq!(with_circuits(&readers, 2), readers.len());
+        let (killed, frozen) = (&cluster.servers[..4], &cluster.servers[4..9]);
+        killed.iter().for_each(|server| server.kill());
+        frozen.iter().for_each(|server| server.machine.pause());
+        let newcomers = join(&cluster, Lane::Reader, 6).await;
+        let all = Vec::from_iter(readers.into_iter().chain(newcomers));
+        let (mut outages, mut longest) = (vec![0; all.len()], 0);
+        for second in 20..120 {
+            for (outage, status) in
+                outages.iter_mut().zip(all.iter().map(|it| it.carrier().status()))
+            {
+                assert_ne!(status.state, State::Busy);
+                *outage = if status.ready {
+                    0
+                } else if second == 20 {
+                    20
+                } else {
+                    *outage + 1
+                };
+                longest = longest.max(*outage);
+            }
+            sleep(SECOND).await;
+        }
+        let lowered = all.iter().filter(|it| has_stepped_down(it)).count();
+        println!("{lowered} of {} stepped down; the longest outage was {longest} s", all.len());
+        assert!(longest < 50 && (1..all.len() / 3).contains(&lowered));
+
+        frozen.iter().for_each(|server| server.machine.resume());
+        let (lowered, others): (Vec<_>, Vec<_>) = all.into_iter().partition(has_stepped_down);
+        others.iter().for_each(|reader| reader.machine.kill());
+        sleep(620 * SECOND).await;
+        assert!(
+            !lowered.iter().any(has_stepped_down) && with_circuits(&lowered, 2) == lowered.len()
+        );
     });
 }
 

@@ -38,7 +38,7 @@ pub enum Mode {
     Headline,
     /// Clients follow a long feed for the first time
     Newcomer,
-    /// Clients come with a fast start, catch up on feeds, paste keys and go, during raids
+    /// Clients come for a visit, catch up on feeds, paste keys and go, during raids
     Visits,
 }
 
@@ -70,6 +70,9 @@ pub struct Args {
     /// How long the steady, idle and visits modes run, and the news mode posts [for news: 10m, for visits: 4m]
     #[arg(long, default_value = "30s", default_value_ifs([("mode", "news", "10m"), ("mode", "visits", "4m")]), value_name = "TIME", value_parser = parse_duration)]
     duration: Duration,
+    /// For visits: each client makes one visit of this length, and asks once in each --rest
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, conflicts_with = "duration")]
+    stay: Option<Duration>,
     /// Raids repeat until this many fetches have overlapped the 10 s after one
     #[arg(long, default_value_t = 1000, value_name = "N")]
     fetches: usize,

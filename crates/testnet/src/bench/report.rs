@@ -51,6 +51,8 @@ pub struct Report {
 pub struct FastCost {
     cpu_ms_per_mb: f64,
     mb_per_mb: f64,
+    /// What a visit sent and received on average, before TCP and IP add their headers.
+    mb_per_visit: f64,
 }
 
 /// The waits for one kind of thing.
@@ -161,11 +163,12 @@ impl ResourceUse {
 }
 
 impl FastCost {
-    pub fn of(usage: Usage, client_bytes: u64) -> Self {
+    pub fn of(usage: Usage, client_bytes: u64, visits: usize) -> Self {
         let per_mb = |amount: f64| (amount / (client_bytes as f64 / 1e6) * 100.0).round() / 100.0;
         Self {
             cpu_ms_per_mb: per_mb(usage.cpu.as_secs_f64() * 1e3),
             mb_per_mb: per_mb(usage.written_bytes as f64 / 1e6),
+            mb_per_visit: (client_bytes as f64 / visits as f64 / 1e5).round() / 10.0,
         }
     }
 }
@@ -223,7 +226,8 @@ impl fmt::Display for Report {
             let kilobytes = cost.bytes_per_reader_second as f64 / 1e3;
             writeln!(f, "servers sent: {kilobytes:.1} KB per reader-second")?;
         }
-        if let Some(FastCost { cpu_ms_per_mb, mb_per_mb }) = &self.fast_cost {
+        if let Some(FastCost { cpu_ms_per_mb, mb_per_mb, mb_per_visit }) = &self.fast_cost {
+            writeln!(f, "a visit sent and received {mb_per_visit} MB")?;
             writeln!(
                 f,
                 "servers, for each MB of a visit: {mb_per_mb} MB, {cpu_ms_per_mb} ms of CPU"

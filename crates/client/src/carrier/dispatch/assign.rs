@@ -32,8 +32,8 @@ impl Dispatcher {
         if self.queues.is_empty() {
             return;
         }
-        let is_pace_steady = self.mailbox.is_pace_steady();
-        self.circuits.values_mut().for_each(|load| load.is_pace_steady = is_pace_steady);
+        let rules = (self.mailbox.is_pace_steady(), self.mailbox.awaits_visit(now));
+        self.circuits.values_mut().for_each(|it| (it.is_pace_steady, it.awaits_visit) = rules);
         let mut turns: Vec<Serial> = self.queues.keys().copied().collect();
         let is_by_wait = self.turns - self.last_turn_by_wait >= OVERTAKES_MAX;
         // Among equals, whoever has waited longest goes first, and so a new flow before all others.

@@ -36,6 +36,8 @@ pub struct Load {
     pub pipe: Arc<Pipe>,
     /// Whether a publish or a post keeps fetches to the steady lane now.
     pub is_pace_steady: bool,
+    /// Whether fetches keep to a visit's circuits.
+    pub awaits_visit: bool,
     lane: Lane,
     sent: BTreeMap<MessageId, Sent>,
     sent_count: u64,
@@ -124,6 +126,7 @@ impl Load {
     pub fn new(pipe: Arc<Pipe>) -> Self {
         Self {
             is_pace_steady: false,
+            awaits_visit: false,
             lane: pipe.lane,
             pipe,
             sent: BTreeMap::new(),
@@ -165,6 +168,7 @@ impl Load {
     pub fn serves(&self, flow: &FlowState) -> bool {
         let is_in_reach = match (flow.reach, self.pipe.role) {
             (Reach::Only(circuit), _) => circuit == self.pipe.serial,
+            (Reach::Fastest, role) if self.awaits_visit => role == CircuitRole::Keys,
             (_, CircuitRole::LongLived | CircuitRole::ShortLived) => true,
             (Reach::Fastest, CircuitRole::Keys | CircuitRole::Relief) => !self.is_pace_steady,
             _ => false,

@@ -107,6 +107,9 @@ impl Dispatcher {
     fn handle(&mut self, now: Instant, event: Event) {
         match event {
             Event::Opened(pipe) => {
+                if pipe.role == CircuitRole::LongLived {
+                    self.lane = pipe.lane;
+                }
                 self.reserving.retain(|(_, reply)| !reply.is_closed());
                 if let Some((flow, reply)) =
                     self.reserving.pop_front_if(|_| pipe.role == CircuitRole::ShortLived)

@@ -3,19 +3,22 @@
 
 use std::time::Duration;
 
-use shelf_net::{fast_start::Tier, lane::Direction};
+use shelf_net::{
+    lane::{Direction, Lane},
+    link::schedule::{Beat, Mode},
+};
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// A window is short if less than this share of its batches got through, either way.
 const ENOUGH: f64 = 0.85;
-/// Short windows in a row that end a tier: before the line has once kept up, and after.
+/// Short windows in a row that end a step: before the line has once kept up, and after.
 const SHORT_WINDOWS_MAX: [u32; 2] = [2, 4];
 /// While each window brings this many times the last, TCP is still finding the line's rate.
 const RAMP: f64 = 2.5;
 
 /// Counts in ticks, so that time for which the client did not run is not held against the line.
 pub struct LineMonitor {
-    tier: Tier,
+    lane: Lane,
     ticks: u32,
     batches_sent: u32,
     bytes: usize,
@@ -25,10 +28,10 @@ pub struct LineMonitor {
 }
 
 impl LineMonitor {
-    pub fn new(tier: Tier) -> Self {
+    pub fn new(lane: Lane) -> Self {
         let (ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows) =
             Default::default();
-        Self { tier, ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows }
+        Self { lane, ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows }
     }
 
     pub fn sent_batch(&mut self) {
@@ -41,7 +44,7 @@ impl LineMonitor {
 
     /// Call it on each tick, before that tick's batch.
     pub fn tick(&mut self) {
-        let beat = self.tier.beat(Direction::Down);
+        let beat = Beat::steady(self.lane, Mode::Active, Direction::Down);
         if beat.tick * self.ticks >= WINDOW {
             let batches = (self.bytes / beat.bytes).min(self.batches_sent as usize);
             let is_ramping =
@@ -66,15 +69,15 @@ impl LineMonitor {
         self.short_windows >= SHORT_WINDOWS_MAX[usize::from(self.has_kept_up)]
     }
 
-    /// The link's own tier while the line keeps up. Otherwise the best lower one that fits what the
+    /// The link's own lane while the line keeps up. Otherwise the best lower one that fits what the
     /// line has just carried, or failing that the lowest.
-    pub fn tier_that_fits(&self) -> Option<Tier> {
+    pub fn lane_that_fits(&self) -> Option<Lane> {
         if !self.is_too_slow() {
-            return Some(self.tier);
+            return Some(self.lane);
         }
-        let lower = || self.tier.and_below().skip(1);
-        let needs = |tier: &Tier| tier.beat(Direction::Down).rate() as f64 * WINDOW.as_secs_f64();
-        lower().find(|tier| needs(tier) * ENOUGH <= self.last_bytes as f64).or(lower().last())
+        let lower = || self.lane.and_below().skip(1);
+        let needs = |lane: &Lane| lane.link_rate(Direction::Down) as f64 * WINDOW.as_secs_f64();
+        lower().find(|lane| needs(lane) * ENOUGH <= self.last_bytes as f64).or(lower().last())
     }
 }
 
@@ -82,25 +85,25 @@ impl LineMonitor {
 mod tests {
     use super::*;
 
-    /// The tier that fits after seconds in which the line brings so many kilobytes.
-    fn after(tier: Tier, seconds: &[usize]) -> Option<Tier> {
-        let (mut line, ticks) = (LineMonitor::new(tier), tier.key_lane().ticks_in(WINDOW) as usize);
+    /// The lane that fits after seconds in which the line brings so many kilobytes.
+    fn after(lane: Lane, seconds: &[usize]) -> Option<Lane> {
+        let (mut line, ticks) = (LineMonitor::new(lane), lane.ticks_in(WINDOW) as usize);
         for kilobytes in seconds.iter().flat_map(|second| vec![second; ticks]) {
             line.tick();
             line.sent_batch();
             line.received(kilobytes * 1000 / ticks);
         }
         line.tick();
-        line.tier_that_fits()
+        line.lane_that_fits()
     }
 
     #[test]
     fn a_slow_line_steps_down_to_what_fits_and_a_ramp_or_a_pause_does_not() {
-        assert_eq!(after(Tier::High, &[300, 430]), Some(Tier::Medium));
-        assert_eq!(after(Tier::High, &[50, 40]), Some(Tier::Low));
-        assert_eq!(after(Tier::Low, &[20, 20]), None);
-        assert_eq!(after(Tier::High, &[100, 600, 1100]), Some(Tier::High));
-        assert_eq!(after(Tier::High, &[1100, 500, 0, 0, 0, 400]), Some(Tier::High));
-        assert_eq!(after(Tier::High, &[1100, 430, 430, 430, 430]), Some(Tier::Medium));
+        assert_eq!(after(Lane::Sprint, &[300, 430]), Some(Lane::Jog));
+        assert_eq!(after(Lane::Sprint, &[50, 40]), Some(Lane::Walk));
+        assert_eq!(after(Lane::Walk, &[20, 20]), None);
+        assert_eq!(after(Lane::Sprint, &[100, 600, 1100]), Some(Lane::Sprint));
+        assert_eq!(after(Lane::Sprint, &[1100, 500, 0, 0, 0, 400]), Some(Lane::Sprint));
+        assert_eq!(after(Lane::Sprint, &[1100, 430, 430, 430, 430]), Some(Lane::Jog));
     }
 }

@@ -1,178 +1,147 @@
-//! The client's end of a fast link: key legs on the usual paths, and feed legs. All their tails
-//! are brief.
+//! The client's end of a visit's link. Its running legs share a middle, and all their tails are brief.
 
 use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
-    fast_start::{KEY_LIFE, OPENING, Tier},
     host::Stream,
-    lane::Direction,
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Endpoint, LinkError, Outbox,
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
+        schedule::{Mode, Schedule},
     },
 };
 use tokio::time::Instant;
 
-use super::{
-    FastStart,
-    feed_legs::{FeedLegs, FeedRecord},
-    line::LineMonitor,
-};
+use super::line::LineMonitor;
 use crate::carrier::{
     Shared,
     broadcast::BroadcastIntake,
     circuit::Circuit,
     legs::Legs,
-    paths::{self, Guard},
+    paths::{Guard, PATHS_PER_GUARD},
     patience::Patience,
     pipe::CircuitRole,
     timing::{DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER},
 };
 
-/// Each key circuit has two spares.
-const PATHS_PER_KEY_CIRCUIT: usize = 3;
-
-pub struct FastLink<'a> {
+pub struct FastLink {
     shared: Arc<Shared>,
-    tier: Tier,
-    opened_at: Instant,
+    lane: Lane,
+    schedule: Schedule,
     outbox: Outbox,
     line: LineMonitor,
     broadcast: BroadcastIntake,
     patience: Patience,
-    keys: Legs,
-    feeds: FeedLegs<'a>,
-    /// A fast start ends long before the numbers do.
-    last_id: CircuitId,
-    /// Since when a built key leg has waited for that of an earlier path.
+    legs: Legs,
+    /// Since when a built leg has waited for that of an earlier path.
     overtaken_at: Option<Instant>,
-    /// The generation of the roster that the paths are from.
-    drawn_for: Option<u64>,
-    batches: u32,
+    /// Until then only legs with a standby run, since that is quicker than a beat.
+    takes_over_until: Instant,
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
 }
 
-impl<'a> FastLink<'a> {
-    pub fn new(
-        shared: Arc<Shared>,
-        guard: Guard,
-        grant: FastStart,
-        feeds: &'a mut FeedRecord,
-    ) -> Self {
-        let (tier, now) = (grant.tier, Instant::now());
+impl FastLink {
+    /// It `takes_over` if the link to another guard has just been lost.
+    pub fn new(shared: Arc<Shared>, guard: Guard, lane: Lane, takes_over: bool) -> Self {
+        let (now, mut legs) = (Instant::now(), Legs::new(shared.clone(), guard, lane));
+        if takes_over {
+            legs.hurry(now);
+        }
         Self {
             broadcast: BroadcastIntake::new(&shared, guard.contact.id),
-            keys: Legs::new(shared.clone(), guard, tier.key_lane(), Some(KEY_LIFE)),
-            feeds: FeedLegs::new(shared.clone(), guard, tier, feeds),
+            legs,
             shared,
-            tier,
-            opened_at: now,
+            lane,
+            schedule: Schedule::new(lane, Mode::Active, now),
             outbox: Outbox::default(),
-            line: LineMonitor::new(tier),
-            patience: Patience::new(tier.key_lane(), now),
-            last_id: NO_CIRCUIT,
+            line: LineMonitor::new(lane),
+            patience: Patience::new(lane, now),
             overtaken_at: None,
-            drawn_for: None,
-            batches: 0,
+            takes_over_until: now + LINE_PAUSE * u32::from(takes_over),
             unjudged_bytes: 0,
         }
     }
 
-    /// The tier for the next link.
-    pub fn tier_that_fits(&self) -> Option<Tier> {
-        self.line.tier_that_fits()
+    /// The lane for the next link.
+    pub fn lane_that_fits(&self) -> Option<Lane> {
+        self.line.lane_that_fits()
     }
 
-    /// A client that has been away gets the roster only after this link has begun.
-    fn draw_paths(&mut self, now: Instant) {
-        let Shared { secret, directory, host, .. } = &*self.shared;
-        let generation = Some(directory.generation());
-        if std::mem::replace(&mut self.drawn_for, generation) != generation {
-            let day = paths::day(secret, host.unix_time());
-            self.keys.draw(day, &mut self.outbox, now);
-            self.feeds.draw(day, &mut self.outbox, now);
+    fn build_legs(&mut self, now: Instant) {
+        while self.legs.circuits.len() < PATHS_PER_GUARD {
+            let is_free = |path| self.legs.count(|it| it.path == path) == 0;
+            let due = self.legs.slots.iter().filter(|it| it.retry_at <= now && is_free(it.path));
+            let best = due.min_by_key(|it| (!self.legs.may_run(&it.path), it.failures));
+            let Some(path) = best.map(|slot| slot.path) else { return };
+            self.legs.build(path, &mut self.outbox);
         }
     }
 
-    fn build_key_legs(&mut self, now: Instant) {
-        while self.keys.circuits.len() < self.key_legs_kept() {
-            let is_free = |path| self.keys.count(|it| it.path == path) == 0;
-            let due = self.keys.slots.iter().find(|it| it.retry_at <= now && is_free(it.path));
-            let Some(path) = due.map(|slot| slot.path) else { return };
-            self.last_id += 1;
-            self.keys.build(path, (self.last_id, &[self.tier.key_lane() as u8]), &mut self.outbox);
+    /// Puts legs to work until the link runs its share, and orders the tails that are due.
+    fn run_legs(&mut self, now: Instant) {
+        let role = if self.shared.publishes { CircuitRole::Unused } else { CircuitRole::Keys };
+        while let Some(id) = self.next_leg(now) {
+            self.legs.run(id, role, &mut self.outbox, now);
         }
-    }
-
-    /// Puts key legs to work until the link runs its share, and orders the tails that are due.
-    fn run_key_legs(&mut self, now: Instant) {
-        while let Some(id) = self.next_key_leg(now) {
-            self.keys.run(id, CircuitRole::Keys, &mut self.outbox, now);
-        }
-        self.keys.order_tails(true, &mut self.outbox, now);
+        self.legs.order_tails(self.schedule.is_opening(), &mut self.outbox, now);
     }
 
     /// The leg to run, if one is missing.
     ///
     /// At a start they go in the order of their paths. Which handshake ends first is up to the
     /// relays' ticks, so a later path goes first only when an earlier one is well behind it.
-    fn next_key_leg(&mut self, now: Instant) -> Option<CircuitId> {
-        let is_missing = self.keys.count(Circuit::is_running) < self.tier.key_circuits();
-        let Some(best) = self.keys.best_ready(now).filter(|_| is_missing) else {
+    fn next_leg(&mut self, now: Instant) -> Option<CircuitId> {
+        let running = self.legs.count(Circuit::is_running);
+        let Some(best) = self.legs.best_ready(now).filter(|_| running < CIRCUITS_PER_LINK) else {
             self.overtaken_at = None;
             return None;
         };
+        if running > 0 || self.legs.is_in_a_hurry(now) {
+            return Some(best)
+                .filter(|it| now >= self.takes_over_until || self.legs.circuits[it].is_spare());
+        }
         let first = |fits: fn(&Circuit) -> bool| {
-            self.keys.circuits.iter().find(|(_, it)| fits(it)).map(|(id, _)| *id)
+            self.legs.circuits.iter().find(|(_, it)| fits(it)).map(|(id, _)| *id)
         };
         let built = first(Circuit::is_built);
-        if self.keys.is_in_a_hurry(now) {
-            return Some(best);
-        }
-        let is_due = built == first(|it| !it.is_sending() && !it.is_draining() && !it.is_stuck())
+        let is_due = built == first(|it| !it.is_draining() && !it.is_stuck())
             || now - *self.overtaken_at.get_or_insert(now) >= OVERTAKE_AFTER;
         built.filter(|_| is_due)
     }
 
-    /// Whether no key leg brings cells, and as many paths as it tries at once have failed.
+    /// Whether no leg brings cells, and as many paths as it tries at once have failed.
     fn lacks_paths(&self) -> bool {
-        self.keys.count(Circuit::is_serving) == 0
-            && self.keys.slots.iter().filter(|slot| slot.failures > 0).count()
-                >= self.keys.slots.iter().count().min(self.key_legs_kept())
-    }
-
-    fn key_legs_kept(&self) -> usize {
-        PATHS_PER_KEY_CIRCUIT * self.tier.key_circuits()
+        self.legs.count(Circuit::is_serving) == 0
+            && self.legs.slots.iter().filter(|slot| slot.failures > 0).count()
+                >= self.legs.slots.iter().count().min(PATHS_PER_GUARD)
     }
 
     /// Ages the legs by the guard's batches that have come, so that none is blamed for the
     /// guard's silence, and closes those that have failed.
     fn judge_legs(&mut self, now: Instant) {
-        let beat = self.tier.beat(Direction::Down);
+        let beat = self.schedule.beat(Direction::Down);
         let batches = self.unjudged_bytes / beat.bytes;
         if batches == 0 {
             return;
         }
         self.unjudged_bytes %= beat.bytes;
-        let (time, longest) =
-            (beat.tick * batches as u32, self.tier.key_lane().shape().round_trip_max());
-        self.patience.observe(self.keys.age(time, &self.outbox), now);
-        let round_trip = self.keys.circuits.values().filter_map(Circuit::round_trip).min();
+        let (time, longest) = (beat.tick * batches as u32, self.lane.shape().round_trip_max());
+        self.patience.observe(self.legs.age(time, &self.outbox), now);
+        let round_trip = self.legs.circuits.values().filter_map(Circuit::round_trip).min();
         let patience = self.patience.limit(round_trip.unwrap_or(longest));
-        self.keys.judge(longest, patience, &mut self.outbox, now);
-        self.feeds.judge(time, &mut self.outbox, now);
+        self.legs.judge(longest, patience, &mut self.outbox, now);
     }
 }
 
-impl Endpoint for FastLink<'_> {
+impl Endpoint for FastLink {
     fn cell_bytes_max(&self) -> usize {
-        self.tier.cell_bytes_max(Direction::Down)
+        self.lane.cell_bytes(Direction::Down, 2)
     }
 
     fn interval(&self) -> Duration {
-        self.tier.key_lane().tick()
+        self.lane.tick()
     }
 
     fn rephase(&mut self, _now: Instant) -> Option<Duration> {
@@ -187,48 +156,29 @@ impl Endpoint for FastLink<'_> {
         if silence >= DEAD_AFTER {
             return Err(LinkError::Silent);
         }
-        self.draw_paths(now);
-        self.run_key_legs(now);
-        self.build_key_legs(now);
-        let next_id = || {
-            self.last_id += 1;
-            self.last_id
-        };
-        self.feeds.tend(next_id, &mut self.outbox, now);
+        self.schedule.advance(now);
+        self.legs.draw(&mut self.outbox, now);
+        self.run_legs(now);
+        self.build_legs(now);
         self.shared.fast.lock().lacks_paths = self.lacks_paths();
         Ok(())
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
-        let tier = self.tier;
         self.line.sent_batch();
-        self.batches += 1;
-        self.keys.circuits.values_mut().for_each(|it| it.queue_cell(&mut self.outbox, now));
-        for (id, circuit) in self.feeds.circuits() {
-            // Legs with a longer tick than the link's take turns.
-            let every = tier.key_lane().ticks_in(circuit.lane.tick());
-            if (self.batches + u32::from(*id)).is_multiple_of(every) {
-                circuit.queue_cell(&mut self.outbox, now);
-            }
-        }
-        let is_opening = now - self.opened_at < OPENING;
-        let beat = if is_opening { tier.opening_beat() } else { tier.beat(Direction::Up) };
-        self.outbox.fill(batch, beat.bytes);
+        self.legs.fill(&self.schedule, &mut self.outbox, now, batch);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
-        let id = frame.circuit;
         if frame.kind == Kind::Broadcast {
             self.broadcast.take(frame.body);
             return Ok(());
         }
-        if id == NO_CIRCUIT {
+        if (frame.kind, frame.circuit) == (Kind::Close, NO_CIRCUIT) {
             return Err(LinkError::Refused);
         }
-        if self.keys.circuits.contains_key(&id) {
-            self.keys.handle_frame(frame, &mut self.outbox, now);
-        } else {
-            self.feeds.handle_frame(frame, &mut self.outbox, now);
+        if self.legs.handle_frame(frame, &mut self.outbox, now) {
+            self.shared.await_visit(self.lane);
         }
         Ok(())
     }
@@ -243,7 +193,7 @@ impl Endpoint for FastLink<'_> {
     /// Circuits start between two ticks, which lets the dispatcher put errands in their first cells.
     fn check_deadlines(&mut self, now: Instant, _: &dyn Stream) -> Option<Instant> {
         self.judge_legs(now);
-        self.run_key_legs(now);
+        self.run_legs(now);
         None
     }
 }

@@ -1,37 +1,42 @@
-//! When a client may ask for a fast start (R23).
+//! Rations visits by what they cost in a day (R23).
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shelf_net::{
+    fast_start::{LENGTH, WHOLE_VISITS_A_DAY, bytes_in},
+    lane::Lane,
+};
 
-const STARTS_A_DAY: u8 = 8;
-/// The grace periods that a client must have been without a link.
-const ABSENCE_GRACES: u32 = 2;
-/// The last link is remembered only to the nearest such part of a grace period.
-const STEPS_PER_GRACE: u32 = 5;
+/// Costs are kept in such parts of a whole visit, so that they do not show how long one lasted.
+const PARTS: u64 = 16;
 const DAY: u64 = 24 * 60 * 60;
 
 /// All that a client keeps about its visits. The default is for one that has never run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FastRecord {
-    /// About when it last had a link, in seconds since 1970.
-    linked_at: u64,
-    /// The fast starts that it asked for on that day.
-    starts: u8,
+    /// That of the latest visit, counted from 1970.
+    day: u64,
+    /// What that day's visits have cost.
+    parts: u64,
 }
 
 impl FastRecord {
-    /// Notes that the client has a link at `now`, and says whether a fast start begins with it.
-    pub fn linked(&mut self, now: Duration, grace: Duration, may_ask: bool) -> bool {
-        // A clock that was put back counts as an absence too, or it would bar fast starts for long.
-        let was_away = now.as_secs().abs_diff(self.linked_at) >= (grace * ABSENCE_GRACES).as_secs();
-        let rounded = now.as_secs().next_multiple_of((grace / STEPS_PER_GRACE).as_secs().max(1));
-        if rounded / DAY > self.linked_at / DAY {
-            self.starts = 0;
-        }
-        let begins = may_ask && was_away && self.starts < STARTS_A_DAY;
-        *self = Self { linked_at: rounded, starts: self.starts + u8::from(begins) };
-        begins
+    /// For a client that has had so many whole `visits` on the day of `date`.
+    pub fn after(visits: u8, date: Duration) -> Self {
+        Self { day: date.as_secs() / DAY, parts: u64::from(visits) * PARTS }
+    }
+
+    /// Whether the day's ration has room for a whole visit. A part of one would stand out.
+    pub fn allows_visit(&self, date: Duration) -> bool {
+        self.day != date.as_secs() / DAY || self.parts <= (WHOLE_VISITS_A_DAY - 1) * PARTS
+    }
+
+    /// This, and a visit that began on `date` and has run for `span`.
+    pub(super) fn with_visit(self, lane: Lane, date: Duration, span: Duration) -> Self {
+        let day = date.as_secs() / DAY;
+        let parts = (bytes_in(lane, span) * PARTS).div_ceil(bytes_in(lane, LENGTH).max(1));
+        Self { day, parts: parts.max(1) + if day == self.day { self.parts } else { 0 } }
     }
 }
 
@@ -40,17 +45,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fast_start_needs_an_absence_and_comes_eight_times_a_day() {
-        let mut record = FastRecord::default();
-        let mut visit = |minute: u64| {
-            record.linked(
-                Duration::from_secs(20_000 * DAY + minute * 60),
-                Duration::from_secs(300),
-                true,
-            )
-        };
-        assert_eq!([0, 9, 18, 28].map(&mut visit), [true, false, false, true]);
-        assert_eq!((1..24).filter(|hour| visit(hour * 60)).count(), 6);
-        assert_eq!([23 * 60 + 55, 24 * 60, 25 * 60, 0].map(visit), [false, false, true, true]);
+    fn short_visits_come_more_often_and_no_day_passes_its_ration() {
+        let date = |day| Duration::from_secs(day * DAY + 9);
+        for (lane, seconds, expected) in [
+            (Lane::Reader, 600, 5),
+            (Lane::Reader, 60, 17),
+            (Lane::Reader, 5, 65),
+            (Lane::Pocket, 600, 5),
+            (Lane::Pocket, 60, 22),
+        ] {
+            let (mut record, span) = (FastRecord::default(), Duration::from_secs(seconds));
+            // A clock that is put back must not bar visits for long.
+            for day in [20_000, 20_001, 7] {
+                let mut visits = 0;
+                while record.allows_visit(date(day)) {
+                    (record, visits) = (record.with_visit(lane, date(day), span), visits + 1);
+                }
+                assert_eq!(visits, expected, "{lane}, {seconds} s");
+                assert!(
+                    visits * bytes_in(lane, span) <= WHOLE_VISITS_A_DAY * bytes_in(lane, LENGTH)
+                );
+            }
+        }
     }
 }

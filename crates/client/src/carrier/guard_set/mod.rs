@@ -6,7 +6,7 @@ mod changes;
 #[cfg(test)]
 mod tests;
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::task::AtomicWaker;
 use shelf_net::{
@@ -35,6 +35,8 @@ pub struct GuardSet {
     refused_at: Option<Instant>,
     /// The first refusal since a cell last came.
     first_refused_at: Option<Instant>,
+    /// The guards that refusals have come from since then.
+    refusers: BTreeSet<ServerId>,
     /// Until then a fast link may be crowding our own line, so no guard is left for its silence.
     pub crowded_until: Option<Instant>,
     /// When a cell last came.
@@ -125,6 +127,7 @@ impl GuardSet {
             entries: Vec::new(),
             refused_at: None,
             first_refused_at: None,
+            refusers: BTreeSet::new(),
             crowded_until: None,
             served_at: None,
             round_trip: lane.shape().round_trip_max(),
@@ -218,7 +221,7 @@ impl GuardSet {
     /// `spread`, from 0 to 1, keeps clients that lost a guard together from returning together.
     pub fn lost(&mut self, guard: &Guard, loss: Loss, spread: f64, now: Instant) {
         if loss == Loss::Full {
-            self.refused(now);
+            self.refused(guard, now);
         }
         if self.role(guard) == LinkRole::Active {
             self.changes.count(if loss == Loss::Full { Reason::Full } else { Reason::Closed });
@@ -310,6 +313,13 @@ impl GuardSet {
             .map(|(rank, link)| (self.entries[rank].guard, link.heard))
     }
 
+    /// That guard, or else the best that is being dialled, if the caller `may_guess`.
+    pub fn likeliest(&self, may_guess: bool) -> Option<Guard> {
+        let dialled = |it: &&Entry| may_guess && matches!(it.state, Connection::Dialling { .. });
+        let guess = self.entries.iter().find(dialled).map(|entry| entry.guard);
+        self.active().map(|(guard, _)| guard).or(guess)
+    }
+
     /// What a link should be doing.
     pub fn role(&mut self, guard: &Guard) -> LinkRole {
         self.entry(guard)
@@ -332,6 +342,7 @@ impl GuardSet {
     pub fn served(&mut self, now: Instant) {
         self.served_at = Some(now);
         self.first_refused_at = None;
+        self.refusers.clear();
     }
 
     /// The list of guards, best first.
@@ -363,8 +374,9 @@ impl GuardSet {
         }
     }
 
-    /// Notes that a server had no room for a link or a circuit.
-    pub fn refused(&mut self, now: Instant) {
+    /// Notes that `guard`, or a server behind it, had no room for a link or a circuit.
+    pub fn refused(&mut self, guard: &Guard, now: Instant) {
+        self.refusers.insert(guard.contact.id);
         self.refused_at = Some(now);
         self.first_refused_at.get_or_insert(now);
     }
@@ -374,6 +386,27 @@ impl GuardSet {
     pub fn is_shut_out(&self, now: Instant) -> bool {
         self.refused_lately(now)
             && self.first_refused_at.is_some_and(|at| now - at >= FIRST_CIRCUITS_TIME)
+    }
+
+    /// Whether to try a lower rate. One guard's word is enough only if there is no other to go to,
+    /// or it has had the time to be replaced. So no guard can mark a client with that rate.
+    pub fn should_step_down(&self, now: Instant) -> bool {
+        let has_lasted = self.first_refused_at.is_some_and(|at| now - at >= 2 * BUSY_FOR);
+        let is_untried = |it: &Entry| {
+            it.link().is_some_and(|link| !link.health.silent)
+                && !self.refusers.contains(&it.guard.contact.id)
+                && !it.was_full_lately(now)
+                && !it.was_unfit_lately(now)
+        };
+        self.is_shut_out(now)
+            && (self.refusers.len() > 1 || has_lasted || !self.entries.iter().any(is_untried))
+    }
+
+    /// Starts afresh on `lane` with the same guards, once every link has been dropped.
+    pub fn change_lane(&mut self, lane: Lane, now: Instant) {
+        let guards = self.entries.iter().map(|entry| entry.guard).collect();
+        *self = Self { changes: self.changes, ..Self::new(lane, now) };
+        self.set_guards(guards, now);
     }
 
     /// Whether one had none in the last half minute.

@@ -45,7 +45,12 @@ pub fn assert_opens_offline(archive: &Path) {
         assert!(Records::open(disk, &key, [1; 32]).unwrap().iter().count() > 0);
     }
     let visits = shelf_sdk::home::Home::at(&reporter.path).unwrap().fast_record().unwrap();
-    assert_eq!(serde_json::to_value(visits).unwrap(), stored_json(&net, "visits.json"));
+    let stored = stored_json(&net, "visits.json");
+    let expected = match (stored["linked_at"].as_u64(), stored["starts"].as_u64()) {
+        (Some(at), Some(starts)) => serde_json::json!({ "day": at / 86_400, "parts": 16 * starts }),
+        _ => stored,
+    };
+    assert_eq!(serde_json::to_value(visits).unwrap(), expected);
 
     reporter.run("client start --offline").ok();
     reporter.run("keep").input(PASSPHRASE).ok();

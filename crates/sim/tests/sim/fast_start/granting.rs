@@ -7,7 +7,7 @@ use shelf_client::{
     Client,
     carrier::{FastRecord, Settings},
 };
-use shelf_net::{host::Purpose, lane::Direction, roster::House};
+use shelf_net::{host::Purpose, roster::House};
 use shelf_server::Limits;
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
@@ -31,14 +31,14 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
             visitors.push(cluster.visitor(world.machine(None), Lane::Reader, None, secret));
             sleep(seconds(6.5)).await;
         }
-        let tiers = || Vec::from_iter(visitors.iter().map(tier));
-        assert_eq!(tiers(), [None, Some(Tier::High), Some(Tier::High)]);
+        let steps = || Vec::from_iter(visitors.iter().map(step));
+        assert_eq!(steps(), [Lane::Jog, Lane::Sprint, Lane::Sprint].map(Some));
         assert!(visitors.iter().all(|it| it.carrier().status().ready));
 
         let crowd: Vec<_> = (0..48).map(|_| cluster.reader()).collect();
         join_all(crowd.iter().map(|it| it.ready())).await;
         assert!(crowd.iter().all(|it| it.carrier().status().ready));
-        assert!(!tiers().contains(&Some(Tier::High)));
+        assert!(!steps().contains(&Some(Lane::Sprint)));
         // What is still lent is room that the middle has left over.
         let guard = cluster.house(House::Guard).next().unwrap();
         let taken = guard.metric("lane_rate_bytes") + guard.metric("fast_start_rate_bytes");
@@ -61,7 +61,7 @@ fn fast_starts_cost_a_full_network_not_one_steady_reader() {
             }
             sleep(seconds(10.0)).await;
             assert_eq!(cluster.metric("fast_starts_shortened") > 0.0, are_fast);
-            clients.iter().filter(|it| it.carrier().status().ready).count()
+            clients.iter().filter(|it| it.carrier().status().outage.is_none()).count()
         })
     };
     let [steady, with_fast] = [false, true].map(admitted);
@@ -69,13 +69,23 @@ fn fast_starts_cost_a_full_network_not_one_steady_reader() {
 }
 
 #[test]
-fn a_bunch_of_visitors_take_turns_and_none_is_refused() {
+fn a_crowd_of_visitors_shares_the_room_and_all_of_their_links_carry_the_fetch() {
     World::run(4, async |world| {
-        let cluster = narrow(&world);
-        let mut visitors = join_all([(); 2].map(|()| visit(&cluster, Lane::Reader))).await;
-        visitors.push(visit(&cluster, Lane::Reader).await);
-        sleep(seconds(3.0)).await;
-        assert_eq!(tier(&visitors[2]), Some(Tier::High));
+        let limits = Limits { bandwidth: Some(1_500_000), ..Limits::default() };
+        let plan = ClusterSpec { limits, ..ClusterSpec::default() };
+        let port = |index| (index % 3 == 0).then_some(1_500_000);
+        let cluster = Cluster::start_uneven(&world, plan, port);
+        let (document, mut visitors) = (Document::publish(&cluster, 600_000).await, Vec::new());
+        for _ in 0..15 {
+            // With one secret, they all have one guard.
+            visitors.push(cluster.visitor(world.machine(None), Lane::Reader, None, [4; 32]));
+            sleep(seconds(0.2)).await;
+        }
+        sleep(seconds(8.0)).await;
+        assert!(visitors.iter().all(|it| step(it).is_some_and(|it| it != Lane::Sprint)));
+        let slowest = visitors.iter().find(|it| step(it) == Some(Lane::Walk)).unwrap();
+        let wait = document.wait(slowest).await;
+        assert!(wait < seconds(600_000.0 / 65_536.0 + 1.5), "{wait:?}");
     });
 }
 
@@ -88,7 +98,7 @@ fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_fast_
         let count = asked.clone();
         // A guard of 0.3 does this to a first byte that names no lane.
         let _old = world.tap(move |packet| {
-            if packet.purpose == Some(Purpose::ClientLink) && packet.bytes == [Tier::High.byte()] {
+            if packet.purpose == Some(Purpose::ClientLink) && packet.bytes == [Lane::Sprint as u8] {
                 packet.reset = true;
                 *count.lock().unwrap() += 1;
             }
@@ -97,46 +107,8 @@ fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_fast_
         let guard = client.carrier().guards()[0];
         sleep(seconds(8.0)).await;
         assert!(document.wait(&client).await < seconds(100_000.0 / 32_768.0 + 0.7));
-        assert_eq!((tier(&client), *asked.lock().unwrap()), (None, 1));
+        assert_eq!((step(&client), *asked.lock().unwrap()), (None, 1));
         assert!(client.carrier().paths().iter().all(|path| path[0] == guard));
-    });
-}
-
-#[test]
-fn feeds_get_no_circuit_from_a_guard_that_lets_only_a_few_live() {
-    World::run(3, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
-        let client = visit(&cluster, Lane::Desk).await;
-        sleep(seconds(1.0)).await;
-        assert_eq!(client.carrier().feed_circuits().len(), Tier::FeedsOnly.feed_circuits());
-        let guard = cluster.server(&client.carrier().guards()[0]);
-        let kept: Vec<_> = client.carrier().paths().iter().map(|path| path[1]).collect();
-        for middle in cluster.house(House::Middle) {
-            if !kept.contains(&middle.id()) {
-                world.cut(&guard.machine, &middle.machine);
-            }
-        }
-        sleep(seconds(15.0)).await;
-        for _ in 0..10 {
-            assert!(tier(&client).is_some() && client.carrier().feed_circuits().is_empty());
-            sleep(seconds(1.0)).await;
-        }
-
-        // Breaking the link does not wipe the slate.
-        let (reader, mut is_due) = (client.machine.id(), true);
-        let batch = Tier::FeedsOnly.beat(Direction::Down).bytes;
-        let _break = world.tap(move |packet| {
-            if packet.to == reader && packet.bytes.len() == batch {
-                packet.reset = std::mem::take(&mut is_due);
-            }
-        });
-        let mut was_broken = false;
-        for _ in 0..200 {
-            was_broken |= tier(&client).is_none();
-            assert!(client.carrier().feed_circuits().is_empty());
-            sleep(seconds(0.05)).await;
-        }
-        assert!(was_broken && tier(&client).is_some());
     });
 }
 
@@ -156,7 +128,8 @@ fn an_address_that_holds_every_fast_link_gives_one_up_to_a_visitor() {
         });
         sleep(seconds(2.0)).await;
         assert_eq!(flood.iter().filter(|it| it.carrier().fast_start().is_some()).count(), 4);
-        assert_eq!(tier(&visit(&cluster, Lane::Reader).await), Some(Tier::High));
+        let visitor = visit(&cluster, Lane::Reader).await;
+        assert_eq!(step(&visitor), Some(Lane::Sprint));
         sleep(seconds(1.0)).await;
         assert_eq!(cluster.metric("fast_links"), 4.0);
     });
@@ -171,7 +144,7 @@ fn a_fast_start_that_gives_way_goes_on_at_the_next_rate() {
             visitors.push(visit(&cluster, Lane::Reader).await);
             sleep(seconds(16.0)).await;
         }
-        let tiers = Vec::from_iter(visitors.iter().map(tier));
-        assert_eq!(tiers, [Tier::Medium, Tier::Medium, Tier::High].map(Some));
+        let steps = Vec::from_iter(visitors.iter().map(step));
+        assert_eq!(steps, [Lane::Jog, Lane::Sprint, Lane::Sprint].map(Some));
     });
 }

@@ -3,6 +3,7 @@
 mod granting;
 mod no_relays;
 mod path_order;
+mod timetable;
 mod waits;
 
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use shelf_format::FileKey;
-use shelf_net::{fast_start::Tier, lane::Lane};
+use shelf_net::lane::Lane;
 use shelf_sim::{Cluster, Conditions, World, cluster::SimClient};
 use tokio::time::Instant;
 
@@ -43,8 +44,8 @@ async fn visit(cluster: &Cluster, lane: Lane) -> SimClient {
     client
 }
 
-fn tier(client: &SimClient) -> Option<Tier> {
-    client.carrier().fast_start().map(|it| it.tier)
+fn step(client: &SimClient) -> Option<Lane> {
+    client.carrier().fast_start().map(|it| it.lane)
 }
 
 /// Gives every link a round trip of about 80 ms.

@@ -31,7 +31,7 @@ fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
             let (wait, ()) = tokio::join!(document.wait(&client), freeze);
             // A new fast link's first tails wait for a beat.
             assert!(wait < seconds(5.0) + BEAT * u32::from(hop == 0), "hop {hop}: {wait:?}");
-            assert_eq!(tier(&client), Some(Tier::High));
+            assert_eq!(step(&client), Some(Lane::Sprint));
         }
     });
 }
@@ -58,18 +58,22 @@ fn a_transfer_goes_on_across_the_end_and_a_laptop_that_wakes_starts_fast_again()
         let document = Document::publish(&cluster, 200_000).await;
         let client = visit(&cluster, Lane::Pocket).await;
         let left = client.carrier().fast_start().unwrap().time_left();
-        assert!(left > LENGTH - seconds(10.0));
+        assert!(left > seconds(400.0));
         sleep(left - seconds(10.0)).await;
         // Ten seconds bring 160 KB, and the steady lane would take 49 s over all of it.
-        assert!(document.wait(&client).await < seconds(23.0));
-        assert_eq!((tier(&client), cluster.metric("fast_start_rate_bytes")), (None, 0.0));
+        let wait = document.wait(&client).await;
+        assert!(wait < seconds(23.0), "{wait:?}");
+        assert_eq!(step(&client), None);
+        // Its last tails run to their end.
+        sleep(Lane::Stroll.turn().end).await;
+        assert_eq!(cluster.metric("fast_start_rate_bytes"), 0.0);
 
-        for (graces, expected) in [(1, None), (3, Some(Tier::Low))] {
+        for (graces, expected) in [(1, None), (3, Some(Lane::Stroll))] {
             client.machine.pause();
             sleep(cluster.plan.grace * graces).await;
             client.machine.resume();
             sleep(seconds(10.0)).await;
-            assert_eq!(tier(&client), expected, "after {graces} grace periods");
+            assert_eq!(step(&client), expected, "after {graces} grace periods");
         }
     });
 }
@@ -80,17 +84,17 @@ fn no_step_of_the_date_starts_a_fast_start() {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let client = visit(&cluster, Lane::Pocket).await;
         sleep(LENGTH + seconds(10.0)).await;
-        for step in [86_400, -86_400, 60] {
-            client.machine.jump_clock(step);
+        for jump in [86_400, -86_400, 60] {
+            client.machine.jump_clock(jump);
             sleep(seconds(10.0)).await;
-            assert_eq!(tier(&client), None, "after a step of {step} s");
+            assert_eq!(step(&client), None, "after a step of {jump} s");
         }
     });
 }
 
 #[test]
-fn a_slow_line_finds_its_tier_within_seconds_and_keeps_its_guard() {
-    for (bits, expected) in [(4e6, Some(Tier::Medium)), (1e6, Some(Tier::Low)), (5e5, None)] {
+fn a_slow_line_finds_its_step_within_seconds_and_keeps_its_guard() {
+    for (bits, expected) in [(4e6, Some(Lane::Jog)), (9e5, Some(Lane::Walk)), (4.5e5, None)] {
         World::run(4, async |world| {
             let cluster = start(&world);
             let document = Document::publish(&cluster, 300_000).await;
@@ -99,8 +103,12 @@ fn a_slow_line_finds_its_tier_within_seconds_and_keeps_its_guard() {
             // Each connection queues by itself for what the steady link leaves of the line.
             let (id, rate, mut free_at) = (machine.id(), bits / 8.0 - 36e3, BTreeMap::new());
             let _line = world.tap(move |packet| {
-                if packet.to == id && packet.bytes.len() > 5000 {
-                    let free_at: &mut Duration = free_at.entry(packet.connection).or_default();
+                if packet.fast_start_asked().is_some() {
+                    free_at.insert(packet.connection, Duration::ZERO);
+                }
+                if let Some(free_at) =
+                    free_at.get_mut(&packet.connection).filter(|_| packet.to == id)
+                {
                     packet.delay = free_at.saturating_sub(packet.at);
                     packet.drip = seconds(packet.bytes.len() as f64 / rate);
                     *free_at = packet.at + packet.delay + packet.drip;
@@ -113,7 +121,7 @@ fn a_slow_line_finds_its_tier_within_seconds_and_keeps_its_guard() {
             assert!(wait < seconds(300_000.0 / 32_768.0 + 1.0), "{bits}: {wait:?}");
             sleep(seconds(3.0)).await;
             assert_eq!(
-                (tier(&client), client.carrier().paths()[0][0]),
+                (step(&client), client.carrier().paths()[0][0]),
                 (expected, guard),
                 "{bits}"
             );

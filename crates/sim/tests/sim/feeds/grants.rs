@@ -30,8 +30,10 @@ enum Habit {
     Follows,
     /// Keeps fetching by key meanwhile.
     Fetches,
-    /// The control: the publish waits for a fetch, which a grant does hurry.
+    /// Publishes when a fetch has ended.
     ReadsFirst,
+    /// The control: so it does, but its visit carries that fetch.
+    ReadsFirstInVisit,
 }
 
 /// For each of `count` starts: whether it was granted, and the milliseconds to the key and the post.
@@ -69,6 +71,11 @@ async fn trials_beside(
         match habit {
             Habit::Follows => reporter.follow(&other),
             Habit::ReadsFirst => drop(reporter.client.fetch_bytes(&long).await.unwrap()),
+            Habit::ReadsFirstInVisit => {
+                let reader = cluster.visitor(world.machine(None), Lane::Reader, None, rng.random());
+                reader.fetch_bytes(&long).await.unwrap();
+                reader.machine.kill();
+            }
             Habit::Nothing | Habit::Fetches => {}
         }
         // A size moves the key by more than a grant does, so both of a pair have the same.
@@ -119,25 +126,24 @@ fn play(others: usize, habit: Habit, seeds: u64, count: usize) -> [f64; 2] {
             all.len()
         );
         let is_level = (granted / refused - 1.0).abs() < 0.05;
-        assert!(is_level || habit == Habit::ReadsFirst, "{habit:?}, {name}");
+        assert!(is_level || habit == Habit::ReadsFirstInVisit, "{habit:?}, {name}");
         auc.max(1.0 - auc)
     })
 }
 
 #[test]
-fn a_grant_does_not_hurry_a_publish_unless_that_waits_for_a_fetch() {
+fn a_grant_does_not_hurry_a_publish_even_one_that_waits_for_a_fetch() {
     let gain = |habit| {
         let trials = World::run(1, |world| trials(world, habit, 2));
         trials[1].1[0] as f64 / trials[0].1[0] as f64
     };
-    let (plain, control) = (gain(Habit::Nothing), gain(Habit::ReadsFirst));
-    assert!((0.8..1.25).contains(&plain) && control > 1.5, "{plain} and {control}");
-    let fetching = gain(Habit::Fetches);
-    assert!((0.8..1.25).contains(&fetching), "{fetching}");
+    assert!(gain(Habit::ReadsFirstInVisit) > 1.5, "the control went unseen");
+    for habit in [Habit::Nothing, Habit::Fetches, Habit::ReadsFirst] {
+        let gain = gain(habit);
+        assert!((0.8..1.25).contains(&gain), "{habit:?}: {gain}");
+    }
 }
 
-/// A circuit that has a link between relays to itself is quicker than one that shares it, as with a
-/// grant's circuits. With no other clients that slows a post by 3%, and would hide as much of a gain.
 #[test]
 fn nor_a_post_by_a_reporter_whose_stories_it_takes_off_the_lane() {
     play(24, Habit::Follows, 2, 8);
@@ -146,7 +152,7 @@ fn nor_a_post_by_a_reporter_whose_stories_it_takes_off_the_lane() {
 #[test]
 #[ignore = "takes minutes"]
 fn a_guard_that_grants_at_random_finds_no_publisher_or_poster() {
-    assert!(play(0, Habit::ReadsFirst, 3, 10).iter().all(|auc| *auc > 0.6));
+    assert!(play(0, Habit::ReadsFirstInVisit, 3, 10).iter().all(|auc| *auc > 0.6));
     for habit in [Habit::Nothing, Habit::Follows] {
         assert!(play(0, habit, 6, 30).iter().all(|auc| *auc <= 0.55), "{habit:?}");
     }
@@ -159,19 +165,10 @@ fn nor_one_who_fetches_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "K19:")]
-fn known_bug_k19_a_grant_does_not_hurry_a_publish_that_follows_a_fetch() {
-    let trials = World::run(1, |world| trials(world, Habit::ReadsFirst, 2));
-    let gain = trials[1].1[0] as f64 / trials[0].1[0] as f64;
-    assert!(gain < 1.25, "K19: the key came {gain:.1} times as soon");
-}
-
-#[test]
-#[ignore = "K23: a shift of 3% needs 180 trials to show, which takes minutes"]
-#[should_panic(expected = "K23:")]
-fn known_bug_k23_a_grant_does_not_move_a_publish_or_post_by_exact_times() {
+#[ignore = "a shift of 3% needs 180 trials to show, which takes minutes"]
+fn a_grant_does_not_move_a_publish_or_post_by_exact_times() {
     let run = |&seed: &u64| World::run(seed, |world| trials(world, Habit::Follows, 30));
     let all = in_parallel(0..6, run).concat();
     let scores = [0, 1].map(|event| auc_of(all.iter().map(|it| (it.1[event], !it.0))));
-    assert!(scores.iter().all(|auc| (auc - 0.5).abs() <= 0.1), "K23: {scores:?}");
+    assert!(scores.iter().all(|auc| (auc - 0.5).abs() <= 0.1), "{scores:?}");
 }

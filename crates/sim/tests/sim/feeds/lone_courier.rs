@@ -20,7 +20,6 @@ use shelf_format::{
 };
 use shelf_net::{
     errand::Errand,
-    fast_start::{LENGTH, Tier},
     identity::ServerId,
     lane::Lane,
     notices::FeedErrand,
@@ -35,6 +34,7 @@ use super::{
     new_feed, post,
 };
 
+const LENGTH: std::time::Duration = SECOND.saturating_mul(180);
 /// The share of the servers that spy together.
 const SPIES: f64 = 0.1;
 
@@ -52,8 +52,6 @@ struct Circuit {
     courier: ServerId,
     /// Milliseconds from its reader's start to its first errand.
     at: u64,
-    /// Whether it is a fast start's key circuit.
-    has_keys: bool,
     is_steady: bool,
     feed: Option<usize>,
 }
@@ -120,22 +118,14 @@ impl Fleet {
         let (carrier, began) = (user.client.carrier(), Instant::now());
         let (mut labelled, mut titles_after) = (BTreeSet::new(), None);
         while began.elapsed() < LENGTH {
-            let kinds = [carrier.fast_circuits(), carrier.feed_circuits(), carrier.short_lived()];
+            let kinds = [carrier.fast_circuits(), carrier.short_lived()];
             for (kind, handles) in kinds.iter().enumerate() {
                 for handle in handles.iter().filter(|it| labelled.insert(it.serial())) {
                     let ([_, middle, courier], at) =
                         (handle.path(), began.elapsed().as_millis() as u64);
-                    let (has_keys, is_steady, mut all) = (kind == 0, kind == 2, circuits.lock());
+                    let (is_steady, mut all) = (kind == 1, circuits.lock());
                     let number = u16::try_from(all.len()).unwrap().to_le_bytes();
-                    all.push(Circuit {
-                        reader,
-                        middle,
-                        courier,
-                        at,
-                        has_keys,
-                        is_steady,
-                        feed: None,
-                    });
+                    all.push(Circuit { reader, middle, courier, at, is_steady, feed: None });
                     let label = FeedId([&LABEL[..], &number].concat().try_into().unwrap());
                     let (flow, label) =
                         (carrier.flow_on(handle), Errand::Feed(FeedErrand::Lookup(label)));
@@ -187,7 +177,7 @@ impl Fleet {
                 }
             }
             let Some(circuit) = number.map(|number| &mut circuits[number]) else { continue };
-            assert!(feeds.len() <= usize::from(!circuit.has_keys), "a circuit served {feeds:?}");
+            assert!(feeds.len() <= 1, "a circuit served {feeds:?}");
             circuit.feed = feeds.pop_first();
         }
         let of_group =
@@ -209,7 +199,7 @@ fn pairs(circuits: &[Circuit]) -> impl Iterator<Item = (&Circuit, &Circuit)> {
 /// It learns the odds of each clue from every other pair, and is scored on the rest.
 fn auc_at_one_courier(served: &[Circuit]) -> Option<f64> {
     let (mut rng, span) = (StdRng::seed_from_u64(1), LENGTH.as_millis() as i64);
-    let pace = Tier::High.feed_life().start.as_millis() as i64;
+    let pace = Lane::Sprint.turn().start.as_millis() as i64;
     let mut samples = Vec::new();
     for (one, other) in pairs(served) {
         let (is_one, gap) = (one.reader == other.reader, one.at as i64 - other.at as i64);
@@ -259,11 +249,6 @@ fn report(group: Readers, circuits: &[Circuit], couriers: usize) -> (f64, f64) {
     };
     let together = met.iter().map(|it| follows_of(it)).collect::<BTreeSet<_>>().len();
     let follow_pairs = own.iter().map(follows_of).collect::<BTreeSet<_>>().len();
-    let with_keys = served.iter().filter(|feed| {
-        circuits
-            .iter()
-            .any(|it| it.has_keys && (it.reader, it.courier) == (feed.reader, feed.courier))
-    });
     // A guard and a courier together match a circuit to its reader.
     let matched = |key: &dyn Fn(&Circuit) -> (usize, Option<usize>), of: usize| {
         let mut couriers = BTreeMap::<_, BTreeSet<_>>::new();
@@ -273,11 +258,10 @@ fn report(group: Readers, circuits: &[Circuit], couriers: usize) -> (f64, f64) {
         100.0 * chances.sum::<f64>() / of as f64
     };
     println!(
-        "{group:?}: {} circuits served feeds, {} at a courier of keys. One courier had {} of {} pairs of \
+        "{group:?}: {} circuits served feeds. One courier had {} of {} pairs of \
          circuits and {together} of {follow_pairs} pairs of follows. AUC {overall:.3}, and {within:.3} at one \
          courier. A spying tenth matches {:.1}% of readers and {:.1}% of follows",
         served.len(),
-        with_keys.count(),
         met.len(),
         own.len(),
         matched(&|it| (it.reader, None), group.count),
@@ -287,7 +271,7 @@ fn report(group: Readers, circuits: &[Circuit], couriers: usize) -> (f64, f64) {
 }
 
 #[test]
-fn during_a_fast_start_feeds_keep_off_the_paths_of_pasted_keys_and_without_one_are_linked() {
+fn during_a_fast_start_feeds_keep_off_the_steady_paths_and_without_one_are_linked() {
     let groups =
         [(1, true), (4, false)].map(|(count, are_fast)| Readers { count, follows: 10, are_fast });
     let seen =

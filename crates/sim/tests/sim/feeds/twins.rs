@@ -23,6 +23,8 @@ const FEEDS: usize = 12;
 enum Twin {
     Idle,
     Busy,
+    /// It is busy, and also has a pass, and publishes and posts.
+    Reporter,
     /// A planted bug: it is busy, and draws other paths.
     PathsFollowFeeds,
     /// A planted bug: it is busy, and its fast link is lost once, after a few seconds.
@@ -34,10 +36,10 @@ enum Twin {
 struct View {
     /// Over all its links: by the second since the start, and by whether they went up.
     bytes: BTreeMap<(u64, bool), usize>,
-    /// For each circuit of its fast links: the frames that it sent, other than cells.
-    frames: BTreeMap<CircuitId, Vec<Seen>>,
+    /// For each of its fast links and each circuit: the frames that it sent, other than cells.
+    frames: BTreeMap<(usize, CircuitId), Vec<Seen>>,
     /// How many of those came before the last second. The other twin may send later ones too late.
-    settled: BTreeMap<CircuitId, usize>,
+    settled: BTreeMap<(usize, CircuitId), usize>,
     /// Those that it has sent on fast links.
     batches: u32,
     /// For each fast link: its frames, and those inside its `Bulk` frames.
@@ -48,7 +50,7 @@ struct View {
 struct Seen {
     kind: Kind,
     bytes: usize,
-    /// The lane and the middle that a `Create` names.
+    /// The middle that a `Create` names.
     names: Vec<u8>,
     /// Its batch, for what the timetable sets. The rest wait for the relays' own ticks.
     at: Option<u32>,
@@ -62,13 +64,14 @@ impl View {
             self.fast_links.insert(packet.connection, [0; 2].map(|_| Deframer::new(1 << 20)));
             return;
         }
+        let links = self.fast_links.len();
         let link = self.fast_links.get_mut(&packet.connection).filter(|_| packet.from_dialler);
         let Some([outer, inner]) = link else { return };
         self.batches += 1;
         let mut note = |Frame { kind, circuit, body }: Frame<'_>| {
-            let names = if kind == Kind::Create { body[..33].to_vec() } else { Vec::new() };
+            let names = if kind == Kind::Create { body[..32].to_vec() } else { Vec::new() };
             let at = (kind == Kind::Close).then_some(self.batches);
-            let frames = self.frames.entry(circuit).or_default();
+            let frames = self.frames.entry((links, circuit)).or_default();
             // A `Close` goes twice if a handshake is queued, which the relays' own ticks decide.
             if kind != Kind::Close || frames.last().is_none_or(|last| last.kind != Kind::Close) {
                 frames.push(Seen { kind, bytes: body.len(), names, at });
@@ -101,7 +104,8 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     sleep(2 * cluster.plan.grace).await;
 
     let secret = [1 + u8::from(twin == Twin::PathsFollowFeeds); 32];
-    let client = cluster.visitor(world.machine(None), lane, Some(cluster.pass.clone()), secret);
+    let pass = (twin == Twin::Reporter).then(|| cluster.pass.clone());
+    let client = cluster.visitor(world.machine(None), lane, pass, secret);
     let user = User::of(client, Settings::for_lane(lane));
     let (machine, began) = (user.client.machine.id(), world.elapsed());
     let (view, mut redials) = (Arc::new(Mutex::new(View::default())), twin == Twin::Redials);
@@ -123,7 +127,7 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
         user.client.fetch_bytes(&key).await.unwrap();
     };
     let publish = async {
-        loop {
+        while twin == Twin::Reporter {
             user.post(&feeds[0], "More", &user.publish(&world, 3000).await).await;
         }
     };
@@ -135,10 +139,8 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
         tokio::join!(biased; join_all((0..3).map(fetch)), publish)
     };
     let _ = timeout(seconds * SECOND, work).await;
-    // On `pocket`, half a minute brings titles but not always a whole story.
-    let is_brief = lane == Lane::Pocket && seconds <= 30;
-    let has_worked = !user.ready().is_empty() || is_brief && !user.titles().is_empty();
-    assert!(twin != Twin::Busy || has_worked);
+    // Stories take only the place of cover, of which the fetches may leave none.
+    assert!(twin != Twin::Busy || !user.titles().is_empty());
     assert_eq!(user.client.carrier().fast_start().is_none(), seconds * SECOND > LENGTH);
     let mut view = std::mem::take(&mut *view.lock());
     // The last second is not whole.
@@ -170,6 +172,13 @@ fn an_idle_and_a_busy_client_look_alike_through_the_end_of_a_fast_start() {
     for lane in [Lane::Reader, Lane::Pocket] {
         let seconds = LENGTH.as_secs() as u32 + 10;
         assert_eq!(compare(1, lane, seconds, Twin::Busy), [true; 2], "{lane}");
+    }
+}
+
+#[test]
+fn so_does_a_client_with_a_pass_that_publishes() {
+    for lane in [Lane::Reader, Lane::Pocket] {
+        assert_eq!(compare(1, lane, 150, Twin::Reporter), [true; 2], "{lane}");
     }
 }
 

@@ -31,10 +31,12 @@ const STORY_BYTES: Range<u64> = 4_000..60_000;
 /// The share of a returning reader's feeds that have news, in tenths.
 const TENTHS_WITH_NEWS: usize = 3;
 const RETURNING_SHARE: f64 = 0.25;
-/// In seconds. The last key is pasted while a fast start still has time for it.
+/// In seconds, unless `--stay` is given.
 const STAY: Range<f64> = 20.0..170.0;
 /// The first visitors arrive over this many seconds.
 const ARRIVALS: f64 = 30.0;
+/// A visit's first step lasts at least this many seconds.
+const EARLY: f64 = 120.0;
 const REPORTERS: usize = 6;
 const POSTS_AT_ONCE: usize = 100;
 /// From an edition until every courier shows its notices.
@@ -50,6 +52,9 @@ enum Kind {
     ReturningTitles,
     ReturningStories,
     OneMebibyte,
+    EarlyMebibyte,
+    MebibyteAtLaunch,
+    OtherAtLaunch,
     FiveMebibytes,
     OtherFile,
 }
@@ -72,6 +77,7 @@ struct Run {
     /// What a returning reader kept, and those of its feeds that have posted since.
     kept: (Snapshot, Vec<Feed>),
     rest: Duration,
+    stay: Option<Duration>,
     samples: Mutex<BTreeMap<Kind, Vec<Sample>>>,
 }
 
@@ -85,7 +91,7 @@ pub fn file_sizes(args: &crate::bench::Args) -> Vec<u64> {
     }
 }
 
-/// Keeps `--clients` visits going for `--duration`.
+/// Keeps `--clients` visits going for `--duration`, or has each make one visit of `--stay`.
 pub async fn visits(
     setup: &Setup<'_>,
     files: &Arc<[Document]>,
@@ -97,13 +103,14 @@ pub async fn visits(
     let run = Arc::new(Run::prepare(setup, files, crowd.record.clone()).await?);
     eprintln!("visiting");
     let client_bytes = || traffic.sent.get() + traffic.received.get();
-    let (usage, bytes, end) =
-        (meter.read(), client_bytes(), run.record.now() + args.duration.as_secs_f64());
+    let length = args.stay.map_or(args.duration.as_secs_f64(), |it| it.as_secs_f64() + ARRIVALS);
+    let (usage, bytes, end) = (meter.read(), client_bytes(), run.record.now() + length);
     for index in 0..args.clients {
         crowd.spawn(run.clone().keep_visiting(index, crowd.stop_signal()));
     }
     let raids = raid::repeat(net, args.raid, crowd, meter, |_| run.record.now() >= end).await?;
-    let fast_cost = Some(FastCost::of(meter.read().since(usage), client_bytes() - bytes));
+    let count = run.samples.lock().get(&Kind::Start).map_or(1, Vec::len);
+    let fast_cost = Some(FastCost::of(meter.read().since(usage), client_bytes() - bytes, count));
     crowd.finish().await?;
 
     let samples = run.samples.lock();
@@ -154,6 +161,7 @@ impl Run {
             feeds,
             follows,
             rest: setup.args.rest,
+            stay: setup.args.stay,
             samples: Mutex::default(),
         })
     }
@@ -171,28 +179,35 @@ impl Run {
         while rested(std::mem::take(&mut pause), &mut stop).await {
             let start = self.record.now();
             let user = User::new(self.entrance.visit(&self.machine, self.lane));
-            let failure = Entrance::ready(&user.client).await.err().map(|it| it.to_string());
-            self.note(Kind::Start, Sample { size: 0, start, end: self.record.now(), failure });
-            let until = start + rng().random_range(STAY);
+            let join = async {
+                let failure = Entrance::ready(&user.client).await.err().map(|it| it.to_string());
+                self.note(Kind::Start, Sample { size: 0, start, end: self.record.now(), failure });
+                Ok(())
+            };
+            let stay = self.stay.map_or(rng().random_range(STAY), |it| it.as_secs_f64());
             tokio::try_join!(
+                join,
                 self.catch_up(&user, start),
-                self.paste_keys(&user, index, until, &mut stop)
+                self.paste_keys(&user, index, start..start + stay, &mut stop)
             )?;
+            if self.stay.is_some() {
+                break;
+            }
         }
         Ok(())
     }
 
-    /// A new home's waits count from its start, and a returning reader's from the passphrase.
-    async fn catch_up(&self, user: &User, started: f64) -> Result<()> {
-        let (start, kinds, feeds) = if rng().random_bool(RETURNING_SHARE) {
+    /// The waits count from the launch.
+    async fn catch_up(&self, user: &User, start: f64) -> Result<()> {
+        let (kinds, feeds) = if rng().random_bool(RETURNING_SHARE) {
             user.feeds.restore(self.kept.0.clone(), BTreeMap::new())?;
             let kinds = [Kind::ReturningTitles, Kind::ReturningStories];
-            (self.record.now(), kinds, Vec::from_iter(&self.kept.1))
+            (kinds, Vec::from_iter(&self.kept.1))
         } else {
             let ranks = sample_weighted(&mut rng(), self.feeds.len(), weight, self.follows)?;
             let feeds = Vec::from_iter(ranks.into_iter().map(|rank| &self.feeds[rank]));
             user.feeds.follow_all(&Vec::from_iter(feeds.iter().map(|it| it.secret.address())))?;
-            (started, [Kind::NewTitles, Kind::NewStories], feeds)
+            ([Kind::NewTitles, Kind::NewStories], feeds)
         };
         let stories = Vec::from_iter(feeds.iter().flat_map(|feed| &feed.stories));
         for (kind, must_be_ready) in kinds.into_iter().zip([false, true]) {
@@ -211,24 +226,37 @@ impl Run {
         Ok(())
     }
 
-    /// The first key is pasted at once. The file of rank R is chosen with weight 1/R.
+    /// The first key is pasted at launch. The file of rank R is chosen with weight 1/R.
     async fn paste_keys(
         &self,
         user: &User,
         index: usize,
-        until: f64,
+        visit: Range<f64>,
         stop: &mut watch::Receiver<bool>,
     ) -> Result<()> {
-        let (mut rng, mut rest) = (rng(), Duration::ZERO);
-        while rested(rest, stop).await && self.record.now() < until {
+        let (mut rng, rest) = (rng(), self.rest.as_secs_f64());
+        let until = |time: f64| Duration::from_secs_f64((time - self.record.now()).max(0.0));
+        let (mut next, mut is_first) = (visit.start, true);
+        while rested(until(next.min(visit.end)), stop).await
+            && next.max(self.record.now()) < visit.end
+        {
             let file = &self.files[pick(&mut rng, self.files.len())?];
-            let kind = match file.size() {
-                MIB => Kind::OneMebibyte,
-                size if size == 5 * MIB => Kind::FiveMebibytes,
-                _ => Kind::OtherFile,
+            let sample = self.record.fetch(index, &user.client, file).await?;
+            let kinds: &[_] = match file.size() {
+                MIB if is_first => &[Kind::MebibyteAtLaunch],
+                _ if is_first => &[Kind::OtherAtLaunch],
+                MIB if next < visit.start + EARLY => &[Kind::OneMebibyte, Kind::EarlyMebibyte],
+                MIB => &[Kind::OneMebibyte],
+                size if size == 5 * MIB => &[Kind::FiveMebibytes],
+                _ => &[Kind::OtherFile],
             };
-            self.note(kind, self.record.fetch(index, &user.client, file).await?);
-            rest = self.rest.mul_f64(-(1.0 - rng.random::<f64>()).ln());
+            kinds.iter().for_each(|kind| self.note(*kind, sample.clone()));
+            next = match self.stay {
+                // At an even pace, or a visit's slow minutes would have fewer samples.
+                Some(_) => next + rest * if is_first { rng.random() } else { 1.0 },
+                None => sample.end - rest * (1.0 - rng.random::<f64>()).ln(),
+            };
+            is_first = false;
         }
         Ok(())
     }
@@ -269,6 +297,13 @@ impl Kind {
             Self::ReturningTitles => ["returning, titles", "returning, titles, raids"],
             Self::ReturningStories => ["returning, stories", "returning, stories, raids"],
             Self::OneMebibyte => ["1 MiB by key", "1 MiB by key, raids"],
+            Self::EarlyMebibyte => {
+                ["1 MiB in the first 2 minutes", "1 MiB in the first 2 minutes, raids"]
+            }
+            Self::MebibyteAtLaunch => ["1 MiB from the launch", "1 MiB from the launch, raids"],
+            Self::OtherAtLaunch => {
+                ["other file from the launch", "other file from the launch, raids"]
+            }
             Self::FiveMebibytes => ["5 MiB by key", "5 MiB by key, raids"],
             Self::OtherFile => ["other file by key", "other file by key, raids"],
         }
