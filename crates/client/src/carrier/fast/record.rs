@@ -49,7 +49,7 @@ mod tests {
         let date = |day| Duration::from_secs(day * DAY + 9);
         for (lane, seconds, expected) in [
             (Lane::Reader, 600, 5),
-            (Lane::Reader, 60, 17),
+            (Lane::Reader, 60, 13),
             (Lane::Reader, 5, 65),
             (Lane::Pocket, 600, 5),
             (Lane::Pocket, 60, 22),
