@@ -159,7 +159,7 @@ impl Browser {
     }
 
     async fn published(&self) -> Result<&Published, BrowseError> {
-        self.0.published.get_or_try_init(|| Published::open(&self.0.host, self.publication())).await
+        self.0.published.get_or_try_init(|| Published::open(self.publication())).await
     }
 }
 

@@ -3,6 +3,7 @@
 //! Everything here is pure computation. `docs/reference/format.md` specifies the bytes.
 
 pub mod block;
+pub mod cores;
 mod erasure;
 pub mod feed;
 pub mod folder;

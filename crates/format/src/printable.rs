@@ -24,6 +24,29 @@ pub fn printable(bytes: impl AsRef<[u8]>) -> String {
     text
 }
 
+/// The bytes that [`printable`] shows as `text`. A backslash may also be spelled `\x5c`.
+pub fn from_printable(text: &[u8]) -> Option<Vec<u8>> {
+    let (mut bytes, mut rest) = (Vec::new(), str::from_utf8(text).ok()?);
+    while let Some((plain, escaped)) = rest.split_once('\\') {
+        let code;
+        (code, rest) = escaped.split_at_checked(match escaped.chars().next()? {
+            'u' => escaped.find('}')? + 1,
+            'x' => 3,
+            _ => 1,
+        })?;
+        let number = u32::from_str_radix(code.trim_matches(['u', 'x', '{', '}']), 16).ok();
+        bytes.extend(plain.bytes());
+        match code.as_bytes()[0] {
+            b'u' => bytes.extend(char::from_u32(number?)?.to_string().bytes()),
+            b'x' => bytes.push(number? as u8),
+            letter => bytes.push(b"\\\n\r\t"[br"\nrt".iter().position(|it| *it == letter)?]),
+        }
+    }
+    bytes.extend(rest.bytes());
+    let shown = printable(&bytes);
+    [shown.replace(r"\\", r"\x5c"), shown].iter().any(|it| it.as_bytes() == text).then_some(bytes)
+}
+
 /// A control code, or a character that changes the direction of writing or breaks the line.
 pub fn is_unprintable(character: char) -> bool {
     character.is_control()
@@ -56,6 +79,16 @@ mod tests {
         assert!(is_blank("") && is_blank(blank));
         for shown in ["a", "…", "報", "گ", "कि", "🕯"] {
             assert!(!is_blank(&format!("{blank}{shown}")), "{shown}");
+        }
+    }
+
+    #[test]
+    fn what_is_shown_can_be_typed() {
+        let name = ["a\\n\n\r\t\x1b\u{202e}報".as_bytes(), b"\xff"].concat();
+        assert_eq!(from_printable(printable(&name).as_bytes()), Some(name));
+        assert_eq!(from_printable(br"a\x5cb").unwrap(), br"a\b");
+        for never_shown in [r"\x41", r"a\", r"\é", r"\u{", r"\q", "\n"] {
+            assert_eq!(from_printable(never_shown.as_bytes()), None);
         }
     }
 

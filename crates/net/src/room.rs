@@ -26,8 +26,8 @@ const FULL_RING_PERCENT_MAX: u64 = 60;
 /// A block can go only to the first [`DEPTH`] of a house. The house is full once a block would find
 /// all of those full with a greater chance than this.
 const SHUT_OUT_CHANCE_MAX: f64 = 0.001;
-/// No publish is larger than this, 32 GiB.
-const AMPLE_STRIPES: u32 = 1 << 16;
+/// No publish is larger than this, 4 TiB.
+const AMPLE_STRIPES: u32 = 1 << 23;
 /// Publishes take turns once uploads under way have one part in this many of the room.
 pub const CONTESTED_PARTS: u32 = 8;
 const LABEL: &str = "lanternshelf 4 spare slots";

@@ -57,6 +57,13 @@ struct Journal {
     key: LessSafeKey,
 }
 
+impl Home {
+    /// Whether any publish or post has left something to resume from.
+    pub fn has_checkpoints(&self) -> bool {
+        self.checkpoints_path().exists()
+    }
+}
+
 impl Journals {
     pub fn new(home: &Home, secret: &[u8; 32], directory: Directory, guards_tokens: bool) -> Self {
         let (folder, secret) = (home.checkpoints_path(), Zeroizing::new(*secret));

@@ -13,7 +13,7 @@ pub enum Error {
     Home(#[from] HomeError),
     /// The network did not give the publication.
     #[error(transparent)]
-    Fetch(#[from] FetchError),
+    Fetch(FetchError),
     /// The network did not save the publication.
     #[error(transparent)]
     Publish(#[from] PublishError),
@@ -23,7 +23,7 @@ pub enum Error {
     /// The same, once this many tokens had been spent on it.
     #[error(
         "{cause}. At least {} of the allowance has been spent on it. A repeat pays only for the \
-         rest, unless what has gone up has changed, or a folder's names or sizes have",
+         rest, unless what has gone up has changed",
         Amount(*spent)
     )]
     Stopped { cause: SourceError, spent: u32 },
@@ -42,6 +42,16 @@ pub enum Error {
     /// The same, because the servers turn its lane down.
     #[error("the servers have too little bandwidth left for the {0} lane. Choose a slower one")]
     LaneRefused(shelf_net::lane::Lane),
+}
+
+impl From<FetchError> for Error {
+    fn from(error: FetchError) -> Self {
+        match error {
+            FetchError::BadFolder(cause) => Self::BadFolder(cause),
+            FetchError::NotAFolder => Self::NotAFolder,
+            error => Self::Fetch(error),
+        }
+    }
 }
 
 impl Error {

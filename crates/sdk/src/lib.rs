@@ -33,7 +33,7 @@ pub use feed_secret::{FeedFileError, write_feed_secret};
 pub use keeping::{KEPT_STORY_BYTES, KEPT_STORY_BYTES_MAX, KeepError, Keeping, has_lost_letters};
 pub use service::Service;
 pub use shelf_browse as browse;
-pub use shelf_client::{Cost, FetchError, Progress, PublishError};
+pub use shelf_client::{Cost, FetchError, Folder, Progress, PublishError};
 pub use shelf_client::{Feeds, feeds};
 pub use shelf_format::FileKey;
 pub use shelf_format::feed::{Address, FeedSecret};

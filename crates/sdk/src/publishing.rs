@@ -24,8 +24,12 @@ impl Source {
     /// What the client of `home` is told of this source. For a pass with an allowance, its size is exact.
     pub fn draft(&self, home: &Home, is_rationed: bool) -> Result<Draft, SourceError> {
         let reuse = self.resume_in(home)?;
-        let draft =
-            Draft { ticket: self.ticket(), reuse, ..Draft::new(self.name.clone(), self.kind()) };
+        let draft = Draft {
+            ticket: self.ticket(),
+            reuse,
+            base: self.base(),
+            ..Draft::new(self.name.clone(), self.kind())
+        };
         Ok(if is_rationed {
             draft.of_stripes(self.stripes()?.unwrap_or(0))
         } else {

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shelf_client::{Client, Feeds, FetchError, Kind, Publication, PublishError, feeds};
+use shelf_client::{Client, Feeds, FetchError, Folder, Publication, PublishError, feeds};
 use shelf_format::{PassKey, folder::Manifest};
 use shelf_net::{host::Host, roster::NetworkFile};
 use shelf_runtime::{Machine, Reach};
@@ -17,9 +17,6 @@ use crate::{
     home::{Claim, Home, HomeError, Settings},
     keeping::Keeper,
 };
-
-/// Enough for most manifests, and no more than one verified piece anyway.
-const FIRST_READ_BYTES: u64 = 4096;
 
 /// A large roster takes megabytes to save, and changes all day.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
@@ -200,24 +197,9 @@ impl Service {
         )
     }
 
-    /// The checked list of a folder's entries.
+    /// The checked list of all of a folder's entries. [`Folder`] reads it by parts.
     pub async fn manifest(&self, publication: &Publication) -> Result<Manifest, Error> {
-        let size = publication.about().size;
-        if publication.about().kind != Kind::Folder {
-            return Err(Error::NotAFolder);
-        }
-        let mut encoded = publication.read_bytes(0..FIRST_READ_BYTES).await?.to_vec();
-        let length = Manifest::encoded_len(&encoded).map_err(Error::BadFolder)?;
-        if length > encoded.len() {
-            encoded.extend_from_slice(
-                &publication.read_bytes(encoded.len() as u64..length as u64).await?,
-            );
-        }
-        encoded.truncate(length);
-        self.host()
-            .blocking(move || Manifest::decode(&encoded, size))
-            .await
-            .map_err(Error::BadFolder)
+        Ok(Folder::open(publication).await?.manifest(b"").await?)
     }
 
     /// Opens a publication, to list its folders and zips and to read single files.

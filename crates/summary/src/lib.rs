@@ -44,7 +44,7 @@ pub fn summarise(
             let manifest = &survey.manifest;
             let files: Vec<_> =
                 manifest.entries().iter().filter(|entry| entry.size().is_some()).collect();
-            let size = ByteSize(manifest.stream_bytes()).display().si();
+            let size = ByteSize(manifest.content_bytes()).display().si();
             let (count, noun) = (files.len(), if files.len() == 1 { "file" } else { "files" });
             writeln!(out, "To publish: the folder \"{name}\", {count} {noun}, {size}")?;
             List::of(files.iter().map(|entry| printable(manifest.path(entry))), lines_max)

@@ -15,10 +15,14 @@ use crate::transfer::Prefetched;
 
 /// Refusals of one slice, or wrong versions of one piece, after which the download is given up.
 const FAILURES_MAX: u8 = 2;
+/// What it takes to keep track of one piece. A hostile file could be all tiny pieces, or all nodes.
+const PIECE_UPKEEP_BYTES: u64 = 256;
 
 pub(super) struct Download {
     key: FileKey,
     size_max: u64,
+    /// The memory that the pieces so far take, besides their content.
+    upkeep_bytes: u64,
     /// Takes each piece once it is verified.
     held: Arc<Prefetched>,
     head: Option<Head>,
@@ -71,6 +75,7 @@ impl Download {
         let mut this = Self {
             key,
             size_max,
+            upkeep_bytes: 0,
             held,
             head: None,
             missing: Vec::new(),
@@ -154,6 +159,12 @@ impl Download {
             let mut missing = self.missing.swap_remove(at);
             match self.open(&missing) {
                 Ok(below) => {
+                    let nodes = below.iter().filter(|it| it.level > 0);
+                    self.upkeep_bytes += nodes.map(|it| it.span.bytes.len() as u64).sum::<u64>()
+                        + below.len() as u64 * PIECE_UPKEEP_BYTES;
+                    if self.upkeep_bytes > self.size_max / 8 + PIECE_BYTES as u64 {
+                        return Err(Failed);
+                    }
                     self.held.insert(&missing.span, &missing.bytes);
                     below.into_iter().for_each(|it| self.expect(Some(it.clone()), it.span));
                 }

@@ -24,7 +24,7 @@ use crate::carrier::Route;
 
 const CHECKS_AT_ONCE: usize = 128;
 const FAILURES_MAX: u32 = 3;
-/// More than the largest file has. Past it, a repeated stripe is counted again.
+/// Those of 32 GiB. Past it, a repeated stripe is counted again.
 const REMEMBERED_MAX: usize = 200_000;
 
 /// What couriers reported. Nothing proves their reports.

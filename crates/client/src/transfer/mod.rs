@@ -2,7 +2,9 @@
 
 mod check;
 mod fetch;
+mod folder;
 mod memory;
+mod parts;
 mod progress;
 mod publish;
 mod reading;
@@ -29,6 +31,8 @@ pub(crate) use self::fetch::Prefetched;
 pub use self::{
     check::Health,
     fetch::{FetchError, Publication, Sink},
+    folder::Folder,
+    parts::Slice,
     progress::Progress,
     publish::{
         CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft,
@@ -141,6 +145,16 @@ impl Client {
         sink: Arc<dyn Sink>,
         progress: &Progress,
     ) -> Result<About, FetchError> {
+        Ok(self.fetch_and_open(key, sink, progress).await?.about().clone())
+    }
+
+    /// As [`Self::fetch`], and then [`Self::open`] with no further read.
+    pub async fn fetch_and_open(
+        &self,
+        key: &FileKey,
+        sink: Arc<dyn Sink>,
+        progress: &Progress,
+    ) -> Result<Publication, FetchError> {
         Publication::fetch_whole(self.origin(key), key, sink, progress).await
     }
 

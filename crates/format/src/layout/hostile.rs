@@ -9,8 +9,9 @@ use zeroize::Zeroizing;
 
 use super::{
     head::{self, Coding},
-    node::{Entry, Place},
-    piece::{self, Salt},
+    node::Place,
+    piece::Salt,
+    v1::{Entry, FANOUT, encode_run},
     *,
 };
 use crate::{FileKey, STRIPE_DATA_BYTES, Stack, StripeName};
@@ -37,7 +38,7 @@ fn open(mut plain: Vec<u8>) -> Result<Head, OpenError> {
 fn run(place: Place, lengths: &[u16]) -> Vec<u8> {
     let entry = |stored_bytes: &u16| Entry { hash: [0; 32], stored_bytes: *stored_bytes };
     let mut node = Vec::new();
-    place.encode_run(&lengths.iter().map(entry).collect::<Vec<_>>(), &mut node);
+    encode_run(place, &lengths.iter().map(entry).collect::<Vec<_>>(), &mut node);
     node
 }
 
@@ -71,9 +72,9 @@ fn an_index_must_list_exactly_the_files_pieces_inside_their_stacks() {
 
 #[test]
 fn an_unknown_kind_or_coding_asks_for_a_newer_program() {
-    for field in [32, 33] {
+    for (field, unknown) in [(32, 2), (33, 4)] {
         let mut plain = plain_head(0, Coding::Plain, &[]);
-        plain[field] = 2;
+        plain[field] = unknown;
         assert_eq!(open(plain).err(), Some(OpenError::Newer));
     }
 }
@@ -81,11 +82,12 @@ fn an_unknown_kind_or_coding_asks_for_a_newer_program() {
 #[test]
 fn a_piece_never_expands_past_its_share_of_the_size() {
     let open_as = |content: &[u8], coding| {
-        let sealed = salt().seal(0, 0, content, piece::deflate(content).unwrap());
+        let (hash, mut stored) = (salt().hash(0, 0, content), v1::deflate(content).unwrap());
+        salt().cipher(&hash, &mut stored);
         let mut top = Vec::new();
-        at(0).encode_run(&[sealed.entry], &mut top);
+        encode_run(at(0), &[Entry { hash, stored_bytes: stored.len() as u16 }], &mut top);
         let head = open(plain_head(PIECE, coding, &top)).unwrap();
-        head.open_piece(&head.top().pieces(&(0..1))[0], &sealed.bytes).map(|plain| plain.len())
+        head.open_piece(&head.top().pieces(&(0..1))[0], &stored).map(|plain| plain.len())
     };
     assert_eq!(open_as(&[0; PIECE_BYTES], Coding::Deflate), Ok(PIECE_BYTES));
     assert_eq!(open_as(&[0; PIECE_BYTES], Coding::Plain), Err(OpenError::Malformed));

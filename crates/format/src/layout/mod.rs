@@ -1,28 +1,33 @@
-//! How a file lies in stacks.
+//! How a publication lies in stacks.
 //!
-//! The content is cut into *pieces*. A *node* lists where up to [`FANOUT`] pieces lie and what
-//! they hash to. Nodes are stored as the pieces of the next level, until one node is left. That
-//! one goes in the *head*, whose hash is the secret in the key. So the key pins every byte (R1).
+//! The content is cut into *pieces*. A *node* lists where some pieces lie and what they hash to.
+//! Nodes are stored as the pieces of the next level, until the rest fits in the *head*, whose hash
+//! is the secret in the key. So the key pins every byte (R1).
 
+mod base;
+mod coding;
 mod head;
 mod node;
 mod piece;
+mod unit;
+pub mod v1;
 mod writer;
 
+pub use base::Base;
+pub use coding::{COMPRESSOR, stored_bytes};
 pub use head::{About, Head, Kind};
 pub use node::{Node, Piece};
-pub use piece::{COMPRESSOR, stored_bytes};
+use serde::Deserialize;
+pub use unit::{Part, UNITS_MARK, Unit};
 pub use writer::{Root, Writer};
 
-/// The content of a piece, before compression. Only a file's last piece is shorter.
+/// The content of a piece that compresses badly or not at all.
 pub const PIECE_BYTES: usize = 32 * 1024;
-/// The pieces that a node lists. Only the last node of a level lists fewer.
-pub const FANOUT: u64 = 512;
-/// What three levels hold: 4 TiB.
-pub const SIZE_MAX: u64 = PIECE_BYTES as u64 * FANOUT.pow(3);
+/// The most content of any piece.
+pub const UNIT_BYTES: usize = 4 * PIECE_BYTES;
+/// 4 TiB.
+pub const SIZE_MAX: u64 = 1 << 42;
 pub const NAME_BYTES_MAX: usize = 1024;
-
-const _: () = assert!(PIECE_BYTES <= u16::MAX as usize && PIECE_BYTES <= crate::STRIPE_DATA_BYTES);
 
 /// Why stored bytes could not be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,17 +41,7 @@ pub enum OpenError {
     Newer,
 }
 
-/// How many pieces `level` has in a file of `size` bytes.
-fn pieces_at(level: u8, size: u64) -> u64 {
-    size.div_ceil(PIECE_BYTES as u64 * FANOUT.pow(level.into()))
-}
-
-/// The level whose pieces the head lists.
-fn top_level(size: u64) -> u8 {
-    (0..2).find(|level| pieces_at(*level, size) <= FANOUT).unwrap_or(2)
-}
-
-/// Takes fixed-width fields off the front of untrusted bytes.
+/// Takes fields off the front of untrusted bytes.
 struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
@@ -57,6 +52,18 @@ impl<'a> Fields<'a> {
     fn slice(&mut self, len: usize) -> Result<&'a [u8], OpenError> {
         self.0.split_off(..len).ok_or(OpenError::Malformed)
     }
+
+    /// A value whose integers and lengths are varints.
+    fn varying<T: Deserialize<'a>>(&mut self) -> Result<T, OpenError> {
+        let value;
+        (value, self.0) = postcard::take_from_bytes(self.0).map_err(|_| OpenError::Malformed)?;
+        Ok(value)
+    }
+}
+
+/// Appends what [`Fields::varying`] takes.
+pub(crate) fn put_varying(value: &impl serde::Serialize, output: &mut Vec<u8>) {
+    postcard::to_io(value, output).expect("a vector takes any bytes");
 }
 
 #[cfg(test)]

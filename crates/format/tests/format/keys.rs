@@ -1,5 +1,8 @@
 use bech32::{Bech32, Bech32m, Hrp};
-use shelf_format::{FileKey, KeyError, Pass, PassError};
+use shelf_format::{
+    FileKey, KeyError, Pass, PassError,
+    layout::{Kind, v1},
+};
 
 use crate::shelf::Shelf;
 
@@ -265,10 +268,16 @@ fn remnants(text: &str) -> [String; 13] {
 fn no_remnant_of_another_key_is_passed_over() {
     // One shelf gives each file other stripes.
     let mut shelf = Shelf::default();
-    let key = shelf.publish(0, "memo", b"text");
+    let mut publish = |salt| {
+        shelf.write_v1(
+            v1::Writer::new([salt; 32], "memo".into(), Kind::File),
+            [&b"text"[..]].into_iter(),
+        )
+    };
+    let key = publish(0);
     let text = key.expose_text().to_string();
     for salt in 1..100 {
-        for remnant in remnants(&shelf.publish(salt, "memo", b"text").expose_text()) {
+        for remnant in remnants(&publish(salt).expose_text()) {
             for mail in [format!("Use {remnant} now\n> {text}"), format!("{text}\nNo: {remnant}")] {
                 assert_eq!(FileKey::find(&mail), Err(KeyError::Damaged), "{mail}");
             }

@@ -1,6 +1,9 @@
 use shelf_format::{
     STRIPE_DATA_BYTES as STACK,
-    layout::{FANOUT, NAME_BYTES_MAX, OpenError, PIECE_BYTES as PIECE},
+    layout::{
+        Kind, NAME_BYTES_MAX, OpenError, PIECE_BYTES as PIECE,
+        v1::{self, FANOUT},
+    },
     looks_random,
 };
 
@@ -58,16 +61,48 @@ fn documents_take_the_fewest_stacks_and_fill_the_root() {
 }
 
 #[test]
-#[ignore = "writes 8 GiB, which takes a minute"]
+fn a_file_whose_first_nodes_are_made_on_the_way_finds_any_piece() {
+    let (part, mut shelf) = (noise("d", NODE), Shelf::default());
+    let key = shelf.publish_chunks(1, "disk image", std::iter::repeat_n(&part[..], 18));
+    for number in (0..18 * FANOUT).step_by(149).chain([18 * FANOUT - 1]) {
+        let at = number * PIECE as u64;
+        assert!(shelf.fetch(&key, at..at + 1).unwrap() == part[at as usize % NODE..][..PIECE]);
+    }
+}
+
+#[test]
+#[ignore = "writes 56 GiB, which takes minutes"]
 fn an_index_of_three_levels_finds_any_piece() {
     let (zeros, last) = (vec![0; NODE], noise("d", 100));
-    let mut shelf = Shelf::default();
-    let chunks = std::iter::repeat_n(&zeros[..], FANOUT as usize).chain([&last[..]]);
-    let key = shelf.publish_chunks(1, "disk image", chunks);
-    let end = NODE as u64 * FANOUT;
-    assert_eq!(shelf.head(&key).unwrap().top().level(), 2);
-    assert_eq!(shelf.fetch(&key, end - 1..end + 1).unwrap(), [&zeros[..PIECE], &last].concat());
-    assert_eq!(shelf.fetch(&key, end / 3..end / 3 + 1).unwrap(), zeros[..PIECE]);
+    let (mut shelf, v1) =
+        (Shelf::default(), v1::Writer::new([1; 32], "disk image".into(), Kind::File));
+    let chunks = |count| std::iter::repeat_n(&zeros[..], count).chain([&last[..]]);
+    for (count, key) in
+        [(512, shelf.write_v1(v1, chunks(512))), (3072, shelf.publish_chunks(1, "", chunks(3072)))]
+    {
+        let end = NODE as u64 * count;
+        assert_eq!(shelf.head(&key).unwrap().top().level(), 2);
+        assert!(
+            shelf
+                .fetch(&key, end - 1..end + 1)
+                .unwrap()
+                .ends_with(&[&zeros[..PIECE], &last].concat())
+        );
+        assert!(shelf.fetch(&key, end / 3..end / 3 + 1).unwrap().starts_with(&zeros[..PIECE]));
+    }
+}
+
+#[test]
+fn the_layout_of_0_5_still_opens_and_takes_more_room() {
+    for content in [text(NODE + 1), text(PIECE + 1)] {
+        let mut shelf = Shelf::default();
+        let writer = v1::Writer::new([1; 32], "memo".into(), Kind::File);
+        let keys =
+            [shelf.write_v1(writer, content.chunks(NODE)), shelf.publish(1, "memo", &content)];
+        assert!(shelf.fetch(&keys[0], ALL).unwrap() == content);
+        let [old, new] = keys.map(|key| shelf.head(&key).unwrap().stored_bytes().unwrap());
+        assert!(100 * new < 82 * old, "{new} for {old}");
+    }
 }
 
 #[test]

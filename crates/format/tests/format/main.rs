@@ -5,4 +5,5 @@ mod keys;
 mod layout;
 mod shelf;
 mod stripes;
+mod trees;
 mod vectors;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use shelf_format::{
     FileKey, Span, Stack, StripeName,
-    layout::{Head, Kind, Node, OpenError, PIECE_BYTES, Writer},
+    layout::{Head, Kind, Node, OpenError, PIECE_BYTES, Writer, v1},
 };
 
 #[derive(Default)]
@@ -45,8 +45,30 @@ impl Shelf {
         mut writer: Writer,
         chunks: impl Iterator<Item = &'a [u8]>,
     ) -> FileKey {
-        let mut stacks: Vec<Stack> =
-            chunks.flat_map(|chunk| writer.push(chunk)).map(|load| self.place(load)).collect();
+        for chunk in chunks {
+            let stacks =
+                Vec::from_iter(writer.push(chunk).into_iter().map(|load| self.place(load)));
+            writer.placed(&stacks);
+        }
+        loop {
+            let stacks =
+                Vec::from_iter(writer.end_level().into_iter().map(|load| self.place(load)));
+            assert!(!writer.is_bad());
+            if let Some(root) = writer.climb(&stacks) {
+                let stack = self.place(root.load.clone());
+                return root.into_key(stack);
+            }
+        }
+    }
+
+    pub fn write_v1<'a>(
+        &mut self,
+        mut writer: v1::Writer,
+        chunks: impl Iterator<Item = &'a [u8]>,
+    ) -> FileKey {
+        let mut stacks = Vec::from_iter(
+            chunks.flat_map(|chunk| writer.push(chunk)).map(|load| self.place(load)),
+        );
         loop {
             stacks.extend(writer.end_level().into_iter().map(|load| self.place(load)));
             if let Some(root) = writer.climb(&std::mem::take(&mut stacks)) {
@@ -83,7 +105,7 @@ impl Shelf {
         Ok(content)
     }
 
-    fn read(&self, span: &Span) -> &[u8] {
+    pub fn read(&self, span: &Span) -> &[u8] {
         &self.loads[&span.stack.to_bytes()][span.bytes.start as usize..span.bytes.end as usize]
     }
 

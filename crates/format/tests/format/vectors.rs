@@ -5,7 +5,7 @@ use std::fmt::Write;
 use data_encoding::HEXLOWER;
 use shelf_format::{
     BlockAddress, Pass, Stack, Stripe,
-    layout::{Kind, Writer},
+    layout::{Kind, v1::Writer},
     xor_into,
 };
 
@@ -44,8 +44,12 @@ fn the_pinned_vectors_still_hold() {
 
     let large = noise("large", 20_000_000);
     let writer = Writer::new([6; 32], "large".into(), Kind::File).with_short_root();
-    line("large.key", &Shelf::default().write(writer, [&large[..]].into_iter()).expose_text());
-    line("large.full_root_key", &Shelf::default().publish(6, "large", &large).expose_text());
+    line("large.key", &Shelf::default().write_v1(writer, [&large[..]].into_iter()).expose_text());
+    let writer = Writer::new([6; 32], "large".into(), Kind::File);
+    line(
+        "large.full_root_key",
+        &Shelf::default().write_v1(writer, [&large[..]].into_iter()).expose_text(),
+    );
 
     assert!(found == include_str!("../vectors.txt"), "the vectors are now:\n{found}");
 }

@@ -1,17 +1,13 @@
-//! `fetch` and `list`.
+//! `fetch`.
 
 use std::{
     ffi::OsString,
-    io::{self, BufWriter, IsTerminal, Write},
+    io::{self, IsTerminal},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use shelf_format::{
-    FileKey,
-    folder::Manifest,
-    printable::{printable, printable_path},
-};
+use shelf_format::{FileKey, printable::printable_path};
 use shelf_sdk::{home::Home, saving::SaveError};
 
 use super::{bar::Bar, keys};
@@ -33,12 +29,6 @@ pub struct Args {
     /// Replace the file at PATH, if there is one
     #[arg(long)]
     force: bool,
-}
-
-#[derive(clap::Args)]
-pub struct ListArgs {
-    #[command(flatten)]
-    home: HomeArg,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -81,33 +71,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// One line for each file: its size in bytes, a tab, and its path. Subfolders end in `/`.
-pub fn list(args: ListArgs) -> Result<()> {
-    let home = args.home.locate()?;
-    let request = Request::List { key: read_key(&home)?.expose_text() };
-    let Reply::Listed { name, size, manifest } = Connection::open(&home, &request)?.finish(drop)?
-    else {
-        bail!(UNEXPECTED)
-    };
-    let manifest = manifest.map(|encoded| Manifest::decode(&encoded, size)).transpose()?;
-    let mut out = BufWriter::new(io::stdout().lock());
-    let written = match manifest {
-        None => writeln!(out, "{size}\t{}", printable(name)),
-        Some(manifest) => manifest.entries().iter().try_for_each(|entry| {
-            let path = printable(manifest.path(entry));
-            match entry.size() {
-                Some(size) => writeln!(out, "{size}\t{path}"),
-                None => writeln!(out, "-\t{path}/"),
-            }
-        }),
-    };
-    match written.and_then(|()| out.flush()) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
-}
-
-fn read_key(home: &Home) -> Result<FileKey> {
+pub(super) fn read_key(home: &Home) -> Result<FileKey> {
     if io::stdin().is_terminal() {
         // Spare the user from pasting a key for nothing.
         control::status(home)?;

@@ -1,6 +1,10 @@
 //! Keys come in on standard input, never as arguments, which the shell and other users can see.
 
-use std::io::{self, IsTerminal, Read};
+use std::{
+    fs::File,
+    io::{self, IsTerminal, Read},
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use shelf_format::FileKey;
@@ -13,6 +17,13 @@ const TERMINAL_LINE_BYTES: usize = if cfg!(target_os = "linux") { 4096 } else { 
 
 pub fn read_one() -> Result<FileKey> {
     read_pasted("file key", FileKey::find)
+}
+
+/// The one key in a file.
+pub fn read_file(path: &Path) -> Result<FileKey> {
+    let mut bytes = Zeroizing::new(Vec::with_capacity(4096));
+    File::open(path)?.take(INPUT_BYTES_MAX).read_to_end(&mut bytes)?;
+    Ok(FileKey::find(&files::decode_text(&bytes))?)
 }
 
 /// The one thing that `find` finds in standard input. A terminal is asked for `what`.

@@ -8,6 +8,7 @@ mod fetch;
 mod home;
 mod keys;
 mod lifecycle;
+mod list;
 pub mod open;
 mod publish;
 pub mod start;
@@ -27,7 +28,7 @@ pub enum Command {
     /// Fetch a file or folder. The key is read from standard input
     Fetch(fetch::Args),
     /// Show a key's name and size, or a folder's files. The key is read from standard input
-    List(fetch::ListArgs),
+    List(list::Args),
     /// Report how well the network holds each file. The keys are read from standard input
     Check(check::Args),
     /// Show a key as a QR code. The key is read from standard input
@@ -41,7 +42,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Client(command) => lifecycle::run(command),
         Command::Publish(args) => publish::run(args),
         Command::Fetch(args) => fetch::run(args),
-        Command::List(args) => fetch::list(args),
+        Command::List(args) => list::run(args),
         Command::Check(args) => check::run(args),
         Command::Feeds(command) => feeds::run(command),
         Command::Qr => terminal::write_qr(&keys::read_one()?.expose_text(), &mut std::io::stdout()),

@@ -4,7 +4,7 @@ use std::{
     ffi::OsString,
     fs::File,
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread,
     time::Instant,
@@ -12,7 +12,12 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use shelf_client::{Cost, Draft, Kind, PublishError, Reuse};
-use shelf_format::{layout::NAME_BYTES_MAX, secrets};
+use shelf_format::{
+    FileKey, STRIPE_DATA_BYTES,
+    layout::NAME_BYTES_MAX,
+    printable::{printable, printable_path},
+    secrets,
+};
 use shelf_runtime::{
     disk::place_of,
     terminal::{is_discarded, stderr_file, stdout_file},
@@ -20,13 +25,14 @@ use shelf_runtime::{
 use shelf_sdk::{
     Allowance, Status,
     home::Home,
-    source::{HeldPipe, Source, SourceError},
+    source::{Choice, Excludes, HeldPipe, Source, SourceError, Steps},
 };
 use shelf_summary as summary;
 use zeroize::Zeroizing;
 
 use super::{
-    bar::Bar,
+    bar::{Bar, StepsBar},
+    keys,
     terminal::{self, Terminal},
 };
 use crate::{
@@ -65,6 +71,12 @@ pub struct Args {
     /// Take in a folder's hidden files
     #[arg(long)]
     hidden: bool,
+    /// Leave out a folder's entries whose name or path fits this pattern, as in '*.log' or drafts/old
+    #[arg(long, value_name = "GLOB", conflicts_with = "exec")]
+    exclude: Vec<String>,
+    /// Make a new edition of the folder whose key is in this file, and pay only for what differs
+    #[arg(long, value_name = "KEY_FILE", conflicts_with = "exec")]
+    base: Option<PathBuf>,
     /// Also show the key as a QR code, on standard error
     #[arg(long)]
     qr: bool,
@@ -78,8 +90,13 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let (home, began) = (args.home.locate()?, Instant::now());
+    let (base, steps) = (args.base.as_deref().map(read_base).transpose()?, Steps::default());
+    let bar = StepsBar::start(&steps);
     if args.dry_run {
-        let (source, mut out) = (survey(&args)?, io::BufWriter::new(io::stdout()));
+        let (source, mut out) = (
+            survey(&args, base.as_ref(), None, &steps)?,
+            io::BufWriter::new(bar.ended_by(io::stdout())),
+        );
         let (lane, cost) = (home.settings()?.lane, cost_if_running(&home, &source)?);
         if args.json {
             summary::write_json(&source, lane, cost.as_ref(), &mut out)?;
@@ -92,7 +109,7 @@ pub fn run(args: Args) -> Result<()> {
     let terminal = (!args.yes).then(|| Terminal::open().context(NO_TERMINAL)).transpose()?;
     let status = control::status(&home)?;
     ensure!(status.has_pass, "publishing needs a pass. Start the client with --pass FILE");
-    let source = survey(&args)?;
+    let source = survey(&args, base.as_ref(), status.allowance.as_ref(), &steps)?;
     let mut draft = source.draft(&home, status.allowance.is_some())?;
     let cost = status.allowance.is_some().then(|| cost_of(&home, &source, draft.reuse, began));
     let cost = cost.transpose()?.flatten();
@@ -113,11 +130,14 @@ pub fn run(args: Args) -> Result<()> {
         if let Some(why) = cost.and_then(|cost| cost.shortfall) {
             bail!(why);
         }
+        drop(bar);
         let question = String::from_utf8(text)? + "Publish?";
         ensure!(terminal.confirm(&question)?, "nothing was published");
         // The summary may have been on the screen for a long time.
+        let _bar = StepsBar::start(&steps);
         source.ensure_unchanged()?;
     } else {
+        drop(bar);
         summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
         match (&cost, &status.allowance) {
             // The client may yet draw the rest, and otherwise says why it cannot.
@@ -133,7 +153,7 @@ pub fn run(args: Args) -> Result<()> {
         Some(held) => draft.of_stripes(held.stripes),
         None => draft,
     };
-    let upload = Arc::new(Upload { source, held });
+    let upload = Arc::new(Upload { source, held, base });
     let key = publish(&home, &upload, draft, stand_out).map_err(|error| {
         upload.source.end_program();
         match error.downcast() {
@@ -171,17 +191,20 @@ fn stopped(
 struct Upload {
     source: Source,
     held: Option<HeldPipe>,
+    base: Option<FileKey>,
 }
 
 /// Reads a pipe to its end, so that nothing is spent on one that fails or does not fit.
 fn hold(home: &Home, source: &Source, allowance: &Allowance) -> Result<HeldPipe, SourceError> {
-    // Before the first draw, the allowance is not known.
-    let tokens =
-        Some(allowance.balance.allowance.max(allowance.balance.left())).filter(|it| *it > 0);
-    let stripes_max = tokens.map_or(usize::MAX, |tokens| tokens as usize);
+    let stripes_max = tokens_max(allowance).map_or(usize::MAX, |tokens| tokens as usize);
     HeldPipe::fill(home.path(), &source.name, stripes_max, |keep| {
         summary::read_refusing_packed_secrets(source, home, keep)
     })
+}
+
+/// The most that the pass could pay. Before the first draw, that is not known.
+fn tokens_max(allowance: &Allowance) -> Option<u32> {
+    Some(allowance.balance.allowance.max(allowance.balance.left())).filter(|it| *it > 0)
 }
 
 /// Asks the running client. `None` for a pipe, or if its pass has no limit.
@@ -234,12 +257,38 @@ fn write_cost(
     }
 }
 
-fn survey(args: &Args) -> Result<Source> {
+fn read_base(path: &Path) -> Result<FileKey> {
+    keys::read_file(path).with_context(|| format!("cannot use --base {}", printable_path(path)))
+}
+
+fn survey(
+    args: &Args,
+    base: Option<&FileKey>,
+    allowance: Option<&Allowance>,
+    steps: &Steps,
+) -> Result<Source> {
+    let home = args.home.locate()?;
+    // Only a price needs the pieces here. The client reads them for the publish itself.
+    let ask = |key: &FileKey| {
+        let with_pieces = args.dry_run || allowance.is_some();
+        let request = Request::Base { key: key.expose_text(), with_pieces };
+        match Connection::open(&home, &request)?.finish(drop).context("cannot use --base")? {
+            Reply::Base(pieces) => Ok(pieces),
+            _ => bail!(UNEXPECTED),
+        }
+    };
+    let pieces = base.map(ask).transpose()?;
+    // A base or an earlier try may have paid for any part of it.
+    let allowance = allowance.filter(|_| base.is_none() && !home.has_checkpoints());
+    let stored_bytes_max =
+        allowance.and_then(tokens_max).map(|it| u64::from(it) * STRIPE_DATA_BYTES as u64);
     // A dry run's output would be in the folder by the time of the publish, so it is listed.
     let outputs = [stdout_file(), stderr_file()].into_iter().flatten().filter(|_| !args.dry_run);
     let outputs = outputs.filter_map(|it| place_of(&it.metadata().ok()?)).collect();
+    let excludes = Excludes::new(&args.exclude)?;
+    let choice = Choice { hidden: args.hidden, outputs, excludes, stored_bytes_max };
     let mut source = match &args.path {
-        Some(path) => Source::survey_without(path, args.hidden, outputs)?,
+        Some(path) => Source::survey_with(path, choice, steps)?,
         None => Source::output_of(args.exec[0].clone().into(), args.exec[1..].to_vec()),
     };
     if let Some(name) = &args.name {
@@ -247,7 +296,12 @@ fn survey(args: &Args) -> Result<Source> {
         source.name.clone_from(name);
     }
     ensure!(!secrets::are_in(source.name.as_bytes()), SourceError::Secret("the name".into()));
-    let home = args.home.locate()?;
+    for pattern in source.folder().iter().flat_map(|survey| survey.idle_excludes(source.path())) {
+        eprintln!("warning: nothing in the folder fits --exclude {}", printable(pattern));
+    }
+    if let Some((key, pieces)) = base.zip(pieces) {
+        source.set_base(key, pieces)?;
+    }
     summary::refuse_packed_secrets(&source, &home)?;
     Ok(source)
 }
@@ -290,6 +344,7 @@ fn publish(
         due_max,
         stored_bytes_min,
         stand_out,
+        base: upload.base.as_ref().map(FileKey::expose_text),
     };
     let mut connection = Connection::open(home, &request)?;
     let bar = Bar::new("Publishing", upload.source.size());
@@ -309,6 +364,8 @@ fn publish(
         }
         match reply? {
             Reply::Published(key) => {
+                drop(bar);
+                let _bar = StepsBar::start(upload.source.steps());
                 upload.source.ensure_unchanged()?;
                 return Ok(key);
             }

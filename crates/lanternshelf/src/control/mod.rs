@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shelf_client::{Cost, Health, Reuse};
 use shelf_format::StripeName;
-use shelf_format::folder::MANIFEST_BYTES_MAX;
+use shelf_format::layout::Base;
 use shelf_net::{awake::timeout, wire};
 use shelf_runtime::local;
 use shelf_sdk::{
@@ -39,7 +39,7 @@ use self::feeds::{FeedReply, FeedRequest};
 pub const VERSION: u8 = 6;
 /// Room for a network file of many thousand servers.
 pub const REQUEST_BYTES_MAX: usize = 256 * CHUNK_BYTES;
-const REPLY_BYTES_MAX: usize = 32 * MANIFEST_BYTES_MAX;
+const REPLY_BYTES_MAX: usize = 1 << 30;
 /// A working client reports several times a second.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
@@ -57,8 +57,14 @@ pub enum Request {
         /// What the output's folder is to the command, which may see other disks than the client.
         folder: Option<(u64, u64)>,
     },
+    /// Asks for the pieces of an earlier edition, or only whether it can be a base.
+    Base {
+        key: KeyText,
+        with_pieces: bool,
+    },
     List {
         key: KeyText,
+        inside: Option<Vec<u8>>,
     },
     Check {
         key: KeyText,
@@ -72,6 +78,7 @@ pub enum Request {
         due_max: Option<u32>,
         stored_bytes_min: u64,
         stand_out: bool,
+        base: Option<KeyText>,
     },
     /// Asks for a link to the local page.
     Page {
@@ -115,11 +122,11 @@ pub enum Reply {
     Status(Status),
     /// With a line for each entry that had to be renamed.
     Fetched(Vec<String>),
-    Listed {
-        name: String,
-        size: u64,
-        manifest: Option<Bytes>,
-    },
+    /// The next entries of a folder. Not final.
+    Rows(Vec<Row>),
+    /// With the file, if the key is for one.
+    Listed(Option<Row>),
+    Base(Base),
     Checked(Health),
     Published(KeyText),
     /// Part of an upload gave way to others, so the source must be sent again. Not final.
@@ -128,6 +135,14 @@ pub enum Reply {
     Page(Zeroizing<String>),
     Feed(FeedReply),
     Stripes(Vec<StripeName>),
+}
+
+/// One entry of a folder.
+#[derive(Serialize, Deserialize)]
+pub struct Row {
+    pub path: Vec<u8>,
+    /// `None` for a subfolder.
+    pub size: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

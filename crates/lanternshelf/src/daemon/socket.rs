@@ -85,18 +85,19 @@ async fn answer(socket: Accepted, daemon: Arc<Daemon>) -> io::Result<()> {
     let (service, mut stopping) = (&daemon.service, None);
     let (reader, mut writer) = tokio::io::split(socket);
     let progress = Progress::default();
-    // A publish asks for its source again a few times at most.
-    let (reply, mut replies) = mpsc::unbounded_channel();
+    let (reply, mut replies) = mpsc::channel(1);
     let work = async {
         let result = perform(reader, &daemon, &mut stopping, &progress, &reply).await;
-        let _ = reply.send(result.unwrap_or_else(|error| Reply::Failed(service.explain(&*error))));
+        let _ = reply
+            .send(result.unwrap_or_else(|error| Reply::Failed(service.explain(&*error))))
+            .await;
         Ok(())
     };
     let report = async {
         loop {
             if let Ok(Some(reply)) = timeout(REPORT_INTERVAL, replies.recv()).await {
                 writer.write_all(&control::frame(&reply)).await?;
-                if !matches!(reply, Reply::SendAgain) {
+                if !matches!(reply, Reply::SendAgain | Reply::Rows(_)) {
                     return io::Result::Ok(());
                 }
             }
@@ -116,7 +117,7 @@ async fn perform(
     daemon: &Daemon,
     stopping: &mut Option<watch::Receiver<LastSave>>,
     progress: &Progress,
-    interim: &mpsc::UnboundedSender<Reply>,
+    interim: &mpsc::Sender<Reply>,
 ) -> Result<Reply> {
     let Daemon { service, claim, page, last_save, finished } = daemon;
     let body = awake::timeout(REQUEST_PATIENCE, control::receive(&mut reader, REQUEST_BYTES_MAX))
@@ -162,16 +163,14 @@ async fn perform(
             );
             fetch(service, &FileKey::find(&key)?, to, progress).await?
         }
-        Request::List { key } => {
+        Request::List { key, inside } => {
             let publication = service.client().open(&FileKey::find(&key)?).await?;
-            let about = publication.about();
-            let manifest = match about.kind {
-                Kind::Folder => {
-                    Some(service.manifest(&publication).await?.encoded().to_vec().into())
-                }
-                Kind::File => None,
-            };
-            Reply::Listed { name: about.name.clone(), size: about.size, manifest }
+            super::listing::answer(&publication, inside, interim).await?
+        }
+        Request::Base { key, with_pieces } => {
+            let publication = service.client().open(&FileKey::find(&key)?).await?;
+            publication.ensure_base()?;
+            Reply::Base(if with_pieces { publication.base().await? } else { Default::default() })
         }
         Request::Stripes { key } => {
             Reply::Stripes(service.client().stripes(&FileKey::find(&key)?).await?)
@@ -179,15 +178,28 @@ async fn perform(
         Request::Check { key } => {
             Reply::Checked(service.client().check(&FileKey::find(&key)?).await?)
         }
-        Request::Publish { name, folder, ticket, reuse, due_max, stored_bytes_min, stand_out } => {
+        Request::Publish {
+            name,
+            folder,
+            ticket,
+            reuse,
+            due_max,
+            stored_bytes_min,
+            stand_out,
+            base,
+        } => {
             let kind = if folder { Kind::Folder } else { Kind::File };
-            let draft =
+            let mut draft =
                 Draft { stored_bytes_min, ticket, reuse, due_max, ..Draft::new(name, kind) };
+            if let Some(key) = base {
+                let publication = service.client().open(&FileKey::find(&key)?).await?;
+                draft.base = Some(Arc::new(publication.base().await?));
+            }
             let (reader, mut is_unread) = (&Mutex::new(reader), true);
             // Only a pipe has no ticket, and it cannot be sent twice.
             let open = || {
                 let comes = std::mem::take(&mut is_unread)
-                    || ticket.is_some() && interim.send(Reply::SendAgain).is_ok();
+                    || ticket.is_some() && interim.try_send(Reply::SendAgain).is_ok();
                 comes.then(|| chunks(reader))
             };
             let client = service.client().standing_out(stand_out);

@@ -71,8 +71,33 @@ fn many_small_files_are_packed_together() {
     assert!(report["health"]["stripes"].as_u64().unwrap() <= 3 * 12);
 }
 
+#[test]
+fn a_folder_is_listed_and_fetched_by_subfolders_without_what_was_excluded() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    for name in ["a/b/c", "a/b/c.log", "a/d", "a.txt", "a b/e", "drafts/f", "z"] {
+        client.write(&format!("leak/{name}"), "text");
+    }
+    let published =
+        client.run("publish --yes --exclude *.log --exclude leak/drafts/ --exclude typo leak");
+    let std::process::Output { stdout: key, stderr, .. } = published.output();
+    let said = String::from_utf8(stderr).unwrap();
+    assert!(said.contains("drafts (excluded") && said.contains("fits --exclude typo"), "{said}");
+    let list = |flags: &str| client.run(&format!("list {flags}")).input(&key);
+    assert_eq!(
+        list("").ok(),
+        "-\ta/\n-\ta/b/\n4\ta/b/c\n4\ta/d\n-\ta b/\n4\ta b/e\n4\ta.txt\n4\tz\n"
+    );
+    assert_eq!(list("--in .").ok(), "-\ta/\n-\ta b/\n4\ta.txt\n4\tz\n");
+    assert_eq!(list("--in ./a/").ok(), "-\ta/b/\n4\ta/d\n");
+    list("--in drafts").fails_with(&["has no"]);
+    client.fetch(&key, "part").flag("--only", "a").ok();
+    fs::remove_file(client.at("leak/a/b/c.log")).unwrap();
+    assert_eq!(contents(&client.at("part")), contents(&client.at("leak/a")));
+}
+
 /// Publishes any bytes as a folder, as a changed program could.
-fn publish_as_folder(client: &Home<'_>, records: &[u8]) -> String {
+fn publish_as_folder(client: &Home<'_>, stream: Vec<u8>) -> String {
     let home = HomeArg { home: Some(client.path.clone()) }.locate().unwrap();
     let request = Request::Publish {
         reuse: shelf_client::Reuse::ALL,
@@ -82,9 +107,10 @@ fn publish_as_folder(client: &Home<'_>, records: &[u8]) -> String {
         ticket: None,
         stored_bytes_min: 0,
         stand_out: false,
+        base: None,
     };
     let connection = Connection::open(&home, &request).unwrap();
-    for chunk in [[&[1, records.len() as u8, 0, 0, 0], records].concat(), Vec::new()] {
+    for chunk in [stream, Vec::new()] {
         connection.uploader().send(chunk).unwrap();
     }
     let Reply::Published(key) = connection.finish(drop).unwrap() else { panic!("no key") };
@@ -98,8 +124,13 @@ fn a_hostile_folder_writes_nothing() {
     client.write("inside/keep", "mine");
     let before = contents(&client.at("inside"));
     let climbs = &b"\0\x02..\0\x01\x02..\0\x02\x04keep\x01\0"[..];
-    for records in [climbs, b"\0\x0a../../keep\x01\0", b"\0\x01a\x01\0\0\x01a\x01\0"] {
-        let key = publish_as_folder(&client, records);
+    let flat = [climbs, b"\0\x0a../../keep\x01\0", b"\0\x01a\x01\0\0\x01a\x01\0"];
+    let flat = flat.map(|records| [&[1, records.len() as u8, 0, 0, 0], records].concat());
+    // Each is the one leaf of a tree, whose label counts one empty file at the top.
+    let trees = [&b"\0\0\x01\x07../keep\0"[..], b"\0\0\x01\x01a\0\x01\x01b\0"];
+    let trees = trees.map(|leaf| [&[2, 3, leaf.len() as u8, 1, 1, 1, 1, 0, 0], leaf].concat());
+    for stream in flat.into_iter().chain(trees) {
+        let key = publish_as_folder(&client, stream);
         client.fetch(&key, "inside/out").fails_with(&["cannot be saved"]);
         client.run("list").input(&key).fails_with(&["cannot be saved"]);
         assert_eq!(contents(&client.at("inside")), before);

@@ -5,7 +5,7 @@ use std::{fs, io::Write, process::Child, sync::Arc, time::SystemTime};
 use shelf_format::STRIPE_DATA_BYTES as STRIPE;
 use shelf_sdk::{Error, Progress, source::Source};
 
-use crate::support::{Home, Net, embedded, eventually, noise};
+use crate::support::{Home, Net, contents, embedded, eventually, noise};
 
 /// Enough that a publish on `desk` is far from its end when its first stripes are paid for.
 const STRIPES: u64 = 16;
@@ -162,4 +162,33 @@ fn the_cost_is_said_first_and_a_post_that_cannot_be_afforded_spends_nothing() {
     assert_eq!(post("--copies 3").ok().trim(), "1");
     assert_eq!(home.status()["allowance"]["left_bytes"], 0);
     assert!(!home.path.join("saved-progress").exists());
+}
+
+#[test]
+fn a_killed_folder_resumes_and_its_next_edition_pays_for_what_differs() {
+    let net = Net::up("--servers 12 --capacity 64MiB");
+    let home = reporter(&net);
+    (0..200).for_each(|at| home.write(&format!("leak/{}/{at}", at % 3), noise(25_000, at)));
+    let quote = |flags: &str| {
+        let summary = home.run(&format!("publish --dry-run {flags} leak")).json();
+        summary["cost"]["bytes"].as_u64().unwrap() / STRIPE as u64
+    };
+    let (before, whole) = (left(&home), quote(""));
+    let mut publish = under_way(&home, || home.run("publish --yes leak").begin());
+    publish.kill().and_then(|()| publish.wait()).unwrap();
+    home.write("first.key", home.publish("leak"));
+    assert_eq!(before - left(&home), whole);
+
+    home.write("leak/1/100", "struck out");
+    let due = quote("--base first.key");
+    let key = home.run("publish --yes --base first.key leak").ok();
+    assert!(whole >= 10 && due <= 3, "{due} of {whole}");
+    assert_eq!(before - left(&home), whole + due);
+    home.fetch(key, "copy").ok();
+    assert!(contents(&home.at("copy")) == contents(&home.at("leak")));
+
+    home.write("leak/film", noise(48 << 20, 1));
+    home.run("publish --yes leak").fails_with(&["at least", "nothing was spent"]);
+    home.write("file.key", home.publish("leak/1/100"));
+    home.run("publish --yes --base file.key leak").fails_with(&["--base", "only a folder"]);
 }

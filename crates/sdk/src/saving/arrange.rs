@@ -14,23 +14,22 @@ use super::{
     names::{Rules, substitutes},
 };
 
-/// Puts everything below the entry `top` (or the whole folder) into `root`.
+/// Puts every entry into `root`.
 ///
 /// `put` makes an entry at a path, and must fail with `AlreadyExists` if the name is taken.
 pub(super) fn arrange(
     manifest: &Manifest,
-    top: Option<usize>,
     root: &Path,
     rules: Rules,
     mut put: impl FnMut(usize, &Path) -> io::Result<()>,
 ) -> io::Result<Vec<Renamed>> {
     let entries = manifest.entries();
     let mut children = HashMap::<_, Vec<_>>::new();
-    for index in manifest.below(top) {
-        children.entry(entries[index].parent()).or_default().push(index);
+    for (index, entry) in entries.iter().enumerate() {
+        children.entry(entry.parent()).or_default().push(index);
     }
     let mut renamed = Vec::new();
-    let mut folders = vec![(top, PathBuf::new())];
+    let mut folders = vec![(None, PathBuf::new())];
     while let Some((parent, folder)) = folders.pop() {
         let mut try_name = |index: usize, name: &OsStr| {
             let path = folder.join(name);
@@ -102,7 +101,7 @@ mod tests {
             manifest.push(depth, name.as_bytes(), size).unwrap();
         }
         let mut disk = BTreeMap::new();
-        let renamed = arrange(&manifest, None, Path::new(""), Rules::Windows, |index, path| {
+        let renamed = arrange(&manifest, Path::new(""), Rules::Windows, |index, path| {
             let folded = path.to_str().unwrap().to_lowercase().replace('\\', "/");
             if disk.contains_key(&folded) {
                 return Err(io::ErrorKind::AlreadyExists.into());

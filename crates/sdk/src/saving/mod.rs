@@ -25,11 +25,12 @@ use std::{
 pub use error::SaveError;
 use file::FileSink;
 use only::Spelling;
+pub use only::find_typed;
 use partial::Partial;
-use shelf_client::{About, FetchError, Kind, Progress, Sink};
+use shelf_client::{FetchError, Folder, Kind, Progress, Publication, Sink};
 use shelf_format::{
     FileKey,
-    folder::Manifest,
+    folder::{Item, Listed, join},
     printable::{printable, printable_path},
 };
 use tree::TreeSink;
@@ -209,9 +210,11 @@ struct Fetch<'a> {
 impl Fetch<'_> {
     async fn whole(&self) -> Result<Vec<Renamed>, Error> {
         let file = Arc::new(FileSink::new(self.partial.clone(), None));
-        match self.service.client().fetch(self.key, file.clone(), self.progress).await {
-            Ok(About { kind: Kind::File, size, .. }) => self.deliver(file, size).await,
-            Ok(about) => self.unpack(file, about.size).await,
+        match self.service.client().fetch_and_open(self.key, file.clone(), self.progress).await {
+            Ok(whole) if whole.about().kind == Kind::File => {
+                self.deliver(file, whole.about().size).await
+            }
+            Ok(whole) => self.unpack(file, whole).await,
             Err(_) if file.declined() => self.part(None).await,
             Err(error) => Err(error.into()),
         }
@@ -220,34 +223,38 @@ impl Fetch<'_> {
     /// Reads a folder's list, and then the file or subfolder at `path`, or else all of it.
     async fn part(&self, path: Option<(&[u8], Spelling)>) -> Result<Vec<Renamed>, Error> {
         let publication = self.service.client().open(self.key).await?;
-        let manifest = self.service.manifest(&publication).await?;
-        let top = path.map(|(path, spelling)| only::find(&manifest, path, spelling)).transpose()?;
-        let partial = self.partial.clone();
-        if let Some(entry) =
-            top.map(|top| &manifest.entries()[top]).filter(|it| it.size().is_some())
-        {
-            let range = manifest.range(entry);
-            drop(manifest);
-            let file = Arc::new(FileSink::new(partial, Some(range.clone())));
-            publication.fetch_range(range.clone(), file.clone(), self.progress).await?;
-            return self.deliver(file, range.end - range.start).await;
-        }
-        let tree = Arc::new(self.on_disk(move || TreeSink::lay_out(partial, manifest, top)).await?);
+        let (folder, partial) = (Folder::open(&publication).await?, self.partial.clone());
+        let top = match path {
+            None => Vec::new(),
+            Some((path, spelling)) => match only::find(&folder, path, spelling).await? {
+                Listed { item: Item::File(range), .. } => {
+                    let file = Arc::new(FileSink::new(partial, Some(range.clone())));
+                    publication.fetch_range(range.clone(), file.clone(), self.progress).await?;
+                    return self.deliver(file, range.end - range.start).await;
+                }
+                subfolder => subfolder.path,
+            },
+        };
+        let manifest = folder.manifest(&top).await?;
+        drop(folder);
+        let tree = Arc::new(self.on_disk(move || TreeSink::lay_out(partial, manifest)).await?);
         publication.fetch_range(tree.contents(), tree.clone(), self.progress).await?;
-        self.on_disk(move || tree.deliver()).await
+        let mut renamed = self.on_disk(move || tree.deliver()).await?;
+        renamed.iter_mut().for_each(|it| it.published = join(&top, &it.published));
+        Ok(renamed)
     }
 
     async fn deliver(&self, file: Arc<FileSink>, size: u64) -> Result<Vec<Renamed>, Error> {
         self.on_disk(move || file.deliver(size)).await.map(|()| Vec::new())
     }
 
-    async fn unpack(&self, file: Arc<FileSink>, size: u64) -> Result<Vec<Renamed>, Error> {
-        let stream = self.on_disk(move || file.read_back(size)).await?;
-        let length = Manifest::encoded_len(&stream).map_err(Error::BadFolder)?.min(stream.len());
-        let manifest = Manifest::decode(&stream[..length], size).map_err(Error::BadFolder)?;
+    async fn unpack(&self, file: Arc<FileSink>, whole: Publication) -> Result<Vec<Renamed>, Error> {
+        let size = whole.about().size;
+        let stream = bytes::Bytes::from(self.on_disk(move || file.read_back(size)).await?);
+        let manifest = Folder::open_fetched(whole, stream.clone()).await?.manifest(b"").await?;
         let partial = self.partial.clone();
         let unpack = move || {
-            let tree = TreeSink::lay_out(partial, manifest, None)?;
+            let tree = TreeSink::lay_out(partial, manifest)?;
             tree.write_at(0, &stream)?;
             tree.deliver()
         };

@@ -1,8 +1,11 @@
 //! Which entry of a folder a save asks for.
 
-use shelf_format::{folder::Manifest, printable::printable};
+use futures::future::try_join;
+use shelf_client::Folder;
+use shelf_format::{folder::Listed, printable::from_printable};
 
 use super::SaveError;
+use crate::Error;
 
 /// How the path of an entry is written.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,20 +16,25 @@ pub(super) enum Spelling {
     Typed,
 }
 
-/// The index of the entry at `path`. A path that could mean two entries means neither.
-pub(super) fn find(
-    manifest: &Manifest,
+/// The entry at `path`, which is byte for byte as it was published, or as a listing shows it.
+pub async fn find_typed(folder: &Folder, path: &[u8]) -> Result<Listed, Error> {
+    find(folder, path, Spelling::Typed).await
+}
+
+/// A path that could mean two entries means neither.
+pub(super) async fn find(
+    folder: &Folder,
     path: &[u8],
     spelling: Spelling,
-) -> Result<usize, SaveError> {
-    let is_listed_so = |wanted: &[u8], name: &[u8]| {
-        let listed = printable(name);
-        wanted == listed.as_bytes() || wanted == listed.replace(r"\\", r"\x5c").as_bytes()
+) -> Result<Listed, Error> {
+    let listed = async {
+        match from_printable(path).filter(|it| spelling == Spelling::Typed && it != path) {
+            Some(path) => folder.find(&path).await,
+            None => Ok(None),
+        }
     };
-    let exact = manifest.find(path, |wanted, name| wanted == name);
-    let listed = (spelling == Spelling::Typed).then(|| manifest.find(path, is_listed_so)).flatten();
-    match (exact, listed) {
-        (Some(exact), Some(listed)) if exact != listed => Err(SaveError::TwoEntries),
-        _ => exact.or(listed).ok_or(SaveError::NoSuchEntry),
+    match try_join(folder.find(path), listed).await? {
+        (Some(exact), Some(listed)) if exact != listed => Err(SaveError::TwoEntries.into()),
+        (exact, listed) => Ok(exact.or(listed).ok_or(SaveError::NoSuchEntry)?),
     }
 }

@@ -30,19 +30,13 @@ pub struct TreeSink {
     partial: Arc<Partial>,
     writer: Writer,
     manifest: Manifest,
-    /// The subfolder that is saved, if not the whole folder.
-    top: Option<usize>,
 }
 
 impl TreeSink {
     /// Checks the room, and creates every file.
-    pub fn lay_out(
-        partial: Arc<Partial>,
-        manifest: Manifest,
-        top: Option<usize>,
-    ) -> io::Result<Self> {
-        let writer = Writer::new(partial.clone(), manifest.below(top).len());
-        let tree = Self { partial, writer, manifest, top };
+    pub fn lay_out(partial: Arc<Partial>, manifest: Manifest) -> io::Result<Self> {
+        let writer = Writer::new(partial.clone(), manifest.entries().len());
+        let tree = Self { partial, writer, manifest };
         let folder = tree.partial.folder();
         tree.partial.expect_folder()?;
         if folder.metadata(Path::new(ROOT)).is_ok() {
@@ -68,7 +62,7 @@ impl TreeSink {
 
     /// The bytes of the publication that the files hold.
     pub fn contents(&self) -> Range<u64> {
-        let entries = &self.manifest.entries()[self.manifest.below(self.top)];
+        let entries = self.manifest.entries();
         let ends = entries.first().zip(entries.last());
         ends.map_or(0..0, |(first, last)| {
             self.manifest.range(first).start..self.manifest.range(last).end
@@ -90,7 +84,7 @@ impl TreeSink {
             }
             folder.create_folder(path).map(|()| folders.push(path.into()))
         };
-        let renamed = arrange(&self.manifest, self.top, root, Rules::of(&self.partial), put)?;
+        let renamed = arrange(&self.manifest, root, Rules::of(&self.partial), put)?;
         self.writer.deliver(root, &folders)?;
         Ok(renamed)
     }
@@ -119,7 +113,7 @@ impl TreeSink {
             Ok(())
         };
         folder.take_back(root, true);
-        arrange(&self.manifest, self.top, root, Rules::of(&self.partial), take)?;
+        arrange(&self.manifest, root, Rules::of(&self.partial), take)?;
         self.partial.remove_inside(root)
     }
 
@@ -134,7 +128,7 @@ impl TreeSink {
     /// Where each saved entry is kept meanwhile, and its size if it is a file.
     fn entries(&self) -> impl Iterator<Item = (PathBuf, Option<u64>)> {
         let entry = |index| (self.numbered(index), self.manifest.entries()[index].size());
-        self.manifest.below(self.top).map(entry)
+        (0..self.manifest.entries().len()).map(entry)
     }
 
     fn numbered(&self, index: usize) -> PathBuf {
@@ -172,9 +166,6 @@ impl Sink for TreeSink {
     }
 
     fn read_at(&self, offset: u64, piece: &mut [u8]) -> io::Result<()> {
-        let listed = self.manifest.encoded().get(offset as usize..).unwrap_or_default();
-        let count = listed.len().min(piece.len());
-        piece[..count].copy_from_slice(&listed[..count]);
         self.shares(offset, piece.len()).try_for_each(|(name, at, share)| {
             disk::read_at(&self.partial.folder().read(&name)?, &mut piece[share], at)
         })

@@ -55,6 +55,19 @@ pub enum SourceError {
         "the pipe is larger than the pass's whole allowance, so nothing was spent. Ask a steward for more"
     )]
     OverAllowance,
+    /// Even compressed, the source takes more than [`Choice::stored_bytes_max`](super::Choice).
+    #[error(
+        "this takes at least {}, which is more than the pass's whole allowance, so nothing was \
+         spent. Ask a steward for more, or leave some of it out",
+        bytesize::ByteSize(*.0)
+    )]
+    Unaffordable(u64),
+    /// A pattern of entries to leave out cannot be read.
+    #[error("cannot use a pattern of what to leave out")]
+    BadPattern(#[from] globset::Error),
+    /// Something other than a folder was given a base.
+    #[error("only a folder can be a new edition of another. Publish this without a base")]
+    NoEditions,
     /// There is no room to keep a pipe until its cost is known.
     #[error(
         "cannot keep the pipe in {} until its cost is known: {cause}. Free some space there",

@@ -2,11 +2,15 @@
 
 use std::{
     io::{self, Read, Seek, SeekFrom},
+    ops::Range,
     path::{Path, PathBuf},
 };
 
 use shelf_client::Meter;
-use shelf_format::layout::{PIECE_BYTES, stored_bytes};
+use shelf_format::{
+    cores,
+    layout::{UNIT_BYTES, stored_bytes},
+};
 use shelf_runtime::disk::open_regular;
 
 use super::{Source, SourceError};
@@ -21,64 +25,66 @@ impl Source {
     /// Exactly how many new stripes it takes, and so how many tokens. `None` for a pipe.
     /// The first call compresses all of it.
     pub fn stripes(&self) -> Result<Option<u32>, SourceError> {
+        let meter = match self.earlier_ticket.get() {
+            Some(_) => Meter::as_in_0_5(&self.name, self.kind()),
+            None => Meter::with_base(&self.name, self.kind(), self.base()),
+        };
+        let terms = (self.name.len(), self.earlier_ticket.get().is_some());
         // The publish refuses a name that is too long, in words of its own.
-        let (Some(_), Ok(mut meter)) = (self.size(), Meter::new(&self.name, self.kind())) else {
+        let (Some(_), Ok(mut meter)) = (self.size(), meter) else {
             return Ok(None);
         };
-        if let Some((_, stripes)) = self.metered.get().filter(|it| it.0 == self.name.len()) {
+        if let Some((_, stripes)) = self.metered.get().filter(|it| it.0 == terms) {
             return Ok(Some(*stripes));
         }
+        self.steps.begin("Pricing", Some(self.folder().map_or(1, |it| it.files.len() as u64)));
         self.read(&mut |part| {
             meter.push(part);
             Ok(())
         })?;
         let stripes = meter.finish();
-        let _ = self.metered.set((self.name.len(), stripes));
+        let _ = self.metered.set((terms, stripes));
         Ok(Some(stripes))
     }
 
     /// A lower bound on the stored size, so that a publish which cannot fit is refused at its start.
-    /// It is 0 for a pipe, a small source, or one that cannot be read now.
+    /// It is 0 for a pipe, a new edition, a small source, or one that cannot be read now.
     pub fn stored_bytes_min(&self) -> u64 {
-        let (mut files, mut size) = (Vec::new(), 0);
-        for (path, file) in self.snapshots() {
-            files.push((size, path));
-            size += file.size;
+        match self.folder() {
+            _ if self.edition.is_some() => 0,
+            Some(survey) => survey.stored_bytes_min(&self.path),
+            None => stored_bytes_min(self.size().unwrap_or(0), |_| [(0, self.path.clone())]),
         }
-        if size < SAMPLED_FROM {
-            return 0;
-        }
-        let span = size / SAMPLES;
-        let mut stored = 0;
-        for sample in 0..SAMPLES {
-            let offset = sample * span + u64::from_le_bytes(shelf_runtime::random()) % span;
-            let Ok(piece) = read_piece(&files, offset - offset % PIECE_BYTES as u64) else {
-                return 0;
-            };
-            stored += stored_bytes(&piece) as u64;
-        }
-        let percent = 100 * stored / (SAMPLES * PIECE_BYTES as u64);
-        size / 100 * percent.saturating_sub(ERROR_PERCENT)
     }
 }
 
-/// The piece at `offset` of the files' joined contents. Each file comes with where it starts.
-fn read_piece(files: &[(u64, PathBuf)], offset: u64) -> io::Result<Vec<u8>> {
-    let first = files.partition_point(|(start, _)| *start <= offset) - 1;
-    let mut piece = Vec::with_capacity(PIECE_BYTES);
-    for (start, path) in &files[first..] {
-        if piece.len() == PIECE_BYTES {
-            break;
-        }
-        fill(&mut piece, path, offset.saturating_sub(*start))?;
+/// The bound for files of `size` bytes in all. `files_in` gives those that hold a range of their
+/// joined contents, each with where it starts.
+pub(super) fn stored_bytes_min<I: IntoIterator<Item = (u64, PathBuf)>>(
+    size: u64,
+    files_in: impl Fn(Range<u64>) -> I + Sync,
+) -> u64 {
+    if size < SAMPLED_FROM {
+        return 0;
     }
-    Ok(piece)
+    let (span, unit_bytes) = (size / SAMPLES, UNIT_BYTES as u64);
+    let stored = cores::map(&Vec::from_iter(0..SAMPLES), |sample| {
+        let offset = sample * span + u64::from_le_bytes(shelf_runtime::random()) % span;
+        let (offset, mut unit) = (offset - offset % unit_bytes, Vec::new());
+        for (start, path) in files_in(offset..offset + unit_bytes) {
+            fill(&mut unit, &path, offset.saturating_sub(start)).ok()?;
+        }
+        Some(stored_bytes(&unit) as u64)
+    });
+    let percent =
+        100 * stored.into_iter().sum::<Option<u64>>().unwrap_or(0) / (SAMPLES * unit_bytes);
+    size / 100 * percent.saturating_sub(ERROR_PERCENT)
 }
 
 fn fill(piece: &mut Vec<u8>, path: &Path, from: u64) -> io::Result<()> {
     let mut file = open_regular(path)?;
     file.seek(SeekFrom::Start(from))?;
-    file.take((PIECE_BYTES - piece.len()) as u64).read_to_end(piece).map(drop)
+    file.take((UNIT_BYTES - piece.len()) as u64).read_to_end(piece).map(drop)
 }
 
 #[cfg(test)]

@@ -5,31 +5,36 @@
 
 mod error;
 mod estimate;
+mod excludes;
 mod file;
 mod held;
 mod packed;
 mod secrets;
+mod steps;
 mod stream;
 mod ticket;
+mod tree;
 mod walk;
 
 use std::{
     ffi::{OsStr, OsString},
     io,
     path::{Path, PathBuf},
-    sync::{OnceLock, mpsc},
+    sync::{Arc, OnceLock, mpsc},
     time::{Duration, Instant},
 };
 
 pub use error::SourceError;
+pub use excludes::Excludes;
 use file::Snapshot;
 pub use held::HeldPipe;
 pub(crate) use packed::no_worker;
 use parking_lot::Mutex;
 use shelf_client::{PUBLISH_BYTES_MAX, Ticket};
 pub use shelf_runtime::disk::open_regular as open_surveyed;
-use walk::Choice;
-pub use walk::{Skipped, Survey};
+pub use steps::{Step, Steps};
+pub use tree::IndexBlocks;
+pub use walk::{Choice, Skipped, Survey};
 
 /// The most that [`Source::read_chunks`] passes on at once.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -45,8 +50,11 @@ pub struct Source {
     pub name: String,
     path: PathBuf,
     content: Content,
-    /// Its stripes, and the length of the name that they were counted with.
-    metered: OnceLock<(usize, u32)>,
+    index: Option<Arc<dyn IndexBlocks>>,
+    edition: Option<tree::Edition>,
+    steps: Steps,
+    /// Its stripes, after what they depend on: the length of its name, and an earlier ticket.
+    metered: OnceLock<((usize, bool), u32)>,
     /// Set if it goes on with a publish that version 0.4 or 0.5 began.
     earlier_ticket: OnceLock<Ticket>,
     /// The tokens that it was last said to cost.
@@ -70,16 +78,11 @@ impl Source {
     /// Reads all of a file or folder once. `-` means standard input, and `hidden` takes in a
     /// folder's hidden entries.
     pub fn survey(path: &Path, hidden: bool) -> Result<Self, SourceError> {
-        Self::survey_without(path, hidden, Vec::new())
+        Self::survey_with(path, Choice { hidden, ..Choice::default() }, &Steps::default())
     }
 
-    /// The same, but a folder leaves out the files that the caller writes to. Each is given by its
-    /// [`place_of`](shelf_runtime::disk::place_of).
-    pub fn survey_without(
-        path: &Path,
-        hidden: bool,
-        outputs: Vec<(u64, u64)>,
-    ) -> Result<Self, SourceError> {
+    /// The same, with more say in what a folder leaves out. `steps` follows this and later passes.
+    pub fn survey_with(path: &Path, choice: Choice, steps: &Steps) -> Result<Self, SourceError> {
         let pipe = Self::untitled(path.into(), Content::Pipe);
         if path == "-" {
             let content = stream::Stamp::of_input().map_or(Content::Pipe, Content::Redirected);
@@ -100,15 +103,20 @@ impl Source {
             return Err(SourceError::Secret(path.into()));
         }
         let content = if found.is_dir() {
-            Content::Folder(Survey::of(&real, Choice { hidden, outputs })?)
+            Content::Folder(Survey::of(&real, choice, steps)?)
         } else if found.len() > PUBLISH_BYTES_MAX {
             return Err(SourceError::TooLarge);
         } else {
+            choice.ensure_affordable(|| {
+                estimate::stored_bytes_min(found.len(), |_| [(0, real.clone())])
+            })?;
+            steps.begin("Reading", Some(1));
             Content::File(Snapshot::take(&real)?)
         };
         let name = path.file_name().or(real.file_name()).map(OsStr::to_string_lossy);
         Ok(Self {
             name: name.map_or(pipe.name, Into::into),
+            steps: steps.clone(),
             ..Self::untitled(real.clone(), content)
         })
     }
@@ -130,6 +138,9 @@ impl Source {
             name: UNTITLED.into(),
             path,
             content,
+            index: None,
+            edition: None,
+            steps: Steps::default(),
             metered: OnceLock::new(),
             earlier_ticket: OnceLock::new(),
             quoted: Mutex::default(),
@@ -140,6 +151,11 @@ impl Source {
     /// A folder's entries, and what was left out.
     pub fn folder(&self) -> Option<&Survey> {
         if let Content::Folder(survey) = &self.content { Some(survey) } else { None }
+    }
+
+    /// How far the current pass over it has come.
+    pub fn steps(&self) -> &Steps {
+        &self.steps
     }
 
     /// Where the source is, with links resolved.
@@ -153,11 +169,13 @@ impl Source {
         self.snapshots().filter(move |(_, file)| is_single || file.size > 0).map(|(path, _)| path)
     }
 
-    /// The bytes to publish, unless they come from a pipe.
+    /// The bytes to publish, unless they come from a pipe. A folder's list is not counted.
     pub fn size(&self) -> Option<u64> {
         match &self.content {
             Content::File(file) => Some(file.size),
-            Content::Folder(survey) => Some(survey.manifest.stream_bytes()),
+            Content::Folder(survey) => Some(
+                survey.manifest.content_bytes() + self.index.as_ref().map_or(0, |it| it.size()),
+            ),
             Content::Pipe | Content::Redirected(_) | Content::Output(_) => None,
         }
     }
@@ -180,9 +198,12 @@ impl Source {
 
     /// The single file, or the folder's file at this index of its list, as it was surveyed.
     pub fn read_file(&self, entry: Option<usize>) -> Result<Vec<u8>, SourceError> {
-        let earlier = self.folder().into_iter().flat_map(|survey| survey.manifest.entries());
-        let earlier = earlier.take(entry.unwrap_or(0)).filter(|entry| entry.size().is_some());
-        let found = self.snapshots().nth(earlier.count());
+        let found = match self.folder().zip(entry) {
+            Some((survey, index)) => {
+                survey.file(index).map(|it| (survey.path(&self.path, index), it))
+            }
+            None => self.snapshots().next(),
+        };
         let (path, file) = found.ok_or_else(|| SourceError::Removed(self.path.clone()))?;
         let mut content = Vec::new();
         file.read(&path, &mut |part| io::Write::write_all(&mut content, part))?;
@@ -191,7 +212,7 @@ impl Source {
 
     /// Reads every file again, and fails if any entry has changed, come or gone since the survey.
     pub fn ensure_unchanged(&self) -> Result<(), SourceError> {
-        self.snapshots().try_for_each(|(path, file)| match file.read(&path, &mut |_| Ok(())) {
+        let compare = |path: &Path, file: &Snapshot| match file.read(path, &mut |_| Ok(())) {
             // Taking away our right to read a file is a change of mode, not of content.
             Err(SourceError::Unreadable { cause, .. })
                 if cause.kind() == io::ErrorKind::PermissionDenied
@@ -200,7 +221,14 @@ impl Source {
                 Ok(())
             }
             result => result,
-        })?;
+        };
+        match self.folder() {
+            Some(survey) => {
+                let compare = |(index, file): &_| compare(&survey.path(&self.path, *index), file);
+                walk::on_all_cores(&survey.files, ("Comparing", &self.steps), compare)?;
+            }
+            None => self.snapshots().try_for_each(|(path, file)| compare(&path, file))?,
+        }
         self.ensure_looks_unchanged()
     }
 
@@ -236,18 +264,14 @@ impl Source {
 
     fn read(&self, send: &mut impl FnMut(&[u8]) -> io::Result<()>) -> Result<(), SourceError> {
         match &self.content {
-            Content::Pipe => return stream::read_pipe(&self.path, send),
+            Content::Pipe => stream::read_pipe(&self.path, send),
             Content::Redirected(_) => {
-                return stream::read_pipe(&self.path, send).and_then(|()| self.ensure_unchanged());
+                stream::read_pipe(&self.path, send).and_then(|()| self.ensure_unchanged())
             }
-            Content::Output(program) => return stream::read_output(&self.path, program, send),
-            Content::Folder(survey) => {
-                let mut list = survey.manifest.encoded().chunks(CHUNK_BYTES);
-                list.try_for_each(&mut *send).map_err(SourceError::Cancelled)?;
-            }
-            Content::File(_) => {}
+            Content::Output(program) => stream::read_output(&self.path, program, send),
+            Content::Folder(survey) => self.read_folder(survey, send),
+            Content::File(file) => file.read(&self.path, send),
         }
-        self.snapshots().try_for_each(|(path, file)| file.read(&path, send))
     }
 
     fn snapshots(&self) -> impl Iterator<Item = (PathBuf, &Snapshot)> {
@@ -255,10 +279,9 @@ impl Source {
             Content::File(file) => Some((self.path.clone(), file)),
             _ => None,
         };
-        let listed = self
-            .folder()
-            .into_iter()
-            .flat_map(|survey| survey.paths(&self.path).zip(&survey.files));
+        let listed = self.folder().into_iter().flat_map(|survey| {
+            survey.files.iter().map(|(index, file)| (survey.path(&self.path, *index), file))
+        });
         single.into_iter().chain(listed)
     }
 }

@@ -29,13 +29,19 @@ impl Source {
         // Even one stack is resumed, since its token may have been spent.
         self.size()?;
         let ticket = self.earlier_ticket.get().copied().or_else(|| self.lasting_ticket());
-        Some(ticket.unwrap_or_else(|| self.exact_ticket(Stamps::OfFilesWithContent)))
+        let ticket = ticket.unwrap_or_else(|| self.exact_ticket(Stamps::OfFilesWithContent));
+        // With another base, the same content makes other loads.
+        Some(
+            self.edition
+                .as_ref()
+                .map_or(ticket, |it| blake3::keyed_hash(&ticket, it.id.as_bytes()).into()),
+        )
     }
 
     /// Settles the ticket, and says what a publish can use of the checkpoint that `home` has under
     /// it. That reads as much of the source as was sent.
     pub fn resume_in(&self, home: &Home) -> Result<Reuse, SourceError> {
-        if self.size().is_some() && home.checkpoints_path().exists() {
+        if self.size().is_some() && self.edition.is_none() && home.checkpoints_path().exists() {
             let mut earlier =
                 [Stamps::AsIn0_5, Stamps::AsIn0_4].into_iter().map(|it| self.exact_ticket(it));
             if let Some(ticket) = earlier.find(|it| checkpoint::peek(home, it).is_some()) {
@@ -52,7 +58,8 @@ impl Source {
         let ticket = self.ticket()?;
         let saved = checkpoint::peek(home, &ticket)?;
         let choice = self.folder().map(|survey| survey.choice.clone()).unwrap_or_default();
-        let mut successor = Self::survey_without(&self.path, choice.hidden, choice.outputs).ok()?;
+        let mut successor = Self::survey_with(&self.path, choice, &self.steps).ok()?;
+        successor.edition.clone_from(&self.edition);
         successor.name.clone_from(&self.name);
         let its_own = successor.ticket().filter(|it| *it != ticket)?;
         // What 0.5 began does not say what it has sent.
@@ -89,7 +96,7 @@ impl Source {
             Stamps::AsIn0_5 | Stamps::AsIn0_4 => "lanternshelf 2 source ticket",
         });
         ticket.update(self.path.as_os_str().as_encoded_bytes()).update(&[0]);
-        ticket.update(self.folder().map_or(&[], |survey| survey.manifest.encoded()));
+        ticket.update(&self.folder().map(|survey| survey.manifest.encode()).unwrap_or_default());
         let is_blank = self.files_as_surveyed().all(|it| it.size == 0);
         for file in self.files_as_surveyed() {
             if file.size > 0 || is_blank || stamps != Stamps::OfFilesWithContent {
@@ -100,10 +107,9 @@ impl Source {
     }
 
     fn files_as_surveyed(&self) -> impl Iterator<Item = &Snapshot> {
-        match &self.content {
-            super::Content::File(file) => std::slice::from_ref(file).iter(),
-            _ => self.folder().map_or(&[][..], |survey| &survey.files).iter(),
-        }
+        let single = if let super::Content::File(file) = &self.content { Some(file) } else { None };
+        let listed = self.folder().into_iter().flat_map(|survey| survey.files_depth_first());
+        single.into_iter().chain(listed.map(|(_, file)| file))
     }
 }
 

@@ -8,13 +8,14 @@ use std::{
 
 use shelf_client::PUBLISH_BYTES_MAX;
 use shelf_format::{
+    cores,
     folder::{ENTRIES_MAX, FolderError, Manifest},
     secrets,
 };
 use shelf_runtime::disk::{is_marked_hidden, name_from_bytes, place_of};
 
 use super::{
-    Snapshot, SourceError,
+    Excludes, Snapshot, SourceError, Steps, estimate,
     file::{Origin, origin},
     unreadable,
 };
@@ -33,6 +34,8 @@ const SYSTEM_NAMES: [&str; 10] = [
     "icon\r",
     "network trash folder",
 ];
+/// The first bad file ends a pass within this many.
+const FILES_AT_ONCE: usize = 4096;
 
 /// An entry that stays out of the publication.
 pub struct Skipped {
@@ -44,8 +47,8 @@ pub struct Skipped {
 #[derive(Default)]
 pub struct Survey {
     pub manifest: Manifest,
-    /// One for each file of the manifest.
-    pub(super) files: Vec<Snapshot>,
+    /// Each file, with its index in the manifest.
+    pub(super) files: Vec<(usize, Snapshot)>,
     pub skipped: Vec<Skipped>,
     pub(super) choice: Choice,
     pub(super) origin: Option<Origin>,
@@ -53,31 +56,47 @@ pub struct Survey {
 
 /// Which entries a survey takes in.
 #[derive(Clone, Default)]
-pub(super) struct Choice {
-    pub(super) hidden: bool,
-    /// The places of files that the publishing command writes to.
-    pub(super) outputs: Vec<(u64, u64)>,
+pub struct Choice {
+    pub hidden: bool,
+    /// The files that the caller writes to, each by its [`place_of`]. They are left out.
+    pub outputs: Vec<(u64, u64)>,
+    pub excludes: Excludes,
+    /// A source that is sure to take more is refused from a sample, before all of it is read.
+    pub stored_bytes_max: Option<u64>,
+}
+
+impl Choice {
+    pub(super) fn ensure_affordable(&self, least: impl FnOnce() -> u64) -> Result<(), SourceError> {
+        match self.stored_bytes_max.map(|most| (least(), most)) {
+            Some((least, most)) if least > most => Err(SourceError::Unaffordable(least)),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Survey {
-    pub(super) fn of(root: &Path, choice: Choice) -> Result<Self, SourceError> {
+    pub(super) fn of(root: &Path, choice: Choice, steps: &Steps) -> Result<Self, SourceError> {
         if home::is_home(root) {
             return Err(SourceError::Home(root.into()));
         }
         let found = root.metadata().map_err(unreadable(root))?;
         let origin = origin(&found, place_of(&found).unwrap_or_default().1);
         let mut survey = Self { choice, origin, ..Self::default() };
-        survey.visit(root, 0)?;
+        steps.begin("Listing", None);
+        survey.visit(root, None, steps)?;
         if survey.names().any(secrets::are_in) {
             return Err(SourceError::Secret(root.into()));
         }
         // Only now are files read, so that a folder which is too large is refused quickly.
-        let sizes = survey.manifest.entries().iter().filter_map(|entry| entry.size());
-        let take = |(path, size): (PathBuf, u64)| match Snapshot::take(&path)? {
-            file if file.size == size => Ok(file),
-            _ => Err(SourceError::Changed(path)),
+        survey.choice.ensure_affordable(|| survey.stored_bytes_min(root))?;
+        let sizes = survey.manifest.entries().iter().map(|entry| entry.size()).enumerate();
+        let sizes = Vec::from_iter(sizes.filter_map(|(index, size)| Some((index, size?))));
+        let take = |&(index, size): &(usize, u64)| match Snapshot::take(&survey.path(root, index))?
+        {
+            file if file.size == size => Ok((index, file)),
+            _ => Err(SourceError::Changed(survey.path(root, index))),
         };
-        survey.files = survey.paths(root).zip(sizes).map(take).collect::<Result<_, _>>()?;
+        survey.files = on_all_cores(&sizes, ("Reading", steps), take)?;
         Ok(survey)
     }
 
@@ -85,16 +104,41 @@ impl Survey {
         self.manifest.entries().iter().map(|entry| self.manifest.name(entry))
     }
 
-    /// Where each file of the manifest is.
-    pub(super) fn paths(&self, root: &Path) -> impl Iterator<Item = PathBuf> {
-        let files = self.manifest.entries().iter().filter(|entry| entry.size().is_some());
-        files.map(|entry| path_in(root, &self.manifest.path(entry)))
+    /// Where an entry of the manifest is.
+    pub(super) fn path(&self, root: &Path, index: usize) -> PathBuf {
+        path_in(root, &self.manifest.path(&self.manifest.entries()[index]))
+    }
+
+    pub(super) fn file(&self, index: usize) -> Option<&Snapshot> {
+        self.files.binary_search_by_key(&index, |it| it.0).ok().map(|at| &self.files[at].1)
+    }
+
+    /// The files in the order that versions up to 0.5 gave them.
+    pub(super) fn files_depth_first(&self) -> impl Iterator<Item = (usize, &Snapshot)> {
+        self.manifest.depth_first().filter_map(|(index, _)| Some((index, self.file(index)?)))
+    }
+
+    /// The patterns that left nothing out of the folder at `root`, as a mistyped one would.
+    pub fn idle_excludes(&self, root: &Path) -> Vec<&str> {
+        let mut idle = Vec::from_iter(self.choice.excludes.patterns());
+        for entry in &self.skipped {
+            let fitting = self.choice.excludes.fitting(root, &entry.path);
+            idle.retain(|pattern| !fitting.contains(pattern));
+        }
+        idle
+    }
+
+    pub(super) fn stored_bytes_min(&self, root: &Path) -> u64 {
+        estimate::stored_bytes_min(self.manifest.content_bytes(), |range| {
+            let files = self.manifest.overlapping(range);
+            files.map(|(index, entry)| (self.manifest.range(entry).start, self.path(root, index)))
+        })
     }
 
     /// Lists the folder again, and names an entry that has come or gone.
     pub(super) fn ensure_same_entries(&self, root: &Path) -> Result<(), SourceError> {
         let mut now = Self { choice: self.choice.clone(), ..Self::default() };
-        match now.visit(root, 0) {
+        match now.visit(root, None, &Steps::default()) {
             Err(SourceError::Unreadable { path, cause }) => {
                 return match cause.kind() {
                     // As for a file, that is a change of mode.
@@ -126,8 +170,30 @@ impl Survey {
         self.manifest.entries().iter().map(|entry| (self.manifest.path(entry), entry.size()))
     }
 
-    /// The manifest's limit on paths bounds the depth.
-    fn visit(&mut self, folder: &Path, depth: usize) -> Result<(), SourceError> {
+    /// Lists a folder, and then each of its subfolders. The limit on paths bounds the depth.
+    fn visit(
+        &mut self,
+        root: &Path,
+        parent: Option<usize>,
+        steps: &Steps,
+    ) -> Result<(), SourceError> {
+        let first = self.manifest.entries().len();
+        self.list(root, parent, steps)?;
+        for index in first..self.manifest.entries().len() {
+            if self.manifest.entries()[index].size().is_none() {
+                self.visit(root, Some(index), steps)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list(
+        &mut self,
+        root: &Path,
+        parent: Option<usize>,
+        steps: &Steps,
+    ) -> Result<(), SourceError> {
+        let folder = &parent.map_or_else(|| root.into(), |index| self.path(root, index));
         let refused = |path: &Path, cause| SourceError::Folder { path: path.into(), cause };
         let mut names = Vec::new();
         for entry in folder.read_dir().map_err(unreadable(folder))? {
@@ -139,6 +205,10 @@ impl Survey {
         names.sort_unstable_by(|a, b| a.as_encoded_bytes().cmp(b.as_encoded_bytes()));
         for name in names {
             let path = folder.join(&name);
+            if !self.choice.excludes.fitting(root, &path).is_empty() {
+                self.skipped.push(Skipped { path, reason: "excluded" });
+                continue;
+            }
             if !self.choice.hidden && (is_hidden_name(&name) || is_marked_hidden(&path)) {
                 self.skipped.push(Skipped { path, reason: "hidden" });
                 continue;
@@ -160,17 +230,28 @@ impl Survey {
             }
             let size = found.is_file().then_some(found.len());
             self.manifest
-                .push(depth, name.as_encoded_bytes(), size)
+                .push_in(parent, name.as_encoded_bytes(), size)
                 .map_err(|error| refused(&path, error))?;
-            if self.manifest.stream_bytes() > PUBLISH_BYTES_MAX {
+            if self.manifest.content_bytes() > PUBLISH_BYTES_MAX {
                 return Err(SourceError::TooLarge);
             }
-            if found.is_dir() {
-                self.visit(&path, depth + 1)?;
+            if found.is_file() {
+                steps.advance();
             }
         }
         Ok(())
     }
+}
+
+/// One step over all of a folder's `files`.
+pub(super) fn on_all_cores<T: Sync, R: Send + Sync>(
+    files: &[T],
+    (doing, steps): (&'static str, &Steps),
+    work: impl Fn(&T) -> Result<R, SourceError> + Sync,
+) -> Result<Vec<R>, SourceError> {
+    steps.begin(doing, Some(files.len() as u64));
+    let work = |file: &T| work(file).inspect(|_| steps.advance());
+    files.chunks(FILES_AT_ONCE).flat_map(|files| cores::map(files, work)).collect()
 }
 
 /// Name by name, since not every Windows path takes `/`.
@@ -201,9 +282,13 @@ mod tests {
 
     /// The names that go, and how many entries are skipped.
     fn survey(folder: &Path, hidden: bool) -> (Vec<String>, usize) {
-        let survey = Survey::of(folder, Choice { hidden, ..Choice::default() }).unwrap();
+        let survey =
+            Survey::of(folder, Choice { hidden, ..Choice::default() }, &Steps::default()).unwrap();
         let name = |path: PathBuf| path.file_name().unwrap().to_str().unwrap().to_owned();
-        (survey.paths(folder).map(name).collect(), survey.skipped.len())
+        (
+            survey.files.iter().map(|it| name(survey.path(folder, it.0))).collect(),
+            survey.skipped.len(),
+        )
     }
 
     #[test]

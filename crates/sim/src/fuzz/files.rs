@@ -1,14 +1,15 @@
 //! What a publisher or a disk controls: keys, heads, indexes, manifests and the slot store.
 
-use std::sync::LazyLock;
+use std::{io::Write, sync::LazyLock};
 
 use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use bech32::{Bech32m, Hrp};
+use bytes::Bytes;
 use rand::{SeedableRng, rngs::StdRng};
 use shelf_format::{
-    CheckedBlock, FileKey, Pass, STRIPE_DATA_BYTES, Stripe, StripeName,
-    folder::Manifest,
-    layout::{Head, PIECE_BYTES},
+    CheckedBlock, FileKey, Pass, STRIPE_DATA_BYTES, Span, Stripe, StripeName,
+    folder::{Branch, Item, Manifest, Units, Walk},
+    layout::{Head, Kind, PIECE_BYTES, Writer},
     signing::SigningKey,
     stack::{Stack, columns},
 };
@@ -51,6 +52,12 @@ pub const HEAD: Target = Target {
         vec![
             head(0, 0, &[]),
             head(2 * piece + 500, 1, &two_runs),
+            head(
+                600,
+                2,
+                &[&b"\x5a\xd8\x04\0\x2b"[..], &run(&[0, 0, 0, 1, 0], 1, 90), b"\xfe\x03"].concat(),
+            ),
+            tree_head(),
             head(1 << 25, 0, &run(&elsewhere, 2, 900)),
         ]
     },
@@ -66,14 +73,16 @@ pub const HEAD: Target = Target {
             assert_eq!(piece.content.start, covered, "pieces leave no gap");
             covered = piece.content.end;
             assert!(piece.span.bytes.end as usize <= STRIPE_DATA_BYTES);
-            assert!((1..=2).contains(&columns(piece.span.bytes.clone()).count()));
+            assert!((1..=3).contains(&columns(piece.span.bytes.clone()).count()));
             let stored = vec![0; piece.span.bytes.len()];
             assert!(head.open_piece(&piece, &stored).is_err(), "no input has such a hash");
         }
         assert_eq!(covered, head.about().size);
+        let _ = Branch::all_in(&head);
         true
     },
-    fixed_bytes: MIB / 4,
+    // Brotli's window and tables, and one piece.
+    fixed_bytes: 4 * MIB,
     quick_rounds: 10_000,
 };
 
@@ -86,7 +95,7 @@ pub const MANIFEST: Target = Target {
         for (depth, name, size) in entries {
             manifest.push(depth, name.as_bytes(), size).expect("the entries are in order");
         }
-        vec![[&[9], &manifest.encoded()[5..]].concat()]
+        vec![[&[9], &manifest.encode()[5..]].concat()]
     },
     run: |input| {
         let Some((&content_bytes, records)) = input.split_first() else { return false };
@@ -95,9 +104,7 @@ pub const MANIFEST: Target = Target {
         let stream_bytes = encoded.len() as u64 + u64::from(content_bytes);
         let Ok(manifest) = Manifest::decode(&encoded, stream_bytes) else { return false };
         for entry in manifest.entries() {
-            let path = manifest.path(entry);
-            let escapes = |name: &[u8]| matches!(name, b"" | b"." | b"..") || name.contains(&0);
-            assert!(!path.split(|byte| *byte == b'/').any(escapes));
+            assert_stays_inside(&manifest.path(entry));
             assert!(manifest.range(entry).end <= stream_bytes);
         }
         true
@@ -105,6 +112,73 @@ pub const MANIFEST: Target = Target {
     fixed_bytes: 4096,
     quick_rounds: 50_000,
 };
+
+/// The input is a tree's stream of units, so its hashes are right and its list may be anything.
+pub const TREE: Target = Target {
+    name: "tree",
+    corpus: || vec![tree_stream()],
+    run: |input| {
+        let Some((key, load)) = publish_tree(input) else { return false };
+        let stored = |span: &Span| &load[span.bytes.start as usize..span.bytes.end as usize];
+        let head = Head::open(&key, stored(&key.head_span())).expect("the writer's heads open");
+        let list = || {
+            let (leaves, totals) = Branch::all_in(&head)?;
+            let (mut walk, mut manifest) = (Walk::below(b"", totals), Manifest::default());
+            for leaf in leaves {
+                let plain = head.open_piece(&leaf.piece, stored(&leaf.piece.span));
+                for entry in leaf.entries(&plain.expect("the writer's pieces open"))? {
+                    assert_stays_inside(&entry.path);
+                    assert!(!matches!(&entry.item, Item::File(range) if range.end > totals.bytes));
+                    manifest.push_in(walk.take(&entry)?, entry.name(), entry.size())?;
+                    assert_eq!(
+                        manifest.path(&manifest.entries()[entry.number as usize]),
+                        entry.path
+                    );
+                }
+            }
+            walk.finish()
+        };
+        list().is_ok()
+    },
+    fixed_bytes: 16 * MIB,
+    quick_rounds: 5_000,
+};
+
+fn assert_stays_inside(path: &[u8]) {
+    let escapes = |name: &[u8]| matches!(name, b"" | b"." | b"..") || name.contains(&0);
+    assert!(!path.split(|byte| *byte == b'/').any(escapes));
+}
+
+fn tree_stream() -> Vec<u8> {
+    let (mut manifest, mut stream) = (Manifest::default(), Vec::new());
+    let entries =
+        [(None, "a", None), (None, "d.e", Some(0)), (Some(0), ".b", None), (Some(2), "c", Some(9))];
+    for (parent, name, size) in entries {
+        manifest.push_in(parent, name.as_bytes(), size).expect("the entries are in order");
+    }
+    Units::new(|part| stream.write_all(part))
+        .and_then(|mut units| units.content(b"nine more").and_then(|()| units.finish(&manifest)))
+        .expect("memory cannot fail");
+    stream
+}
+
+/// The key and the one load of a small folder.
+fn publish_tree(stream: &[u8]) -> Option<(FileKey, Bytes)> {
+    let mut writer = Writer::new([5; 32], "leak".into(), Kind::Folder);
+    let is_small = writer.push(stream).is_empty() && writer.end_level().is_empty();
+    let root = (is_small && !writer.is_bad()).then(|| writer.climb(&[]))??;
+    let load = root.load.clone();
+    Some((root.into_key(stack()), load))
+}
+
+/// Of a folder whose list is one leaf.
+fn tree_head() -> Vec<u8> {
+    let leaf =
+        [&[0, 0, 0, 1, 0, 0, 1][..], &[7; 32], &[0, 6, 0], &[8; 24], &[1, 1, 1, 0, 1, 0]].concat();
+    let mut head = head(6, 3, &[&[6][..], &[0; 9], &[6, 0, leaf.len() as u8], &leaf].concat());
+    head[32] = Kind::Folder as u8;
+    head
+}
 
 /// Every page of a store is sealed, so raw mutation would stop at the first tag. The input is
 /// instead a list of harms to pages: flip a bit, copy another page over, or go back in time.

@@ -27,10 +27,11 @@ pub const BYTES_PER_INPUT_BYTE: usize = 64;
 
 const MIB: usize = 1 << 20;
 
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 13] = [
     files::KEY,
     files::HEAD,
     files::MANIFEST,
+    files::TREE,
     files::STORE,
     messages::FRAMES,
     messages::CELLS,

@@ -3,7 +3,7 @@
 //! Each copy has a ticket that follows from the feed's secret, so a repeated post finds its copies
 //! paid for, and nobody without that secret can tell what the checkpoints are of.
 
-use std::{collections::BTreeSet, io};
+use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use shelf_format::{
@@ -57,10 +57,10 @@ impl Story {
 
     /// Publishes the new copies, and returns the keys of all, starting with the story's own.
     pub(super) async fn keys(&self, work: &Work) -> Result<Keys, PostError> {
-        let About { name, kind, size } = self.publication.about();
+        let About { name, kind, .. } = self.publication.about();
         let draft = Draft::new(name, *kind).of_stripes(self.stripes);
         // A failed read fails the publish, so no shortened copy is saved.
-        let open = || StreamReader::new(self.publication.read(0..*size).map_err(io::Error::other));
+        let open = || StreamReader::new(self.publication.source());
         apart(&self.client, work, vec![self.key.clone()], &self.tickets, draft, open).await
     }
 }

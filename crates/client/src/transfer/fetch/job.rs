@@ -9,8 +9,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use shelf_format::{
-    Span, Stack,
-    layout::{FANOUT, Head, Node, OpenError, PIECE_BYTES, Piece},
+    Span,
+    layout::{Head, Node, OpenError, PIECE_BYTES, Piece, UNIT_BYTES},
 };
 use tokio::sync::Semaphore;
 
@@ -27,14 +27,16 @@ const WINDOW_SECONDS: u64 = 4;
 const WINDOW_BYTES_MAX: u64 = 48 << 20;
 /// A stream's reader may be far slower than the lane.
 const STREAM_WINDOW_BYTES_MAX: u64 = 12 << 20;
-/// Well-compressed pieces are read together, because each request costs uplink.
-const BATCH_PIECES_MAX: usize = 4;
+/// For a walk that reads only the nodes.
+const WALK_WINDOW_BYTES_MAX: u64 = 1 << 20;
+/// About the fewest pieces that a node lists.
+const FANOUT_MIN: usize = 64;
 /// With fewer batches in its queue, the carrier takes a fetch to be near its end. It then cuts each
 /// block between two couriers, which doubles what holders send.
 const WHOLE_BLOCKS_WINDOW: usize = 6;
 const WRITE_BATCHES_MAX: usize = 128;
 
-const _: () = assert!(BATCH_PIECES_MAX * PIECE_BYTES <= RESERVE_BYTES);
+const _: () = assert!(UNIT_BYTES <= RESERVE_BYTES);
 
 type Results<T> = BoxStream<'static, Result<T, FetchError>>;
 
@@ -47,7 +49,7 @@ pub(in crate::transfer) struct Job {
     rereading: tokio::sync::Mutex<()>,
 }
 
-/// Neighbouring pieces of content, stored in no more than one piece's length.
+/// A piece, or several that are short and lie together, because each request costs uplink.
 struct Batch {
     span: Span,
     content: Range<u64>,
@@ -122,20 +124,19 @@ impl Job {
         Ok(())
     }
 
-    pub(super) fn stacks(self: Arc<Self>) -> Results<Stack> {
-        let root = self.head().root().stack;
-        let below = self.stacks_under(self.head().top());
-        stream::once(ready(Ok(root))).chain(below).boxed()
-    }
-
-    fn stacks_under(self: &Arc<Self>, node: &Node) -> Results<Stack> {
-        let mut pieces = node.pieces(&(0..u64::MAX));
-        let mut stacks: Vec<Stack> = pieces.iter().map(|piece| piece.span.stack).collect();
-        stacks.dedup();
-        pieces.retain(|piece| piece.level > 0);
+    pub(super) fn pieces_under(self: &Arc<Self>, node: &Node) -> Results<Piece> {
         let job = self.clone();
-        let below = self.nodes(pieces, 1).map_ok(move |node| job.stacks_under(&node)).try_flatten();
-        stream::iter(stacks).map(Ok).chain(below).boxed()
+        let with_those_below = move |piece: Piece| {
+            let (job, own) = (job.clone(), stream::once(ready(Ok(piece.clone()))));
+            async move {
+                Ok::<_, FetchError>(match piece.level {
+                    0 => own.boxed(),
+                    _ => own.chain(job.pieces_under(&*job.clone().node(piece).await?)).boxed(),
+                })
+            }
+        };
+        let pieces = stream::iter(node.pieces(&(0..u64::MAX))).map(with_those_below);
+        pieces.buffered(self.window(WALK_WINDOW_BYTES_MAX)).try_flatten().boxed()
     }
 
     fn head(&self) -> &Head {
@@ -161,7 +162,7 @@ impl Job {
         earlier: Option<Arc<dyn Sink>>,
     ) -> Results<BoxFuture<'static, Result<Part, FetchError>>> {
         // A node's read queues behind a whole window, so it has to be asked for that early.
-        let nodes_ahead = 2 + 2 * window / FANOUT as usize;
+        let nodes_ahead = 2 + 2 * window / FANOUT_MIN;
         let batches = self.batches_under(self.head().top(), wanted.clone(), nodes_ahead);
         let admit = move |batch: Batch| {
             let (job, wanted, earlier) = (self.clone(), wanted.clone(), earlier.clone());
@@ -180,13 +181,17 @@ impl Job {
         wanted: Range<u64>,
         ahead: usize,
     ) -> Results<Batch> {
-        let pieces = node.pieces(&wanted);
-        if node.level() == 0 {
-            return stream::iter(Batch::group(pieces)).map(Ok).boxed();
-        }
-        let job = self.clone();
-        let below = move |node: Arc<Node>| job.batches_under(&node, wanted.clone(), ahead);
-        self.nodes(pieces, ahead).map_ok(below).try_flatten().boxed()
+        let (job, pieces) = (self.clone(), node.pieces(&wanted));
+        let of_one_level = move |pieces: Vec<Piece>| {
+            if pieces[0].level == 0 {
+                return stream::iter(Batch::group(pieces)).map(Ok).boxed();
+            }
+            let (nodes, job, wanted) = (job.nodes(pieces, ahead), job.clone(), wanted.clone());
+            let below = move |node: Arc<Node>| job.batches_under(&node, wanted.clone(), ahead);
+            nodes.map_ok(below).try_flatten().boxed()
+        };
+        let levels = Vec::from_iter(pieces.chunk_by(|a, b| a.level == b.level).map(Vec::from));
+        stream::iter(levels).flat_map(of_one_level).boxed()
     }
 
     fn nodes(self: &Arc<Self>, pieces: Vec<Piece>, ahead: usize) -> Results<Arc<Node>> {
@@ -194,7 +199,7 @@ impl Job {
         stream::iter(pieces).map(move |piece| job.clone().node(piece)).buffered(ahead).boxed()
     }
 
-    async fn node(self: Arc<Self>, piece: Piece) -> Result<Arc<Node>, FetchError> {
+    pub(super) async fn node(self: Arc<Self>, piece: Piece) -> Result<Arc<Node>, FetchError> {
         let (nodes, id) = (&self.publication.0.nodes, (piece.level, piece.number));
         if let Some(node) = nodes.lock().get(&id) {
             return Ok(node.clone());
@@ -245,7 +250,7 @@ impl Batch {
         let mut batches: Vec<Self> = Vec::new();
         for piece in pieces {
             match batches.last_mut() {
-                Some(batch) if batch.has_room_for(&piece.span) => {
+                Some(batch) if batch.has_room_for(&piece) => {
                     (batch.span.bytes.end, batch.content.end) =
                         (piece.span.bytes.end, piece.content.end);
                     batch.pieces.push(piece);
@@ -260,8 +265,8 @@ impl Batch {
         batches
     }
 
-    fn has_room_for(&self, next: &Span) -> bool {
-        self.pieces.len() < BATCH_PIECES_MAX
+    fn has_room_for(&self, Piece { span: next, content, .. }: &Piece) -> bool {
+        content.end - self.content.start <= UNIT_BYTES as u64
             && (self.span.stack, self.span.bytes.end) == (next.stack, next.bytes.start)
             && self.span.bytes.len() + next.bytes.len() <= PIECE_BYTES
     }
@@ -287,7 +292,10 @@ impl Batch {
     fn kept_in(&self, sink: &dyn Sink, head: &Head) -> Option<Vec<u8>> {
         let mut content = vec![0; self.memory_bytes() as usize];
         sink.read_at(self.content.start, &mut content).ok()?;
-        let mut pieces = self.pieces.iter().zip(content.chunks(PIECE_BYTES));
-        pieces.all(|(piece, plain)| head.matches(piece, plain)).then_some(content)
+        let plain = |piece: &Piece| {
+            &content[(piece.content.start - self.content.start) as usize..]
+                [..piece.content_bytes() as usize]
+        };
+        self.pieces.iter().all(|piece| head.matches(piece, plain(piece))).then_some(content)
     }
 }

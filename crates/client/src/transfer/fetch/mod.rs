@@ -5,7 +5,7 @@ mod job;
 mod pausing;
 mod sink;
 
-use std::{io, num::NonZeroUsize, ops::Range, sync::Arc};
+use std::{future::ready, io, num::NonZeroUsize, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
@@ -16,7 +16,8 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use shelf_format::{
     FileKey, Span, Stack,
-    layout::{About, Head, Node, OpenError},
+    folder::FolderError,
+    layout::{About, Head, Node, OpenError, Piece},
 };
 use shelf_net::errand::Refusal;
 
@@ -35,8 +36,8 @@ use super::{
 };
 use crate::carrier::{Carrier, Flow};
 
-/// Nodes of the index that are kept, so that seeking in a video seldom waits for one.
-const NODES_KEPT: NonZeroUsize = NonZeroUsize::new(4).expect("not zero");
+/// Nodes of the index that are kept, so that seeking in a video or a folder seldom waits for one.
+const NODES_KEPT: NonZeroUsize = NonZeroUsize::new(64).expect("not zero");
 /// Failures of one read, after which a fetch that nobody waits for gives up.
 const BACKGROUND_FAILURES_MAX: u32 = 2;
 
@@ -60,6 +61,17 @@ pub enum FetchError {
         "the network does not answer: too few of the file's servers were reached. Try again later"
     )]
     Unreachable,
+    #[error("this folder cannot be saved or listed; tell whoever published it: {0}")]
+    BadFolder(FolderError),
+    #[error("this key is for one file, not a folder")]
+    NotAFolder,
+    #[error("the folder has no such subfolder. Look at its list of files")]
+    NoSuchFolder,
+    #[error(
+        "only a folder that version 0.6 or later has published can be the base of an edition. \
+         Publish this one without a base"
+    )]
+    NoBase,
     #[error("cannot save the file: {0}")]
     Output(io::Error),
 }
@@ -125,8 +137,27 @@ impl Publication {
 
     /// Every stack that the publication needs, some more than once.
     pub fn stacks(&self) -> BoxStream<'static, Result<Stack, FetchError>> {
+        let root = self.head().root().stack;
+        let mut last = root;
+        let is_another = move |stack: &Stack| ready(std::mem::replace(&mut last, *stack) != *stack);
+        let below = self.pieces().map_ok(|piece| piece.span.stack).try_filter(is_another);
+        stream::once(ready(Ok(root))).chain(below).boxed()
+    }
+
+    /// Every piece, in the order of the content. A node comes before those that it lists.
+    pub(super) fn pieces(&self) -> BoxStream<'static, Result<Piece, FetchError>> {
         let this = self.clone();
-        stream::once(async move { this.job().await.stacks() }).flatten().boxed()
+        stream::once(async move { this.job().await.pieces_under(this.head().top()) })
+            .flatten()
+            .boxed()
+    }
+
+    pub(super) async fn node(&self, piece: Piece) -> Result<Arc<Node>, FetchError> {
+        self.job().await.node(piece).await
+    }
+
+    pub(super) fn head(&self) -> &Head {
+        &self.0.head
     }
 
     pub(super) fn carrier(&self) -> &Carrier {
@@ -143,7 +174,7 @@ impl Publication {
         key: &FileKey,
         sink: Arc<dyn Sink>,
         progress: &Progress,
-    ) -> Result<About, FetchError> {
+    ) -> Result<Self, FetchError> {
         let memory = origin.memory.admit().await;
         let session = origin.session();
         // The whole root stack is asked for before the head says what is in it, so a memo takes
@@ -160,7 +191,7 @@ impl Publication {
         let tail = this.tail_start();
         let job = Job::new(this.clone(), session, memory, ahead);
         job.save(vec![tail..size, 0..tail], sink, progress).await?;
-        Ok(this.about().clone())
+        Ok(this)
     }
 
     async fn read_head(
@@ -227,6 +258,12 @@ impl Origin {
                 Err(OpenError::Newer) => return Err(FetchError::Newer),
             }
         }
+    }
+}
+
+impl From<FolderError> for FetchError {
+    fn from(error: FolderError) -> Self {
+        Self::BadFolder(error)
     }
 }
 

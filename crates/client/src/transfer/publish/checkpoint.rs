@@ -8,13 +8,18 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use parking_lot::Mutex;
-use shelf_format::{Stack, StripeName, layout::COMPRESSOR};
+use shelf_format::{
+    Stack, StripeName,
+    layout::{COMPRESSOR, v1},
+};
 use shelf_net::host::Host;
 
 use super::{PublishError, Reuse, Ticket, sent::Sent, tickets::voucher_alias};
 use crate::wallet::{Purpose, Tag};
 
 const VERSION: u8 = 4;
+/// Up to this version, a publish had the layout of [`v1`].
+const VERSION_WITH_V1: u8 = 3;
 /// Up to this version, a publish had a short root.
 const VERSION_WITH_SHORT_ROOT: u8 = 2;
 /// Version 0.3's files do not say which stacks are paid for.
@@ -27,7 +32,7 @@ const RECORD_BYTES: usize = TAG_BYTES + NONCE_LEN + PLAIN_BYTES + 16;
 /// A checkpoint of this length is of a publish that has uploaded and paid nothing.
 pub const CHECKPOINT_HEADER_BYTES: usize = RECORD_BYTES;
 /// More than the largest publish writes.
-const RECORDS_MAX: usize = 1 << 19;
+const RECORDS_MAX: usize = 1 << 26;
 
 /// A file that only grows. Its methods may block. Its owner deletes it once the key is out.
 pub trait Checkpoint: Send + Sync {
@@ -104,7 +109,12 @@ impl Log {
             file,
             records: Records::in_file(&saved),
         };
-        Ok((log, salt(COMPRESSOR, first_chunk, header)))
+        let compressor = if log.has_v1_layout() { v1::COMPRESSOR } else { COMPRESSOR };
+        Ok((log, salt(compressor, first_chunk, header)))
+    }
+
+    pub(super) fn has_v1_layout(&self) -> bool {
+        self.records.header[0] <= VERSION_WITH_V1
     }
 
     pub(super) fn has_short_root(&self) -> bool {

@@ -1,15 +1,17 @@
 //! Counts the stripes that content will take, by laying it out just as a publish does.
 
+use std::sync::Arc;
+
 use shelf_format::{
     Stack, StripeName,
-    layout::{Kind, NAME_BYTES_MAX, PIECE_BYTES, Writer},
+    layout::{Base, Kind, NAME_BYTES_MAX, PIECE_BYTES, v1},
 };
 
-use super::PublishError;
+use super::{PublishError, layout::Layout};
 
 /// Takes content in parts of any length. It compresses them, so its methods block.
 pub struct Meter {
-    writer: Writer,
+    layout: Layout,
     /// Less than a piece.
     rest: Vec<u8>,
     loads: usize,
@@ -17,17 +19,39 @@ pub struct Meter {
 
 impl Meter {
     pub fn new(name: &str, kind: Kind) -> Result<Self, PublishError> {
+        Self::with_base(name, kind, None)
+    }
+
+    /// For a new edition of `base`, if there is one.
+    pub fn with_base(
+        name: &str,
+        kind: Kind,
+        base: Option<Arc<Base>>,
+    ) -> Result<Self, PublishError> {
+        Self::of(name, |name| Layout::new([0; 32], name, kind, base))
+    }
+
+    /// For a publish that version 0.5 or an older one began.
+    pub fn as_in_0_5(name: &str, kind: Kind) -> Result<Self, PublishError> {
+        Self::of(name, |name| Layout::v1(v1::Writer::new([0; 32], name, kind)))
+    }
+
+    fn of(name: &str, layout: impl FnOnce(String) -> Layout) -> Result<Self, PublishError> {
         if name.len() > NAME_BYTES_MAX {
             return Err(PublishError::NameTooLong);
         }
-        Ok(Self { writer: Writer::new([0; 32], name.into(), kind), rest: Vec::new(), loads: 0 })
+        Ok(Self { layout: layout(name.into()), rest: Vec::new(), loads: 0 })
     }
 
     pub fn push(&mut self, content: &[u8]) {
-        self.rest.extend_from_slice(content);
-        let whole = self.rest.len() - self.rest.len() % PIECE_BYTES;
-        self.loads += self.writer.push(&self.rest[..whole]).len();
-        self.rest.drain(..whole);
+        for part in content.chunks(PIECE_BYTES) {
+            self.rest.extend_from_slice(part);
+            if let Some(piece) = self.rest.get(..PIECE_BYTES) {
+                let loads = self.layout.push(piece, false).len();
+                self.place(loads);
+                self.rest.drain(..PIECE_BYTES);
+            }
+        }
     }
 
     /// The stripes that are full so far.
@@ -37,15 +61,20 @@ impl Meter {
 
     /// The new stripes of the whole publish, each of which costs a token.
     pub fn finish(mut self) -> u32 {
+        let mut loads = self.layout.push(&self.rest, true).len();
+        loop {
+            loads += self.layout.end_level().len();
+            self.place(std::mem::take(&mut loads));
+            if self.layout.climb().is_some() {
+                return self.loads as u32 + 1;
+            }
+        }
+    }
+
+    fn place(&mut self, loads: usize) {
         // Every stack takes the same room in the index.
         let any = Stack::new([0, 1, 2].map(|byte| StripeName([byte; _]))).expect("they differ");
-        let (mut level, mut below) = (self.loads + self.writer.push(&self.rest).len(), 0);
-        loop {
-            level += self.writer.end_level().len();
-            if self.writer.climb(&vec![any; level]).is_some() {
-                return (below + level + 1) as u32;
-            }
-            (level, below) = (0, below + level);
-        }
+        self.layout.placed(&vec![any; loads]);
+        self.loads += loads;
     }
 }

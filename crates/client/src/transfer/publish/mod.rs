@@ -4,6 +4,7 @@
 //! After the last upload every stripe is *sealed*, in one shuffled burst, which makes it permanent.
 
 mod checkpoint;
+mod layout;
 mod meter;
 mod payer;
 mod permits;
@@ -28,7 +29,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use shelf_format::{
     FileKey, STRIPE_DATA_BYTES, StripeName,
-    layout::{Kind, NAME_BYTES_MAX},
+    layout::{Base, Kind, NAME_BYTES_MAX, SIZE_MAX, Writer},
 };
 use shelf_net::{
     errand::{Refusal, upload_kept_for},
@@ -60,8 +61,8 @@ use super::{
 };
 use crate::{carrier::Carrier, wallet::WalletError};
 
-/// The most that one publish holds. Its index stays in memory: 50 MB for this.
-pub const PUBLISH_BYTES_MAX: u64 = 32 << 30;
+/// The most that one publish holds, with its list and its search index.
+pub const PUBLISH_BYTES_MAX: u64 = SIZE_MAX;
 /// Further publishes wait for one of these to end, or for its source to stall.
 const RUNNING_MAX: usize = 12;
 /// Stacks in the making, over all publishes. Each takes up to 2 MiB.
@@ -72,6 +73,7 @@ const LOADS_AHEAD_MAX: usize = 128;
 
 // A publish holds one place for its root while it waits for others.
 const _: () = assert!(STACKS_MAX > RUNNING_MAX);
+const _: () = assert!(2 * (LOADS_AHEAD_MAX + STACKS_MAX) < Writer::LOADS_UNPLACED_MAX);
 
 /// What is to be published, apart from its content.
 #[derive(Clone)]
@@ -91,6 +93,8 @@ pub struct Draft {
     pub stored_bytes_min: u64,
     /// Stripes that are used as randomizers only if the network offers no others.
     pub avoid: BTreeSet<StripeName>,
+    /// The earlier edition of a folder, whose unchanged pieces are not stored again.
+    pub base: Option<Arc<Base>>,
 }
 
 impl Draft {
@@ -105,6 +109,7 @@ impl Draft {
             checkpoint: None,
             stored_bytes_min: 0,
             avoid: BTreeSet::new(),
+            base: None,
         }
     }
 
@@ -172,8 +177,10 @@ pub enum PublishError {
     CostRose,
     #[error("an earlier try sent other content, which this one cannot build on. Publish it again")]
     OtherContent,
-    #[error("a publication holds up to 32 GiB. Publish smaller parts")]
+    #[error("a publication holds up to 4 TiB. Publish smaller parts")]
     TooLarge,
+    #[error("part of the earlier edition is no longer on the network. Publish without a base")]
+    BaseLost,
     #[error("the name is longer than {NAME_BYTES_MAX} bytes. Rename it")]
     NameTooLong,
     #[error("cannot read what is to be published: {0}")]
@@ -251,6 +258,8 @@ impl Publisher {
             staged = staging.run(&mut source) => staged?,
             error = room.keep() => return Err(error),
         };
+        let reused = source.reused();
+        let stripes = [stripes, reused.clone()].concat();
         room.ensure_seal().await?;
         progress.start_sealing();
         let session = Session::new(&self.carrier);
@@ -271,7 +280,12 @@ impl Publisher {
         let sealed = room.insist(|| seal().map_err(explain)).await;
         match sealed {
             Ok(()) => room.note_sealed(&stripes),
-            Err(PublishError::Reclaimed) => room.forget_uploads(),
+            Err(PublishError::Reclaimed) => {
+                if !receipts::reported_gone(&session, reused).await?.is_empty() {
+                    return Err(PublishError::BaseLost);
+                }
+                room.forget_uploads();
+            }
             Err(_) => {}
         }
         sealed?;

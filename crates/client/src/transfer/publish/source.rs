@@ -1,11 +1,12 @@
 //! Reads what is to be published, and lays it into loads away from the async threads.
 
-use std::{collections::VecDeque, mem, pin::Pin, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, mem, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shelf_format::{
-    Stack,
-    layout::{PIECE_BYTES, Root, Writer},
+    Stack, StripeName,
+    layout::{PIECE_BYTES, Root, v1},
 };
 use shelf_net::host::Host;
 use tokio::{
@@ -17,6 +18,7 @@ use tokio::{
 use super::{
     Draft, LOADS_AHEAD_MAX, PublishError, Publisher,
     checkpoint::Log,
+    layout::Layout,
     room::Room,
     sent::{Likeness, Place, Sent},
     work::Bill,
@@ -37,7 +39,9 @@ pub(super) struct Source<'a> {
     host: Host,
     input: Input<'a>,
     /// Away while a blocking job has it.
-    writer: Option<(Writer, Likeness)>,
+    writer: Option<(Layout, Likeness)>,
+    /// The stacks of the loads, in order, until the writer is told of them.
+    pub(super) placed: Arc<Mutex<Vec<Stack>>>,
     ready: VecDeque<(Bytes, Sent)>,
     /// Whether every load of the current level has been made.
     level_ended: bool,
@@ -82,12 +86,17 @@ impl<'a> Source<'a> {
         let first = input.read_chunk().await?;
         let (log, salt) = Log::open(host, draft.checkpoint, &first).await?;
         let likeness = Likeness::to(&log.records, &draft.name);
-        let writer = Writer::new(salt, draft.name, draft.kind);
-        let writer = if log.has_short_root() { writer.with_short_root() } else { writer };
+        let writer = if log.has_v1_layout() {
+            let writer = v1::Writer::new(salt, draft.name, draft.kind);
+            Layout::v1(if log.has_short_root() { writer.with_short_root() } else { writer })
+        } else {
+            Layout::new(salt, draft.name, draft.kind, draft.base)
+        };
         let mut source = Self {
             host: host.clone(),
             input,
             writer: Some((writer, likeness)),
+            placed: Arc::default(),
             ready: VecDeque::new(),
             level_ended: false,
             chunks: publisher.chunks.share().await,
@@ -154,10 +163,10 @@ impl<'a> Source<'a> {
         Ok(Some(StackLoad { bytes, credit: self.credit(shares), sent }))
     }
 
-    /// Indexes the level that `stacks` hold. Gives the root and its load if that was the last.
-    pub(super) async fn climb(&mut self, stacks: Vec<Stack>) -> Option<(Root, StackLoad)> {
-        let climb = move |writer: &mut Writer, likeness: &mut Likeness| {
-            writer.climb(&stacks).map(|root| (root, likeness.sent(Place::Root)))
+    /// Indexes the level, once all of it is placed. Gives the root and its load if that was the last.
+    pub(super) async fn climb(&mut self) -> Option<(Root, StackLoad)> {
+        let climb = move |writer: &mut Layout, likeness: &mut Likeness| {
+            writer.climb().map(|root| (root, likeness.sent(Place::Root)))
         };
         if let Some((root, sent)) = self.write(climb).await {
             let load = StackLoad { bytes: root.load.clone(), credit: self.credit(1), sent };
@@ -182,7 +191,11 @@ impl<'a> Source<'a> {
                 return Err(PublishError::OtherContent);
             }
             let sent = likeness.sent(Place::Body);
-            let mut loads = Vec::from_iter(writer.push(&chunk).into_iter().map(|it| (it, sent)));
+            let mut loads =
+                Vec::from_iter(writer.push(&chunk, last).into_iter().map(|it| (it, sent)));
+            if writer.is_bad() {
+                return Err(PublishError::Source(io::Error::other("it is not a folder's stream")));
+            }
             if last {
                 loads.extend(end_level(writer, likeness));
             }
@@ -194,6 +207,11 @@ impl<'a> Source<'a> {
         Ok(())
     }
 
+    /// The stripes of the base that the publish needs.
+    pub(super) fn reused(&self) -> Vec<StripeName> {
+        self.writer.as_ref().expect("no job has the writer").0.reused()
+    }
+
     fn credit(&mut self, shares: u64) -> u64 {
         let credit = self.uncredited / shares;
         self.uncredited -= credit;
@@ -202,9 +220,10 @@ impl<'a> Source<'a> {
 
     async fn write<T: Send + 'static>(
         &mut self,
-        job: impl FnOnce(&mut Writer, &mut Likeness) -> T + Send + 'static,
+        job: impl FnOnce(&mut Layout, &mut Likeness) -> T + Send + 'static,
     ) -> T {
         let mut writer = self.writer.take().expect("a cancelled publish is not polled again");
+        writer.0.placed(&mem::take(&mut *self.placed.lock()));
         let (result, writer) =
             self.host.blocking(move || (job(&mut writer.0, &mut writer.1), writer)).await;
         self.writer = Some(writer);
@@ -212,7 +231,7 @@ impl<'a> Source<'a> {
     }
 }
 
-fn end_level(writer: &mut Writer, likeness: &Likeness) -> Vec<(Bytes, Sent)> {
+fn end_level(writer: &mut Layout, likeness: &Likeness) -> Vec<(Bytes, Sent)> {
     let sent = likeness.sent(Place::End);
     writer.end_level().into_iter().map(|load| (load, sent)).collect()
 }

@@ -122,7 +122,7 @@ impl<'a> Staging<'a> {
         loop {
             let stacks = self.make_level(source, &mut uploads, &mut for_root).await?;
             stripes.extend(stacks.iter().flat_map(Stack::stripes));
-            if let Some((root, load)) = source.climb(stacks).await {
+            if let Some((root, load)) = source.climb().await {
                 let (pair, place) = for_root.expect("the first level ends with the root's place");
                 let stack = match self.resume_or_make(load, pair, place).await? {
                     Stacked::Made(made) => send(&mut uploads, made).await,
@@ -141,6 +141,7 @@ impl<'a> Staging<'a> {
         uploads: &mut Uploads,
         for_root: &mut Option<ForRoot>,
     ) -> Result<Vec<Stack>, PublishError> {
+        let placed = source.placed.clone();
         // Places are taken in order, so the oldest stack can always finish and free its own.
         let loads =
             stream::try_unfold((source, for_root.is_none()), |(source, root_due)| async move {
@@ -163,11 +164,16 @@ impl<'a> Staging<'a> {
             loads.try_buffered(window(self.publisher.carrier.lane().down_rate())).boxed();
         let mut stacks = Vec::new();
         while let Some(next) = prepared.try_next().await? {
-            match next {
-                Prepared::Load(Stacked::Made(made)) => stacks.push(send(uploads, made).await),
-                Prepared::Load(Stacked::Resumed(stack)) => stacks.push(stack),
-                Prepared::ForRoot(kept) => *for_root = Some(kept),
-            }
+            let stack = match next {
+                Prepared::Load(Stacked::Made(made)) => send(uploads, made).await,
+                Prepared::Load(Stacked::Resumed(stack)) => stack,
+                Prepared::ForRoot(kept) => {
+                    *for_root = Some(kept);
+                    continue;
+                }
+            };
+            stacks.push(stack);
+            placed.lock().push(stack);
         }
         Ok(stacks)
     }

@@ -1,6 +1,7 @@
 //! Fetching and publishing over real servers, some of whose couriers misbehave.
 
 mod fetch;
+mod folders;
 mod one_circuit;
 mod publish;
 mod rig;

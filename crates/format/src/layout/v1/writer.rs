@@ -1,21 +1,21 @@
-//! Lays a stream of unknown length into stacks.
-//!
-//! The root stack is written last, and is filled with the end of the content. A reader asks for all
-//! of it at once, so its lane stays busy while it learns from the head what to ask for next.
+//! Lays a stream into stacks exactly as versions 0.2 to 0.5 did.
 
 use std::{collections::VecDeque, mem};
 
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
-use super::{
-    FANOUT, NAME_BYTES_MAX, PIECE_BYTES, SIZE_MAX,
-    head::{self, About, Coding, Kind},
-    node::{ENTRY_BYTES, Entry, Place, RUN_BYTES_MAX, stored_bytes},
-    piece::{self, Salt, Sealed},
-    pieces_at, top_level,
+use super::{ENTRY_BYTES, Entry, FANOUT, deflate, encode_run, pieces_at, top_level};
+use crate::{
+    layout::{
+        NAME_BYTES_MAX, PIECE_BYTES, Root, SIZE_MAX,
+        head::{self, About, Coding, Kind},
+        node::{Place, RUN_BYTES_MAX},
+        piece::Salt,
+    },
+    stack::Stack,
+    stripe::STRIPE_DATA_BYTES,
 };
-use crate::{hashing::Hash, key::FileKey, stack::Stack, stripe::STRIPE_DATA_BYTES};
 
 /// The root is given this much where it fits: about a round trip of a fast start. It takes more
 /// only to save a stack, because a publish ends with the root's upload.
@@ -23,11 +23,7 @@ const ROOT_BYTES: usize = 15 * PIECE_BYTES;
 /// The same for [`Writer::with_short_root`].
 const SHORT_ROOT_BYTES: usize = 4 * PIECE_BYTES;
 
-/// Turns content into *loads*: the ciphertext for one stack each.
-///
-/// [`push`](Self::push) the content. Then call [`end_level`](Self::end_level) and
-/// [`climb`](Self::climb) in turn until the root comes out. It holds two stacks of content at
-/// most, and 34 bytes of index for each piece.
+/// It is used as [`crate::layout::Writer`] is.
 pub struct Writer {
     salt: Salt,
     about: About,
@@ -45,11 +41,10 @@ pub struct Writer {
     root_bytes_wanted: usize,
 }
 
-/// The last load, and the secret that will be in the key.
-pub struct Root {
-    pub load: Bytes,
-    secret: Zeroizing<Hash>,
-    head_bytes: u16,
+/// A piece as it is stored, with its line in the index.
+struct Sealed {
+    entry: Entry,
+    bytes: Vec<u8>,
 }
 
 impl Writer {
@@ -85,7 +80,7 @@ impl Writer {
         for plain in content.chunks(PIECE_BYTES) {
             let size = self.about.size;
             assert!(size.is_multiple_of(PIECE_BYTES as u64) && size < SIZE_MAX);
-            let packed = piece::deflate(plain).inspect(|_| self.coding = Coding::Deflate);
+            let packed = deflate(plain).inspect(|_| self.coding = Coding::Deflate);
             self.add(size / PIECE_BYTES as u64, plain, packed);
             self.about.size += plain.len() as u64;
             // A stack's worth stays behind, because the root may take it.
@@ -118,10 +113,8 @@ impl Writer {
         let mut nodes = self.index(stacks).into_iter();
         if self.level == top_level(self.about.size) {
             let top = nodes.next().unwrap_or_default();
-            let mut load = head::encode(&self.salt, &self.about, self.coding, &top);
-            let (secret, head_bytes) = (head::seal(&mut load), load.len() as u16);
-            load.append(&mut self.root);
-            return Some(Root { load: load.into(), secret, head_bytes });
+            let head = head::encode(&self.salt, &self.about, self.coding, &top);
+            return Some(Root::new(head, mem::take(&mut self.root)));
         }
         self.level += 1;
         (0..).zip(nodes).for_each(|(number, node)| self.add(number, &node, None));
@@ -129,9 +122,12 @@ impl Writer {
     }
 
     fn add(&mut self, number: u64, plain: &[u8], packed: Option<Vec<u8>>) {
-        let stored = packed.unwrap_or_else(|| plain.to_vec());
-        self.waiting_bytes += stored.len();
-        self.waiting.push_back(self.salt.seal(self.level, number, plain, stored));
+        let mut bytes = packed.unwrap_or_else(|| plain.to_vec());
+        let hash = self.salt.hash(self.level, number, plain);
+        self.salt.cipher(&hash, &mut bytes);
+        self.waiting_bytes += bytes.len();
+        let entry = Entry { hash, stored_bytes: bytes.len() as u16 };
+        self.waiting.push_back(Sealed { entry, bytes });
     }
 
     /// Takes pieces until the stack is full, or no more than `spared` bytes are left.
@@ -174,8 +170,8 @@ impl Writer {
             while !rest.is_empty() {
                 let run;
                 (run, rest) = rest.split_at(room.min(rest.len()));
-                place.encode_run(run, &mut node);
-                place.advance(stored_bytes(run));
+                encode_run(place, run, &mut node);
+                place = place.after(run.iter().map(|it| u32::from(it.stored_bytes)).sum());
                 room -= run.len();
                 if room == 0 {
                     node.shrink_to_fit();
@@ -193,12 +189,4 @@ fn join(pieces: impl IntoIterator<Item = Sealed>) -> (Vec<Entry>, Vec<u8>) {
     let (entries, bytes): (_, Vec<_>) =
         pieces.into_iter().map(|piece| (piece.entry, piece.bytes)).unzip();
     (entries, bytes.concat())
-}
-
-impl Root {
-    /// The file's key, given the stack that holds this load.
-    pub fn into_key(self, root: Stack) -> FileKey {
-        let used_bytes = self.load.len() as u32;
-        FileKey { secret: self.secret, root, head_bytes: self.head_bytes, used_bytes }
-    }
 }

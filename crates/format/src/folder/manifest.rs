@@ -1,34 +1,20 @@
-//! A folder as one stream of bytes: a manifest, then the contents of its files end to end.
+//! A whole folder's entries in memory, and the flat form in which versions 0.2 to 0.5 stored them.
 //!
-//! The manifest is a tree of single names, never of paths, with siblings in strictly rising order.
-//! A manifest that decodes therefore cannot name anything outside the folder, or anything twice.
-//! `docs/reference/format.md` gives the bytes.
+//! It holds single names, never paths, with siblings in strictly rising order. It therefore cannot
+//! name anything outside the folder, or anything twice.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{
+    ENTRIES_MAX, FolderError, LIST_BYTES_MAX, PATH_BYTES_MAX, Totals, check_name, names_in,
+};
+use crate::layout::put_varying;
 
 const VERSION: u8 = 1;
 /// The version, then the length of the entries.
-pub const PREFIX_BYTES: usize = 5;
-pub const ENTRIES_MAX: usize = 1_000_000;
-pub const MANIFEST_BYTES_MAX: usize = 32 << 20;
-pub const NAME_BYTES_MAX: usize = 255;
-pub const PATH_BYTES_MAX: usize = 2048;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum FolderError {
-    #[error("the folder was made by a newer Lanternshelf")]
-    Version,
-    #[error("the folder's list of files is malformed")]
-    Malformed,
-    #[error("a name in the folder is empty, over 255 bytes, or could lead outside the folder")]
-    BadName,
-    #[error("two names in the folder collide or are out of order")]
-    Collision,
-    #[error("a path in the folder is over 2,048 bytes")]
-    PathTooLong,
-    #[error("the folder has over 1,000,000 entries or over 32 MiB of names")]
-    TooLarge,
-}
+const PREFIX_BYTES: usize = 5;
+const FLAT_ENTRIES_MAX: usize = 1_000_000;
+pub const FLAT_BYTES_MAX: usize = 32 << 20;
 
 /// Depth (0 directly inside the folder), name, and a file's size or `None` for a subfolder.
 type Record<'a> = (u16, &'a [u8], Option<u64>);
@@ -38,7 +24,8 @@ type Record<'a> = (u16, &'a [u8], Option<u64>);
 pub struct Entry {
     parent: Option<u32>,
     name: Range<u32>,
-    /// Where its bytes start, counted from the end of the manifest.
+    path_bytes: u16,
+    /// Where its bytes start, counted from those of the first file.
     start: u64,
     size: Option<u64>,
 }
@@ -55,27 +42,15 @@ impl Entry {
     }
 }
 
-/// A checked list of a folder's entries. Each subfolder comes just before what it holds.
+/// A checked list of a folder's entries, in the order of their contents. A subfolder comes before
+/// what it holds, and all of that lies together.
+#[derive(Clone, Default)]
 pub struct Manifest {
-    encoded: Vec<u8>,
     names: Vec<u8>,
     entries: Vec<Entry>,
+    /// Where in the publication the first file starts.
+    start: u64,
     content_bytes: u64,
-    /// The latest entry at each depth, with the length of its path.
-    branch: Vec<(u32, usize)>,
-}
-
-impl Default for Manifest {
-    fn default() -> Self {
-        let encoded = vec![VERSION, 0, 0, 0, 0];
-        Self {
-            encoded,
-            names: Vec::new(),
-            entries: Vec::new(),
-            content_bytes: 0,
-            branch: Vec::new(),
-        }
-    }
 }
 
 impl Manifest {
@@ -86,50 +61,78 @@ impl Manifest {
         name: &[u8],
         size: Option<u64>,
     ) -> Result<(), FolderError> {
-        let escapes =
-            matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0);
-        if escapes || name.len() > NAME_BYTES_MAX {
-            return Err(FolderError::BadName);
-        }
-        let (parent, path_bytes) = match depth.checked_sub(1).map(|above| self.branch.get(above)) {
-            None => (None, name.len()),
-            Some(Some(&(parent, path_bytes))) if self.entries[parent as usize].size.is_none() => {
-                (Some(parent), path_bytes + 1 + name.len())
+        let mut branch = Vec::from_iter(self.upwards(self.entries.len().checked_sub(1)));
+        branch.reverse();
+        self.push_on(&mut branch, (depth.try_into().unwrap_or(u16::MAX), name, size))
+    }
+
+    /// `branch` is the latest entry at each depth.
+    fn push_on(&mut self, branch: &mut Vec<usize>, record: Record) -> Result<(), FolderError> {
+        let (depth, name, size) = (usize::from(record.0), record.1, record.2);
+        let parent = branch.get(..depth).ok_or(FolderError::Malformed)?.last().copied();
+        self.add(parent, branch.get(depth).copied(), name, size)?;
+        branch.truncate(depth);
+        branch.push(self.entries.len() - 1);
+        Ok(())
+    }
+
+    /// Adds the next entry in the order of a tree's list, in which siblings follow each other.
+    pub fn push_in(
+        &mut self,
+        parent: Option<usize>,
+        name: &[u8],
+        size: Option<u64>,
+    ) -> Result<(), FolderError> {
+        let last = self.entries.len().checked_sub(1);
+        self.add(parent, last.filter(|last| self.entries[*last].parent() == parent), name, size)
+    }
+
+    fn add(
+        &mut self,
+        parent: Option<usize>,
+        sibling: Option<usize>,
+        name: &[u8],
+        size: Option<u64>,
+    ) -> Result<(), FolderError> {
+        check_name(name)?;
+        let path_bytes = match parent.map(|parent| self.entries.get(parent)) {
+            None => name.len(),
+            Some(Some(Entry { size: None, path_bytes, .. })) => {
+                usize::from(*path_bytes) + 1 + name.len()
             }
             Some(_) => return Err(FolderError::Malformed),
         };
         if path_bytes > PATH_BYTES_MAX {
             return Err(FolderError::PathTooLong);
         }
-        let sibling = self.branch.get(depth).map(|&(index, _)| &self.entries[index as usize]);
-        if sibling.is_some_and(|sibling| self.name(sibling) >= name) {
+        if sibling.is_some_and(|sibling| self.name(&self.entries[sibling]) >= name) {
             return Err(FolderError::Collision);
         }
         let content_bytes = self.content_bytes.checked_add(size.unwrap_or(0));
         let content_bytes =
             content_bytes.filter(|&sum| sum < 1 << 62).ok_or(FolderError::Malformed)?;
-        // The limit on paths keeps the depth within 16 bits.
-        let record = postcard::to_stdvec::<Record>(&(depth as u16, name, size))
-            .map_err(|_| FolderError::Malformed)?;
-        if self.entries.len() == ENTRIES_MAX
-            || self.encoded.len() + record.len() > MANIFEST_BYTES_MAX
-        {
+        let names_end = self.names.len() + name.len();
+        if self.entries.len() == ENTRIES_MAX || names_end as u64 > LIST_BYTES_MAX {
             return Err(FolderError::TooLarge);
         }
-
-        self.encoded.extend(record);
-        let length = (self.encoded.len() - PREFIX_BYTES) as u32;
-        self.encoded[1..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
-        self.branch.truncate(depth);
-        self.branch.push((self.entries.len() as u32, path_bytes));
-        let span = self.names.len() as u32..(self.names.len() + name.len()) as u32;
+        self.entries.push(Entry {
+            parent: parent.map(|index| index as u32),
+            name: self.names.len() as u32..names_end as u32,
+            path_bytes: path_bytes as u16,
+            start: self.content_bytes,
+            size,
+        });
         self.names.extend(name);
-        self.entries.push(Entry { parent, name: span, start: self.content_bytes, size });
         self.content_bytes = content_bytes;
         Ok(())
     }
 
-    /// The length of the whole manifest, from the stream's first [`PREFIX_BYTES`].
+    /// Says where in the publication the first file starts.
+    pub fn start_at(&mut self, start: u64) {
+        self.start = start;
+    }
+
+    /// The length of a flat manifest, from its first five bytes.
     pub fn encoded_len(prefix: &[u8]) -> Result<usize, FolderError> {
         let [version, length @ ..] =
             *prefix.first_chunk::<PREFIX_BYTES>().ok_or(FolderError::Malformed)?;
@@ -137,53 +140,96 @@ impl Manifest {
             return Err(FolderError::Version);
         }
         let length = (u32::from_le_bytes(length) as usize).saturating_add(PREFIX_BYTES);
-        if length > MANIFEST_BYTES_MAX { Err(FolderError::TooLarge) } else { Ok(length) }
+        if length > FLAT_BYTES_MAX { Err(FolderError::TooLarge) } else { Ok(length) }
     }
 
-    /// Checks the manifest of a publication of `stream_bytes` in all.
+    /// Checks the flat manifest of a publication of `stream_bytes` in all.
     pub fn decode(encoded: &[u8], stream_bytes: u64) -> Result<Self, FolderError> {
         if Self::encoded_len(encoded)? != encoded.len() {
             return Err(FolderError::Malformed);
         }
-        let mut manifest = Self::default();
-        let mut rest = &encoded[PREFIX_BYTES..];
+        let mut manifest = Self { start: encoded.len() as u64, ..Self::default() };
+        let (mut rest, mut branch) = (&encoded[PREFIX_BYTES..], Vec::new());
         while !rest.is_empty() {
-            let ((depth, name, size), after): (Record, _) =
-                postcard::take_from_bytes(rest).map_err(|_| FolderError::Malformed)?;
-            manifest.push(depth.into(), name, size)?;
-            rest = after;
+            let record;
+            (record, rest) = postcard::take_from_bytes(rest).map_err(|_| FolderError::Malformed)?;
+            manifest.push_on(&mut branch, record)?;
+            if manifest.entries.len() > FLAT_ENTRIES_MAX {
+                return Err(FolderError::TooLarge);
+            }
         }
-        // Postcard accepts overlong integers, which would shift every offset.
-        if manifest.encoded != encoded || manifest.stream_bytes() != stream_bytes {
+        // Postcard accepts overlong integers.
+        if manifest.encode() != encoded || manifest.start + manifest.content_bytes != stream_bytes {
             return Err(FolderError::Malformed);
         }
         Ok(manifest)
     }
 
-    pub fn encoded(&self) -> &[u8] {
-        &self.encoded
+    /// The flat form. The contents follow it in the order of [`Self::depth_first`].
+    pub fn encode(&self) -> Vec<u8> {
+        let mut records = Vec::new();
+        for (index, depth) in self.depth_first() {
+            let entry = &self.entries[index];
+            put_varying(&((depth, self.name(entry), entry.size) as Record), &mut records);
+        }
+        [&[VERSION][..], &(records.len() as u32).to_le_bytes(), &records].concat()
+    }
+
+    /// Each entry's index and depth, with each subfolder just before what it holds.
+    pub fn depth_first(&self) -> impl Iterator<Item = (usize, u16)> {
+        let mut inside = BTreeMap::<_, Vec<_>>::new();
+        for (index, entry) in self.entries.iter().enumerate().rev() {
+            inside.entry(entry.parent()).or_default().push(index);
+        }
+        let mut inside = move |parent, depth| {
+            inside.remove(&parent).into_iter().flatten().map(move |index| (index, depth))
+        };
+        let mut pending = Vec::from_iter(inside(None, 0));
+        std::iter::from_fn(move || {
+            pending.pop().inspect(|&(index, depth)| pending.extend(inside(Some(index), depth + 1)))
+        })
+    }
+
+    /// What the top and each subfolder hold, if anything.
+    pub fn totals(&self) -> BTreeMap<Option<usize>, Totals> {
+        let mut all = BTreeMap::<_, Totals>::new();
+        for (index, entry) in self.entries.iter().enumerate().rev() {
+            let mut own = Totals::of_entry(entry.size, true);
+            own += all.get(&Some(index)).copied().unwrap_or_default().seen_from_above();
+            *all.entry(entry.parent()).or_default() += own;
+        }
+        all
     }
 
     pub fn entries(&self) -> &[Entry] {
         &self.entries
     }
 
-    /// The manifest and all contents.
-    pub fn stream_bytes(&self) -> u64 {
-        self.encoded.len() as u64 + self.content_bytes
+    /// The size of all files together.
+    pub fn content_bytes(&self) -> u64 {
+        self.content_bytes
     }
 
-    /// Where an entry's bytes lie in the stream. Empty for a subfolder.
+    /// About the memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.names.len() + size_of_val(&self.entries[..])
+    }
+
+    /// Where an entry's bytes lie in the publication. Empty for a subfolder.
     pub fn range(&self, entry: &Entry) -> Range<u64> {
-        let start = self.encoded.len() as u64 + entry.start;
+        let start = self.start + entry.start;
         start..start + entry.size.unwrap_or(0)
+    }
+
+    /// An entry, and the subfolders that it lies in.
+    fn upwards(&self, index: Option<usize>) -> impl Iterator<Item = usize> {
+        std::iter::successors(index, |index| self.entries[*index].parent())
     }
 
     /// An entry's names from the top down, joined by `/`. Not safe to print as it is.
     pub fn path(&self, entry: &Entry) -> Vec<u8> {
-        let parent = |entry: &&Entry| entry.parent.map(|index| &self.entries[index as usize]);
-        let mut names: Vec<_> =
-            std::iter::successors(Some(entry), parent).map(|entry| self.name(entry)).collect();
+        let above = self.upwards(entry.parent()).map(|index| &self.entries[index]);
+        let mut names = Vec::from_iter([entry].into_iter().chain(above).map(|it| self.name(it)));
         names.reverse();
         names.join(&b'/')
     }
@@ -191,7 +237,7 @@ impl Manifest {
     /// The index of the entry at `path`, where `same` says whether a part of it means a stored name.
     pub fn find(&self, path: &[u8], same: impl Fn(&[u8], &[u8]) -> bool) -> Option<usize> {
         let mut found = None;
-        for part in path.split(|&byte| byte == b'/').filter(|part| !matches!(*part, b"" | b".")) {
+        for part in names_in(path) {
             let mut later = found.map_or(0, |parent| parent + 1)..self.entries.len() as u32;
             found = Some(later.find(|&index| {
                 let entry = &self.entries[index as usize];
@@ -199,12 +245,6 @@ impl Manifest {
             })?);
         }
         Some(found? as usize)
-    }
-
-    /// The indexes of everything inside the subfolder `top`, or of all entries.
-    pub fn below(&self, top: Option<usize>) -> Range<usize> {
-        let first = top.map_or(0, |top| top + 1);
-        first..first + self.entries[first..].iter().take_while(|it| it.parent() >= top).count()
     }
 
     /// The files that hold any of the stream's bytes in `range`, in order, with their indexes.
@@ -247,7 +287,7 @@ mod tests {
     #[test]
     fn bytes_are_pinned() {
         let bytes = b"\x01\x10\0\0\0\x00\x01a\x00\x01\x02\xc3\xa9\x01\xac\x02\x00\x01b\x01\x02";
-        assert_eq!(sample().encoded(), bytes);
+        assert_eq!(sample().encode(), bytes);
         let manifest = Manifest::decode(bytes, 323).unwrap();
         let found: Vec<_> = manifest
             .overlapping(320..322)
@@ -283,7 +323,7 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(1);
         let mut accepted = 0;
         for _ in 0..50_000 {
-            let mut bytes = sample().encoded().to_vec();
+            let mut bytes = sample().encode();
             for _ in 0..rng.random_range(1..4) {
                 let at = rng.random_range(0..bytes.len());
                 bytes[at] = b"\0\x01\x02./ab\xff"[rng.random_range(0..8)];

@@ -1,0 +1,95 @@
+//! `list`: one line for each entry, with its size in bytes, a tab, and its path.
+
+use std::{
+    collections::VecDeque,
+    ffi::OsString,
+    io::{self, BufWriter, Write},
+};
+
+use anyhow::{Result, bail};
+use shelf_format::{
+    folder::{join, split},
+    printable::printable,
+};
+
+use super::fetch::read_key;
+use crate::{
+    commands::HomeArg,
+    control::{Connection, Reply, Request, Row, UNEXPECTED},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    home: HomeArg,
+    /// List only what is directly inside this subfolder. The top is .
+    #[arg(long = "in", value_name = "PATH", allow_hyphen_values = true)]
+    inside: Option<OsString>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let home = args.home.locate()?;
+    let (key, inside) =
+        (read_key(&home)?.expose_text(), args.inside.map(OsString::into_encoded_bytes));
+    let mut connection = Connection::open(&home, &Request::List { key, inside })?;
+    let mut lines = Lines { out: BufWriter::new(io::stdout().lock()), open: Vec::new() };
+    let written = loop {
+        match connection.next(drop)? {
+            Reply::Rows(rows) => match rows.into_iter().try_for_each(|row| lines.add(row)) {
+                Ok(()) => {}
+                failed => break failed,
+            },
+            Reply::Listed(None) => break lines.write_up_to(None),
+            Reply::Listed(Some(file)) => break write_row(&mut lines.out, &file),
+            _ => bail!(UNEXPECTED),
+        }
+    };
+    match written.and_then(|()| lines.out.flush()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Takes rows folder by folder, and writes what a subfolder holds right after its own line.
+struct Lines<W> {
+    out: W,
+    /// The folders on the way to the latest row, each with the names that it has yet to write.
+    open: Vec<(Vec<u8>, VecDeque<Row>)>,
+}
+
+impl<W: Write> Lines<W> {
+    fn add(&mut self, row: Row) -> io::Result<()> {
+        let (parent, name) = split(&row.path);
+        let row = Row { path: name.into(), size: row.size };
+        match self.open.last_mut() {
+            Some((folder, rows)) if folder == parent => rows.push_back(row),
+            _ => {
+                self.write_up_to(Some(parent))?;
+                self.open.push((parent.into(), [row].into()));
+            }
+        }
+        Ok(())
+    }
+
+    fn write_up_to(&mut self, last: Option<&[u8]>) -> io::Result<()> {
+        while let Some((folder, rows)) = self.open.last_mut() {
+            let Some(mut row) = rows.pop_front() else {
+                self.open.pop();
+                continue;
+            };
+            row.path = join(folder, &row.path);
+            write_row(&mut self.out, &row)?;
+            if last == Some(&row.path) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn write_row(out: &mut impl Write, row: &Row) -> io::Result<()> {
+    match (row.size, printable(&row.path)) {
+        (Some(size), path) => writeln!(out, "{size}\t{path}"),
+        (None, path) => writeln!(out, "-\t{path}/"),
+    }
+}
