@@ -21,7 +21,7 @@ use bytes::Bytes;
 use shelf_client::{FetchError, Kind, Publication};
 use shelf_format::{folder::FolderError, printable::printable};
 use shelf_net::host::Host;
-pub use shelf_zip::{ZipError, is_zip_name};
+pub use shelf_zip::{Member, ZipError, is_zip_name};
 use tokio::sync::OnceCell;
 
 pub use self::{
@@ -158,8 +158,22 @@ impl Browser {
         self.0.files.clear();
     }
 
+    /// The publication's own list, which knows no zips.
+    pub async fn tree(&self) -> Result<&shelf_client::Folder, BrowseError> {
+        Ok(&self.published().await?.0)
+    }
+
     async fn published(&self) -> Result<&Published, BrowseError> {
         self.0.published.get_or_try_init(|| Published::open(self.publication())).await
+    }
+}
+
+impl Node {
+    pub fn path(&self) -> &[u8] {
+        match self {
+            Self::File(file) => file.path(),
+            Self::Folder(folder) => folder.path(),
+        }
     }
 }
 

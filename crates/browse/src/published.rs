@@ -5,7 +5,7 @@ use shelf_format::folder::{self, Item, Listed};
 
 use crate::{BrowseError, Browser, File, Folder, Node, Row, folder::Totals};
 
-pub(crate) struct Published(shelf_client::Folder);
+pub(crate) struct Published(pub shelf_client::Folder);
 
 #[derive(Clone)]
 pub(crate) struct Subtree {
@@ -46,14 +46,26 @@ impl Subtree {
     }
 
     pub async fn children(&self, skip: u64, count: usize) -> Result<Vec<Row>, BrowseError> {
-        Ok(rows(self.whole.children(&self.path, skip, count).await?))
+        rows(
+            self.whole.children(&self.path, skip, count).await?,
+            self.totals.children.saturating_sub(skip),
+            count,
+        )
     }
 
     pub async fn walk(&self, skip: u64, count: usize) -> Result<Vec<Row>, BrowseError> {
-        Ok(rows(self.whole.below(&self.path, skip, count).await?))
+        rows(
+            self.whole.below(&self.path, skip, count).await?,
+            self.totals.entries.saturating_sub(skip),
+            count,
+        )
     }
 }
 
-fn rows(entries: Vec<Listed>) -> Vec<Row> {
-    entries.into_iter().map(|entry| Row { size: entry.size(), path: entry.path }).collect()
+/// `count` entries were asked for, where the folder's totals say that `left` follow.
+fn rows(entries: Vec<Listed>, left: u64, count: usize) -> Result<Vec<Row>, BrowseError> {
+    if entries.len() as u64 != left.min(count as u64) {
+        return Err(folder::FolderError::FalseCount.into());
+    }
+    Ok(entries.into_iter().map(|entry| Row { size: entry.size(), path: entry.path }).collect())
 }

@@ -1,5 +1,6 @@
 //! The one error type of a [`Service`](crate::Service).
 
+use shelf_browse::BrowseError;
 use shelf_client::{FetchError, PublishError, wallet::Amount};
 use shelf_format::folder::FolderError;
 
@@ -33,6 +34,12 @@ pub enum Error {
     /// A folder's list of files breaks the format's rules.
     #[error("this folder cannot be saved; tell whoever published it: {0}")]
     BadFolder(FolderError),
+    /// What lies in a zip or a mail cannot be given.
+    #[error(transparent)]
+    Inside(BrowseError),
+    /// A zip has a name that no folder can have.
+    #[error("this part of the zip cannot be saved as a folder: {0}. Save its files one by one")]
+    ZipName(FolderError),
     /// A folder's operation was given the key of one file.
     #[error("this key is for one file, not a folder")]
     NotAFolder,
@@ -42,6 +49,12 @@ pub enum Error {
     /// The same, because the servers turn its lane down.
     #[error("the servers have too little bandwidth left for the {0} lane. Choose a slower one")]
     LaneRefused(shelf_net::lane::Lane),
+}
+
+impl From<BrowseError> for Error {
+    fn from(error: BrowseError) -> Self {
+        if let BrowseError::Fetch(cause) = error { cause.into() } else { Self::Inside(error) }
+    }
 }
 
 impl From<FetchError> for Error {

@@ -7,8 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use shelf_format::{FileKey, printable::printable_path};
-use shelf_sdk::{home::Home, saving::SaveError};
+use shelf_format::printable::printable_path;
+use shelf_sdk::{browse::Link, home::Home, saving::SaveError};
 
 use super::{bar::Bar, keys};
 use crate::{
@@ -23,7 +23,7 @@ pub struct Args {
     /// The file or folder to create, once all of it is verified
     #[arg(long, short, value_name = "PATH")]
     output: PathBuf,
-    /// Fetch just this file or subfolder of a folder, named as `list` shows it
+    /// Fetch just this file or subfolder of a folder or zip, named as `list` shows it
     #[arg(long, value_name = "NAME", allow_hyphen_values = true)]
     only: Option<OsString>,
     /// Replace the file at PATH, if there is one
@@ -38,7 +38,7 @@ pub fn run(args: Args) -> Result<()> {
          verified. Give --output a path; ./- names a file called -"
     );
     let home = args.home.locate()?;
-    let key = read_key(&home)?.expose_text();
+    let Link { key, path: linked } = read_link(&home)?;
     // Without its trailing slash, which a file could not be renamed to.
     let output: PathBuf =
         std::path::absolute(&args.output).context("--output needs a path")?.components().collect();
@@ -50,6 +50,7 @@ pub fn run(args: Args) -> Result<()> {
     // The client has the umask of whoever started it, so it is told this command's.
     let umask = shelf_runtime::disk::umask();
     let only = args.only.map(OsString::into_encoded_bytes);
+    let (key, only) = (key.expose_text(), only.or((!linked.is_empty()).then_some(linked)));
     let above = output.parent().unwrap_or(&output);
     // Some disks keep a folder's number only while it is open.
     let _open = above.read_dir();
@@ -71,10 +72,10 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn read_key(home: &Home) -> Result<FileKey> {
+pub(super) fn read_link(home: &Home) -> Result<Link> {
     if io::stdin().is_terminal() {
         // Spare the user from pasting a key for nothing.
         control::status(home)?;
     }
-    keys::read_one()
+    keys::read_pasted("file key", Link::find)
 }

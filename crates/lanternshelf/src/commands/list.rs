@@ -12,7 +12,7 @@ use shelf_format::{
     printable::printable,
 };
 
-use super::fetch::read_key;
+use super::fetch::read_link;
 use crate::{
     commands::HomeArg,
     control::{Connection, Reply, Request, Row, UNEXPECTED},
@@ -22,7 +22,7 @@ use crate::{
 pub struct Args {
     #[command(flatten)]
     home: HomeArg,
-    /// List only what is directly inside this subfolder. The top is .
+    /// List only what is directly inside this subfolder or zip. The top is .
     #[arg(long = "in", value_name = "PATH", allow_hyphen_values = true)]
     inside: Option<OsString>,
 }
@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let home = args.home.locate()?;
     let (key, inside) =
-        (read_key(&home)?.expose_text(), args.inside.map(OsString::into_encoded_bytes));
+        (read_link(&home)?.key.expose_text(), args.inside.map(OsString::into_encoded_bytes));
     let mut connection = Connection::open(&home, &Request::List { key, inside })?;
     let mut lines = Lines { out: BufWriter::new(io::stdout().lock()), open: Vec::new() };
     let written = loop {

@@ -1,10 +1,13 @@
 //! Answers `list` page by page, so that the client never holds a whole list.
 
 use anyhow::Result;
-use futures::{TryStreamExt, future::try_join};
-use shelf_client::{FetchError, Folder, Kind, Publication};
-use shelf_format::folder::{Listed, names_in};
-use shelf_sdk::saving::find_typed;
+use futures::TryStreamExt;
+use shelf_client::{FetchError, Kind};
+use shelf_format::folder::names_in;
+use shelf_sdk::{
+    browse::{BrowseError, Browser, Node, is_zip_name},
+    saving::find_typed,
+};
 use tokio::sync::mpsc;
 
 use crate::control::{Reply, Row};
@@ -14,47 +17,49 @@ const ROWS_AT_ONCE: usize = 16_384;
 
 /// Sends every entry to `pages`, or those directly `inside` one folder.
 pub async fn answer(
-    publication: &Publication,
+    browser: &Browser,
     inside: Option<Vec<u8>>,
     pages: &mpsc::Sender<Reply>,
 ) -> Result<Reply> {
-    let about = publication.about();
-    if about.kind == Kind::File && inside.as_ref().is_none_or(|it| names_in(it).count() == 0) {
-        return Ok(Reply::Listed(Some(Row {
-            path: about.name.clone().into(),
-            size: Some(about.size),
-        })));
-    }
-    let send = |entries: Vec<Listed>| {
-        let rows = entries.into_iter().map(|it| Row { size: it.size(), path: it.path });
-        pages.send(Reply::Rows(rows.collect()))
-    };
-    let folder = Folder::open(publication).await?;
-    let Some(typed) = inside else {
-        let mut all = folder.walk(b"").try_chunks(ROWS_AT_ONCE);
-        while let Some(page) = all.try_next().await.map_err(|error| error.1)? {
-            send(page).await?;
+    let about = browser.publication().about();
+    let itself =
+        Reply::Listed(Some(Row { path: about.name.clone().into(), size: Some(about.size) }));
+    let folder = match &inside {
+        None if about.kind == Kind::Folder => return whole_tree(browser, pages).await,
+        None if !is_zip_name(&about.name) => return Ok(itself),
+        Some(typed) if names_in(typed).count() > 0 => {
+            // A path is nearly always typed as it is stored, so its first rows are read beside it.
+            let early =
+                async { browser.tree().await.ok()?.children(typed, 0, FIRST_ROWS).await.ok() };
+            let as_folder = [typed, &b"/"[..]].concat();
+            match tokio::join!(find_typed(browser, &as_folder), early).0? {
+                Node::Folder(folder) => folder,
+                Node::File(_) => return Err(FetchError::NoSuchFolder.into()),
+            }
         }
-        return Ok(Reply::Listed(None));
+        _ => match browser.folder("").await {
+            Err(BrowseError::NotAFolder) => return Ok(itself),
+            top => top?,
+        },
     };
-    // A path is nearly always typed as it is stored, so its first rows are read beside it.
-    let early = async { Ok(folder.children(&typed, 0, FIRST_ROWS).await?) };
-    let (path, _) = try_join(subfolder(&folder, &typed), early).await?;
-    for skip in (0..).step_by(ROWS_AT_ONCE) {
-        let page = folder.children(&path, skip, ROWS_AT_ONCE).await?;
-        let is_last = page.len() < ROWS_AT_ONCE;
-        send(page).await?;
-        if is_last {
-            break;
-        }
+    let count = if inside.is_some() { folder.totals().children } else { folder.totals().entries };
+    for skip in (0..count).step_by(ROWS_AT_ONCE) {
+        let wanted = (count - skip).min(ROWS_AT_ONCE as u64) as usize;
+        let rows = match inside {
+            Some(_) => folder.children(skip, wanted).await?,
+            None => folder.walk(skip, wanted).await?,
+        };
+        let rows = rows.into_iter().map(|it| Row { size: it.size, path: it.path });
+        pages.send(Reply::Rows(rows.collect())).await?;
     }
     Ok(Reply::Listed(None))
 }
 
-async fn subfolder(folder: &Folder, typed: &[u8]) -> Result<Vec<u8>> {
-    if names_in(typed).count() == 0 {
-        return Ok(Vec::new());
+async fn whole_tree(browser: &Browser, pages: &mpsc::Sender<Reply>) -> Result<Reply> {
+    let mut all = browser.tree().await?.walk(b"").try_chunks(ROWS_AT_ONCE);
+    while let Some(page) = all.try_next().await.map_err(|error| error.1)? {
+        let rows = page.into_iter().map(|it| Row { size: it.size(), path: it.path });
+        pages.send(Reply::Rows(rows.collect())).await?;
     }
-    let entry = find_typed(folder, typed).await?;
-    Ok(entry.size().is_none().then_some(entry.path).ok_or(FetchError::NoSuchFolder)?)
+    Ok(Reply::Listed(None))
 }

@@ -164,8 +164,8 @@ async fn perform(
             fetch(service, &FileKey::find(&key)?, to, progress).await?
         }
         Request::List { key, inside } => {
-            let publication = service.client().open(&FileKey::find(&key)?).await?;
-            super::listing::answer(&publication, inside, interim).await?
+            let browser = service.browse(&FileKey::find(&key)?).await?;
+            super::listing::answer(&browser, inside, interim).await?
         }
         Request::Base { key, with_pieces } => {
             let publication = service.client().open(&FileKey::find(&key)?).await?;

@@ -32,4 +32,5 @@ mod stored;
 mod support;
 mod testnet;
 mod volunteer;
+mod zips;
 mod zones;

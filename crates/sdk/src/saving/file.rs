@@ -15,10 +15,9 @@ use shelf_runtime::disk;
 
 use super::{WHOLE_FOLDER_BYTES_MAX, partial::Partial, space::SpaceNeeded, writer::Writer};
 
-const NAME: &str = "file";
-
 pub struct FileSink {
     partial: Arc<Partial>,
+    name: &'static Path,
     writer: Writer,
     /// The part of the publication that the file holds, if not all of it.
     part: Option<Range<u64>>,
@@ -28,7 +27,25 @@ pub struct FileSink {
 impl FileSink {
     pub fn new(partial: Arc<Partial>, part: Option<Range<u64>>) -> Self {
         let writer = Writer::new(partial.clone(), 1);
-        Self { partial, writer, part, declined: AtomicBool::new(false) }
+        Self { partial, name: Path::new("file"), writer, part, declined: AtomicBool::new(false) }
+    }
+
+    /// For a second file of one save.
+    pub fn named(self, name: &'static str) -> Self {
+        Self { name: Path::new(name), ..self }
+    }
+
+    /// Checks the room, and gives the file its length.
+    pub fn create(&self, size: u64) -> io::Result<()> {
+        let mut needed_space = SpaceNeeded::on(self.partial.path());
+        needed_space.add(size, self.partial.folder().metadata(self.name).ok());
+        needed_space.check()?;
+        self.writer.create(self.name, size)?;
+        self.writer.extend(self.name, size)
+    }
+
+    pub fn close(&self) -> io::Result<()> {
+        self.writer.close_all()
     }
 
     /// Whether the publication turned out to be a large folder.
@@ -38,14 +55,14 @@ impl FileSink {
 
     /// Gives the finished file of `size` bytes the output's name.
     pub fn deliver(&self, size: u64) -> io::Result<()> {
-        self.writer.close_all()?;
-        self.writer.hand_over(Path::new(NAME), size)?;
-        self.writer.deliver(Path::new(NAME), &[])
+        self.close()?;
+        self.writer.hand_over(self.name, size)?;
+        self.writer.deliver(self.name, &[])
     }
 
     /// The finished file of `size` bytes.
     pub fn read_back(&self, size: u64) -> io::Result<Vec<u8>> {
-        self.writer.close_all()?;
+        self.close()?;
         let mut bytes = vec![0; size as usize];
         self.read_at(0, &mut bytes).map(|()| bytes)
     }
@@ -65,16 +82,11 @@ impl Sink for FileSink {
                 return Err(io::ErrorKind::IsADirectory.into());
             }
         }
-        let size = self.part.as_ref().map_or(about.size, |part| part.end - part.start);
-        let mut needed_space = SpaceNeeded::on(self.partial.path());
-        needed_space.add(size, self.partial.folder().metadata(Path::new(NAME)).ok());
-        needed_space.check()?;
-        self.writer.create(Path::new(NAME), size)?;
-        self.writer.extend(Path::new(NAME), size)
+        self.create(self.part.as_ref().map_or(about.size, |part| part.end - part.start))
     }
 
     fn write_at(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        self.writer.write_at(Path::new(NAME), piece, self.position(offset)?)
+        self.writer.write_at(self.name, piece, self.position(offset)?)
     }
 
     fn resumes(&self) -> bool {
@@ -82,6 +94,6 @@ impl Sink for FileSink {
     }
 
     fn read_at(&self, offset: u64, piece: &mut [u8]) -> io::Result<()> {
-        disk::read_at(&self.partial.folder().read(Path::new(NAME))?, piece, self.position(offset)?)
+        disk::read_at(&self.partial.folder().read(self.name)?, piece, self.position(offset)?)
     }
 }

@@ -15,6 +15,7 @@ mod space;
 mod tree;
 mod unfinished;
 mod writer;
+mod zipped;
 
 use std::{
     fmt, io,
@@ -27,10 +28,11 @@ use file::FileSink;
 use only::Spelling;
 pub use only::find_typed;
 use partial::Partial;
+use shelf_browse::{Content, File, Node};
 use shelf_client::{FetchError, Folder, Kind, Progress, Publication, Sink};
 use shelf_format::{
     FileKey,
-    folder::{Item, Listed, join},
+    folder::join,
     printable::{printable, printable_path},
 };
 use tree::TreeSink;
@@ -47,7 +49,8 @@ const WHOLE_FOLDER_BYTES_MAX: u64 = 4 << 20;
 pub struct Destination {
     /// The file or folder to create.
     pub path: PathBuf,
-    /// One file or subfolder of a folder, by its path there, byte for byte.
+    /// One file or subfolder of a folder, by its path there, byte for byte. The path may lead into
+    /// a zip or a mail, and a slash after a zip unpacks it.
     pub only: Option<Vec<u8>>,
     /// Whether a file at `path` may be replaced.
     pub replace: bool,
@@ -135,7 +138,8 @@ impl Service {
             Some(only) => fetch.part(Some((only, spelling))).await,
             None => fetch.whole().await,
         };
-        let is_spent = matches!(fetched, Ok(_) | Err(Error::BadFolder(_))) || !partial.has_pieces();
+        let is_spent = matches!(fetched, Ok(_) | Err(Error::BadFolder(_) | Error::Inside(_)))
+            || !partial.has_pieces();
         let end = move || {
             let is_gone = partial.is_gone();
             if is_spent {
@@ -222,26 +226,45 @@ impl Fetch<'_> {
 
     /// Reads a folder's list, and then the file or subfolder at `path`, or else all of it.
     async fn part(&self, path: Option<(&[u8], Spelling)>) -> Result<Vec<Renamed>, Error> {
-        let publication = self.service.client().open(self.key).await?;
-        let (folder, partial) = (Folder::open(&publication).await?, self.partial.clone());
-        let top = match path {
-            None => Vec::new(),
-            Some((path, spelling)) => match only::find(&folder, path, spelling).await? {
-                Listed { item: Item::File(range), .. } => {
-                    let file = Arc::new(FileSink::new(partial, Some(range.clone())));
-                    publication.fetch_range(range.clone(), file.clone(), self.progress).await?;
-                    return self.deliver(file, range.end - range.start).await;
-                }
-                subfolder => subfolder.path,
-            },
+        let browser = self.service.browse(self.key).await?;
+        let node = match path {
+            None => browser.find("").await?,
+            Some((path, spelling)) => only::find(&browser, path, spelling).await?,
         };
-        let manifest = folder.manifest(&top).await?;
-        drop(folder);
-        let tree = Arc::new(self.on_disk(move || TreeSink::lay_out(partial, manifest)).await?);
-        publication.fetch_range(tree.contents(), tree.clone(), self.progress).await?;
-        let mut renamed = self.on_disk(move || tree.deliver()).await?;
-        renamed.iter_mut().for_each(|it| it.published = join(&top, &it.published));
+        let folder = match node {
+            Node::File(file) => return self.file(file).await,
+            Node::Folder(folder) => folder,
+        };
+        let mut renamed = match folder.zip() {
+            Some((zip, inside)) => self.zipped_folder(zip, inside).await?,
+            None => {
+                let manifest = browser.tree().await?.manifest(folder.path()).await?;
+                let partial = self.partial.clone();
+                let tree =
+                    Arc::new(self.on_disk(move || TreeSink::lay_out(partial, manifest)).await?);
+                browser
+                    .publication()
+                    .fetch_range(tree.contents(), tree.clone(), self.progress)
+                    .await?;
+                self.on_disk(move || tree.deliver()).await?
+            }
+        };
+        renamed.iter_mut().for_each(|it| it.published = join(folder.path(), &it.published));
         Ok(renamed)
+    }
+
+    async fn file(&self, file: File) -> Result<Vec<Renamed>, Error> {
+        if let Some((zip, member)) = file.member() {
+            return self.zipped_file(zip, member).await;
+        }
+        match file.content().await? {
+            Content::Held(bytes) => self.held_file(bytes).await,
+            Content::Published(publication, range) => {
+                let sink = Arc::new(FileSink::new(self.partial.clone(), Some(range.clone())));
+                publication.fetch_range(range, sink.clone(), self.progress).await?;
+                self.deliver(sink, file.size()).await
+            }
+        }
     }
 
     async fn deliver(&self, file: Arc<FileSink>, size: u64) -> Result<Vec<Renamed>, Error> {
