@@ -80,6 +80,8 @@ def back_and_forward_walk_through_folders_and_zips(desk: Desk) -> None:
     desk.look_up(f"> Look: {link[:240]}\n> {link[240:]}.")
     tab.shows("#viewer pre", "Friday")
     lists(tab, memo, "deed.pdf")
+    desk.save("#viewer [aria-label^=Save]")
+    assert [it.read_bytes() for it in desk.downloads.iterdir()] == [b"Pay on Friday."]
     tab.click("#way li:nth-child(2) button")
     press(tab, "Open evil.zip")
     tab.shows("#listing-error", "leads outside")

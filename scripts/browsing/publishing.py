@@ -48,6 +48,27 @@ def a_file_edited_after_its_summary_gets_a_new_one(desk: Desk) -> None:
     assert (desk.files / "sent").read_bytes() == path.read_bytes()
 
 
+def a_new_edition_leaves_out_what_is_excluded(desk: Desk) -> None:
+    tab = desk.tab
+    for name in ("memo.txt", "source.txt", "logs/a.log"):
+        desk.write(f"edition/{name}", name.encode())
+    first = desk.publish(desk.files / "edition")
+    desk.review(desk.files / "edition")
+    tab.click("#options summary")
+    tab.fill("#excludes", "*.log\n source.txt\nsorce")
+    assert not tab.sees("#confirm"), "the summary does not follow the options"
+    tab.click("#index")
+    tab.fill("#base", first)
+    tab.click("#review-again")
+    for words in ("1 file,", "fits “sorce”", "new edition of “edition”", "not be able"):
+        tab.shows("#summary", words)
+    tab.check_fit()
+    tab.check_accessibility()
+    listed = run("list", "--home", desk.publisher, stdin=desk.confirm())
+    assert listed == "-\tlogs/\n8\tmemo.txt\n"
+    assert tab.value(f"{query('#base')}.value + {query('#excludes')}.value") == ""
+
+
 def publishes_of_one_name_can_be_told_apart(desk: Desk) -> None:
     tab = desk.tab
     for size, day in enumerate(("Monday", "Tuesday", "Friday"), 1):
@@ -111,6 +132,7 @@ SUITES = [
         [
             a_summary_shows_every_detail_and_file_then_a_key,
             a_file_edited_after_its_summary_gets_a_new_one,
+            a_new_edition_leaves_out_what_is_excluded,
             publishes_of_one_name_can_be_told_apart,
             a_double_click_in_the_picker_opens_only_the_folder,
             a_reporter_sees_what_is_left_of_the_allowance,

@@ -3,8 +3,9 @@
 import { acceptsCaution } from "/allowance.js";
 import { call } from "/api.js";
 import { showArticle } from "/article.js";
-import { sentence } from "/format.js";
+import { number, sentence } from "/format.js";
 import { pick } from "/picker.js";
+import { chosenOptions, showOptions } from "/publish-options.js";
 import { onState, refresh, state } from "/state.js";
 import { describe } from "/summary.js";
 import { showPanel } from "/tabs.js";
@@ -12,7 +13,7 @@ import { announce, attempt, byId, latest, make, setText } from "/view.js";
 
 const nextReview = latest();
 const nextPreview = latest();
-/** The place that was chosen, and whether its hidden files go too. */
+/** The place that was chosen, and the options. */
 let selection = null;
 let reviewed = null;
 
@@ -21,31 +22,44 @@ const inTab = (work) => attempt("publish-error", work);
 /** Makes a new summary of a source that has changed since its last one. */
 export function reviewAgain(outdated) {
   showPanel("publish");
+  showOptions(outdated);
   return inTab(() => review(outdated));
 }
 
 async function choose() {
   const chosen = await pick("Choose a file or folder to publish", { files: true, folders: true });
-  if (chosen) await review({ place: chosen.place, hidden: false });
+  if (chosen) await review({ place: chosen.place, ...chosenOptions() });
 }
 
 async function review(wanted, notice = "") {
   const signal = forget();
   selection = wanted;
-  setText(byId("reviewing"), "Checking for location, author and device details…");
+  showWork("Checking for location, author and device details…");
   try {
     reviewed = await call("review", selection, { signal });
     reviewed.front = await call("front", { review: reviewed.id }, { signal });
   } finally {
-    if (!signal.aborted) setText(byId("reviewing"), "");
+    if (!signal.aborted) showWork("");
   }
   setText(byId("review-notice"), notice);
-  byId("summary").append(...describe(reviewed, state));
-  byId("hidden").checked = selection.hidden;
-  byId("hidden-choice").hidden = !reviewed.paths;
+  byId("summary").append(...describe(reviewed, selection, state));
   byId("preview-choice").hidden = !reviewed.front;
   byId("review").hidden = false;
   byId("review-title").focus();
+}
+
+function showWork(text) {
+  setText(byId("reviewing"), text);
+  byId("step").hidden = true;
+  refresh();
+}
+
+function showStep({ doing, done, total }) {
+  const [bar, text] = byId("step").children;
+  byId("step").hidden = !doing || byId("reviewing").textContent === "";
+  if (total) Object.assign(bar, { max: total, value: done });
+  else bar.removeAttribute("value");
+  setText(text, `${doing}: ${number(done)}${total ? ` of ${number(total)}` : ""}`);
 }
 
 /** Shows the article as readers will get it, from the bytes that the summary describes. */
@@ -82,8 +96,9 @@ function showPreviewing(isShown) {
 function forget() {
   reviewed = null;
   closePreview();
-  byId("choose").focus({ preventScroll: true });
-  byId("review").hidden = true;
+  showWork("");
+  if (!byId("options").contains(document.activeElement)) byId("choose").focus({ preventScroll: true });
+  byId("review").hidden = byId("review-again").hidden = true;
   byId("summary").replaceChildren();
   return nextReview();
 }
@@ -92,20 +107,29 @@ async function publish() {
   const { id, caution } = reviewed;
   if (!(await acceptsCaution(caution))) return;
   forget();
-  setText(byId("reviewing"), "Checking that nothing has changed…");
-  const { changed } = await call("publish", { id, standsOut: Boolean(caution) }).finally(() => setText(byId("reviewing"), ""));
+  showWork("Checking that nothing has changed…");
+  const { changed } = await call("publish", { id, standsOut: Boolean(caution) }).finally(() => showWork(""));
   if (changed) return review(selection, `Nothing was sent, because ${changed} changed after the summary was made. Here is a new summary.`);
+  // A base that stayed would tie the next publication to this one.
+  selection = null;
+  showOptions();
   byId("transfers-card").hidden = false;
   byId("transfers-title").focus();
   refresh();
 }
 
-onState(({ hasPass }) => {
+onState(({ hasPass, step }) => {
+  showStep(step);
   byId("no-pass").hidden = hasPass;
   byId("has-pass").hidden = !hasPass;
 });
 byId("choose").onclick = () => inTab(choose);
-byId("hidden").onchange = () => inTab(() => review({ ...selection, hidden: byId("hidden").checked }));
+// A summary must not stay beside options that it does not follow.
+byId("options").oninput = () => {
+  forget();
+  byId("review-again").hidden = !selection;
+};
+byId("review-again").onclick = () => inTab(() => review({ ...selection, ...chosenOptions() }));
 byId("show-preview").onclick = () => void (byId("preview").hasChildNodes() ? closePreview() : preview(reviewed.front));
 byId("confirm").onclick = () => inTab(publish);
 byId("back").onclick = () => void forget();

@@ -36,13 +36,16 @@ export function longList(title, values, describe, className = "") {
 export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, text);
 
 /** The summary's paragraphs and lists. */
-export function describe({ paths, summary: { name, bytes: size, seconds, cost, skipped, kinds, files } }, { lane }) {
+export function describe({ paths, idleExcludes, base, summary: { name, bytes: size, seconds, cost, skipped, kinds, files } }, { noIndex }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
   const count = paths ? `${counted(paths.filter((path) => !path.endsWith("/")).length, "file")}, ` : "";
   return [
     strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size)}`),
+    ...idleExcludes.map((pattern) => make("p", { className: "caution" }, "Nothing in the folder fits “", foreign(pattern), "”, so it leaves nothing out.")),
+    base !== null && make("p", {}, "This is a new edition of “", foreign(base), "”. The old key still opens the old one, and whoever has both keys can see that they are related."),
+    paths && make("p", {}, noIndex ? "Readers will not be able to search its text." : "Readers will be able to search its text."),
     make("p", {}, `Time: about ${duration(seconds)} on the ${lane.name} lane.`),
     cost && make("p", {}, costLine(cost)),
     kinds.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),

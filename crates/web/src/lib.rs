@@ -41,7 +41,7 @@ use hyper_util::{
 };
 use parking_lot::Mutex;
 use shelf_net::host::Pool;
-use shelf_sdk::Service;
+use shelf_sdk::{Service, source::Steps};
 use tokio::{
     net::TcpListener,
     sync::{OnceCell, Semaphore},
@@ -73,6 +73,8 @@ struct Site {
     transfers: Transfers,
     /// What the user was last shown a summary of, and so may publish.
     reviewed: Mutex<Option<Reviewed>>,
+    /// How far the latest summary has come.
+    steps: Mutex<Steps>,
     save_folder: Mutex<PathBuf>,
     drawing: Drawing,
     /// One article is parsed at a time, which bounds the memory.
@@ -109,6 +111,7 @@ impl Site {
             read: ReadMarks::default(),
             transfers: Transfers::default(),
             reviewed: Mutex::default(),
+            steps: Mutex::default(),
             save_folder: Mutex::default(),
             drawing: Drawing::default(),
             parsing: Default::default(),

@@ -33,6 +33,7 @@ pub async fn state(site: Shared) -> Json<Value> {
     let transfers = site.transfers.show();
     let status = site.service.status();
     let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
+    let step = site.steps.lock().now();
     let feeds = site.service.feeds();
     let changes = *feeds.changes().borrow() + site.service.kept_changes();
     let (kept, story_bytes, on_disk) = match site.service.keeping() {
@@ -63,6 +64,7 @@ pub async fn state(site: Shared) -> Json<Value> {
         "saveFolder": names::familiar(&site.save_folder.lock()),
         "browserDownloads": Arc::strong_count(&site.browser_downloads) - 1,
         "canStream": Arc::strong_count(&site.streams) - 1 < super::stream::STREAMS_MAX,
+        "step": { "doing": step.doing, "done": step.done, "total": step.total },
         "drawing": site.drawing.progress(),
         "transfers": transfers,
     }))

@@ -20,7 +20,7 @@ use super::api::{Answer, Refusal, Shared};
 const ENTRIES_MAX: usize = 1000;
 
 /// A path's exact bytes, which need not be text.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Place(Vec<u8>);
 
 #[derive(Deserialize)]

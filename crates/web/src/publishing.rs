@@ -7,11 +7,15 @@ use axum::Json;
 use qrcode::{Color, EcLevel, QrCode};
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
+use shelf_browse::Link;
 use shelf_format::{
     folder::{Entry, Manifest},
     printable::{printable, printable_path},
 };
-use shelf_sdk::source::{Source, SourceError};
+use shelf_sdk::{
+    Service,
+    source::{Choice, Excludes, Source, SourceError, Steps},
+};
 use zeroize::Zeroizing;
 
 use super::{
@@ -25,27 +29,40 @@ use super::{
 };
 
 const OUTDATED: &str = "this summary is old. Choose the file again";
+const NO_BASE: &str = "cannot use the earlier edition";
 
 pub struct Reviewed {
     id: String,
     source: Arc<Source>,
     entries: Arc<Entries>,
-    hidden: bool,
+    selection: Arc<Selection>,
     /// The tokens that the summary said it would cost.
     due: Option<u32>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Selection {
     place: Place,
     hidden: bool,
+    #[serde(default)]
+    excludes: Vec<String>,
+    #[serde(default)]
+    no_index: bool,
+    /// A text with the key of the edition before this one.
+    base: Option<Zeroizing<String>>,
 }
 
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Review {
     id: String,
     /// For a folder, each path that will go. A subfolder's ends in a slash.
     paths: Option<Vec<String>>,
+    /// The patterns that leave nothing out, and may be mistyped.
+    idle_excludes: Vec<String>,
+    /// The name of the edition before this one.
+    base: Option<String>,
     /// What `publish --json` prints.
     summary: Box<RawValue>,
     /// The warning of tokens that stand out, which the user must agree to by itself.
@@ -61,16 +78,10 @@ pub struct Named {
 }
 
 pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Review> {
-    let (status, hidden) = (site.service.status(), selection.hidden);
-    let home = site.service.home().clone();
-    let survey = move || -> Result<_> {
-        ensure!(status.has_pass, "publishing needs a pass. Ask a steward for one");
-        let source = Source::survey(&selection.place.into_path(), hidden)?;
-        source.size().context("that is neither a file nor a folder. Choose another")?;
-        shelf_summary::refuse_packed_secrets(&source, &home)?;
-        Ok(Arc::new(source))
-    };
-    let source = site.service.host().blocking(survey).await.map_err(|error| site.refusal(error))?;
+    let (status, selection, steps) = (site.service.status(), Arc::new(selection), Steps::default());
+    site.steps.lock().clone_from(&steps);
+    let surveyed = survey(&site.service, selection.clone(), steps).await;
+    let (source, base) = surveyed.map_err(|error| site.refusal(error))?;
     let cost = site.service.cost_of(&source).await.map_err(|error| site.refusal(error))?;
     let (surveyed, due) = (source.clone(), cost.as_ref().map(|cost| cost.due));
     let summarise = move || -> Result<_> {
@@ -78,19 +89,51 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
         shelf_summary::write_json(&surveyed, status.lane, cost.as_ref(), &mut summary)?;
         let summary = RawValue::from_string(String::from_utf8(summary)?)?;
         let paths = surveyed.folder().map(|survey| paths_in(&survey.manifest));
-        Ok(Review { id: random_id(), paths, summary, caution: cost.and_then(|cost| cost.caution) })
+        let idle = surveyed.folder().into_iter().flat_map(|it| it.idle_excludes(surveyed.path()));
+        let (idle_excludes, caution) =
+            (idle.map(printable).collect(), cost.and_then(|it| it.caution));
+        Ok(Review { id: random_id(), paths, idle_excludes, base, summary, caution })
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;
     *site.reviewed.lock() =
-        Some(Reviewed { id: review.id.clone(), source, entries: Arc::default(), hidden, due });
+        Some(Reviewed { id: review.id.clone(), source, entries: Arc::default(), selection, due });
     Ok(Json(review))
+}
+
+/// Reads and checks what was selected. Also gives the name of its base.
+async fn survey(
+    service: &Service,
+    selection: Arc<Selection>,
+    steps: Steps,
+) -> Result<(Arc<Source>, Option<String>)> {
+    let (status, home) = (service.status(), service.home().clone());
+    ensure!(status.has_pass, "publishing needs a pass. Ask a steward for one");
+    let excludes = Excludes::new(&selection.excludes)?;
+    let (mut base, mut base_name) = (None, None);
+    if let Some(text) = &selection.base {
+        let key = Link::find(text).context(NO_BASE)?.key;
+        let browser = service.browse(&key).await.context(NO_BASE)?;
+        base_name = Some(printable(&browser.publication().about().name));
+        base = Some((key, browser.publication().base().await.context(NO_BASE)?));
+    }
+    let survey = move || -> Result<_> {
+        let choice = Choice { hidden: selection.hidden, excludes, ..Choice::default() };
+        let mut source = Source::survey_with(&selection.place.clone().into_path(), choice, &steps)?;
+        source.size().context("that is neither a file nor a folder. Choose another")?;
+        if let Some((key, pieces)) = base {
+            source.set_base(&key, pieces)?;
+        }
+        shelf_summary::refuse_packed_secrets(&source, &home)?;
+        Ok((Arc::new(source), base_name))
+    };
+    service.host().blocking(survey).await
 }
 
 /// Starts the publish, or names what has changed since the summary.
 pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     let reviewed = site.reviewed.lock().take_if(|reviewed| reviewed.id == named.id);
-    let Reviewed { source, hidden, due, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
+    let Reviewed { source, selection, due, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
     let surveyed = source.clone();
     match site.service.host().blocking(move || surveyed.ensure_unchanged()).await {
         Err(SourceError::Changed(path) | SourceError::Removed(path)) => {
@@ -104,11 +147,13 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
         return Ok(Json(json!({ "changed": "its cost" })));
     }
     let content = source.size().unwrap_or_default();
-    let files = source
-        .folder()
-        .map_or(content, |survey| survey.manifest.entries().iter().filter_map(Entry::size).sum());
+    let files = source.folder().map_or(content, |survey| survey.manifest.content_bytes());
     let size = Size { content, files, stored: None };
-    site.transfers.add(&site, Job::Publish { source, hidden, stand_out: named.stand_out }, size)?;
+    site.transfers.add(
+        &site,
+        Job::Publish { source, selection, stand_out: named.stand_out },
+        size,
+    )?;
     Ok(Json(json!({})))
 }
 

@@ -19,7 +19,7 @@ use shelf_sdk::{
     source::Source,
 };
 
-use crate::{Site, names, picker::Place, random_id, unix_seconds};
+use crate::{Site, names, publishing::Selection, random_id, unix_seconds};
 
 /// A hostile folder can have a million names to change, and the list goes out with every poll.
 const RENAMED_MAX: usize = 1000;
@@ -31,8 +31,8 @@ pub enum Job {
     Save(Box<Save>),
     Publish {
         source: Arc<Source>,
-        /// Whether it was surveyed with its hidden files.
-        hidden: bool,
+        /// For another summary, should the source change.
+        selection: Arc<Selection>,
         /// Whether the user has agreed to spend tokens that stand out.
         stand_out: bool,
     },
@@ -192,9 +192,8 @@ impl Transfer {
             Phase::Paused => "paused",
             Phase::Failed { message, is_outdated } => {
                 view["error"] = json!(message);
-                if let (Job::Publish { source, hidden, .. }, true) = (&self.job, is_outdated) {
-                    view["outdated"] =
-                        json!({ "place": Place::of(source.path()), "hidden": hidden });
+                if let (Job::Publish { selection, .. }, true) = (&self.job, is_outdated) {
+                    view["outdated"] = json!(selection);
                 }
                 "failed"
             }
