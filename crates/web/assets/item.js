@@ -3,6 +3,7 @@
 import { call } from "/api.js";
 import { addLevel } from "/back.js";
 import { bytes, duration, moment } from "/format.js";
+import { offerSearch } from "/listing.js";
 import { pickSaveFolder } from "/picker.js";
 import { enter, leavePlaces, reach, showFront } from "/places.js";
 import { onState, refresh, state } from "/state.js";
@@ -80,7 +81,8 @@ async function showTop() {
   const [top, front] = await Promise.all([call("top", { item: item.item }), item.folder && call("front", { item: item.item })]);
   if (item !== asked) return;
   if (item.folder) setText(byId("item-size"), bytes(top.bytes));
-  byId("search").hidden = top.entries < SEARCH_ENTRIES_MIN && (Boolean(front) || !item.isIndexed);
+  item.isIndexed = top.isIndexed;
+  if (top.entries >= SEARCH_ENTRIES_MIN || (top.isIndexed && !front)) offerSearch();
   offerToView(front);
   if (front) showFront(front, { ifIdle: true });
 }

@@ -18,8 +18,12 @@ let shown = null;
 /** `given` has `choose(row)`, `save(row)`, `list(listing)`, `reach(entry)`, and `onListed()` for when a list has come. */
 export function openListings(opened, given) {
   [item, actions] = [opened, given];
+}
+
+export function offerSearch() {
+  byId("search").hidden = false;
   byId("search-text").hidden = !item.isIndexed;
-  setText(byId("search-label"), item.isIndexed ? "Search for words, or a “phrase in quotes”" : "Find a file by its name. This has no index of its text");
+  setText(byId("search-label"), item.isIndexed ? "Search for words, or a phrase in quotes" : "Find a file by its name. Its text was not indexed");
 }
 
 export function showListing(listing) {
@@ -48,7 +52,10 @@ async function load() {
   if (document.activeElement === byId("list-again")) byId("matches").focus();
   showState(listing.words ? "Searching…" : "Fetching the list of files…");
   await attempt("listing-error", async () => {
-    const rows = await (listing.words ? moreResults(item, listing, row, signal) : moreFiles(listing, signal));
+    const step = () => (listing.words ? moreResults(item, listing, row, signal) : moreFiles(listing, signal));
+    let rows;
+    // A search goes on until it has found something.
+    while ((rows = await step()).length === 0 && listing.hasMore) showState(`${listing.status}…`);
     (listing.rows ??= []).push(...rows);
     list.append(...rows);
     if (hadFocus) (rows[0]?.querySelector("button") ?? byId("matches")).focus();
@@ -58,17 +65,13 @@ async function load() {
   fillSnippets(item, listing, signal);
 }
 
-/** A search of a long list goes on until it has found something. */
 async function moreFiles(listing, signal) {
   const { entry, filter = "" } = listing;
-  for (;;) {
-    const screen = await call("files", { item: item.item, entry, filter, from: listing.next ?? 0 }, { signal });
-    Object.assign(listing, { folder: screen, next: screen.next, hasMore: screen.next !== null });
-    listing.status = describe(screen, filter, (listing.rows?.length ?? 0) + screen.rows.length);
-    actions.onListed();
-    if (screen.rows.length > 0 || !listing.hasMore) return screen.rows.map((it) => row(it));
-    showState(`${listing.status}…`);
-  }
+  const screen = await call("files", { item: item.item, entry, filter, from: listing.next ?? 0 }, { signal });
+  Object.assign(listing, { folder: screen, next: screen.next, hasMore: screen.next !== null });
+  listing.status = describe(screen, filter, (listing.rows?.length ?? 0) + screen.rows.length);
+  actions.onListed();
+  return screen.rows.map((it) => row(it));
 }
 
 function describe({ children, entries, isShort, next }, filter, count) {

@@ -6,21 +6,29 @@ import { make } from "/view.js";
 
 /** More would leave the browser no connection for a file. */
 const SNIPPETS_AT_ONCE = 2;
+const UNCHECKED = "(It has all the words, but could not be read for the phrase.)";
 
-/** Gives the rows of the next results of `listing`. `row(file, below)` makes one. */
+/** Gives the rows of the next step of a search, which may be none. `row(file, below)` makes one. */
 export async function moreResults({ item }, listing, row, signal) {
   const from = listing.rows?.length ?? 0;
-  const { results, hasMore, atMost, isExact, notIndexed } = await call("search", { item, words: listing.words, from }, { signal });
+  const { results, unchecked, hasMore, atMost, isExact, notIndexed } = await call("search", { item, words: listing.words, from }, { signal });
   const count = from + results.length;
-  const total = `${isExact ? "" : "At most "}${counted(atMost, "file")}, showing ${number(count)}`;
+  const found = hasMore ? `${isExact ? "" : "At most "}${counted(atMost, "file")}, showing ${number(count)}` : counted(count, "file");
   listing.hasMore = hasMore;
-  listing.status = hasMore ? total : count === 0 ? "No file has all of these words" : counted(count, "file");
-  listing.notIndexed = notIndexed === 0 ? "Every file was searched." : `${counted(notIndexed, "file")} could not be indexed, such as scans and pictures, so this search does not cover ${notIndexed === 1 ? "it" : "them"}.`;
-  return results.map((result) => {
-    const [file, line] = [{ ...result, isResult: true }, make("p", { className: "snippet below quiet", dir: "auto" })];
-    (listing.lacking ??= new Set()).add({ file, line });
-    return row(file, line);
+  listing.status = found + (unchecked.length > 0 ? `, and ${number(unchecked.length)} that could not be checked for the phrase` : "");
+  listing.notIndexed = notIndexed === 0 ? "Every file is in the index." : `This search does not cover ${counted(notIndexed, "file")} that could not be fully indexed, such as scans and pictures.`;
+  const doubtful = hasMore ? [] : unchecked.map((file) => ({ file, snippet: [UNCHECKED] }));
+  return [...results, ...doubtful].map(({ file, snippet }) => {
+    const result = { file: { ...file, isResult: true }, line: make("p", { className: "snippet below quiet", dir: "auto" }) };
+    if (snippet) showSnippet(result, snippet);
+    else (listing.lacking ??= new Set()).add(result);
+    return row(result.file, result.line);
   });
+}
+
+function showSnippet({ file, line }, [before, match, after]) {
+  file.sought = match;
+  line.replaceChildren(before, ...(match ? [make("mark", {}, match), after] : []));
 }
 
 /** Fetches the snippets that `listing` still lacks, in order. */
@@ -28,14 +36,9 @@ export function fillSnippets({ item }, { words, lacking = new Set() }, signal) {
   const queue = [...lacking];
   const work = async () => {
     for (let wanted; !signal.aborted && (wanted = queue.shift()); ) {
-      const { file, line } = wanted;
-      const parts = await call("snippet", { item, entry: file.entry, words }, { signal }).catch(() => undefined);
-      if (parts === undefined) continue;
-      lacking.delete(wanted);
-      if (!parts) continue;
-      const [before, match, after] = parts;
-      file.sought = match;
-      line.replaceChildren(before, make("mark", {}, match), after);
+      const snippet = await call("snippet", { item, entry: wanted.file.entry, words }, { signal }).catch(() => undefined);
+      if (snippet !== undefined) lacking.delete(wanted);
+      if (snippet) showSnippet(wanted, snippet);
     }
   };
   for (let count = 0; count < SNIPPETS_AT_ONCE; count++) work();

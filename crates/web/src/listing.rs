@@ -3,7 +3,7 @@
 use axum::Json;
 use serde::Deserialize;
 use serde_json::json;
-use shelf_browse::{Node, names::Words, split};
+use shelf_browse::{Node, Totals, names::Words, split};
 
 use super::{
     api::{Answer, Shared},
@@ -40,9 +40,11 @@ pub async fn files(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
 
 /// How much the whole folder or zip holds.
 pub async fn top(site: Shared, Json(choice): Json<Choice>) -> Answer {
-    let top = site.shelf.find(&choice.item)?.browser.folder("").await;
-    let totals = top.map_err(|error| site.refusal(error))?.totals();
-    Ok(Json(json!({ "entries": totals.entries, "bytes": totals.bytes })))
+    let browser = &site.shelf.find(&choice.item)?.browser;
+    let top = browser.folder("").await.map_err(|error| site.refusal(error))?;
+    let is_indexed = browser.tree().await.is_ok_and(|tree| tree.index().is_some());
+    let Totals { entries, bytes, .. } = top.totals();
+    Ok(Json(json!({ "entries": entries, "bytes": bytes, "isIndexed": is_indexed })))
 }
 
 /// What a link or a result leads to: the file if it is one, and the folder to list with it.
