@@ -8,7 +8,6 @@ use futures::{
     stream::{self, BoxStream},
 };
 use shelf_client::{FetchError, Publication};
-use shelf_format::layout::PIECE_BYTES;
 
 #[derive(Clone)]
 pub enum Content {
@@ -55,12 +54,6 @@ impl Content {
             progress(bytes.len() as f64 / size as f64);
         }
         Ok(bytes.into())
-    }
-
-    /// How far before `offset` a read can start at no more cost.
-    pub(crate) fn piece_start(&self, offset: u64) -> u64 {
-        let Self::Published(_, whole) = self else { return offset };
-        offset.saturating_sub((whole.start + offset) % PIECE_BYTES as u64)
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

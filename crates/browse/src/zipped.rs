@@ -8,8 +8,10 @@ use shelf_zip::{Directory, Found, Member, ZipError};
 
 use crate::{BrowseError, Content};
 
-/// Enough to find the end of a zip with no long comment.
-const FIRST_READ_BYTES: u64 = 1024;
+/// The first read takes this share of a zip, within these bounds. If that holds the whole
+/// directory, it saves a round trip.
+const FIRST_READ_SHARE: u64 = 512;
+const FIRST_READ_BYTES: (u64, u64) = (4 << 10, 64 << 10);
 
 pub struct Zip {
     pub content: Content,
@@ -25,9 +27,10 @@ impl Zip {
         published_bytes: u64,
     ) -> Result<Arc<Self>, BrowseError> {
         let (size, mut tail) = (content.size(), Bytes::new());
-        let mut start = size.saturating_sub(FIRST_READ_BYTES);
+        let (least, most) = FIRST_READ_BYTES;
+        let mut start = size.saturating_sub((size / FIRST_READ_SHARE).clamp(least, most));
         loop {
-            let missing = content.piece_start(start)..size - tail.len() as u64;
+            let missing = start..size - tail.len() as u64;
             tail = [content.part(missing).read(drop).await?, tail].concat().into();
             let bytes = tail.clone();
             match host.blocking(move || Directory::from_tail(&bytes, size)).await? {
