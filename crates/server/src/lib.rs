@@ -20,6 +20,7 @@ pub mod relay;
 pub mod repair;
 mod retirement;
 mod server;
+pub mod spares;
 pub mod spread;
 mod stagger;
 pub mod steward;

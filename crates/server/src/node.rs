@@ -15,6 +15,7 @@ use crate::{
     displaced::Displaced,
     notices::{Bulletin, Notices},
     retirement::Retirement,
+    spares::Spares,
     throttle::Throttle,
 };
 
@@ -24,6 +25,7 @@ const LANE_PERCENT: u64 = 70;
 const GUARD_LANE_PERCENT: u64 = 90;
 const OPENING_PERCENT: u64 = 5;
 const REPAIR_PERCENT: u64 = 25;
+const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
 /// What lanes and calls may take together, while lanes leave some of their share to calls.
 const SHARED_PERCENT: u64 = 98;
 
@@ -47,6 +49,7 @@ pub struct Node {
     /// What a guard broadcasts of them.
     pub(crate) bulletin: parking_lot::RwLock<Bulletin>,
     pub(crate) displaced: Displaced,
+    pub(crate) spares: OnceLock<Weak<Spares>>,
     pub(crate) retirement: Retirement,
     /// Reads the volunteer's latest request to the stewards. It may block.
     pub(crate) request: parking_lot::Mutex<Option<ReadRequest>>,
@@ -107,6 +110,7 @@ impl Node {
             notices: OnceLock::new(),
             bulletin: Default::default(),
             displaced: Displaced::default(),
+            spares: OnceLock::new(),
             request: Default::default(),
             retirement: Retirement::default(),
         })
@@ -164,6 +168,11 @@ impl Limits {
     /// The part of [`Self::call_budget`] that repair may take.
     pub fn repair_budget(&self) -> Option<u64> {
         self.share(REPAIR_PERCENT).into_iter().chain(self.repair_rate).min()
+    }
+
+    /// The part of [`Self::call_budget`] that repair leaves, and spare copies may take.
+    pub fn spare_copy_budget(&self) -> Option<u64> {
+        self.share(SPARE_COPY_PERCENT)
     }
 
     fn share(&self, percent: u64) -> Option<u64> {

@@ -21,6 +21,7 @@ use crate::{
     holder::{Holder, Space},
     relay::{Answers, Relay},
     repair::{Charge, Repair, drain::Drainer},
+    spares::Spares,
     usage::{self, Usage},
 };
 
@@ -78,6 +79,7 @@ impl Server {
         let courier = Courier::new(node.clone(), &mut registry);
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
+        Spares::start(&node, holder.clone(), repair.clone(), &mut router, &mut registry);
         let drainer = Drainer::start(repair.clone(), &mut router);
         let leaver = Leaver::start(node.clone(), holder.clone(), &mut router, &mut registry);
         crate::notices::start(&node, notices, &mut router, &mut registry);

@@ -22,6 +22,10 @@ impl StoreKey {
         Self(Zeroizing::new(blake3::derive_key("lanternshelf store key", identity.expose_seed())))
     }
 
+    pub(crate) fn for_spare_copies(&self) -> Self {
+        Self(Zeroizing::new(blake3::derive_key("lanternshelf 6 spare key", &*self.0)))
+    }
+
     /// Seals `content`, padded with zeros, for the place `offset` and no other.
     pub(crate) fn seal(&self, offset: u64, content: &[u8], rng: &mut StdRng) -> [u8; PAGE_BYTES] {
         let mut page = [0; PAGE_BYTES];

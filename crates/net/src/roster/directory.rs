@@ -60,8 +60,17 @@ impl State {
 impl Directory {
     pub fn new(known: Known) -> Self {
         let roster = Arc::new(Roster::of(&known, None));
+        Self::with(State::new(known, roster))
+    }
+
+    /// One that starts as this one, in the same memory, and then takes in its own news.
+    pub fn fork(&self) -> Self {
+        Self::with(self.0.state.read().clone())
+    }
+
+    fn with(state: Arc<State>) -> Self {
         Self(Arc::new(Shared {
-            state: RwLock::new(State::new(known, roster)),
+            state: RwLock::new(state),
             intake: Mutex::new(()),
             generation: AtomicU64::new(0),
             revision: AtomicU64::new(0),

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use shelf_format::{
     BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, PARITY_COLUMNS, Stamp, Stripe, StripeName,
 };
@@ -22,6 +23,7 @@ use super::{
     cache::Cache,
     hedge::{HedgeBudget, Latency},
     metrics::Metrics,
+    rescue::Rescues,
     search::Search,
 };
 use crate::{expiring::Expiring, holder::calls::Get, node::Node};
@@ -53,6 +55,7 @@ pub(super) struct PeerStats {
     pub latency: Latency,
     pub budget: HedgeBudget,
     pub metrics: Metrics,
+    pub rescues: Rescues,
     /// They sent a wrong block or a false receipt. They are asked last, but never shunned,
     /// because one may hold the only copy.
     cheats: Mutex<Expiring<ServerId, ()>>,
@@ -139,6 +142,7 @@ impl Gatherer {
             latency: Latency::new(Duration::from_millis(10)),
             budget: HedgeBudget::default(),
             metrics,
+            rescues: Rescues::new(),
             cheats: Mutex::new(Expiring::new(CHEATS_MAX, CHEAT_FOR)),
             late: Mutex::new(Expiring::new(CHEATS_MAX, LATE_FOR)),
             late_share: Mutex::new(0.0),
@@ -163,7 +167,12 @@ impl Gatherer {
         cache: Option<&Arc<Cache>>,
         mut found: Vec<CheckedBlock>,
     ) -> Result<Vec<CheckedBlock>, Shortage> {
-        let Ok(_turn) = timeout(READ_CALL_MAX, self.stats.rebuilds.acquire()).await else {
+        if let Some(rescue) = self.stats.rescues.hopeful(&stripe)
+            && let Some(found) = rescue.await
+        {
+            return Ok(found);
+        }
+        let Ok(turn) = timeout(READ_CALL_MAX, self.stats.rebuilds.acquire()).await else {
             return Err(Shortage { refusal: Refusal::Busy, found });
         };
         let failed = self.collect(stripe, cache, &mut found).await;
@@ -175,6 +184,20 @@ impl Gatherer {
                 () if failed.len() - busy <= PARITY_COLUMNS => Refusal::Busy,
                 () => Refusal::Unreachable,
             };
+            drop((turn, failed));
+            let may_be_hidden = match refusal {
+                // A made-up name ends here: its holders answer, and nobody has any of it.
+                Refusal::NotFound => !found.is_empty() || self.has_lost_its_holders(stripe),
+                Refusal::Busy => !self.stats.is_crowded(),
+                _ => true,
+            };
+            if cache.is_some()
+                && may_be_hidden
+                && let Some(rescue) = self.rescue(stripe, found.clone())
+                && let Some(found) = rescue.await
+            {
+                return Ok(found);
+            }
             return Err(Shortage { refusal, found });
         }
         Ok(found)
@@ -197,9 +220,8 @@ impl Gatherer {
     ) -> Vec<Search<'a>> {
         let is_missing = |column: &u8| found.iter().all(|block| block.address.column != *column);
         let mut untried: Vec<u8> = (0..COLUMNS as u8).filter(is_missing).collect();
-        // A random start keeps a stripe's rebuilds from all leaning on the same holders.
-        let start = usize::from(self.node.host.random::<1>()[0]) % untried.len().max(1);
-        untried.rotate_left(start);
+        // A random order keeps a stripe's rebuilds from all leaning on the same holders.
+        untried.shuffle(&mut self.node.host.rng());
         let mut running = FuturesUnordered::new();
         let mut failed: Vec<Search> = Vec::new();
         let mut settled = false;

@@ -14,6 +14,7 @@ pub struct Metrics {
     pub gets: Counter,
     pub hedges: Counter,
     pub rebuilds: Counter,
+    pub searches: Counter,
     pub write_backs: Counter,
     pub writes_moved: Counter,
     pub cheats: Counter,
@@ -35,6 +36,7 @@ impl Metrics {
             ("gets", "Requests about a block sent to holders, hits included", &self.gets),
             ("hedges", "Searches widened because a holder was slow", &self.hedges),
             ("rebuilds", "Stripes rebuilt from parity", &self.rebuilds),
+            ("searches", "Searches of the fleet for spare copies", &self.searches),
             ("write_backs", "Recovered blocks sent to their holders", &self.write_backs),
             (
                 "writes_moved",

@@ -9,6 +9,7 @@ mod metrics;
 mod parcels;
 mod reach;
 mod read;
+mod rescue;
 mod room;
 mod search;
 mod second_pick;

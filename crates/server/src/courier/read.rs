@@ -64,7 +64,10 @@ impl Reader {
         let block = match search.first().await {
             Some(block) => block,
             // Boxed, so that the usual read does not carry the state of the rare one.
-            None => self.recover(address, search).boxed().await?,
+            None => {
+                let recovery = self.recover(address, search).boxed();
+                self.gatherer.see_through(&self.cache, address.stripe, recovery).await?
+            }
         };
         Ok(block.into_inner().data)
     }

@@ -50,6 +50,11 @@ impl Holder {
         self.write(block, Stage::Sealed, space, false).await
     }
 
+    /// Like [`Self::keep_copy`], for a block that has no other copy, wherever it belongs.
+    pub(crate) async fn keep_last_copy(&self, block: CheckedBlock) -> Result<(), Refusal> {
+        self.write(block, Stage::Sealed, Space::Reserve, false).await
+    }
+
     /// Succeeds if placement allows this server a copy of the block at `position`.
     pub(super) fn check_placed(&self, position: u64) -> Result<(), Refusal> {
         let roster = self.node.directory.current();

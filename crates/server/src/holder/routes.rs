@@ -21,7 +21,7 @@ use super::{
     },
     shares::DiskWork,
 };
-use crate::displaced;
+use crate::{displaced, spares::Spares};
 
 /// Room is told to this many significant bits, so that it seldom shows a single publish.
 const ROOM_BITS: u32 = 7;
@@ -69,13 +69,18 @@ impl Holder {
         peer: ServerId,
         Get { address }: Get,
     ) -> Result<Option<Block>, Busy> {
-        let is_sent = peer != self.node.id && self.store.contains(&address);
+        let sheltered = self.sheltered(&address);
+        let is_sent =
+            peer != self.node.id && (self.store.contains(&address) || sheltered.is_some());
         let place = is_sent.then(|| self.node.throttle.join_read_line(peer)).transpose()?;
-        let Some(block) = self.read(peer, DiskWork::Read, address).await else { return Ok(None) };
+        let Some(block) = self.read(peer, DiskWork::Read, address).await.or(sheltered) else {
+            return Ok(None);
+        };
         if let Some(place) = place.flatten() {
             place.turn().await;
         }
         self.metrics.served.inc();
+        self.note_read(peer, address);
         Ok(Some(block.into_inner()))
     }
 
@@ -84,11 +89,32 @@ impl Holder {
         peer: ServerId,
         MimicGet { address }: MimicGet,
     ) -> Result<Held, Busy> {
-        let held = self.clone().has(peer, Has { address }).await;
+        let sheltered = self.sheltered(&address).map_or(Held::No, |_| Held::Unsaved);
+        let held = self.clone().has(peer, Has { address }).await.max(sheltered);
         if held != Held::No && peer != self.node.id {
             self.node.throttle.mimic_read_line(peer).await?;
         }
+        if held == Held::Saved {
+            self.note_read(peer, address);
+        }
         Ok(held)
+    }
+
+    fn sheltered(&self, address: &BlockAddress) -> Option<CheckedBlock> {
+        Spares::of(&self.node)?.sheltered(address)
+    }
+
+    fn note_read(&self, peer: ServerId, address: BlockAddress) {
+        if let Some(spares) = Spares::of(&self.node) {
+            spares.note_read(peer, address);
+        }
+    }
+
+    fn note_sealed(&self, position: u64, is_new: bool) {
+        self.sealed.lock().insert(position, Instant::now());
+        if let Some(spares) = Spares::of(&self.node) {
+            spares.note_sealed(position, is_new);
+        }
     }
 
     /// Takes as long as a [`Get`], less the disk's own time: a courier asks this in its place
@@ -123,7 +149,7 @@ impl Holder {
         let kept = self.keep_sent(block, &reason, &nonce).await;
         kept.inspect_err(|_| _ = self.metrics.refused.inc())?;
         if matches!(reason, Reason::Seal(_)) {
-            self.sealed.lock().insert(address.position(), Instant::now());
+            self.note_sealed(address.position(), true);
         }
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, reason.stage()))
     }
@@ -142,8 +168,9 @@ impl Holder {
             self.unsaved.lock().renew(address, self.upload_due());
             return Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Staged));
         }
+        let is_new = self.is_unsaved(address.position());
         self.vouch(address.position()).then_some(()).ok_or(Refusal::NotFound)?;
-        self.sealed.lock().insert(address.position(), Instant::now());
+        self.note_sealed(address.position(), is_new);
         self.randomizers.lock().note_use(&address.stripe);
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Sealed))
     }

@@ -128,6 +128,12 @@ impl Repair {
         repair
     }
 
+    /// Whether this server is fetching blocks, or sending missing ones.
+    pub fn is_busy(&self) -> bool {
+        let machine = self.machine.lock();
+        machine.queue.len() > 0 || machine.send_cap.busy_until() > Instant::now()
+    }
+
     /// Why a retiring holder still has blocks, in words.
     pub fn delays(&self) -> Vec<String> {
         let delays = self.delays.lock().clone().into_iter();

@@ -122,6 +122,7 @@ impl Cluster {
         )
         .expect("no operator is in two houses");
 
+        let founding = network.directory();
         let servers = servers.into_iter().zip(members).enumerate().map(
             |(i, ((machine, identity), member))| {
                 let limits =
@@ -131,7 +132,7 @@ impl Cluster {
                     machine,
                     identity,
                     member,
-                    &network,
+                    &founding,
                     &ClusterSpec { limits, ..plan },
                 )
             },
@@ -185,7 +186,7 @@ impl Cluster {
         let machine = self.world.machine(Some(server.id()));
         let (member, key) =
             (Member { contact: machine.contact(), ..server.member }, server.identity.clone());
-        SimServer::new(&self.world, machine, key, member, &self.network, &self.plan)
+        SimServer::new(&self.world, machine, key, member, &self.network.directory(), &self.plan)
     }
 
     pub fn house(&self, house: House) -> impl Iterator<Item = &SimServer> {

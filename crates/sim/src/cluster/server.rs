@@ -12,7 +12,7 @@ use shelf_net::{
     host::{Host, Pool, Purpose},
     identity::{Identity, ServerId},
     receipt::Nonce,
-    roster::{Directory, Member, NetworkFile},
+    roster::{Directory, Member},
     rpc::Router,
 };
 use shelf_server::{
@@ -77,6 +77,7 @@ struct State {
     directory: Directory,
     store: Arc<Store>,
     server: Option<Server>,
+    has_run: bool,
 }
 
 impl Answers for Turncoat {
@@ -116,12 +117,13 @@ impl SimServer {
         machine: Machine,
         identity: Arc<Identity>,
         member: Member,
-        network: &NetworkFile,
+        founding: &Directory,
         plan: &ClusterSpec,
     ) -> Self {
         let disk = SimDisk::new(Snapshot::blank(disk_bytes_for(plan.slots)), world.rng());
         let store = format(&disk, &identity, &machine.host());
-        let state = Mutex::new(State { directory: network.directory(), store, server: None });
+        let state =
+            Mutex::new(State { directory: founding.fork(), store, server: None, has_run: false });
         let notice_rng = StdRng::from_seed(*member.id().as_bytes());
         let spent_disk = SimDisk::new(Snapshot::blank(SPENT_DISK_BYTES), notice_rng.clone());
         let notice_disk = SimDisk::new(Snapshot::blank(NOTICE_DISK_BYTES), notice_rng);
@@ -248,7 +250,10 @@ impl SimServer {
             }
             Err(error) => panic!("the store does not open: {error}"),
         };
-        let directory = self.directory().to_file().directory();
+        // Thousands of servers share their first roster, which would take most of their memory.
+        let has_run = self.state.lock().has_run;
+        let directory =
+            if has_run { self.directory().to_file().directory() } else { self.directory() };
         self.notice_disk.power_on();
         self.spent_disk.power_on();
         let seed = host.random();
@@ -263,7 +268,7 @@ impl SimServer {
             limits: *self.limits.lock(),
         };
         let server = program(host, config);
-        *self.state.lock() = State { directory, store, server };
+        *self.state.lock() = State { directory, store, server, has_run: true };
     }
 
     /// Restarts as a program that stays in the roster, and answers only what `routes` adds.
@@ -316,6 +321,17 @@ impl SimServer {
         let text = self.with(Server::metrics_text).unwrap_or_default();
         let samples = text.lines().filter(|line| line.starts_with(name));
         samples.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+    }
+
+    /// The store as someone finds it who has taken this server's disk and key.
+    pub fn seized_store(&self) -> Store {
+        let mut image = vec![0; self.disk.len() as usize];
+        let copy = SimDisk::new(Snapshot::blank(self.disk.len()), StdRng::from_seed([0; 32]));
+        let copied = self.disk.read_at(0, &mut image).and_then(|()| copy.write_at(0, &image));
+        copied.expect("the disk can be read");
+        let store = Store::open(copy, &self.store_key(), [0; 32]).expect("the store opens");
+        (0..store.slots() as u32).for_each(|slot| _ = store.recover_spare(slot));
+        store
     }
 
     /// Shows `visit` every intact block on the disk, with its slot.

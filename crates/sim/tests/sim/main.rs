@@ -16,6 +16,7 @@ mod interruptions;
 mod one_way_cuts;
 mod passes;
 mod privacy;
+mod raids;
 mod relay;
 mod repair;
 mod resize;

@@ -1,5 +1,7 @@
 //! Puts blocks in random slots, durably, and finds them again.
 
+mod spare;
+
 use std::{
     collections::BTreeSet,
     io,
@@ -36,9 +38,12 @@ const SEARCH_READS_MAX: usize = 256;
 pub struct Store {
     disk: Watched,
     key: StoreKey,
+    spare_key: StoreKey,
     layout: Layout,
     /// Never held across disk work, so lookups do not wait for a flush.
     index: RwLock<Index>,
+    /// The spare copies. Their slots are free in `index`.
+    spares: RwLock<Index>,
     /// Held for the whole of every change. Taken before `index`.
     writer: Mutex<Writer>,
     damage: Mutex<Vec<u64>>,
@@ -89,6 +94,8 @@ impl Store {
             unread: (layout.slots - writer.free.len() - writer.unreadable.len()).into(),
             disk: Watched::new(disk),
             key: key.clone(),
+            spare_key: key.for_spare_copies(),
+            spares: RwLock::new(Index::new(vec![FREE; layout.slots])),
             layout,
             index: RwLock::new(Index::new(table.entries)),
             writer: Mutex::new(writer),
@@ -122,7 +129,8 @@ impl Store {
         if new.is_empty() {
             return Ok(());
         }
-        let placed: Vec<_> = new.into_iter().map(|block| (writer.draw_slot(), block)).collect();
+        let placed: Vec<_> =
+            new.into_iter().map(|block| (self.take_slot(&mut writer), block)).collect();
         let outcome = self.write_blocks(&mut writer, &placed);
         let mut index = self.index.write();
         for &(slot, block) in &placed {
@@ -568,10 +576,5 @@ impl Writer {
     fn take_unreadable(&mut self, position: u64) -> Vec<u32> {
         let slots = self.unreadable.extract_if((position, 0)..=(position, u32::MAX), |_| true);
         slots.map(|(_, slot)| slot).collect()
-    }
-
-    /// Any free slot, with equal chance, so that a block's place says nothing of when it came.
-    fn draw_slot(&mut self) -> u32 {
-        self.free.swap_remove(self.rng.random_range(0..self.free.len()))
     }
 }

@@ -1,0 +1,189 @@
+//! Asks the fleet for spare copies, when a stripe's public holders cannot supply it.
+//!
+//! That takes longer than an errand may, so it runs by itself, and the reader's next try finds it.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    channel::oneshot,
+    future::{BoxFuture, Shared, join_all},
+    stream::FuturesUnordered,
+};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, PARITY_COLUMNS, StripeName};
+use shelf_net::{
+    host::Pool,
+    placement::{self, COPIES, HOLDER_HOUSES, Placement},
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout_at},
+};
+
+use super::{cache::Cache, gather::Gatherer};
+use crate::{
+    expiring::Expiring,
+    known::columns,
+    spares::{
+        self, SEEK_CALL_MAX,
+        calls::{Seek, Shelter},
+    },
+};
+
+/// How many more holders are asked at each step. One missing column takes about a hundred.
+const WAVES: [usize; 4] = [16, 240, 768, usize::MAX];
+const WAVE_TIME: Duration = Duration::from_secs(3);
+const AT_ONCE: usize = 32;
+/// Abandoned rebuilds that are seen through in each [`VAIN_FOR`].
+const ABANDONED_MAX: usize = 4;
+/// One more than the rightful holders, who may be running and in other hands.
+const SHELTERS: usize = COPIES + 1;
+/// 32 MiB of blocks.
+const KEPT_MAX: usize = 64;
+const KEPT_FOR: Duration = Duration::from_secs(120);
+/// A search that found too little is not repeated for this long.
+const VAIN_FOR: Duration = Duration::from_secs(10);
+
+/// Enough columns to rebuild the stripe, or `None`.
+pub type Rescue = Shared<BoxFuture<'static, Option<Vec<CheckedBlock>>>>;
+
+/// One courier's searches.
+pub struct Rescues {
+    all: Mutex<Expiring<StripeName, Rescue>>,
+    turns: Arc<Semaphore>,
+    abandoned: Mutex<Expiring<StripeName, ()>>,
+}
+
+impl Rescues {
+    pub fn new() -> Self {
+        let all = Mutex::new(Expiring::new(KEPT_MAX, KEPT_FOR));
+        let abandoned = Mutex::new(Expiring::new(ABANDONED_MAX, VAIN_FOR));
+        Self { all, abandoned, turns: Arc::new(Semaphore::new(AT_ONCE)) }
+    }
+
+    fn adopt(&self, stripe: StripeName) -> bool {
+        let mut abandoned = self.abandoned.lock();
+        let is_new = abandoned.count() < ABANDONED_MAX && abandoned.get(&stripe).is_none();
+        is_new.then(|| abandoned.insert(stripe, ())).is_some()
+    }
+
+    /// The search for `stripe`, if it is running or has just succeeded.
+    pub fn hopeful(&self, stripe: &StripeName) -> Option<Rescue> {
+        self.all.lock().get(stripe).filter(|it| !matches!(it.peek(), Some(None))).cloned()
+    }
+}
+
+impl Gatherer {
+    /// Runs `recovery`, and rebuilds the stripe if that is dropped half way. A short circuit ends
+    /// before its courier can tell that a search is needed.
+    pub(super) async fn see_through<T>(
+        &self,
+        cache: &Arc<Cache>,
+        stripe: StripeName,
+        recovery: impl Future<Output = T>,
+    ) -> T {
+        let ((done, outcome), gatherer, cache) = (oneshot::channel(), self.clone(), cache.clone());
+        if spares::can_hide(&self.node.directory.current()) {
+            self.node.host.spawn(Pool::Work, async move {
+                let stats = &gatherer.stats;
+                if outcome.await.is_err() && !stats.is_crowded() && stats.rescues.adopt(stripe) {
+                    let _ = gatherer.enough(stripe, Some(&cache), Vec::new()).boxed().await;
+                }
+            });
+        }
+        recovery.inspect(|_| _ = done.send(())).await
+    }
+
+    /// Starts or joins the search for the columns that `found` lacks, unless too many are running.
+    pub(super) fn rescue(&self, stripe: StripeName, found: Vec<CheckedBlock>) -> Option<Rescue> {
+        let mut all = self.stats.rescues.all.lock();
+        if let Some(known) = all.get(&stripe) {
+            return Some(known.clone());
+        }
+        spares::can_hide(&self.node.directory.current()).then_some(())?;
+        let turn = self.stats.rescues.turns.clone().try_acquire_owned().ok()?;
+        let ((done, outcome), gatherer) = (oneshot::channel(), self.clone());
+        self.node.host.spawn(Pool::Work, async move {
+            let (_turn, mut found) = (turn, found);
+            let hidden = gatherer.seek(stripe, &mut found).await;
+            if found.len() >= DATA_COLUMNS {
+                let _ = done.send(found.clone());
+                return gatherer.shelter(found, &hidden).await;
+            }
+            drop(done);
+            sleep(VAIN_FOR).await;
+            gatherer.stats.rescues.all.lock().remove(&stripe);
+        });
+        let rescue = outcome.map(Result::ok).boxed().shared();
+        all.insert(stripe, rescue.clone());
+        Some(rescue)
+    }
+
+    /// Whether the stewards have dropped so many of the stripe's holders that those who took their
+    /// places can have nothing of it.
+    pub(super) fn has_lost_its_holders(&self, stripe: StripeName) -> bool {
+        let roster = self.node.directory.current();
+        let ring = roster.ring().of_admitted();
+        let is_lost = |it: &BlockAddress| {
+            placement::holders(&ring, it.position())
+                .iter()
+                .all(|it| roster.member(&it.id()).is_none())
+        };
+        columns(stripe).filter(is_lost).count() > PARITY_COLUMNS
+    }
+
+    /// Puts the `hidden` blocks where other couriers look before they search.
+    async fn shelter(&self, found: Vec<CheckedBlock>, hidden: &[BlockAddress]) {
+        let Ok(stripe) = self.decode(found) else { return };
+        let (roster, mut calls) = (self.node.directory.current(), Vec::new());
+        for address in hidden {
+            let places = Placement::of(roster.ring(), address.position());
+            let live = places.candidates().iter().filter(|it| !self.peers.is_suspect(&it.id()));
+            let call = Shelter(stripe.block(address.column).into_inner());
+            calls.extend(live.take(SHELTERS).map(|it| (it.contact, call.clone())));
+        }
+        join_all(calls.iter().map(|(to, call)| self.peers.call(to, call, SEEK_CALL_MAX))).await;
+    }
+
+    /// Adds to `found` until it is enough. Returns the blocks that no public holder sent.
+    async fn seek(&self, stripe: StripeName, found: &mut Vec<CheckedBlock>) -> Vec<BlockAddress> {
+        let lacking = |found: &[CheckedBlock]| -> Vec<BlockAddress> {
+            columns(stripe).filter(|it| found.iter().all(|block| block.address != *it)).collect()
+        };
+        // Those who are asked would do the same, and count each block that came against us.
+        let look = |address| spares::ask_public_holders(self.node.clone(), address);
+        found.extend(join_all(lacking(found).into_iter().map(look)).await.into_iter().flatten());
+        let hidden = lacking(found);
+        self.stats.metrics.searches.inc_by((found.len() < DATA_COLUMNS).into());
+
+        let roster = self.node.directory.current();
+        let mut holders = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)));
+        holders.shuffle(&mut self.node.host.rng());
+        let (mut holders, mut replies) = (holders.into_iter(), FuturesUnordered::new());
+        for count in WAVES {
+            if found.len() >= DATA_COLUMNS {
+                break;
+            }
+            let call = Arc::new(Seek(lacking(found)));
+            for holder in holders.by_ref().take(count) {
+                let call = call.clone();
+                replies.push(async move {
+                    self.peers.call(&holder.contact, &*call, SEEK_CALL_MAX).await
+                });
+            }
+            let end = Instant::now() + if holders.len() == 0 { SEEK_CALL_MAX } else { WAVE_TIME };
+            while found.len() < DATA_COLUMNS
+                && let Ok(Some(reply)) = timeout_at(end, replies.next()).await
+            {
+                for block in reply.into_iter().flatten().take(COLUMNS) {
+                    if lacking(found).contains(&block.address) {
+                        found.extend(block.check().map(CheckedBlock::detached));
+                    }
+                }
+            }
+        }
+        hidden
+    }
+}

@@ -1,0 +1,85 @@
+//! The runs that journal/spare-copies.md quotes. `RAID_SERVERS` and `RAID_FULL` change their shape.
+
+use rand::seq::IteratorRandom;
+use shelf_server::holder::calls::Get;
+use shelf_sim::world::Conditions;
+
+use super::*;
+
+fn setting(name: &str, usual: usize) -> usize {
+    std::env::var(name).map_or(usual, |it| it.parse().expect("a number"))
+}
+
+/// A tenth of the fleet goes. Half of it is random holders, who count as having given no copies.
+/// The rest is the public holders of a stripe of each file, and then whoever supplies their blocks.
+#[test]
+#[ignore = "a full-size measurement"]
+fn a_tenth_of_the_fleet_is_taken_in_waves() {
+    World::run(1, async |world| {
+        let (servers, began) = (setting("RAID_SERVERS", 3000), std::time::Instant::now());
+        let say =
+            |text: String| println!("{:.0?} ({:.0?}): {text}", world.elapsed(), began.elapsed());
+        world.set_conditions(Conditions {
+            delay: Duration::from_millis(36),
+            ..Conditions::default()
+        });
+        let cluster =
+            Cluster::start(&world, ClusterSpec { slots: 20, seed_stripes: 0, ..spec(servers) });
+        say(format!("{} stripes", fill(&cluster, setting("RAID_FULL", 40)).len()));
+        let files =
+            join_all([10_000, 400_000, 2_000_000].map(|it| File::publish(&cluster, it))).await;
+        let waits = async || join_all(files.iter().map(|it| it.wait(&cluster))).await;
+        let copies =
+            Vec::from_iter(files.iter().map(|it| it.root().map(|it| spare_copies(&cluster, it))));
+        say(format!("spare copies {copies:?}, waits {:.1?}", waits().await));
+
+        let spies =
+            working(&cluster).map(SimServer::id).choose_multiple(&mut world.rng(), servers / 20);
+        let (spy, mut next, mut taken) = (spies[0], BTreeSet::from_iter(spies), BTreeSet::new());
+        let mut targets = BTreeMap::new();
+        for (file, columns) in files.iter().zip([FATAL, FATAL, setting("RAID_COLUMNS", FATAL)]) {
+            targets.insert(file.root()[0], Vec::from_iter(addresses(file.root()[0]).take(columns)));
+        }
+        for block in targets.values().flatten() {
+            let known = public_holders(&cluster, &[*block]).intersection(&next).count();
+            keepers(&cluster, *block)
+                .iter()
+                .take(known)
+                .for_each(|it| it.store().remove_spare(block.position()));
+        }
+        next.extend(targets.values().flat_map(|it| public_holders(&cluster, it)));
+        while taken.len() < servers / 10 && !next.is_empty() {
+            taken.extend(Vec::from_iter(next.into_iter().take(servers / 10 - taken.len())));
+            freeze(&cluster, &taken);
+            let (calls, waits) = (cluster.metric("calls"), waits().await);
+            let (calls, searches) =
+                (cluster.metric("calls") - calls, cluster.metric("courier_searches"));
+            say(format!(
+                "{} taken: waits {waits:.1?}, {calls} calls, {searches} searches so far",
+                taken.len()
+            ));
+            assert!(waits.iter().all(Option::is_some));
+            next = BTreeSet::new();
+            // Those who now serve the blocks in the open lose them, at no cost to the attacker.
+            for &address in targets.values().flatten() {
+                let roster = cluster.servers[0].directory().current();
+                let near = working(&cluster)
+                    .filter(|it| placement::allows(roster.ring(), address.position(), &it.id()));
+                for (id, _) in ask(&world, spy, near, Get { address })
+                    .await
+                    .iter()
+                    .filter(|it| it.1 != Ok(None))
+                {
+                    cluster.server(id).restart();
+                }
+            }
+            for blocks in targets.values().filter(|_| taken.len() < servers / 10) {
+                // Asking everyone gives the same answers, and takes gigabytes to simulate.
+                let keepers = working(&cluster)
+                    .filter(|it| blocks.iter().any(|at| it.store().has_spare(at.position())));
+                let replies = ask(&world, spy, keepers, Seek(blocks.clone())).await.into_iter();
+                next.extend(replies.filter(|it| it.1 != Ok(Vec::new())).map(|it| it.0));
+            }
+        }
+    });
+}

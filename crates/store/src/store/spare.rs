@@ -1,0 +1,124 @@
+//! Spare copies: blocks in slots that the table calls free.
+//!
+//! Their labels are sealed with a key of their own, so to everything else in the store they are
+//! noise. They take no room, are never flushed, and any write may replace one.
+
+use std::ops::RangeBounds;
+
+use rand::Rng;
+use shelf_format::CheckedBlock;
+
+use super::{Store, Writer};
+use crate::{StoreError, disk::Device, index::Index, slot::Volume, table::FREE};
+
+/// Draws of a free slot, after which one with a spare copy will do.
+const DRAWS_MAX: usize = 1024;
+
+impl Store {
+    /// Keeps a spare copy, unless there is one at its position.
+    pub fn put_spare(&self, block: &CheckedBlock) -> Result<(), StoreError> {
+        let (mut writer, position) = (self.writer.lock(), block.address.position());
+        if self.has_spare(position) {
+            return Ok(());
+        }
+        if writer.free.is_empty() {
+            return Err(StoreError::Full);
+        }
+        let drawn = writer.draw_free(&self.spares.read());
+        let slot = writer.free[drawn];
+        self.forget_spare(slot);
+        self.spare_volume().write_block(slot, block, &mut writer.rng)?;
+        self.list_spare(slot, position);
+        Ok(())
+    }
+
+    /// Reads and checks a spare copy. One that cannot be read is forgotten.
+    pub fn get_spare(&self, position: u64) -> Option<CheckedBlock> {
+        let _unchanging = self.writer.lock();
+        let slot = self.spare_slot(position)?;
+        let block = self.spare_volume().read_block(slot).ok();
+        block.filter(|it| it.address.position() == position).or_else(|| {
+            self.forget_spare(slot);
+            None
+        })
+    }
+
+    /// Erases a spare copy, as far as the disk allows.
+    pub fn remove_spare(&self, position: u64) {
+        let mut writer = self.writer.lock();
+        let Some(slot) = self.spare_slot(position) else { return };
+        self.forget_spare(slot);
+        // A store that has given up its disk has no free slot.
+        if !writer.free.is_empty() {
+            let _ = self.volume().erase(slot, &mut writer.rng);
+        }
+    }
+
+    /// Lists the spare copy that an earlier run left in `slot`, if any, and gives its position.
+    pub fn recover_spare(&self, slot: u32) -> Option<u64> {
+        let is_vacant = || {
+            [&self.index, &self.spares].iter().all(|it| it.read().entries()[slot as usize] == FREE)
+        };
+        let volume = Volume { disk: &Device(&self.disk), ..self.spare_volume() };
+        let position = is_vacant().then(|| volume.read_address(slot))?.ok()?.position();
+        let _unchanging = self.writer.lock();
+        (is_vacant() && !self.has_spare(position)).then(|| {
+            self.list_spare(slot, position);
+            position
+        })
+    }
+
+    /// Whether a spare copy is listed at `position`.
+    pub fn has_spare(&self, position: u64) -> bool {
+        self.spare_slot(position).is_some()
+    }
+
+    /// At most `limit` positions of spare copies from the start of `range`, sorted.
+    pub fn spare_positions(&self, range: impl RangeBounds<u64>, limit: usize) -> Vec<u64> {
+        self.spares.read().range(range).map(|(position, _)| position).take(limit).collect()
+    }
+
+    /// How many spare copies it lists.
+    pub fn spare_len(&self) -> usize {
+        self.spares.read().len()
+    }
+
+    /// Takes a free slot for a block, from a spare copy if need be.
+    pub(super) fn take_slot(&self, writer: &mut Writer) -> u32 {
+        let drawn = writer.draw_free(&self.spares.read());
+        let slot = writer.free.swap_remove(drawn);
+        self.forget_spare(slot);
+        slot
+    }
+
+    fn spare_volume(&self) -> Volume<'_> {
+        Volume { key: &self.spare_key, ..self.volume() }
+    }
+
+    fn spare_slot(&self, position: u64) -> Option<u32> {
+        self.spares.read().range(position..=position).next().map(|(_, slot)| slot)
+    }
+
+    fn list_spare(&self, slot: u32, position: u64) {
+        let mut spares = self.spares.write();
+        spares.set_entry(slot, position);
+        spares.list(slot);
+    }
+
+    fn forget_spare(&self, slot: u32) {
+        let mut spares = self.spares.write();
+        if spares.unlist(slot) {
+            spares.set_entry(slot, FREE);
+        }
+    }
+}
+
+impl Writer {
+    /// The place in `free` of any slot with no spare copy. Each has an equal chance, so that a
+    /// block's slot says nothing of when it came.
+    fn draw_free(&mut self, spares: &Index) -> usize {
+        let mut draws = std::iter::repeat_with(|| self.rng.random_range(0..self.free.len()));
+        let is_empty = |at: &usize| spares.entries()[self.free[*at] as usize] == FREE;
+        draws.by_ref().take(DRAWS_MAX).find(is_empty).or_else(|| draws.next()).expect("endless")
+    }
+}
