@@ -20,6 +20,7 @@ mod passes;
 mod pasting;
 mod paying;
 mod publishing;
+mod raids;
 mod resume;
 mod rhythm;
 mod saving;

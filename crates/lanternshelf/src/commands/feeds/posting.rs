@@ -49,8 +49,8 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         replaces: Option<u64>,
         // One by default, since each copy costs the story's size again. Eight outlast an aimed
-        // tenth of 1,000 servers, where 27 servers hide one: raise it for a story that a censor
-        // may go for (journal/measurements-0.3.md).
+        // tenth of 1,000 servers with no spare copies: raise it for a story that must stay safe
+        // unread in a full fleet (journal/spare-copies.md).
         /// Publish the story again until it has this many independent copies, up to 24, so that
         /// taking some servers cannot hide it
         #[arg(long, value_name = "N", default_value_t = 1)]
