@@ -1,6 +1,5 @@
 //! A volunteer's server and a steward.
 
-pub mod armour;
 pub mod bucket;
 pub mod control;
 pub mod courier;

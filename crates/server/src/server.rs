@@ -80,7 +80,6 @@ impl Server {
         let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
         Spares::start(&node, holder.clone(), repair.clone(), &mut router, &mut registry);
-        crate::armour::route(&node, holder.store(), &mut router);
         let drainer = Drainer::start(repair.clone(), &mut router);
         let leaver = Leaver::start(node.clone(), holder.clone(), &mut router, &mut registry);
         crate::notices::start(&node, notices, &mut router, &mut registry);

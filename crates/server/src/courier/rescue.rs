@@ -155,8 +155,6 @@ impl Gatherer {
         // Those who are asked would do the same, and count each block that came against us.
         let look = |address| spares::ask_public_holders(self.node.clone(), address);
         found.extend(join_all(lacking(found).into_iter().map(look)).await.into_iter().flatten());
-        let plates = lacking(found).into_iter().map(|it| crate::armour::read(&self.node, it));
-        found.extend(join_all(plates).await.into_iter().flatten());
         let hidden = lacking(found);
         self.stats.metrics.searches.inc_by((found.len() < DATA_COLUMNS).into());
 

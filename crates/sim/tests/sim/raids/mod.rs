@@ -1,7 +1,6 @@
 //! Raids that are aimed at one file, and the spare copies that outlast them.
 
 mod aimed;
-mod armour;
 mod full_size;
 mod room;
 mod secrecy;
