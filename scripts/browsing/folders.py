@@ -109,11 +109,24 @@ def an_article_in_a_large_folder_fetches_nothing_unasked(desk: Desk) -> None:
     lists(tab, "2099.txt")
 
 
+def a_pdf_reads_right_wherever_its_pieces_begin(desk: Desk) -> None:
+    tab = desk.tab
+    desk.write("odd/a.bin", os.urandom(12_345))
+    # A file of over 512 KiB starts a piece of its own.
+    pages = [page_saying(f"Sheet {it}", 30_000) for it in range(1, 12)]
+    desk.look_up(desk.publish(desk.write("odd/b.pdf", pdf(pages)).parent))
+    press(tab, "Read b.pdf")
+    for number in range(1, 6):
+        tab.until(f"{query('#viewer .text')}?.textContent == 'Sheet {number}'")
+        tab.press("n")
+
+
 SUITES = [
     Suite(
         "reader",
         [
             back_and_forward_walk_through_folders_and_zips,
+            a_pdf_reads_right_wherever_its_pieces_begin,
             an_article_in_a_large_folder_fetches_nothing_unasked,
         ],
     )

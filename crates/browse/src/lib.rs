@@ -10,6 +10,7 @@ mod folder;
 mod kept;
 mod link;
 pub mod names;
+mod pieces;
 mod published;
 mod showing;
 mod surroundings;
@@ -29,6 +30,7 @@ pub use self::{
     file::{File, WHOLE_BYTES_MAX},
     folder::{Folder, Row, Screen, Totals},
     link::{Link, LinkError},
+    pieces::{Fetched, PIECE},
     showing::{FIRST_BYTES, Showing},
     surroundings::{FRONT_NAMES, Resolved, Surroundings, front_among},
     zipped::Zip,
@@ -65,6 +67,7 @@ struct Shared {
     published: OnceCell<Published>,
     zips: Kept<Arc<Zip>>,
     files: Kept<Bytes>,
+    pieces: Kept<pieces::KeptPieces>,
     parsing: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -83,6 +86,7 @@ impl Browser {
             published: OnceCell::new(),
             zips: Kept::new(|zip| zip.memory_bytes()),
             files: Kept::new(Bytes::len),
+            pieces: Kept::new(|pieces| pieces.lock().len() * PIECE as usize),
             parsing: Arc::default(),
         }))
     }
@@ -156,6 +160,7 @@ impl Browser {
     pub fn forget(&self) {
         self.0.zips.clear();
         self.0.files.clear();
+        self.0.pieces.clear();
     }
 
     /// The publication's own list, which knows no zips.

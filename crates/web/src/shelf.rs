@@ -182,6 +182,5 @@ pub async fn saved_share(site: Shared, Json(choice): Json<Choice>) -> Answer<f64
 
 pub async fn close(site: Shared, Json(choice): Json<Choice>) -> Json<()> {
     site.shelf.0.lock().retain(|item| item.id != choice.item);
-    site.drawing.forget(&choice.item);
     Json(())
 }
