@@ -398,7 +398,7 @@ def a_fast_start_shows_its_end_and_waits_allow_for_it(desk: Desk) -> None:
       const reply = await real(path, ...rest);
       if (path != "/api/state") return reply;
       const state = await reply.json();
-      Object.assign(state.fastStart, {secondsLeft: 1, rate: 1e6});
+      Object.assign(state.fastStart, {secondsLeft: 1, rate: 1e6, steps: [[1e6, 1]]});
       return Response.json(state, reply);
     })(window.fetch.bind(window)), null)""")
     tab.shows("#fast-left", "0:01")

@@ -44,7 +44,7 @@ function showFastStart({ fastStart }) {
   byId("fast-start").hidden = !fastStart;
   const { secondsLeft = 0, rate } = fastStart ?? {};
   const left = `${Math.floor(secondsLeft / 60)}:${String(secondsLeft % 60).padStart(2, "0")}`;
-  setText(byId("fast-left"), secondsLeft > 0 ? `Fast start: ${bytes(rate)}/s for up to ${left} more` : "");
+  setText(byId("fast-left"), secondsLeft > 0 ? `Fast visit: ${bytes(rate)}/s for up to ${left} more` : "");
   if (fastStart) setText(byId("fast-bytes"), bytes(fastStart.bytes));
 }
 

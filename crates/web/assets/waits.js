@@ -5,11 +5,14 @@ import { state } from "/state.js";
 /** The bytes that the link brings each second, for now. */
 export const lineRate = () => Math.max(state.lane.rate, state.fastStart?.secondsLeft > 0 ? state.fastStart.rate : 0);
 
-/** A fast start brings what it has time for, and the lane the rest. Neither counts as faster than `measured`. */
+/** Each step of a visit brings what it has time for, and the lane the rest. None counts as faster than `measured`. */
 export function fetchSeconds(size, measured = Infinity) {
-  const { secondsLeft = 0, rate } = state.fastStart ?? {};
-  const laneRate = Math.min(state.lane.rate, measured);
-  const fastRate = secondsLeft > 0 ? Math.max(laneRate, Math.min(rate, measured)) : laneRate;
-  const fastBytes = Math.min(size, secondsLeft * fastRate);
-  return fastBytes / fastRate + (size - fastBytes) / laneRate;
+  let [left, seconds] = [size, 0];
+  for (const [offered, endsIn] of [...(state.fastStart?.steps ?? []), [state.lane.rate, Infinity]]) {
+    const rate = Math.max(1, Math.min(offered, measured));
+    const brought = Math.min(left, Math.max(0, endsIn - seconds) * rate);
+    left -= brought;
+    seconds += brought / rate;
+  }
+  return seconds;
 }

@@ -32,6 +32,7 @@ pub struct Stopping {
 pub async fn state(site: Shared) -> Json<Value> {
     let transfers = site.transfers.show();
     let status = site.service.status();
+    let steps = site.service.client().carrier().rates_ahead();
     let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
     let step = site.steps.lock().now();
     let feeds = site.service.feeds();
@@ -54,6 +55,7 @@ pub async fn state(site: Shared) -> Json<Value> {
             "bytes": fast_start_bytes(status.lane),
             "secondsLeft": status.fast_seconds_left,
             "rate": status.down_bytes_per_second,
+            "steps": Vec::from_iter(steps.iter().map(|(rate, ends_in)| [*rate, ends_in.as_secs()])),
         })),
         "lanes": Lane::ALL.map(lane),
         "proxied": status.proxy().is_some(),

@@ -89,7 +89,7 @@ pub struct FlowState {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reach {
     Steady,
-    /// Those, and a fast start's key circuits.
+    /// Those, and a visit's.
     Fastest,
     /// This one, whatever an errand's route says.
     Only(Serial),

@@ -36,17 +36,18 @@ pub(super) enum Choice<'a> {
 impl Couriers {
     pub(super) fn update(&mut self, carrier: &Carrier, now: Instant) {
         // Between two links of one fast start, what couriers have seen is kept.
-        let Some(fast) = carrier.fast_start_for_fetches() else { return };
+        let Some(fast) = carrier.fast_start() else { return };
+        let waits = carrier.fast_start_for_fetches().is_some();
         if self.ends_at != Some(fast.ends_at) {
             let couriers = carrier.directory().current().house(House::Courier).len();
             *self = Self {
                 feeds: BTreeMap::new(),
                 are_many: couriers >= COURIERS_MIN,
-                steady_rests_until: Some(now + WAIT_FOR_CIRCUITS),
+                steady_rests_until: waits.then(|| now + WAIT_FOR_CIRCUITS),
                 ends_at: Some(fast.ends_at),
             };
         }
-        if !carrier.fast_circuits().is_empty() {
+        if waits && !carrier.fast_circuits().is_empty() {
             self.steady_rests_until = Some(fast.ends_at.min(now + WAIT_FOR_CIRCUITS));
         }
     }

@@ -90,9 +90,9 @@ fn show(status: &Status, json: bool) -> Result<()> {
     writeln!(out, "Lane:        {}", status.lane)?;
     writeln!(out, "Speed:       {}/s", ByteSize(status.down_bytes_per_second).display().si())?;
     match status.fast_seconds_left {
-        0 if status.steady => writeln!(out, "Fast start:  off")?,
-        0 => writeln!(out, "Fast start:  not now")?,
-        seconds => writeln!(out, "Fast start:  up to {seconds} s more")?,
+        0 if status.steady => writeln!(out, "Fast visit:  off")?,
+        0 => writeln!(out, "Fast visit:  not now")?,
+        seconds => writeln!(out, "Fast visit:  up to {seconds} s more")?,
     }
     writeln!(out, "Proxy:       {}", status.proxy().unwrap_or("none"))?;
     if let Some(guards) = status.bridged_guards {

@@ -54,7 +54,7 @@ pub enum Must {
 
 pub struct Stage {
     pub cluster: Cluster,
-    /// Whether every connection can carry the highest tier of a fast start.
+    /// Whether every connection can carry the first step of a visit.
     pub has_wide_lines: bool,
     pub(super) bug: Option<Bug>,
     links: Arc<Mutex<steady::Watch>>,

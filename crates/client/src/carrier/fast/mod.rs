@@ -65,9 +65,6 @@ struct Visit<'a> {
     guard: Option<Guard>,
 }
 
-/// Clears [`FastState::running`] when a link ends, however it does.
-struct Running<'a>(&'a Shared);
-
 impl Carrier {
     /// The visit that is running now, if any.
     pub fn fast_start(&self) -> Option<FastStart> {
@@ -76,8 +73,9 @@ impl Carrier {
 
     /// The same, if it makes fetches faster.
     pub fn fast_start_for_fetches(&self) -> Option<FastStart> {
-        let state = self.shared.fast.lock();
-        state.running.filter(|_| !self.shared.publishes && !state.lacks_paths)
+        let (steady, state) = (self.lane().down_rate(), self.shared.fast.lock());
+        let is_used = !self.shared.publishes && !state.lacks_paths;
+        state.running.filter(|it| is_used && it.lane.down_rate() >= steady)
     }
 
     /// What the next start needs in order to know whether it may be fast.
@@ -98,6 +96,15 @@ impl Carrier {
     /// File bytes a second that a fetch can get now.
     pub fn down_rate(&self) -> u64 {
         self.rate_with(self.fast_start_for_fetches().map(|it| it.lane))
+    }
+
+    /// What that will be on each step that the visit has left, and how soon that step ends.
+    pub fn rates_ahead(&self) -> Vec<(u64, Duration)> {
+        let Some(visit) = self.fast_start_for_fetches() else { return Vec::new() };
+        let left = || steps(self.shared.lane).skip_while(|step| step.lane != visit.lane);
+        let length = left().last().map_or(Duration::ZERO, |step| step.until);
+        let ends_in = |step: Step| visit.time_left().saturating_sub(length - step.until);
+        left().map(|step| (self.rate_with(Some(step.lane)), ends_in(step))).collect()
     }
 
     /// The most that [`Self::down_rate`] can be.
@@ -159,12 +166,12 @@ impl<'a> Visit<'a> {
                 biased;
                 _ = next_guard(shared, Some(guard)) => None,
                 () = self.run_with(guard, date) => {
+                    shared.fast.lock().running = None;
                     shared.mailbox.await_visit(None);
                     Some(guard)
                 }
             };
         }
-        shared.mailbox.await_visit(None);
     }
 
     /// The step that it is on, unless it is over.
@@ -182,6 +189,7 @@ impl<'a> Visit<'a> {
                 Err(LinkError::Refused) => break,
                 Err(_) => {
                     breaks += 1;
+                    self.shared.fast.lock().running = None;
                     sleep(REDIAL_AFTER).await;
                     // If no guard can be reached, this one is not to blame.
                     while self.shared.guards.lock().active().is_none() {
@@ -208,14 +216,13 @@ impl<'a> Visit<'a> {
         let origin = *self.origin.get_or_insert(now.checked_sub(welcome.since_mark).unwrap_or(now));
         let end_of = |step: Option<Step>| origin + step.map_or(Duration::ZERO, |it| it.until);
         self.lane = Some(lane);
-        let _running = {
+        {
             let mut state = shared.fast.lock();
             state.latest.get_or_insert((date, now));
             state.running =
                 Some(FastStart { lane, ends_at: end_of(steps(shared.lane).next_back()) });
             (state.lacks_paths, state.crowd) = (false, Some(welcome.crowd));
-            Running(shared)
-        };
+        }
         stream.hold_batches(0);
         stream.expect_rate(lane.link_rate(Direction::Down));
         // A first tail that began off the beat would date the start.
@@ -273,8 +280,9 @@ impl FastState {
     }
 }
 
-impl Drop for Running<'_> {
+impl Drop for Visit<'_> {
     fn drop(&mut self) {
-        self.0.fast.lock().running = None;
+        self.shared.fast.lock().running = None;
+        self.shared.mailbox.await_visit(None);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use shelf_client::carrier::paths;
 use shelf_net::identity::ServerId;
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
@@ -29,11 +30,16 @@ fn a_client_runs_the_same_key_circuits_however_the_relays_ticks_fall() {
 }
 
 #[test]
-fn a_visit_keeps_to_one_middle_and_draws_from_whole_houses_outside_its_guards_zone() {
+fn a_visit_keeps_one_middle_and_draws_from_whole_houses_and_guards_and_paths_span_zones() {
     World::run(2, async |world| {
         let plan = ClusterSpec { servers: 108, zones: Some(3), ..ClusterSpec::default() };
         let cluster = Cluster::start(&world, plan);
         let roster = cluster.servers[0].directory().current();
+        for secret in 0..=u8::MAX {
+            let guards = paths::renewed(&[], &[secret; 32], &roster, Lane::Reader);
+            let zones = guards[..3].iter().map(|it| roster.member(&it.contact.id).unwrap().zone);
+            assert!(Vec::from_iter(zones).windows(2).any(|pair| pair[0] != pair[1]), "{secret}");
+        }
         let visitors = join_all([(); 8].map(|()| visit(&cluster, Lane::Pocket))).await;
         let mut seen = [(); 8].map(|()| BTreeSet::new());
         let is_apart = |[guard, _, courier]: &[ServerId; 3]| {
