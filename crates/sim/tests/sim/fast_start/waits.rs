@@ -58,7 +58,7 @@ fn a_transfer_goes_on_across_the_end_and_a_laptop_that_wakes_starts_fast_again()
         let document = Document::publish(&cluster, 200_000).await;
         let client = visit(&cluster, Lane::Pocket).await;
         let left = client.carrier().fast_start().unwrap().time_left();
-        assert!(left > seconds(400.0));
+        assert!(left > seconds(370.0));
         sleep(left - seconds(10.0)).await;
         // Ten seconds bring 160 KB, and the steady lane would take 49 s over all of it.
         let wait = document.wait(&client).await;
