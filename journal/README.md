@@ -7,6 +7,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [ancestors](ancestors.md): Stack blocks as OFF does, and code and place them as Anarcast does.
 - [block-size](block-size.md): Blocks stay at 32 KiB.
 - [compression](compression.md): Compress each piece with DEFLATE, when it pays.
+- [folder-trees](folder-trees.md): Folders as trees, editions, and Brotli in units of 128 KiB.
 - [slot-store](slot-store.md): Keep blocks in one noise-filled file of random slots.
 - [placement](placement.md): Where a block's third copy goes.
 - [ring-points](ring-points.md): Scale ring points by the network's usual capacity.

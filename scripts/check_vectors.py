@@ -108,6 +108,63 @@ def memo(field: Field, first: Stripe, second: Stripe) -> dict[str, str]:
     }
 
 
+def varint(number: int) -> bytes:
+    return (
+        bytes([number])
+        if number < 128
+        else bytes([number & 127 | 128]) + varint(number >> 7)
+    )
+
+
+def string(text: bytes) -> bytes:
+    return varint(len(text)) + text
+
+
+def root_load(start: bytes, name: bytes, parts: list[tuple[bytes, bytes]]) -> str:
+    """Each part is one uncompressed piece or none: its stored bytes, and its entry."""
+    pieces = b"".join(stored for stored, _ in parts)
+    left = len(pieces)
+    head = start + left.to_bytes(8) + len(name).to_bytes(2) + name + varint(left)
+    for stored, entry in parts:
+        run = b"\0" + left.to_bytes(4) + (1).to_bytes(2) + entry if stored else b""
+        head += varint(len(stored)) + b"\0" + string(run)
+        left -= len(stored)
+    return (ctr(h("head key", h("head", head)), head) + pieces).hex()
+
+
+def file_and_tree() -> dict[str, str]:
+    content, salt = b"Meet at noon.\n", bytes([4] * 32)
+
+    def piece(
+        plain: bytes, salt: bytes, digest: bytes, more: bytes
+    ) -> tuple[bytes, bytes]:
+        entry = digest + len(plain).to_bytes(2) + varint(0) + more
+        return ctr(h("piece key", salt + digest), plain), entry
+
+    def tree_piece(plain: bytes, offset: int, label: bytes) -> tuple[bytes, bytes]:
+        mark = h("print", plain)[:8]
+        own = h("tree salt", salt + b"\0" + offset.to_bytes(8) + mark)[:16]
+        return piece(
+            plain, own, h("tree piece", plain + own + b"\0"), own + mark + label
+        )
+
+    size, nothing = len(content), (b"", b"")
+    leaf = b"\0" + string(b"") + b"\2" + string(b"a") + bytes([1, 1, 1, size])
+    leaf += b"\0" + string(b"a") + b"\1" + string(b"memo.txt") + varint(size)
+    label = bytes([1, 2, 1, size]) + string(b"\0")
+    parts = [
+        tree_piece(content, 0, b""),
+        nothing,
+        nothing,
+        tree_piece(leaf, size, label),
+    ]
+    whole = piece(content, salt, h("piece", content + salt + bytes(1 + 8)), b"")
+    return {
+        "file.load": root_load(salt + b"\0\2", b"memo.txt", [whole]),
+        "tree.load": root_load(h("tree salt", salt) + b"\1\3", b"leak", parts),
+    }
+
+
 def main() -> int:
     field = Field()
     first, seed = Stripe(field, b"", 1), bytes([3] * 32)
@@ -121,6 +178,7 @@ def main() -> int:
         "pass.text": bech32m("shelfpass", b"\1" + seed),
         "pass.stamp": stamp.hex(),
         **memo(field, first, Stripe(field, b"", 2)),
+        **file_and_tree(),
     }
     pinned = dict(line.split() for line in VECTORS.read_text().splitlines())
     wrong = [name for name, value in computed.items() if pinned[name] != value]

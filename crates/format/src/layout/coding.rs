@@ -28,17 +28,24 @@ pub(super) fn is_noise(plain: &[u8]) -> bool {
 }
 
 /// The stored form of the content at `offset` as one piece, or `None` if it is better split into
-/// pieces of [`PIECE_BYTES`]. A gain of under a sixteenth is not worth losing the alignment of
+/// pieces of [`PIECE_BYTES`]. A gain of under 3% is not worth losing the alignment of
 /// pieces with columns, which costs a second read for each.
 pub(super) fn pack(plain: &[u8], offset: u64) -> Option<Vec<u8>> {
-    let bytes_max = STORED_BYTES_MAX.min(plain.len() - plain.len() / 16);
-    let quick = (!is_noise(plain)).then(|| compress(plain, QUICK));
-    match quick.filter(|packed| packed.len() < bytes_max) {
+    let saving = |parts: usize| {
+        move |packed: &Vec<u8>| {
+            packed.len() < STORED_BYTES_MAX.min(plain.len() - plain.len() / parts)
+        }
+    };
+    let improve = |quick: Vec<u8>| {
         // What has all but vanished has no more to give.
-        Some(quick) if offset >= THOROUGH_BYTES || quick.len() < plain.len() / 64 => Some(quick),
-        Some(quick) => Some(std::cmp::min_by_key(quick, compress(plain, THOROUGH), Vec::len)),
-        None => (plain.len() <= PIECE_BYTES).then(|| plain.to_vec()),
-    }
+        if offset >= THOROUGH_BYTES || quick.len() < plain.len() / 64 {
+            return quick;
+        }
+        std::cmp::min_by_key(quick, compress(plain, THOROUGH), Vec::len)
+    };
+    let quick = (!is_noise(plain)).then(|| compress(plain, QUICK));
+    let packed = quick.filter(saving(64)).map(improve).filter(saving(32));
+    packed.or_else(|| (plain.len() <= PIECE_BYTES).then(|| plain.to_vec()))
 }
 
 /// The least that a unit with this content takes in a stack.

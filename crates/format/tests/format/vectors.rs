@@ -1,4 +1,4 @@
-//! The bytes of format version 1, which must never change. `docs/reference/format.md` gives the inputs.
+//! The bytes of the stored formats, which must never change. `docs/reference/format.md` gives the inputs.
 
 use std::fmt::Write;
 
@@ -9,7 +9,10 @@ use shelf_format::{
     xor_into,
 };
 
-use crate::shelf::{Shelf, noise};
+use crate::{
+    shelf::{Shelf, noise},
+    trees::stream,
+};
 
 #[test]
 fn the_pinned_vectors_still_hold() {
@@ -41,6 +44,14 @@ fn the_pinned_vectors_still_hold() {
     line("memo.new_stripe", &hex(&new.name().0));
     let stack = Stack::new([first.name(), second.name(), new.name()]).unwrap();
     line("memo.key", &root.into_key(stack).expose_text());
+
+    let memo = b"Meet at noon.\n";
+    let files = [("a".into(), [("memo.txt".into(), memo.into())].into())].into();
+    let mut shelf = Shelf::default();
+    let keys =
+        [shelf.publish(4, "memo.txt", memo), shelf.publish_tree(4, &stream(&files, &[]), None)];
+    line("file.load", &hex(shelf.read(&keys[0].root_span())));
+    line("tree.load", &hex(shelf.read(&keys[1].root_span())));
 
     let large = noise("large", 20_000_000);
     let writer = Writer::new([6; 32], "large".into(), Kind::File).with_short_root();
