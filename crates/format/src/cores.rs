@@ -8,6 +8,9 @@ use std::{
     thread,
 };
 
+/// Sixteen outrun any lane, and each keeps about 10 MB once it has compressed.
+const THREADS_MAX: usize = 16;
+
 /// What `work` gives for each item, in order. Its threads are scheduled as their caller is.
 pub fn map<T: Sync, R: Send + Sync>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     if items.len() < 2 {
@@ -22,7 +25,8 @@ pub fn map<T: Sync, R: Send + Sync>(items: &[T], work: impl Fn(&T) -> R + Sync) 
         }
     };
     thread::scope(|scope| {
-        for _ in 1..items.len().min(thread::available_parallelism().map_or(1, usize::from)) {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        for _ in 1..items.len().min(cores).min(THREADS_MAX) {
             // The others do the share of one that cannot start.
             let _ = thread::Builder::new().spawn_scoped(scope, run);
         }

@@ -9,7 +9,8 @@ use crate::stripe::looks_random;
 
 /// Names the exact way in which pieces are compressed. A publish may keep its salt only while this
 /// is the same, so change it with anything that changes what [`pack`] gives.
-pub const COMPRESSOR: &str = "brotli 8.0.4, level 10 for 64 MiB and then 7, up to 48 KiB a piece";
+pub const COMPRESSOR: &str =
+    "brotli 8.0.4, level 10 for 64 MiB and then 7, up to 48 KiB, if 3% shorter";
 /// It takes about 25 MB a second on one core.
 const QUICK: i32 = 7;
 /// A tenth shorter, and fifteen times slower.
@@ -94,7 +95,7 @@ mod tests {
                 outputs.update(&pack(&plain, offset).unwrap_or_default());
             }
         }
-        let name = "brotli 8.0.4, level 10 for 64 MiB and then 7, up to 48 KiB a piece";
+        let name = "brotli 8.0.4, level 10 for 64 MiB and then 7, up to 48 KiB, if 3% shorter";
         assert_eq!((COMPRESSOR, &outputs.finalize().to_hex()[..16]), (name, "0c6e7346017fc9b1"));
     }
 

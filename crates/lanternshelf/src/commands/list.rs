@@ -31,11 +31,13 @@ pub fn run(args: Args) -> Result<()> {
     let home = args.home.locate()?;
     let (key, inside) =
         (read_link(&home)?.key.expose_text(), args.inside.map(OsString::into_encoded_bytes));
+    let is_shallow = inside.is_some();
     let mut connection = Connection::open(&home, &Request::List { key, inside })?;
-    let mut lines = Lines { out: BufWriter::new(io::stdout().lock()), open: Vec::new() };
+    let mut lines =
+        Lines { out: BufWriter::new(io::stdout().lock()), is_shallow, open: Vec::new() };
     let written = loop {
         match connection.next(drop)? {
-            Reply::Rows(rows) => match rows.into_iter().try_for_each(|row| lines.add(row)) {
+            Reply::Rows(rows) => match lines.add_page(rows) {
                 Ok(()) => {}
                 failed => break failed,
             },
@@ -53,11 +55,24 @@ pub fn run(args: Args) -> Result<()> {
 /// Takes rows folder by folder, and writes what a subfolder holds right after its own line.
 struct Lines<W> {
     out: W,
+    /// Whether the rows are those of one folder alone.
+    is_shallow: bool,
     /// The folders on the way to the latest row, each with the names that it has yet to write.
     open: Vec<(Vec<u8>, VecDeque<Row>)>,
 }
 
 impl<W: Write> Lines<W> {
+    /// Writes at once what no subfolder's rows could come before.
+    fn add_page(&mut self, rows: Vec<Row>) -> io::Result<()> {
+        rows.into_iter().try_for_each(|row| self.add(row))?;
+        while let Some((folder, rows)) = self.open.last_mut()
+            && let Some(row) = rows.pop_front_if(|row| row.size.is_some() || self.is_shallow)
+        {
+            write_row(&mut self.out, &Row { path: join(folder, &row.path), ..row })?;
+        }
+        self.out.flush()
+    }
+
     fn add(&mut self, row: Row) -> io::Result<()> {
         let (parent, name) = split(&row.path);
         let row = Row { path: name.into(), size: row.size };

@@ -43,8 +43,9 @@ pub async fn answer(
         },
     };
     let count = if inside.is_some() { folder.totals().children } else { folder.totals().entries };
-    for skip in (0..count).step_by(ROWS_AT_ONCE) {
-        let wanted = (count - skip).min(ROWS_AT_ONCE as u64) as usize;
+    let later = (FIRST_ROWS as u64..count).step_by(ROWS_AT_ONCE).map(|skip| (skip, ROWS_AT_ONCE));
+    for (skip, most) in [(0, FIRST_ROWS)].into_iter().chain(Vec::from_iter(later)) {
+        let wanted = (count - skip).min(most as u64) as usize;
         let rows = match inside {
             Some(_) => folder.children(skip, wanted).await?,
             None => folder.walk(skip, wanted).await?,
