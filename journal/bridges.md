@@ -25,6 +25,17 @@ The share is enforced where the guard already weighs links by source. A plain ca
 - Turning the access log off is not enough. Both Caddy and nginx write the reader's address and the secret path to their *error* logs when the bridge is down. The printed settings turn those off, and `scripts/bridges.py` fails without either line.
 - Without the match on `Upgrade`, a plain request for the secret path gets 502, where the site gives 404. A chat program's preview would then confirm a guess. For the same reason a line is not a URL.
 
+## Speed
+
+`scripts/bridges.py --blocked`, in turn, on loopback, with a load of about 50 on 32 cores. A direct client in the same place fails to start.
+
+| Seconds | Direct | Caddy | nginx |
+|---|---|---|---|
+| 8 MiB on `desk` | 16.5, 16.5, 16.5 | 16.5, 16.5, 16.6 | 16.4, 16.5, 16.5 |
+| 64 MiB on `newsroom` | 8.9, 8.9, 9.7 | 9.8, 9.7, 8.9 | 8.8, 9.0, 9.8 |
+
+The lane sets the pace, and the slowest bridged run has 90% of the best direct one's speed.
+
 ## Proxies and NAT64 (B521 to B523)
 
 A dial's error was reduced to one of four losses, so the proxy's own answer never reached the user. The runtime now keeps the last obstacle for each server, and the status shows it. The carrier is unchanged.
