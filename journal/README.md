@@ -59,6 +59,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 - [publishing](publishing.md): Make a publish fast.
 - [slow-uploads](slow-uploads.md): Send a slow lane's uploads in parcels, through both circuits.
+- [upload-speed](upload-speed.md): Give `archive` an uplink of 40 MiB/s, and keep it full.
 - [resume](resume.md): Resume transfers without leaving a record.
 - [what-gets-published](what-gets-published.md): Give no key if the source changed.
 - [throttled-writes](throttled-writes.md): A courier starts only the writes that its bandwidth can finish.

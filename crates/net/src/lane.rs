@@ -35,7 +35,7 @@ const TABLE: [(&str, u64, u64, u64); 10] = [
     ("reader", 32 * KIB, 2 * KIB, 100),
     ("desk", 512 * KIB, 512 * KIB, 50),
     ("newsroom", 8 * MIB, 8 * MIB, 40),
-    ("archive", 96 * MIB, 8 * MIB, 40),
+    ("archive", 96 * MIB, 40 * MIB, 40),
     ("pocket", 4 * KIB, 320, 625),
     ("sprint", 864 * KIB, 14 * KIB, 50),
     ("jog", 320 * KIB, 6 * KIB, 50),

@@ -73,7 +73,10 @@ const LOADS_AHEAD_MAX: usize = 128;
 
 // A publish holds one place for its root while it waits for others.
 const _: () = assert!(STACKS_MAX > RUNNING_MAX);
-const _: () = assert!(2 * (LOADS_AHEAD_MAX + STACKS_MAX) < Writer::LOADS_UNPLACED_MAX);
+const _: () = assert!(
+    2 * (LOADS_AHEAD_MAX + staging::STACKS_PER_LINK * shelf_net::lane::Lane::Archive.links())
+        < Writer::LOADS_UNPLACED_MAX
+);
 
 /// What is to be published, apart from its content.
 #[derive(Clone)]
@@ -203,6 +206,7 @@ pub(super) struct Publisher {
 
 impl Publisher {
     pub(super) fn new(carrier: Carrier, payer: Payer) -> Self {
+        let stacks = STACKS_MAX.max(staging::STACKS_PER_LINK * carrier.lane().links());
         let semaphore = |permits| Arc::new(Semaphore::new(permits));
         Self {
             stock: Arc::new(Stock::new(&carrier, payer.clone())),
@@ -210,7 +214,7 @@ impl Publisher {
             payer,
             carrier,
             running: semaphore(RUNNING_MAX),
-            stacks: semaphore(STACKS_MAX),
+            stacks: semaphore(stacks),
             loads_ahead: semaphore(LOADS_AHEAD_MAX),
             chunks: share::Chunks::new((PUBLISH_BYTES_MAX / source::CHUNK_BYTES as u64) as usize),
         }

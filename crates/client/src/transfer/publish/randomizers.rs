@@ -78,6 +78,8 @@ struct Drawn {
     adopted: bool,
     vain_picks: u32,
     repeats: u32,
+    /// Whether the last choice was a repeat.
+    is_used_up: bool,
     /// The couriers that were asked to pass a pick on, and brought none.
     blockers: BTreeSet<ServerId>,
     has_waited_in_vain: bool,
@@ -268,7 +270,9 @@ impl Picker {
 
     /// A stripe that differs from `other`, from a courier that did not choose `other`.
     async fn choose(&self, mut route: Route, other: Option<Choice>) -> Result<Choice, Trouble> {
-        let (mut tries, mut count) = (self.picking.tries(), 1);
+        // In a store that is used up, a narrow pick would only cost a round trip.
+        let is_used_up = self.drawn.lock().is_used_up;
+        let (mut tries, mut count) = (self.picking.tries(), if is_used_up { WIDE_PICK } else { 1 });
         loop {
             let (offer, by) = self.offer(count, &mut route, other, &mut tries).await?;
             if let Some(choice) = self.claim_unused(&offer, count > 1) {
@@ -422,6 +426,7 @@ impl Picker {
         let novel = unused().find(|choice| self.stock.note_choice(choice.name));
         let choice = *novel.or_else(|| unused().find(|_| last_chance))?;
         drawn.used.insert(choice.name);
+        drawn.is_used_up = false;
         Some(choice)
     }
 
@@ -432,7 +437,8 @@ impl Picker {
         let kept =
             kept.filter(|choice| choice.goes_with(other)).choose(&mut self.session.host().rng());
         let offered = || offer.iter().find(|choice| !drawn.own.contains(&choice.name)).copied();
-        kept.or_else(offered).inspect(|_| drawn.repeats += 1)
+        kept.or_else(offered)
+            .inspect(|_| (drawn.repeats, drawn.is_used_up) = (drawn.repeats + 1, true))
     }
 
     /// The chosen stripe, from memory if this publish has kept it.

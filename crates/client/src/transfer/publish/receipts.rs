@@ -3,24 +3,29 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use rand::seq::SliceRandom;
 use shelf_format::{Stripe, StripeName};
 use shelf_net::{
     errand::{Errand, Refusal},
+    host::Host,
     identity::ServerId,
     parcel::{Assembled, PART_BYTES_MAX, Recipe},
     receipt::{Nonce, Stage, StripeReceipts},
     token::Payment,
 };
-use tokio::{sync::Mutex, task::yield_now, time::Instant};
+use tokio::{
+    sync::{Mutex, Semaphore},
+    task::yield_now,
+    time::Instant,
+};
 
 use super::{
     PublishError,
     payer::Payer,
     shipping::{Shipped, Shipper},
 };
-use crate::carrier::{Delivered, Failure, Route};
+use crate::carrier::{Carrier, Delivered, Failure, Route};
 use crate::transfer::{
     check::{Copies, Finding},
     session::{Session, Tries, Trouble},
@@ -112,7 +117,7 @@ impl Upload {
         parcels: Option<&Parcels<'_>>,
         stored: impl Fn() -> F,
     ) -> Result<bool, PublishError> {
-        let (name, filler, checking) = (self.name, self.filler, &Mutex::new(()));
+        let (name, filler, checking) = (self.name, self.filler, &Checking::new(&session.carrier));
         // The next try may find other holders, and must not compete with the copies of this one.
         let make_way = || async {
             let abandon = Errand::abandon(name, &*payer.permit_key().await);
@@ -177,7 +182,7 @@ pub(super) async fn seal_all(
     names.sort_unstable();
     names.dedup();
     names.shuffle(&mut session.host().rng());
-    let checking = &Mutex::new(());
+    let checking = &Checking::new(&session.carrier);
     let sealed = |name| {
         payer.permitted(session, move |key| {
             let seal = move |nonce| Errand::seal(name, nonce, &key);
@@ -205,7 +210,7 @@ pub(super) async fn seal_all(
 struct Collector<'a> {
     session: &'a Session,
     tries: Tries<'a>,
-    checking: &'a Mutex<()>,
+    checking: &'a Checking,
     name: StripeName,
     stage: Stage,
 }
@@ -250,7 +255,11 @@ impl Collector<'_> {
     ) -> Result<bool, Trouble> {
         let (name, stage, roster) =
             (self.name, self.stage, self.session.carrier.directory().current());
-        if in_turn(self.checking, || receipts.check(&name, &nonce, &roster, stage)).await.is_ok() {
+        if self
+            .checking
+            .in_turn(move || receipts.check(&name, &nonce, &roster, stage).is_ok())
+            .await
+        {
             self.session.succeeded();
             return Ok(true);
         }
@@ -258,10 +267,29 @@ impl Collector<'_> {
     }
 }
 
-/// Runs a millisecond of work on this thread, as a step of its own. Receipts come by the hundred,
-/// and with several threads checking them the beat of the link would wait for a processor (R7).
-async fn in_turn<T>(queue: &Mutex<()>, work: impl FnOnce() -> T) -> T {
-    let _turn = queue.lock().await;
-    yield_now().await;
-    work()
+/// Gives receipts their turns. They come by the hundred, and with many threads checking them the
+/// beat of the link would wait for a processor (R7).
+struct Checking {
+    turns: Semaphore,
+    /// Only a lane of many links, whose machine has many cores, checks on other threads.
+    apart: Option<Host>,
+}
+
+impl Checking {
+    fn new(carrier: &Carrier) -> Self {
+        let threads = carrier.lane().links() / 2;
+        Self {
+            turns: Semaphore::new(threads.max(1)),
+            apart: (threads > 0).then(|| carrier.host().clone()),
+        }
+    }
+
+    /// Runs a few milliseconds of work, as a step of its own.
+    async fn in_turn(&self, work: impl FnOnce() -> bool + Send + 'static) -> bool {
+        let _turn = self.turns.acquire().await;
+        match &self.apart {
+            Some(host) => host.blocking(work).await,
+            None => yield_now().map(|()| work()).await,
+        }
+    }
 }

@@ -15,6 +15,7 @@ use futures::{
     stream,
 };
 use shelf_format::{FileKey, STRIPE_DATA_BYTES, Stack, Stripe, StripeName, xor_into};
+use shelf_net::lane::Lane;
 use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
 use super::{
@@ -37,6 +38,8 @@ use crate::transfer::{
 /// How far ahead of the lane each direction is fed.
 const WINDOW_SECONDS: u64 = 2;
 const WINDOW_STACKS: std::ops::RangeInclusive<usize> = 3..=24;
+/// Each takes several round trips, and they are finished in order.
+pub(super) const STACKS_PER_LINK: usize = 15;
 /// How often a stack gets other randomizers, so that its new stripe falls elsewhere on the ring.
 const REDRAWS_MAX: usize = 3;
 const PAIR_BYTES: u64 = 2 * STRIPE_DATA_BYTES as u64;
@@ -104,7 +107,7 @@ impl<'a> Staging<'a> {
         // Uploads get a flow of their own, so that requests for randomizers do not queue behind them.
         let session = Session::new(&self.publisher.carrier);
         let (uploads, queue) = mpsc::channel(0);
-        let window = window(self.publisher.carrier.lane().up_rate());
+        let window = window(self.publisher.carrier.lane(), Lane::up_rate);
         let upload = queue
             .map(Ok)
             .try_for_each_concurrent(window, |made| self.upload(&session, made))
@@ -161,7 +164,7 @@ impl<'a> Staging<'a> {
                 )))
             });
         let mut prepared =
-            loads.try_buffered(window(self.publisher.carrier.lane().down_rate())).boxed();
+            loads.try_buffered(window(self.publisher.carrier.lane(), Lane::down_rate)).boxed();
         let mut stacks = Vec::new();
         while let Some(next) = prepared.try_next().await? {
             let stack = match next {
@@ -341,7 +344,8 @@ async fn send(uploads: &mut Uploads, made: Box<Made>) -> Stack {
 }
 
 /// How many stacks to have on their way, when their loads move at `rate` bytes a second.
-fn window(rate: u64) -> usize {
-    let stacks = (rate * WINDOW_SECONDS) as usize / STRIPE_DATA_BYTES + 1;
-    stacks.clamp(*WINDOW_STACKS.start(), *WINDOW_STACKS.end())
+fn window(lane: Lane, rate: fn(Lane) -> u64) -> usize {
+    let stacks = (rate(lane) * WINDOW_SECONDS) as usize / STRIPE_DATA_BYTES + 1;
+    let most = (STACKS_PER_LINK * lane.links()).max(*WINDOW_STACKS.end());
+    stacks.clamp(*WINDOW_STACKS.start(), most)
 }
