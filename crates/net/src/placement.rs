@@ -21,7 +21,7 @@ pub const PER_HOUSE: usize = COPIES - 1;
 /// The houses whose servers store blocks.
 pub const HOLDER_HOUSES: [House; 2] = [House::Middle, House::Courier];
 /// How much deeper than [`DEPTH`] a copy is accepted, since rosters can differ for a moment.
-const DEPTH_SLACK: usize = 4;
+pub const DEPTH_SLACK: usize = 4;
 
 /// Every server that may hold one block, in the order to try them.
 #[derive(Clone, Debug, PartialEq)]
@@ -34,9 +34,18 @@ pub struct Placement<'ring> {
 impl<'ring> Placement<'ring> {
     /// The placement of the block at `position`.
     pub fn of(ring: &'ring Ring, position: u64) -> Self {
+        Self::to_depth(ring, position, DEPTH)
+    }
+
+    /// The same with every server that [allows] a copy, for when a house's candidates are all down.
+    pub fn deep(ring: &'ring Ring, position: u64) -> Self {
+        Self::to_depth(ring, position, DEPTH + DEPTH_SLACK)
+    }
+
+    fn to_depth(ring: &'ring Ring, position: u64, depth: usize) -> Self {
         let mut order = holders(ring, position);
         let holders = order.len();
-        for member in merged(ring, position, DEPTH) {
+        for member in merged(ring, position, depth) {
             if !order[..holders].contains(&member) {
                 order.push(member);
             }

@@ -99,7 +99,7 @@ impl StripeReceipts {
         let mut well_placed = 0;
         for column in 0..COLUMNS as u8 {
             let address = BlockAddress { stripe: *stripe, column };
-            let placement = Placement::of(roster.ring(), address.position());
+            let placement = Placement::deep(roster.ring(), address.position());
             let signers = placement.choose(|member| self.has(&member.id(), &address, nonce, stage));
             if signers.len() < COPIES {
                 return Err(Shortfall::TooFewCopies { got: signers.len() });

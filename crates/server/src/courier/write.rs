@@ -216,7 +216,8 @@ impl StripeWrite<'_> {
     async fn column(&self, column: u8) -> Result<Signed, Refusal> {
         let Gatherer { node, peers, stats, .. } = &self.writer.gatherer;
         let roster = node.directory.current();
-        let placement = Placement::of(roster.ring(), self.address(column).position());
+        let position = self.address(column).position();
+        let mut placement = Placement::of(roster.ring(), position);
         let mut attempts = FuturesUnordered::new();
         let mut asked: BTreeMap<ServerId, Arc<OwedSince>> = BTreeMap::new();
         let (mut signed, mut failed) = (BTreeMap::new(), BTreeSet::new());
@@ -246,7 +247,14 @@ impl StripeWrite<'_> {
             let mut chosen = placement.choose(|it| {
                 signed.contains_key(&it.id()) || !failed.contains(&it.id()) && is_sound(&it.id())
             });
-            if chosen.len() < COPIES {
+            // Only silence is a reason to go deeper, since readers are slow to look there.
+            if chosen.len() < COPIES
+                && refusal == Refusal::Unreachable
+                && std::mem::replace(&mut placement, Placement::deep(roster.ring(), position))
+                    != placement
+            {
+                continue;
+            } else if chosen.len() < COPIES {
                 // Too few sound holders are left, so all the others get a chance.
                 let is_left = |it: &Member| {
                     !failed.contains(&it.id())

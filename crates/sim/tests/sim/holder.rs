@@ -505,7 +505,7 @@ fn a_publisher_accepts_only_receipts_from_where_the_ring_says() {
     World::run(1, async |world| {
         let cluster = Cluster::start(
             &world,
-            ClusterSpec { servers: 36, slots: 4, seed_stripes: 0, ..ClusterSpec::default() },
+            ClusterSpec { servers: 48, slots: 4, seed_stripes: 0, ..ClusterSpec::default() },
         );
         let roster = cluster.network.directory().current();
         let stripe = Stripe::padded(&[], &[1; 32]).name();
@@ -546,7 +546,10 @@ fn a_publisher_accepts_only_receipts_from_where_the_ring_says() {
         assert_eq!(check(&ranked(&[0, 1, 2]), &[8; 16], sealed), too_few(0));
         assert_eq!(check(&ranked(&[0, 1, 1]), &NONCE, sealed), too_few(2));
         assert_eq!(check(&two_and(House::Guard, 0), &NONCE, sealed), too_few(2));
-        assert_eq!(check(&two_and(House::Middle, DEPTH), &NONCE, sealed), too_few(2));
+        assert_eq!(
+            check(&two_and(House::Middle, DEPTH + placement::DEPTH_SLACK), &NONCE, sealed),
+            too_few(2)
+        );
         assert_eq!(check(&from_rank(3), &NONCE, sealed), Err(Shortfall::Misplaced));
         assert_eq!(check(&ranked(&[0, 1, 2, 3]), &NONCE, sealed), Err(Shortfall::TooMany));
     });

@@ -1,7 +1,14 @@
 //! A third of the fleet goes at once, or only seems to.
 
 use futures::future::join_all;
-use shelf_net::{roster::Member, rpc::Peers};
+use shelf_net::{
+    errand::Errand,
+    receipt::{Stage, StripeReceipts},
+    ring::DEPTH,
+    roster::Member,
+    rpc::Peers,
+    wire,
+};
 use shelf_server::{repair::calls::Refill, steward::Order};
 
 use super::*;
@@ -135,4 +142,23 @@ fn confirming_zones_moves_one_copy_of_the_blocks_that_had_all_in_one_and_leaves_
             assert_eq!((in_one_zone(), written(&cluster)), expected);
         });
     }
+}
+
+/// B630. With a third of a large fleet gone, that is so for one block in 30,000.
+#[test]
+fn a_stripe_is_sealed_although_all_of_a_blocks_candidates_in_one_house_are_down() {
+    World::run(6, async |world| {
+        let plan = ClusterSpec { servers: 45, grace: GRACE, slots: 60, ..Default::default() };
+        let cluster = settled(&world, plan).await;
+        let (name, roster) = (cluster.seed_stripes[0], cluster.servers[0].directory().current());
+        let middles = roster.ring().candidates(first_block(name).position(), House::Middle);
+        middles.take(DEPTH).for_each(|it| cluster.server(&it.id()).lose_power());
+        let (courier, seal) = (cluster.courier(), Errand::seal(name, [1; 16], &cluster.pass));
+        let answer = cluster.servers[2].machine.spawn(async move { courier.answer(seal).await });
+        let receipts: StripeReceipts = wire::decode(&answer.await.unwrap().unwrap()).unwrap();
+        assert_eq!(receipts.check(&name, &[1; 16], &roster, Stage::Sealed), Ok(()));
+        assert!(holders(&cluster, &first_block(name)).len() >= 3);
+        sleep(2 * GRACE).await;
+        assert_in_place(&cluster);
+    });
 }
