@@ -32,7 +32,7 @@ pub struct Agenda {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decision {
     Admit(Listing),
-    Change { from: Listing, to: Listing },
+    Change { from: Listing, to: Box<Listing> },
     Revoke(Member),
 }
 
@@ -58,7 +58,9 @@ impl Agenda {
             }
             let decision = match (self.table.listing(&id), vote.row.fact.listing()) {
                 (None, to) => Decision::Admit(to?.moved()),
-                (Some(from), Some(to)) => Decision::Change { from: from.clone(), to: to.moved() },
+                (Some(from), Some(to)) => {
+                    Decision::Change { from: from.clone(), to: to.moved().into() }
+                }
                 (Some(from), None) => Decision::Revoke(from.member),
             };
             Some((decision, vote.clone()))

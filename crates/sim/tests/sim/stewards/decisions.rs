@@ -56,8 +56,10 @@ fn a_new_steward_seconds_what_was_decided_before_it_came() {
         cy.machine.kill();
         assert_eq!(second(ann, dee).await, []);
         let seconded = second(dee, ann).await;
-        let expected =
-            [Decision::Revoke(seized), Decision::Change { from: from.into(), to: to.into() }];
+        let expected = [
+            Decision::Revoke(seized),
+            Decision::Change { from: from.into(), to: Box::new(to.into()) },
+        ];
         assert!(seconded.len() == 2 && expected.iter().all(|it| seconded.contains(it)));
     });
 }
@@ -72,7 +74,10 @@ fn one_wrong_date_hides_no_later_decision() {
         sign_with_wrong_date(bo, YEAR_SECONDS).await;
         for (order, decision) in [
             (Order::Approve(from.into()), Decision::Admit(from.into())),
-            (Order::Approve(to.into()), Decision::Change { from: from.into(), to: to.into() }),
+            (
+                Order::Approve(to.into()),
+                Decision::Change { from: from.into(), to: Box::new(to.into()) },
+            ),
             (Order::Revoke(to.id()), Decision::Revoke(to)),
         ] {
             decide(&[ann], order).await;
