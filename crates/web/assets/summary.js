@@ -1,7 +1,8 @@
 // What a reporter reads before a publish. Every kind of detail and every file can be reached.
 
+import { call } from "/api.js";
 import { bytes, counted, duration, number } from "/format.js";
-import { foreign, make, quiet } from "/view.js";
+import { attempt, foreign, make, quiet } from "/view.js";
 
 const ROWS_PER_PAGE = 200;
 /** A list this short starts open. */
@@ -15,13 +16,15 @@ const REASONS = {
   broke_off: "the check broke off",
 };
 
-/** A list that opens under `title`, and makes its rows a page at a time. */
+/** A list that opens under `title`, and makes its rows a page at a time. `values` needs a `length`, and a `slice` that may be async. */
 export function longList(title, values, describe, className = "") {
   const list = make("ul", { tabIndex: 0, ariaLabel: title });
   const more = make("button", { onclick: () => addPage() });
-  const addPage = () => {
+  const addPage = async () => {
     const shown = list.children.length;
-    list.append(...values.slice(shown, shown + ROWS_PER_PAGE).map((value) => make("li", {}, ...[describe(value)].flat())));
+    const page = await values.slice(shown, shown + ROWS_PER_PAGE);
+    if (!page || shown !== list.children.length) return;
+    list.append(...page.map((value) => make("li", {}, ...[describe(value)].flat())));
     const left = values.length - list.children.length;
     if (left === 0 && document.activeElement === more) list.focus();
     more.hidden = left === 0;
@@ -36,11 +39,12 @@ export function longList(title, values, describe, className = "") {
 export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, text);
 
 /** The summary's paragraphs and lists. */
-export function describe({ paths, idleExcludes, base, summary: { name, bytes: size, seconds, cost, skipped, kinds, files } }, { noIndex }, { lane }) {
+export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, skipped, kinds, files } }, { noIndex }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
-  const count = paths ? `${counted(paths.filter((path) => !path.endsWith("/")).length, "file")}, ` : "";
+  const count = counts ? `${counted(counts[0], "file")}, ` : "";
+  const paths = counts && { length: counts[1], slice: (from) => attempt("publish-error", () => call("review-paths", { id, from })) };
   return [
     strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size)}`),
     ...idleExcludes.map((pattern) => make("p", { className: "caution" }, "Nothing in the folder fits “", foreign(pattern), "”, so it leaves nothing out.")),

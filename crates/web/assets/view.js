@@ -58,7 +58,7 @@ export async function attempt(errorId, work) {
   const line = byId(errorId);
   line.textContent = "";
   try {
-    await work();
+    return await work();
   } catch (error) {
     if (error instanceof Locked || error.name === "AbortError") return;
     line.textContent = sentence(error.message);

@@ -56,6 +56,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/browse", post(picker::browse))
         .route("/api/save-in", post(picker::save_in))
         .route("/api/review", post(publishing::review))
+        .route("/api/review-paths", post(publishing::paths))
         .route("/api/publish", post(publishing::publish))
         .route("/api/qr", post(publishing::qr))
         .route("/api/stories", post(stories::list))

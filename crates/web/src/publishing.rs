@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 use shelf_browse::Link;
 use shelf_format::{
-    folder::{Entry, Manifest},
+    folder::Entry,
     printable::{printable, printable_path},
 };
 use shelf_sdk::{
@@ -29,6 +29,7 @@ use super::{
 };
 
 const OUTDATED: &str = "this summary is old. Choose the file again";
+const PATHS_AT_ONCE: usize = 200;
 const NO_BASE: &str = "cannot use the earlier edition";
 
 pub struct Reviewed {
@@ -57,8 +58,8 @@ pub struct Selection {
 #[serde(rename_all = "camelCase")]
 pub struct Review {
     id: String,
-    /// For a folder, each path that will go. A subfolder's ends in a slash.
-    paths: Option<Vec<String>>,
+    /// For a folder, the number of its files, and that with its subfolders too.
+    counts: Option<(usize, usize)>,
     /// The patterns that leave nothing out, and may be mistyped.
     idle_excludes: Vec<String>,
     /// The name of the edition before this one.
@@ -67,6 +68,12 @@ pub struct Review {
     summary: Box<RawValue>,
     /// The warning of tokens that stand out, which the user must agree to by itself.
     caution: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub struct PathsWanted {
+    id: String,
+    from: usize,
 }
 
 #[derive(Deserialize)]
@@ -88,11 +95,12 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
         let mut summary = Vec::new();
         shelf_summary::write_json(&surveyed, status.lane, cost.as_ref(), &mut summary)?;
         let summary = RawValue::from_string(String::from_utf8(summary)?)?;
-        let paths = surveyed.folder().map(|survey| paths_in(&survey.manifest));
+        let entries = surveyed.folder().map(|survey| survey.manifest.entries());
+        let counts = entries.map(|all| (all.iter().filter_map(Entry::size).count(), all.len()));
         let idle = surveyed.folder().into_iter().flat_map(|it| it.idle_excludes(surveyed.path()));
         let (idle_excludes, caution) =
             (idle.map(printable).collect(), cost.and_then(|it| it.caution));
-        Ok(Review { id: random_id(), paths, idle_excludes, base, summary, caution })
+        Ok(Review { id: random_id(), counts, idle_excludes, base, summary, caution })
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;
@@ -176,10 +184,13 @@ pub async fn qr(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
     Ok(Json(json!(dark.chunks(code.width()).collect::<Vec<_>>())))
 }
 
-/// The check skips empty files and subfolders, but their names are published too.
-fn paths_in(manifest: &Manifest) -> Vec<String> {
+/// Some of the paths that will go. The check skips empty files and subfolders, but their names are
+/// published too.
+pub async fn paths(site: Shared, Json(wanted): Json<PathsWanted>) -> Answer<Vec<String>> {
+    let (source, _) = site.reviewed_source(&wanted.id)?;
+    let manifest = &source.folder().ok_or(Refusal::new(OUTDATED))?.manifest;
     let path = |entry: &Entry| {
         printable(manifest.path(entry)) + if entry.size().is_some() { "" } else { "/" }
     };
-    manifest.entries().iter().map(path).collect()
+    Ok(Json(manifest.entries().iter().skip(wanted.from).take(PATHS_AT_ONCE).map(path).collect()))
 }
