@@ -463,5 +463,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [b504-keys-waits-and-mappings](b504-keys-waits-and-mappings.md): B504, B505, B509, B513: keys left in a home, waits, and a parser's memory.
 - [b506-what-a-pdf-cannot-be-sure-of](b506-what-a-pdf-cannot-be-sure-of.md): B506, B375, B385, B430: forms, page trees, numbers and layers in a PDF.
 - [b507-the-browser-lays-out-articles](b507-the-browser-lays-out-articles.md): B507, B432: the browser lays out an article.
+- [zips-as-folders](zips-as-folders.md): one member of a zip, by ranges.
+- [the-page-by-paths](the-page-by-paths.md): B518, B519, B520, B670: folders, links and documents in the page.
 - [b511-proxy-and-quota](b511-proxy-and-quota.md): B510, B511: two settings that were misread in silence.
 - [b514-seed-on-slow-servers](b514-seed-on-slow-servers.md): B514: `steward seed` failed on slow servers, with a wrong cause.
