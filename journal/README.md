@@ -29,6 +29,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [legs-and-tails-held-back](legs-and-tails-held-back.md): The circuits that are cut at the middle are built, and not yet good enough to land.
 - [bridges](bridges.md): A bridge is a secret path on a real website, to one guard (B521 to B523).
 - [congestion](congestion.md): Use BBR on every socket.
+- [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.
 - [full-root](full-root.md): Fill the root stack, and let the first feed circuits live longer.
 - [two-guards](two-guards.md): One active guard, not two.

@@ -23,7 +23,7 @@ use shelf_net::{
     wire,
 };
 use shelf_server::{
-    holder::calls::{Get, MimicGet},
+    holder::calls::{Confirm, Get, MimicGet},
     repair::calls::Pull,
 };
 use shelf_store::Disk;
@@ -150,8 +150,10 @@ impl Bug {
                 drop(middle.machine.spawn(evict(cluster.servers.clone(), cluster.seed_stripes[0])))
             }
             Self::SlowReads => {
-                return Some(world.tap(|packet| {
-                    if is_call::<Get>(packet) && packet.at > Duration::from_secs(15) {
+                let mut has_published = false;
+                return Some(world.tap(move |packet| {
+                    has_published |= is_call::<Confirm>(packet);
+                    if is_call::<Get>(packet) && has_published {
                         packet.delay = Duration::from_secs(70);
                     }
                 }));
