@@ -127,7 +127,10 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
         user.client.fetch_bytes(&key).await.unwrap();
     };
     let publish = async {
-        while twin == Twin::Reporter {
+        if twin != Twin::Reporter {
+            return;
+        }
+        loop {
             user.post(&feeds[0], "More", &user.publish(&world, 3000).await).await;
         }
     };
