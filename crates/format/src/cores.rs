@@ -8,8 +8,8 @@ use std::{
     thread,
 };
 
-/// Sixteen outrun any lane, and each keeps about 10 MB once it has compressed.
-const THREADS_MAX: usize = 16;
+/// Eight outrun any lane, and each keeps about 13 MB once it has compressed.
+const THREADS_MAX: usize = 8;
 
 /// What `work` gives for each item, in order. Its threads are scheduled as their caller is.
 pub fn map<T: Sync, R: Send + Sync>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {

@@ -1,6 +1,7 @@
 //! Surveys a folder in the order that its manifest needs.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsStr,
     io,
     path::{Path, PathBuf},
@@ -9,7 +10,7 @@ use std::{
 use shelf_client::PUBLISH_BYTES_MAX;
 use shelf_format::{
     cores,
-    folder::{ENTRIES_MAX, FolderError, Manifest},
+    folder::{ENTRIES_MAX, Entry, FolderError, Manifest},
     secrets,
 };
 use shelf_runtime::disk::{is_marked_hidden, name_from_bytes, place_of};
@@ -135,10 +136,26 @@ impl Survey {
         })
     }
 
-    /// Lists the folder again, and names an entry that has come or gone.
+    /// Lists each folder again, and names an entry that has come or gone.
     pub(super) fn ensure_same_entries(&self, root: &Path) -> Result<(), SourceError> {
+        let entries = self.manifest.entries();
+        let siblings = entries.chunk_by(|a, b| a.parent() == b.parent());
+        let inside = BTreeMap::from_iter(siblings.map(|it| (it[0].parent(), it)));
+        let subfolders = (0..entries.len()).filter(|index| entries[*index].size().is_none());
+        [None].into_iter().chain(subfolders.map(Some)).try_for_each(|folder| {
+            let before = inside.get(&folder).copied().unwrap_or_default();
+            self.ensure_holds(root, &self.folder_path(root, folder), before)
+        })
+    }
+
+    fn ensure_holds(
+        &self,
+        root: &Path,
+        folder: &Path,
+        before: &[Entry],
+    ) -> Result<(), SourceError> {
         let mut now = Self { choice: self.choice.clone(), ..Self::default() };
-        match now.visit(root, None, &Steps::default()) {
+        match now.list(root, (folder, None), &Steps::default()) {
             Err(SourceError::Unreadable { path, cause }) => {
                 return match cause.kind() {
                     // As for a file, that is a change of mode.
@@ -149,25 +166,29 @@ impl Survey {
             }
             listed => listed?,
         }
-        let (mut before, mut after) = (self.listing(), now.listing());
+        let (mut before, after) = (self.listing(before), now.manifest.entries());
+        let (mut later, path) = (now.listing(after), |name| path_in(folder, name));
         loop {
-            match (before.next(), after.next()) {
+            match (before.next(), later.next()) {
                 (None, None) => return Ok(()),
                 (old, new) if old == new => {}
-                (Some((old, _)), _) if !now.listing().any(|(path, _)| path == old) => {
-                    return Err(SourceError::Removed(path_in(root, &old)));
+                (Some((old, _)), _) if !now.listing(after).any(|(name, _)| name == old) => {
+                    return Err(SourceError::Removed(path(old)));
                 }
                 (old, new) => {
-                    let (path, _) = new.or(old).unwrap_or_default();
-                    return Err(SourceError::Changed(path_in(root, &path)));
+                    return Err(SourceError::Changed(path(new.or(old).unwrap_or_default().0)));
                 }
             }
         }
     }
 
-    /// Each entry's path, and its size if it is a file.
-    fn listing(&self) -> impl Iterator<Item = (Vec<u8>, Option<u64>)> {
-        self.manifest.entries().iter().map(|entry| (self.manifest.path(entry), entry.size()))
+    /// Each entry's name, and its size if it is a file.
+    fn listing(&self, entries: &[Entry]) -> impl Iterator<Item = (&[u8], Option<u64>)> {
+        entries.iter().map(|entry| (self.manifest.name(entry), entry.size()))
+    }
+
+    fn folder_path(&self, root: &Path, index: Option<usize>) -> PathBuf {
+        index.map_or_else(|| root.into(), |index| self.path(root, index))
     }
 
     /// Lists a folder, and then each of its subfolders. The limit on paths bounds the depth.
@@ -178,7 +199,7 @@ impl Survey {
         steps: &Steps,
     ) -> Result<(), SourceError> {
         let first = self.manifest.entries().len();
-        self.list(root, parent, steps)?;
+        self.list(root, (&self.folder_path(root, parent), parent), steps)?;
         for index in first..self.manifest.entries().len() {
             if self.manifest.entries()[index].size().is_none() {
                 self.visit(root, Some(index), steps)?;
@@ -190,10 +211,9 @@ impl Survey {
     fn list(
         &mut self,
         root: &Path,
-        parent: Option<usize>,
+        (folder, parent): (&Path, Option<usize>),
         steps: &Steps,
     ) -> Result<(), SourceError> {
-        let folder = &parent.map_or_else(|| root.into(), |index| self.path(root, index));
         let refused = |path: &Path, cause| SourceError::Folder { path: path.into(), cause };
         let mut names = Vec::new();
         for entry in folder.read_dir().map_err(unreadable(folder))? {
@@ -251,7 +271,11 @@ pub(super) fn on_all_cores<T: Sync, R: Send + Sync>(
 ) -> Result<Vec<R>, SourceError> {
     steps.begin(doing, Some(files.len() as u64));
     let work = |file: &T| work(file).inspect(|_| steps.advance());
-    files.chunks(FILES_AT_ONCE).flat_map(|files| cores::map(files, work)).collect()
+    let mut results = Vec::with_capacity(files.len());
+    for result in files.chunks(FILES_AT_ONCE).flat_map(|files| cores::map(files, work)) {
+        results.push(result?);
+    }
+    Ok(results)
 }
 
 /// Name by name, since not every Windows path takes `/`.
