@@ -109,6 +109,15 @@ def an_article_in_a_large_folder_fetches_nothing_unasked(desk: Desk) -> None:
     lists(tab, "2099.txt")
 
 
+def a_link_wins_over_the_folders_article(desk: Desk) -> None:
+    desk.write("both/a.zip", zipped({"memo.txt": b"Linked.", "b": os.urandom(200_000)}))
+    key = desk.publish(desk.write("both/index.md", b"# Front").parent)
+    desk.look_up(f"{key}?path=(a.zip/memo.txt)")
+    desk.tab.shows("#viewer pre", "Linked.")
+    desk.tab.driver.back()
+    reads(desk.tab, "h1", "Front")
+
+
 def a_pdf_reads_right_wherever_its_pieces_begin(desk: Desk) -> None:
     tab = desk.tab
     desk.write("odd/a.bin", os.urandom(12_345))
@@ -126,6 +135,7 @@ SUITES = [
         "reader",
         [
             back_and_forward_walk_through_folders_and_zips,
+            a_link_wins_over_the_folders_article,
             a_pdf_reads_right_wherever_its_pieces_begin,
             an_article_in_a_large_folder_fetches_nothing_unasked,
         ],

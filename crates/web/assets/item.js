@@ -42,7 +42,9 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
   const savedShare = await call("saved-share", { item: found.item }, { signal });
   closeItem();
   showItem({ ...found, savedShare, key, into, onClose, copies, stories, changes: state.feeds.changes });
-  if (found.linked !== null) reach(found.linked);
+  if (found.linked === null) return;
+  announce("Looking for the linked file…");
+  reach(found.linked);
 }
 
 function showItem(opened) {

@@ -39,7 +39,10 @@ export function leavePlaces() {
 export function showFront(file, { ifIdle = false } = {}) {
   const from = here();
   trail[0] = { ...trail[0], file: { ...file } };
-  if (!ifIdle) trail.length = 1;
+  if (!ifIdle) {
+    beginMove();
+    trail.length = 1;
+  }
   if (trail.length === 1) render(from);
 }
 
@@ -83,6 +86,7 @@ function hide() {
 }
 
 function go(place, replaces = false) {
+  beginMove();
   const from = replaces ? trail.pop() : here();
   if (trail.length > 0) here().focused = document.activeElement;
   if (trail.push(place) > TRAIL_MAX) trail.splice(1, 1);
@@ -90,15 +94,20 @@ function go(place, replaces = false) {
 }
 
 function leave() {
+  beginMove();
   const left = trail.pop();
   render(left);
   return () => go(left);
 }
 
-function render(from) {
-  const { listing, file, focused } = here();
+/** A look-up that is under way must not take the reader elsewhere afterwards. */
+function beginMove() {
   nextMove();
   byId("item-error").textContent = "";
+}
+
+function render(from) {
+  const { listing, file, focused } = here();
   showListing(listing);
   if (!file) closeViewer();
   else if (file !== from.file) view({ ...file, item: item.item }, actions);
