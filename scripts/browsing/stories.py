@@ -431,11 +431,11 @@ def fill_room(desk: Desk) -> None:
 
 SUITES = [
     Suite("reader", [a_story_on_its_way_shows_progress_and_can_be_cancelled]),
+    Suite("desk", [a_reporter_makes_a_feed_and_is_steered_before_posting]),
     *(
         Suite("desk", [case], starts_fast=True)
         for case in (
             stories_arrive_with_their_source_and_corrections,
-            a_reporter_makes_a_feed_and_is_steered_before_posting,
             one_timeline_is_searched_and_marks_what_is_new_or_read,
             like_names_differ_and_hostile_ones_stay_text,
             a_story_that_was_never_on_the_screen_is_new_after_a_restart,

@@ -25,6 +25,9 @@ def show(desk: Desk, name: str, content: bytes) -> None:
 def lines_and_lists_keep_their_numbers(desk: Desk) -> None:
     tab = desk.tab
     show(desk, "mac.csv", b"Alice,10\r20,30\r")
+    tab.shows("#viewer table")
+    assert tab.texts("#viewer tbody td") == ["Alice", "10", "20", "30"]
+    show(desk, "mac.txt", b"Alice,10\r20,30\r")
     tab.shows("#viewer pre", "10\n20")
     source = (
         b"<ol type=a reversed><li value=12>x</ol><math><mfenced><mn>8</mfenced></math>"
