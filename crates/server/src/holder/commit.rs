@@ -15,6 +15,7 @@ use tokio::{
 };
 
 use super::{CopyChange, Holder, Space};
+use crate::spares::Spares;
 
 /// Writes that may wait for the disk. Publishes may take three quarters of the places.
 pub const QUEUE_MAX: usize = 1024;
@@ -96,7 +97,9 @@ impl Holder {
         self.metrics.reclaimed.inc_by(evicted.len() as u64);
         let blocks: Vec<_> = accepted.iter().map(|write| write.block.clone()).collect();
         let store = self.store.clone();
+        let spare = Spares::of(&self.node).map_or(Vec::new(), |it| it.give_way(added.len()));
         let change = move || {
+            spare.into_iter().for_each(|position| store.remove_spare(position));
             store.remove_all(&evicted)?;
             store.put(&blocks)
         };

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::holder::{DiskState, Space};
 
-/// One slot in this many stays empty, so that it is the ledger that picks which copies give way.
+/// One slot in this many stays empty, so that a write soon draws an empty one.
 const EMPTY_ONE_IN: usize = 128;
 /// An operator may fill this many times its share of the room, and a few slots more.
 const SHARES: usize = 2;
@@ -54,6 +54,12 @@ impl Spares {
             self.metrics.copies.set(self.store.spare_len() as i64);
             sleep(ROUND).await;
         }
+    }
+
+    /// The spare copies that matter least, and must be erased for this many saved blocks.
+    pub fn give_way(&self, blocks: usize) -> Vec<u64> {
+        let room = self.room().saturating_sub(blocks);
+        self.keeping.ledger.lock().trim(self.seconds(), 0, room)
     }
 
     /// Reads the label of every free slot, in half of the disk's time.

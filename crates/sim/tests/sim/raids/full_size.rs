@@ -1,4 +1,4 @@
-//! The runs that journal/spare-copies.md quotes. `RAID_SERVERS` and `RAID_FULL` change their shape.
+//! The runs that journal/spare-copies.md quotes. The `RAID_` variables change their shape.
 
 use rand::seq::IteratorRandom;
 use shelf_server::holder::calls::Get;
@@ -23,9 +23,14 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
             delay: Duration::from_millis(36),
             ..Conditions::default()
         });
-        let cluster =
-            Cluster::start(&world, ClusterSpec { slots: 20, seed_stripes: 0, ..spec(servers) });
-        say(format!("{} stripes", fill(&cluster, setting("RAID_FULL", 40)).len()));
+        let cluster = Cluster::start(
+            &world,
+            ClusterSpec { slots: setting("RAID_SLOTS", 20), seed_stripes: 0, ..spec(servers) },
+        );
+        let planted = fill(&cluster, setting("RAID_FULL", 40));
+        want(&cluster, &planted).await;
+        let free: usize = working(&cluster).map(|it| it.store().room()).sum();
+        say(format!("{} spare copies in {free} free slots", cluster.metric("spare_copies")));
         let files =
             join_all([10_000, 400_000, 2_000_000].map(|it| File::publish(&cluster, it))).await;
         let waits = async || join_all(files.iter().map(|it| it.wait(&cluster))).await;

@@ -21,7 +21,7 @@ use shelf_net::{
     roster::House,
     rpc::{Call, CallError, Peers},
 };
-use shelf_server::spares::calls::Seek;
+use shelf_server::spares::calls::{Seek, Wanted};
 use shelf_sim::{
     Cluster, ClusterSpec, World,
     cluster::{SimServer, addresses},
@@ -135,4 +135,22 @@ fn fill(cluster: &Cluster, percent: usize) -> Vec<StripeName> {
     (0..(stores.len() * slots * percent / 100).saturating_sub(used) / (COLUMNS * COPIES))
         .map(plant)
         .collect()
+}
+
+/// Has the holders give spare copies of planted stripes, as if those had just been read.
+async fn want(cluster: &Cluster, stripes: &[StripeName]) {
+    let caller = &cluster.servers[2];
+    let peers = Peers::new(caller.machine.host(), caller.id());
+    for stripes in stripes.chunks(64) {
+        let holders = |it| {
+            public_holders(cluster, &Vec::from_iter(addresses(it)))
+                .into_iter()
+                .map(move |id| (id, it))
+        };
+        let tell = async |(id, stripe)| {
+            peers.call(&cluster.server(&id).member.contact, &Wanted(stripe), MOMENT).await
+        };
+        join_all(stripes.iter().copied().flat_map(holders).map(tell)).await;
+    }
+    sleep(MOMENT).await;
 }

@@ -87,3 +87,17 @@ fn a_file_gets_spare_copies_back_when_several_read_it_and_not_when_one_does() {
         assert!(copies.iter().all(|it| *it > 2 * COLUMNS), "{copies:?}");
     });
 }
+
+#[test]
+fn a_publish_that_fills_the_fleet_takes_the_oldest_spare_copies() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { slots: 120, ..spec(60) });
+        want(&cluster, &fill(&cluster, 60)).await;
+        let file = File::publish(&cluster, 10_000).await;
+        let copies = || file.root().map(|it| spare_copies(&cluster, it)).iter().sum::<usize>();
+        let before = copies();
+        File::publish(&cluster, 2_000_000).await;
+        // The fullest keepers have no room for both files.
+        assert!(before > 190 && 10 * copies() >= 9 * before, "{} of {before}", copies());
+    });
+}
