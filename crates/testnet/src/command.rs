@@ -38,7 +38,7 @@ pub enum Command {
         place: Place,
         /// The folder of a running client, which reads the file's index
         #[arg(long)]
-        home: PathBuf,
+        home: Option<PathBuf>,
     },
     /// Make a reporter's pass, which has an allowance
     Pass {
@@ -100,7 +100,10 @@ enum Fault {
 }
 
 /// `stripes` reads a key, and asks the client in a home for that file's stripes.
-pub fn run(command: Command, stripes: fn(PathBuf) -> Result<Vec<StripeName>>) -> Result<()> {
+pub fn run(
+    command: Command,
+    stripes: fn(Option<PathBuf>) -> Result<Vec<StripeName>>,
+) -> Result<()> {
     match command {
         Command::Up { place, options } => shelf_runtime::run(Threads::ONE, |machine| async move {
             let net = until_interrupted(Testnet::up(&machine, &place.dir, &options)).await?;

@@ -69,8 +69,8 @@ fn check(home: &Home, key: &Result<FileKey, KeyError>) -> Result<Health> {
 
 /// The stripes of the publication whose key is on standard input, for `testnet holders`.
 #[cfg(target_os = "linux")]
-pub fn stripes(home: std::path::PathBuf) -> Result<Vec<shelf_format::StripeName>> {
-    let (home, key) = (HomeArg { home: Some(home) }.locate()?, keys::read_one()?.expose_text());
+pub fn stripes(home: Option<std::path::PathBuf>) -> Result<Vec<shelf_format::StripeName>> {
+    let (home, key) = (HomeArg { home }.locate()?, keys::read_one()?.expose_text());
     match Connection::open(&home, &Request::Stripes { key })?.finish(drop)? {
         Reply::Stripes(stripes) => Ok(stripes),
         _ => bail!(UNEXPECTED),
