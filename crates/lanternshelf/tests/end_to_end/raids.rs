@@ -12,8 +12,8 @@ fn a_file_comes_while_the_holders_of_nine_columns_are_frozen() {
     let net = Net::up("--servers 60 --capacity 8MiB --grace 10m");
     let (file, client) = (net.file(10_000), net.publisher("--lane desk"));
     let key = client.publish(&file);
-    let printed = client.run("testnet holders").flag("--dir", net.dir()).input(&key).json();
-    let [holders, _, _]: [[[usize; 3]; COLUMNS]; 3] = serde_json::from_value(printed).unwrap();
+    let printed = client.run("testnet holders").flag("--dir", net.dir()).input(&key).ok();
+    let [holders, _, _]: [[[usize; 3]; COLUMNS]; 3] = serde_json::from_str(&printed).unwrap();
     let stripe = FileKey::find(&key).unwrap().root_span().stack.stripes()[0];
     for server in holders[5] {
         let mut held = Vec::new();
