@@ -12,6 +12,7 @@ mod link;
 pub mod names;
 mod pieces;
 mod published;
+pub mod search;
 mod showing;
 mod surroundings;
 mod zipped;

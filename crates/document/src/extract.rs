@@ -44,8 +44,8 @@ pub fn allowance(size: u64) -> u64 {
 
 /// A walk through one file.
 pub struct Extraction<'a> {
-    /// Opens only what leads to this inner path. The outermost file's is empty.
-    pub only: Option<&'a str>,
+    /// Whether to go on to the files inside it.
+    pub with_inner: bool,
     /// Whether to leave out the kinds whose parsers need confining.
     pub is_cautious: bool,
     pub bytes_left: u64,
@@ -72,6 +72,16 @@ impl Extraction<'_> {
     fn file(&mut self, name: &str, place: Place, file: &mut dyn Read) -> Result {
         if is_zip_name(name) {
             return self.zip(place, &mut Cursor::new(read_whole(file)?));
+        }
+        if let Some(name) = name.strip_suffix(".gz").filter(|it| !it.ends_with(".gz")) {
+            let mut unpacked = flate2::read::MultiGzDecoder::new(file).take(self.bytes_left);
+            let allowed = unpacked.limit();
+            // No path leads into it, so only its own text can be found.
+            let with_inner = std::mem::replace(&mut self.with_inner, false);
+            let read = self.file(name, place, &mut unpacked);
+            self.with_inner = with_inner;
+            self.note(unpacked.limit() > 0);
+            return self.spend(allowed - unpacked.limit()).and(read);
         }
         let mut start = Vec::with_capacity(START_BYTES);
         if file.take(START_BYTES as u64).read_to_end(&mut start)? == 0 {
@@ -177,11 +187,8 @@ impl Extraction<'_> {
         read: impl FnOnce(&mut Self, Place) -> Result,
     ) -> Result {
         let path = &if outer.depth == 0 { name.into() } else { format!("{}/{name}", outer.path) };
-        let leads_to = |wanted: &str| {
-            wanted.strip_prefix(path).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
-        };
-        if !self.only.is_none_or(leads_to) {
-            return Ok(());
+        if !self.with_inner {
+            return Err(Error::TooMuch);
         }
         self.spend(FILE_COST)?;
         (self.tell)(Extracted::Inner(path.clone()));

@@ -81,40 +81,38 @@ impl Parser {
         file: impl Read + Seek,
         take: &mut dyn FnMut(Extracted) -> ControlFlow<()>,
     ) -> io::Result<()> {
-        self.extract_only(name, file, None, take)
+        self.extract_with(name, file, true, take).map(drop)
     }
 
-    /// Passes on the text at the path `inner` in a file, or its own if that is empty, until `take`
-    /// breaks off. It says whether nothing was missing until then.
-    pub fn text_at(
+    /// Passes on the text of a file, but not of those inside it, until `take` breaks off. It says
+    /// whether it came as far as any search does.
+    pub fn own_text(
         &mut self,
         name: &str,
         bytes: &[u8],
-        inner: &str,
         take: &mut dyn FnMut(&str) -> ControlFlow<()>,
     ) -> bool {
-        let (mut is_there, mut is_whole) = (inner.is_empty(), true);
-        let read = self.extract_only(name, Cursor::new(bytes), Some(inner.into()), &mut |told| {
-            match told {
-                Extracted::Text(text) if is_there => return take(&text),
-                Extracted::Missing if is_there => is_whole = false,
-                Extracted::Inner(path) => is_there = path == inner,
-                _ => {}
+        let mut has_text = false;
+        let read = self.extract_with(name, Cursor::new(bytes), false, &mut |told| match told {
+            Extracted::Text(text) => {
+                has_text = true;
+                take(&text)
             }
-            ControlFlow::Continue(())
+            _ => ControlFlow::Continue(()),
         });
-        read.is_ok() && is_there && is_whole
+        read.unwrap_or(false) && has_text
     }
 
-    fn extract_only(
+    /// Says whether the worker came to its end.
+    fn extract_with(
         &mut self,
         name: &str,
         mut file: impl Read + Seek,
-        only: Option<String>,
+        with_inner: bool,
         take: &mut dyn FnMut(Extracted) -> ControlFlow<()>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let size = file.seek(SeekFrom::End(0))?;
-        let task = Task { name: name.into(), size, job: Job::Extract { only } };
+        let task = Task { name: name.into(), size, job: Job::Extract { with_inner } };
         let (mut told_bytes, mut flow) = (0, ControlFlow::Continue(()));
         let is_done = self.run(&task, EXTRACT_TIME_MAX, file, &mut |told| {
             let Told::Extracted(told) = told else { return ControlFlow::Break(()) };
@@ -132,7 +130,7 @@ impl Parser {
         if !is_done && flow.is_continue() {
             let _ = take(Extracted::Missing);
         }
-        Ok(())
+        Ok(is_done)
     }
 
     fn ask(&mut self, name: &str, bytes: &[u8], job: Job) -> Result<(Option<Shown>, Vec<u8>)> {
@@ -186,7 +184,7 @@ struct Task {
 enum Job {
     Show,
     Attachment(String),
-    Extract { only: Option<String> },
+    Extract { with_inner: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -214,10 +212,11 @@ impl Task {
                     it.chunks(1 << 20).for_each(|it| tell(Told::Bytes(Bytes::copy_from_slice(it))));
                 })
             }
-            Job::Extract { only } => {
-                let (only, bytes_left) = (only.as_deref(), allowance(self.size));
+            &Job::Extract { with_inner } => {
+                let bytes_left = allowance(self.size);
                 let tell = &mut |told| tell(Told::Extracted(told));
-                return Extraction { only, is_cautious, bytes_left, tell }.run(&self.name, file);
+                return Extraction { with_inner, is_cautious, bytes_left, tell }
+                    .run(&self.name, file);
             }
         };
         if let Err(error) = done {

@@ -176,14 +176,19 @@ fn files_inside_files_have_paths_and_those_that_cannot_be_read_say_so() {
     assert_eq!(all["Inbox/2 Fees.eml/a.zip/b/c.docx"].0, "Offshore\ntrust");
     let missing = all.iter().filter(|it| !it.1.1).map(|it| it.0.rsplit('/').next().unwrap());
     assert!(missing.eq(["bad.pdf", "scan.png"]));
-    for (path, expected) in all {
-        let mut text = String::new();
-        let is_whole = Parser::unconfined().text_at("all.zip", &outer, &path, &mut |piece| {
-            text += piece;
-            ControlFlow::Continue(())
-        });
-        assert_eq!((text, is_whole), expected, "{path}");
-    }
+    let (mail, mut text) = (mail(&[("a.zip", &inner)]), String::new());
+    assert!(Parser::unconfined().own_text("a.eml", &mail, &mut |piece| {
+        text += piece;
+        ControlFlow::Continue(())
+    }));
+    assert_eq!(text, all["Inbox/2 Fees.eml"].0);
+
+    let gzip = |bytes: &[u8]| {
+        let mut packed = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        packed.write_all(bytes).and_then(|()| packed.finish()).unwrap()
+    };
+    assert_eq!(texts("a.html.gz", &gzip(b"<p>word"))[""], ("word".into(), true));
+    assert_eq!(texts("a.eml.gz", &gzip(&mail))[""], (text, false));
 }
 
 #[test]

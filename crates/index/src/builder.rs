@@ -62,20 +62,21 @@ impl<'a> Builder<'a> {
     /// Passes on the index, block by block.
     pub fn finish(
         self,
-        mut numbers: Numbers,
+        numbers: &Numbers,
         out: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<Counts> {
         self.terms.iter().try_for_each(|sorter| sorter.lock().set_aside())?;
         let arrived = self.arrived.into_inner();
         // Numbers that are no longer used cost room.
-        if numbers.next > (2 * arrived).min(FILES_MAX.saturating_sub(arrived)) {
-            numbers = Numbers::default();
-        }
+        let numbers_max = (2 * arrived).min(FILES_MAX.saturating_sub(arrived));
+        let numbers = Some(numbers).filter(|numbers| numbers.next <= numbers_max);
+        let mut unused = numbers.map_or(0, |numbers| numbers.next);
         let mut counts = Counts { indexed: 0, unread: self.unread.into_inner() };
         let mut final_numbers = vec![0; arrived as usize];
         let mut by_number = Sorter::new(self.scratch, self.memory_bytes / 8);
         self.paths.into_inner().drain(|path, arrivals| {
-            let file = numbers.of(path);
+            let file = numbers.and_then(|numbers| numbers.of(path)).unwrap_or(unused);
+            unused += u32::from(file == unused);
             counts.indexed += 1;
             arrivals.iter().for_each(|arrival| final_numbers[arrival.file as usize] = file);
             let key = [&file.to_be_bytes(), path].concat();

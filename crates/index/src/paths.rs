@@ -45,7 +45,7 @@ pub fn is_valid(path: &[u8]) -> bool {
 }
 
 /// The numbers that an earlier edition gave its files. Keeping them keeps most blocks the same.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct Numbers {
     /// By a hash of the path.
     pub(crate) known: Vec<([u8; 16], u32)>,
@@ -53,12 +53,8 @@ pub struct Numbers {
 }
 
 impl Numbers {
-    /// A path's old number, or else a new one. Ask once for each path.
-    pub(crate) fn of(&mut self, path: &[u8]) -> u32 {
+    pub(crate) fn of(&self, path: &[u8]) -> Option<u32> {
         let found = self.known.binary_search_by_key(&hash(path), |(hash, _)| *hash);
-        found.map(|at| self.known[at].1).unwrap_or_else(|_| {
-            self.next += 1;
-            self.next - 1
-        })
+        found.ok().map(|at| self.known[at].1)
     }
 }

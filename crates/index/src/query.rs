@@ -41,7 +41,7 @@ impl FromStr for Query {
         if text.len() > QUERY_BYTES_MAX {
             return Err(QueryError::TooLong);
         }
-        let parts = text.split(['"', '“', '”', '„', '«', '»', '「', '」', '＂']).enumerate();
+        let parts = text.split(Self::QUOTES).enumerate();
         let phrases = parts.flat_map(|(index, part)| {
             part.split(move |it: char| index % 2 == 0 && it.is_whitespace())
         });
@@ -65,6 +65,9 @@ fn words_of(text: &str) -> Vec<Wanted> {
 }
 
 impl Query {
+    /// Any of these begins or ends a phrase.
+    pub const QUOTES: [char; 9] = ['"', '“', '”', '„', '«', '»', '「', '」', '＂'];
+
     /// Whether every file that the index names is a match. If not, a [`Matcher`](crate::Matcher)
     /// must read each.
     pub fn is_settled_by_index(&self) -> bool {

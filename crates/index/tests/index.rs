@@ -55,7 +55,7 @@ fn blocks<'a>(
         blocks.push(block.into());
         Ok(())
     };
-    builder.finish(numbers, &mut keep).unwrap();
+    builder.finish(&numbers, &mut keep).unwrap();
     blocks
 }
 

@@ -35,6 +35,7 @@ pub use service::Service;
 pub use shelf_browse as browse;
 pub use shelf_client::{Cost, FetchError, Folder, Progress, PublishError};
 pub use shelf_client::{Feeds, feeds};
+pub use shelf_document::serve_if_worker;
 pub use shelf_format::FileKey;
 pub use shelf_format::feed::{Address, FeedSecret};
 pub use shelf_runtime::{Machine, files::read_network};

@@ -78,7 +78,7 @@ impl Service {
     ) -> Result<FileKey, Error> {
         if source.is_searched.get().is_none() {
             let (source, home) = (source.clone(), self.home().clone());
-            let search = move || source.refuse_packed_secrets(&home, |_, _| no_worker());
+            let search = move || source.refuse_packed_secrets(&home, |(), _, _| no_worker());
             self.host().blocking(search).await?;
         }
         let due_max = *source.quoted.lock();

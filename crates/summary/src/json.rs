@@ -11,7 +11,7 @@ use shelf_format::printable::{printable, printable_path};
 use shelf_net::lane::Lane;
 use shelf_sdk::{Cost, source::Source};
 
-use super::{Tally, publish_time, reports};
+use super::{Tally, publish_time, with_reports};
 use shelf_inspect::{Coverage, Detail, Report, Unread};
 
 const VERSION: u32 = 1;
@@ -39,6 +39,10 @@ pub fn write_json(
         })
     });
     object.serialize_entry("cost", &cost)?;
+    let index = source
+        .indexed()
+        .map(|(counts, bytes)| json!({"bytes": bytes, "not_indexed": counts.unread}));
+    object.serialize_entry("index", &index)?;
     let skipped = source.folder().into_iter().flat_map(|survey| &survey.skipped);
     let skipped = skipped.map(
         |entry| json!({"name": printable_path(&entry.path), "reason": entry.reason.to_string()}),
@@ -66,13 +70,14 @@ impl Serialize for Files<'_> {
         // A pipe can be read only once, so it is listed as not checked.
         let pipe = self.source.size().is_none();
         let pipe = pipe.then(|| (printable(&self.source.name), Ok(Report::default())));
-        serializer.collect_seq(reports(self.source).chain(pipe).map(|(name, report)| {
+        let file = |(name, report): (String, io::Result<Report>)| {
             self.tally.borrow_mut().add(&name, &report);
             let coverage = report.as_ref().map_or(Coverage::Unreadable, Report::coverage);
             let error = report.as_ref().err().map(ToString::to_string);
             let Report { format, details, unread } = report.unwrap_or_default();
             File { name, coverage, format, error, details, unread }
-        }))
+        };
+        with_reports(self.source, |all| serializer.collect_seq(all.chain(pipe).map(file)))
     }
 }
 

@@ -9,6 +9,7 @@ mod tests;
 use std::{
     fs::File,
     io::{self, Write},
+    path::Path,
     time::Duration,
 };
 
@@ -23,7 +24,7 @@ use shelf_net::lane::{Direction, Lane};
 use shelf_sdk::source::{Source, open_surveyed};
 use tally::{List, Tally};
 
-use shelf_inspect::Report;
+use shelf_inspect::{Checker, Report};
 
 /// What will go, for how long, and what it may reveal.
 ///
@@ -52,12 +53,13 @@ pub fn summarise(
         }
     }
     list_skipped(source, lines_max, out)?;
+    describe_index(source, out)?;
     match source.size() {
         Some(size) => {
             let time = humantime::format_duration(publish_time(size, lane));
             writeln!(out, "Time: about {time} on the {lane} lane")?;
             let mut tally = Tally::new(lines_max);
-            reports(source).for_each(|(name, report)| tally.add(&name, &report));
+            with_reports(source, |all| all.for_each(|(name, report)| tally.add(&name, &report)));
             tally.write(out)?;
         }
         None => {
@@ -72,6 +74,13 @@ pub fn summarise(
     writeln!(out, "Publishing cannot be undone. Whoever has the key can read all this, names too.")
 }
 
+/// What readers will be able to search, once the index is built.
+fn describe_index(source: &Source, out: &mut impl Write) -> io::Result<()> {
+    let Some((counts, size)) = source.indexed() else { return Ok(()) };
+    let size = ByteSize(size).display().si();
+    writeln!(out, "Search index: {size}. Files not indexed, or only in part: {}", counts.unread)
+}
+
 /// The entries of a folder that will not be published, and why.
 pub fn list_skipped(source: &Source, lines_max: usize, out: &mut impl Write) -> io::Result<()> {
     let Some(survey) = source.folder().filter(|survey| !survey.skipped.is_empty()) else {
@@ -83,26 +92,22 @@ pub fn list_skipped(source: &Source, lines_max: usize, out: &mut impl Write) -> 
     List::of(lines, lines_max).write(out)
 }
 
-/// Checks each file in turn, and gives its printable name with the outcome.
-fn reports(source: &Source) -> impl Iterator<Item = (String, io::Result<Report>)> {
+/// Checks the files on all cores. `consume` gets each one's printable name with the outcome, in order.
+fn with_reports<T>(
+    source: &Source,
+    consume: impl FnOnce(&mut dyn Iterator<Item = (String, io::Result<Report>)>) -> T,
+) -> T {
     let above = source.path().parent().unwrap_or(source.path());
-    let mut check = checker();
-    source.files().map(move |path| {
-        let name = printable_path(path.strip_prefix(above).unwrap_or(&path));
-        (name, open_surveyed(&path).and_then(&mut check))
-    })
-}
-
-#[cfg(not(test))]
-fn checker() -> impl FnMut(File) -> io::Result<Report> {
-    let mut checker = shelf_inspect::Checker::default();
-    move |file| checker.check(file)
+    let report = |checker: &mut Checker, path: &Path| {
+        let name = printable_path(path.strip_prefix(above).unwrap_or(path));
+        (name, open_surveyed(path).and_then(|file| check(checker, file)))
+    };
+    source.on_each_file("Checking", report, consume)
 }
 
 /// A test's program cannot be the worker.
-#[cfg(test)]
-fn checker() -> impl FnMut(File) -> io::Result<Report> {
-    shelf_inspect::inspect
+fn check(checker: &mut Checker, file: File) -> io::Result<Report> {
+    if cfg!(test) { shelf_inspect::inspect(file) } else { checker.check(file) }
 }
 
 /// A publish downloads two randomizer bytes for each byte that it uploads.

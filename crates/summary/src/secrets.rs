@@ -10,8 +10,9 @@ use shelf_sdk::{
 
 /// As [`Source::refuse_packed_secrets`].
 pub fn refuse_packed_secrets(source: &Source, home: &Home) -> Result<(), SourceError> {
-    let mut checker = Checker::default();
-    source.refuse_packed_secrets(home, |file, bare| checker.packs_secret(file, bare))
+    source.refuse_packed_secrets(home, |checker: &mut Checker, file, bare| {
+        checker.packs_secret(file, bare)
+    })
 }
 
 /// As [`Source::read_refusing_packed_secrets`].

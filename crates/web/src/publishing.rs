@@ -123,14 +123,18 @@ async fn survey(
         let key = Link::find(text).context(NO_BASE)?.key;
         let browser = service.browse(&key).await.context(NO_BASE)?;
         base_name = Some(printable(&browser.publication().about().name));
-        base = Some((key, browser.publication().base().await.context(NO_BASE)?));
+        base = Some((
+            key,
+            browser.publication().base().await.context(NO_BASE)?,
+            browser.index_numbers().await.context(NO_BASE)?,
+        ));
     }
     let survey = move || -> Result<_> {
         let choice = Choice { hidden: selection.hidden, excludes, ..Choice::default() };
         let mut source = Source::survey_with(&selection.place.clone().into_path(), choice, &steps)?;
         source.size().context("that is neither a file nor a folder. Choose another")?;
-        if let Some((key, pieces)) = base {
-            source.set_base(&key, pieces)?;
+        if let Some((key, pieces, numbers)) = base {
+            source.set_base(&key, pieces, numbers)?;
         }
         shelf_summary::refuse_packed_secrets(&source, &home)?;
         Ok((Arc::new(source), base_name))

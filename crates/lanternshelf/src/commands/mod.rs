@@ -11,6 +11,7 @@ mod lifecycle;
 mod list;
 pub mod open;
 mod publish;
+mod search;
 pub mod start;
 mod terminal;
 mod way;
@@ -29,6 +30,8 @@ pub enum Command {
     Fetch(fetch::Args),
     /// Show a key's name and size, or a folder's files. The key is read from standard input
     List(list::Args),
+    /// Find the files of a folder that have these words. The key is read from standard input
+    Search(search::Args),
     /// Report how well the network holds each file. The keys are read from standard input
     Check(check::Args),
     /// Show a key as a QR code. The key is read from standard input
@@ -43,6 +46,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Publish(args) => publish::run(args),
         Command::Fetch(args) => fetch::run(args),
         Command::List(args) => list::run(args),
+        Command::Search(args) => search::run(args),
         Command::Check(args) => check::run(args),
         Command::Feeds(command) => feeds::run(command),
         Command::Qr => terminal::write_qr(&keys::read_one()?.expose_text(), &mut std::io::stdout()),

@@ -74,6 +74,11 @@ pub struct Args {
     /// Leave out a folder's entries whose name or path fits this pattern, as in '*.log' or drafts/old
     #[arg(long, value_name = "GLOB", conflicts_with = "exec")]
     exclude: Vec<String>,
+    // Off, since readers come to search. It saves a tenth to a quarter of the text's size: turn it
+    // on when the allowance is short (journal/search-index.md).
+    /// Do not index a folder's text, so that it cannot be searched
+    #[arg(long)]
+    no_index: bool,
     /// Make a new edition of the folder whose key is in this file, and pay only for what differs
     #[arg(long, value_name = "KEY_FILE", conflicts_with = "exec")]
     base: Option<PathBuf>,
@@ -273,7 +278,7 @@ fn survey(
         let with_pieces = args.dry_run || allowance.is_some();
         let request = Request::Base { key: key.expose_text(), with_pieces };
         match Connection::open(&home, &request)?.finish(drop).context("cannot use --base")? {
-            Reply::Base(pieces) => Ok(pieces),
+            Reply::Base(pieces, numbers) => Ok((pieces, numbers)),
             _ => bail!(UNEXPECTED),
         }
     };
@@ -299,10 +304,14 @@ fn survey(
     for pattern in source.folder().iter().flat_map(|survey| survey.idle_excludes(source.path())) {
         eprintln!("warning: nothing in the folder fits --exclude {}", printable(pattern));
     }
-    if let Some((key, pieces)) = base.zip(pieces) {
-        source.set_base(key, pieces)?;
+    if let Some((key, (pieces, numbers))) = base.zip(pieces) {
+        source.set_base(key, pieces, numbers)?;
     }
     summary::refuse_packed_secrets(&source, &home)?;
+    if args.no_index {
+        source.leave_unindexed();
+    }
+    source.build_index(&home)?;
     Ok(source)
 }
 

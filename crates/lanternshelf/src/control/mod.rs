@@ -22,6 +22,7 @@ use shelf_net::{awake::timeout, wire};
 use shelf_runtime::local;
 use shelf_sdk::{
     Status,
+    browse::search::{Numbers, Snippet},
     home::{Home, SOCKET},
     source::CHUNK_BYTES,
 };
@@ -108,6 +109,12 @@ pub enum Request {
     Stop,
     /// Gives the text of a network file that may be newer. The reply is the status.
     Network(String),
+    Search {
+        key: KeyText,
+        words: String,
+        limit: usize,
+        with_snippets: bool,
+    },
     /// Asks for the names of a publication's stripes.
     Stripes {
         key: KeyText,
@@ -126,7 +133,7 @@ pub enum Reply {
     Rows(Vec<Row>),
     /// With the file, if the key is for one.
     Listed(Option<Row>),
-    Base(Base),
+    Base(Base, Numbers),
     Checked(Health),
     Published(KeyText),
     /// Part of an upload gave way to others, so the source must be sent again. Not final.
@@ -134,7 +141,19 @@ pub enum Reply {
     Cost(Option<Cost>),
     Page(Zeroizing<String>),
     Feed(FeedReply),
+    /// The path of a file that matches. Not final.
+    Hit(Vec<u8>, Option<Snippet>),
+    Searched(Searched),
     Stripes(Vec<StripeName>),
+}
+
+/// How a [`Search`](shelf_sdk::browse::search::Search) stood at its end.
+#[derive(Serialize, Deserialize)]
+pub struct Searched {
+    pub at_most: usize,
+    pub is_exact: bool,
+    pub not_indexed: u64,
+    pub unchecked: Vec<Vec<u8>>,
 }
 
 /// One entry of a folder.

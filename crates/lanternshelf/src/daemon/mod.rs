@@ -3,6 +3,7 @@
 //! A transfer never starts or stops the process, so nothing that a user does shows on its link.
 
 mod listing;
+mod search;
 mod socket;
 
 use std::{future::pending, sync::Arc, thread, time::Duration};

@@ -167,10 +167,16 @@ async fn perform(
             let browser = service.browse(&FileKey::find(&key)?).await?;
             super::listing::answer(&browser, inside, interim).await?
         }
+        Request::Search { key, words, limit, with_snippets } => {
+            let browser = service.browse(&FileKey::find(&key)?).await?;
+            super::search::answer(&browser, &words, limit, with_snippets, interim).await?
+        }
         Request::Base { key, with_pieces } => {
-            let publication = service.client().open(&FileKey::find(&key)?).await?;
+            let browser = service.browse(&FileKey::find(&key)?).await?;
+            let publication = browser.publication();
             publication.ensure_base()?;
-            Reply::Base(if with_pieces { publication.base().await? } else { Default::default() })
+            let pieces = if with_pieces { publication.base().await? } else { Default::default() };
+            Reply::Base(pieces, browser.index_numbers().await?)
         }
         Request::Stripes { key } => {
             Reply::Stripes(service.client().stripes(&FileKey::find(&key)?).await?)

@@ -74,6 +74,12 @@ pub enum SourceError {
         printable_path(folder)
     )]
     CannotHold { folder: PathBuf, cause: io::Error },
+    /// The disk had no room for the search index, or it is past a limit.
+    #[error(
+        "cannot build the search index in {}: {cause}. Make room, or publish with --no-index",
+        printable_path(folder)
+    )]
+    CannotIndex { folder: PathBuf, cause: io::Error },
     /// A command could not be started.
     #[error("cannot run {}: {cause}", printable_path(program))]
     CannotRun { program: PathBuf, cause: io::Error },

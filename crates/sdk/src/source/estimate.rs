@@ -29,7 +29,8 @@ impl Source {
             Some(_) => Meter::as_in_0_5(&self.name, self.kind()),
             None => Meter::with_base(&self.name, self.kind(), self.base()),
         };
-        let terms = (self.name.len(), self.earlier_ticket.get().is_some());
+        let terms =
+            (self.name.len(), self.built_index().is_some(), self.earlier_ticket.get().is_some());
         // The publish refuses a name that is too long, in words of its own.
         let (Some(_), Ok(mut meter)) = (self.size(), meter) else {
             return Ok(None);

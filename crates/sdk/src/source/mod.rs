@@ -3,12 +3,15 @@
 //! Files are surveyed first. They get a key only if they are still what was surveyed when the
 //! publish ends, so that redacting or deleting one meanwhile holds it back.
 
+mod each_file;
 mod error;
 mod estimate;
 mod excludes;
 mod file;
 mod held;
+mod index;
 mod packed;
+mod sealed;
 mod secrets;
 mod steps;
 mod stream;
@@ -33,7 +36,6 @@ use parking_lot::Mutex;
 use shelf_client::{PUBLISH_BYTES_MAX, Ticket};
 pub use shelf_runtime::disk::open_regular as open_surveyed;
 pub use steps::{Step, Steps};
-pub use tree::IndexBlocks;
 pub use walk::{Choice, Skipped, Survey};
 
 /// The most that [`Source::read_chunks`] passes on at once.
@@ -50,11 +52,12 @@ pub struct Source {
     pub name: String,
     path: PathBuf,
     content: Content,
-    index: Option<Arc<dyn IndexBlocks>>,
+    /// `None` once it is settled that it goes without one.
+    index: OnceLock<Option<Arc<index::BuiltIndex>>>,
     edition: Option<tree::Edition>,
     steps: Steps,
-    /// Its stripes, after what they depend on: the length of its name, and an earlier ticket.
-    metered: OnceLock<((usize, bool), u32)>,
+    /// Its stripes, after what they depend on: the length of its name, an index, and an earlier ticket.
+    metered: OnceLock<((usize, bool, bool), u32)>,
     /// Set if it goes on with a publish that version 0.4 or 0.5 began.
     earlier_ticket: OnceLock<Ticket>,
     /// The tokens that it was last said to cost.
@@ -138,7 +141,7 @@ impl Source {
             name: UNTITLED.into(),
             path,
             content,
-            index: None,
+            index: OnceLock::new(),
             edition: None,
             steps: Steps::default(),
             metered: OnceLock::new(),
@@ -165,17 +168,21 @@ impl Source {
 
     /// Every file with content that will be published. A pipe has none.
     pub fn files(&self) -> impl Iterator<Item = PathBuf> {
+        self.with_content().map(|(path, _)| path)
+    }
+
+    fn with_content(&self) -> impl Iterator<Item = (PathBuf, &Snapshot)> {
         let is_single = self.folder().is_none();
-        self.snapshots().filter(move |(_, file)| is_single || file.size > 0).map(|(path, _)| path)
+        self.snapshots().filter(move |(_, file)| is_single || file.size > 0)
     }
 
     /// The bytes to publish, unless they come from a pipe. A folder's list is not counted.
     pub fn size(&self) -> Option<u64> {
         match &self.content {
             Content::File(file) => Some(file.size),
-            Content::Folder(survey) => Some(
-                survey.manifest.content_bytes() + self.index.as_ref().map_or(0, |it| it.size()),
-            ),
+            Content::Folder(survey) => {
+                Some(survey.manifest.content_bytes() + self.built_index().map_or(0, |it| it.size))
+            }
             Content::Pipe | Content::Redirected(_) | Content::Output(_) => None,
         }
     }

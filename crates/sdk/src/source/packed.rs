@@ -24,23 +24,24 @@ pub(crate) fn no_worker() -> io::Result<bool> {
 impl Source {
     /// Opens the containers among the files. A pipe has none. `worker` says whether a file packs a
     /// secret, or fails as `Unsupported`. A publish does this by itself, unless it has been done.
-    pub fn refuse_packed_secrets(
+    pub fn refuse_packed_secrets<S: Default>(
         &self,
         home: &Home,
-        mut worker: impl FnMut(&File, BareSecret) -> io::Result<bool>,
+        worker: impl Fn(&mut S, &File, BareSecret) -> io::Result<bool> + Sync,
     ) -> Result<(), SourceError> {
         let bare = bare_secret(home);
-        for path in self.files() {
-            let packs = open_surveyed(&path).and_then(|mut file| {
+        let search = |state: &mut S, path: &Path| {
+            let packs = open_surveyed(path).and_then(|mut file| {
                 if bare.is(path.as_os_str().as_encoded_bytes(), &start_of(&mut file)?) {
                     return Ok(true);
                 }
-                or_here(worker(&file, bare), || {
+                or_here(worker(state, &file, bare), || {
                     file.rewind().and_then(|()| packs_secret(&mut file, bare))
                 })
             });
-            judge(&path, packs)?;
-        }
+            judge(path, packs)
+        };
+        self.on_each_file("Looking for secrets", search, |all| all.collect::<Result<(), _>>())?;
         self.is_searched.get_or_init(|| ());
         Ok(())
     }

@@ -48,6 +48,7 @@ impl Source {
                 self.earlier_ticket.get_or_init(|| ticket);
             }
         }
+        self.build_index(home)?;
         let saved = self.ticket().and_then(|ticket| checkpoint::peek(home, &ticket));
         saved.map_or(Ok(Reuse::ALL), |saved| self.reuse_of(&saved))
     }
@@ -60,6 +61,7 @@ impl Source {
         let choice = self.folder().map(|survey| survey.choice.clone()).unwrap_or_default();
         let mut successor = Self::survey_with(&self.path, choice, &self.steps).ok()?;
         successor.edition.clone_from(&self.edition);
+        successor.index.clone_from(&self.index);
         successor.name.clone_from(&self.name);
         let its_own = successor.ticket().filter(|it| *it != ticket)?;
         // What 0.5 began does not say what it has sent.

@@ -3,16 +3,9 @@
 use std::{io, sync::Arc};
 
 use shelf_format::{FileKey, folder::Units, layout::Base};
+use shelf_index::Numbers;
 
 use super::{CHUNK_BYTES, Source, SourceError, Survey};
-
-/// A folder's search index. The same files must give the same blocks, or no publish could resume.
-pub trait IndexBlocks: Send + Sync {
-    fn size(&self) -> u64;
-
-    /// Passes on each block. It is called once for each pass over the source.
-    fn read(&self, block: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
-}
 
 /// The earlier edition that a folder builds on.
 #[derive(Clone)]
@@ -20,22 +13,23 @@ pub(crate) struct Edition {
     /// A hash of its key.
     pub(crate) id: blake3::Hash,
     pub(crate) base: Arc<Base>,
+    pub(crate) numbers: Arc<Numbers>,
 }
 
 impl Source {
-    /// Stores this index inside the folder.
-    pub fn set_index(&mut self, index: Arc<dyn IndexBlocks>) {
-        self.metered.take();
-        self.index = Some(index);
-    }
-
     /// Makes the folder a new edition of the one with `key`, which pays only for what differs.
-    /// [`Publication::base`](shelf_client::Publication::base) gives `base`.
-    pub fn set_base(&mut self, key: &FileKey, base: Base) -> Result<(), SourceError> {
+    /// [`Publication::base`](shelf_client::Publication::base) gives `base`, and
+    /// [`Browser::index_numbers`](shelf_browse::Browser::index_numbers) gives `numbers`.
+    pub fn set_base(
+        &mut self,
+        key: &FileKey,
+        base: Base,
+        numbers: Numbers,
+    ) -> Result<(), SourceError> {
         self.folder().ok_or(SourceError::NoEditions)?;
         self.metered.take();
         let id = blake3::hash(key.expose_text().as_bytes());
-        self.edition = Some(Edition { id, base: Arc::new(base) });
+        self.edition = Some(Edition { id, base: Arc::new(base), numbers: Arc::new(numbers) });
         Ok(())
     }
 
@@ -63,14 +57,8 @@ impl Source {
             file.read(&survey.path(&self.path, *index), &mut |part| units.content(part))?;
             self.steps.advance();
         }
-        if let Some(index) = &self.index {
-            let mut is_cancelled = false;
-            let read =
-                index.read(&mut |it| units.search_block(it).inspect_err(|_| is_cancelled = true));
-            read.map_err(|cause| match is_cancelled {
-                true => SourceError::Cancelled(cause),
-                false => SourceError::Unreadable { path: "the search index".into(), cause },
-            })?;
+        for block in self.built_index().into_iter().flat_map(|index| index.blocks()) {
+            units.search_block(&block?).map_err(SourceError::Cancelled)?;
         }
         units.finish(manifest).map_err(SourceError::Cancelled)
     }

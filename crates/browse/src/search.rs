@@ -1,0 +1,222 @@
+//! A search of a published folder's text.
+
+use std::ops::ControlFlow;
+
+use futures::future::join_all;
+use shelf_client::{Kind, Slice};
+use shelf_index::{Index, Matcher};
+pub use shelf_index::{IndexError, Numbers, Query, QueryError, Snippet};
+
+use crate::{BrowseError, Browser, File, Node, WHOLE_BYTES_MAX, is_zip_name};
+
+/// A larger file is not fetched for its snippet alone.
+const SNIPPET_FILE_BYTES_MAX: u64 = 1_000_000;
+/// The most results of one step.
+const STEP_MAX: usize = 500;
+/// How many files one step reads to make sure of a phrase.
+const CHECKS_AT_ONCE: usize = 10;
+/// A search stops at so many, since a forged index could name millions.
+const UNCHECKED_MAX: usize = 1000;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SearchError {
+    #[error(
+        "this publication has no search index. Only folders published by 0.6 or later have one"
+    )]
+    NoIndex,
+    #[error("over {UNCHECKED_MAX} files could not be read for this phrase. Search for its words")]
+    TooManyUnchecked,
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    #[error(transparent)]
+    Index(#[from] IndexError),
+    #[error(transparent)]
+    Browse(#[from] BrowseError),
+}
+
+/// A file that matches.
+pub struct Hit {
+    pub path: Vec<u8>,
+    /// It is here already if the file had to be read. Otherwise ask [`Browser::snippet`].
+    pub snippet: Option<Snippet>,
+}
+
+/// The results of one query, best first.
+pub struct Search {
+    browser: Browser,
+    index: Index<Slice>,
+    query: Query,
+    candidates: Vec<u32>,
+    /// How many of them are dealt with, and how many of those were hits.
+    done: usize,
+    hits: usize,
+    unchecked: Vec<Vec<u8>>,
+}
+
+/// What a file's text says of a query.
+enum Verdict {
+    Matches(Snippet),
+    DoesNotMatch,
+    Unknown,
+}
+
+impl Browser {
+    /// Looks for the files that have all these words. Those in quotes must follow each other.
+    pub async fn search(&self, words: &str) -> Result<Search, SearchError> {
+        let query = words.parse()?;
+        let mut index = self.index().await?;
+        let candidates = index.candidates(&query).await?;
+        let (browser, unchecked) = (self.clone(), Vec::new());
+        Ok(Search { browser, index, query, candidates, done: 0, hits: 0, unchecked })
+    }
+
+    /// Reads the file at `path` for a match of `query`, unless that would fetch over a megabyte.
+    pub async fn snippet(
+        &self,
+        query: &Query,
+        path: &[u8],
+    ) -> Result<Option<Snippet>, BrowseError> {
+        Ok(match self.judge(query, path, SNIPPET_FILE_BYTES_MAX).await? {
+            Verdict::Matches(snippet) => Some(snippet),
+            Verdict::DoesNotMatch | Verdict::Unknown => None,
+        })
+    }
+
+    /// What a new edition's index keeps of this one's, if it has one.
+    pub async fn index_numbers(&self) -> Result<Numbers, SearchError> {
+        match self.index().await {
+            Err(SearchError::NoIndex) => Ok(Numbers::default()),
+            index => Ok(index?.numbers().await?),
+        }
+    }
+
+    async fn index(&self) -> Result<Index<Slice>, SearchError> {
+        if self.publication().about().kind == Kind::File {
+            return Err(SearchError::NoIndex);
+        }
+        let tree = self.tree().await?;
+        Ok(Index::open(tree.index().ok_or(SearchError::NoIndex)?).await?)
+    }
+
+    async fn judge(
+        &self,
+        query: &Query,
+        path: &[u8],
+        bytes_max: u64,
+    ) -> Result<Verdict, BrowseError> {
+        let read = async {
+            let (file, query) = (self.file_within(path, bytes_max).await?, query.clone());
+            let parsed = file.parse(file.read_all().await?, move |parser, name, bytes| {
+                let mut matcher = Matcher::new(&query);
+                let has_ended = parser.own_text(name, bytes, &mut |text| {
+                    matcher.push(text);
+                    if matcher.has_enough() {
+                        ControlFlow::Break(())
+                    } else {
+                        ControlFlow::Continue(())
+                    }
+                });
+                let otherwise = if has_ended { Verdict::DoesNotMatch } else { Verdict::Unknown };
+                Ok(matcher.finish().map_or(otherwise, Verdict::Matches))
+            });
+            parsed.await
+        };
+        match read.await {
+            Err(error @ BrowseError::Fetch(_)) => Err(error),
+            verdict => Ok(verdict.unwrap_or(Verdict::Unknown)),
+        }
+    }
+
+    /// The file at `path`, unless it or something that must be read whole on the way is too large.
+    async fn file_within(&self, path: &[u8], bytes_max: u64) -> Result<File, BrowseError> {
+        let Some(Node::File(mut file)) = self.published().await?.find(self, path).await? else {
+            return Err(BrowseError::NotAFile);
+        };
+        let outermost = file.path().len();
+        let ensure_small = |file: &File| match file.size() > bytes_max {
+            true if file.path().len() > outermost || !is_zip_name(file.name()) => {
+                Err(BrowseError::TooLarge(path.into()))
+            }
+            _ => Ok(()),
+        };
+        for end in outermost + 1..=path.len() {
+            if path.get(end).is_none_or(|byte| *byte == b'/') {
+                ensure_small(&file)?;
+                if let Node::File(inner) = self.find(&path[..end]).await? {
+                    file = inner;
+                }
+            }
+        }
+        let is_fit = file.path() == path && file.size() <= bytes_max;
+        is_fit.then_some(file).ok_or_else(|| BrowseError::TooLarge(path.into()))
+    }
+}
+
+impl Search {
+    pub fn query(&self) -> &Query {
+        &self.query
+    }
+
+    /// How many of the publication's files are not in the index, or only in part.
+    pub fn not_indexed(&self) -> u64 {
+        self.index.counts().unread
+    }
+
+    /// How many files match. It may be fewer, unless the number [is exact](Self::is_exact).
+    pub fn at_most(&self) -> usize {
+        self.hits + self.candidates.len() - self.done
+    }
+
+    pub fn is_exact(&self) -> bool {
+        self.query.is_settled_by_index() || self.is_over()
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.done == self.candidates.len()
+    }
+
+    /// The files so far that have all the words, but could not be read for the phrase.
+    pub fn unchecked(&self) -> &[Vec<u8>] {
+        &self.unchecked
+    }
+
+    /// Up to `count` more results. A step may find fewer, or none, before the search
+    /// [is over](Self::is_over). One that fails or is dropped loses nothing.
+    pub async fn step(&mut self, count: usize) -> Result<Vec<Hit>, SearchError> {
+        if self.unchecked.len() > UNCHECKED_MAX {
+            return Err(SearchError::TooManyUnchecked);
+        }
+        let is_settled = self.query.is_settled_by_index();
+        let left = &self.candidates[self.done..];
+        let tried = if is_settled { count.min(STEP_MAX) } else { CHECKS_AT_ONCE };
+        let paths = self.index.paths(&left[..tried.min(left.len())]).await?;
+        if is_settled {
+            self.done += paths.len();
+            self.hits = self.done;
+            return Ok(paths.into_iter().map(|path| Hit { path, snippet: None }).collect());
+        }
+        // Small files are read side by side, and large ones in turn.
+        let judge = |path, bytes_max| self.browser.judge(&self.query, path, bytes_max);
+        let first = Vec::from_iter(paths.iter().map(|path| judge(path, SNIPPET_FILE_BYTES_MAX)));
+        let (mut hits, mut unchecked, mut done) = (Vec::new(), Vec::new(), 0);
+        for (path, verdict) in paths.iter().zip(join_all(first).await) {
+            if hits.len() == count {
+                break;
+            }
+            let verdict = match verdict? {
+                Verdict::Unknown => judge(path, WHOLE_BYTES_MAX).await?,
+                known => known,
+            };
+            match verdict {
+                Verdict::Matches(it) => hits.push(Hit { path: path.clone(), snippet: Some(it) }),
+                Verdict::Unknown => unchecked.push(path.clone()),
+                Verdict::DoesNotMatch => {}
+            }
+            done += 1;
+        }
+        self.done += done;
+        self.hits += hits.len();
+        self.unchecked.append(&mut unchecked);
+        Ok(hits)
+    }
+}

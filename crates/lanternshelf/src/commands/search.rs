@@ -1,0 +1,117 @@
+//! `search`: one line for each file that matches, with its path, a tab, and a snippet.
+
+use std::{
+    io::{self, Write},
+    num::NonZeroUsize,
+};
+
+use anyhow::{Result, bail};
+use serde_json::json;
+use shelf_format::printable::printable;
+use shelf_sdk::browse::search::Query;
+
+use super::fetch::read_link;
+use crate::{
+    commands::HomeArg,
+    control::{Connection, Reply, Request, Searched, UNEXPECTED},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    home: HomeArg,
+    /// Stop after this many files
+    #[arg(long, value_name = "COUNT", default_value = "20")]
+    limit: NonZeroUsize,
+    /// Print every file that matches
+    #[arg(long, conflicts_with = "limit")]
+    all: bool,
+    // Off, since a path alone says little. It saves fetching each result, up to 1 MB apiece: turn
+    // it on for long lists and slow lanes (journal/search-index.md).
+    /// Print only the paths, which is faster
+    #[arg(long)]
+    no_snippets: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// A file must have them all. Put a phrase in quotes
+    #[arg(value_name = "WORD", required = true)]
+    words: Vec<String>,
+}
+
+/// It exits as `grep` does.
+pub fn run(args: Args) -> ! {
+    std::process::exit(match search(args) {
+        Ok(0) => 1,
+        Ok(_) => 0,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            2
+        }
+    })
+}
+
+/// Says how many files it has printed.
+fn search(args: Args) -> Result<usize> {
+    let words = query_of(&args.words);
+    words.parse::<Query>()?;
+    let home = args.home.locate()?;
+    let request = Request::Search {
+        key: read_link(&home)?.key.expose_text(),
+        words,
+        limit: if args.all { usize::MAX } else { args.limit.get() },
+        with_snippets: !args.no_snippets,
+    };
+    let mut connection = Connection::open(&home, &request)?;
+    let (mut out, mut results, mut count) = (io::stdout(), Vec::new(), 0);
+    let searched = loop {
+        match connection.next(drop)? {
+            Reply::Hit(path, snippet) if args.json => results.push(json!({
+                "path": printable(path),
+                "matched": snippet.as_ref().map(|it| [it.matched.start, it.matched.end]),
+                "snippet": snippet.map(|it| it.text),
+            })),
+            Reply::Hit(path, Some(snippet)) => {
+                writeln!(out, "{}\t{}", printable(path), snippet.text)?
+            }
+            Reply::Hit(path, None) => writeln!(out, "{}", printable(path))?,
+            Reply::Searched(searched) => break searched,
+            _ => bail!(UNEXPECTED),
+        }
+        count += 1;
+    };
+    let Searched { at_most, is_exact, not_indexed, unchecked } = searched;
+    let unchecked = Vec::from_iter(unchecked.iter().map(printable));
+    if args.json {
+        let all = json!({
+            "version": 1, "results": results, "total": at_most, "total_is_exact": is_exact,
+            "not_indexed": not_indexed, "unchecked": unchecked,
+        });
+        writeln!(out, "{all}")?;
+    } else {
+        for path in &unchecked {
+            eprintln!("warning: {path} has the words, but could not be read for the phrase");
+        }
+        let bound = if is_exact { "" } else { "at most " };
+        let more = format!(" of {bound}{at_most}; --limit and --all show more");
+        let more = if at_most > count { &more } else { "" };
+        eprintln!("Files found: {count}{more}. Files not indexed, or only in part: {not_indexed}.");
+    }
+    if count == 0 && !unchecked.is_empty() {
+        bail!("it is not known whether any file has the phrase");
+    }
+    Ok(count)
+}
+
+/// The shell takes the quotes off a phrase, and leaves it as one argument.
+fn query_of(arguments: &[String]) -> String {
+    let quoted = |it: &String| match it.contains(Query::QUOTES) {
+        true => it.clone(),
+        false => format!("\"{it}\""),
+    };
+    let has_loose_quote = arguments.iter().any(|it| it.matches(Query::QUOTES).count() % 2 == 1);
+    match has_loose_quote {
+        true => arguments.join(" "),
+        false => Vec::from_iter(arguments.iter().map(quoted)).join(" "),
+    }
+}

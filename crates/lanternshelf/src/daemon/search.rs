@@ -1,0 +1,45 @@
+//! Answers `search`, result by result.
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use shelf_sdk::browse::Browser;
+use tokio::sync::mpsc;
+
+use crate::control::{Reply, Searched};
+
+const SNIPPETS_AT_ONCE: usize = 10;
+
+/// Sends up to `limit` results to `results`.
+pub async fn answer(
+    browser: &Browser,
+    words: &str,
+    mut limit: usize,
+    with_snippets: bool,
+    results: &mpsc::Sender<Reply>,
+) -> Result<Reply> {
+    let mut search = browser.search(words).await?;
+    let query = &search.query().clone();
+    while limit > 0 && !search.is_over() {
+        let hits = search.step(limit).await?;
+        limit -= hits.len();
+        let complete = stream::iter(hits).map(|hit| async move {
+            let snippet = match hit.snippet {
+                _ if !with_snippets => None,
+                // The result stands without it.
+                None => browser.snippet(query, &hit.path).await.unwrap_or(None),
+                known => known,
+            };
+            Reply::Hit(hit.path, snippet)
+        });
+        let mut complete = complete.buffered(SNIPPETS_AT_ONCE);
+        while let Some(hit) = complete.next().await {
+            results.send(hit).await?;
+        }
+    }
+    Ok(Reply::Searched(Searched {
+        at_most: search.at_most(),
+        is_exact: search.is_exact(),
+        not_indexed: search.not_indexed(),
+        unchecked: search.unchecked().into(),
+    }))
+}

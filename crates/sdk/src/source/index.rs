@@ -1,0 +1,110 @@
+//! Builds a folder's search index. Its words reach the disk only in a [`SealedFile`].
+
+use std::{
+    io,
+    ops::{ControlFlow, Range},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use shelf_document::{Extracted, Parser};
+use shelf_index::{Builder, Counts, Scratch};
+
+use super::{Source, SourceError, file::Snapshot, open_surveyed, sealed::SealedFile, unreadable};
+use crate::home::Home;
+
+const MEMORY_BYTES: usize = 64 << 20;
+
+pub(super) struct BuiltIndex {
+    file: SealedFile,
+    blocks: Vec<Range<u64>>,
+    pub size: u64,
+    counts: Counts,
+}
+
+impl BuiltIndex {
+    pub fn blocks(&self) -> impl Iterator<Item = Result<Vec<u8>, SourceError>> {
+        let unreadable = unreadable(Path::new("the search index"));
+        self.blocks.iter().map(move |place| self.file.get(place.clone()).map_err(&unreadable))
+    }
+}
+
+impl Source {
+    /// Has a folder go without a search index. Call it before anything builds one.
+    pub fn leave_unindexed(&self) {
+        self.index.get_or_init(|| None);
+    }
+
+    /// How many files its index covers, and its size in bytes, once it is built.
+    pub fn indexed(&self) -> Option<(Counts, u64)> {
+        self.built_index().map(|index| (index.counts, index.size))
+    }
+
+    pub(super) fn built_index(&self) -> Option<&BuiltIndex> {
+        // A publish that an earlier version began goes on in its format.
+        self.index.get()?.as_deref().filter(|_| self.earlier_ticket.get().is_none())
+    }
+
+    /// Indexes a folder's text. A quote or a publish does this by itself, unless it has been done.
+    /// Mail, PDFs and Office files need [`serve_if_worker`](crate::serve_if_worker).
+    pub fn build_index(&self, home: &Home) -> Result<(), SourceError> {
+        if self.folder().is_none() || self.index.get().is_some() {
+            return Ok(());
+        }
+        // A dry run may have no home yet.
+        let folder = Some(home.path()).filter(|it| it.is_dir());
+        let folder = folder.map_or_else(std::env::temp_dir, PathBuf::from);
+        let failed = |cause| SourceError::CannotIndex { folder: folder.clone(), cause };
+        let scratch = SealedFile::create(&folder).map_err(failed)?;
+        let builder = Builder::new(&scratch, MEMORY_BYTES);
+        self.on_each_snapshot(
+            "Indexing",
+            |parser, path, file| self.index_file(&builder, parser, path, file)?.map_err(failed),
+            |results| results.collect::<Result<(), _>>(),
+        )?;
+
+        self.steps.begin("Sorting the index", None);
+        let file = SealedFile::create(&folder).map_err(failed)?;
+        let (mut blocks, mut size) = (Vec::new(), 0);
+        let numbers = self.edition.as_ref().map(|it| it.numbers.clone()).unwrap_or_default();
+        let counts = builder.finish(&numbers, &mut |block| {
+            size += block.len() as u64;
+            self.steps.advance();
+            file.put(block).map(|place| blocks.push(place))
+        });
+        let index = BuiltIndex { counts: counts.map_err(failed)?, file, blocks, size };
+        self.index.get_or_init(|| Some(Arc::new(index)));
+        Ok(())
+    }
+
+    /// The inner error is the builder's.
+    fn index_file(
+        &self,
+        builder: &Builder,
+        parser: &mut Parser,
+        path: &Path,
+        surveyed: &Snapshot,
+    ) -> Result<io::Result<()>, SourceError> {
+        let names = path.strip_prefix(&self.path).unwrap_or(path).iter();
+        let outer = Vec::from_iter(names.map(|name| name.as_encoded_bytes())).join(&b'/');
+        let file = open_surveyed(path).map_err(unreadable(path))?;
+        let (mut text, mut kept) = (builder.file(outer.clone()), Ok(()));
+        let extracted = parser.extract(&String::from_utf8_lossy(&outer), &file, &mut |told| {
+            match told {
+                Extracted::Text(piece) => kept = text.push(&piece),
+                Extracted::Missing => text.lacks_text(),
+                Extracted::Inner(inner) => {
+                    let next = builder.file([&outer, inner.as_bytes()].join(&b'/'));
+                    kept = std::mem::replace(&mut text, next).finish();
+                }
+            }
+            if kept.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        // Words that stood in the file only for a while must not be published.
+        if !surveyed.looks_like(file.metadata()) {
+            return Err(SourceError::Changed(path.into()));
+        }
+        extracted.map_err(unreadable(path))?;
+        Ok(kept.and_then(|()| text.finish()))
+    }
+}
