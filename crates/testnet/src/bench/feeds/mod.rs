@@ -3,6 +3,7 @@
 mod headline;
 mod newcomer;
 mod news;
+mod others;
 mod visits;
 
 use std::{ops::Range, time::Duration};
@@ -48,6 +49,12 @@ pub struct Args {
     /// How many of them a reader follows
     #[arg(long, default_value_t = 10, value_name = "N")]
     follows: usize,
+    /// Further feeds for the visits mode, with two posts a day for every five. Half of the visitors follow one
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    other_feeds: usize,
+    /// The one of those with rank R posts in proportion to 1/R to this power
+    #[arg(long, default_value_t = 1.0, value_name = "POWER")]
+    post_skew: f64,
     /// The mean time between the new stories that one reader gets
     #[arg(long, default_value = "5m", value_name = "TIME", value_parser = humantime::parse_duration)]
     story_every: Duration,

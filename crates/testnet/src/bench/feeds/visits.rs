@@ -8,12 +8,16 @@ use parking_lot::Mutex;
 use rand::{Rng, seq::index::sample_weighted};
 use shelf_client::{Feeds, feeds::Snapshot};
 use shelf_format::feed::FeedSecret;
-use shelf_net::lane::Lane;
+use shelf_net::{broadcast::ROUND, lane::Lane};
 use shelf_runtime::Machine;
 use shelf_sdk::Entrance;
 use tokio::{sync::watch, time::sleep};
 
-use super::{Findings, Setup, User, failures, new_feed, pick, post_of, random_wait, rng, weight};
+use super::{
+    Findings, Setup, User, failures, new_feed,
+    others::{self, Others},
+    pick, post_of, random_wait, rng, weight,
+};
 use crate::{
     Testnet,
     bench::{
@@ -51,6 +55,8 @@ enum Kind {
     NewStories,
     ReturningTitles,
     ReturningStories,
+    RecentTitle,
+    QuietTitle,
     OneMebibyte,
     EarlyMebibyte,
     MebibyteAtLaunch,
@@ -76,6 +82,7 @@ struct Run {
     follows: usize,
     /// What a returning reader kept, and those of its feeds that have posted since.
     kept: (Snapshot, Vec<Feed>),
+    others: Option<Others>,
     rest: Duration,
     stay: Option<Duration>,
     samples: Mutex<BTreeMap<Kind, Vec<Sample>>>,
@@ -100,7 +107,14 @@ pub async fn visits(
     meter: &mut Meter<'_>,
 ) -> Result<Findings> {
     let (args, traffic) = (setup.args, setup.machine.traffic());
-    let run = Arc::new(Run::prepare(setup, files, crowd.record.clone()).await?);
+    let mut run = Run::prepare(setup, files, crowd.record.clone()).await?;
+    if args.feeds.other_feeds > 0 {
+        eprintln!("adding {} feeds", args.feeds.other_feeds);
+        let (story, now) = (&run.feeds[0].stories[0], run.record.now() as u64);
+        run.others = Some(others::seed(setup, net, story, now).await?);
+        sleep(2 * ROUND).await;
+    }
+    let run = Arc::new(run);
     eprintln!("visiting");
     let client_bytes = || traffic.sent.get() + traffic.received.get();
     let length = args.stay.map_or(args.duration.as_secs_f64(), |it| it.as_secs_f64() + ARRIVALS);
@@ -160,6 +174,7 @@ impl Run {
             files: files.clone(),
             feeds,
             follows,
+            others: None,
             rest: setup.args.rest,
             stay: setup.args.stay,
             samples: Mutex::default(),
@@ -199,6 +214,16 @@ impl Run {
 
     /// The waits count from the launch.
     async fn catch_up(&self, user: &User, start: f64) -> Result<()> {
+        if let Some(Others { recent, quiet }) = self.others.as_ref().filter(|_| rng().random()) {
+            let (kind, feed) = if rng().random() {
+                (Kind::RecentTitle, recent)
+            } else {
+                (Kind::QuietTitle, quiet)
+            };
+            user.feeds.follow(feed)?;
+            self.note(kind, user.wait(&self.record, 0, start, |it| !it.stories().is_empty()).await);
+            return Ok(());
+        }
         let (kinds, feeds) = if rng().random_bool(RETURNING_SHARE) {
             user.feeds.restore(self.kept.0.clone(), BTreeMap::new())?;
             let kinds = [Kind::ReturningTitles, Kind::ReturningStories];
@@ -296,6 +321,8 @@ impl Kind {
             Self::NewStories => ["new home, stories", "new home, stories, raids"],
             Self::ReturningTitles => ["returning, titles", "returning, titles, raids"],
             Self::ReturningStories => ["returning, stories", "returning, stories, raids"],
+            Self::RecentTitle => ["12 hours' titles", "12 hours' titles, raids"],
+            Self::QuietTitle => ["quiet feed's title", "quiet feed's title, raids"],
             Self::OneMebibyte => ["1 MiB by key", "1 MiB by key, raids"],
             Self::EarlyMebibyte => {
                 ["1 MiB in the first 2 minutes", "1 MiB in the first 2 minutes, raids"]
