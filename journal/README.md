@@ -80,6 +80,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [posting](posting.md): Order posts by Paxos, at fixed moments.
 - [finding-entries](finding-entries.md): Send every feed's notices to every client.
 - [catching-up](catching-up.md): Find the feeds with news from checklists.
+- [broadcast](broadcast.md): Broadcast the headlines, with an index that holders sign.
 - [keepers](keepers.md): Holders hand feeds over from a recorded set of keepers.
 - [merging-feeds](merging-feeds.md): Replace Paxos and the keepers by notices that merge.
 - [check-of-merging-state](check-of-merging-state.md): What a stranger found in the new feeds and repair.

@@ -118,7 +118,7 @@ pub fn rows(feeds: &[(FeedId, State, bool)]) -> Vec<Row> {
     for alike in feeds.chunk_by(|one, other| stem(one.0) == stem(other.0)) {
         match *alike {
             [(feed, state, false)] => rows.push(state.short(feed)),
-            _ => rows.extend(alike.iter().map(|it| it.1.long()).chain([stem(alike[0].0)])),
+            _ => rows.extend(alike.iter().map(|it| it.1.long(it.0)).chain([stem(alike[0].0)])),
         }
     }
     rows.sort_unstable();
@@ -200,8 +200,8 @@ impl State {
         stem(feed) | (self.0 % (1 << MARK_BITS)).max(1)
     }
 
-    fn long(self) -> Row {
-        self.0 | LONG
+    fn long(self, feed: FeedId) -> Row {
+        (self.0 ^ u64::from_le_bytes(start_of_hash(&feed.0))) | LONG
     }
 }
 
@@ -228,7 +228,7 @@ impl Index {
             // A thief's post must not pass for newer than the closing.
             let since = self.time.saturating_sub(SPREAD_SECONDS)..=self.time + 2 * ROUND.as_secs();
             has(state.short(feed))
-                || has(state.long())
+                || has(state.long(feed))
                 || since.contains(&edition) && !has(stem(feed))
         };
         match self.differences.iter().filter(says).count() {

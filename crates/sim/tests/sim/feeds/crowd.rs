@@ -171,8 +171,10 @@ fn after_a_start_every_title_is_there_and_a_new_story_overtakes_the_old_ones() {
         let is_checking = || reader.feeds.feeds().iter().any(|feed| feed.checking);
         wait_for("the new title", 600 * SECOND, || reader.titles().contains(&"New".into())).await;
         assert!(!is_checking());
-        assert!(ready().is_empty() && reader.titles().len() == FOLLOWS);
-        wait_for("a story", 600 * SECOND, || !ready().is_empty()).await;
-        assert_eq!(ready(), ["New"]);
+        assert_eq!(reader.titles().len(), FOLLOWS);
+        // The circuit that is running keeps its feed, and may finish that one's story.
+        let most = ready().len() + 2;
+        wait_for("the new story", 600 * SECOND, || ready().contains(&"New".into())).await;
+        assert!(ready().len() <= most.min(FOLLOWS / 2), "{:?}", ready());
     });
 }

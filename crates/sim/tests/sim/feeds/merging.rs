@@ -202,6 +202,9 @@ fn two_entries_with_one_number_are_each_marked_by_their_own_correction() {
         let entries = [entry("Here"), entry("There"), of("Here"), of("There"), of("There")];
         let numbered = Vec::from_iter([1, 1, 2, 3, 4].into_iter().zip(&entries));
         assert_eq!(replacements(&numbered), [Some(2), Some(4), None, Some(4), None]);
+        let again = Entry { replaces: Some(2), ..entry("") };
+        let chain = [(1, &entries[0]), (2, &entries[2]), (3, &again)];
+        assert_eq!(replacements(&chain), [Some(2), Some(3), None]);
     });
 }
 

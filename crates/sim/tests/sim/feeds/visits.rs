@@ -62,7 +62,9 @@ impl Newsstand {
         sleep(2 * self.cluster.plan.grace).await;
         let reader = self.visitor(Lane::Reader);
         self.feeds.iter().for_each(|feed| reader.follow(feed));
-        wait_for("a first visit", 120 * SECOND, || reader.ready().len() == self.feeds.len()).await;
+        // A visit has a tail for another feed every two seconds.
+        let limit = (120 + 2 * self.feeds.len() as u32) * SECOND;
+        wait_for("a first visit", limit, || reader.ready().len() == self.feeds.len()).await;
         let stories = reader.feeds.arrived().into_iter().map(|it| (it.name, it.encode()));
         (reader.feeds.snapshot(), stories.collect())
     }
