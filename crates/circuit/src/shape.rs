@@ -34,6 +34,8 @@ pub struct Shape {
     pub payload_bytes: [usize; 2],
     /// The longest life that a tail may have on a new leg, and on any.
     pub life_max: [Duration; 2],
+    /// The longest that an unused standby outlasts its leg.
+    pub linger_max: Duration,
 }
 
 impl Shape {

@@ -20,6 +20,7 @@ pub const SHAPE: Shape = Shape {
     tick: Duration::from_millis(100),
     payload_bytes: [110, 1644],
     life_max: [Duration::from_secs(18), Duration::from_secs(126)],
+    linger_max: Duration::from_secs(8),
 };
 
 /// What a courier can see.
@@ -223,7 +224,7 @@ fn a_courier_sees_the_same_whenever_in_a_beat_the_client_starts_and_however_it_l
     assert!(usual.len() > 130);
     let ways: [fn(&mut Path); 3] = [
         Path::quit,
-        |path| (path.quit(), path.anchor.leg_ended()).0,
+        |path| (path.quit(), path.anchor.leg_ended(path.now)).0,
         |path| (path.quit(), path.anchor.drain_leg(path.now)).0,
     ];
     for (start, after) in [(1000, 3010), (1900, 3900), (2700, 8000)] {
@@ -261,7 +262,7 @@ fn a_leg_that_falls_behind_slows_its_courier_only_once_it_is_back() {
 }
 
 #[test]
-fn a_standby_begins_with_the_first_cell_and_ends_on_a_beat_and_an_unused_one_goes_with_its_leg() {
+fn a_standby_begins_with_the_first_cell_and_ends_on_a_beat_and_an_unused_one_outlasts_its_leg() {
     let mut path = Path::new(Time::ZERO);
     let [used, unused] = [1, 61].map(|second| {
         let tail = path.order(Start::Standby, 3);
@@ -271,11 +272,11 @@ fn a_standby_begins_with_the_first_cell_and_ends_on_a_beat_and_an_unused_one_goe
     path.leg.run(Some(used));
     path.until(62 * SECOND);
     path.quit();
-    path.anchor.leg_ended();
+    path.anchor.leg_ended(path.now);
     path.until(70 * SECOND);
     assert_eq!(path.times(used, Seen::Run), [61_110 * MS]);
     assert_eq!(path.times(used, Seen::Close), [67_900 * MS]);
-    assert_eq!(path.times(unused, Seen::Close), [62_010 * MS]);
+    assert!(path.times(unused, Seen::Close)[0] > 62_100 * MS);
     assert!(path.anchor.is_finished());
 }
 

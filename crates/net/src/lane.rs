@@ -202,6 +202,8 @@ impl Lane {
             tick: self.tick(),
             payload_bytes: [self.payload_bytes(Direction::Up), self.payload_bytes(Direction::Down)],
             life_max: [self.turn().end, self.long_turn().end],
+            // A visit has standbys at the middle that its fetches use.
+            linger_max: Duration::from_secs(if self as usize >= Self::ALL.len() { 30 } else { 0 }),
         }
     }
 

@@ -153,11 +153,13 @@ impl Anchor {
         self.send_down(now, false);
     }
 
-    /// The client has gone. Every tail that has a time goes on as if it were idle.
-    pub fn leg_ended(&mut self) {
+    /// The client has gone. Every tail that has a time goes on as if it were idle, and a
+    /// standby for a random while, so that its end does not date the client's.
+    pub fn leg_ended(&mut self, now: Time) {
         self.leg = None;
-        let unused = self.tails.extract_if(.., |tail| tail.span.is_none());
-        self.actions.extend(unused.map(|tail| Action::Close(tail.id)));
+        for tail in self.tails.iter_mut().filter(|tail| tail.span.is_none()) {
+            tail.closes_at = Some(now + self.shape.linger_max.mul_f64(self.noise.fraction()));
+        }
     }
 
     /// Ends every tail now, for a server that has no room left for them.
@@ -334,6 +336,10 @@ impl Anchor {
         {
             let (id, stage) = (tail.id, tail.stage);
             let (next, action) = match stage {
+                _ if tail.closes_at.is_some() => {
+                    self.forget(id);
+                    continue;
+                }
                 Stage::Built => (Stage::Open, Action::Open(id)),
                 Stage::Open => (Stage::Running, Action::Run(id)),
                 Stage::Running => (Stage::Draining, Action::Drain(id, tail.ticks(&shape))),
@@ -445,7 +451,7 @@ impl Anchor {
         }
         if leg.is_draining && left(&leg.downlink, leg.to) == 0 {
             self.actions.push_back(Action::CloseLeg);
-            self.leg_ended();
+            self.leg_ended(now);
         }
         self.report_stall();
     }

@@ -30,6 +30,8 @@ pub struct Tail {
     pub life: Duration,
     /// When it begins and ends. A standby has neither until it is used.
     pub span: Option<(Time, Time)>,
+    /// When an unused standby ends, once its leg has.
+    pub closes_at: Option<Time>,
     /// When the next cell goes up.
     pub slot_at: Time,
     /// The client's cells that wait for slots.
@@ -55,6 +57,7 @@ impl Tail {
             is_standby: start.is_none(),
             life,
             span: start.map(|start| (start, start + life)),
+            closes_at: None,
             slot_at: now,
             waiting: VecDeque::new(),
             cells: 0,
@@ -86,6 +89,7 @@ impl Tail {
     /// When it leaves its stage, if no frame makes it.
     pub fn deadline(&self, shape: &Shape) -> Option<Time> {
         match self.stage {
+            _ if self.closes_at.is_some() => self.closes_at,
             Stage::Asked => Some(self.since + shape.lead() + BEAT),
             Stage::Built => self.span.map(|(start, _)| start.saturating_sub(shape.head_start())),
             Stage::Open => self.span.map(|(start, _)| start),

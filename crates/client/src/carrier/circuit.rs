@@ -68,7 +68,9 @@ struct Running {
     current: Option<(TailId, Instant)>,
     /// The courier of the latest such tail.
     courier: Option<ServerId>,
-    /// When a long-lived circuit next changes its courier.
+    /// And of the one before.
+    courier_before: Option<ServerId>,
+    /// When a long-lived circuit with long tails next changes its courier.
     moves_at: Instant,
     /// From when its tails are long. `None` once they are.
     settles_at: Option<Instant>,
@@ -261,8 +263,8 @@ impl Circuit {
             role,
             current: None,
             courier: None,
-            // Short tails end before a courier that sits on an upload is found out.
-            moves_at: now + self.lane.turn().end * 2,
+            courier_before: None,
+            moves_at: now,
             settles_at: Some(now + self.shared.host.rng().random_range(long / 2..long * 3 / 4)),
             leaves_at: None,
             is_draining: false,
@@ -324,6 +326,11 @@ impl Circuit {
             Some(courier) if self.last_loss.is_some() && current.is_none() => Wish::Keep(courier),
             _ if !is_long_lived => Wish::Round,
             None => Wish::First,
+            // A courier that had one tail after another could tell the first and the last of them.
+            Some(courier) if running.settles_at.is_some() => {
+                let before = running.courier_before.filter(|it| *it != courier);
+                before.map_or(Wish::Move(courier), Wish::Keep)
+            }
             Some(courier) if begins_at < running.moves_at && !settles => Wish::Keep(courier),
             Some(courier) => {
                 running.moves_at = begins_at + shared.host.rng().random_range(KEPT_FOR);
@@ -373,7 +380,8 @@ impl Circuit {
         let wait = leg_trip.map_or(Duration::ZERO, |trip| trip + self.lane.shape().head_start());
         tail.pipe =
             Some(PipeEnd::open(self.shared.clone(), hops, self.lane, role, now + wait..now + life));
-        (running.current, running.courier) = (Some((id, now)), Some(tail.courier));
+        running.current = Some((id, now));
+        running.courier_before = running.courier.replace(tail.courier);
         running.leaves_at = None;
         self.pulse.await_tail(wait);
     }

@@ -104,7 +104,7 @@ impl Junction {
                 state.anchor.advance(time);
                 while let Some(Order { tail, courier, share, .. }) = state.anchor.poll_order(time) {
                     // The number may be that of a tail that has just ended.
-                    state.act(self.clock.instant(time));
+                    state.act(self.clock.instant(time), time);
                     let port = relay.onward(ServerId(courier), lane);
                     match port.and_then(|port| port.allocate(Passage::Tail(self.clone(), tail))) {
                         Some(onward) => {
@@ -132,7 +132,9 @@ impl Junction {
     /// Handles a frame from the guard.
     pub fn forward(&self, relay: &Relay, now: Instant, frame: Frame<'_>) {
         self.with(now, |state, time| {
-            state.try_forward(relay, now, time, frame).unwrap_or_else(|end| state.end_leg(end));
+            state
+                .try_forward(relay, now, time, frame)
+                .unwrap_or_else(|end| state.end_leg(time, end));
         });
     }
 
@@ -155,7 +157,7 @@ impl Junction {
     pub fn fill_slots(&self, tail: TailId, now: Instant) {
         self.with(now, |state, time| {
             if state.grant.as_ref().is_some_and(Grant::is_revoked) {
-                state.end_leg(End::NoRoom);
+                state.end_leg(time, End::NoRoom);
                 return state.anchor.abort();
             }
             while let Some(cell) = state.anchor.poll_slot(time, tail)
@@ -172,7 +174,7 @@ impl Junction {
 
     /// The link to the guard has ended.
     pub fn leg_ended(&self) {
-        self.with(Instant::now(), |state, _| state.end_leg(End::Broken));
+        self.with(Instant::now(), |state, time| state.end_leg(time, End::Broken));
     }
 
     /// The link to the courier of `tail` has ended.
@@ -184,7 +186,7 @@ impl Junction {
     fn with<T>(&self, now: Instant, change: impl FnOnce(&mut State, Time) -> T) -> T {
         let state = &mut *self.state.lock();
         let result = change(state, self.clock.time(now));
-        state.act(now);
+        state.act(now, self.clock.time(now));
         let held = state.anchor.held_bytes();
         state.backlog.set(held);
         if held > 0 && !state.backlog.has_room(held * YIELDS_BY, 1) {
@@ -222,15 +224,15 @@ impl State {
     }
 
     /// Its tails go on, unless a client that is still there needs their room.
-    fn end_leg(&mut self, end: End) {
+    fn end_leg(&mut self, time: Time, end: End) {
         let Some(back) = self.back.take() else { return };
         back.close(end);
         self.running = None;
         self.grant.iter_mut().for_each(Grant::give_way);
-        self.anchor.leg_ended();
+        self.anchor.leg_ended(time);
     }
 
-    fn act(&mut self, now: Instant) {
+    fn act(&mut self, now: Instant, time: Time) {
         while let Some(action) = self.anchor.poll_action() {
             let down = |kind, body: &[u8]| self.back.iter().for_each(|it| it.send(kind, body));
             let up = |tail, kind, body: &[u8]| {
@@ -245,7 +247,7 @@ impl State {
                 }
                 Action::Note(note) => down(Kind::Note, &note),
                 Action::Stalled(stalled) => down(Kind::Stalled, &[stalled.into()]),
-                Action::CloseLeg => self.end_leg(End::Broken),
+                Action::CloseLeg => self.end_leg(time, End::Broken),
                 Action::Open(tail) => {
                     if let Some((onward, slot)) = self.tails.get_mut(&tail) {
                         *slot = Some(onward.open());

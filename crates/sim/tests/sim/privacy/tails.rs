@@ -1,7 +1,6 @@
 //! Couriers try to tell a client's first and last tails from its others (B111, B516).
 //!
-//! They score each tail by all that comes up it. They do not count a link's tails, which in so
-//! small a crowd shows that someone has come or gone.
+//! They score each tail by all that comes up it, and by the other tails on its link.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -96,19 +95,19 @@ impl Couriers {
     }
 
     /// The clues of the tail that fits `truth` best. Two that fit as well look alike.
-    fn clues(&self, truth: &Truth) -> Vec<f64> {
+    fn clues(&self, truth: &Truth, counts: bool) -> Vec<f64> {
         let own = self.tails.iter().filter(|(key, _)| key.0 == truth.link).map(|(_, seen)| seen);
         let spans =
             own.filter_map(|it| Some((it, it.run?, it.closed.or(it.cells.last().copied())?)));
         let miss = |(_, run, end): &(_, Duration, Duration)| {
             run.abs_diff(truth.began + 100 * MS) * 20 + end.abs_diff(*run + truth.life)
         };
-        let (seen, run, end) = spans.min_by_key(miss).expect("its courier saw it");
+        let (seen, run, end) = spans.clone().min_by_key(miss).expect("its courier saw it");
         let off_beat = |at: Duration| ((at + BEAT / 2).as_secs_f64() / BEAT.as_secs_f64()).fract();
         let gaps = seen.cells.windows(2).map(|pair| (pair[1] - pair[0]).as_secs_f64());
         let first_cell = seen.cells.first().copied().unwrap_or(end).as_secs_f64();
         let [created, life] = [run - seen.created, end - run].map(|it| it.as_secs_f64());
-        vec![
+        let mut clues = vec![
             created,
             run.as_secs_f64() - first_cell,
             (off_beat(run) - 0.5).abs(),
@@ -117,7 +116,17 @@ impl Couriers {
             seen.cells.len() as f64 / (end.as_secs_f64() - first_cell).max(0.01),
             gaps.fold(0.0, f64::max),
             seen.skips.into(),
-        ]
+        ];
+        let count = |fits: &dyn Fn(Duration, Duration) -> bool| {
+            spans.clone().filter(|(_, from, to)| counts && fits(*from, *to)).count() as f64
+        };
+        clues.extend([
+            count(&|_, to| to.abs_diff(run) < BEAT / 2).min(1.0),
+            count(&|from, _| from.abs_diff(end) < BEAT / 2).min(1.0),
+            count(&|_, to| (11..19).contains(&run.saturating_sub(to).as_secs())),
+            count(&|from, to| (from..to).contains(&(run - BEAT / 2))),
+        ]);
+        clues
     }
 }
 
@@ -215,9 +224,11 @@ fn play(seed: u64, game: Game) -> [Vec<Sample>; 2] {
         let truths =
             Vec::from_iter(join_all((0..game.crowd.0).map(seat)).await.into_iter().flatten());
         sleep(game.lane.turn().end + BEAT).await;
-        let couriers = couriers.lock();
+        // With two couriers, each of a client's legs must keep its own, and counting finds it out.
+        let (couriers, counts) = (couriers.lock(), game.servers > 6);
         let samples = |label: fn(&Truth) -> Option<bool>| {
-            let sample = |it| Some(Sample { is_member: label(it)?, scores: couriers.clues(it) });
+            let sample =
+                |it| Some(Sample { is_member: label(it)?, scores: couriers.clues(it, counts) });
             standardize(truths.iter().filter_map(sample).collect())
         };
         [samples(|it| Some(it.is_first)), samples(|it| it.is_last)]
@@ -279,4 +290,11 @@ fn it_can_tell_tails_that_begin_at_once_or_end_with_their_client() {
     let [first, _] = scores(Game { crowd: (24, 1), leak: Leak::BeginsAtOnce, ..READERS });
     let [_, last] = scores(Game { crowd: (1, 10), leak: Leak::EndsWithClient, ..READERS });
     assert!(first.value >= 0.9 && last.value >= 0.9);
+}
+
+#[test]
+fn nor_by_counting_on_links_with_three_tails_or_with_one() {
+    for servers in [12, 21] {
+        assert!(scores(Game { servers, ..READERS }).iter().all(|auc| auc.is_at_most(0.55)));
+    }
 }
