@@ -1,7 +1,7 @@
 //! A publish's place in the line for the network's last room.
 //!
-//! The line knows a publish by a random ticket. Each ticket is shown only to one courier of the
-//! long-lived circuit, so that it links no other (R20).
+//! The line knows a publish by a random ticket. Each ticket is shown only to the couriers of one
+//! long-lived leg, so that it links no other (R20).
 
 use shelf_format::Pass;
 use shelf_net::{
@@ -15,7 +15,7 @@ use crate::carrier::{Carrier, Failure, Route};
 
 #[derive(Default)]
 pub(super) struct Reservation {
-    /// The latest request, and the courier that knows its ticket.
+    /// The latest request, and the middle of the leg that its ticket is for.
     asked: Option<(Carrier, ServerId, RoomRequest)>,
     /// The stripes that were last reserved, and when.
     reserved: Option<(u32, Instant)>,
@@ -30,7 +30,7 @@ impl Reservation {
         if self.asked.is_none() {
             let request = RoomRequest { ticket: carrier.host().random(), serial: 0, stripes };
             self.asked =
-                carrier.long_lived().first().map(|it| (carrier.clone(), it.courier(), request));
+                carrier.long_lived().first().map(|it| (carrier.clone(), it.path()[1], request));
         }
         self.send(pass, stripes).await
     }
@@ -52,12 +52,11 @@ impl Reservation {
     }
 
     async fn send(&mut self, pass: &Pass, stripes: u32) -> bool {
-        let Some((carrier, courier, request)) = &mut self.asked else { return true };
+        let Some((carrier, middle, request)) = &mut self.asked else { return true };
         *request = RoomRequest { serial: request.serial + 1, stripes, ..*request };
         let answer = async {
-            // It is asked again of the next tail, if that has the same courier.
-            while let Some(circuit) =
-                carrier.long_lived().iter().find(|it| it.courier() == *courier)
+            // It is asked again of the leg's next tail.
+            while let Some(circuit) = carrier.long_lived().iter().find(|it| it.path()[1] == *middle)
             {
                 let flow = carrier.prompt_flow_on(circuit);
                 match flow.call(Errand::room(*request, pass), Route::Any).await {

@@ -264,7 +264,8 @@ fn publish_during_a_draw(forges: bool) -> Duration {
                 async move { honest.answer(errand).await }.boxed()
             })));
         }
-        sleep(10 * SECOND).await;
+        // Until its tails are long, the long-lived leg soon brings a second courier by itself.
+        sleep(Lane::Desk.long_turn().end).await;
         home.wallet().refresh();
         while home.client.carrier().couriers().len() > 1 {
             sleep(SECOND / 10).await;

@@ -58,6 +58,7 @@ fn a_second_courier_that_is_down_is_passed_over_but_the_first_gets_few_to_choose
         World::run(2, async |world| {
             let (cluster, client) = with_one_circuit(&world, true).await;
             let asked = Arc::new(Mutex::new(BTreeSet::new()));
+            let _tap = keep_to_its_courier(&cluster, &client);
             let (first, refused) = (client.carrier().couriers()[0], asked.clone());
             cluster.server(&first).set_courier_lie(Some(Arc::new(move |honest, errand| {
                 let mut refused = refused.lock();
