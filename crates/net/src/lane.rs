@@ -203,7 +203,7 @@ impl Lane {
             payload_bytes: [self.payload_bytes(Direction::Up), self.payload_bytes(Direction::Down)],
             life_max: [self.turn().end, self.long_turn().end],
             // A visit has standbys at the middle that its fetches use.
-            linger_max: Duration::from_secs(if self as usize >= Self::ALL.len() { 30 } else { 0 }),
+            linger_max: Duration::from_secs(if self.is_spare() { 30 } else { 0 }),
         }
     }
 

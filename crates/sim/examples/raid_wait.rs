@@ -242,12 +242,20 @@ async fn read(
     }
 }
 
+/// The paths that its fetches take.
+fn paths_of(carrier: &Carrier) -> Vec<[ServerId; 3]> {
+    match carrier.is_steady() {
+        true => carrier.paths(),
+        false => carrier.fast_circuits().iter().map(|it| it.path()).collect(),
+    }
+}
+
 /// Counts needless changes of path. Returns what the raid hit, and when the reader had left it.
 async fn watch(carrier: &Carrier, raid: &Raid, outcome: &RefCell<Outcome>) -> (&'static str, f64) {
-    let mut paths = carrier.paths();
+    let mut paths = paths_of(carrier);
     while Instant::now() + LOOK < raid.at {
         sleep(LOOK).await;
-        let (now, mut outcome) = (carrier.paths(), outcome.borrow_mut());
+        let (now, mut outcome) = (paths_of(carrier), outcome.borrow_mut());
         if now.first().is_some_and(|new| paths.iter().any(|old| old[0] != new[0])) {
             outcome.guard_changes += 1;
         } else {
@@ -270,7 +278,7 @@ async fn watch(carrier: &Carrier, raid: &Raid, outcome: &RefCell<Outcome>) -> (&
     let mut left = Duration::ZERO;
     while raid.at.elapsed() < RAID_WINDOW {
         sleep(LOOK).await;
-        let paths = carrier.paths();
+        let paths = paths_of(carrier);
         if paths.len() < 2 || paths.iter().any(|path| is_hit(&path)) {
             left = raid.at.elapsed();
         }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::Rng;
+use shelf_circuit::BEAT;
 use shelf_net::{
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
@@ -41,6 +42,8 @@ pub struct Legs {
     couriers: Couriers,
     /// Until then a spare takes over at once. Otherwise a leg waits for the beat.
     hurries_until: Instant,
+    /// When a visit first orders standbys. Sooner, their couriers would see just when it began.
+    standbys_at: Option<Instant>,
 }
 
 impl Legs {
@@ -57,6 +60,7 @@ impl Legs {
             batches,
             couriers,
             hurries_until: Instant::now(),
+            standbys_at: (!lane.is_spare()).then(Instant::now),
         }
     }
 
@@ -161,10 +165,10 @@ impl Legs {
         self.circuits.values_mut().for_each(|circuit| self.couriers.learn(circuit, now));
         let misplaced = self.circuits.iter().filter(|(id, it)| self.is_misplaced(**id, it, now));
         let misplaced = Vec::from_iter(misplaced.map(|(id, _)| *id));
-        // A standby's handshake goes at once, so it would date a visit's start more finely than a beat.
-        let is_starting = self.lane.is_spare()
-            && !self.is_in_a_hurry(now)
-            && self.count(Circuit::is_serving) == 0;
+        if self.standbys_at.is_none() && self.count(Circuit::is_serving) > 0 {
+            self.standbys_at = Some(now + BEAT.mul_f64(self.shared.host.rng().random()));
+        }
+        let are_due = self.is_in_a_hurry(now) || self.standbys_at.is_some_and(|at| at <= now);
         let mut wanted = Vec::new();
         for (id, circuit) in &mut self.circuits {
             if misplaced.contains(id) {
@@ -174,7 +178,7 @@ impl Legs {
                 circuit.leave_tail(delay.unwrap_or_default(), now);
             }
             let has_room = has_room || outbox.bulk_bytes() == 0 && wanted.is_empty();
-            if circuit.is_running() || has_room && !is_starting {
+            if circuit.is_running() || has_room && are_due {
                 wanted.extend(circuit.wants(now).map(|want| (*id, want)));
             }
         }
