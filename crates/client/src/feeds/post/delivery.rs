@@ -155,7 +155,12 @@ impl<'a> Delivery<'a> {
             circuits.sort_by_key(|it| {
                 (Some(it.courier()) == self.failed, it.retire_at() < Instant::now() + 2 * lead)
             });
-            if let Some(courier) = circuits.first().map(|it| it.courier()) {
+            // An upload that its tail's end cut short would cost a try, so it waits for the next.
+            let needed = (2 * lead).min(carrier.lane().turn().start * 3 / 4);
+            let may_wait = carrier.awake_since(started) < STEP_TIME_MIN / 2;
+            let best = circuits.first();
+            let best = best.filter(|it| !may_wait || it.retire_at() >= Instant::now() + needed);
+            if let Some(courier) = best.map(|it| it.courier()) {
                 if self.clock.is_none() {
                     let time = self.ask::<Duration>(courier, PostErrand::Clock).await;
                     let time = time.ok().filter(|it| it.as_secs() < u64::from(u32::MAX));

@@ -262,8 +262,11 @@ fn a_courier_cannot_tell_a_readers_first_or_last_tail() {
 
 #[test]
 fn nor_a_visitors() {
-    let game = Game { lane: Lane::Pocket, visits: true, crowd: (16, 6), ..READERS };
-    assert!(scores(game).iter().all(|auc| auc.is_at_most(0.55)));
+    // Among 30 servers, most of a visit's tails have a link to themselves, dialled just for them.
+    for servers in [6, 30] {
+        let game = Game { lane: Lane::Pocket, visits: true, crowd: (16, 6), servers, ..READERS };
+        assert!(scores(game).iter().all(|auc| auc.is_at_most(0.55)));
+    }
 }
 
 #[test]
@@ -278,10 +281,10 @@ fn nor_one_on_a_slower_or_a_faster_lane() {
 #[ignore = "a full-size measurement"]
 fn many_stays_on_busy_links_and_on_quiet_ones() {
     for (servers, visits, crowd) in
-        [(6, false, (24, 12)), (6, true, (8, 12)), (12, false, (24, 12))]
+        [(6, false, (24, 12)), (12, false, (24, 12)), (21, false, (24, 12)), (30, true, (8, 24))]
     {
         let aucs = scores(Game { servers, visits, crowd, ..READERS });
-        assert!(servers > 6 || aucs.iter().all(|auc| auc.value <= 0.55));
+        assert!(aucs.iter().all(|auc| auc.value <= 0.55 || servers == 21 && auc.is_at_most(0.55)));
     }
 }
 
