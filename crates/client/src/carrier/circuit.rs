@@ -324,6 +324,7 @@ impl Circuit {
         let wish = match running.courier {
             // One failure has cost a beat already, so it goes back to what worked.
             Some(courier) if self.last_loss.is_some() && current.is_none() => Wish::Keep(courier),
+            Some(courier) if lane.is_spare() => Wish::Move(courier),
             _ if !is_long_lived => Wish::Round,
             None => Wish::First,
             // A courier that had one tail after another could tell the first and the last of them.

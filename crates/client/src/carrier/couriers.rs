@@ -92,7 +92,7 @@ impl Couriers {
         now: Instant,
     ) -> Option<ServerId> {
         if !self.house.is_empty() {
-            return self.draw_any(shared, taken, now);
+            return self.draw_any(shared, wish, taken, now);
         }
         let list = self.lists.get(path)?;
         let place = |courier| list.iter().position(|it| *it == courier);
@@ -120,11 +120,19 @@ impl Couriers {
     }
 
     /// An exponential race: among those with as few faults, each wins in proportion to its weight.
-    fn draw_any(&self, shared: &Shared, taken: &[ServerId], now: Instant) -> Option<ServerId> {
+    fn draw_any(
+        &self,
+        shared: &Shared,
+        wish: Wish,
+        taken: &[ServerId],
+        now: Instant,
+    ) -> Option<ServerId> {
         let mut rng = shared.host.rng();
         let best = self.house.iter().min_by_key(|(courier, weight)| {
             let time = -(-rng.random::<f64>()).ln_1p() / weight;
-            (self.faults(courier, taken, now), self.too_near.contains(courier), time.to_bits())
+            let (is_near, is_left) =
+                (self.too_near.contains(courier), wish == Wish::Move(*courier));
+            (self.faults(courier, taken, now), is_near, is_left, time.to_bits())
         });
         best.map(|(courier, _)| *courier)
     }

@@ -165,8 +165,12 @@ impl Legs {
         self.circuits.values_mut().for_each(|circuit| self.couriers.learn(circuit, now));
         let misplaced = self.circuits.iter().filter(|(id, it)| self.is_misplaced(**id, it, now));
         let misplaced = Vec::from_iter(misplaced.map(|(id, _)| *id));
-        if self.standbys_at.is_none() && self.count(Circuit::is_serving) > 0 {
-            self.standbys_at = Some(now + BEAT.mul_f64(self.shared.host.rng().random()));
+        if self.standbys_at.is_none()
+            && let Some(first) = self.circuits.values().find(|it| it.is_serving())
+        {
+            let path = Path { courier: first.path.middle, ..first.path };
+            let share = paths::share(&self.shared.secret, &self.guard.contact.id, &path);
+            self.standbys_at = Some(now + BEAT.mul_f64(share));
         }
         let are_due = self.is_in_a_hurry(now) || self.standbys_at.is_some_and(|at| at <= now);
         let mut wanted = Vec::new();
