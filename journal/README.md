@@ -26,7 +26,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [pocket](pocket.md): The slow lane has a 625 ms tick.
 - [circuits](circuits.md): The handshake, and how paths are chosen.
 - [legs-and-tails](legs-and-tails.md): Cut the circuit at the middle, and let the middle keep time (B111, B516).
-- [legs-and-tails-held-back](legs-and-tails-held-back.md): The circuits that are cut at the middle are built, and not yet good enough to land.
+- [legs-and-tails-held-back](legs-and-tails-held-back.md): Why the first legs and tails failed their tests (B600 to B602).
+- [tails-in-a-crowd](tails-in-a-crowd.md): Dial any courier cold, hide first tails on quiet links, and keep standbys in place of `Span` (B603, B604).
 - [bridges](bridges.md): A bridge is a secret path on a real website, to one guard (B521 to B523).
 - [congestion](congestion.md): Use BBR on every socket.
 - [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).

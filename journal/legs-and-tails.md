@@ -50,7 +50,7 @@ The margins take tails as independent, and a visitor's twelve are not.
 | Small files with no raid | 0.25 / 0.44 | 0.36 / 0.79 |
 | Large files with no raid | 0.23 / 0.42 | 0.39 / 0.85 |
 
-**So the waits are worse, and the aim was that they be no worse.** About 0.08 s is the wait for a slot, and for a courier whose tick no longer follows the client's. That alignment was itself a mark of the client. The rest is at handovers, and we did not trace it.
+**So the waits are worse, and the aim was that they be no worse.** About 0.08 s is the wait for a slot, and for a courier whose tick no longer follows the client's. That alignment was itself a mark of the client. The rest was at handovers, and [most of it has been found](legs-and-tails-held-back.md).
 
 | Trial, on seeds 0 to 3 | p99 in a raid, s |
 |---|---|
@@ -58,7 +58,7 @@ The margins take tails as independent, and a visitor's twelve are not.
 | 0.25 s | 0.85 |
 | 0.3 s, with slots of half a tick | 0.84 |
 
-Slots are now three quarters of a tick. At half, middles with ports of 0.5 MB/s sent 6% too much, since the extra slots were not booked. They are now, so half a tick can be tried again.
+With slots of half a tick, middles with ports of 0.5 MB/s sent 6% too much, since the extra slots were not booked. They are now.
 A first tail comes 0.7 to 2.7 s after its leg is built. Ten feeds' stories reach a visitor in 13 to 14 s, where the test allowed 12.
 
 On real processes an idle `reader` costs the servers 113.0 KB a second, against 111.6 on 0.5 (`bench --mode idle --servers 12 --clients 400 --duration 35s`, one run each).

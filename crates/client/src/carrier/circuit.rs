@@ -323,7 +323,9 @@ impl Circuit {
         let settles = is_long_lived && running.settles_at.take_if(|at| *at <= begins_at).is_some();
         let wish = match running.courier {
             // One failure has cost a beat already, so it goes back to what worked.
-            Some(courier) if self.last_loss.is_some() && current.is_none() => Wish::Keep(courier),
+            Some(courier) if self.last_loss.is_some() && current.is_none() => {
+                Wish::Keep(running.courier_before.filter(|_| running.is_cut).unwrap_or(courier))
+            }
             Some(courier) if lane.is_spare() => Wish::Move(courier),
             _ if !is_long_lived => Wish::Round,
             None => Wish::First,
@@ -457,8 +459,7 @@ impl Circuit {
         let is_cut = self.running.as_ref().is_some_and(|running| running.is_cut);
         let life = self.current().map_or(Duration::ZERO, |tail| tail.life);
         has_stopped
-            // Where room is short, a spare might not get the place at a middle that this leg has.
-            || is_cut && has_spare && !self.lacked_room()
+            || is_cut && has_spare
             || self.losses_in_a_row >= LOSSES_MAX
             || self.pulse.is_kept_waiting(life)
     }

@@ -234,9 +234,14 @@ impl Legs {
         now: Instant,
     ) {
         let spares = self.count(Circuit::is_spare);
-        self.close_where(outbox, now, true, |it| it.has_failed(timeout, patience, spares > 0));
-        let stranded =
-            self.circuits.values_mut().filter(|it| it.is_between_tails() && !it.lacked_room());
+        // Where middles are full too, a spare might not get the place that a leg has.
+        let is_tight = self.slots.iter().any(|slot| slot.full_until > now);
+        let stays = |it: &Circuit| is_tight && it.lacked_room();
+        self.close_where(outbox, now, true, |it| {
+            let has_spare = spares > 0 && !stays(it);
+            it.has_failed(timeout, patience, has_spare)
+        });
+        let stranded = self.circuits.values_mut().filter(|it| it.is_between_tails() && !stays(it));
         if stranded.take(spares).map(|circuit| circuit.drain(outbox, now)).count() > 0 {
             self.hurry(now);
         }

@@ -122,6 +122,8 @@ impl Carrier {
 
 /// Runs a visit at the start, and whenever the client comes back from an absence.
 pub async fn supervise(shared: Arc<Shared>) {
+    // Lets the steady link choose its guard first. Losing that race would cost a whole poll.
+    sleep(super::timing::FIRST_TICK).await;
     // The date is read once, so that no step of it passes for an absence, or renews the ration.
     let platform = shared.host.platform();
     let (first_date, began, slept) =
