@@ -331,8 +331,7 @@ impl Circuit {
             None => Wish::First,
             // A courier that had one tail after another could tell the first and the last of them.
             Some(courier) if running.settles_at.is_some() => {
-                let before = running.courier_before.filter(|it| *it != courier);
-                before.map_or(Wish::Move(courier), Wish::Keep)
+                running.courier_before.map_or(Wish::Move(courier), Wish::Keep)
             }
             Some(courier) if begins_at < running.moves_at && !settles => Wish::Keep(courier),
             Some(courier) => {

@@ -27,6 +27,8 @@ use super::{
 
 /// Below this much slack in a batch, a handshake takes one cell's place.
 const HANDSHAKE_ROOM_MIN: usize = 128;
+/// A middle with the bandwidth for fewer legs is often full by chance.
+const ROOMY_LEGS: u64 = 40;
 
 /// The legs on a guard's paths: some that run, and spares.
 pub struct Legs {
@@ -234,8 +236,16 @@ impl Legs {
         now: Instant,
     ) {
         let spares = self.count(Circuit::is_spare);
-        // Where middles are full too, a spare might not get the place that a leg has.
-        let is_tight = self.slots.iter().any(|slot| slot.full_until > now);
+        // Where middles are full too, or tiny, a spare might not get the place that a leg has.
+        let is_tight = self.count(Circuit::lacked_room) > 0 && {
+            let (roster, least) =
+                (self.shared.directory.current(), self.lane.middle_rate() * ROOMY_LEGS);
+            let is_roomy = |it: &Circuit| {
+                roster.admitted(&it.path.middle).is_some_and(|it| it.bandwidth >= least)
+            };
+            self.count(|it| it.is_spare() && is_roomy(it) && !self.slots.was_full(&it.path, now))
+                == 0
+        };
         let stays = |it: &Circuit| is_tight && it.lacked_room();
         self.close_where(outbox, now, true, |it| {
             let has_spare = spares > 0 && !stays(it);
