@@ -12,12 +12,12 @@ Most causes were found by printing every cell and errand of the slowest fetches.
 | The same | The middle guessed how many cells a tail would still bring. One too many cost a round trip | The courier is told the count, and makes it up. With the fix above, 0.56 s |
 | `feeds::starved`, and a test in `room` | Not traced. Both passed after those three fixes | |
 | `a_stocked_desk…` | `ready` returned 0.4 s before a tail's first cell. A third of the runs also take 4.5 s, not 2.7, because a tail is about to end and both stripes queue on the other | `ready` waits for that cell. The second cause stays |
-| `a_distrusted_circuit…` on `pocket` | We had guessed `shunned_for`. But each order that tried to leave the courier took every upward cell for 7 s | Such an order takes every other cell |
+| `a_distrusted_circuit…` on `pocket` | The circuit was shunned for 12 s, and a leg whose next courier was frozen lost 9 s more. We first blamed orders that took every upward cell. Slowing those passed the test, but only by luck | It is shunned for 8.6 s on every lane. The lost 9 s stay |
 | `fast_starts_cost…`: 64 readers against 65 (B602) | A guard booked a client's uplink only as its legs began to run, so how many it admitted was a race | It books both ways with the link |
 | A month on `pocket`, 0.01% over | A cell's number took four bytes | Two |
 | `feeds::hiding` | Not traced. The broadcast has replaced what it tested | |
 
-The new timing showed one more. A leg whose courier had no room gave way to a spare, whose middle was full too, and the reader had half a lane for over 10 s. Such a leg now keeps its place.
+The new timing showed one more. A leg whose courier had no room gave way to a spare, whose middle was full too, and the reader had half a lane for over 10 s. Such a leg now keeps its place, unless a spare has a roomy middle. Keeping it always cost a beat where a spare would have done.
 
 ## Waits in raids
 

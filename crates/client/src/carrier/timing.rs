@@ -247,10 +247,8 @@ pub fn stalling_after(lane: Lane) -> Duration {
 }
 
 /// For how long a distrusted circuit gets no errands, the first time. By then another tail has
-/// mostly taken its place, if there is another courier.
-pub fn shunned_for(lane: Lane) -> Duration {
-    DISTRUST_DELAY.end + lane.shape().lead() + BEAT + 2 * round_trip(lane)
-}
+/// mostly taken its place, if there is another courier. On the slowest lane that takes longer.
+pub const SHUNNED_FOR: Duration = tenths(LINE_PAUSE, 43);
 
 #[cfg(test)]
 mod tests {
@@ -281,7 +279,7 @@ mod tests {
             ascending!(lane => trip, idle_ahead(lane), flow_ahead(lane), lane_ahead(lane));
             ascending!(lane => trip * 2, read_patience(lane), trip_max);
             ascending!(lane => ANSWER_WITHIN + trip_max + block_time(lane), stalling_after(lane));
-            ascending!(lane => DISTRUST_DELAY.end + trip, shunned_for(lane), stalling_after(lane));
+            ascending!(lane => DISTRUST_DELAY.end + trip, SHUNNED_FOR, stalling_after(lane));
             // A circuit lasts for its work, and for the building of the next.
             ascending!(lane => order_after(lane, short.start) + order_time(lane), urgent_after(lane, short.start));
             ascending!(lane => 2 * (block_time(lane) + trip) + 3 * trip, short.start);

@@ -381,7 +381,7 @@ impl Load {
         let distrusts = self.pipe.distrusts();
         let is_new = std::mem::replace(&mut self.distrusts, distrusts) < distrusts;
         if is_new && self.age >= self.shunned_until {
-            self.shunned_until = self.age + timing::shunned_for(self.lane) * (1 << self.shuns);
+            self.shunned_until = self.age + timing::SHUNNED_FOR * (1 << self.shuns);
             self.shuns = DOUBLINGS_MAX.min(self.shuns + 1);
         }
     }

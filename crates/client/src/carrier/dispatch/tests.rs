@@ -193,7 +193,7 @@ fn a_distrusted_courier_gets_reads_again_and_is_shunned_for_longer_the_next_time
     }
     rig.asked(0);
     for times in [1, 2] {
-        for _ in 0..LANE.ticks_in(timing::shunned_for(LANE) * times) {
+        for _ in 0..LANE.ticks_in(timing::SHUNNED_FOR * times) {
             assert!(rig.dispatcher.circuits[&rig.pipes[0].serial].is_avoided());
             rig.cell(0, Vec::new());
         }

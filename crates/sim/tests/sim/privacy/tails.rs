@@ -284,7 +284,7 @@ fn many_stays_on_busy_links_and_on_quiet_ones() {
         [(6, false, (24, 12)), (12, false, (24, 12)), (21, false, (24, 12)), (30, true, (8, 24))]
     {
         let aucs = scores(Game { servers, visits, crowd, ..READERS });
-        // With one tail on a link, a first scores 0.57. The threat model says so.
+        // With one tail on a link, a first scores 0.57 (B605).
         assert!(servers == 21 || aucs.iter().all(|auc| auc.value <= 0.55));
     }
 }
