@@ -44,8 +44,8 @@ All have 80 ms round trips. The real runs had 60 servers, 7 files, a raid about 
 | At any time in ten minutes: median | 5 | 3.7 | 4.36 (599, debug build) |
 | From the launch: median | 5 | 4.2 (one) | **5.27** (69), with a worst of 9.8 |
 | Titles of ten feeds, from the launch: worst | 5 | 0.4 | 0.41 (15) |
-| 50 KB on `pocket`, at any time: median | 5 | 3.8 | POCKET |
-| Ten minutes' MB, before headers; on `pocket` | 275; 15 | 245; 13.4 | 245; POCKETMB |
+| 50 KB on `pocket`, at any time: median | 5 | 3.8 | 5.90 (480) |
+| Ten minutes' MB, before headers; on `pocket` | 275; 15 | 245; 13.4 | 245; 16.3 |
 
 A unit test holds the cost within the marks with IPv6 headers and acknowledgements. The simulator's figures are from before that test shortened three steps.
 
