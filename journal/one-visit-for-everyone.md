@@ -44,12 +44,15 @@ All have 80 ms round trips. The real runs had 60 servers, 7 files, a raid about 
 | At any time in ten minutes: median | 5 | 3.7 | 4.36 (599, debug build) |
 | From the launch: median | 5 | 4.2 (one) | **5.27** (69), with a worst of 9.8 |
 | Titles of ten feeds, from the launch: worst | 5 | 0.4 | 0.41 (15) |
-| 50 KB on `pocket`, at any time: median | 5 | 3.8 | 5.90 (480) |
-| Ten minutes' MB, before headers; on `pocket` | 275; 15 | 245; 13.4 | 245; 16.3 |
+| 50 KB on `pocket`, at any time: median | 5 | 3.8 | **5.90** (480) |
+| Ten minutes' MB, before headers; on `pocket` | 275; 15 | 245; 13.4 | 245; **16.3** |
 
-A unit test holds the cost within the marks with IPv6 headers and acknowledgements. The simulator's figures are from before that test shortened three steps.
+A unit test holds the cost of a visit with no faults within the marks with IPv6 headers and acknowledgements. The simulator's figures are from before that test shortened three steps.
 
-**Two marks are missed.** A megabyte needs 1.2 s at the top rate, and a launch 0.9 s for link and leg and 2 s for lead and beat. We did not find out how much of the other 0.8 s is the raids, the loaded machine, or TCP on links that were just dialled.
+**`pocket` misses both of its marks in raids (B610).** Each new link opens afresh, which adds 0.5 MB to its visit for every change of guard, and the ration does not count that.
+That probably explains most of its 16.3 MB. We did not trace it, nor its wait. A link that takes over could do without the room for headlines.
+
+**`reader` misses two.** A megabyte needs 1.2 s at the top rate, and a launch 0.9 s for link and leg and 2 s for lead and beat. We did not find out how much of the other 0.8 s is the raids, the loaded machine, or TCP on links that were just dialled.
 Dialling the visit beside the first steady link, and not after it, should save 0.3 s. That was built and not measured by itself.
 
 With lanes 72% full and a third of 27 servers gone, half of them silently, 8 of 72 readers stepped down. The longest time without a circuit was 23 s, and none was told "busy". That is the simulator; real processes were not run.
