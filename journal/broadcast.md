@@ -52,6 +52,9 @@ One run of `bench --mode visits --servers 15 --clients 60 --feeds 20 --other-fee
 | The last 12 hours' titles | 16 | 8.2 s | 17.7 s | 5 s |
 | A quiet feed's | 12 | 10.0 s | 35.1 s | 15 s |
 
+A second run had 12 servers and 20 clients, at a load of 85. Its medians were 0.6, 0.4, 5.5 and 5.7 s, and its worst 2.0, 0.4, 5.6 and 6.6 s, from 5, 4, 2 and 9 samples.
+So the oldest title of the 12 hours may have come by the lookup at 5 s, and not by the broadcast. A run with 200 kept feeds did not end within 15 minutes, and the cause was not found.
+
 A guard with 50,000 feeds took 190 MB in all, and a holder 170 MB. In the simulator, 30 feeds' news among 100 kept ones comes within 5 s on `reader`, `desk` and `pocket`, with no lookup.
 
 ## Wrong guesses
