@@ -97,7 +97,7 @@ async fn answer(socket: Accepted, daemon: Arc<Daemon>) -> io::Result<()> {
         loop {
             if let Ok(Some(reply)) = timeout(REPORT_INTERVAL, replies.recv()).await {
                 writer.write_all(&control::frame(&reply)).await?;
-                if !matches!(reply, Reply::SendAgain | Reply::Rows(_)) {
+                if !matches!(reply, Reply::SendAgain | Reply::Rows(_) | Reply::Hit(..)) {
                     return io::Result::Ok(());
                 }
             }
