@@ -1,14 +1,16 @@
-"""What leaks contain: mail, Word files and tables."""
+"""What leaks contain: mail, tables and attachments, and the search in them."""
 
 from __future__ import annotations
 
 from email.message import EmailMessage
 
+from selenium.webdriver.common.keys import Keys
+
 from .articles import reads
 from .browser import every
 from .desk import Desk, Suite
 from .folders import lists, press, zipped
-from .samples import page_saying, pdf
+from .samples import page_saying, pdf, png
 
 MARKUP = "<img src=x onerror=alert(1)>"
 SCHEMAS = "http://schemas.openxmlformats.org"
@@ -95,4 +97,44 @@ def a_mail_is_read_with_its_attachments(desk: Desk) -> None:
     tab.shows("#viewer", "3 attachments")
 
 
-SUITES = [Suite("reader", [a_mail_is_read_with_its_attachments])]
+def a_search_shows_snippets_and_what_it_lacks(desk: Desk) -> None:
+    tab, inner = desk.tab, "old.zip/a.eml/pay.csv"
+    for number in range(14):
+        text = f"{MARKUP} Müller was not paid on day {number}."
+        desk.write(f"files/notes/{number}.txt", text.encode())
+    paid = mail("See the table.", {"pay.csv": "we,paid Müller\n".encode()})
+    desk.write("files/old.zip", zipped({"a.eml": paid}))
+    desk.look_up(desk.publish(desk.write("files/scan.png", png(9, 9)).parent))
+    tab.fill("#filter", "muller PAID")
+    tab.press(Keys.ENTER)
+    tab.shows("#matches", "15 files, showing 10")
+    tab.shows("#not-indexed", "1 file that could not")
+    tab.click("#more")
+    tab.until(f"{every('.snippet mark')}.length == 15")
+    assert sum("onerror=alert(1)>" in it for it in tab.texts(".snippet")) == 14
+    assert not tab.value(f"{every('#item img')}.length")
+    tab.check_fit()
+    tab.check_accessibility()
+
+    tab.fill("#filter", '"paid muller"')
+    tab.press(Keys.ENTER)
+    lists(tab, inner)
+    press(tab, f"Read {inner}")
+    tab.shows("#viewer td mark", "Müller")
+    tab.value("history.go(-2)")
+    tab.shows("#matches", "15 files")
+    tab.fill("#filter", "nowhere")
+    tab.press(Keys.ENTER)
+    tab.shows("#matches", "0 files")
+    assert tab.sees("#not-indexed")
+
+
+SUITES = [
+    Suite(
+        "reader",
+        [
+            a_mail_is_read_with_its_attachments,
+            a_search_shows_snippets_and_what_it_lacks,
+        ],
+    )
+]

@@ -64,9 +64,11 @@ def a_new_edition_leaves_out_what_is_excluded(desk: Desk) -> None:
         tab.shows("#summary", words)
     tab.check_fit()
     tab.check_accessibility()
-    listed = run("list", "--home", desk.publisher, stdin=desk.confirm())
+    listed = run("list", "--home", desk.publisher, stdin=(key := desk.confirm()))
     assert listed == "-\tlogs/\n8\tmemo.txt\n"
     assert tab.value(f"{query('#base')}.value + {query('#excludes')}.value") == ""
+    item = desk.call("open", key=key)["item"]
+    assert desk.call("top", item=item)["isIndexed"] is False
 
 
 def publishes_of_one_name_can_be_told_apart(desk: Desk) -> None:

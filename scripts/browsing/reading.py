@@ -99,7 +99,7 @@ def a_long_list_suits_the_keyboard_and_a_phone(desk: Desk) -> None:
     desk.look_up(desk.publish(desk.files / stem))
     tab.shows("#matches", "showing 100")
     tab.click("#filter")
-    tab.press(Keys.TAB * 4)
+    tab.press(Keys.TAB * 5)
     assert tab.has_focus("#more")
     tab.press(Keys.ENTER)
     tab.until(f"{query('#more')}.hidden")

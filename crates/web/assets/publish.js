@@ -42,7 +42,7 @@ async function review(wanted, notice = "") {
     if (!signal.aborted) showWork("");
   }
   setText(byId("review-notice"), notice);
-  byId("summary").append(...describe(reviewed, selection, state));
+  byId("summary").append(...describe(reviewed, state));
   byId("preview-choice").hidden = !reviewed.front;
   byId("review").hidden = false;
   byId("review-title").focus();

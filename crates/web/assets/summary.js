@@ -39,17 +39,17 @@ export function longList(title, values, describe, className = "") {
 export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, text);
 
 /** The summary's paragraphs and lists. */
-export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, skipped, kinds, files } }, { noIndex }, { lane }) {
+export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, kinds, files } }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
   const count = counts ? `${counted(counts[0], "file")}, ` : "";
   const paths = counts && { length: counts[1], slice: (from) => attempt("publish-error", () => call("review-paths", { id, from })) };
   return [
-    strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size)}`),
+    strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size - (index?.bytes ?? 0))}`),
     ...idleExcludes.map((pattern) => make("p", { className: "caution" }, "Nothing in the folder fits “", foreign(pattern), "”, so it leaves nothing out.")),
     base !== null && make("p", {}, "This is a new edition of “", foreign(base), "”. The old key still opens the old one, and whoever has both keys can see that they are related."),
-    paths && make("p", {}, noIndex ? "Readers will not be able to search its text." : "Readers will be able to search its text."),
+    paths && make("p", {}, index ? `Its search index adds ${bytes(index.bytes)}, and does not cover ${counted(index.not_indexed, "file")}.` : "Readers will not be able to search its text."),
     make("p", {}, `Time: about ${duration(seconds)} on the ${lane.name} lane.`),
     cost && make("p", {}, costLine(cost)),
     kinds.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),

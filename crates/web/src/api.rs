@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::{
     Site, article, assets, documents, gate, listing, overview, pdf, peer::Caller, picker, posting,
-    publishing, shelf, stories, stream, transfers, unfinished, waiting,
+    publishing, search, shelf, stories, stream, transfers, unfinished, waiting,
 };
 
 /// Room for a whole pasted message.
@@ -41,6 +41,8 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/top", post(listing::top))
         .route("/api/locate", post(listing::locate))
         .route("/api/link", post(shelf::link))
+        .route("/api/search", post(search::results))
+        .route("/api/snippet", post(search::snippet))
         .route("/api/front", post(article::front))
         .route("/api/article", post(article::article))
         .route("/api/article-file", post(article::used_file))

@@ -16,6 +16,7 @@ mod peer;
 mod picker;
 mod posting;
 mod publishing;
+mod search;
 mod shelf;
 mod stories;
 mod stream;

@@ -136,7 +136,11 @@ async fn survey(
         if let Some((key, pieces, numbers)) = base {
             source.set_base(&key, pieces, numbers)?;
         }
+        if selection.no_index {
+            source.leave_unindexed();
+        }
         shelf_summary::refuse_packed_secrets(&source, &home)?;
+        source.build_index(&home)?;
         Ok((Arc::new(source), base_name))
     };
     service.host().blocking(survey).await

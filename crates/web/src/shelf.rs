@@ -17,6 +17,7 @@ use super::{
     api::{Answer, Refusal, Shared},
     entries::Entries,
     names, random_id,
+    search::Searching,
 };
 
 const ITEMS_MAX: usize = 16;
@@ -34,6 +35,7 @@ pub struct Item {
     pub key: FileKey,
     pub browser: Browser,
     pub entries: Entries,
+    pub searching: Mutex<Option<Searching>>,
     /// The share that has come so far of the file that is being read whole.
     arrived: Mutex<f64>,
 }
@@ -143,8 +145,8 @@ pub async fn find(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
 pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
     let Link { key, path } = Link::find(&opening.key).map_err(|error| site.refusal(error))?;
     let browser = site.service.browse(&key).await.map_err(|error| site.refusal(error))?;
-    let item =
-        Item { id: random_id(), key, browser, entries: Entries::default(), arrived: 0.0.into() };
+    let (entries, searching, arrived) = Default::default();
+    let item = Item { id: random_id(), key, browser, entries, searching, arrived };
     let about = item.publication().about();
     let folder = about.kind == Kind::Folder;
     let reply = json!({

@@ -68,8 +68,8 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
     let calls = "state stop find open close files pdf pdf-texts save steer unfinished remove-unfinished \
         browse save-in review publish qr stories item-stories follow unfollow keep feed \
         arrived saved-share mark-read feed-entries front article article-file review-post \
-        unfinished-publishing forget-publishing \
-        create-feed post refresh-allowance";
+        unfinished-publishing forget-publishing top locate link document search snippet \
+        review-paths create-feed post refresh-allowance";
     for name in calls.split(' ') {
         assert_eq!(site.request(&format!("POST /api/{name}"), &site.bearer(), "{}").0, 401);
     }

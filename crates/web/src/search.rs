@@ -1,0 +1,79 @@
+//! Searches of an open folder's text.
+
+use axum::Json;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use shelf_browse::search::{Hit, Query, Search, Snippet};
+
+use super::{
+    api::{Answer, Shared},
+    entries::Entry,
+    names,
+    shelf::{Choice, Item},
+};
+
+const RESULTS_AT_ONCE: usize = 10;
+
+/// An item's latest search, and what it has found so far.
+pub struct Searching {
+    words: String,
+    search: Search,
+    hits: Vec<Hit>,
+}
+
+#[derive(Deserialize)]
+pub struct Wanted {
+    #[serde(flatten)]
+    choice: Choice,
+    words: String,
+    /// How many results the page has already.
+    #[serde(default)]
+    from: usize,
+}
+
+/// One step of a search, which may find nothing before the last.
+pub async fn results(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
+    let item = site.shelf.find(&wanted.choice.item)?;
+    step(&item, wanted.words, wanted.from).await.map(Json).map_err(|error| site.refusal(error))
+}
+
+pub async fn snippet(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
+    let (item, path) = site.chosen(&wanted.choice)?;
+    let query: Query = wanted.words.parse().map_err(|error| site.refusal(error))?;
+    let snippet = item.browser.snippet(&query, &path).await.map_err(|error| site.refusal(error))?;
+    Ok(Json(json!(snippet.as_ref().and_then(parts))))
+}
+
+async fn step(item: &Item, words: String, from: usize) -> anyhow::Result<Value> {
+    // It is taken out, so that a step that the reader has left holds up no later search.
+    let earlier = item.searching.lock().take().filter(|it| it.words == words);
+    let (mut search, mut hits) = match earlier {
+        Some(Searching { search, hits, .. }) => (search, hits),
+        None => (item.browser.search(&words).await?, Vec::new()),
+    };
+    if hits.len() <= from && !search.is_over() {
+        hits.extend(search.step((from - hits.len()).saturating_add(RESULTS_AT_ONCE)).await?);
+    }
+    let shown = hits.iter().skip(from).take(RESULTS_AT_ONCE);
+    let results = Vec::from_iter(shown.map(|hit| {
+        json!({ "file": describe(item, &hit.path), "snippet": hit.snippet.as_ref().and_then(parts) })
+    }));
+    let answer = json!({
+        "hasMore": !search.is_over() || from + results.len() < hits.len(), "results": results,
+        "atMost": search.at_most(), "isExact": search.is_exact(), "notIndexed": search.not_indexed(),
+        "unchecked": Vec::from_iter(search.unchecked().iter().map(|path| describe(item, path))),
+    });
+    *item.searching.lock() = Some(Searching { words, search, hits });
+    Ok(answer)
+}
+
+/// The index does not know a file's size.
+fn describe(item: &Item, path: &[u8]) -> Entry {
+    let entry = item.entries.describe(path, path, None);
+    Entry { viewer: names::presentation(&entry.name).0, ..entry }
+}
+
+/// Before, at and after the match.
+fn parts(Snippet { text, matched }: &Snippet) -> Option<[&str; 3]> {
+    Some([text.get(..matched.start)?, text.get(matched.clone())?, text.get(matched.end..)?])
+}
