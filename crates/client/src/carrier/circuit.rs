@@ -535,6 +535,8 @@ impl Circuit {
                 }
             }
             Event::Ending(id, cells) => {
+                // The wait for the next tail begins only now, however early it was ordered.
+                self.pulse.ordered(true);
                 let current =
                     self.running.as_mut().and_then(|it| it.current.take_if(|it| it.0 == id));
                 let pipe = self.tails.get(&id).and_then(|tail| tail.pipe.as_ref());
