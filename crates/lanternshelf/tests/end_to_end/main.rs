@@ -25,6 +25,7 @@ mod resume;
 mod rhythm;
 mod saving;
 mod sdk;
+mod search;
 mod secrets;
 mod seeding;
 mod seized;

@@ -1,0 +1,63 @@
+//! Searching a published folder, with the real confined workers.
+
+use std::io::{Cursor, Write};
+
+use crate::support::{Home, Net};
+
+const MAIL: &str = "Subject: Fees\nContent-Type: multipart/mixed; boundary=b\n\n--b\n\nHello\n--b\n\
+    Content-Disposition: attachment; filename=sum.txt\nContent-Transfer-Encoding: base64\n\n\
+    dG8gQW5uIEtvd2Fsc2th\n--b--\n";
+const PDF: &str = "%PDF-1.4\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n\
+    2 0 obj<</Type/Pages/Kids[3 0 R]/Count 1>>endobj\n\
+    3 0 obj<</Type/Page/Parent 2 0 R/MediaBox[0 0 200 200]/Contents 4 0 R\
+    /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>>endobj\n\
+    4 0 obj<</Length 35>>stream\nBT /F 9 Tf 20 20 Td (Invoice) Tj ET\nendstream endobj\n\
+    trailer<</Root 1 0 R>>";
+
+/// The exit code, and what is printed.
+fn search(home: &Home, key: &str, words: &[&str]) -> (i32, String) {
+    let output = words.iter().fold(home.run("search"), |run, it| run.arg(it)).input(key).output();
+    (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn words_and_phrases_are_found_in_each_edition_that_has_them() {
+    let net = Net::shared();
+    let home = &net.publisher("--lane newsroom");
+    let mut zip = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    zip.start_file("in/a.eml", zip::write::SimpleFileOptions::default()).unwrap();
+    zip.write_all(MAIL.as_bytes()).unwrap();
+    home.write("leak/mail.zip", zip.finish().unwrap().into_inner());
+    // So many words follow "Ann" that only reading the file can rule the phrase out.
+    let decoy = String::from_iter((0..200).map(|number| format!("Ann {number} ")));
+    home.write("leak/decoy", format!("Kowalska {decoy}"));
+    home.write("leak/a\x1b.html", "<p>Иван\x1b[2J <b>東京</b>都");
+    home.write("leak/bill.pdf", PDF);
+    home.write("leak/scan.png", b"\x89PNG\0");
+    let key = &home.publish("leak");
+
+    let attachment = "mail.zip/in/a.eml/sum.txt";
+    for (words, expected) in [
+        (&["--no-snippets", "kowalska", "ann"][..], format!("decoy\n{attachment}\n")),
+        (&["ann kowalska"], format!("{attachment}\tto Ann Kowalska\n")),
+        (&["--no-snippets", "\"ann", "kowalska\""], format!("{attachment}\n")),
+        (&["иван", "東京都"], "a\\u{1b}.html\tИван [2J 東京都\n".into()),
+        (&["invoice"], "bill.pdf\tInvoice\n".into()),
+    ] {
+        assert_eq!(search(home, key, words), (0, expected));
+    }
+    let first = home.run("search --json --limit 1 ann").input(key).json();
+    assert_eq!(first["results"].as_array().unwrap().len(), 1);
+    assert!(first["total"] == 2 && first["not_indexed"] == 1, "{first}");
+    assert_eq!(search(home, key, &["nobody"]), (1, String::new()));
+    home.run("search nobody").input(key).fails_with(&["or only in part: 1"]);
+    assert_eq!(search(home, key, &["?"]).0, 2);
+
+    home.write("key", key);
+    std::fs::remove_file(home.at("leak/decoy")).unwrap();
+    let edition = home.run("publish --yes --base key leak").ok();
+    assert_eq!(search(home, &edition, &["--no-snippets", "ann"]).1, format!("{attachment}\n"));
+    assert_eq!(search(home, &edition, &["199"]).0, 1);
+    let bare = home.run("publish --yes --no-index leak").ok();
+    assert_eq!(search(home, &bare, &["ann"]).0, 2);
+}
