@@ -6,6 +6,9 @@ use shelf_sim::world::Conditions;
 
 use super::*;
 
+/// Disks as small as these fill unevenly, so a fuller fleet refuses to publish.
+const PUBLISHING_MAX: usize = 56;
+
 fn setting(name: &str, usual: usize) -> usize {
     std::env::var(name).map_or(usual, |it| it.parse().expect("a number"))
 }
@@ -27,13 +30,22 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
             &world,
             ClusterSpec { slots: setting("RAID_SLOTS", 20), seed_stripes: 0, ..spec(servers) },
         );
-        let planted = fill(&cluster, setting("RAID_FULL", 40));
+        let full = setting("RAID_FULL", 40);
+        let mut planted = fill(&cluster, full.min(PUBLISHING_MAX));
         want(&cluster, &planted).await;
-        let free: usize = working(&cluster).map(|it| it.store().room()).sum();
-        say(format!("{} spare copies in {free} free slots", cluster.metric("spare_copies")));
         let files =
             join_all([10_000, 400_000, 2_000_000].map(|it| File::publish(&cluster, it))).await;
         let waits = async || join_all(files.iter().map(|it| it.wait(&cluster))).await;
+        if full > PUBLISHING_MAX {
+            // Other stripes push the files' copies out, and then a dozen people read them.
+            planted.extend(fill(&cluster, full));
+            sleep(cluster.plan.grace).await;
+            want(&cluster, &planted).await;
+            join_all((0..12).map(|_| waits())).await;
+            sleep(MOMENT).await;
+        }
+        let free: usize = working(&cluster).map(|it| it.store().room()).sum();
+        say(format!("{} spare copies in {free} free slots", cluster.metric("spare_copies")));
         let copies =
             Vec::from_iter(files.iter().map(|it| it.root().map(|it| spare_copies(&cluster, it))));
         say(format!("spare copies {copies:?}, waits {:.1?}", waits().await));
