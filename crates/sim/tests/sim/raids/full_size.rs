@@ -64,7 +64,7 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
                 .take(known)
                 .for_each(|it| it.store().remove_spare(block.position()));
         }
-        next.extend(targets.values().flat_map(|it| public_holders(&cluster, it)));
+        taken.extend(targets.values().flat_map(|it| public_holders(&cluster, it)));
         while taken.len() < servers / 10 && !next.is_empty() {
             taken.extend(Vec::from_iter(next.into_iter().take(servers / 10 - taken.len())));
             freeze(&cluster, &taken);
@@ -75,7 +75,7 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
                 "{} taken: waits {waits:.1?}, {calls} calls, {searches} searches so far",
                 taken.len()
             ));
-            assert!(waits.iter().all(Option::is_some));
+            assert!(searches > 0.0 && waits.iter().all(Option::is_some));
             next = BTreeSet::new();
             // Those who now serve the blocks in the open lose them, at no cost to the attacker.
             for &address in targets.values().flatten() {

@@ -103,22 +103,30 @@ fn guesses(is_restarted: bool, is_control: bool) -> [f64; 2] {
         cluster.servers.iter().filter(|_| is_restarted).for_each(SimServer::restart);
         let client = cluster.client(Lane::Desk).await;
         let (mut known, mut scores) = (cluster.seed_stripes.clone(), [0.0; 2]);
+        let (mut of_new, mut seeds) = (0.0, Vec::new());
         for _ in 0..FILES {
             let key = client.publish_bytes("file", world.random_bytes(10_000)).await.unwrap();
             let stack = *key.root_span().stack.stripes();
             let new = stack.iter().position(|it| !known.contains(it)).unwrap();
             known.push(stack[new]);
+            of_new += spare_copies(&cluster, stack[new]) as f64 / FILES as f64;
             for block in addresses(stack[new]).take(4).filter(|_| is_control) {
                 keepers(&cluster, block)
                     .iter()
                     .for_each(|it| it.store().remove_spare(block.position()));
             }
             let copies = stack.map(|it| spare_copies(&cluster, it));
+            let is_seed = |at: &usize| cluster.seed_stripes.contains(&stack[*at]);
+            seeds.extend((0..3).filter(is_seed).map(|at| copies[at]));
             for (score, odd) in scores.iter_mut().zip([copies.iter().min(), copies.iter().max()]) {
                 let tied = copies.iter().filter(|it| Some(*it) == odd).count();
                 *score += f64::from(Some(&copies[new]) == odd) / (tied * FILES) as f64;
             }
         }
+        // Most randomizers are nearly as new, so the seeds that were reused are compared too.
+        let of_seeds = seeds.iter().sum::<usize>() as f64 / seeds.len() as f64;
+        println!("{of_new:.1} copies of a new stripe, and {of_seeds:.1} of a seed");
+        assert!((of_new / of_seeds - 1.0).abs() < 0.05);
         let (server, all) = (&cluster.servers[1], usize::MAX);
         assert_eq!(
             server.seized_store().spare_positions(.., all),
