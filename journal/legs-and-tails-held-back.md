@@ -11,8 +11,8 @@ Most causes were found by printing every cell and errand of the slowest fetches.
 | Small fetches with no raid, p99 0.79 s (B601) | A read's wait behind other reads was taken for a slow holder, so a circuit took no read in its tail's last 1 to 2 s | Only cover counts as slowness |
 | The same | The middle guessed how many cells a tail would still bring. One too many cost a round trip | The courier is told the count, and makes it up. With the fix above, 0.56 s |
 | `feeds::starved`, and a test in `room` | Not traced. Both passed after those three fixes | |
-| `a_stocked_desk…` | `ready` returned 0.4 s before a tail's first cell. A third of the runs also take 4.5 s, not 2.7, because a tail is about to end and both stripes queue on the other | `ready` waits for that cell. The second cause stays |
-| `a_distrusted_circuit…` on `pocket` | The circuit was shunned for 12 s, and a leg whose next courier was frozen lost 9 s more. We first blamed orders that took every upward cell. Slowing those passed the test, but only by luck | It is shunned for 8.6 s on every lane. The lost 9 s stay |
+| `a_stocked_desk…` | `ready` returned 0.4 s before a tail's first cell. A third of the runs also take 4.5 s, not 2.7, because a tail is about to end and both stripes queue on the other | `ready` waits for that cell. **The second cause stays, and the test sits at its limit:** 5 of 12 runs are prompt, and it asks for 6 |
+| `a_distrusted_circuit…` on `pocket` | The circuit was shunned for 12 s, and a leg whose next courier was frozen lost 9 s more. We first blamed orders that took every upward cell. Slowing those passed the test, but only by luck | It is shunned for 8.6 s on every lane, and a leg is no longer given up the moment that its next tail is late |
 | `fast_starts_cost…`: 64 readers against 65 (B602) | A guard booked a client's uplink only as its legs began to run, so how many it admitted was a race | It books both ways with the link |
 | A month on `pocket`, 0.01% over | A cell's number took four bytes | Two |
 | `feeds::hiding` | Not traced. The broadcast has replaced what it tested | |
@@ -38,6 +38,7 @@ A tick of 50 ms on `reader` should win that back, for twice the wake-ups. We did
 ## What failed on the way
 
 - Admitting a client by both of its rates shut `desk` out of guards of 1.5 MB/s. It is admitted by the downlink, as before.
+- Announcing a tail a tick later on `desk`, so that no cells queue before it opens, gained nothing in `a_stocked_desk…`. Longer tails would only move their end past that test's upload. An upload that goes on across tails would cure it.
 - Booking a leg at 104% of its cells, not 108%, had middles send up to 1.7% over their bandwidth.
 
 ## Tests that the first version changed
