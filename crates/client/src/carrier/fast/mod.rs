@@ -153,7 +153,8 @@ impl<'a> Visit<'a> {
         let mut state = shared.fast.lock();
         (state.record, state.latest) = (state.record(shared.lane), None);
         let lane = steps(shared.lane).next().map(|step| step.lane);
-        state.record?.allows_visit(date).then_some(Self { shared, lane, origin: None, guard: None })
+        // One that was made and dropped here would wait for the lock that is held.
+        state.record?.allows_visit(date).then(|| Self { shared, lane, origin: None, guard: None })
     }
 
     /// Asks each guard that becomes active for what is left.
