@@ -1,5 +1,5 @@
 //! Which feed a circuit may serve during a fast start. A courier that saw two of a reader's feeds
-//! within those minutes, or a feed and a pasted key, could link them by middle and timing (R20).
+//! within those minutes could link them by middle and timing (R20).
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,10 +17,9 @@ const WAIT_FOR_CIRCUITS: Duration = Duration::from_secs(5);
 /// What couriers have seen of the fast start that is running.
 #[derive(Default)]
 pub(super) struct Couriers {
-    /// `None` for one that carries what the reader asks for.
-    feeds: BTreeMap<ServerId, Option<Address>>,
+    feeds: BTreeMap<ServerId, Address>,
     are_many: bool,
-    /// Until when feeds keep off the steady circuits, which share their paths with key circuits.
+    /// Until when feeds keep off the steady circuits.
     steady_rests_until: Option<Instant>,
     /// When that fast start ends. Its few hundred circuits bound `feeds`.
     ends_at: Option<Instant>,
@@ -57,16 +56,13 @@ impl Couriers {
             let rests = self.steady_rests_until.is_some_and(|until| now < until);
             return if rests { Choice::Nothing } else { Choice::Any };
         }
-        match self.feeds.get(&circuit.courier()).filter(|_| self.are_many) {
-            None => Choice::Any,
-            Some(Some(address)) => Choice::Only(address),
-            Some(None) => Choice::Nothing,
-        }
+        let seen = self.feeds.get(&circuit.courier()).filter(|_| self.are_many);
+        seen.map_or(Choice::Any, Choice::Only)
     }
 
     pub(super) fn note(&mut self, circuit: &CircuitHandle, address: &Address) {
         if circuit.is_of_fast_start() {
-            self.feeds.entry(circuit.courier()).or_insert_with(|| Some(address.clone()));
+            self.feeds.entry(circuit.courier()).or_insert_with(|| address.clone());
         }
     }
 }
