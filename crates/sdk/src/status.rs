@@ -18,6 +18,8 @@ const CROWD_OPERATORS_MIN: usize = 30;
 /// With fewer online, so few start in the same seconds that the time of a request at launch
 /// points to its reader about one time in three.
 const LAUNCH_CROWD_MIN: u64 = 1 << 16;
+/// For how long a client whose fetches use no visit warns of a request at launch.
+const LAUNCH: Duration = Duration::from_secs(180);
 /// Stewards' clocks and ours may differ by this much without anyone being wrong.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 /// Stewards sign hourly, so a connected client's newest lists are never this old.
@@ -53,6 +55,9 @@ pub struct Status {
     /// For how much longer that is more than the lane's rate. A guard may end it sooner.
     #[serde(default)]
     pub fast_seconds_left: u64,
+    /// For how much longer a visit uses data, even one that makes no fetch faster.
+    #[serde(default)]
+    pub visit_seconds_left: u64,
     /// Whether the client goes without visits.
     #[serde(default)]
     pub steady: bool,
@@ -74,7 +79,7 @@ pub struct Status {
     /// Only for a reporter's pass.
     pub allowance: Option<Allowance>,
     pub too_small_to_hide_in: bool,
-    /// Whether too few clients are online to hide a request that is made right at the start.
+    /// Whether too few clients share its paths to hide a request that is made right at the start.
     #[serde(default)]
     pub launch_stands_out: bool,
     pub clock_wrong: bool,
@@ -95,7 +100,9 @@ impl Status {
         let roster = directory.current();
         let operators: BTreeSet<_> = roster.members().map(|member| member.operator).collect();
         let caught_up = link.ready && settled_for > Some(CATCH_UP);
-        let fast_start = carrier.fast_start_for_fetches();
+        let [fast_seconds_left, visit_seconds_left] =
+            [carrier.fast_start_for_fetches(), carrier.fast_start()]
+                .map(|visit| visit.map_or(0, |it| it.time_left().as_secs_f64().ceil() as u64));
         Self {
             pid: std::process::id(),
             lane: settings.lane,
@@ -110,8 +117,8 @@ impl Status {
             offline: carrier.stays_offline(),
             circuits: link.circuits,
             down_bytes_per_second: carrier.down_rate(),
-            fast_seconds_left: fast_start
-                .map_or(0, |it| it.time_left().as_secs_f64().ceil() as u64),
+            fast_seconds_left,
+            visit_seconds_left,
             steady: settings.steady,
             outage: link.outage,
             guard_changes: carrier.guard_changes(),
@@ -134,8 +141,11 @@ impl Status {
             too_small_to_hide_in: directory.network().private
                 || roster.len() < CROWD_SERVERS_MIN
                 || operators.len() < CROWD_OPERATORS_MIN,
-            launch_stands_out: carrier.crowd().is_some_and(|crowd| crowd < LAUNCH_CROWD_MIN)
-                && carrier.fast_start().is_some(),
+            launch_stands_out: match fast_seconds_left {
+                // A steady circuit's middle leaves only 16 guards, however large the crowd is.
+                0 => link.ready && settled_for < Some(LAUNCH),
+                _ => carrier.crowd() < Some(LAUNCH_CROWD_MIN),
+            },
             clock_wrong: clock_wrong(carrier.host().unix_time(), directory.signed_at(), caught_up),
             needs_bbr: settings.lane.is_fast()
                 && !directory.network().private
@@ -155,13 +165,15 @@ impl Status {
              for anonymity",
             self.servers
         );
+        let few = if self.fast_seconds_left > 0 { "use this network" } else { "share your paths" };
+        let launch = format!("too few people {few} {TO_HIDE_A_LAUNCH}");
         let stale_pass = "the network does not accept this pass. Ask a steward for the current one";
         let trouble = self.trouble();
         [
             (self.outage.is_some() && self.state != State::Connecting, trouble.as_str()),
             (self.too_small_to_hide_in, small.as_str()),
             (self.bridged_guards.is_some_and(|it| it <= WARM_LINKS), FEW_BRIDGES),
-            (self.launch_stands_out, LAUNCH_STANDS_OUT),
+            (self.launch_stands_out, launch.as_str()),
             (self.clock_wrong, CLOCK_WRONG),
             (self.needs_bbr, congestion::NO_BBR),
             (self.has_pass && !self.can_publish && self.allowance.is_none(), stale_pass),
@@ -228,9 +240,9 @@ impl Status {
 
 const FEW_BRIDGES: &str = "few bridges: yours lead to fewer than three guards, so one block or \
     fault can cut you off. Get more, from other volunteers";
-const LAUNCH_STANDS_OUT: &str = "too few people use this network to hide a request at launch: \
-    someone who watches your line and runs a server could match it to your start. Wait a few \
-    minutes before you open anything sensitive";
+const TO_HIDE_A_LAUNCH: &str = "to hide a request at launch: someone who watches your line and \
+    runs a server could match it to your start. Wait a few minutes before you open anything \
+    sensitive";
 
 const CLOCK_WRONG: &str = "clock wrong: this computer's date disagrees with the stewards'. Set the \
     date and time; if they are right, your server list is old, so get a new network file";

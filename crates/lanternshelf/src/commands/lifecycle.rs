@@ -89,10 +89,11 @@ fn show(status: &Status, json: bool) -> Result<()> {
     writeln!(out, "Ready:       {}", yes_or_no(status.ready))?;
     writeln!(out, "Lane:        {}", status.lane)?;
     writeln!(out, "Speed:       {}/s", ByteSize(status.down_bytes_per_second).display().si())?;
-    match status.fast_seconds_left {
-        0 if status.steady => writeln!(out, "Fast visit:  off")?,
-        0 => writeln!(out, "Fast visit:  not now")?,
-        seconds => writeln!(out, "Fast visit:  up to {seconds} s more")?,
+    match (status.fast_seconds_left, status.visit_seconds_left) {
+        _ if status.steady => writeln!(out, "Fast visit:  off")?,
+        (0, 0) => writeln!(out, "Fast visit:  not now")?,
+        (0, seconds) => writeln!(out, "Fast visit:  up to {seconds} s more, only as cover")?,
+        (seconds, _) => writeln!(out, "Fast visit:  up to {seconds} s more")?,
     }
     writeln!(out, "Proxy:       {}", status.proxy().unwrap_or("none"))?;
     if let Some(guards) = status.bridged_guards {

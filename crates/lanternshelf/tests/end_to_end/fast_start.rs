@@ -38,8 +38,20 @@ fn every_start_of_a_new_home_is_a_visit_until_it_is_steady_or_has_had_its_ration
     let visits = home.path.join("saved-visits.toml");
     let record = std::fs::read_to_string(&visits).unwrap();
     std::fs::write(&visits, record.replace("parts = ", "parts = 7")).unwrap();
-    assert!(restart(&net, &home, "--no-steady").contains("It uses up to"));
+    let said = restart(&net, &home, "--no-steady");
+    assert!(said.contains("It uses up to") && said.contains("a request at launch"), "{said}");
     assert_eq!(rate_and_is_fast(&home), steady);
+}
+
+#[test]
+fn a_visit_that_is_only_cover_shows_in_the_status() {
+    let net = Net::up("--servers 12");
+    let home = net.publisher("--lane reader");
+    restart(&net, &home, "--no-steady");
+    eventually("it shows", || {
+        String::from_utf8_lossy(&home.run("client status").output().stdout).contains("as cover")
+    });
+    assert!(!rate_and_is_fast(&home).1);
 }
 
 #[test]
