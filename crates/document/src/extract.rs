@@ -102,7 +102,7 @@ impl Extraction<'_> {
                 let mut stripper = Stripper::new();
                 let is_garbled = decode_stream(&start, file, |it| self.text(&stripper.push(it)))?;
                 self.text(&stripper.finish());
-                !is_garbled
+                !is_garbled && !crate::decode(&start).0.contains('\0')
             }
             _ if self.is_cautious => return Err(Error::NoWorker),
             Kind::Mail => return self.mail(place, &read_whole(file)?),

@@ -22,6 +22,10 @@ pub struct Mail<'a>(Message<'a>);
 impl<'a> Mail<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
         let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii_start();
+        // Lines that end in CR alone would all be taken for one header.
+        if !bytes.contains(&b'\n') {
+            return Err(Error::Damaged);
+        }
         let is_mail = |it: &Message| it.headers().iter().any(|header| !header.name.is_other());
         MessageParser::default().parse(bytes).filter(is_mail).map(Self).ok_or(Error::Damaged)
     }

@@ -114,6 +114,7 @@ fn a_mail_is_decoded_and_each_attachment_has_a_name_of_its_own() {
     }
     let content = |name| Parser::unconfined().attachment("x.eml", &mail, name);
     assert_eq!(content("2 a.txt").unwrap(), IVAN);
+    assert_eq!(Parser::unconfined().show("x.eml", b"From: a\rTo: b\r\rc"), Err(Error::Damaged));
     assert_eq!(content("b"), Err(Error::NoSuchAttachment));
 }
 
@@ -134,6 +135,7 @@ fn text_is_read_in_its_declared_charset_and_is_never_garbled_silently() {
     assert_eq!(texts("a", b"\xff\xfeh\0i\0")[""], ("hi".into(), true));
     for unclear in [IVAN, b"h\0i\0"] {
         assert!(show("a.txt", unclear).is_cut && !texts("a.txt", unclear)[""].1);
+        assert!(!texts("a.html", unclear)[""].1);
     }
     let long = "ж".repeat(200_000);
     assert!(texts("a.txt", format!(" {long}").as_bytes())[""] == (format!(" {long}"), true));

@@ -46,7 +46,7 @@ fn words_and_phrases_are_found_in_each_edition_that_has_them() {
     ] {
         assert_eq!(search(home, key, words), (0, expected));
     }
-    let first = home.run("search --json --limit 1 ann").input(key).json();
+    let first = home.run("search --limit 1 ann").input(key).json();
     assert_eq!(first["results"].as_array().unwrap().len(), 1);
     assert!(first["total"] == 2 && first["not_indexed"] == 1, "{first}");
     assert_eq!(search(home, key, &["nobody"]), (1, String::new()));
