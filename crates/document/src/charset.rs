@@ -30,10 +30,16 @@ pub fn decode_stream(
     let mut decoder = declared(start).new_decoder();
     let (mut bytes, mut text) =
         (Vec::with_capacity(CHUNK_BYTES), String::with_capacity(CHUNK_BYTES));
-    let mut is_garbled = false;
+    let (mut is_garbled, mut is_ascii) = (false, true);
     loop {
         bytes.clear();
         let is_last = file.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut bytes)? < CHUNK_BYTES;
+        if is_ascii && !bytes.is_ascii() {
+            is_ascii = false;
+            if goes_on_in_utf8(&bytes) {
+                decoder = UTF_8.new_decoder();
+            }
+        }
         let (mut rest, mut state) = (&bytes[..], CoderResult::OutputFull);
         while state == CoderResult::OutputFull {
             text.clear();
@@ -54,15 +60,20 @@ fn declared(bytes: &[u8]) -> &'static Encoding {
     static DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r#"(?i-u)(?:charset|coding)\s*[=:]\s*["']?([\w.:-]+)"#).expect("it is tested")
     });
-    let start = &bytes[..bytes.len().min(START_BYTES)];
-    // A text in UTF-8 may well speak of another charset, or have been converted from it.
-    let is_utf8 = str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none());
-    if is_utf8 && !start.utf8_chunks().all(|chunk| chunk.valid().is_ascii()) {
+    if goes_on_in_utf8(bytes) {
         return UTF_8;
     }
     DECLARATION
-        .captures_iter(&start[..start.len().min(DECLARATION_BYTES)])
+        .captures_iter(&bytes[..bytes.len().min(DECLARATION_BYTES)])
         .find_map(|found| Encoding::for_label_no_replacement(&found[1]))
         // What could be read as ASCII is not in UTF-16, whatever it says.
         .map_or(UTF_8, Encoding::output_encoding)
+}
+
+/// A text in UTF-8 may well speak of another charset, or have been converted from it. Its first
+/// bytes outside ASCII tell, however late they come.
+fn goes_on_in_utf8(bytes: &[u8]) -> bool {
+    let Some(first) = bytes.iter().position(|byte| !byte.is_ascii()) else { return false };
+    let sample = &bytes[first..bytes.len().min(first + START_BYTES)];
+    str::from_utf8(sample).err().is_none_or(|it| it.error_len().is_none() && it.valid_up_to() > 0)
 }

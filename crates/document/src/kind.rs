@@ -49,7 +49,8 @@ impl Kind {
     pub fn of_start(start: &[u8]) -> Option<Self> {
         static MAIL: LazyLock<Regex> = LazyLock::new(|| {
             let headers = r"(?:[\w-]+:.*\n(?:[ \t]+\S.*\n)*)*";
-            let known = "(?i:received|message-id|mime-version|from):";
+            // A typed memo has a sender too, but no address.
+            let known = "(?i:(?:received|message-id|mime-version):|from:.*@)";
             Regex::new(&format!(r"(?-u)\A(?:From .*\n)?{headers}{known}.*\n(?:[\w-]+:|[ \t])"))
                 .expect("it is tested")
         });

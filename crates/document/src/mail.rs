@@ -4,7 +4,7 @@ use std::{borrow::Cow, collections::HashSet, io::BufRead};
 
 use mail_parser::{
     Addr, HeaderName, HeaderValue, Message, MessageParser, MessagePart, MimeHeaders, PartType,
-    mailbox::mbox::MessageIterator,
+    decoders::charsets::map::charset_decoder, mailbox::mbox::MessageIterator,
 };
 use shelf_format::printable::is_unprintable;
 
@@ -76,7 +76,8 @@ impl<'a> Mail<'a> {
         self.0.parts.iter().any(|part| {
             part.is_encoding_problem
                 || matches!(&part.body, PartType::Text(text) | PartType::Html(text)
-                    if part.attachment_name().is_none() && text.contains('\u{fffd}'))
+                    if (part.attachment_name().is_none() || is_converted(part))
+                        && text.contains('\u{fffd}'))
         })
     }
 
@@ -98,9 +99,8 @@ impl<'a> Mail<'a> {
             Encoding,
             decoders::{base64::base64_decode, quoted_printable::quoted_printable_decode},
         };
-        let has_charset = part.content_type().is_some_and(|it| it.has_attribute("charset"));
         let raw = self.0.raw_message.get(part.offset_body as usize..part.offset_end as usize);
-        raw.filter(|_| part.is_text() && !has_charset)
+        raw.filter(|_| part.is_text() && !is_converted(part))
             .and_then(|raw| match part.encoding {
                 Encoding::None => Some(raw.into()),
                 Encoding::Base64 => base64_decode(raw).map(Cow::from),
@@ -127,6 +127,13 @@ pub fn messages(
         let name = message_name(MessageParser::default().parse_headers(&bytes).as_ref(), number);
         Ok((name, bytes))
     }))
+}
+
+/// Whether a part names a charset other than UTF-8 or ASCII, which mail programs claim of any file.
+fn is_converted(part: &MessagePart) -> bool {
+    part.content_type().and_then(|it| it.attribute("charset")).is_some_and(|name| {
+        !name.to_ascii_lowercase().ends_with("ascii") && charset_decoder(name.as_bytes()).is_some()
+    })
 }
 
 fn address(address: &Addr) -> String {

@@ -142,6 +142,35 @@ fn text_is_read_in_its_declared_charset_and_is_never_garbled_silently() {
 }
 
 #[test]
+fn utf8_that_starts_late_overrules_a_charset_that_is_mentioned() {
+    for lines in [2000, 20_000] {
+        let text = format!("charset=iso-8859-1\n{}Иван", "plain\n".repeat(lines));
+        assert!(texts("a.txt", text.as_bytes())[""] == (text.clone(), true));
+        assert!(show("a.txt", text.as_bytes()).document == Document::Text(text));
+    }
+}
+
+#[test]
+fn an_attachment_with_a_false_charset_is_never_garbled_silently() {
+    let labelled = |charset: &str, bytes: &[u8]| {
+        let label = format!("Content-Type: text/csv; charset={charset}\nContent-Disposition");
+        String::from_utf8(mail(&[("a.csv", bytes)])).unwrap().replace("Content-Disposition", &label)
+    };
+    let mail = labelled("utf-8", IVAN);
+    assert_eq!(Parser::unconfined().attachment("x.eml", mail.as_bytes(), "a.csv").unwrap(), IVAN);
+    assert!(!texts("x.eml", mail.as_bytes())["a.csv"].1);
+    let mail = labelled("us-ascii", "Иван".as_bytes());
+    assert_eq!(texts("x.eml", mail.as_bytes())["a.csv"], ("Иван".into(), true));
+    assert!(!texts("x.eml", labelled("shift_jis", b"\xff").as_bytes())[""].1);
+}
+
+#[test]
+fn a_typed_memo_is_no_mail() {
+    let memo = "From: The minister\nTo: Staff\nRe: Bluebird\n\nBurn this.";
+    assert_eq!(texts("memo", memo.as_bytes())[""], (memo.into(), true));
+}
+
+#[test]
 fn html_gives_the_words_that_a_browser_shows() {
     let html = b"<title>A</title><style>p{}</style><script>if (a<b) x()</script><!-- no -->\
         <p>Off<b>shore</b>\n tr&uuml;st<table><tr><td>1<td>2</table>end";
