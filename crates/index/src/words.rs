@@ -43,6 +43,8 @@ impl Splitter {
                 self.finish(take);
             } else if is_combining_mark(character) || is_ignored(character) {
                 self.mark(character);
+            } else if character == '\u{200b}' && self.is_unspaced {
+                // Thai and Khmer have it where a line may break, and nobody types it in a query.
             } else if character.is_alphanumeric() {
                 decompose_compatible(character, |part| self.part(part, start, take));
             } else {
@@ -152,6 +154,7 @@ mod tests {
             ("हिन्दी में", " हिन्दी में"),
             ("PC用ｶﾞス。東 서울에", " pc 用+ガ+ス 東 서+울+에"),
             ("ที่นี่", " ที่+นี่"),
+            ("ที่\u{200b}นี่ a\u{200b}b", " ที่+นี่ a b"),
         ] {
             let (mut splitter, mut words) = (Splitter::default(), String::new());
             let take = &mut |word: Word| {
