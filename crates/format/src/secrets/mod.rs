@@ -8,7 +8,7 @@ use encoding_rs::{Decoder, Encoding, UTF_8};
 use memchr::memmem;
 use zeroize::Zeroizing;
 
-use crate::{letters::Letters, pasted};
+use crate::{FileKey, letters::Letters, pasted};
 
 const BECH32: &[u8] = pasted::ALPHABET.as_bytes();
 const HEX: &[u8] = b"0123456789abcdef";
@@ -62,10 +62,18 @@ pub struct Search {
     decoder: Option<Decoder>,
     filter: Letters,
     letters: Zeroizing<Vec<u8>>,
+    /// Letters of a file key that is looked for too.
+    key: Option<Zeroizing<Vec<u8>>>,
     is_found: bool,
 }
 
 impl Search {
+    /// A search to which `key` is a secret too.
+    pub fn with_key(key: &FileKey) -> Self {
+        let letters = key.expose_text().as_bytes()["shelf1".len()..][..BODY_CHARS].to_vec();
+        Self { key: Some(letters.into()), ..Self::default() }
+    }
+
     /// Takes the next piece, and says whether a secret has been found so far.
     pub fn push(&mut self, piece: &[u8]) -> bool {
         let (first, rest) =
@@ -119,6 +127,7 @@ impl Search {
                 body.iter().filter(|letter| !alphabet.contains(letter)).count() <= STRAY_CHARS_MAX
             })
         });
+        self.is_found |= self.key.iter().any(|key| memmem::find(&self.letters, key).is_some());
         let searched = self.letters.len().saturating_sub(KEPT_CHARS);
         self.letters.drain(..searched);
     }

@@ -180,6 +180,10 @@ fn a_killed_folder_resumes_and_its_next_edition_pays_for_what_differs() {
     assert_eq!(before - left(&home), whole);
 
     home.write("leak/1/100", "struck out");
+    let first = std::fs::read_to_string(home.at("first.key")).unwrap();
+    home.write("leak/note", format!("> See {}\n> {}", &first[..30], &first[30..]));
+    home.run("publish --yes --base first.key leak").fails_with(&["note", "earlier edition's key"]);
+    std::fs::remove_file(home.at("leak/note")).unwrap();
     let due = quote("--base first.key");
     let key = home.run("publish --yes --base first.key leak").ok();
     assert!(whole >= 10 && due <= 3, "{due} of {whole}");

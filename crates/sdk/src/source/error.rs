@@ -68,6 +68,13 @@ pub enum SourceError {
     /// Something other than a folder was given a base.
     #[error("only a folder can be a new edition of another. Publish this without a base")]
     NoEditions,
+    /// A file of a new edition holds the key of its base.
+    #[error(
+        "{} holds the earlier edition's key, which opens all that you removed or changed. Move it \
+         out of the folder",
+        printable_path(.0)
+    )]
+    HoldsBase(PathBuf),
     /// There is no room to keep a pipe until its cost is known.
     #[error(
         "cannot keep the pipe in {} until its cost is known: {cause}. Free some space there",
