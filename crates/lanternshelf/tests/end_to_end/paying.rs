@@ -196,3 +196,24 @@ fn a_killed_folder_resumes_and_its_next_edition_pays_for_what_differs() {
     home.write("file.key", home.publish("leak/1/100"));
     home.run("publish --yes --base file.key leak").fails_with(&["--base", "only a folder"]);
 }
+
+#[test]
+fn copies_of_an_edition_are_priced_by_its_content() {
+    let net = Net::up("--servers 12 --capacity 64MiB");
+    let home = reporter(&net);
+    home.write("leak/a", noise(2 * STRIPE, 0));
+    home.write("first.key", home.publish("leak"));
+    // The edition names the same pieces three times, and a copy stores each.
+    ["leak/b", "leak/c"].into_iter().for_each(|name| home.write(name, noise(2 * STRIPE, 0)));
+    let (key, feed) = (home.run("publish --yes --base first.key leak").ok(), home.at("feed"));
+    crate::support::program("feed create --name Lantern").flag("--output", &feed).ok();
+    let post = |more: &str| {
+        let command = format!("feed post --title Story --copies 2 {more}");
+        home.run(&command).flag("--feed", &feed).input(&key).ok()
+    };
+    let (said, before) = (post("--dry-run"), left(&home));
+    post("");
+    let paid = before - left(&home);
+    let is_quoted = |stripes| said.contains(&format!("Cost: {:.1} MiB", stripes as f64 / 2.0));
+    assert!(is_quoted(paid) || is_quoted(paid + 1), "{paid} stripes after {said}");
+}

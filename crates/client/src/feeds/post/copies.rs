@@ -3,11 +3,11 @@
 //! Each copy has a ticket that follows from the feed's secret, so a repeated post finds its copies
 //! paid for, and nobody without that secret can tell what the checkpoints are of.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, pin::pin};
 
 use futures::TryStreamExt;
 use shelf_format::{
-    FileKey, StripeName,
+    FileKey, STRIPE_DATA_BYTES, StripeName,
     feed::{COPIES_MAX, FeedSecret, Keys, Link, PAGE_ENTRIES_MAX, Page, Pointer},
     layout::{About, Kind},
 };
@@ -41,7 +41,7 @@ impl Story {
         count: usize,
     ) -> Result<Self, PostError> {
         let publication = client.open(&key).await?;
-        let stripes = if count > 1 { stacks(&publication).await?.len() as u32 } else { 0 };
+        let stripes = if count > 1 { stripes_of_copy(&publication).await? } else { 0 };
         let tickets = story_tickets(secret, &key, count);
         Ok(Self { client: client.clone(), key, publication, stripes, tickets })
     }
@@ -171,4 +171,21 @@ async fn apart<R: AsyncRead + Send>(
 
 async fn stacks(publication: &Publication) -> Result<BTreeSet<[StripeName; 3]>, FetchError> {
     publication.stacks().map_ok(|stack| *stack.stripes()).try_collect().await
+}
+
+/// A copy takes as many stacks as its original, unless that is an edition. One of those may use
+/// little of a stack, or a piece many times, so its pieces are packed afresh, with a stripe to spare.
+async fn stripes_of_copy(publication: &Publication) -> Result<u32, FetchError> {
+    let own = stacks(publication).await?.len() as u32;
+    if publication.ensure_base().is_err() {
+        return Ok(own);
+    }
+    let (mut pieces, mut packed, mut used) = (pin!(publication.pieces()), 1, 0);
+    while let Some(piece) = pieces.try_next().await? {
+        used += piece.span.bytes.len();
+        if used > STRIPE_DATA_BYTES {
+            (packed, used) = (packed + 1, piece.span.bytes.len());
+        }
+    }
+    Ok(if own == packed { own } else { packed + 1 })
 }

@@ -145,7 +145,7 @@ impl Publication {
     }
 
     /// Every piece, in the order of the content. A node comes before those that it lists.
-    pub(super) fn pieces(&self) -> BoxStream<'static, Result<Piece, FetchError>> {
+    pub(crate) fn pieces(&self) -> BoxStream<'static, Result<Piece, FetchError>> {
         let this = self.clone();
         stream::once(async move { this.job().await.pieces_under(this.head().top()) })
             .flatten()
