@@ -9,6 +9,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [compression](compression.md): Compress each piece with DEFLATE, when it pays.
 - [folder-trees](folder-trees.md): Folders as trees, editions, and Brotli in units of 128 KiB.
 - [search-index](search-index.md): One sorted table, phrases without positions, and what an edition costs.
+- [editions-and-search-in-use](editions-and-search-in-use.md): An edition that held its base's key, silent misses, and the price of copies (B690 to B699).
 - [slot-store](slot-store.md): Keep blocks in one noise-filled file of random slots.
 - [placement](placement.md): Where a block's third copy goes.
 - [ring-points](ring-points.md): Scale ring points by the network's usual capacity.
