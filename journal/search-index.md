@@ -50,8 +50,8 @@ Keys start with a byte of hash. In plain alphabetical order, one leaf of a large
 
 ## Checking on all cores
 
-Each thread keeps its own confined worker, since a worker ends with the thread that started it. A dry run of the corpus, which also prices it, took 292 s of CPU and at most 214 MB in one process.
-That is 37 s on 8 free cores at best. The command that indexed the million notes on 32 threads had reached 455 MB near the end of that step.
+Each thread keeps its own confined worker, since a worker ends with the thread that started it. A dry run of the corpus, which also prices it, took 292 s of CPU and at most 219 MB in one process.
+That is 37 s on 8 free cores at best. Publishing the million notes on 32 threads took 1,061 s of CPU, two thirds of it in the kernel, and **515 MB** in the command, until a test network that was too small refused it.
 
 ## Parsers
 
