@@ -65,6 +65,8 @@ With lanes 72% full and a third of 27 servers gone, half of them silently, 8 of 
 - **Tails of 4 s were too short for it.** 50 KB took 5.1 s during the visit, and 4.0 s with tails of 8 to 12 s. Their first beat therefore narrows that crowd more, which no game has scored.
 - **One guard could push a reader down to `pocket`,** when 30 s of refusals were enough. At 60 s, a reader with no other guard went 69 s without service. So one guard's word counts at once only if there is no other to try.
 - **Twins ran different legs,** since the choice looked at a courier that a visit's path does not have. The guard could see that.
+- **A spent ration hung every start until midnight (B703).** Real processes met it at the 65th short visit of a day. A visit that was made and at once dropped waited for its own lock.
+- **The warning of a request at launch needed a running visit (B700),** so those with only 16 middles never saw it. Their risk is inferred from the game's control, which scores 45%. `client status` also hid a visit that was only cover (B701).
 
 ## What is left
 
