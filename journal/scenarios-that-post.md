@@ -79,3 +79,9 @@ In all four, a publish or post is told "full" (B580), and all four fleets have j
   An unheard operator is now taken to be like the others. The plain mean would let one boaster lend its claim to all the unheard, and the median is zero once half are full, so the mean is taken after cutting the two roomiest to the third.
 
 The guess in the known issues, that small fleets were the cause, was wrong: it was few operators.
+
+## A further run
+
+With those two changes, and before the new circuits, over 7,000 seeds from 2,100,100,000 had one failure, 2,100,106,353. Nine of ten holders went back to old disks at once, which left a stripe exactly the 16 columns that it needs.
+Within the next second one of those copies went, on a holder whose count of blocks fell by one. The fleet had just grown, so the likely cause is a surplus copy that three holders had proved a moment before they were rolled back. That was not traced to the call.
+No holder can rule that out, and the scenario leaves no margin for it (B591).

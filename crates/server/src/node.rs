@@ -27,7 +27,8 @@ const OPENING_PERCENT: u64 = 5;
 const REPAIR_PERCENT: u64 = 25;
 const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
 /// What lanes and calls may take together, while lanes leave some of their share to calls.
-const SHARED_PERCENT: u64 = 98;
+/// The rest covers the bursts that the throttle allows.
+const SHARED_PERMILLE: u64 = 975;
 
 pub struct Node {
     pub host: Host,
@@ -162,7 +163,8 @@ impl Limits {
     /// What calls have while lanes take `lane_rate`. A read takes three bytes from holders for each
     /// that it brings, so busy readers need more than [`Self::call_budget`].
     pub fn call_rate(&self, lane_rate: u64) -> Option<u64> {
-        self.call_budget().max(self.share(SHARED_PERCENT).map(|it| it.saturating_sub(lane_rate)))
+        let shared = self.bandwidth.map(|it| it / 1000 * SHARED_PERMILLE);
+        self.call_budget().max(shared.map(|it| it.saturating_sub(lane_rate)))
     }
 
     /// The part of [`Self::call_budget`] that repair may take.

@@ -52,7 +52,7 @@ mod tests {
             (Lane::Reader, 60, 13),
             (Lane::Reader, 5, 65),
             (Lane::Pocket, 600, 5),
-            (Lane::Pocket, 60, 22),
+            (Lane::Pocket, 60, 17),
         ] {
             let (mut record, span) = (FastRecord::default(), Duration::from_secs(seconds));
             // A clock that is put back must not bar visits for long.

@@ -391,15 +391,16 @@ impl GuardSet {
     /// Whether to try a lower rate. One guard's word is enough only if there is no other to go to,
     /// or it has had the time to be replaced. So no guard can mark a client with that rate.
     pub fn should_step_down(&self, now: Instant) -> bool {
-        let has_lasted = self.first_refused_at.is_some_and(|at| now - at >= 2 * BUSY_FOR);
+        // Two guards are often full by luck, so a third gets its turn first.
+        let patience = if self.refusers.len() > 1 { 2 * FIRST_CIRCUITS_TIME } else { 2 * BUSY_FOR };
+        let has_lasted = self.first_refused_at.is_some_and(|at| now - at >= patience);
         let is_untried = |it: &Entry| {
-            it.link().is_some_and(|link| !link.health.silent)
+            it.link().map_or(it.last_loss.is_none(), |link| !link.health.silent)
                 && !self.refusers.contains(&it.guard.contact.id)
                 && !it.was_full_lately(now)
                 && !it.was_unfit_lately(now)
         };
-        self.is_shut_out(now)
-            && (self.refusers.len() > 1 || has_lasted || !self.entries.iter().any(is_untried))
+        self.is_shut_out(now) && (has_lasted || !self.entries.iter().any(is_untried))
     }
 
     /// Starts afresh on `lane` with the same guards, once every link has been dropped.
