@@ -72,6 +72,7 @@ A client that has left costs about half a tail more, which that run does not sho
 - **A publish lost its place in the line for room** with each tail, and a lone courier got new second couriers to choose from. Both now follow the courier.
 - **On `pocket`, sound first tails were given up,** since the silence before them was counted against them.
 - **A fast start was cut short before its first fetch,** since its 5 s of safety now began before the beat. They are 7.
+- **A megabyte on `desk` was prompt in only 5 runs of 12,** and letting a store wait for an ending tail's successor won none back: the four stocked publishes that met a tail's end still took 3.95 to 4.5 s, against 2.7. The other three runs were slow when cold, so on fast lanes the root now asks for its randomizers after the loads do, and a download adopted from the stock gets a head start.
 
 ## What is left
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::Arc,
 };
 
@@ -16,7 +17,7 @@ use shelf_net::{
 };
 use tokio::{
     sync::OwnedSemaphorePermit,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{PublishError, stock::Stock};
@@ -154,7 +155,15 @@ impl Picker {
             None if !std::mem::replace(&mut self.drawn.lock().adopted, true) => {}
             stocked => return stocked.map(Ok),
         }
-        self.stock.adopt_download(&self.session).await
+        let mut adopted = pin!(self.stock.adopt_download(&self.session));
+        // It has a flow of its own, so later pairs would share the lane with it, not follow it.
+        if let Some(head_start) = self.stock.head_start()
+            && let Ok(_turn) = self.turns.try_lock()
+            && let Ok(pair) = timeout(head_start, &mut adopted).await
+        {
+            return pair;
+        }
+        adopted.await
     }
 
     pub(super) async fn download_pair(&self) -> Result<Pair, Trouble> {

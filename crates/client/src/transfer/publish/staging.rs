@@ -54,6 +54,8 @@ pub(super) struct Staging<'a> {
     /// Only with a rationed pass.
     bill: Option<&'a Bill<'a>>,
     progress: &'a Progress,
+    /// Read while a load is hashed, which comes before it asks for its randomizers.
+    marking: tokio::sync::RwLock<()>,
 }
 
 /// A stack whose new stripe is still to be uploaded.
@@ -96,7 +98,8 @@ impl<'a> Staging<'a> {
         let picker = Picker::new(Session::new(&publisher.carrier), publisher.stock.clone());
         picker.avoid(avoid);
         let shipper = Shipper::new(&publisher.carrier, payer);
-        Self { publisher, payer, picker, shipper, log, room, bill, progress }
+        let marking = Default::default();
+        Self { publisher, payer, picker, shipper, log, room, bill, progress, marking }
     }
 
     /// Returns the key, which is not safe to give out yet, and the stripes of all stacks.
@@ -188,6 +191,10 @@ impl<'a> Staging<'a> {
         stacks: usize,
     ) -> Result<Prepared, PublishError> {
         let Some(load) = load else {
+            // The root is made last, so its randomizers must not come before those of a load.
+            if self.publisher.carrier.lane().is_fast() {
+                drop(self.marking.write().await);
+            }
             // A lone root can be made at once, and shipped while its randomizers come.
             let is_lone = stacks == 1 && self.shipper.is_in_use();
             let pair = if is_lone { None } else { Some(self.picker.pair().await?) };
@@ -203,7 +210,9 @@ impl<'a> Staging<'a> {
         mut pair: Option<Pair>,
         place: OwnedSemaphorePermit,
     ) -> Result<Stacked, PublishError> {
+        let marking = self.marking.read().await;
         let mark = self.log.mark(load.bytes.clone()).await;
+        drop(marking);
         let mut redraws = REDRAWS_MAX;
         if let Some((stack, new)) = self.log.find(&mark) {
             match resume::judge(&self.picker, stack, new).await? {

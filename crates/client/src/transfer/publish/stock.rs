@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use shelf_format::StripeName;
+use shelf_format::{STRIPE_DATA_BYTES, StripeName};
 use shelf_net::host::{Pool, Task};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot},
@@ -18,7 +18,7 @@ use super::{
     seconds::Seconds,
 };
 use crate::{
-    carrier::Carrier,
+    carrier::{Carrier, timing},
     transfer::session::{Session, Trouble},
 };
 
@@ -95,6 +95,14 @@ impl Stock {
     /// Hurries the download under way, if there is one.
     pub(super) fn hurry(&self, waiter: &Session) {
         self.download.lock().iter().for_each(|(session, _)| session.hurry(waiter));
+    }
+
+    /// For how long the download under way can have a fast lane to itself, and leave no gap.
+    pub(super) fn head_start(&self) -> Option<Duration> {
+        let lane = Some(self.carrier.lane()).filter(|lane| lane.is_fast())?;
+        let read = self.download.lock().as_ref()?.0.flow.bytes_read();
+        let left = (2 * STRIPE_DATA_BYTES as u64).saturating_sub(read);
+        Duration::from_millis(left * 1000 / lane.down_rate()).checked_sub(timing::round_trip(lane))
     }
 
     /// Hurries the download under way, and makes its outcome the adopter's own.
