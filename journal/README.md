@@ -17,6 +17,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [repair](repair.md): Holders compare digests and pull missing copies.
 - [last-copies](last-copies.md): A last copy is always repaired, within a budget for each operator.
 - [spare-copies](spare-copies.md): Secret copies outlast an aimed raid, and armour did not earn its place.
+- [independent-raid](independent-raid.md): What an independent raider found in spare copies (B680 to B684).
 - [repair-queue](repair-queue.md): Which of the repair queue's special rules are worth keeping.
 - [zones](zones.md): No hosting company has all copies of a block, or the seats that a quorum needs.
 - [repair-by-danger](repair-by-danger.md): Last copies are repaired while the stewards wait, and publishes go on (B517, B630).

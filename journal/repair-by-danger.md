@@ -36,7 +36,7 @@ A courier now goes on to the four further servers that holders already accept, u
 | Three copies of all | Not measured: the census counted frozen disks | 1,208 s |
 
 The two failures said "too few receipts", about a minute after they should have ended. Four more publishes, and 1,000 seals in the simulator, did not repeat that.
-B630 was found in the search and would look the same, but has a chance of about 1% at this size. So the cause is not known.
+B630 was found in the search and would look the same, but has a chance of about 1% at this size. So the cause is not known. A third run, with that fix, a release build and a grace period of one minute, saved 7 of 7. Its 3,055 fetches were exact, the longest took 32 s, and all 50 posts were confirmed.
 
 `repair_pace`, with 45 simulated servers that are half full and may move their data in two hours, one seed each:
 

@@ -63,6 +63,8 @@ pub(super) struct PeerStats {
     late: Mutex<Expiring<ServerId, ()>>,
     /// The share of recent replies that were so.
     late_share: Mutex<f64>,
+    /// The same among those that brought a block.
+    slow_share: Mutex<f64>,
     rebuilds: Semaphore,
 }
 
@@ -111,6 +113,16 @@ impl PeerStats {
         *self.late_share.lock() > CROWDED_FROM
     }
 
+    pub fn note_block(&self, is_late: bool) {
+        let mut share = self.slow_share.lock();
+        *share += (f64::from(is_late) - *share) / RECENT_REPLIES;
+    }
+
+    /// Whether the blocks that do come are late too, which no number of refusals can feign.
+    pub fn is_surely_crowded(&self) -> bool {
+        self.is_crowded() && *self.slow_share.lock() > CROWDED_FROM
+    }
+
     pub fn is_late(&self, id: &ServerId) -> bool {
         self.late.lock().get(id).is_some()
     }
@@ -146,6 +158,7 @@ impl Gatherer {
             cheats: Mutex::new(Expiring::new(CHEATS_MAX, CHEAT_FOR)),
             late: Mutex::new(Expiring::new(CHEATS_MAX, LATE_FOR)),
             late_share: Mutex::new(0.0),
+            slow_share: Mutex::new(0.0),
             rebuilds: Semaphore::new(REBUILDS_MAX),
         };
         Self { node, peers, stats: Arc::new(stats) }
@@ -188,7 +201,12 @@ impl Gatherer {
             let may_be_hidden = match refusal {
                 // A made-up name ends here: its holders answer, and nobody has any of it.
                 Refusal::NotFound => !found.is_empty() || self.has_lost_its_holders(stripe),
-                Refusal::Busy => !self.stats.is_crowded(),
+                // One holder that keeps saying "busy" is enough to make the fleet seem crowded.
+                Refusal::Busy => {
+                    !self.stats.is_crowded()
+                        || !self.stats.is_surely_crowded()
+                            && self.stats.rescues.in_crowd.admits(stripe)
+                }
                 _ => true,
             };
             if cache.is_some()

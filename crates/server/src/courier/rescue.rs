@@ -35,11 +35,14 @@ use crate::{
 /// How many more holders are asked at each step. One missing column takes about a hundred.
 const WAVES: [usize; 4] = [16, 240, 768, usize::MAX];
 const WAVE_TIME: Duration = Duration::from_secs(3);
+/// A stripe of which one holder in this many has found nothing is made up. They would have about
+/// five of a real one's 72 spare copies.
+const SAMPLE_ONE_IN: usize = 16;
 const AT_ONCE: usize = 32;
-/// Abandoned rebuilds that are seen through in each [`VAIN_FOR`].
-const ABANDONED_MAX: usize = 4;
-/// One more than the rightful holders, who may be running and in other hands.
-const SHELTERS: usize = COPIES + 1;
+/// The stripes that a [`Ration`] admits in each [`VAIN_FOR`].
+const RATION: usize = 4;
+/// The rightful holders may be running and in other hands, and so may some of the next.
+const SHELTERS: usize = 2 * COPIES;
 /// 32 MiB of blocks.
 const KEPT_MAX: usize = 64;
 const KEPT_FOR: Duration = Duration::from_secs(120);
@@ -53,20 +56,32 @@ pub type Rescue = Shared<BoxFuture<'static, Option<Vec<CheckedBlock>>>>;
 pub struct Rescues {
     all: Mutex<Expiring<StripeName, Rescue>>,
     turns: Arc<Semaphore>,
-    abandoned: Mutex<Expiring<StripeName, ()>>,
+    /// For rebuilds that are seen through.
+    abandoned: Ration,
+    /// For searches that may only add to an overload.
+    pub(super) in_crowd: Ration,
+}
+
+/// Bounds work that is usually needless, and that a raider must not be able to switch off.
+pub(super) struct Ration(Mutex<Expiring<StripeName, ()>>);
+
+impl Ration {
+    fn new() -> Self {
+        Self(Mutex::new(Expiring::new(RATION, VAIN_FOR)))
+    }
+
+    pub fn admits(&self, stripe: StripeName) -> bool {
+        let mut lately = self.0.lock();
+        let is_new = lately.count() < RATION && lately.get(&stripe).is_none();
+        is_new.then(|| lately.insert(stripe, ())).is_some()
+    }
 }
 
 impl Rescues {
     pub fn new() -> Self {
         let all = Mutex::new(Expiring::new(KEPT_MAX, KEPT_FOR));
-        let abandoned = Mutex::new(Expiring::new(ABANDONED_MAX, VAIN_FOR));
-        Self { all, abandoned, turns: Arc::new(Semaphore::new(AT_ONCE)) }
-    }
-
-    fn adopt(&self, stripe: StripeName) -> bool {
-        let mut abandoned = self.abandoned.lock();
-        let is_new = abandoned.count() < ABANDONED_MAX && abandoned.get(&stripe).is_none();
-        is_new.then(|| abandoned.insert(stripe, ())).is_some()
+        let turns = Arc::new(Semaphore::new(AT_ONCE));
+        Self { all, turns, abandoned: Ration::new(), in_crowd: Ration::new() }
     }
 
     /// The search for `stripe`, if it is running or has just succeeded.
@@ -88,7 +103,10 @@ impl Gatherer {
         if spares::can_hide(&self.node.directory.current()) {
             self.node.host.spawn(Pool::Work, async move {
                 let stats = &gatherer.stats;
-                if outcome.await.is_err() && !stats.is_crowded() && stats.rescues.adopt(stripe) {
+                if outcome.await.is_err()
+                    && !stats.is_surely_crowded()
+                    && stats.rescues.abandoned.admits(stripe)
+                {
                     let _ = gatherer.enough(stripe, Some(&cache), Vec::new()).boxed().await;
                 }
             });
@@ -161,9 +179,10 @@ impl Gatherer {
         let roster = self.node.directory.current();
         let mut holders = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)));
         holders.shuffle(&mut self.node.host.rng());
+        let (sample, mut answers) = (holders.len() / SAMPLE_ONE_IN, 0);
         let (mut holders, mut replies) = (holders.into_iter(), FuturesUnordered::new());
         for count in WAVES {
-            if found.len() >= DATA_COLUMNS {
+            if found.len() >= DATA_COLUMNS || found.is_empty() && answers > sample {
                 break;
             }
             let call = Arc::new(Seek(lacking(found)));
@@ -173,10 +192,13 @@ impl Gatherer {
                     self.peers.call(&holder.contact, &*call, SEEK_CALL_MAX).await
                 });
             }
-            let end = Instant::now() + if holders.len() == 0 { SEEK_CALL_MAX } else { WAVE_TIME };
-            while found.len() < DATA_COLUMNS
-                && let Ok(Some(reply)) = timeout_at(end, replies.next()).await
-            {
+            let began = Instant::now();
+            while found.len() < DATA_COLUMNS {
+                // Keepers answer last, so nobody gives up before they have had their time.
+                let is_last = holders.len() == 0 || found.is_empty() && answers > sample;
+                let end = began + if is_last { SEEK_CALL_MAX } else { WAVE_TIME };
+                let Ok(Some(reply)) = timeout_at(end, replies.next()).await else { break };
+                answers += usize::from(reply.is_ok());
                 for block in reply.into_iter().flatten().take(COLUMNS) {
                     if lacking(found).contains(&block.address) {
                         found.extend(block.check().map(CheckedBlock::detached));

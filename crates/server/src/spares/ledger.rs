@@ -42,6 +42,8 @@ pub struct Ledger {
     counts: BTreeMap<Operator, usize>,
     /// Where the next sample starts.
     hand: u64,
+    /// A hash of all claims so far, and so of tickets that no one giver knows.
+    lot: u64,
 }
 
 impl Claim {
@@ -129,20 +131,29 @@ impl Ledger {
     /// Of a sample, one whose giver has stopped renewing it, or else the one least lately wanted.
     fn weakest(&mut self, now: u32) -> Option<(Claim, bool)> {
         let is_live = |lease: &Lease| lease.until > now + LEASE_SECONDS / 2;
-        let weakest = self.sample(SAMPLE).into_iter().min_by_key(|(_, it)| (is_live(it), it.rank));
+        // A raider can surround a copy with newer ones, but cannot guess the second place.
+        let rivals = self.sample(SAMPLE).into_iter().chain(self.round_from(self.lot).take(SAMPLE));
+        let weakest = rivals.min_by_key(|(_, it)| (is_live(it), it.rank));
         weakest.map(|(claim, lease)| (claim, is_live(&lease)))
     }
 
-    /// The next claims round the ring. Positions are hashes, so they are as good as random.
-    fn sample(&mut self, count: usize) -> Vec<(Claim, Lease)> {
-        let from = Claim::first_at(self.hand);
+    fn round_from(&self, position: u64) -> impl Iterator<Item = (Claim, Lease)> {
+        let from = Claim::first_at(position);
         let round = self.leases.range(from..).chain(self.leases.range(..from));
-        let sample = Vec::from_iter(round.take(count).map(|(claim, lease)| (*claim, *lease)));
+        round.map(|(claim, lease)| (*claim, *lease))
+    }
+
+    /// The next claims round the ring.
+    fn sample(&mut self, count: usize) -> Vec<(Claim, Lease)> {
+        let sample = Vec::from_iter(self.round_from(self.hand).take(count));
         self.hand = sample.last().map_or(0, |(claim, _)| claim.position.wrapping_add(1));
         sample
     }
 
     fn insert(&mut self, now: u32, claim: Claim, terms: Terms) {
+        let words = [self.lot, claim.position, claim.ticket.into()].map(u64::to_le_bytes);
+        let hash = blake3::hash(words.as_flattened());
+        self.lot = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
         let is_new = self.leases.insert(claim, Lease::default()).is_none();
         *self.counts.entry(claim.giver).or_default() += usize::from(is_new);
         self.renew(now, claim, terms);
@@ -181,6 +192,19 @@ mod tests {
         assert!(ledger.leases.len() == 1000 && kept >= 798, "{kept} of the last 800");
         assert!(!ledger.admits(5000, Operator([2; 4]), PLAIN, ROOM));
         assert!(ledger.admits(5000 + LEASE_SECONDS / 2, Operator([2; 4]), PLAIN, ROOM));
+    }
+
+    /// B682. Anyone can invent blocks at positions of their choice.
+    #[test]
+    fn newer_copies_all_round_one_do_not_make_it_give_way_before_older_ones() {
+        let (mut ledger, mut rng) = (Ledger::default(), StdRng::seed_from_u64(2));
+        let target = u64::MAX / 2;
+        (0..1000).for_each(|_| _ = ledger.take(0, claim(rng.random(), 1), WANTED, ROOM));
+        ledger.take(1, claim(target, 1), WANTED, ROOM);
+        for position in (target - 50..=target + 50).filter(|it| *it != target) {
+            assert!(ledger.take(2, claim(position, 2), WANTED, ROOM).is_some());
+        }
+        assert!(ledger.giver(target).is_some());
     }
 
     #[test]

@@ -99,6 +99,9 @@ impl Cache {
         if let (Some(dial_time), Ok(_) | Err(Lack::Busy)) = (dial_time, &loaded) {
             let is_late = loaded.is_err() || started.elapsed() > dial_time + LATE_AFTER;
             from.stats.note_reply(holder.id, is_late);
+            if loaded.is_ok() {
+                from.stats.note_block(is_late);
+            }
             from.node.spare_reads.note_reply(is_late);
         }
         loaded

@@ -9,7 +9,7 @@ use super::*;
 /// Disks as small as these fill unevenly, so a fuller fleet refuses to publish.
 const PUBLISHING_MAX: usize = 56;
 
-fn setting(name: &str, usual: usize) -> usize {
+pub(super) fn setting(name: &str, usual: usize) -> usize {
     std::env::var(name).map_or(usual, |it| it.parse().expect("a number"))
 }
 

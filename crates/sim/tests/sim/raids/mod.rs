@@ -1,7 +1,9 @@
 //! Raids that are aimed at one file, and the spare copies that outlast them.
 
+mod abuse;
 mod aimed;
 mod full_size;
+mod raider;
 mod room;
 mod secrecy;
 

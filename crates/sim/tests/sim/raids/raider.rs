@@ -1,0 +1,320 @@
+//! A raider that was written apart from the defence. It has the key, the roster, what its spies
+//! have sent and heard, and the disks of the servers that it has taken.
+
+use std::future::{pending, ready};
+
+use rand::seq::IteratorRandom;
+use shelf_format::BLOCK_BYTES;
+use shelf_net::rpc::Busy;
+use shelf_server::{
+    holder::calls::Get,
+    spares::calls::{Give, Offer, Wanted},
+};
+use shelf_sim::world::{Conditions, Packet, Recording};
+
+use super::*;
+
+type Servers = BTreeSet<ServerId>;
+
+/// What a server does once the raider has struck. All but the first keep it on the roster.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Manner {
+    Frozen,
+    Busy,
+    /// Answers pings, and never a read.
+    Mute,
+    Denying,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Plan {
+    /// Fakes an outage of the public holders, and takes whoever shows a block, each minute anew.
+    Waves,
+    /// Takes the public holders of all three stripes of the root, so that a read needs three searches.
+    Stack,
+    /// Freezes the public holders, but for the spies among them, who say that they are busy.
+    BusySpies,
+    /// Runs the public holders of this many columns itself.
+    Running(Manner, usize),
+    /// Watches whom the public holders call when the file is asked for, and takes those too.
+    Wiretap,
+}
+
+struct Raider<'a> {
+    cluster: &'a Cluster,
+    spies: Servers,
+    heard: Recording,
+    /// The keepers that it knows of, by position.
+    known: BTreeMap<u64, Servers>,
+    /// For each file, spies included.
+    budget: usize,
+}
+
+struct Raid {
+    plan: Plan,
+    file: File,
+    blocks: Vec<BlockAddress>,
+    /// Beside the spies.
+    taken: Servers,
+    /// A newcomer's, after each wave.
+    waits: Vec<Option<Duration>>,
+}
+
+fn behave(server: &SimServer, manner: Manner) {
+    if manner == Manner::Frozen {
+        return server.machine.pause();
+    }
+    server.restart_answering(|_, router| {
+        match manner {
+            Manner::Busy => router.route_unless_busy::<Get, _>(|_, _| ready(Err(Busy))),
+            Manner::Mute => router.route::<Get>(|_, _| pending()),
+            _ => router.route::<Get>(|_, _| ready(None)),
+        };
+        // It swallows what is passed on, and keeps a search waiting.
+        router.route::<Give>(|_, _| ready(true)).route::<Seek>(|_, _| pending());
+    });
+}
+
+impl<'a> Raider<'a> {
+    /// A twentieth of the fleet spies from now on, all of them holders.
+    fn new(cluster: &'a Cluster, budget: usize) -> Self {
+        let (count, mut rng) = (cluster.servers.len() / 20, cluster.world.rng());
+        let spies = working(cluster).choose_multiple(&mut rng, count);
+        let machines = BTreeSet::from_iter(spies.iter().map(|it| it.machine.id()));
+        let heard = (cluster.world)
+            .record(move |it| machines.contains(&it.from) && it.calls::<Offer>().count() > 0);
+        let spies = spies.into_iter().map(SimServer::id).collect();
+        Self { cluster, spies, heard, known: BTreeMap::new(), budget }
+    }
+
+    fn spy(&self) -> ServerId {
+        *self.spies.iter().choose(&mut self.cluster.world.rng()).unwrap()
+    }
+
+    fn note_offers(&mut self, packets: Vec<Packet>) {
+        for packet in packets {
+            let keeper = self.cluster.servers.iter().find(|it| it.machine.id() == packet.to);
+            for position in packet.calls::<Offer>().flat_map(|it| it.positions) {
+                self.known.entry(position).or_default().extend(keeper.map(SimServer::id));
+            }
+        }
+    }
+
+    fn read_disk(&mut self, id: ServerId) {
+        for position in self.cluster.server(&id).seized_store().spare_positions(.., usize::MAX) {
+            self.known.entry(position).or_default().insert(id);
+        }
+    }
+
+    /// Picks the stripe, and the columns of it, with the most keepers known.
+    async fn aim(&self, plan: Plan, file: File) -> Raid {
+        let count = if let Plan::Running(_, count) = plan { count } else { FATAL };
+        let score = |it: &BlockAddress| {
+            let has_spy = !public_holders(self.cluster, &[*it]).is_disjoint(&self.spies);
+            2 * self.known.get(&it.position()).map_or(0, Servers::len) + usize::from(has_spy)
+        };
+        let weakest = |stripe| {
+            let mut blocks = Vec::from_iter(addresses(stripe));
+            // A small file lies in the first column, and its readers would miss no other.
+            blocks.sort_by_cached_key(|it| (it.column == 0, score(it)));
+            blocks.split_off(COLUMNS - count)
+        };
+        let blocks = if plan == Plan::Stack {
+            file.root().map(weakest).concat()
+        } else {
+            let stripes = self.cluster.client(Lane::Desk).await.stripes(&file.key).await.unwrap();
+            let all = stripes.into_iter().map(weakest);
+            all.max_by_key(|it| it.iter().map(score).sum::<usize>()).unwrap()
+        };
+        Raid { plan, file, blocks, taken: Servers::new(), waits: Vec::new() }
+    }
+
+    fn take(&mut self, raid: &mut Raid, servers: Servers, manner: Manner) {
+        for id in servers {
+            let has_room = self.spies.len() + raid.taken.len() < self.budget;
+            if self.spies.contains(&id) || has_room && raid.taken.insert(id) {
+                self.read_disk(id);
+                behave(self.cluster.server(&id), manner);
+            }
+        }
+    }
+
+    async fn strike(&mut self, raid: &mut Raid) {
+        let (cluster, holders) = (self.cluster, public_holders(self.cluster, &raid.blocks));
+        if raid.plan == Plan::Wiretap {
+            let servers = || holders.iter().map(|id| cluster.server(id));
+            let tapped = BTreeSet::from_iter(servers().map(|it| it.machine.id()));
+            let tap = cluster.world.record(move |it| tapped.contains(&it.from));
+            ask(&cluster.world, self.spy(), servers(), Wanted(raid.blocks[0].stripe)).await;
+            sleep(MOMENT).await;
+            self.note_offers(tap.take());
+        }
+        let (of_spies, of_others) = match raid.plan {
+            Plan::BusySpies => (Manner::Busy, Manner::Frozen),
+            Plan::Running(manner, _) => (manner, manner),
+            _ => (Manner::Denying, Manner::Frozen),
+        };
+        self.take(raid, &holders & &self.spies, of_spies);
+        self.take(raid, &holders - &self.spies, of_others);
+        let known = raid.blocks.iter().filter_map(|it| self.known.get(&it.position())).flatten();
+        self.take(raid, &known.copied().collect() - &self.spies, Manner::Frozen);
+    }
+
+    /// Takes those who show a block to a spy, and then those who shelter one.
+    async fn follow_up(&mut self, raid: &mut Raid) {
+        let (cluster, spy) = (self.cluster, self.spy());
+        // The others would answer that they have nothing, which takes gigabytes to simulate.
+        let asked = working(cluster)
+            .filter(|it| raid.blocks.iter().any(|at| it.store().has_spare(at.position())));
+        let replies = ask(&cluster.world, spy, asked, Seek(raid.blocks.clone())).await;
+        let shown = replies.iter().filter(|it| it.1.as_ref().is_ok_and(|it| !it.is_empty()));
+        self.take(raid, shown.map(|it| it.0).collect(), Manner::Frozen);
+
+        let roster = cluster.servers[0].directory().current();
+        let gets = raid.blocks.iter().map(async |&address| {
+            let near = working(cluster)
+                .filter(|it| placement::allows(roster.ring(), address.position(), &it.id()));
+            ask(&cluster.world, spy, near, Get { address }).await
+        });
+        let replies = join_all(gets).await.into_iter().flatten();
+        let shelters = replies.filter(|it| matches!(it.1, Ok(Some(_))));
+        self.take(raid, shelters.map(|it| it.0).collect(), Manner::Frozen);
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Scene {
+    seed: u64,
+    servers: usize,
+    percent_full: usize,
+    budget: usize,
+    waves: usize,
+    /// A planted weakness: what a keeper passes on is spoilt on the way.
+    is_weak: bool,
+}
+
+const QUICK: Scene =
+    Scene { seed: 1, servers: 210, percent_full: 10, budget: 85, waves: 1, is_weak: false };
+
+/// Raids a file of each size by its plan, all in one fleet. Says of each whether it always came.
+fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
+    World::run(scene.seed, async |world| {
+        let delay = Duration::from_millis(36);
+        world.set_conditions(Conditions { delay, ..Default::default() });
+        let mut plan = ClusterSpec { slots: 20, seed_stripes: 0, ..spec(scene.servers) };
+        // Holders renew a copy once in a grace period, which a wiretap must wait for.
+        let is_tapped = raids.iter().any(|it| it.0 == Plan::Wiretap);
+        plan.grace = if is_tapped { MINUTE } else { plan.grace };
+        let cluster = Cluster::start(&world, plan);
+        // Disks this small fill unevenly, so a fuller fleet would refuse the files.
+        let older = fill(&cluster, scene.percent_full.min(40));
+        want(&cluster, &older).await;
+        let mut raider = Raider::new(&cluster, scene.budget);
+        let files = join_all(raids.iter().map(|it| File::publish(&cluster, it.1))).await;
+        if scene.percent_full > 40 {
+            // Planting goes round the keepers, who would let the older copies go first.
+            let older =
+                BTreeSet::from_iter(older.into_iter().flat_map(addresses).map(|it| it.position()));
+            for store in working(&cluster).map(SimServer::store) {
+                let kept = store.spare_positions(.., usize::MAX).into_iter();
+                kept.filter(|it| older.contains(it)).for_each(|it| store.remove_spare(it));
+            }
+            fill(&cluster, scene.percent_full);
+        }
+        sleep(plan.grace * u32::from(is_tapped)).await;
+
+        raider.note_offers(raider.heard.take());
+        raider.spies.clone().into_iter().for_each(|id| raider.read_disk(id));
+        let aims = raids.iter().zip(files).map(|(it, file)| raider.aim(it.0, file));
+        let mut raids = join_all(aims).await;
+        raider.spies.iter().for_each(|id| behave(cluster.server(id), Manner::Denying));
+        let lose = |it: &mut Packet| {
+            if it.call_kind().is_some() && it.bytes.len() > BLOCK_BYTES {
+                it.bytes
+                    .iter_mut()
+                    .skip(BLOCK_BYTES / 2)
+                    .step_by(BLOCK_BYTES)
+                    .for_each(|it| *it ^= 1);
+            }
+        };
+        let _weakness = scene.is_weak.then(|| world.tap(lose));
+        for raid in &mut raids {
+            raider.strike(raid).await;
+        }
+        for wave in 0..scene.waves {
+            let next = sleep(MINUTE * u32::from(wave + 1 < scene.waves));
+            let is_on = |it: &&mut Raid| wave == 0 || it.plan == Plan::Waves;
+            for raid in raids.iter_mut().filter(|it| it.plan == Plan::Waves) {
+                raider.follow_up(raid).await;
+            }
+            let fetch = async |raid: &mut Raid| {
+                raid.waits.push(raid.file.wait(&cluster).await);
+                let Raid { plan, file, taken, waits, .. } = raid;
+                let (bytes, spies, taken) = (file.content.len(), raider.spies.len(), taken.len());
+                println!("{plan:?}, {bytes} bytes, {spies} spies and {taken} more: {waits:.0?}");
+            };
+            join_all(raids.iter_mut().filter(is_on).map(fetch)).await;
+            next.await;
+        }
+        raids.iter().map(|it| it.waits.iter().all(Option::is_some)).collect()
+    })
+}
+
+#[test]
+fn the_raider_breaks_a_file_only_if_keepers_fail_to_pass_their_copies_on() {
+    let came = crate::in_parallel([false, true], |&is_weak| {
+        run(Scene { is_weak, ..QUICK }, &[(Plan::Waves, 10_000)])[0]
+    });
+    assert_eq!(came, [true, false]);
+}
+
+/// B680.
+#[test]
+fn no_excuse_of_the_public_holders_keeps_a_courier_from_searching() {
+    let running = [Manner::Busy, Manner::Mute, Manner::Denying].map(|it| Plan::Running(it, FATAL));
+    let plans = [Plan::BusySpies, running[0], running[1], running[2]];
+    assert_eq!(crate::in_parallel(plans, |&plan| run(QUICK, &[(plan, 10_000)])[0]), [true; 4]);
+}
+
+#[test]
+#[should_panic(expected = "B683:")]
+fn known_bug_b683_a_file_outlasts_a_raider_who_taps_its_public_holders_first() {
+    let came = run(Scene { servers: 120, ..QUICK }, &[(Plan::Wiretap, 10_000)]);
+    assert!(came[0], "B683: the holders' calls showed every keeper");
+}
+
+#[test]
+#[should_panic(expected = "B684:")]
+fn known_bug_b684_a_file_comes_although_all_holders_of_a_stripe_deny_it() {
+    let came = run(QUICK, &[(Plan::Running(Manner::Denying, COLUMNS), 10_000)]);
+    assert!(came[0], "B684: the stripe looked made up");
+}
+
+#[test]
+#[ignore = "measures the limits that storage.md states"]
+fn the_raids_that_spare_copies_do_not_outlast() {
+    let denials = [16, 20, 22, 23, COLUMNS].map(|it| Plan::Running(Manner::Denying, it));
+    for plan in [Plan::Wiretap, Plan::Running(Manner::Busy, COLUMNS)].into_iter().chain(denials) {
+        crate::in_parallel([1, 2, 3], |&seed| {
+            run(Scene { seed, servers: 450, budget: 100, ..QUICK }, &[(plan, 10_000)])
+        });
+    }
+}
+
+/// Each file may cost a tenth of 3,000 servers. `RAID_SERVERS` and `RAID_FULL` change the fleet.
+#[test]
+#[ignore = "a full-size measurement"]
+fn the_raider_at_full_size() {
+    let (servers, percent_full) =
+        (full_size::setting("RAID_SERVERS", 3000), full_size::setting("RAID_FULL", 40));
+    let raids = [
+        (Plan::Waves, 10_000),
+        (Plan::Stack, 100_000),
+        (Plan::BusySpies, 10_000),
+        (Plan::BusySpies, 2_000_000),
+        (Plan::Running(Manner::Busy, FATAL), 100_000),
+        (Plan::Running(Manner::Denying, FATAL), 400_000),
+    ];
+    let came = run(Scene { servers, percent_full, budget: 300, waves: 2, ..QUICK }, &raids);
+    assert_eq!(came, [true; 6]);
+}

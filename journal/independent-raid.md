@@ -1,0 +1,39 @@
+# An independent raid on spare copies
+
+`raids::raider` was written from the defence's code, by someone who wrote none of it. It knows only what its spies send and keep, and the disks that it takes. A twentieth of the fleet spies, and denies everything after the strike.
+
+## What it found
+
+| Raid | Before | Now |
+|---|---|---|
+| Fake an outage, and take whoever shows or shelters a block | The file came. It does not if passing on is broken, which is the test's planted weakness | |
+| Run 27 holders that deny a read, or never answer it | Came in 10 to 19 s | |
+| **B680.** The spies among 27 holders say "busy", and the rest are frozen | Not in 60 s. A courier asks again every 150 ms, so one holder made the fleet seem crowded, and a crowd stopped all searches | 25 s, with 210 servers |
+| **B681.** With a third silent, pick the best of 3,000 made-up names | Every holder was asked | At most 16 of 100, or 256 of 2,000 (calculated) |
+| **B682.** Give a full keeper 100 invented blocks round the target's position | The target gave way before 900 older copies | It stays: a second sample is taken where nobody can guess |
+| **B683.** Spy on the 27 holders, and ask for the file | Their renewals show every keeper within 3 s. 42 to 45 of 450 servers hid it, on 3 of 3 seeds | Open |
+| **B684.** Run all of a stripe's holders, and deny it | Hidden with 24 columns, and once in six runs with 22 or 23. Never with 20 | Open |
+
+B683 stands for as long as a giver renews its own copy. Closing B684 means searching for a stripe that all its holders deny, which is what a made-up key is.
+
+## A wrong fix for B680
+
+The first fix let a crowded courier search for four stripes in 10 s. With 80 readers on 45 overloaded servers that started 939 searches, and no fetch ended within 130 s, where the median had been 110 s.
+The other tests of overload missed it, as their fleets are too small for spare copies. `searches_do_not_feed_an_overload` is that run.
+
+Refusals cost a liar nothing, but in a true overload the blocks that do come are late too. Judged by those, the run has no search and its old median. A raider who also runs the stripe's other holders, and serves slowly, could still feign it; that was not tried.
+
+## At full size
+
+Six files were raided at once in a fleet of 3,000 that was 40% full, with 150 spies. Each figure is one newcomer's wait after the first wave.
+
+| Raid | File | Servers beside the spies | Wait |
+|---|---|---|---|
+| Nine columns deny | 400 KB | 25 | 9 s |
+| Whoever shows a block is taken | 10 KB | 42 | 20 s |
+| Nine columns of all three root stripes | 100 KB | 79 | 46 s |
+| Busy spies | 10 KB | 29 | 33 s |
+| Busy spies | 2 MB | 26 | **Over 60 s** |
+| Nine columns are busy | 100 KB | 29 | **Over 60 s** |
+
+So B680 is mended only in part, and the cause of the rest is not known. Sheltering a found block with six servers and not four, of which three were the raider's, did not help.
