@@ -70,7 +70,9 @@ async function moreFiles(listing, signal) {
   const screen = await call("files", { item: item.item, entry, filter, from: listing.next ?? 0 }, { signal });
   Object.assign(listing, { folder: screen, next: screen.next, hasMore: screen.next !== null });
   listing.status = describe(screen, filter, (listing.rows?.length ?? 0) + screen.rows.length);
-  actions.onListed();
+  // What it adds above the list would move the rows from under the pointer.
+  await actions.onListed();
+  signal.throwIfAborted();
   return screen.rows.map((it) => row(it));
 }
 
