@@ -10,7 +10,7 @@
 | Run 27 holders that deny a read, or never answer it | Came in 10 to 19 s | |
 | **B680.** The spies among 27 holders say "busy", and the rest are frozen | Not in 60 s. A courier asks again every 150 ms, so one holder made the fleet seem crowded, and a crowd stopped all searches | 25 s, with 210 servers |
 | **B681.** With a third silent, pick the best of 3,000 made-up names | Every holder was asked | At most 16 of 100, or 256 of 2,000 (calculated) |
-| **B682.** Give a full keeper 100 invented blocks round the target's position | The target gave way before 900 older copies | It stays: a second sample is taken where nobody can guess |
+| **B682.** Give a full keeper 100 invented blocks round the target's position | The target gave way before 900 older copies | It stays: samples are also taken at four places that nobody can guess. One place was too few: it fell among the invented blocks |
 | **B683.** Spy on the 27 holders, and ask for the file | Their renewals show every keeper within 3 s. 42 to 45 of 450 servers hid it, on 3 of 3 seeds | Open |
 | **B684.** Run all of a stripe's holders, and deny it | Hidden with 24 columns, and once in six runs with 22 or 23. Never with 20 | Open |
 
@@ -25,15 +25,17 @@ Refusals cost a liar nothing, but in a true overload the blocks that do come are
 
 ## At full size
 
-Six files were raided at once in a fleet of 3,000 that was 40% full, with 150 spies. Each figure is one newcomer's wait after the first wave.
+Six files were raided at once in a fleet of 3,000 that was 40% full, with 150 spies. Each figure is one newcomer's wait. The six raids add up, so together they took about a fifth of the holders.
 
 | Raid | File | Servers beside the spies | Wait |
 |---|---|---|---|
 | Nine columns deny | 400 KB | 25 | 9 s |
 | Whoever shows a block is taken | 10 KB | 42 | 20 s |
+| The same a minute later, with those who shelter one | 10 KB | 132 | **Over 60 s** |
 | Nine columns of all three root stripes | 100 KB | 79 | 46 s |
 | Busy spies | 10 KB | 29 | 33 s |
 | Busy spies | 2 MB | 26 | **Over 60 s** |
 | Nine columns are busy | 100 KB | 29 | **Over 60 s** |
 
 So B680 is mended only in part, and the cause of the rest is not known. Sheltering a found block with six servers and not four, of which three were the raider's, did not help.
+The second wave's failure is not diagnosed either. The run with a full fleet was stopped before its first result.

@@ -43,7 +43,7 @@ pub struct Ledger {
     /// Where the next sample starts.
     hand: u64,
     /// A hash of all claims so far, and so of tickets that no one giver knows.
-    lot: u64,
+    lots: [u8; 32],
 }
 
 impl Claim {
@@ -131,8 +131,13 @@ impl Ledger {
     /// Of a sample, one whose giver has stopped renewing it, or else the one least lately wanted.
     fn weakest(&mut self, now: u32) -> Option<(Claim, bool)> {
         let is_live = |lease: &Lease| lease.until > now + LEASE_SECONDS / 2;
-        // A raider can surround a copy with newer ones, but cannot guess the second place.
-        let rivals = self.sample(SAMPLE).into_iter().chain(self.round_from(self.lot).take(SAMPLE));
+        // A raider can surround a copy with newer ones, but cannot guess the four other places.
+        let lots = self.lots;
+        let places = lots.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it));
+        let rivals = self
+            .sample(SAMPLE)
+            .into_iter()
+            .chain(places.flat_map(|it| self.round_from(it).take(SAMPLE / 4)));
         let weakest = rivals.min_by_key(|(_, it)| (is_live(it), it.rank));
         weakest.map(|(claim, lease)| (claim, is_live(&lease)))
     }
@@ -151,9 +156,8 @@ impl Ledger {
     }
 
     fn insert(&mut self, now: u32, claim: Claim, terms: Terms) {
-        let words = [self.lot, claim.position, claim.ticket.into()].map(u64::to_le_bytes);
-        let hash = blake3::hash(words.as_flattened());
-        self.lot = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        let words = [claim.position, claim.ticket.into()].map(u64::to_le_bytes);
+        self.lots = blake3::keyed_hash(&self.lots, words.as_flattened()).into();
         let is_new = self.leases.insert(claim, Lease::default()).is_none();
         *self.counts.entry(claim.giver).or_default() += usize::from(is_new);
         self.renew(now, claim, terms);
