@@ -353,8 +353,8 @@ fn known_bug_k42_two_operators_together_store_nothing_without_a_pass() {
 
 /// A rogue offers invented blocks to a nearly full network for `time`, and then a holder is lost.
 /// Returns the least room that was free before that, and how many saved blocks stay short.
-fn after_a_flood_of(time: Duration) -> (usize, usize) {
-    World::run(13, async |world| {
+fn after_a_flood_of(time: Duration, seed: u64) -> (usize, usize) {
+    World::run(seed, async |world| {
         let cluster = settled(&world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
         let (mut invented, mut rng) = (std::collections::BTreeMap::new(), world.rng());
         for stripe in (0..45).map(|_| Stripe::padded(&[], &rng.random())) {
@@ -409,14 +409,17 @@ fn after_a_flood_of(time: Duration) -> (usize, usize) {
 
 #[test]
 fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
-    assert_eq!(after_a_flood_of(6 * ClusterSpec::default().grace).1, 0);
+    assert_eq!(after_a_flood_of(6 * ClusterSpec::default().grace, 13).1, 0);
 }
 
 #[test]
 #[should_panic(expected = "B551:")]
 fn known_bug_b551_it_cannot_take_the_room_that_saved_blocks_need() {
-    let (least, short) = after_a_flood_of(P4 / 6);
-    assert!(least >= 40 && short == 0, "B551: {least} free slots, and {short} blocks short");
+    // It shows on most seeds, not all.
+    for seed in 13..18 {
+        let (least, short) = after_a_flood_of(P4 / 6, seed);
+        assert!(least >= 40 && short == 0, "B551: {least} free slots, and {short} blocks short");
+    }
 }
 
 #[test]
