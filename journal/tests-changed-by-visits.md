@@ -21,6 +21,7 @@ Someone other than the author has read those above the line.
 | PDF `clip` assertions; the page's posting case | Gone; runs outside a visit | Reads are clamped elsewhere; `desk` has no visit |
 | ――― | | |
 | `capped_holders::overload_does_not_feed…` | The slowest reader gets 0.4, not 0.45 | B590 keeps the old demand |
+| `years::volunteers_apply…` | Counts surplus copies that went after the restart | The resize had kept all 49 blocks, and repair then dropped six |
 | `known_bug_b551…` | Looks on five seeds | Its own stopped showing the bug |
 | `fast::record::short_visits…` | 17 short visits on `pocket`, not 22 | The expected count was out of date |
 

@@ -147,7 +147,10 @@ fn volunteers_apply_and_their_servers_change_in_place() {
     net.start("server", name);
     eventually("it runs", || net.server(name, "status").output().status.success());
     let after = net.server(name, "status").json();
-    assert!(after["blocks"] == before["blocks"] && after["slots"].as_u64() > Some(4000), "{after}");
+    // Its first round of repair may have dropped surplus copies by now.
+    let counts = [&after["blocks"], &after["metrics"]["repair_surplus_removed_total"]];
+    let kept: u64 = counts.iter().map(|it| it.as_u64().unwrap()).sum();
+    assert!(before["blocks"] == kept && after["slots"].as_u64() > Some(4000), "{after}");
     net.check_says(name, &format!("but it is at {address}"));
     eventually("it is overdue", || net.listed("ann", card)["standing"] == "overdue");
 
