@@ -95,6 +95,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [articles](articles.md): Rebuild articles from a fixed list of elements.
 - [pdf](pdf.md): Draw a PDF's pages in the client.
 - [pdf-text](pdf-text.md): Read a PDF's text once, for the check and the viewer.
+- [zips-as-folders](zips-as-folders.md): one member of a zip, by ranges.
+- [the-page-by-paths](the-page-by-paths.md): B518, B519, B520, B670: folders, links and documents in the page.
 
 ## Stewards
 
@@ -124,354 +126,4 @@ Each file records one decision: the problem, the options with their numbers, and
 
 ## Bugs
 
-One file for each: who found it, its cause, the fix and its cost.
-
-- [B1](b01-one-full-house.md): stripes that were saved in one house were never repaired
-- [B2](b02-retire-without-proof.md): `server retire` said "safe to switch off" with the only copies
-- [B3](b03-reads-after-growth.md): saved files were "not found" after fast growth
-- [B4](b04-bad-header-growth.md): growing a store with a bad header destroyed its blocks
-- [B5](b05-hung-disk.md): a disk that hung was never repaired
-- [B6](b06-receiver-that-cannot-pull.md): a holder that could not dial out held up repair
-- [B7](b07-lost-writes.md): a disk that lost its writes stayed repair's target
-- [B8](b08-publishes-with-one-house-full.md): with one house full and one server down, publishes failed
-- [B9](b09-self-eviction.md): a lone publish evicted its own upload
-- [B10](b10-remains-sent-for-ever.md): a holder sent the same blocks without end
-- [B11](b11-blocks-stored-twice.md): blocks were stored twice on one disk, for good
-- [B12](b12-full-store-growth.md): a full store could not grow
-- [B13](b13-guard-made-holder.md): a guard that was made a holder had one slot, and nothing said so
-- [B14](b14-other-fetchs-file.md): a fetch delivered another fetch's unfinished file
-- [B15](b15-error-at-close.md): a folder arrived with empty and cut files
-- [B16](b16-shared-write-error.md): two folders shared one write error
-- [B17](b17-resume-after-failed-flush.md): a repeat after a failed flush gave a wrong file
-- [B18](b18-only-other-file.md): saving one entry gave another's bytes
-- [B19](b19-one-name.md): fetches to one name replaced each other
-- [B20](b20-secrets-published.md): a pass or a feed's secret was published
-- [B21](b21-key-lost.md): a key was lost
-- [B22](b22-access-lists.md): `--force` opened a file with an access list to others
-- [B23](b23-damaged-prefix.md): `check` passed over a key with a damaged prefix
-- [B24](b24-dead-save-folder.md): a dead disk that the page once saved to hung every fetch
-- [B25](b25-erase-beside-start.md): `client erase` beside a start left the pass
-- [B26](b26-deleted-home.md): a client whose home was deleted ran on, and wrote into the next one
-- [B27](b27-folder-changes.md): a folder that gained or lost an entry got a key
-- [B28](b28-folder-fetched-twice.md): a folder that had wholly arrived was fetched again
-- [B29](b29-sudo-and-inodes.md): a first start with `sudo` locked the user out, and a disk with no inodes stopped a start
-- [B30](b30-waiting-in-line.md): starts waited for each other, and commands past 1,024 failed
-- [B31](b31-restored-stewards.md): restored stewards signed empty lists
-- [B32](b32-forgotten-revocations.md): approving a server erased a revocation
-- [B33](b33-dates-ordered-decisions.md): `second` ordered decisions by dates
-- [B34 and B105](b34-bare-majority.md): a server that a bare majority admitted was never dropped
-- [B35](b35-roster-never-saved.md): holders that came from 0.3 never saved their roster
-- [B36](b36-restore-after-succession.md): a restored founder never rejoined
-- [B37, B101 and B104](b37-removal-undid-decisions.md): removing a steward undid decisions
-- [B38](b38-stale-change.md): a revoked server's waiting change brought it back
-- [B39 and B106](b39-restored-ledgers.md): new ledgers brought back stopped passes and spent allowances
-- [B40](b40-false-messages.md): "listed" after a revocation, and "approved" for a withdrawn move
-- [B41](b41-volunteer-commands.md): three commands that worked against the guide
-- [B42](b42-busy-readers-collapse-holders.md): busy readers collapsed holders that have a `bandwidth`
-- [B43](b43-strangers-memory.md): any stranger made a server hold 180 MiB a connection
-- [B44](b44-couriers-that-cannot-dial-out.md): couriers that cannot dial out kept their clients
-- [B45](b45-silence-counted-as-no-copy.md): a holder that did not answer was counted as one without the block
-- [B46](b46-no-spare-path.md): with only two working paths, a follower's feeds stopped
-- [B47](b47-fetches-starve-other-errands.md): many fetches starved every other errand
-- [B48 and K37](b48-slow-guard-not-left.md): a guard that answers, and cannot carry the lane, was never left
-- [B49](b49-threads-at-the-start.md): a server aborted when short of descriptors or threads
-- [B50](b50-pocket-padding-unbooked.md): idle `pocket` clients took small relays past their `bandwidth`
-- [B51](b51-unread-page-is-not-empty.md): a repeated post added a second entry if a page could not be read
-- [B52](b52-superseded-correction.md): a correction was reported as posted, and followers never got it
-- [B53](b53-kept-stories-lost.md): kept stories were lost in four ways
-- [B54](b54-cancelled-publish.md): a cancelled publish left the allowance overstated
-- [B55](b55-steward-is-back.md): tokens that stood out were spent without consent
-- [B56](b56-kill-loses-stories.md): a kill lost ten minutes of stories, and a full disk deleted them
-- [B57](b57-stopped-clock-misses-post.md): a follower whose clock stood still missed a post
-- [B58](b58-first-entries-not-new.md): `stories --new` omitted a kept feed's first entries
-- [B59 and B107](b59-stewards-down.md): a restarted or upgraded client could not publish with two stewards down
-- [B60](b60-counted-draw.md): a steward's crash during a draw marked the allowance for the period
-- [B61](b61-lost-checkpoints.md): checkpoints were lost to a clock, to other publishes and to a card
-- [B62](b62-dearer-post.md): a post cost more than it said, or paid for room twice
-- [B63](b63-outage-burns-tokens.md): an outage made a memo of one token cost five
-- [B64](b64-page-costs.md): the page paid twice from an old row, and stated false costs
-- [B65](b65-old-backup.md): a backup from before the draw loses that period (open)
-- [B65](b65-too-many-follows-lock-out.md): over 1,024 follows locked all kept ones out
-- [B66](b66-fast-start-by-choice.md): the fast start was the default, and let a courier with a watcher name the reader
-- [B67](b67-details-in-any-script.md): files were called "checked" with a path, address or number unlisted
-- [B68](b68-details-left-unread.md): files were called "checked" with information, long values, profiles or times unlisted
-- [B69](b69-last-visit.md): a client told its guard when it was last online
-- [B70](b70-date-steps.md): steps of the date started fast starts without limit
-- [B71](b71-pdf-notes.md): a filled PDF form was shown blank, and notes were dropped or cut
-- [B72](b72-articles-meaning.md): articles and texts changed numbers, or lost text, with no notice
-- [B73](b73-questions-take-turns.md): a story could be posted for good by mistake
-- [B74](b74-missing-tracks.md): a video's picture or sound was left out unsaid, and some dialogs were untrue
-- [B75](b75-browser-port.md): a browser's connection had closed before its suite began
-- [B76](b76-excuses.md): limits and excuses that were written after a failing run
-- [B77](b77-fragile-tests.md): tests that passed only on their own seeds, or were loosened
-- [B77](b77-grants-test.md): the test of grants held only on its own seed
-- [B77](b77-three-fragile-tests.md): tests that passed only on their own seeds
-- [B78](b78-documents-disagree.md): the documents disagreed
-- [B79](b79-stranded-notice.md): an unconfirmed post came back with its courier, and erased confirmed ones
-- [B80](b80-stranded-closing.md): a failed closing came back and overruled confirmed posts
-- [B81](b81-full-holders.md): a full holder said that a feed does not exist
-- [B82](b82-few-operators.md): with three operators, one dead holder stopped posts
-- [B83](b83-shared-pass.md): three unaltered homes stored 1.5 times their shared pass's allowance
-- [B84](b84-paste-last-line.md): a paste at the prompt lost its last line
-- [B85](b85-wrong-passphrase-unlocks.md): a wrong passphrase unlocked kept follows
-- [B86 and B95](b86-other-network.md): another network's file destroyed a home's pass and paid work
-- [B87](b87-prose-hides-pass.md): words before a secret made it "damaged"
-- [B88](b88-process-namespace.md): commands in a container reported what they had not done
-- [B89](b89-fetch-lands-elsewhere.md): a fetch exited 0 and saved into the client's view of a path
-- [B90](b90-sdk-claims-home.md): an app on the SDK did not claim its home
-- [B91](b91-newer-network-file.md): a newer network file was thrown away while the client ran
-- [B92](b92-pipe-burns-allowance.md): a pipe that did not fit was refused only after spending
-- [B93](b93-paused-downloads.md): paused downloads slowed every other fetch
-- [B94](b94-faster-lane-erases-stories.md): a faster lane erased kept stories
-- [B96](b96-silent-refresh.md): a refresh that reached nobody looked like a success
-- [B97](b97-tokens-published.md): copies of a home's secret and tokens were published
-- [B98](b98-full-log.md): commands aborted when standard error was on a full disk
-- [B99](b99-erase-under-manager.md): `client erase` lost against a service manager
-- [B100](b100-revived-entries.md): the upgrade from 0.3 brought disowned entries back
-- [B102](b102-room-before-switch-over.md): before the switch-over, one publish that was too big filled the network
-- [B103](b103-drain-empties-live-holder.md): a drain emptied the store of a server that was a holder again
-- [B105](b105-old-server-admitted.md): a 0.3 server was present for a moment after `steward admit`
-- [B108](b108-guard-keeps-blocks.md): a holder that was made a guard kept all its blocks
-- [B109](b109-stale-roster-frees-disk.md): a new holder deleted the store that had just been made
-- [B110](b110-fingerprint.md): the fingerprint changed while a new steward was down
-- [B111](b111-first-circuits.md): a courier can tell when a steady client started (open, and much shorter)
-- [B112](b112-card-ticket.md): the upgrade lost a paid, unfinished publish from a card or share
-- [B113](b113-stop-behind-dead-share.md): `client stop` waited, online, behind a fetch to a dead share
-- [B114](b114-folder-moved-aside.md): a folder's fetch that was killed as it was named failed at every repeat
-- [B115](b115-attachment-taken-for-key.md): `check` found damaged keys in a mail's attachment
-- [B116](b116-account-taken-for-count.md): numbers under "Account" or "Keywords" were unlisted in a checked file
-- [B117](b117-hidden-cell.md): a hidden cell put figures under the wrong heading
-- [B118](b118-nested-homes.md): a user's name in a path was unlisted in a checked file
-- [B119](b119-transcripts.md): a Markdown transcript lost or moved one-word answers
-- [B120](b120-choice-codes.md): a PDF's drop-down was listed by its code
-- [B121](b121-inline-styles.md): inline styles were dropped with no notice
-- [B122](b122-more-times.md): some times and a mail program were unlisted in checked files
-- [B123](b123-shown-text-hidden.md): visible text was left out as hidden
-- [B124](b124-mailbox-noise.md): Exchange's routine headers crowded other text out of a large mailbox
-- [B125](b125-clipped-numbers.md): on a narrow screen, paragraph 1234 read 234
-- [B126](b126-cut-notice.md): a whole motion photo was called cut, and a cut GIF or WebP was not
-- [B127](b127-restored-steward-never-signed.md): a restored steward never signed what was drawn while it was down
-- [B128, B132 and B154](b128-restores-stopped-all-draws.md): restores stopped all draws, or lost counts
-- [B129 and B130](b129-stops-and-lost-stewards.md): a lost steward undid a stop, or made one
-- [B131](b131-readmitted-on-0-4.md): `second` offers a revocation that 0.4 had overruled
-- [B133](b133-change-not-withdrawn.md): a waiting change could not be withdrawn
-- [B138](b138-bare-attributes.md): in Markdown, `<td nowrap>` was taken for prose
-- [B139](b139-third-approval.md): a third steward's approval failed
-- [B140](b140-guards-erased-saved-blocks.md): holders that were made guards erased saved files
-- [B141](b141-moves-in-a-mixed-fleet.md): blocks went to and fro between new holders and those on 0.4
-- [B142](b142-mostly-full-house.md): with most of a house full, publishes paid and then failed
-- [B143](b143-no-header-and-no-table.md): a store with a bad header did not open after a killed growth
-- [B150](b150-late-closing.md): a cancelled `feed close --after` overruled a later, confirmed closing
-- [B151](b151-full-disk-deletes-story.md): a full disk still deleted a kept story
-- [B152](b152-older-story-erases-newer.md): a kept story gave way to an older one
-- [B153](b153-force-over-unreadable-file.md): `--force` failed over a file that its owner may not read
-- [B155](b155-return-ends-publish.md): a steward's return ended a running publish
-- [B156](b156-window-fetched-backwards.md): a fetch on `desk` arrived backwards
-- [B158](b158-guard-changes-without-end.md): a client that a full network shut out changed guard every five seconds
-- [B159 and B160](b159-one-circuit-cannot-publish.md): a reporter with one circuit cannot publish, and many fetches hold up a small one
-- [B161](b161-stale-proofs.md): a guard erased saved files on proofs from revoked holders
-- [B162 and B130](b162-signed-stops.md): stops are signed, and a majority records them
-- [B162 to B164](b162-stops-and-withdrawals.md): a stop that is undone, a withdrawal that is not, and a false reason
-- [B163](b163-withdrawn-change.md): a withdrawn change took effect through `second`
-- [B164](b164-retire-on-a-guard.md): `server retire` on a draining guard said that nobody takes its blocks
-- [B165](b165-mixed-case-key.md): `check` skipped a key in mixed case, and exited 0
-- [B166](b166-definition-breaks-links.md): one link definition with a bare name broke the links below it
-- [B166](b166-reference-links.md): a link definition with a bare name breaks those below it (open)
-- [B175](b175-busy-taken-for-lost.md): a busy holder's last copy was taken for lost
-- [B176](b176-unread-slots-at-a-start.md): read errors at a start could free intact slots
-- [B180](b180-draw-repeated.md): a draw that outlasted its circuit was repeated word for word
-- [B190](b190-longest-proposal.md): a post with 24 copies could not be announced from `pocket`
-- [B195](b195-locked-start-erases-story.md): a restart erased a newer kept story for an older one
-- [B196](b196-new-passphrase-erases-stories.md): changing the passphrase erased the stories past 128 MiB
-- [B197](b197-new-after-locked-follow.md): `stories --new` omitted entries of a feed that was followed before the passphrase
-- [B198](b198-home-through-another-folder.md): a client started with `--home ../home` ended when the folder it came from was removed
-- [B199](b199-silent-stop-loses-stories.md): `client stop` exited 0 although the stories were not kept
-- [B200](b200-pdf-waits-for-another.md): a PDF that had arrived waited for another tab's page
-- [B201](b201-replaced-correction-stands.md): `stories` showed a replaced correction as standing
-- [B202](b202-stop-by-another-user.md): `client stop` told a user who could not enter the home that no client runs
-- [B203](b203-start-in-moved-home.md): a start in a home that had just been moved left no client
-- [B204](b204-address-with-damaged-prefix.md): `follow` passed over a listed address whose prefix was damaged
-- [B205](b205-downloads-freeze-page.md): six downloads in the browser froze the page
-- [B206](b206-new-front-page-erases-stories.md): a new front page erased the last one's kept stories
-- [B207](b207-check-skips-keys.md): `check` still skipped keys, and exited 0
-- [B208](b208-restored-home-stays-open.md): a home that came back with open modes stayed open
-- [B209](b209-large-publishes-fail.md): two publishes of 20 GiB failed instead of waiting for each other
-- [B210](b210-two-outages.md): two outages in a row erased a confirmed post
-- [B211](b211-holders-made-guards.md): holders that were made guards took feeds and spent tokens with them
-- [B212](b212-proofs-before-a-reset.md): a guard erased saved files on proofs from holders that had been reset
-- [B213](b213-suspended-growth.md): a suspended `server resize` overwrote the store when it resumed
-- [B214](b214-holder-that-dials-few.md): a holder that could dial only some peers kept the only copies
-- [B215](b215-retire-after-read-errors.md): `server retire` said that it had nothing more to give after passing read errors
-- [B216](b216-cut-after-a-failed-flush.md): a shrunk store did not open if its header's flush had failed
-- [B217](b217-deaf-server.md): a server that knew no present steward stayed present and empty
-- [B218](b218-move-undone.md): the stewards undid a finished move
-- [B219](b219-list-spreads-stop.md): one steward's stop became final through its list of passes
-- [B220](b220-correction-escapes-title.md): the page's Correct filled in the escaped title
-- [B221](b221-upgrade-fills-the-reserve.md): an upgrade from 0.2 filled the holders' repair reserve
-- [B222](b222-unreachable-steward.md): a steward that nobody could reach passed its own `status`
-- [B223](b223-retiring-uses-up-the-cap.md): retiring servers used up capped repair
-- [B230](b230-remains-close-the-reserve.md): guards with remains closed the repair reserve of a full network
-- [B231](b231-retire-on-a-guard-never-ends.md): `server retire` on a guard with remains never ended if one holder was full
-- [B232](b232-small-fetches-starve-a-larger.md): a stream of small fetches starved a larger one
-- [B233](b233-a-pipe-pays-again.md): an error said that a pipe's upload is not paid for again
-- [B234](b234-full-old-disk.md): a full holder with an old disk told nobody of its loss
-- [B235](b235-no-alarm-for-notices.md): no alarm when `notices` or `spent` could not be used
-- [B236](b236-draw-under-restarts.md): restarts of middles during a first draw make the tokens stand out
-- [B240](b240-admitted-address-forgotten.md): an address that was admitted before the move was forgotten
-- [B241](b241-wanted-change-refused.md): a volunteer's present request was refused as withdrawn
-- [B242 and B243](b242-restore-burns-a-raise.md): a restore cost the only home part of a raise
-- [B244](b244-front-page-lost-to-a-proposal.md): two stewards named a new front page, and there was none
-- [B245](b245-lone-stop-through-two.md): one steward's stop becomes final while there are two stewards
-- [B246](b246-admit-keeps-address.md): `steward admit` cannot change the address of a server that answers at both
-- [B250](b250-retired-holders-stop-feeds.md): retired holders count as lost, and at half they stop feeds
-- [B251](b251-replacements-erase-a-post.md): newcomers stood in for the holders that had a post
-- [B252](b252-former-holders-among-many-guards.md): former holders were overlooked among many guards
-- [B253](b253-growth-with-absentees.md): growth stops posts if more newcomers are off than there were holders
-- [B255](b255-two-outages-respend-tokens.md): two outages in a row let tokens pay twice
-- [B256](b256-demo-refuses-itself.md): the demo refused to publish the program
-- [B257](b257-long-history-hides-a-secret.md): a pass was published inside an archive with a long history
-- [B258](b258-tokens-in-a-solid-archive.md): saved tokens were published inside a 7z, a cpio archive or a piped zip
-- [B259](b259-closed-terminal.md): closing the terminal of a waiting `client start` left the client running
-- [B260](b260-dropped-pledges-return.md): a failed closing came back at a restart and erased later posts
-- [B261](b261-two-halves.md): two halves of the keepers each handed over
-- [B262](b262-upgraded-disks-outvoted.md): newcomers outvoted the holders after an upgrade
-- [B263](b263-upgrade-in-batches.md): an upgrade in two batches stopped every feed
-- [B264](b264-late-newcomers.md): newcomers that were switched on late could never catch up
-- [B265](b265-half-retire-one-down.md): feeds wait when half of the holders retire at once and another is down
-- [B266](b266-first-feed-waits.md): after an upgrade, the first feed waits for three dead founders
-- [B270](b270-backup-after-a-new-steward.md): a backup of a home lost its allowance after a change of steward
-- [B271](b271-lowered-pass.md): lowering a pass, and then a change of steward, destroyed its tokens
-- [B272](b272-approval-outlives-restore.md): a restored steward kept its approval of a withdrawn change
-- [B273](b273-export-warns-falsely.md): `steward export` said that nobody could publish
-- [B274](b274-short-outage-at-renewal.md): three days without stewards cost reporters the next period's draw
-- [B275](b275-false-count.md): one steward's false count let a restored one sign any number of tokens
-- [B280](b280-lone-courier-redraws.md): a lone courier could choose its partner by ending its circuit
-- [B290](b290-scrub-reads-the-cache.md): the scrub read the system's cache
-- [B291](b291-drain-ends-at-a-disk-error.md): a guard's drain ended at its first disk error
-- [B292 and B293](b292-unknown-slots-and-seeding.md): two wrong messages
-- [B294](b294-capacity-empties-spent.md): a change of capacity emptied `spent`
-- [B295](b295-guard-without-capacity.md): a former holder with no `capacity` never saved its roster
-- [B296](b296-restart-forgets-lost-blocks.md): a restart forgot the search for blocks with no copy
-- [B297](b297-retiring-copy-taken-for-lost.md): a retiring server's last copy is taken for lost
-- [B300](b300-check-crashes-in-a-release.md): the check for details crashed on nearly every file
-- [B301](b301-full-disk-keeps-spent-tokens.md): after a full disk, a home proved which file it had published
-- [B302](b302-interrupted-start.md): an interrupted `client start` left the client online
-- [B303](b303-silent-program-outlives-publish.md): a silent `--exec` program outlived its failed publish
-- [B304](b304-offline-post-waits.md): a post through a client that was started offline waited 60 s
-- [B305](b305-search-gives-up-unsaid.md): a pass was published when the search for secrets gave up
-- [B306](b306-redirected-file-changes.md): `publish - <FILE` gave a key for a file that changed meanwhile
-- [B307](b307-editors-and-times-unlisted.md): who changed a slide was unlisted in a "checked" file
-- [B308](b308-sound-case-fails-now-and-then.md): a browser case failed now and then in Firefox
-- [B310](b310-new-stripe-shown-to-feed-circuit.md): a slow publish could show its new stripe to a circuit that serves feeds
-- [B311](b311-short-grace-periods.md): at a short grace period, a guard with an acceptor gains evidence of a poster (open)
-- [B312](b312-files-pass-capacity.md): `notices` and `spent` passed `capacity`
-- [B313, B314](b313-search-refuses-sound-archives.md): the search for secrets refused sound bzip2 files
-- [B315](b315-departed-partners.md): a reporter with one circuit kept partners that had left
-- [B320](b320-missed-draw-of-a-lowered-pass.md): a steward that missed a draw refused it once the pass was lowered
-- [B321](b321-backup-after-an-added-steward.md): a backup of a home lost its allowance after a steward was added
-- [B322](b322-approval-takes-back-a-revocation.md): clearing an `IN FORCE` line took back the steward's revocation
-- [B323](b323-old-steward-seconds-a-proposal.md): a steward on 0.4 seconded a proposal to revoke as an admission
-- [B324](b324-removal-carries-out-a-proposal.md): removing a steward carried out one steward's revocation
-- [B325](b325-racing-homes-split-the-signatures.md): two homes that drew at the same moment left tokens standing out
-- [B326](b326-withdrawn-while-its-approver-is-down.md): a change that was withdrawn while its approver was down can come into force
-- [B330](b330-rotten-remains-end-a-retirement.md): a retirement ended early if unsaved copies had rotted
-- [B331](b331-cut-off-steward-revokes.md): a steward whose own line was down revoked a retired holder that was running
-- [B332](b332-remains-sent-to-old-holders.md): remains were sent to holders of version 0.4 without end
-- [B333 and B334](b333-guard-with-a-failing-disk.md): a draining guard hid that its disk was failing
-- [B335](b335-vote-outlives-a-retirement.md): a steward's vote to revoke a retired holder outlives the retirement
-- [B340 to B342](b340-hand-overs-beside-old-holders.md): hand-overs of feeds beside version 0.4
-- [B343](b343-sound-disk-blamed.md): a holder that was briefly a guard blamed its disk
-- [B344](b344-histories-fill-a-small-file.md): a small holder never signed again after many changes of seats
-- [B345](b345-one-keeper-ignored.md): the one keeper that knew of a hand-over was taken for a liar
-- [B346](b346-keeper-in-two-hand-overs.md): one keeper took part in two hand-overs (partly fixed)
-- [B347](b347-notice-left-with-one-operator.md): a notice that was left with one operator was never copied
-- [B348](b348-small-holders-forget-feeds.md): small holders forget feeds once the large ones have retired (open)
-- [B355](b355-two-of-five-revoke.md): two of five stewards put a server out
-- [B356](b356-operator-in-two-houses.md): one operator had a guard and a courier
-- [B357](b357-stopped-pass-and-restores.md): after an upgrade from 0.4, restores end a stopped pass's tokens (open)
-- [B358](b358-removal-carries-out-a-stop.md): removing a steward gives effect to one steward's stop (open)
-- [B365](b365-stripes-left-with-one-operator.md): stripes that were left with one operator were never repaired
-- [B375](b375-wrong-page-of-a-pdf.md): the page showed the wrong page of a PDF
-- [B376](b376-tick-named-parent.md): a ticked box whose value is "Parent" was drawn empty
-- [B377](b377-publish-costs-more-than-said.md): a publish paid more than its summary had said
-- [B378](b378-times-and-owners-unlisted.md): times and owners were unlisted in "checked" files
-- [B379](b379-shelf-12-is-no-key.md): `check` counted the label "shelf 12" as a damaged key
-- [B380](b380-upgraded-home-records-visits.md): a home from 0.4 became steady, and still recorded its visits
-- [B381](b381-new-misses-an-entry.md): `stories --new` left out entries that were posted after the follow
-- [B382](b382-damaged-key-replaced.md): a quoted older key was used in place of a damaged one
-- [B383](b383-tall-cells-and-quoted-titles.md): an article's tall cell was cut, and a quoted heading became its title
-- [B384, B385](b384-hidden-layer-drawn.md): a PDF's page was drawn wrongly, with no notice
-- [B386](b386-pass-in-a-title.md): a pass in a post's title was posted for good
-- [B387](b387-key-file-in-the-folder.md): a repeated `publish . >key.txt` pays in full again (open)
-- [B390](b390-look-up-shown-to-feed-circuit.md): a slow publish showed its tokens to a circuit that serves feeds
-- [B400](b400-no-free-page.md): growth left a small holder's `spent` with no free page, for good
-- [B401](b401-witnesses-retire-together.md): holders that retire together take the spent tokens with them (open)
-- [B402](b402-most-holders-retire.md): when most holders retire at once, `retire` waits without end (open)
-- [B410](b410-numbers-taken-for-lzma.md): plain numbers were taken for `.lzma`
-- [B411](b411-late-damage-in-a-7z.md): a 7z that is damaged past 256 MiB of output is refused (open)
-- [B412, B413, B416](b412-three-small-slips.md): a title's last space, raw paths, and a closing after too many entries
-- [B414](b414-tab-in-a-passphrase.md): a tab in a passphrase is dropped at the terminal and kept in a pipe (open)
-- [B415](b415-secrets-in-git-and-data-addresses.md): a secret is not found in an object of Git or a `data:` address (open)
-- [B430, B431](b430-expressions-and-exhibits.md): a PDF's visible note was hidden, and an exhibit's heading became the title
-- [B432, B433, B434](b432-costs-of-three-fixes.md): what the fixes for B383, B382 and B379 cost (B432 and B433 are open)
-- [B435](b435-interrupted-up.md): an interrupted `testnet up` left its nodes running
-- [B440](b440-outvoted-steward-does-not-watch.md): a dead holder was never dropped while one steward was down
-- [B441](b441-seconding-over-an-unordered-vote.md): three of five stewards revoked a server, and it stayed in
-- [B442](b442-change-asked-for-again.md): a change that was asked for again is refused as withdrawn (open)
-- [B443](b443-losers-batch-takes-the-room.md): a returning steward signed the batch of a home that had lost a race
-- [B444](b444-racing-homes-lose-a-raise.md): homes that draw at once while a steward is down can lose a raise (open)
-- [B450](b450-browser-click-misses.md): a browser case clicked beside its button
-- [B451](b451-two-bad-couriers-stop-a-publish.md): a lying and a dawdling courier stop a publish (open)
-- [B452](b452-pocket-and-a-guard-that-cannot-dial.md): on `pocket`, a guard that cannot dial out cost a fetch a minute (open)
-- [B460](b460-posts-stall-in-mid-upgrade.md): posts stall during an upgrade when the holders change (open)
-- [B461](b461-notice-left-by-0-4.md): a notice that 0.4 left with one operator is not copied after the upgrade (open)
-- [B462](b462-one-courier-left.md): with one courier left, writes fail as "busy" (open)
-- [K1 to K3](k01-last-room.md): crowds at the last room
-- [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
-- [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
-- [K7](k07-packet-lost-twice.md): a packet that was lost twice made a client leave a sound guard
-- [K10](k10-depots-forget.md): a `pocket` publish never ended while middles kept restarting
-- [K11](k11-progress-stood-still.md): a slow publish showed no progress for minutes
-- [K12](k12-slow-couriers.md): slow couriers alone could not publish
-- [K16](k16-capped-repair.md): capped repair has little to spare
-- [K18](k18-token-with-silent-witnesses.md): a token whose witnesses are silent is lost (open)
-- [K17, K19, K39 and K40](k19-what-the-links-leave-open.md): why they stay open
-- [K20](k20-narrow-lossy-lines.md): reply times show recent reads on a narrow, lossy line (open)
-- [K22](k22-order-of-key-circuits.md): an idle and a busy twin ran different key circuits
-- [K24](k24-font-overflow.md): an addition overflowed in the font library
-- [K25](k25-page-with-no-size.md): a PDF page lacked ink, with no warning
-- [K27](k27-stories-behind-fetches.md): a new story waited for as long as fetches filled the lane
-- [K30](k30-key-with-two-copies.md): a key can come while a block has two copies
-- [K31](k31-proof-by-fetching.md): a holder can pass a proof by fetching the block (open)
-- [K32](k32-over-a-quarter-silent.md): nothing was repaired while over a quarter of the fleet was silent
-- [K33](k33-twins-and-rot.md): two blocks at one position, and rot that is found late
-- [K35](k35-retiring-hangs.md): retiring hung although others had room
-- [K36](k36-permanent-remains.md): a restart makes unfinished uploads permanent
-- [K15 and K38](k38-guards-that-cannot-be-judged.md): what a client cannot know about its guards (open)
-- [K42](k42-one-house-without-a-pass.md): no rule both heals a stripe in one house and keeps a house from writing (open)
-- [K43 and K44](k43-two-lying-witnesses.md): two lying witnesses (fixed), and half of a group lost (no fix)
-- [K45](k45-rival-amendments.md): a steward who signs both sides can split the chain
-- [K46](k46-month-of-silence.md): one wrong date revoked servers, or kept them for ever
-- [K47](k47-steward-marks-one-reporter.md): a steward that hid from the others could mark one reporter
-- [K48](k48-home-confirms-unfinished-publish.md): a home and the source confirm an unfinished publish
-- [K50](k50-room-for-feeds.md): one pass can use up the room for feeds (open)
-- [K51](k51-hidden-notices.md): three lying couriers hid an entry for up to nine hours
-- [K52, K14, K18 and K41](k52-what-stays-open.md): why they stay open
-- [K53](k53-fast-without-a-path.md): `status` said "fast" on a path that was not
-- [K54](k54-failed-pipe.md): `publish -` gives a key for a pipe whose program failed
-- [K54](k54-seed-fills-network.md): `seed` could fill a network for good
-- [K55](k55-link-outside-linux.md): outside Linux, another user who reads the page's link first gets in
-- [K59](k59-orphan-on-windows.md): on Windows a parser's worker could outlive its parent
-- [K60](k60-made-up-offers.md): made-up offers made a publish repeat a randomizer
-- [K4, K8, K9, K13, K21 and K61](k61-what-could-not-be-shown.md): what could not be shown again
-- [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
-- [b433-rival-keys](b433-rival-keys.md): B382, B433: telling a second key's remains from a copy of the first.
-- [b500-read-backs-reach-the-device](b500-read-backs-reach-the-device.md): B500, B501: read-backs read the system's cache.
-- [b502-changed-source](b502-changed-source.md): B502, B377, B387: a publish paid for nothing, or twice.
-- [b504-keys-waits-and-mappings](b504-keys-waits-and-mappings.md): B504, B505, B509, B513: keys left in a home, waits, and a parser's memory.
-- [b506-what-a-pdf-cannot-be-sure-of](b506-what-a-pdf-cannot-be-sure-of.md): B506, B375, B385, B430: forms, page trees, numbers and layers in a PDF.
-- [b507-the-browser-lays-out-articles](b507-the-browser-lays-out-articles.md): B507, B432: the browser lays out an article.
-- [zips-as-folders](zips-as-folders.md): one member of a zip, by ranges.
-- [the-page-by-paths](the-page-by-paths.md): B518, B519, B520, B670: folders, links and documents in the page.
-- [b511-proxy-and-quota](b511-proxy-and-quota.md): B510, B511: two settings that were misread in silence.
-- [b514-seed-on-slow-servers](b514-seed-on-slow-servers.md): B514: `steward seed` failed on slow servers, with a wrong cause.
+Entries on single bugs are in [a folder of their own](bugs/README.md).

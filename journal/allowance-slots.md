@@ -24,7 +24,7 @@ B357 needs a stopped pass's slots signed under a new key. An altered client can 
 
 ## B65: a backup from before the draw
 
-[The first attempt](b65-old-backup.md) made tokens follow from the pass, so a seized pass showed every token ever spent. A chain of seeds in the home would hide the past, but give any old backup all later periods.
+[The first attempt](bugs/b65-old-backup.md) made tokens follow from the pass, so a seized pass showed every token ever spent. A chain of seeds in the home would hide the past, but give any old backup all later periods.
 
 A home now keeps one random seed, for the next period only, and erases it with the first token that it spends. A backup knows its slots by their tags in the stewards' replies, and makes them again.
 On real processes a backup from 11 days before got 16 of 16 tokens, where it had got none. In return a copy of a home shows the times of publishes for one more period.

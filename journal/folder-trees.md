@@ -18,7 +18,7 @@ Offsets are sums of labels and are stored nowhere. Otherwise a file that grew wo
 The first plan compared files, and so needed a hash for each file and a second mechanism for the search index. Instead the writer looks up each *piece* by a print of its content, and takes the old one only if all of it hashes right.
 Files, index blocks, leaves and nodes then share one rule, and nothing removed can be passed on, whatever the code above does.
 
-One salt for a publication would have repeated [B502](b502-changed-source.md): a reused stack still holds the removed piece's ciphertext, and with the salt anyone could test guesses at it. A salt for each run fails the same way.
+One salt for a publication would have repeated [B502](bugs/b502-changed-source.md): a reused stack still holds the removed piece's ciphertext, and with the salt anyone could test guesses at it. A salt for each run fails the same way.
 So each piece of a tree has its own, at 24 bytes an entry with the print. Single files keep one salt, and have no editions.
 
 Leaks hold many duplicates. Taking the first piece with a print would change the nodes above each of them, so the writer prefers the next piece in the base's order.

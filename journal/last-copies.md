@@ -1,7 +1,7 @@
 # A last copy is always repaired, within a budget (B365)
 
-**Problem.** No disk shows that a block was paid for (R14), so a real last copy and an invented one [look alike](k42-one-house-without-a-pass.md). Version 0.5 refused both, except for an hour after losses among at most ten operators. That hour lived in memory.
-On real processes, holders that restarted during their refill stopped at 20 of 576 copies, and the next loss took 4 of 4 files ([B365](b365-stripes-left-with-one-operator.md)).
+**Problem.** No disk shows that a block was paid for (R14), so a real last copy and an invented one [look alike](bugs/k42-one-house-without-a-pass.md). Version 0.5 refused both, except for an hour after losses among at most ten operators. That hour lived in memory.
+On real processes, holders that restarted during their refill stopped at 20 of 576 copies, and the next loss took 4 of 4 files ([B365](bugs/b365-stripes-left-with-one-operator.md)).
 Refusing also needed its own machinery: to stop sending refused blocks, to judge what a leaver could not hand over, and to make saved copies evictable again on others' word.
 
 **Decision.** Take both, and charge the source's operator. [The reference](../docs/reference/storage.md#unpaid-copies) has the rules. Nothing makes a saved copy unsaved.
@@ -37,7 +37,7 @@ A publish that fitted was told "full" on 3 of 8 seeds, before any write. Its cli
 - One operator can have 4 to 8 of its disks stored for each refill, times 4.5. In a fleet of a few operators that is all the room. A receiver's restart renews the budget.
 - A rogue that denies having what it handed over makes honest holders spend their own budgets, up to two copies for one. Their refusals go to fallbacks, and raise the alarms.
 - A decoded block is a last copy too, so its honest holder is charged when it spreads.
-- Any restart makes a holder's unfinished uploads permanent, with three copies. Version 0.5 gave the room back if most other holders still waited for the seal ([K36](k36-permanent-remains.md)).
+- Any restart makes a holder's unfinished uploads permanent, with three copies. Version 0.5 gave the room back if most other holders still waited for the seal ([K36](bugs/k36-permanent-remains.md)).
 
 ## Results
 

@@ -1,6 +1,6 @@
 # Cut the circuit at the middle, and let the middle keep time (B111, B516)
 
-**Problem.** A courier saw when a client started: its first circuits were built and run at once, where later ones had waited as spares ([B111](b111-first-circuits.md)).
+**Problem.** A courier saw when a client started: its first circuits were built and run at once, where later ones had waited as spares ([B111](bugs/b111-first-circuits.md)).
 It also saw when the client quit, since the guard's `Close` went straight through (B516). In a model, a courier with a watcher of the line named a visitor 71% of the time, where the time of asking alone gives 0.54%.
 
 **Decision.** A **leg** goes to the middle and lasts. **Tails** go from there to couriers, one after another. The middle sends each handshake a second before a beat of 2 s, starts and ends the tail on beats, and fills every slot that the client leaves empty.

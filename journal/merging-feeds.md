@@ -79,7 +79,7 @@ A feed now takes about 765 bytes of a holder's `notices`, twice as much. So that
 - **B82.** Where operators are fewer than seats, each has two, always. That replaces the deputies.
 - **B235.** Dropping a holder whose `notices` fails would repair all its sound blocks, and could take many at once. It now signs that it cannot write, and the quorum of receipts is of the others. One that hangs still counts as a fault.
 - **B250.** Feeds no longer count silent holders. A retired one still stays on the roster if the stewards miss its farewell.
-- **K50.** Stamps now survive closings, so a pass's room can be counted from the disk. It gets no more once it has four times what is free. Room is still never freed ([why](k50-room-for-feeds.md)), and forks and headlines are not paid for.
+- **K50.** Stamps now survive closings, so a pass's room can be counted from the disk. It gets no more once it has four times what is free. Room is still never freed ([why](bugs/k50-room-for-feeds.md)), and forks and headlines are not paid for.
 - **K49.** A file of 0.3 has no key to seal a follow to, so `follow` is refused until it is unlocked.
 - **B503.** Posting again would let a script's retry undo a correction, so the repeat fails and names the correction.
 - **B508.** The disk says which new entries no list has shown. A mark for "opened" would break R21.

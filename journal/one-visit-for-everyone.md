@@ -1,6 +1,6 @@
 # Give every start one visit, and lower rates instead of refusing (K19, K23)
 
-**Problem.** By default a megabyte took 33 s. The fast start was off since [its paths and first circuits named the reader](b66-fast-start-by-choice.md). A full fleet answered "busy".
+**Problem.** By default a megabyte took 33 s. The fast start was off since [its paths and first circuits named the reader](bugs/b66-fast-start-by-choice.md). A full fleet answered "busy".
 
 **Decision.** A visit is an ordinary client link on a spare lane. It follows one timetable, keeps one middle from the whole house, and draws each tail's courier anew.
 With [tails on a beat](legs-and-tails.md) that can be the default. Tiers, the ten feed legs, the waiting line, remainders and the guard's second kind of link are gone. The [protocol](../docs/reference/protocol.md#visits) has the rules.

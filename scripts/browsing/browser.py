@@ -51,6 +51,22 @@ addEventListener("error", (it) => troubles.push(it.message));
 addEventListener("unhandledrejection", (it) => troubles.push(`${it.reason} ${it.reason.stack}`));
 addEventListener("securitypolicyviolation", (it) => troubles.push(`blocked ${it.blockedURI}`));
 """
+# Swallows a click whose element has moved from under the pointer. `missed()` then says so.
+CATCH_MISS = """((find) => {
+  const end = new AbortController();
+  let hasMissed = false;
+  const judge = (event) => {
+    const box = find()?.getBoundingClientRect(), {clientX: x, clientY: y} = event;
+    hasMissed ||= !(box && box.left - 1 <= x && x <= box.right && box.top - 1 <= y && y <= box.bottom);
+    if (!hasMissed) return;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  };
+  for (const kind of ["mousedown", "mouseup", "click"]) {
+    addEventListener(kind, (it) => it.isTrusted && judge(it), {capture: true, once: true, signal: end.signal});
+  }
+  window.missed = () => (end.abort(), hasMissed);
+})"""
 
 
 class Tab:
@@ -95,7 +111,15 @@ class Tab:
         self.until(f"{element}?.checkVisibility() && {has_words}")
 
     def click(self, selector: str) -> None:
-        self.click_at(self.aim(selector))
+        """Aims again if the page moves first, as it does when a warning appears."""
+
+        def has_hit() -> bool:
+            point = self.aim(selector)
+            self.value(f"{CATCH_MISS}(() => {query(selector)})")
+            self.click_at(point)
+            return not self.value("window.missed?.()")
+
+        wait_for(has_hit, f"a click on {selector}")
 
     def double_click(self, selector: str, gap_s: float = 0.25) -> None:
         """The second click lands on whatever is under the pointer by then."""

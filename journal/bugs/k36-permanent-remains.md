@@ -1,0 +1,32 @@
+# K36: a restart makes unfinished uploads permanent
+
+**Found by** an earlier review, in [the last room](../last-room.md). B10 was its worst effect, and is fixed. The copies still keep their room: 11 slots of one holder for one stripe, in the test.
+
+**Cause.** Which copies are unsaved is known only in memory.
+
+**Why it stays.** After a restart, the holder could learn it only from its own disk or from others.
+
+- A mark on the disk shows a seizer which blocks are new, and which stripe of a stack a publish brought. That breaks R2 and R14.
+- The others' marks go when they restart or reuse the room. What is left is a stripe of which they have too little, and so is the last of a saved stripe whose holders were lost. Erasing on that evidence was B2 and B140.
+- While the others still have their marks, they show that *they* got no seal, and not that this holder signed none. Two lying operators and an outage would then be enough to erase a copy that was signed for (R6).
+  `server retire` uses that evidence, but only to advise, and erases nothing.
+
+So a fix trades privacy or saved data for room. I wrote none.
+
+**Test.** `repair::retiring::known_bug_k36_unfinished_uploads_give_their_room_back_after_a_restart`.
+
+## Asking the others, built after all
+
+The argument above is about two liars. It does not hold against a majority.
+
+**Fix** (`repair/unwanted.rs`). A holder already finds the copies that nobody takes. It now asks their stripe's rightful holders, and marks them unsaved again if most of those operators have unsaved copies of it,
+for over eight columns, and the network does not know it as saved. Nothing is erased: the copies only give way when room is needed, and a resumed publish can still seal them.
+A seal could race with the question. So the holder first notes its doubt, which any receipt or proof ends, and waits 16 s for the seals that it had signed for before.
+
+**Cost.** One call to each rightful holder for each such stripe, whenever the withheld blocks are checked again. Nothing reaches the disk. If most of a stripe's operators lie, and it has also lost nearly all its other copies, the last ones can give way.
+
+**What failed.** The first version did not mark a stripe with 16 saved columns. On eight holders one of them often has that many by itself. Its copies then spread at the next restart of another.
+
+**Tests.** `repair::remains`: five tests. Three failed before. The other two are the safety checks: a seal at any moment, and half of the operators lying.
+
+**Left.** If half of a stripe's holders restart within a minute or so, or the others' copies give way while this one is down, nobody knows any more. Test: `known_bug_k36_they_give_their_room_back_when_all_holders_restart_at_once`.

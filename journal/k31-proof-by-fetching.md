@@ -1,30 +1,0 @@
-# K31: a holder can pass a proof by fetching the block (open)
-
-**Found by** an earlier review, in [repair](repair.md). A server that keeps its index, drops its data and fetches each block that it is asked to prove is counted as a copy.
-In the simulator 35 blocks still had two copies after 30 minutes.
-
-**Cause.** All three copies are the same bytes, and any holder may read them.
-
-**Why it is open.** A time limit cannot tell a fetch from a slow disk. Refusing reads of a block that is being proved fails, since the liar asks the third holder, or has a courier ask.
-A real proof needs each copy encoded for its holder by a function that is slow to compute, which is a new format and slows every read.
-Each liar costs a block at most its own copy, and a block with none left is decoded from its stripe.
-
-**Test.** `repair::rogues::known_bug_k31_a_server_that_proves_blocks_by_fetching_them_is_replaced`.
-
-## Why no test of a holder can fix it
-
-A holder must give any block to any courier, and it may be a courier or ask one as a reader. So a liar can turn each read of its disk into a read of the network, and run the honest program on top.
-Every answer is then the honest one, to any question, and only its time and the reads elsewhere differ.
-
-- **Time.** A fetch takes milliseconds, and a disk that takes 20 s must start no repair (B5). Chaining many reads scales both alike.
-- **Reads elsewhere.** The asker could notice a `Get` for the block that it is asking about. That catches the test's liar, which asks the asker, and no other: it can ask the third holder, a courier's cache, or decode 16 other columns.
-  To watch all of those, 72 holders would have to report reads to each other, and any of them could frame an honest server by reading.
-- **Copies that differ.** If a holder can decode its copy to serve it, it can encode a fetched one. Only an encoding that takes longer than the slowest honest disk would show, and each of a stripe's 72 writes would pay that in processor time.
-
-I wrote no code, as each of these would at best turn the test green and leave the bug.
-
-## An attempt that ran
-
-The asker refused to serve a block to the server that it was asking to prove it. That replaced the test's liar, and every block had three copies again.
-A liar that asks the third holder, a change of three lines, left the same 35 blocks short. Warning the third holder too would move the liar to a decode or to a fetch as a reader, which no server may refuse or can tell from any other.
-So the change was not kept, and the test now has the second liar.
