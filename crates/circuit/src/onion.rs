@@ -3,14 +3,13 @@
 //! The handshake has the shape of SSH's: the client sends a fresh X25519MLKEM768 share, and the
 //! server answers with its own and signs both. The link's TLS is the guard's layer.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use rustls::crypto::{ActiveKeyExchange, aws_lc_rs::kx_group::X25519MLKEM768};
+pub use shelf_crypto::TAG_BYTES;
+use shelf_crypto::{ActiveKeyExchange, Gcm, NONCE_BYTES, Nonce, X25519MLKEM768};
 use shelf_format::signing::{PublicKey, Signature, SigningKey};
 use zeroize::Zeroizing;
 
 use crate::Broken;
 
-pub const TAG_BYTES: usize = 16;
 pub const SHARE_BYTES: usize = 1216;
 pub const REPLY_BYTES: usize = REPLY_SHARE_BYTES + 64;
 
@@ -37,7 +36,7 @@ pub struct Layer {
 
 /// One direction of a layer. The nonce is a count, so nothing can be dropped, repeated or moved.
 pub struct Cipher {
-    key: LessSafeKey,
+    key: Gcm,
     /// Of cells, and of `Note` frames, which cells may overtake.
     counts: [u64; 2],
 }
@@ -94,8 +93,7 @@ impl Cipher {
 
     fn derive(label: &str, material: &[u8]) -> Self {
         let key = Zeroizing::new(blake3::derive_key(label, material));
-        let key = UnboundKey::new(&AES_256_GCM, &*key).expect("the key has 32 bytes");
-        Self { key: LessSafeKey::new(key), counts: [0; 2] }
+        Self { key: Gcm::new(&key), counts: [0; 2] }
     }
 
     /// Encrypts `cell` from `start` on, and appends the tag.
@@ -132,29 +130,27 @@ impl Cipher {
 
     fn seal_in(&mut self, stream: usize, bytes: &mut Vec<u8>, start: usize) {
         let nonce = self.nonce(stream);
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut bytes[start..]);
-        bytes.extend(tag.expect("a cell is far below GCM's limit").as_ref());
+        let tag = self.key.encrypt(nonce, &[], &mut bytes[start..]);
+        bytes.extend_from_slice(&tag);
         self.counts[stream] += 1;
     }
 
     fn open_in<'a>(&mut self, stream: usize, bytes: &'a mut [u8]) -> Result<&'a mut [u8], Broken> {
-        let opened = self.key.open_in_place(self.nonce(stream), Aad::empty(), bytes);
-        self.counts[stream] += u64::from(opened.is_ok());
-        opened.map_err(|_| Broken)
+        let opened = self.key.open(self.nonce(stream), &[], bytes);
+        self.counts[stream] += u64::from(opened.is_some());
+        opened.ok_or(Broken)
     }
 
     fn nonce(&self, stream: usize) -> Nonce {
-        let mut nonce = [0; NONCE_LEN];
+        let mut nonce = [0; NONCE_BYTES];
         nonce[..8].copy_from_slice(&self.counts[stream].to_le_bytes());
         nonce[8] = stream as u8;
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-
     use super::*;
 
     fn shake(answering: u8, lane: u8) -> Result<(Layer, Layer), Broken> {
@@ -182,16 +178,16 @@ mod tests {
         let (share, signature) = reply.split_at(1120);
         let transcript = [&identity.public().0[..], &[2], exchange.pub_key(), share].concat();
         let signed = blake3::derive_key("lanternshelf 1 circuit handshake", &transcript);
-        UnparsedPublicKey::new(&ED25519, identity.public().0).verify(&signed, signature).unwrap();
+        assert!(shelf_crypto::ed25519_signed(&identity.public().0, &signed, signature));
 
         let material = [exchange.complete(share).unwrap().secret_bytes(), &transcript].concat();
         for (way, cipher) in [("up", &mut server.up), ("down", &mut server.down)] {
             let key = blake3::derive_key(&format!("lanternshelf 1 circuit key {way}"), &material);
-            let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).unwrap());
+            let key = Gcm::new(&key);
             for count in 0..2 {
-                let nonce = Nonce::assume_unique_for_key([count, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+                let nonce = [count, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
                 let mut cell = b"cell".to_vec();
-                key.seal_in_place_append_tag(nonce, Aad::empty(), &mut cell).unwrap();
+                key.seal(nonce, &[], &mut cell);
                 assert_eq!(cipher.open(&mut cell).unwrap(), b"cell");
             }
         }

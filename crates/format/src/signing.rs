@@ -2,14 +2,14 @@
 
 use std::fmt;
 
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
+use shelf_crypto::{Ed25519Key, ed25519_signed};
 use zeroize::Zeroizing;
 
 /// A secret key. It cannot be printed, and is wiped on drop.
 pub struct SigningKey {
     seed: Zeroizing<[u8; 32]>,
-    pair: Ed25519KeyPair,
+    pair: Ed25519Key,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct Signature(pub [[u8; 32]; 2]);
 impl SigningKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let seed = Zeroizing::new(seed);
-        let pair = Ed25519KeyPair::from_seed_unchecked(&*seed).expect("any 32 bytes are a seed");
+        let pair = Ed25519Key::from_seed(&seed);
         Self { seed, pair }
     }
 
@@ -32,13 +32,13 @@ impl SigningKey {
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.pair.public_key().as_ref().try_into().expect("Ed25519 keys are 32 bytes"))
+        PublicKey(self.pair.public())
     }
 
     pub fn sign(&self, label: &str, message: &[u8]) -> Signature {
         let mut halves = [[0; 32]; 2];
         let signature = self.pair.sign(&blake3::derive_key(label, message));
-        halves.as_flattened_mut().copy_from_slice(signature.as_ref());
+        halves.as_flattened_mut().copy_from_slice(&signature);
         Signature(halves)
     }
 }
@@ -46,9 +46,7 @@ impl SigningKey {
 impl PublicKey {
     /// Whether this key's owner signed `message` under `label`.
     pub fn signed(&self, label: &str, message: &[u8], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0)
-            .verify(&blake3::derive_key(label, message), signature.0.as_flattened())
-            .is_ok()
+        ed25519_signed(&self.0, &blake3::derive_key(label, message), signature.0.as_flattened())
     }
 }
 

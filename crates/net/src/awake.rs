@@ -4,7 +4,7 @@
 
 use std::{io, time::Duration};
 
-use tokio::time::sleep;
+use crate::time::sleep;
 
 /// A freeze, however long, uses up this much of a limit.
 const STEP: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! The one door to the outside world.
 //!
 //! Protocol code gets its tasks, connections, randomness and date here, and its timers from
-//! `tokio::time`. The program supplies sockets and threads; the simulator supplies a seeded world.
+//! [`crate::time`]. The program supplies sockets and threads; the simulator, a seeded world.
 
 use std::{future::Future, io, sync::Arc, time::Duration};
 
@@ -13,12 +13,12 @@ use rand::{SeedableRng, rngs::StdRng};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink},
     sync::oneshot,
-    time::Instant,
 };
 
 use crate::{
     identity::{Contact, ServerId},
     source::Source,
+    time::Instant,
 };
 
 /// The first byte on every connection.

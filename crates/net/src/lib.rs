@@ -23,6 +23,7 @@ pub mod roster;
 pub mod rpc;
 pub mod seats;
 pub mod source;
+pub mod time;
 pub mod token;
 
 pub use shelf_roster::{identity, wire};

@@ -6,9 +6,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shelf_crypto::{Gcm, ONLY_NONCE};
 use shelf_format::{STRIPE_DATA_BYTES, StripeName};
 
 use crate::{
@@ -123,9 +123,7 @@ impl Shipment {
         let number = Some(self.count).filter(|it| *it < PARCELS_MAX)?;
         self.count += 1;
         let mut bytes = [&offset.to_le_bytes(), part].concat();
-        let sealed =
-            self.key(number).seal_in_place_append_tag(only_nonce(), Aad::empty(), &mut bytes);
-        sealed.expect("a parcel is far below GCM's limit");
+        self.key(number).seal(ONLY_NONCE, &[], &mut bytes);
         Some(Parcel { id: self.id(number), bytes: bytes.into() })
     }
 
@@ -142,25 +140,20 @@ impl Shipment {
     /// The offset and the part in a parcel's bytes, unless they are altered or lie beyond the load.
     pub fn unpack(&self, number: u16, bytes: &[u8]) -> Option<(usize, Vec<u8>)> {
         let mut bytes = (bytes.len() <= PARCEL_BYTES_MAX).then(|| bytes.to_vec())?;
-        let plain = self.key(number).open_in_place(only_nonce(), Aad::empty(), &mut bytes).ok()?;
+        let plain = self.key(number).open(ONLY_NONCE, &[], &mut bytes)?;
         let (offset, part) = plain.split_first_chunk()?;
         let offset = u32::from_le_bytes(*offset) as usize;
         (offset.checked_add(part.len())? <= self.load_bytes()?).then(|| (offset, part.to_vec()))
     }
 
-    fn key(&self, number: u16) -> LessSafeKey {
-        let key = UnboundKey::new(&AES_256_GCM, &self.derive(KEY_LABEL, number));
-        LessSafeKey::new(key.expect("the key has 32 bytes"))
+    /// Each key encrypts one parcel.
+    fn key(&self, number: u16) -> Gcm {
+        Gcm::new(&self.derive(KEY_LABEL, number))
     }
 
     fn derive(&self, label: &str, number: u16) -> [u8; 32] {
         blake3::derive_key(label, &[&self.secret[..], &number.to_le_bytes()].concat())
     }
-}
-
-/// Each key encrypts one parcel.
-fn only_nonce() -> Nonce {
-    Nonce::assume_unique_for_key([0; NONCE_LEN])
 }
 
 #[cfg(test)]

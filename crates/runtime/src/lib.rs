@@ -25,6 +25,8 @@ mod windows;
 pub use machine::{Machine, Threads, run};
 pub use reach::{Obstacle, Obstacles, Proxy, ProxyKind, Reach};
 pub use records::RecordsAt;
+use shelf_crypto::fill_random;
+pub use shelf_crypto::random;
 pub use socket::Traffic;
 pub use system::{disk, local, terminal};
 #[cfg(unix)]
@@ -46,15 +48,4 @@ macro_rules! eprint {
 macro_rules! eprintln {
     () => { $crate::eprint!("\n") };
     ($($text:tt)*) => { $crate::eprint!("{}\n", format_args!($($text)*)) };
-}
-
-/// Bytes from the system's generator.
-pub fn random<const N: usize>() -> [u8; N] {
-    let mut bytes = [0; N];
-    fill_random(&mut bytes);
-    bytes
-}
-
-fn fill_random(bytes: &mut [u8]) {
-    aws_lc_rs::rand::fill(bytes).expect("the system has a random generator");
 }

@@ -27,13 +27,8 @@ use zeroize::Zeroizing;
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    Arc::new(CryptoProvider {
-        cipher_suites: vec![aws::cipher_suite::TLS13_AES_256_GCM_SHA384],
-        kx_groups: vec![aws::kx_group::X25519MLKEM768],
-        ..aws::default_provider()
-    })
-});
+static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| shelf_crypto::tls_provider().into());
 
 /// An identity in the form that rustls signs with.
 pub(super) fn credentials(identity: &Identity) -> Arc<CertifiedKey> {

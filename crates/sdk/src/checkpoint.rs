@@ -10,9 +10,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use parking_lot::Mutex;
 use shelf_client::{CHECKPOINT_HEADER_BYTES, Checkpoints, Ticket};
+use shelf_crypto::{Gcm, NONCE_BYTES, TAG_BYTES};
 use shelf_net::roster::Directory;
 use shelf_runtime::{
     disk::{self, private_options},
@@ -54,7 +54,7 @@ pub struct Journals {
 /// Records of a 4-byte length, a nonce and sealed bytes.
 struct Journal {
     path: PathBuf,
-    key: LessSafeKey,
+    key: Gcm,
 }
 
 impl Home {
@@ -115,18 +115,17 @@ impl Journal {
     }
 
     fn at(path: PathBuf, key: &[u8; 32]) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM, key).expect("it has 32 bytes");
-        Self { path, key: LessSafeKey::new(key) }
+        Self { path, key: Gcm::new(key) }
     }
 
     /// The first record's text, and what follows the record.
     fn open_record<'a>(&self, bytes: &'a [u8]) -> Option<(Vec<u8>, &'a [u8])> {
         let (length, rest) = bytes.split_first_chunk()?;
-        let (nonce, rest) = rest.split_first_chunk::<NONCE_LEN>()?;
+        let (nonce, rest) = rest.split_first_chunk::<NONCE_BYTES>()?;
         let (sealed, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
         let mut sealed = sealed.to_vec();
-        let text = self.key.open_in_place(Nonce::from(nonce), Aad::from([VERSION]), &mut sealed);
-        Some((text.ok()?.to_vec(), rest))
+        let text = self.key.open(*nonce, &[VERSION], &mut sealed);
+        Some((text?.to_vec(), rest))
     }
 
     /// Cuts off a torn end, so that later records can be read.
@@ -155,10 +154,8 @@ impl Journal {
     }
 
     fn append(&self, text: &[u8], flushes: bool) -> io::Result<()> {
-        let (nonce, mut sealed) = (shelf_runtime::random::<NONCE_LEN>(), text.to_vec());
-        self.key
-            .seal_in_place_append_tag(Nonce::from(&nonce), Aad::from([VERSION]), &mut sealed)
-            .map_err(io::Error::other)?;
+        let (nonce, mut sealed) = (shelf_runtime::random::<NONCE_BYTES>(), text.to_vec());
+        self.key.seal(nonce, &[VERSION], &mut sealed);
         let record = [&(sealed.len() as u32).to_le_bytes()[..], &nonce, &sealed].concat();
         files::append(&self.path, &record, flushes)
     }
@@ -200,7 +197,7 @@ pub(crate) fn all_except(home: &Home, tickets: &[Ticket]) -> io::Result<Vec<Path
 
 /// What those of these checkpoints stand for that got beyond their header.
 pub(crate) fn describe(paths: &[PathBuf]) -> Option<LeftPublishing> {
-    let bare = (4 + NONCE_LEN + CHECKPOINT_HEADER_BYTES + AES_256_GCM.tag_len()) as u64;
+    let bare = (4 + NONCE_BYTES + CHECKPOINT_HEADER_BYTES + TAG_BYTES) as u64;
     let begun = Vec::from_iter(paths.iter().filter_map(|path| {
         let written = path.metadata().ok().filter(|file| file.len() != bare)?.modified().ok()?;
         Some((written, path.with_extension(FINISHED).exists()))

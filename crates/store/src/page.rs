@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rand::{RngCore, rngs::StdRng};
+use shelf_crypto::{Gcm, ONLY_NONCE};
 use shelf_format::signing::SigningKey;
 use zeroize::Zeroizing;
 
@@ -59,18 +59,10 @@ impl fmt::Debug for StoreKey {
 
 /// Encrypts under a key that is used for nothing else.
 pub fn encrypt(single_use_key: &[u8; 32], text: &mut [u8]) -> [u8; TAG_BYTES] {
-    let (cipher, nonce) = cipher(single_use_key);
-    let tag = cipher.seal_in_place_separate_tag(nonce, Aad::empty(), text);
-    tag.expect("the text is short").as_ref().try_into().expect("GCM tags are 16 bytes")
+    Gcm::new(single_use_key).encrypt(ONLY_NONCE, &[], text)
 }
 
 #[must_use]
 pub fn decrypt(single_use_key: &[u8; 32], text: &mut [u8], tag: &[u8]) -> bool {
-    let (cipher, nonce) = cipher(single_use_key);
-    cipher.open_in_place_separate_tag(nonce, Aad::empty(), tag, text).is_ok()
-}
-
-fn cipher(key: &[u8; 32]) -> (LessSafeKey, Nonce) {
-    let key = UnboundKey::new(&AES_256_GCM, key).expect("the key is 32 bytes");
-    (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+    tag.try_into().is_ok_and(|tag| Gcm::new(single_use_key).decrypt(ONLY_NONCE, &[], text, tag))
 }

@@ -15,9 +15,10 @@ use shelf_net::{
     identity::ServerId,
     link::frame::PIECE_IS_LAST,
     roster::Directory,
+    time::Instant,
     wire,
 };
-use tokio::{sync::mpsc, time::Instant};
+use tokio::sync::mpsc;
 
 /// For the heads of all guards. It holds a day of the target's posts.
 const KEPT_BYTES_MAX: usize = 12 << 20;

@@ -19,8 +19,8 @@ use shelf_net::{
         frame::{CircuitId, Frame, Kind},
         schedule::relief_time,
     },
+    time::Instant,
 };
-use tokio::time::Instant;
 
 use super::{
     Shared,

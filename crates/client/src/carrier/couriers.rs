@@ -7,8 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
-use shelf_net::{identity::ServerId, lane::Lane, roster::House};
-use tokio::time::Instant;
+use shelf_net::{identity::ServerId, lane::Lane, roster::House, time::Instant};
 
 use super::{
     Shared,

@@ -16,8 +16,9 @@ use shelf_net::{
     errand::{Errand, Refusal},
     identity::ServerId,
     lane::Lane,
+    time::Instant,
 };
-use tokio::{sync::oneshot, time::Instant};
+use tokio::sync::oneshot;
 
 use super::{
     Carrier,

@@ -12,8 +12,8 @@ use shelf_net::{
         },
         schedule::{Mode, Schedule},
     },
+    time::Instant,
 };
-use tokio::time::Instant;
 
 use super::{
     Shared,

@@ -15,8 +15,8 @@ use shelf_net::{
     host::Purpose,
     identity::ServerId,
     link::{self, LinkError},
+    time::{Instant, sleep, timeout},
 };
-use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Shared,

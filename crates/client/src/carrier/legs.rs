@@ -12,8 +12,8 @@ use shelf_net::{
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
         schedule::Schedule,
     },
+    time::Instant,
 };
-use tokio::time::Instant;
 
 use super::{
     Shared,

@@ -5,8 +5,8 @@ use std::time::Duration;
 use shelf_net::{
     lane::{Direction, Lane},
     link::schedule::{Beat, Mode},
+    time::Instant,
 };
-use tokio::time::Instant;
 
 use super::timing::{self, LINK_ROUND_TRIP, LOSS_DELAY_MAX};
 

@@ -38,8 +38,8 @@ use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Lane},
     link::schedule::opening_time,
     roster::Directory,
+    time::{Instant, sleep},
 };
-use tokio::time::{Instant, sleep};
 use zeroize::Zeroizing;
 
 pub(crate) use self::weights::Weights;
@@ -193,7 +193,7 @@ impl Carrier {
                 || status.ready && usable_for >= FULL_RATE_WAIT
             {
                 let flows_at = self.shared.pipes.all().iter().map(|pipe| pipe.flows_at).max();
-                return tokio::time::sleep_until(flows_at.unwrap_or_else(Instant::now)).await;
+                return shelf_net::time::sleep_until(flows_at.unwrap_or_else(Instant::now)).await;
             }
             usable_for += READY_POLL * u32::from(status.ready);
             sleep(READY_POLL).await;

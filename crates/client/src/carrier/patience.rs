@@ -4,8 +4,7 @@
 
 use std::time::Duration;
 
-use shelf_net::lane::Lane;
-use tokio::time::Instant;
+use shelf_net::{lane::Lane, time::Instant};
 
 use super::timing::{self, LOSS_DELAY_MAX};
 

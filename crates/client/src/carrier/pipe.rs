@@ -14,11 +14,8 @@ use std::{
 
 use parking_lot::Mutex;
 use shelf_circuit::mux::Sender;
-use shelf_net::{identity::ServerId, lane::Lane};
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::Instant,
-};
+use shelf_net::{identity::ServerId, lane::Lane, time::Instant};
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Shared, flow::Request, paths::Path};
 

@@ -5,8 +5,10 @@
 //! rebuild circuits (R7). So time alone proves nothing. Every path that brings no cells has to
 //! fail, and then to fail again after a grace.
 
-use shelf_net::lane::{CIRCUITS_PER_LINK, Lane};
-use tokio::time::Instant;
+use shelf_net::{
+    lane::{CIRCUITS_PER_LINK, Lane},
+    time::Instant,
+};
 
 use super::timing;
 

@@ -1,6 +1,6 @@
 //! What a link remembers of each path through its guard.
 
-use tokio::time::Instant;
+use shelf_net::time::Instant;
 
 use super::{
     circuit::Circuit,

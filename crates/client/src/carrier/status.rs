@@ -1,8 +1,7 @@
 //! Whether a carrier has its lane, and if not, why.
 
 use serde::{Deserialize, Serialize};
-use shelf_net::lane::CIRCUITS_PER_LINK;
-use tokio::time::Instant;
+use shelf_net::{lane::CIRCUITS_PER_LINK, time::Instant};
 
 use super::{Carrier, timing::NO_CIRCUIT_TIMEOUT};
 

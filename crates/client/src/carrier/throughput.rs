@@ -4,8 +4,10 @@
 //! queue full. So it takes both signs: batches that keep falling behind, which no middle or courier
 //! can cause, and cells missing from them. Both are the same busy or idle (R7).
 
-use shelf_net::lane::{CIRCUITS_PER_LINK, Direction, Lane};
-use tokio::time::Instant;
+use shelf_net::{
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
+    time::Instant,
+};
 
 use super::timing;
 

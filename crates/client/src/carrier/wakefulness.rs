@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use shelf_net::time::Instant;
 
 use super::timing::DEAD_AFTER;
 

@@ -4,8 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shelf_format::FileKey;
-use shelf_net::identity::ServerId;
-use tokio::time::Instant;
+use shelf_net::{identity::ServerId, time::Instant};
 
 use super::download::{Download, Failed, Slice};
 use crate::transfer::Prefetched;

@@ -4,8 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_format::feed::Address;
-use shelf_net::{identity::ServerId, roster::House};
-use tokio::time::Instant;
+use shelf_net::{identity::ServerId, roster::House, time::Instant};
 
 use crate::carrier::{Carrier, CircuitHandle};
 

@@ -7,8 +7,7 @@ use shelf_format::{
     FileKey,
     feed::{Address, Brief, CLOSINGS_MAX, Entry, Headlines, Link, Notice, Page, Pointer, heads},
 };
-use shelf_net::{broadcast::State, wire};
-use tokio::time::Instant;
+use shelf_net::{broadcast::State, time::Instant, wire};
 
 use super::{
     ENTRIES_MAX, Story,

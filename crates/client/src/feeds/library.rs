@@ -13,8 +13,7 @@ use shelf_format::{
     feed::{Address, CLOSINGS_MAX, Notice},
     layout::PIECE_BYTES,
 };
-use shelf_net::identity::ServerId;
-use tokio::time::Instant;
+use shelf_net::{identity::ServerId, time::Instant};
 
 use super::{
     FOLLOWS_MAX, FollowError, Followed, Settings, Story,

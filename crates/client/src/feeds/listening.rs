@@ -6,8 +6,8 @@ use rand::Rng;
 use shelf_net::{
     broadcast::{Head, Standing},
     notices::Editions,
+    time::{Instant, sleep},
 };
-use tokio::time::{Instant, sleep};
 
 use super::{Shared, library::Library, lookups::Hold, tasks::FRESH_FOR};
 

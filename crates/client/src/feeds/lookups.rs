@@ -2,8 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use shelf_net::{broadcast::Standing, identity::ServerId};
-use tokio::time::Instant;
+use shelf_net::{broadcast::Standing, identity::ServerId, time::Instant};
 
 use super::tasks::Circuit;
 use crate::carrier::paths::PATHS_PER_GUARD;

@@ -3,8 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use shelf_format::feed::{Address, Link, PAGE_BYTES_MAX, Page};
-use shelf_net::{identity::ServerId, lane::Lane, wire};
-use tokio::time::Instant;
+use shelf_net::{identity::ServerId, lane::Lane, time::Instant, wire};
 
 use super::{
     copies::{Copies, Reply},

@@ -8,8 +8,8 @@ use shelf_format::{feed::Address, stack};
 use shelf_net::{
     lane::{Direction, Lane},
     notices::FeedErrand,
+    time::{Instant, sleep, timeout},
 };
-use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Shared, call,

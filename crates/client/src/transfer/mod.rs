@@ -20,12 +20,10 @@ use shelf_format::{
 };
 use shelf_net::{
     host::{Host, Task},
+    time::{sleep, timeout},
     token::witness::Voucher,
 };
-use tokio::{
-    io::AsyncRead,
-    time::{sleep, timeout},
-};
+use tokio::io::AsyncRead;
 
 pub(crate) use self::fetch::Prefetched;
 pub use self::{

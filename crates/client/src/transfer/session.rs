@@ -15,12 +15,10 @@ use shelf_net::{
     errand::{Errand, Refusal},
     host::Host,
     identity::ServerId,
+    time::{Instant, sleep},
     wire,
 };
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep},
-};
+use tokio::sync::Semaphore;
 
 use crate::carrier::{Carrier, Delivered, Failure, Flow, Route, State};
 

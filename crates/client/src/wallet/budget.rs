@@ -4,8 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_format::PassKey;
-use shelf_net::awake::timeout;
-use tokio::time::Instant;
+use shelf_net::{awake::timeout, time::Instant};
 
 use super::{Balance, DrawState, Purpose, Wallet, balance::STANDS_OUT, drawing::RETRY_MAX};
 

@@ -8,9 +8,9 @@ use futures::future::join_all;
 use shelf_net::{
     errand::Errand,
     identity::ServerId,
+    time::timeout,
     token::draw::{Channel, Draw},
 };
-use tokio::time::timeout;
 
 use crate::carrier::{Carrier, Failure, Flow, Route};
 

@@ -3,8 +3,10 @@
 use std::{io, sync::Arc, time::Duration};
 
 use rand::Rng;
-use shelf_net::token::{KeyId, Period};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use shelf_net::{
+    time::{Instant, sleep, sleep_until, timeout},
+    token::{KeyId, Period},
+};
 
 use super::{
     DrawState, Wallet, batch::Seed, circuit::DrawCircuit, contents::Contents, round::Round,

@@ -14,10 +14,10 @@ use shelf_net::{
     host::Pool,
     identity::ServerId,
     permit::{Action, Permit},
+    time::{sleep, sleep_until},
     token::witness::TokenId,
     wire,
 };
-use tokio::time::{sleep, sleep_until};
 
 use super::{
     Purpose, Wallet, WalletError,

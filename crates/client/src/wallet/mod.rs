@@ -24,15 +24,13 @@ use shelf_net::{
     host::{Host, Pool, Task},
     lane::Lane,
     records::{RecordFile, Saved},
+    time::timeout,
     token::{
         Period,
         slot::{PIECE_TOKENS, SLOT_TOKENS_MAX},
     },
 };
-use tokio::{
-    sync::{Notify, watch},
-    time::timeout,
-};
+use tokio::sync::{Notify, watch};
 
 pub use self::{
     balance::{Amount, Balance, DrawState},

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::Instant;
+use shelf_net::time::Instant;
 
 use super::{
     Balance,

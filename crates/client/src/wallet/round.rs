@@ -4,11 +4,13 @@ use std::{collections::BTreeSet, io, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use shelf_format::Pass;
-use shelf_net::token::{
-    draw::{self, Draw},
-    slot::{Ballot, Claim},
+use shelf_net::{
+    time::sleep,
+    token::{
+        draw::{self, Draw},
+        slot::{Ballot, Claim},
+    },
 };
-use tokio::time::sleep;
 
 use super::{
     DrawState, Wallet,

@@ -4,8 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 use shelf_format::{Pass, StripeName};
-use shelf_net::token::{Issuer, Payment, Token, subject};
-use tokio::time::Instant;
+use shelf_net::{
+    time::Instant,
+    token::{Issuer, Payment, Token, subject},
+};
 use zeroize::Zeroizing;
 
 use super::{

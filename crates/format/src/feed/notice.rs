@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shelf_crypto::{Gcm, ONLY_NONCE};
 use zeroize::Zeroizing;
 
 use super::{
@@ -327,20 +327,18 @@ impl fmt::Debug for Notice {
 }
 
 fn seal(address: &Address, salt: &[u8; 16], text: &[u8]) -> Bytes {
-    let ((cipher, nonce), mut sealed) = (cipher(address, salt), text.to_vec());
-    cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).expect("it is short");
+    let mut sealed = text.to_vec();
+    cipher(address, salt).seal(ONLY_NONCE, &[], &mut sealed);
     sealed.into()
 }
 
 fn unseal(address: &Address, salt: &[u8; 16], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
-    let ((cipher, nonce), mut text) = (cipher(address, salt), Zeroizing::new(sealed.to_vec()));
-    let bytes = cipher.open_in_place(nonce, Aad::empty(), &mut text).ok()?.len();
+    let mut text = Zeroizing::new(sealed.to_vec());
+    let bytes = cipher(address, salt).open(ONLY_NONCE, &[], &mut text)?.len();
     text.truncate(bytes);
     Some(text)
 }
 
-fn cipher(address: &Address, salt: &[u8; 16]) -> (LessSafeKey, Nonce) {
-    let key = Zeroizing::new(Label::NoticeKey.hash(&[&address.to_bytes(), salt]));
-    let key = UnboundKey::new(&AES_256_GCM, &*key).expect("the key is 32 bytes");
-    (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+fn cipher(address: &Address, salt: &[u8; 16]) -> Gcm {
+    Gcm::new(&Zeroizing::new(Label::NoticeKey.hash(&[&address.to_bytes(), salt])))
 }

@@ -4,10 +4,6 @@
 //! meets two texts. A file's pieces share the salt in its head. In a tree each has its own, so that
 //! a later edition can pass on some pieces and leave the others closed, even to a guess.
 
-use aws_lc_rs::{
-    cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey},
-    iv::FixedLength,
-};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -70,10 +66,5 @@ fn start_of<const N: usize>(hash: &Hash) -> [u8; N] {
 
 /// AES-256 in counter mode from zero, which is safe because no key is used for two texts.
 pub(super) fn apply_key_stream(key: Hash, bytes: &mut [u8]) {
-    let key = Zeroizing::new(key);
-    let counter = EncryptionContext::Iv128(FixedLength::from([0; 16]));
-    UnboundCipherKey::new(&AES_256, &*key)
-        .and_then(EncryptingKey::ctr)
-        .and_then(|cipher| cipher.less_safe_encrypt(bytes, counter))
-        .expect("the key and the counter have the right lengths");
+    shelf_crypto::apply_key_stream(&Zeroizing::new(key), bytes);
 }

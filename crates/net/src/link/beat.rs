@@ -10,13 +10,13 @@ use std::{
 
 use futures::task::AtomicWaker;
 use shelf_circuit::message::HANDSHAKE_BYTES_MAX;
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::{Instant, sleep_until},
-};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::frame::{BULK_PART_BYTES_MAX, Deframer, Frame, Kind};
-use crate::host::Stream;
+use crate::{
+    host::Stream,
+    time::{Instant, sleep_until},
+};
 
 /// Reads between two looks at the clock, so that a flood cannot starve the tick.
 const READS_PER_POLL: usize = 16;

@@ -4,10 +4,12 @@
 use std::time::Duration;
 
 use shelf_circuit::message::HANDSHAKE_BYTES_MAX;
-use tokio::time::Instant;
 
 use super::frame::HEADER_BYTES;
-use crate::lane::{CIRCUITS_PER_LINK, Direction, Lane, WARM_BATCH_BYTES, WARM_TICK};
+use crate::{
+    lane::{CIRCUITS_PER_LINK, Direction, Lane, WARM_BATCH_BYTES, WARM_TICK},
+    time::Instant,
+};
 
 /// While it opens, a slow link has room for one handshake in each of these.
 const HANDSHAKE_BEAT: Beat = Beat { tick: Duration::from_millis(100), bytes: 1300 };

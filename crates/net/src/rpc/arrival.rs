@@ -8,12 +8,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::Instant,
-};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::host::Stream;
+use crate::{host::Stream, time::Instant};
 
 /// A reply that begins sooner than this after another may have piled up behind it.
 const GAP_MIN: Duration = Duration::from_micros(500);

@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 use tokio::{
     io::AsyncRead,
     sync::{Notify, Semaphore, SetOnce, oneshot},
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use super::{
@@ -17,6 +16,7 @@ use super::{
 use crate::{
     host::{Host, Purpose},
     identity::Contact,
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 const DIAL_MAX: Duration = Duration::from_secs(5);

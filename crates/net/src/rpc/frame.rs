@@ -7,11 +7,10 @@ use serde::Serialize;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::Notify,
-    time::timeout,
 };
 
 use super::{CallError, STALL_MAX};
-use crate::host::is_other_version;
+use crate::{host::is_other_version, time::timeout};
 
 /// The largest request or reply. The roster of a full fleet fits several times.
 pub const BODY_BYTES_MAX: usize = 4 << 20;

@@ -7,10 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Semaphore, oneshot},
-    time::{Instant, sleep, timeout},
-};
+use tokio::sync::{Semaphore, oneshot};
 
 use super::{
     CALLS_PER_CONNECTION_MAX, Call, CallError, Router,
@@ -20,6 +17,7 @@ use super::{
 use crate::{
     host::{Host, Pool, Task},
     identity::{Contact, ServerId},
+    time::{Instant, sleep, timeout},
     wire,
 };
 

@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 use tokio::{
     io::AsyncRead,
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
 };
 
 use super::{
@@ -17,6 +16,7 @@ use super::{
 use crate::{
     host::{Host, Pool, Stream},
     identity::ServerId,
+    time::timeout,
     wire,
 };
 

@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 
-use aws_lc_rs::signature::{RSA_PSS_2048_8192_SHA384, RsaPublicKeyComponents};
 use blind_rsa_signatures::{
     self as brsa, BlindSignature, BlindingResult, Deterministic, PSS, Sha384,
 };
@@ -15,16 +14,17 @@ use rsa::{
     rand_core::{TryCryptoRng, TryRng},
 };
 use serde::{Deserialize, Serialize};
+#[cfg(not(target_family = "wasm"))]
+use shelf_crypto::rsa::{Signer, pss_sha384_signed};
 use shelf_format::PassKey;
 use zeroize::Zeroizing;
-
-use super::signer::Signer;
 
 /// The length of a modulus, a blinded message and a signature.
 pub const SIGNATURE_BYTES: usize = 256;
 const EXPONENT: [u8; 3] = [1, 0, 1];
 
 /// A steward's secret key for one period's tokens.
+#[cfg(not(target_family = "wasm"))]
 pub struct SecretKey {
     signer: Signer,
     public: PublicKey,
@@ -43,6 +43,7 @@ pub struct Blinded {
 /// BLAKE3's output stream as a generator, so that a seed fixes what the library draws.
 struct Stream(blake3::OutputReader);
 
+#[cfg(not(target_family = "wasm"))]
 impl SecretKey {
     /// A new key in PKCS #8, for saving and for [`Self::from_der`]. Takes about 150 ms.
     pub fn generate_der(seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
@@ -67,16 +68,18 @@ impl SecretKey {
 
     /// Signs one blinded message.
     pub fn sign(&self, blinded: &[u8]) -> Option<Bytes> {
-        self.signer.sign(blinded).map(|signature| Bytes::copy_from_slice(&signature))
+        self.signer
+            .sign::<SIGNATURE_BYTES>(blinded)
+            .map(|signature| Bytes::copy_from_slice(&signature))
     }
 }
 
 impl PublicKey {
-    /// Whether `signature` is this key's on `token`. It is plain RSASSA-PSS.
+    /// Whether `signature` is this key's on `token`. It is plain RSASSA-PSS. No reader asks.
+    #[cfg(not(target_family = "wasm"))]
     pub fn signed(&self, token: &PassKey, signature: &[u8]) -> bool {
-        let key = RsaPublicKeyComponents { n: &self.0[..], e: &EXPONENT[..] };
         self.0.len() == SIGNATURE_BYTES
-            && key.verify(&RSA_PSS_2048_8192_SHA384, &token.0.0, signature).is_ok()
+            && pss_sha384_signed(&self.0, &EXPONENT, &token.0.0, signature)
     }
 
     /// Blinds each token under its secret, in under 1 ms. The same secrets give the same messages,

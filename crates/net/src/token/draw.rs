@@ -3,12 +3,9 @@
 
 use std::ops::Range;
 
-use aws_lc_rs::{
-    aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
-    agreement::{self, PrivateKey, UnparsedPublicKey, X25519},
-};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use shelf_crypto::{Gcm, ONLY_NONCE, X25519Key};
 use shelf_format::{Pass, PassKey, Stamp, StripeName, signing::Signature};
 use zeroize::Zeroizing;
 
@@ -79,7 +76,7 @@ pub struct Account {
 pub struct Channel(Zeroizing<Vec<u8>>);
 
 /// A steward's secret key for reading draws.
-pub struct DrawKey(PrivateKey);
+pub struct DrawKey(X25519Key);
 
 impl Draw {
     /// Makes a request to `issuer`, and the channel that reads its reply. `seed` is fresh.
@@ -108,8 +105,8 @@ impl Draw {
         seed: &[u8; 32],
         message: impl FnOnce(&Channel) -> Question,
     ) -> Option<(Self, Channel)> {
-        let key = private_key(seed);
-        let sender = public_key(&key);
+        let key = X25519Key::from_seed(seed);
+        let sender = key.public();
         let channel = Channel::agree(&key, draw_key, [sender, *draw_key])?;
         let request = channel.encrypt(&[0; 32], &message(&channel));
         Some((Self { sender, request }, channel))
@@ -127,12 +124,12 @@ impl DrawKey {
     /// The one that follows from a steward's key.
     pub fn of(identity: &Identity) -> Self {
         let seed = blake3::derive_key("lanternshelf 2 draw recipient", identity.expose_seed());
-        Self(private_key(&Zeroizing::new(seed)))
+        Self(X25519Key::from_seed(&Zeroizing::new(seed)))
     }
 
     /// The half that goes in the steward's list.
     pub fn public(&self) -> [u8; 32] {
-        public_key(&self.0)
+        self.0.public()
     }
 
     /// The question, if it is sound. A request for tokens must be signed by its pass.
@@ -172,9 +169,8 @@ impl Channel {
         self.decrypt(salt, reply)
     }
 
-    fn agree(own: &PrivateKey, other: &[u8; 32], ends: [[u8; 32]; 2]) -> Option<Self> {
-        let join = |secret: &[u8]| Ok(Self([secret, ends.as_flattened()].concat().into()));
-        agreement::agree(own, UnparsedPublicKey::new(&X25519, other), (), join).ok()
+    fn agree(own: &X25519Key, other: &[u8; 32], ends: [[u8; 32]; 2]) -> Option<Self> {
+        Some(Self([&own.agree(other)?[..], ends.as_flattened()].concat().into()))
     }
 
     fn subject(&self, Request { period, key, claim, blinded, .. }: &Request) -> StripeName {
@@ -183,31 +179,19 @@ impl Channel {
     }
 
     /// Each salt gives a key that encrypts one message, so the nonce is always zero.
-    fn cipher(&self, salt: &[u8; 32]) -> (LessSafeKey, Nonce) {
+    fn cipher(&self, salt: &[u8; 32]) -> Gcm {
         let material = Zeroizing::new([&self.0[..], salt].concat());
         let key = Zeroizing::new(blake3::derive_key("lanternshelf 2 draw key", &material));
-        let key = UnboundKey::new(&AES_256_GCM, &*key).expect("the key has 32 bytes");
-        (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+        Gcm::new(&key)
     }
 
     fn encrypt(&self, salt: &[u8; 32], message: &impl Serialize) -> Bytes {
-        let ((key, nonce), mut bytes) = (self.cipher(salt), wire::encode(message));
-        let sealed = key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes);
-        sealed.expect("a draw is far below GCM's limit");
+        let mut bytes = wire::encode(message);
+        self.cipher(salt).seal(ONLY_NONCE, &[], &mut bytes);
         bytes.into()
     }
 
     fn decrypt<T: DeserializeOwned>(&self, salt: &[u8; 32], bytes: &[u8]) -> Option<T> {
-        let ((key, nonce), mut bytes) = (self.cipher(salt), bytes.to_vec());
-        wire::decode(key.open_in_place(nonce, Aad::empty(), &mut bytes).ok()?).ok()
+        wire::decode(self.cipher(salt).open(ONLY_NONCE, &[], &mut bytes.to_vec())?).ok()
     }
-}
-
-fn private_key(seed: &[u8; 32]) -> PrivateKey {
-    PrivateKey::from_private_key(&X25519, seed).expect("any 32 bytes are an X25519 key")
-}
-
-fn public_key(key: &PrivateKey) -> [u8; 32] {
-    let public = key.compute_public_key().expect("every X25519 key has a public half");
-    public.as_ref().try_into().expect("X25519 keys are 32 bytes")
 }

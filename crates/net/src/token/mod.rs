@@ -7,7 +7,6 @@ pub mod blind;
 pub mod draw;
 mod issuer;
 mod period;
-mod signer;
 pub mod slot;
 pub mod witness;
 
@@ -63,6 +62,7 @@ pub struct Token {
 
 impl Token {
     /// Whether it was made out for `subject`, and a majority of today's stewards issued it.
+    #[cfg(not(target_family = "wasm"))]
     pub fn is_genuine(&self, roster: &Roster, subject: &StripeName) -> bool {
         let is_signed_by = |issuer: &&Issuer| {
             let signature = self.signatures.iter().find(|(id, _)| *id == issuer.key_id());

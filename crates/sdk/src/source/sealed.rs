@@ -8,21 +8,21 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use shelf_crypto::{Gcm, NONCE_BYTES, Nonce, TAG_BYTES};
 use shelf_index::Scratch;
 use shelf_runtime::disk;
 use zeroize::Zeroizing;
 
 pub struct SealedFile {
     file: File,
-    key: LessSafeKey,
+    key: Gcm,
     end: AtomicU64,
 }
 
 impl SealedFile {
     pub fn create(folder: &Path) -> io::Result<Self> {
         let key = Zeroizing::new(shelf_runtime::random::<32>());
-        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*key).expect("it has 32 bytes"));
+        let key = Gcm::new(&key);
         Ok(Self { file: tempfile::tempfile_in(folder)?, key, end: AtomicU64::new(0) })
     }
 
@@ -34,18 +34,17 @@ impl SealedFile {
 
 impl Scratch for SealedFile {
     fn put(&self, bytes: &[u8]) -> io::Result<Range<u64>> {
-        let length = (bytes.len() + AES_256_GCM.tag_len()) as u64;
+        let length = (bytes.len() + TAG_BYTES) as u64;
         let (start, mut chunk) = (self.end.fetch_add(length, Relaxed), bytes.to_vec());
-        let sealed = self.key.seal_in_place_append_tag(nonce(start), Aad::empty(), &mut chunk);
-        sealed.map_err(io::Error::other)?;
+        self.key.seal(nonce(start), &[], &mut chunk);
         disk::write_at(&self.file, &chunk, start).map(|()| start..start + length)
     }
 
     fn get(&self, place: Range<u64>) -> io::Result<Vec<u8>> {
         let mut chunk = vec![0; (place.end - place.start) as usize];
         disk::read_at(&self.file, &mut chunk, place.start)?;
-        let text = self.key.open_in_place(nonce(place.start), Aad::empty(), &mut chunk);
-        let length = text.map_err(|_| io::ErrorKind::InvalidData)?.len();
+        let text = self.key.open(nonce(place.start), &[], &mut chunk);
+        let length = text.ok_or(io::ErrorKind::InvalidData)?.len();
         chunk.truncate(length);
         Ok(chunk)
     }
@@ -53,9 +52,9 @@ impl Scratch for SealedFile {
 
 /// No two chunks start at one offset.
 fn nonce(offset: u64) -> Nonce {
-    let mut bytes = [0; NONCE_LEN];
+    let mut bytes = [0; NONCE_BYTES];
     bytes[..8].copy_from_slice(&offset.to_le_bytes());
-    Nonce::assume_unique_for_key(bytes)
+    bytes
 }
 
 #[cfg(test)]

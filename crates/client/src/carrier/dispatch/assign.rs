@@ -9,8 +9,8 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Direction,
+    time::Instant,
 };
-use tokio::time::Instant;
 
 use super::{Dispatcher, Part, Pending, Queue, load::Load};
 use crate::carrier::{

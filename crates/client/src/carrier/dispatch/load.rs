@@ -12,8 +12,10 @@ use std::{
 use bytes::Bytes;
 use shelf_circuit::mux::{HEADER_BYTES, MessageId, REFUSED};
 use shelf_format::BLOCK_BYTES;
-use shelf_net::lane::{Direction, Lane};
-use tokio::time::Instant;
+use shelf_net::{
+    lane::{Direction, Lane},
+    time::Instant,
+};
 
 use super::Part;
 use crate::carrier::{

@@ -13,11 +13,8 @@ use std::{
 };
 
 use shelf_circuit::mux::{self, Fragment, REFUSED};
-use shelf_net::{errand::Refusal, identity::ServerId, lane::Lane, wire};
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::Instant,
-};
+use shelf_net::{errand::Refusal, identity::ServerId, lane::Lane, time::Instant, wire};
+use tokio::sync::{mpsc, oneshot};
 
 use self::load::{Filling, Load, Sent, StartOrder};
 use super::{

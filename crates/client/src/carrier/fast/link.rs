@@ -10,8 +10,8 @@ use shelf_net::{
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
         schedule::{Mode, Schedule},
     },
+    time::Instant,
 };
-use tokio::time::Instant;
 
 use super::line::LineMonitor;
 use crate::carrier::{

@@ -16,8 +16,8 @@ use shelf_net::{
     host::Purpose,
     lane::{Direction, Lane},
     link::LinkError,
+    time::{Instant, sleep, timeout, timeout_at},
 };
-use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::link::FastLink;
 pub use self::record::FastRecord;

@@ -12,8 +12,8 @@ use futures::task::AtomicWaker;
 use shelf_net::{
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS},
+    time::Instant,
 };
-use tokio::time::Instant;
 
 pub use self::changes::GuardChanges;
 use self::changes::Reason;

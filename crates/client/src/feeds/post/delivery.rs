@@ -14,10 +14,10 @@ use shelf_net::{
     lane::Direction,
     notices::{Editions, FeedErrand},
     proposals::{LEAD_MAX, Outcome, PEEK, PostErrand, Proposal, Step, Tally},
+    time::{Instant, sleep, sleep_until, timeout},
     token::witness::Voucher,
     wire,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::PostError;
 use crate::{

@@ -22,8 +22,10 @@ use shelf_format::{
     },
     printable::is_blank,
 };
-use shelf_net::wire;
-use tokio::time::{Instant, sleep};
+use shelf_net::{
+    time::{Instant, sleep},
+    wire,
+};
 
 pub use self::{closing::Closing, order::Preview};
 use self::{

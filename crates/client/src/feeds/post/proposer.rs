@@ -9,8 +9,8 @@ use shelf_format::{
 use shelf_net::{
     notices::feed_subject,
     proposals::{Outcome, Place, Step, place_kept_for},
+    time::{Instant, sleep},
 };
-use tokio::time::{Instant, sleep};
 
 use super::{PostError, delivery::Delivery, order::Placed};
 use crate::Client;

@@ -17,11 +17,11 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
-use shelf_net::host::{Host, Pool};
-use tokio::{
-    sync::Semaphore,
+use shelf_net::{
+    host::{Host, Pool},
     time::{Instant, sleep},
 };
+use tokio::sync::Semaphore;
 
 use super::FetchError;
 use crate::transfer::memory::RESERVE_BYTES;

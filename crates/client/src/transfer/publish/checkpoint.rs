@@ -6,8 +6,8 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use parking_lot::Mutex;
+use shelf_crypto::{Gcm, NONCE_BYTES};
 use shelf_format::{
     Stack, StripeName,
     layout::{COMPRESSOR, v1},
@@ -28,7 +28,7 @@ pub(super) const VOUCHER_ASKED: [u8; 1] = [1];
 pub(super) const TAG_BYTES: usize = 16;
 /// A stack, and then which of its stripes was new.
 const PLAIN_BYTES: usize = Stack::BYTES + 1;
-const RECORD_BYTES: usize = TAG_BYTES + NONCE_LEN + PLAIN_BYTES + 16;
+const RECORD_BYTES: usize = TAG_BYTES + NONCE_BYTES + PLAIN_BYTES + 16;
 /// A checkpoint of this length is of a publish that has uploaded and paid nothing.
 pub const CHECKPOINT_HEADER_BYTES: usize = RECORD_BYTES;
 /// More than the largest publish writes.
@@ -86,7 +86,7 @@ pub(super) struct Earlier {
 /// What finds and opens the record of one load.
 pub(super) struct Mark {
     pub(super) tag: [u8; TAG_BYTES],
-    key: LessSafeKey,
+    key: Gcm,
     /// The same in every run, so that a stripe which is uploaded again keeps its name.
     pub(super) filler: [u8; 32],
 }
@@ -131,7 +131,7 @@ impl Log {
         let key = blake3::derive_key("lanternshelf 1 load key", &digest);
         Mark {
             tag: tag("lanternshelf 1 load tag", &digest),
-            key: LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).expect("it has 32 bytes")),
+            key: Gcm::new(&key),
             filler: blake3::keyed_hash(&self.secret, &digest).into(),
         }
     }
@@ -140,10 +140,7 @@ impl Log {
     pub(super) fn find(&self, mark: &Mark) -> Option<(Stack, StripeName)> {
         let mut record = self.records.by_tag.get(&mark.tag)?.clone();
         let (nonce, sealed) = record.split_first_chunk_mut()?;
-        let plain = mark
-            .key
-            .open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), sealed)
-            .ok()?;
+        let plain = mark.key.open(*nonce, &[], sealed)?;
         let (stack, new) = plain.split_first_chunk()?;
         let stack = Stack::from_bytes(stack)?;
         Some((stack, *stack.stripes().get(usize::from(*new.first()?))?))
@@ -159,14 +156,8 @@ impl Log {
     ) -> Result<(), PublishError> {
         let mut sealed = stack.to_bytes().to_vec();
         sealed.push(stack.stripes().partition_point(|name| *name < new) as u8);
-        let nonce: [u8; NONCE_LEN] = self.host.random();
-        mark.key
-            .seal_in_place_append_tag(
-                Nonce::assume_unique_for_key(nonce),
-                Aad::empty(),
-                &mut sealed,
-            )
-            .expect("a record is far below the cipher's limit");
+        let nonce: [u8; NONCE_BYTES] = self.host.random();
+        mark.key.seal(nonce, &[], &mut sealed);
         let mut sent = [&sent_tag(&mark.tag)[..], &sent.to_bytes()].concat();
         sent.resize(RECORD_BYTES, 0);
         self.append([&sent[..], &mark.tag, &nonce, &sealed].concat()).await

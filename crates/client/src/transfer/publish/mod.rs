@@ -35,8 +35,9 @@ use shelf_net::{
     errand::{Refusal, upload_kept_for},
     host::Task,
     roster::PassState,
+    time::Instant,
 };
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::sync::Semaphore;
 
 pub(crate) use self::payer::Payer;
 pub use self::{

@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock};
 use shelf_format::{Pass, StripeName};
 use shelf_net::{
     errand::{Errand, Refusal},
+    time::Instant,
     token::{Payment, witness::Voucher},
     wire,
 };
-use tokio::time::Instant;
 
 use super::PublishError;
 use crate::{

@@ -6,8 +6,11 @@
 use std::{sync::Arc, time::Duration};
 
 use shelf_format::Pass;
-use shelf_net::{errand::Refusal, roster::PassState};
-use tokio::time::{Instant, sleep, timeout};
+use shelf_net::{
+    errand::Refusal,
+    roster::PassState,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{Payer, PublishError};
 use crate::transfer::session::{Session, Trouble};

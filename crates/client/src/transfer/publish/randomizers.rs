@@ -14,11 +14,9 @@ use shelf_net::{
     errand::{Errand, PICK_COUNT_MAX, Refusal, SignedPick},
     identity::ServerId,
     permit::{Action, Permit},
-};
-use tokio::{
-    sync::OwnedSemaphorePermit,
     time::{Instant, sleep, timeout},
 };
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{PublishError, stock::Stock};
 use crate::{

@@ -12,12 +12,12 @@ use shelf_net::{
     identity::ServerId,
     parcel::{Assembled, PART_BYTES_MAX, Recipe},
     receipt::{Nonce, Stage, StripeReceipts},
+    time::Instant,
     token::Payment,
 };
 use tokio::{
     sync::{Mutex, Semaphore},
     task::yield_now,
-    time::Instant,
 };
 
 use super::{

@@ -7,9 +7,9 @@ use shelf_format::Pass;
 use shelf_net::{
     errand::{Errand, ROOM_RESERVED_FOR, RoomAnswer, RoomRequest},
     identity::ServerId,
+    time::{Instant, timeout},
     wire,
 };
-use tokio::time::{Instant, timeout};
 
 use crate::carrier::{Carrier, Failure, Route};
 

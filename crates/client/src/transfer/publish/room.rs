@@ -15,8 +15,8 @@ use shelf_net::{
     identity::ServerId,
     placement::{COPIES, Placement},
     room::{CONTESTED_PARTS, SignedSlots, Vacancy, full_holders},
+    time::{Instant, sleep, sleep_until, timeout},
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Payer, PublishError, reservation::Reservation};
 use crate::{

@@ -7,8 +7,8 @@ use rand::seq::IndexedRandom;
 use shelf_net::{
     identity::ServerId,
     roster::{House, Member},
+    time::Instant,
 };
-use tokio::time::Instant;
 
 use crate::carrier::{Carrier, CircuitHandle, Weights, timing};
 

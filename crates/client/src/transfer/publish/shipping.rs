@@ -17,12 +17,10 @@ use shelf_net::{
     lane::Direction,
     parcel::{PART_BYTES_MAX, Parcel, Shipment},
     receipt::Receipt,
+    time::{Instant, sleep, timeout},
     wire,
 };
-use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep, timeout},
-};
+use tokio::sync::Mutex;
 
 use super::Payer;
 use crate::{

@@ -8,11 +8,13 @@ use shelf_format::{
     Stack, StripeName,
     layout::{PIECE_BYTES, Root, v1},
 };
-use shelf_net::host::Host;
+use shelf_net::{
+    host::Host,
+    time::{Instant, timeout, timeout_at},
+};
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, timeout, timeout_at},
 };
 
 use super::{

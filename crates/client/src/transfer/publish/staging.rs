@@ -15,8 +15,8 @@ use futures::{
     stream,
 };
 use shelf_format::{FileKey, STRIPE_DATA_BYTES, Stack, Stripe, StripeName, xor_into};
-use shelf_net::lane::Lane;
-use tokio::{sync::OwnedSemaphorePermit, time::timeout};
+use shelf_net::{lane::Lane, time::timeout};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
     Payer, PublishError, Publisher,

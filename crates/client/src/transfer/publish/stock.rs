@@ -6,11 +6,11 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_format::{STRIPE_DATA_BYTES, StripeName};
-use shelf_net::host::{Pool, Task};
-use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot},
+use shelf_net::{
+    host::{Pool, Task},
     time::sleep,
 };
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
     payer::Payer,

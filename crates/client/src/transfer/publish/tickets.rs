@@ -9,8 +9,10 @@ use std::{
 
 use parking_lot::Mutex;
 use shelf_format::StripeName;
-use shelf_net::host::Host;
-use tokio::time::{Instant, sleep};
+use shelf_net::{
+    host::Host,
+    time::{Instant, sleep},
+};
 
 use super::{Checkpoint, PublishError, work::LOCK_PATIENCE};
 

@@ -1,4 +1,4 @@
-//! RSA's private-key operation, by AWS-LC.
+//! RSA, which only stewards and servers use.
 //!
 //! Callers choose the input and can time the reply, and the `rsa` crate is open to that
 //! (RUSTSEC-2023-0071). AWS-LC blinds the input, runs in constant time and checks its result.
@@ -6,12 +6,16 @@
 
 use std::ptr::NonNull;
 
+use aws_lc_rs::signature::{RSA_PSS_2048_8192_SHA384, RsaPublicKeyComponents};
 use aws_lc_sys as lc;
 
-use super::blind::SIGNATURE_BYTES;
+/// Checks RSASSA-PSS under the modulus `n` and the exponent `e`, both big-endian.
+pub fn pss_sha384_signed(n: &[u8], e: &[u8], message: &[u8], signature: &[u8]) -> bool {
+    RsaPublicKeyComponents { n, e }.verify(&RSA_PSS_2048_8192_SHA384, message, signature).is_ok()
+}
 
 /// An RSA key that AWS-LC holds, and wipes when it is dropped.
-pub(super) struct Signer(NonNull<lc::RSA>);
+pub struct Signer(NonNull<lc::RSA>);
 
 // SAFETY: AWS-LC's rsa.h allows signing with one key from several threads at once. We call nothing
 // else on it until it is dropped.
@@ -21,7 +25,7 @@ unsafe impl Sync for Signer {}
 
 impl Signer {
     /// Reads and checks a key in PKCS #8.
-    pub(super) fn from_der(der: &[u8]) -> Option<Self> {
+    pub fn from_der(der: &[u8]) -> Option<Self> {
         let mut input = lc::CBS { data: der.as_ptr(), len: der.len() };
         // SAFETY: `input` covers `der`, which outlives the call. `parsed` is used only if it is not
         // null, and the RSA key has a reference of its own before `parsed` is freed.
@@ -40,8 +44,8 @@ impl Signer {
 
     /// `message` to the power of the secret exponent. `None` unless it has the modulus's length
     /// and is less than it.
-    pub(super) fn sign(&self, message: &[u8]) -> Option<[u8; SIGNATURE_BYTES]> {
-        let (mut signature, mut length) = ([0; SIGNATURE_BYTES], 0);
+    pub fn sign<const BYTES: usize>(&self, message: &[u8]) -> Option<[u8; BYTES]> {
+        let (mut signature, mut length) = ([0; BYTES], 0);
         // SAFETY: the key is alive, and each pointer comes with the length of its buffer.
         let outcome = unsafe {
             let outcome = lc::RSA_sign_raw(
@@ -56,7 +60,7 @@ impl Signer {
             lc::ERR_clear_error();
             outcome
         };
-        (outcome == 1 && length == SIGNATURE_BYTES).then_some(signature)
+        (outcome == 1 && length == BYTES).then_some(signature)
     }
 }
 
