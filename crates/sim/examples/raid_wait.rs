@@ -11,7 +11,7 @@ use rand::{Rng, distr::weighted::WeightedIndex};
 use shelf_client::carrier::Carrier;
 use shelf_format::FileKey;
 use shelf_net::{identity::ServerId, lane::Lane};
-use shelf_sim::{Cluster, ClusterSpec, Conditions, World, world::Tap};
+use shelf_sim::{Cluster, ClusterSpec, Conditions, World};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const FILES: usize = 40;
@@ -24,7 +24,6 @@ const RAID_WINDOW: Duration = Duration::from_secs(10);
 /// A fetch that starts later than this after the raid counts as `later`, whatever was hit.
 const AFTERMATH: Duration = Duration::from_secs(2);
 const LOOK: Duration = Duration::from_millis(20);
-const SEGMENT_BYTES: usize = 1448;
 
 #[derive(Parser)]
 struct Args {
@@ -144,7 +143,7 @@ fn run(seed: u64, args: &Args) -> Outcome {
         let port = |index| args.port_min.map(|min| (min as f64 * times_min(index)) as u64);
         let cluster = Cluster::start_uneven(&world, plan, port);
         let files = publish(&cluster, args.visit).await;
-        let _loss = lose_packets(&world, round_trip, args.loss_percent / 100.0);
+        let _loss = world.lose_packets(round_trip, args.loss_percent / 100.0);
         let victims = cluster.pick(args.servers / 10);
         let mut killed: Vec<_> = victims.iter().map(|it| it.id()).collect();
         let frozen = killed.split_off(killed.len() / 2);
@@ -174,25 +173,6 @@ async fn publish(cluster: &Cluster, visit: bool) -> Vec<(FileKey, usize)> {
     }
     publisher.machine.kill();
     files
-}
-
-/// Loses packets rather than writes. TCP sends one again a round trip and a quarter after a
-/// later packet has left, which for the last of a write means the next write, or a probe.
-fn lose_packets(world: &World, round_trip: Duration, loss: f64) -> Tap {
-    let (mut rng, mut last_write) = (world.rng(), BTreeMap::new());
-    world.tap(move |packet| {
-        let last = last_write.insert((packet.connection, packet.from_dialler), packet.at);
-        let probe = 2 * round_trip + Duration::from_millis(10);
-        let next_write = last.map_or(probe, |last| probe.min(packet.at - last));
-        for following in 0..packet.bytes.len().div_ceil(SEGMENT_BYTES) {
-            let (mut late, mut wait) = (Duration::ZERO, next_write * u32::from(following == 0));
-            while rng.random_bool(loss) {
-                late += wait + round_trip * 5 / 4;
-                wait = next_write;
-            }
-            packet.delay = packet.delay.max(late);
-        }
-    })
 }
 
 /// One reader, who rests a second on average and fetches the file of rank R with weight 1/R.

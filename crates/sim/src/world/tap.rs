@@ -1,15 +1,19 @@
 //! Taps see what crosses a connection, as its two ends would after TLS.
 
 use std::{
+    collections::BTreeMap,
     mem,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use parking_lot::Mutex;
+use rand::Rng;
 use shelf_net::{host::Purpose, lane::Lane, rpc::Call, wire};
 
 use super::{MachineId, World};
+
+const SEGMENT_BYTES: usize = 1448;
 
 /// One write. A connection's two opening bytes appear only as `purpose`.
 #[derive(Clone, Debug)]
@@ -107,5 +111,26 @@ impl Recording {
     /// What was recorded since the last call.
     pub fn take(&self) -> Vec<Packet> {
         mem::take(&mut self.packets.lock())
+    }
+}
+
+impl World {
+    /// Loses packets rather than writes. TCP sends one again a round trip and a quarter after a
+    /// later packet has left, which for the last of a write means the next write, or a probe.
+    pub fn lose_packets(&self, round_trip: Duration, loss: f64) -> Tap {
+        let (mut rng, mut last_write) = (self.rng(), BTreeMap::new());
+        self.tap(move |packet| {
+            let last = last_write.insert((packet.connection, packet.from_dialler), packet.at);
+            let probe = 2 * round_trip + Duration::from_millis(10);
+            let next_write = last.map_or(probe, |last| probe.min(packet.at - last));
+            for following in 0..packet.bytes.len().div_ceil(SEGMENT_BYTES) {
+                let (mut late, mut wait) = (Duration::ZERO, next_write * u32::from(following == 0));
+                while rng.random_bool(loss) {
+                    late += wait + round_trip * 5 / 4;
+                    wait = next_write;
+                }
+                packet.delay = packet.delay.max(late);
+            }
+        })
     }
 }

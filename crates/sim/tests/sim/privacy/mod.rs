@@ -4,6 +4,7 @@
 
 mod cache;
 mod cells;
+mod collusion;
 mod crowd;
 mod last_visit;
 mod own_guard;

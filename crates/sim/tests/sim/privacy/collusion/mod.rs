@@ -1,0 +1,3 @@
+//! Servers that work together try to name a reader or a reporter.
+
+mod steady;
