@@ -8,6 +8,7 @@ mod meter;
 mod raid;
 mod report;
 mod run;
+mod rush;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -40,6 +41,8 @@ pub enum Mode {
     Newcomer,
     /// Clients come for a visit, catch up on feeds, paste keys and go, during raids
     Visits,
+    /// Visitors rush for one new report while clients keep fetching, and a tenth of the servers fail
+    Rush,
 }
 
 #[derive(clap::Args)]
@@ -67,8 +70,8 @@ pub struct Args {
     /// A client's mean rest before each fetch [for news and visits: 10s]
     #[arg(long, default_value = "1s", default_value_ifs([("mode", "news", "10s"), ("mode", "visits", "10s")]), value_name = "TIME", value_parser = parse_duration)]
     rest: Duration,
-    /// How long the steady, idle and visits modes run, and the news mode posts [for news: 10m, for visits: 4m]
-    #[arg(long, default_value = "30s", default_value_ifs([("mode", "news", "10m"), ("mode", "visits", "4m")]), value_name = "TIME", value_parser = parse_duration)]
+    /// How long the steady, idle and visits modes run, the news mode posts, and a rush peaks [for news and rush: 10m, for visits: 4m]
+    #[arg(long, default_value = "30s", default_value_ifs([("mode", "news", "10m"), ("mode", "rush", "10m"), ("mode", "visits", "4m")]), value_name = "TIME", value_parser = parse_duration)]
     duration: Duration,
     /// For visits: each client makes one visit of this length, and asks once in each --rest
     #[arg(long, value_name = "TIME", value_parser = parse_duration, conflicts_with = "duration")]
@@ -109,6 +112,8 @@ pub struct Args {
     raid_log: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Feeds")]
     feeds: feeds::Args,
+    #[command(flatten, next_help_heading = "A rush")]
+    rush: rush::Args,
     #[command(
         flatten,
         next_help_heading = "A throwaway network (here: 60 servers, room for the files, 5m of grace or 1m with feeds, a full-size cache)"
@@ -127,7 +132,7 @@ pub fn run(args: Args) -> Result<()> {
     args.feeds.check()?;
     ensure!(
         args.network.is_none()
-            || !matches!(args.mode, Mode::Raids | Mode::News | Mode::Headline | Mode::Visits),
+            || matches!(args.mode, Mode::Steady | Mode::Flash | Mode::Idle | Mode::Newcomer),
         "this mode needs a test network on this machine. Use --mode steady, with --raid-log if you make the raids"
     );
     let count = args.client_threads.unwrap_or(Threads::cores() / 8);

@@ -58,7 +58,8 @@ pub async fn repeat(
     }
 }
 
-struct Victims<'a> {
+/// They come back when it is dropped.
+pub struct Victims<'a> {
     net: &'a Testnet,
     killed: Vec<Node>,
     frozen: Vec<Node>,
@@ -69,6 +70,16 @@ impl<'a> Victims<'a> {
         let mut killed: Vec<_> = net.plan.server_nodes().collect();
         killed.shuffle(&mut StdRng::from_seed(shelf_runtime::random()));
         killed.truncate(net.plan.servers / 10);
+        Self::of(net, killed, kind)
+    }
+
+    /// A tenth of each house, with ports of middling size. That is what chance takes of a large fleet.
+    pub fn typical(net: &'a Testnet, kind: Kind) -> Self {
+        let count = net.plan.servers;
+        Self::of(net, net.plan.server_nodes().skip(count / 2).take(count / 10).collect(), kind)
+    }
+
+    fn of(net: &'a Testnet, mut killed: Vec<Node>, kind: Kind) -> Self {
         let frozen = killed.split_off(match kind {
             Kind::Mixed => killed.len() / 2,
             Kind::Kill => killed.len(),
@@ -77,7 +88,11 @@ impl<'a> Victims<'a> {
         Self { net, killed, frozen }
     }
 
-    fn strike(&self) -> Result<()> {
+    pub fn has(&self, node: &Node) -> bool {
+        self.killed.contains(node) || self.frozen.contains(node)
+    }
+
+    pub fn strike(&self) -> Result<()> {
         self.net.pause(&self.frozen)?;
         self.net.kill(&self.killed)
     }

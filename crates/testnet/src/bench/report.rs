@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use serde::{Serialize, Serializer};
 use shelf_net::lane::Lane;
 
-use super::{Mode, meter::Usage};
+use super::{Mode, meter::Usage, rush::Rush};
 
 /// A fetch counts for a raid if it overlaps this long after it.
 pub const RAID_WINDOW: Duration = Duration::from_secs(10);
@@ -44,6 +44,8 @@ pub struct Report {
     pub cost: Option<ResourceUse>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fast_cost: Option<FastCost>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rush: Option<Rush>,
 }
 
 /// What the servers use for each MB that visitors send and receive.
@@ -217,6 +219,7 @@ impl fmt::Display for Report {
             writeln!(f, "{name:36}{waits}")?;
         }
         writeln!(f, "\nfailures: {}", self.failures)?;
+        self.rush.iter().try_for_each(|rush| write!(f, "{rush}"))?;
         if let Some(Calls { all, about_blocks }) = self.busiest_holder_calls {
             writeln!(f, "most calls at one holder: {all}, and {about_blocks} about blocks")?;
         }

@@ -24,6 +24,7 @@ use super::{
     meter::{Meter, Usage},
     raid,
     report::{Report, ResourceUse, Waits},
+    rush,
 };
 use crate::{Options, Scratch, Testnet};
 
@@ -55,7 +56,7 @@ fn sizes(args: &Args) -> Vec<u64> {
         Mode::Idle | Mode::Headline | Mode::Newcomer => Vec::new(),
         Mode::Flash => vec![args.size_max.0],
         Mode::Visits => feeds::file_sizes(args),
-        Mode::Raids | Mode::Steady | Mode::News => {
+        Mode::Raids | Mode::Steady | Mode::News | Mode::Rush => {
             log_sizes(args.size_min, args.size_max, args.files)
         }
     }
@@ -78,7 +79,8 @@ fn options(args: &Args, sizes: &[u64]) -> Options {
     let later = std::iter::repeat_n(args.publish_size.0, args.publishers * PUBLISHES_EXPECTED);
     let feeds = feeds::sizes(args);
     options.grace.get_or_insert(if feeds.is_empty() { GRACE_USUAL } else { feeds::GRACE_USUAL });
-    let later = later.chain(feeds);
+    let later =
+        later.chain(feeds).chain(args.rush.sizes().into_iter().filter(|_| args.mode == Mode::Rush));
     options
         .capacity
         .get_or_insert(Options::capacity_for(servers, sizes.iter().copied().chain(later)));
@@ -110,10 +112,13 @@ async fn measure(
     match args.mode {
         Mode::Idle | Mode::News | Mode::Headline | Mode::Newcomer | Mode::Visits => {}
         Mode::Flash => crowd.fetch_at_once(&readers, &documents),
-        Mode::Raids | Mode::Steady => crowd.keep_fetching(&readers, &documents, args.rest)?,
+        Mode::Raids | Mode::Steady | Mode::Rush => {
+            crowd.keep_fetching(&readers, &documents, args.rest)?
+        }
     }
     let (setup, mut found) =
         (Setup { machine, args, entrance, readers: &users }, Findings::default());
+    let mut rush = None;
     match (args.mode, net.zip(meter.as_mut())) {
         (Mode::Raids, Some((net, meter))) => {
             let is_enough = |fetches| fetches >= args.fetches;
@@ -127,6 +132,10 @@ async fn measure(
         }
         (Mode::Visits, Some((net, meter))) => {
             found = feeds::visits(&setup, &documents, net, &mut crowd, meter).await?;
+        }
+        (Mode::Rush, Some((net, _))) => {
+            let both = rush::rush(&setup, net, &mut crowd).await?;
+            (found, rush) = (both.0, Some(both.1));
         }
         (Mode::Newcomer, _) => found = feeds::newcomer(&setup, &crowd.record).await?,
         (Mode::Flash, _) => {}
@@ -167,6 +176,7 @@ async fn measure(
         failures,
         cost,
         fast_cost,
+        rush,
     })
 }
 

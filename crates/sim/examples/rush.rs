@@ -1,0 +1,147 @@
+//! A small slice of `lanternshelf bench --mode rush`, on virtual time.
+//!
+//! `cargo run --release -p shelf-sim --example rush -- --visitors 400`
+
+use std::{cell::RefCell, collections::BTreeMap, time::Duration};
+
+use clap::Parser;
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::Rng;
+use shelf_net::{fast_start::LENGTH, lane::Lane, roster::House};
+use shelf_sim::{Cluster, ClusterSpec, Conditions, World, cluster::SimClient};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// What a house sends each second for one visitor of the peak, at the target.
+const BYTES_PER_VISITOR: f64 = 125_000.0;
+const CALM: Duration = Duration::from_secs(200);
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 30)]
+    servers: usize,
+    /// They come within ten minutes, and stay that long. A twentieth as many read steadily
+    #[arg(long, default_value_t = 400)]
+    visitors: usize,
+    /// A house's widest port is this many times its narrowest
+    #[arg(long, default_value_t = 4.0)]
+    spread: f64,
+    /// The servers that fail at the peak [default: a tenth, of middling size]
+    #[arg(long, value_delimiter = ',')]
+    victims: Option<Vec<usize>>,
+}
+
+fn main() {
+    let args = Args::parse();
+    World::run(args.seed, async |world| {
+        let delay = Duration::from_millis(36);
+        world.set_conditions(Conditions { delay, ..Conditions::default() });
+        let (servers, grace) = (args.servers, Duration::from_secs(300));
+        let plan = ClusterSpec { servers, grace, slots: 15_000 / servers, ..Default::default() };
+        let size = |place: usize| args.spread.powf(place as f64 / (servers / 3 - 1) as f64);
+        let unit =
+            BYTES_PER_VISITOR * args.visitors as f64 / (0..servers / 3).map(size).sum::<f64>();
+        let cluster = Cluster::start_uneven(&world, plan, |it| Some((unit * size(it / 3)) as u64));
+        rush(&cluster, &args).await;
+    });
+}
+
+async fn rush(cluster: &Cluster, args: &Args) {
+    let (world, publisher) = (&cluster.world, cluster.client(Lane::Desk).await);
+    let mut files = Vec::new();
+    for content in [200_000, 20_000_000, 20_000, 60_000].map(|size| world.random_bytes(size)) {
+        let key = publisher.publish_bytes("file", content.clone()).await;
+        files.push((key.expect("it is saved"), content));
+    }
+    publisher.machine.kill();
+    let (waits, online) =
+        (RefCell::new(BTreeMap::<_, Vec<_>>::new()), RefCell::new(BTreeMap::new()));
+    let fetch = async |client: &SimClient, file: usize, rate: f64, names: &[&'static str]| {
+        let ((key, content), asked) = (&files[file], Instant::now());
+        let is_whole = client.fetch_bytes(key).await.map(|it| assert!(it == content)).is_ok();
+        let wait = if is_whole { asked.elapsed().as_secs_f64() } else { f64::INFINITY };
+        let wait = wait - content.len() as f64 / rate;
+        names.iter().for_each(|it| waits.borrow_mut().entry(*it).or_default().push(wait));
+    };
+    let began = Instant::now() + CALM;
+    let read = async |_| {
+        let (client, mut rng) = (cluster.reader(), world.rng());
+        client.ready().await;
+        for file in [2, 3].into_iter().cycle() {
+            sleep(Duration::from_millis(rng.random_range(0..2000))).await;
+            let name = if Instant::now() < began { "steady, calm" } else { "steady, rush" };
+            fetch(&client, file, Lane::Reader.down_rate() as f64, &[name]).await;
+        }
+    };
+    let visit = async |index| {
+        let mut rng = world.rng();
+        let (start, is_pasted) = (began + LENGTH.mul_f64(rng.random()), rng.random_bool(0.6));
+        sleep_until(start).await;
+        let client = cluster.visitor(world.machine(None), Lane::Reader, None, rng.random());
+        online.borrow_mut().insert(index, client.clone());
+        let pause = Duration::from_secs_f64(-20.0 * (1.0 - rng.random::<f64>()).log2());
+        sleep(pause * is_pasted.into()).await;
+        let names =
+            [["summary, at launch", "report, at launch"], ["summary, pasted", "report, pasted"]];
+        for (file, name) in ["summary", "report"].into_iter().enumerate() {
+            fetch(&client, file, f64::INFINITY, &[name, names[usize::from(is_pasted)][file]]).await;
+        }
+        tokio::spawn(async move {
+            sleep_until(start + LENGTH).await;
+            client.machine.kill();
+        });
+    };
+    let raid = async {
+        sleep_until(began + LENGTH * 3 / 4).await;
+        let usual = Vec::from_iter((args.servers / 2..).take(args.servers / 10));
+        for (count, index) in args.victims.as_ref().unwrap_or(&usual).iter().enumerate() {
+            let victim = &cluster.servers[*index];
+            if count % 2 == 0 { victim.machine.power_off() } else { victim.kill() }
+        }
+    };
+    let visits = FuturesUnordered::from_iter((0..args.visitors).map(visit)).count();
+    tokio::select! {
+        biased;
+        _ = async { tokio::join!(visits, raid, watch(cluster, began, &online)) } => {}
+        _ = FuturesUnordered::from_iter((0..args.visitors.div_ceil(20)).map(read)).count() => {}
+    }
+    println!("seconds              count     p50     p90     p99   worst");
+    for (name, waits) in waits.borrow_mut().iter_mut() {
+        waits.sort_by(f64::total_cmp);
+        let [p50, p90, p99, worst] =
+            [50, 90, 99, 100].map(|it| waits[(waits.len() - 1) * it / 100]);
+        println!("{name:<20}{:>6}{p50:>8.2}{p90:>8.2}{p99:>8.2}{worst:>8.2}", waits.len());
+    }
+}
+
+/// Prints what is lent through the peak, and the visits and their tails on each step.
+async fn watch(cluster: &Cluster, began: Instant, online: &RefCell<BTreeMap<usize, SimClient>>) {
+    let mut sums = [[0.0; 2]; 3];
+    for second in (0..LENGTH.as_secs()).step_by(3) {
+        sleep_until(began + Duration::from_secs(second)).await;
+        let servers = |house| cluster.running().filter(move |it| it.member.house == house);
+        let sum = |house, name| servers(house).map(|it| it.metric(name)).sum::<f64>();
+        let now = House::ALL.map(|house| {
+            let budget: u64 =
+                servers(house).filter_map(|it| it.limits.lock().lane_budget(house)).sum();
+            [sum(house, "fast_start_rate_bytes"), budget as f64 - sum(house, "lane_rate_bytes")]
+        });
+        if sum(House::Guard, "fast_starts_shortened") > 0.0 {
+            sums.as_flattened_mut().iter_mut().zip(now.as_flattened()).for_each(|(a, b)| *a += b);
+        }
+        if second % 33 == 0 {
+            let mut steps = BTreeMap::<_, [usize; 2]>::new();
+            for client in online.borrow().values() {
+                if let Some(visit) = client.carrier().fast_start() {
+                    let [links, tails] = steps.entry(visit.lane).or_default();
+                    (*links, *tails) =
+                        (*links + 1, *tails + client.carrier().fast_circuits().len());
+                }
+            }
+            let refusals = House::ALL.map(|house| sum(house, "relay_refusals"));
+            println!("{second:>4} s: {:.2?} {refusals:?} {steps:?}", now.map(|[a, b]| a / b));
+        }
+    }
+    println!("lent of the spare bandwidth, by house: {:.3?}", sums.map(|[a, b]| a / b));
+}
