@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{
     lane::{Direction, Lane},
-    link::schedule::{Beat, Mode, opening_time},
+    link::schedule::{Beat, Mode},
 };
 
 /// The longest that a visit lasts.
@@ -45,16 +45,20 @@ pub fn since_mark(unix_time: Duration) -> Duration {
     Duration::from_millis(((unix_time + MARK_LEAD).as_millis() % MARK.as_millis()) as u64)
 }
 
-/// The most that the first `span` of a visit adds to the count of a metered line, both ways.
-pub fn bytes_in(lane: Lane, span: Duration) -> u64 {
-    let mut from = Duration::ZERO;
-    let cost = |Step { lane, until }| {
-        let time = until.min(span).saturating_sub(std::mem::replace(&mut from, until));
-        let opening = time.min(opening_time(lane));
-        metered(Beat::opening, lane, Mode::Active, opening)
-            + metered(Beat::steady, lane, Mode::Active, time - opening)
-    };
-    steps(lane).map(cost).sum()
+/// The most that a visit adds to the count of a metered line, both ways. That includes what any of
+/// the client's links sends meanwhile in order to open.
+pub fn bytes_max(lane: Lane) -> u64 {
+    if lane == Lane::Pocket { 11_500_000 } else { 248_000_000 }
+}
+
+/// What a link on `lane` adds to that count in `time`, once it has opened.
+pub fn steady_bytes(lane: Lane, mode: Mode, time: Duration) -> u64 {
+    metered(Beat::steady, lane, mode, time)
+}
+
+/// And how much more while it opens.
+pub fn opening_bytes(lane: Lane, mode: Mode, time: Duration) -> u64 {
+    metered(Beat::opening, lane, mode, time) - steady_bytes(lane, mode, time)
 }
 
 /// What a link sends and receives in `time`, with headers, and an acknowledgement for every other packet.
@@ -72,18 +76,26 @@ fn metered(beat: fn(Lane, Mode, Direction) -> Beat, lane: Lane, mode: Mode, time
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::lane::WARM_LINKS;
+    use crate::{lane::WARM_LINKS, link::schedule::opening_time};
 
     #[test]
     fn ten_minutes_on_all_of_a_visitors_links_cost_no_more_than_is_promised() {
-        for (lane, bytes_max) in [(Lane::Reader, 275_000_000), (Lane::Pocket, 15_000_000)] {
-            let link = |mode| {
-                metered(Beat::opening, lane, mode, opening_time(lane))
-                    + metered(Beat::steady, lane, mode, LENGTH)
+        for (lane, promised) in [(Lane::Reader, 275_000_000), (Lane::Pocket, 15_000_000)] {
+            let links = |cost: fn(Lane, Mode, Duration) -> u64, time| {
+                cost(lane, Mode::Active, time) + WARM_LINKS as u64 * cost(lane, Mode::Warm, time)
             };
-            let all =
-                bytes_in(lane, LENGTH) + link(Mode::Active) + WARM_LINKS as u64 * link(Mode::Warm);
-            assert!((bytes_max / 100 * 95..=bytes_max).contains(&all), "{lane}: {all}");
+            assert!(bytes_max(lane) + links(steady_bytes, LENGTH) <= promised, "{lane}");
+
+            let (mut from, mut whole) = (Duration::ZERO, links(opening_bytes, opening_time(lane)));
+            for Step { lane, until } in steps(lane) {
+                whole +=
+                    steady_bytes(lane, Mode::Active, until - std::mem::replace(&mut from, until));
+                whole += opening_bytes(lane, Mode::Active, opening_time(lane));
+            }
+            assert!(
+                (bytes_max(lane) / 100 * 95..bytes_max(lane)).contains(&whole),
+                "{lane}: {whole}"
+            );
         }
     }
 

@@ -48,7 +48,7 @@ pub fn monthly_bytes(lane: Lane) -> u64 {
     lane.monthly_bytes()
 }
 
-/// What a whole visit on `lane` adds to a metered line's count.
+/// The most that a visit on `lane` adds to a metered line's count.
 pub fn fast_start_bytes(lane: Lane) -> u64 {
-    fast_start::bytes_in(lane, fast_start::LENGTH)
+    fast_start::bytes_max(lane)
 }

@@ -274,6 +274,7 @@ impl Legs {
             && !is_starting
             && slack < HANDSHAKE_ROOM_MIN
             && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
+        self.shared.count_batch(self.lane, schedule, self.batches == 0);
         self.batches += 1;
         let resting = crowded.then_some(self.batches % CIRCUITS_PER_LINK);
         let running = self.circuits.values_mut().filter(|circuit| circuit.is_sending());

@@ -20,8 +20,8 @@ pub(super) struct Couriers {
     are_many: bool,
     /// Until when feeds keep off the steady circuits.
     steady_rests_until: Option<Instant>,
-    /// When that fast start ends. Its few hundred circuits bound `feeds`.
-    ends_at: Option<Instant>,
+    /// When that fast start began. Its few hundred circuits bound `feeds`.
+    began: Option<Instant>,
 }
 
 /// What a circuit that has no feed yet may take.
@@ -36,13 +36,13 @@ impl Couriers {
         // Between two links of one fast start, what couriers have seen is kept.
         let Some(fast) = carrier.fast_start() else { return };
         let waits = carrier.fast_start_for_fetches().is_some();
-        if self.ends_at != Some(fast.ends_at) {
+        if self.began != Some(fast.began) {
             let couriers = carrier.directory().current().house(House::Courier).len();
             *self = Self {
                 feeds: BTreeMap::new(),
                 are_many: couriers >= COURIERS_MIN,
                 steady_rests_until: waits.then(|| now + WAIT_FOR_CIRCUITS),
-                ends_at: Some(fast.ends_at),
+                began: Some(fast.began),
             };
         }
         if waits && !carrier.fast_circuits().is_empty() {

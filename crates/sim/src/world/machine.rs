@@ -61,6 +61,7 @@ struct Hardware {
 struct Quirks {
     rng: StdRng,
     clock_error_seconds: i64,
+    time_asleep: Duration,
     job_time_max: Duration,
 }
 
@@ -79,7 +80,12 @@ impl Machine {
     pub(super) fn new(world: World, identity: Option<ServerId>) -> Self {
         let id = world.0.network.lock().add_machine(identity);
         let job_time_max = JOB_TIME_USUAL;
-        let quirks = Mutex::new(Quirks { rng: world.rng(), clock_error_seconds: 0, job_time_max });
+        let quirks = Mutex::new(Quirks {
+            rng: world.rng(),
+            clock_error_seconds: 0,
+            time_asleep: Duration::ZERO,
+            job_time_max,
+        });
         Self(Arc::new(Hardware {
             world,
             id,
@@ -169,6 +175,11 @@ impl Machine {
         self.0.quirks.lock().clock_error_seconds += seconds;
     }
 
+    /// Has it wake from a sleep that its timers missed. Move every machine's date on by as much.
+    pub fn wake_after(&self, sleep: Duration) {
+        self.0.quirks.lock().time_asleep += sleep;
+    }
+
     /// Each blocking job takes a random time up to `longest`: a slow disk or a busy processor.
     pub fn set_job_time(&self, longest: Duration) {
         self.0.quirks.lock().job_time_max = longest;
@@ -252,6 +263,10 @@ impl Platform for Running {
 
     fn fill_random(&self, bytes: &mut [u8]) {
         self.machine.0.quirks.lock().rng.fill_bytes(bytes);
+    }
+
+    fn time_asleep(&self) -> Duration {
+        self.machine.0.quirks.lock().time_asleep
     }
 
     fn unix_time(&self) -> Duration {

@@ -3,6 +3,7 @@
 //! Its inputs are the clock, the guard's word and what the line carries. Nothing here knows about
 //! demand (R7), and nothing here makes the steady link change its guard or its paths (R8).
 
+mod cost;
 mod line;
 mod link;
 mod record;
@@ -12,15 +13,18 @@ use std::{io, sync::Arc, time::Duration};
 use futures::task::AtomicWaker;
 use shelf_net::{
     entry,
-    fast_start::{Step, steps},
+    fast_start::{MARK, Step, bytes_max, opening_bytes, steady_bytes, steps},
     host::Purpose,
     lane::{Direction, Lane},
-    link::LinkError,
-    time::{Instant, sleep, timeout, timeout_at},
+    link::{
+        LinkError,
+        schedule::{Mode, Schedule, opening_time},
+    },
+    time::{Instant, sleep, timeout},
 };
 
-use self::link::FastLink;
 pub use self::record::FastRecord;
+use self::{cost::Cost, link::FastLink};
 use super::{
     Carrier, Shared,
     paths::Guard,
@@ -37,6 +41,8 @@ const ABSENCE_GRACES: u32 = 2;
 pub struct FastStart {
     /// The step that it is on.
     pub lane: Lane,
+    /// The same on all of its steps.
+    pub began: Instant,
     /// When its timetable ends.
     pub ends_at: Instant,
 }
@@ -46,8 +52,8 @@ pub struct FastStart {
 pub struct FastState {
     /// `None` for a steady client.
     record: Option<FastRecord>,
-    /// The latest visit, which `record` does not count yet: its date, and when it began.
-    latest: Option<(Duration, Instant)>,
+    /// The visit that is on, which `record` does not count yet: its date, and its cost so far.
+    latest: Option<(Duration, Cost)>,
     running: Option<FastStart>,
     /// Whether the relays behind the running link take none of its circuits.
     lacks_paths: bool,
@@ -60,9 +66,18 @@ struct Visit<'a> {
     /// The fastest that it may still be. It only ever steps down.
     lane: Option<Lane>,
     /// The mark that its timetable counts from, once a guard has answered.
-    origin: Option<Instant>,
+    origin: Option<Stopwatch>,
+    began: Instant,
     /// That of its latest link.
     guard: Option<Guard>,
+}
+
+/// Goes on while the machine sleeps, which timers do not.
+#[derive(Clone, Copy)]
+struct Stopwatch {
+    first_reading: Duration,
+    started: Instant,
+    slept_before: Duration,
 }
 
 impl Carrier {
@@ -125,17 +140,16 @@ pub async fn supervise(shared: Arc<Shared>) {
     // Lets the steady link choose its guard first. Losing that race would cost a whole poll.
     sleep(super::timing::FIRST_TICK).await;
     // The date is read once, so that no step of it passes for an absence, or renews the ration.
-    let platform = shared.host.platform();
-    let (first_date, began, slept) =
-        (shared.host.unix_time(), Instant::now(), platform.time_asleep());
-    let date = || first_date + began.elapsed() + platform.time_asleep().saturating_sub(slept);
-    let begin = || Visit::begin(&shared, date()).map(|visit| Box::pin(visit.run(date())));
+    let calendar = Stopwatch::start(&shared, shared.host.unix_time());
+    let date = || calendar.read(&shared);
+    let begin = || Visit::begin(&shared, date()).map(|visit| Box::pin(visit.run()));
     let (mut visit, mut heard, mut linked_at) = (begin(), None, None);
     loop {
         let latest = shared.guards.lock().active().and_then(|(_, heard)| heard);
         if latest.is_some() && std::mem::replace(&mut heard, latest) != latest {
             let absence = shared.directory.network().grace * ABSENCE_GRACES;
             if linked_at.replace(date()).is_some_and(|at| date() >= at + absence) {
+                drop(visit.take());
                 visit = begin();
             }
         }
@@ -151,14 +165,14 @@ impl<'a> Visit<'a> {
     /// `None` if the day's ration has no room for it.
     fn begin(shared: &'a Arc<Shared>, date: Duration) -> Option<Self> {
         let mut state = shared.fast.lock();
-        (state.record, state.latest) = (state.record(shared.lane), None);
+        state.record.filter(|it| it.allows_visit(date))?;
+        state.latest = Some((date, Cost::default()));
         let lane = steps(shared.lane).next().map(|step| step.lane);
-        // One that was made and dropped here would wait for the lock that is held.
-        state.record?.allows_visit(date).then(|| Self { shared, lane, origin: None, guard: None })
+        Some(Self { shared, lane, origin: None, began: Instant::now(), guard: None })
     }
 
     /// Asks each guard that becomes active for what is left.
-    async fn run(mut self, date: Duration) {
+    async fn run(mut self) {
         let (shared, mut last) = (self.shared, None);
         while let Some(step) = self.step() {
             if last.is_none() {
@@ -168,8 +182,8 @@ impl<'a> Visit<'a> {
             last = tokio::select! {
                 biased;
                 _ = next_guard(shared, Some(guard)) => None,
-                () = self.run_with(guard, date) => {
-                    shared.fast.lock().running = None;
+                () = self.run_with(guard) => {
+                    shared.fast.lock().set_running(None);
                     shared.mailbox.await_visit(None);
                     Some(guard)
                 }
@@ -177,22 +191,50 @@ impl<'a> Visit<'a> {
         }
     }
 
-    /// The step that it is on, unless it is over.
-    fn step(&self) -> Option<Step> {
-        let (age, lane) = (self.origin.map_or(Duration::ZERO, |at| at.elapsed()), self.lane?);
-        steps(self.shared.lane).find(|it| age < it.until && it.lane.down_rate() <= lane.down_rate())
+    /// The time since the mark that its timetable counts from.
+    fn age(&self) -> Duration {
+        self.origin.map_or(Duration::ZERO, |it| it.read(self.shared))
+    }
+
+    /// The step for a new link, unless the visit is over.
+    fn step(&mut self) -> Option<Step> {
+        let (age, most) = (self.age(), self.lane?.down_rate());
+        let step = steps(self.shared.lane).find(|it| age < it.until && it.lane.down_rate() <= most);
+        let opening = |lane| opening_bytes(lane, Mode::Active, opening_time(lane));
+        let step = step.filter(|it| self.can_afford(it.lane, opening(it.lane)));
+        self.lane = step.map(|it| it.lane);
+        step
+    }
+
+    /// Whether its budget covers `lane` until the next mark, and `more` bytes.
+    fn can_afford(&self, lane: Lane, more: u64) -> bool {
+        let (age, state) = (self.age(), self.shared.fast.lock());
+        let cost = state.latest.as_ref().map_or(0, |(_, cost)| cost.if_ended(age));
+        cost + steady_bytes(lane, Mode::Active, next_mark(age) - age) + more
+            <= bytes_max(self.shared.lane)
+    }
+
+    /// Waits for the mark `until`, or an earlier one if links that had to open again have used up
+    /// the budget.
+    async fn end_of_step(&self, lane: Lane, until: Duration) {
+        while self.age() < until && self.can_afford(lane, 0) {
+            let mark = next_mark(self.age());
+            while self.age() < mark {
+                sleep(mark.saturating_sub(self.age()).min(REVIEW_INTERVAL[0])).await;
+            }
+        }
     }
 
     /// Keeps a link to `guard`, until that refuses or the visit is over.
-    async fn run_with(&mut self, guard: Guard, date: Duration) {
+    async fn run_with(&mut self, guard: Guard) {
         let mut breaks = 0;
         while let Some(step) = self.step().filter(|_| breaks < BREAKS_MAX) {
-            match self.link(guard, step.lane, date).await {
+            match self.link(guard, step.lane).await {
                 Ok(()) => {}
                 Err(LinkError::Refused) => break,
                 Err(_) => {
                     breaks += 1;
-                    self.shared.fast.lock().running = None;
+                    self.shared.fast.lock().set_running(None);
                     sleep(REDIAL_AFTER).await;
                     // If no guard can be reached, this one is not to blame.
                     while self.shared.guards.lock().active().is_none() {
@@ -202,12 +244,12 @@ impl<'a> Visit<'a> {
                 }
             }
         }
-        self.origin.get_or_insert_with(Instant::now);
+        self.origin.get_or_insert(Stopwatch::start(self.shared, Duration::ZERO));
     }
 
     /// Runs one link, until it is time for a lower step. That is a new link, which also drops what
     /// the old one had queued on the line.
-    async fn link(&mut self, guard: Guard, asked: Lane, date: Duration) -> Result<(), LinkError> {
+    async fn link(&mut self, guard: Guard, asked: Lane) -> Result<(), LinkError> {
         let shared = self.shared;
         let dial = async {
             let mut stream = shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
@@ -216,14 +258,13 @@ impl<'a> Visit<'a> {
         let (mut stream, welcome) =
             timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
         let (lane, now) = (welcome.lane, Instant::now());
-        let origin = *self.origin.get_or_insert(now.checked_sub(welcome.since_mark).unwrap_or(now));
-        let end_of = |step: Option<Step>| origin + step.map_or(Duration::ZERO, |it| it.until);
+        self.origin.get_or_insert(Stopwatch::start(shared, welcome.since_mark));
+        let end_of = |step: Option<Step>| step.map_or(Duration::ZERO, |it| it.until);
+        let ends_at = now + end_of(steps(shared.lane).next_back()).saturating_sub(self.age());
         self.lane = Some(lane);
         {
             let mut state = shared.fast.lock();
-            state.latest.get_or_insert((date, now));
-            state.running =
-                Some(FastStart { lane, ends_at: end_of(steps(shared.lane).next_back()) });
+            state.set_running(Some(FastStart { lane, began: self.began, ends_at }));
             (state.lacks_paths, state.crowd) = (false, Some(welcome.crowd));
         }
         stream.hold_batches(0);
@@ -234,15 +275,24 @@ impl<'a> Visit<'a> {
         let (mut end, waker) =
             (FastLink::new(shared.clone(), guard, lane, takes_over), AtomicWaker::new());
         let until = end_of(steps(shared.lane).find(|step| step.lane == lane));
-        match timeout_at(until, shelf_net::link::run(stream, &mut end, &waker)).await {
+        let error = tokio::select! {
+            biased;
+            () = self.end_of_step(lane, until) => None,
+            error = shelf_net::link::run(stream, &mut end, &waker) => Some(error),
+        };
+        self.lane = match error {
             // The step is over, or the guard needs the room, or the line is too slow.
-            Err(_) | Ok(LinkError::Refused) => self.lane = lane.lower(),
-            Ok(LinkError::Unused) => self.lane = end.lane_that_fits(),
-            Ok(error) => return Err(error),
-        }
+            None | Some(LinkError::Refused) => lane.lower(),
+            Some(LinkError::Unused) => end.lane_that_fits(),
+            Some(error) => return Err(error),
+        };
         shared.await_visit(self.lane.unwrap_or(shared.lane));
         Ok(())
     }
+}
+
+fn next_mark(age: Duration) -> Duration {
+    MARK * (age.div_duration_f64(MARK) as u32 + 1)
 }
 
 /// Waits until a guard other than `last` is active, or is about to be.
@@ -256,7 +306,28 @@ async fn next_guard(shared: &Shared, last: Option<Guard>) -> Guard {
     }
 }
 
+impl Stopwatch {
+    fn start(shared: &Shared, first_reading: Duration) -> Self {
+        let slept_before = shared.host.platform().time_asleep();
+        Self { first_reading, started: Instant::now(), slept_before }
+    }
+
+    fn read(self, shared: &Shared) -> Duration {
+        let slept = shared.host.platform().time_asleep().saturating_sub(self.slept_before);
+        self.first_reading + self.started.elapsed() + slept
+    }
+}
+
 impl Shared {
+    /// Charges a visit for a batch of any of the client's links, if that is opening or the first.
+    pub(super) fn count_batch(&self, lane: Lane, schedule: &Schedule, is_first: bool) {
+        if (is_first || schedule.is_opening())
+            && let Some((_, cost)) = &mut self.fast.lock().latest
+        {
+            cost.add_batch(lane, schedule, is_first);
+        }
+    }
+
     /// Has fetches wait a little for a visit's tails on `lane`, if those are faster than the steady
     /// ones. A fetch that used both would show its couriers three middles, and few clients have all three.
     fn await_visit(&self, lane: Lane) {
@@ -279,13 +350,20 @@ impl FastState {
 
     fn record(&self, lane: Lane) -> Option<FastRecord> {
         let record = self.record?;
-        Some(self.latest.map_or(record, |(date, at)| record.with_visit(lane, date, at.elapsed())))
+        let latest = self.latest.as_ref().and_then(|(date, cost)| Some((*date, cost.bytes()?)));
+        Some(latest.map_or(record, |(date, bytes)| record.with_visit(lane, date, bytes)))
+    }
+
+    fn set_running(&mut self, running: Option<FastStart>) {
+        self.running = running;
+        self.latest.iter_mut().for_each(|(_, cost)| cost.set_lane(running.map(|it| it.lane)));
     }
 }
 
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
-        self.shared.fast.lock().running = None;
+        let state = &mut *self.shared.fast.lock();
+        (state.record, state.latest, state.running) = (state.record(self.shared.lane), None, None);
         self.shared.mailbox.await_visit(None);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    fast_start::{LENGTH, WHOLE_VISITS_A_DAY, bytes_in},
+    fast_start::{WHOLE_VISITS_A_DAY, bytes_max},
     lane::Lane,
 };
 
@@ -32,10 +32,10 @@ impl FastRecord {
         self.day != date.as_secs() / DAY || self.parts <= (WHOLE_VISITS_A_DAY - 1) * PARTS
     }
 
-    /// This, and a visit that began on `date` and has run for `span`.
-    pub(super) fn with_visit(self, lane: Lane, date: Duration, span: Duration) -> Self {
+    /// This, and a visit that began on `date` and has cost `bytes`.
+    pub(super) fn with_visit(self, lane: Lane, date: Duration, bytes: u64) -> Self {
         let day = date.as_secs() / DAY;
-        let parts = (bytes_in(lane, span) * PARTS).div_ceil(bytes_in(lane, LENGTH).max(1));
+        let parts = (bytes * PARTS).div_ceil(bytes_max(lane));
         Self { day, parts: parts.max(1) + if day == self.day { self.parts } else { 0 } }
     }
 }
@@ -47,24 +47,22 @@ mod tests {
     #[test]
     fn short_visits_come_more_often_and_no_day_passes_its_ration() {
         let date = |day| Duration::from_secs(day * DAY + 9);
-        for (lane, seconds, expected) in [
-            (Lane::Reader, 600, 5),
-            (Lane::Reader, 60, 13),
+        for (lane, megabytes, expected) in [
+            (Lane::Reader, 248, 5),
+            (Lane::Reader, 63, 13),
             (Lane::Reader, 5, 65),
-            (Lane::Pocket, 600, 5),
-            (Lane::Pocket, 60, 17),
+            (Lane::Pocket, 11, 5),
+            (Lane::Pocket, 2, 22),
         ] {
-            let (mut record, span) = (FastRecord::default(), Duration::from_secs(seconds));
+            let (mut record, bytes) = (FastRecord::default(), megabytes * 1_000_000);
             // A clock that is put back must not bar visits for long.
             for day in [20_000, 20_001, 7] {
                 let mut visits = 0;
                 while record.allows_visit(date(day)) {
-                    (record, visits) = (record.with_visit(lane, date(day), span), visits + 1);
+                    (record, visits) = (record.with_visit(lane, date(day), bytes), visits + 1);
                 }
-                assert_eq!(visits, expected, "{lane}, {seconds} s");
-                assert!(
-                    visits * bytes_in(lane, span) <= WHOLE_VISITS_A_DAY * bytes_in(lane, LENGTH)
-                );
+                assert_eq!(visits, expected, "{lane}, {megabytes} MB");
+                assert!(visits * bytes <= WHOLE_VISITS_A_DAY * bytes_max(lane));
             }
         }
     }

@@ -1,11 +1,14 @@
 //! A whole visit: its steps, its cost, and the waits in it.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
-use shelf_net::fast_start::{LENGTH, MARK, bytes_in, since_mark, steps};
+use shelf_net::fast_start::{LENGTH, MARK, bytes_max, since_mark, steps};
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
 
@@ -48,11 +51,57 @@ fn a_visit_steps_down_on_the_marks_within_its_cost_and_is_quick_for_most_of_its_
             tokio::join!(fetch, watch);
             assert!(steps(lane).map(|it| it.lane).eq(seen) && step(&client).is_none());
             let steady = lane.monthly_bytes() / (30 * 24 * 3600) * began.elapsed().as_secs();
-            let share = (sent.load(Relaxed) - steady) as f64 / bytes_in(lane, LENGTH) as f64;
+            let share = (sent.load(Relaxed) - steady) as f64 / bytes_max(lane) as f64;
             assert!((0.8..1.0).contains(&share), "{lane}: {share}");
             println!("{lane}: {} bytes, {waits:.2?}", sent.load(Relaxed));
             waits.sort();
             assert!(waits[waits.len() / 2] < seconds(5.0));
+        });
+    }
+}
+
+#[test]
+fn b702_a_visit_keeps_to_the_marks_through_short_sleeps() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let client = visit(&cluster, Lane::Pocket).await;
+        let date = || cluster.servers[0].machine.host().unix_time();
+        let due = date() + client.carrier().fast_start().unwrap().time_left();
+        for _ in 0..12 {
+            client.machine.wake_after(seconds(27.0));
+            let stewards = cluster.stewards.iter().map(|it| &it.machine);
+            let others = cluster.servers.iter().map(|it| &it.machine).chain(stewards);
+            others.chain([&client.machine]).for_each(|it| it.jump_clock(27));
+            sleep(seconds(3.0)).await;
+        }
+        while step(&client).is_some() {
+            sleep(seconds(0.05)).await;
+        }
+        assert!(date().abs_diff(due) < seconds(0.1), "it ended {:?} off", date().abs_diff(due));
+    });
+}
+
+#[test]
+fn b610_ten_minutes_of_dropped_connections_stay_within_the_budget() {
+    for every in [30, 100] {
+        World::run(4, async |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let (machine, sent) = (world.machine(None), Arc::new(AtomicU64::new(0)));
+            let (id, count, mut periods) = (machine.id(), sent.clone(), BTreeMap::new());
+            let _line = world.tap(move |it| {
+                if [it.from, it.to].contains(&id) {
+                    let (period, bytes) = (it.at.as_secs() / every, it.bytes.len() as u64);
+                    it.reset = *periods.entry(it.connection).or_insert(period) != period;
+                    // With each packet's headers, and half of an acknowledgement.
+                    count.fetch_add(bytes + bytes.div_ceil(1428) * 108, Relaxed);
+                }
+            });
+            let client = cluster.visitor(machine, Lane::Pocket, None, [1; 32]);
+            sleep(seconds(50.0)).await;
+            assert_eq!(step(&client), Some(Lane::Stroll));
+            sleep(LENGTH - seconds(50.0)).await;
+            assert!((12_000_000..=15_000_000).contains(&sent.load(Relaxed)), "{every} s: {sent:?}");
+            println!("a drop every {every} s: {sent:?} bytes");
         });
     }
 }
