@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{printable::printable, secrets};
-use shelf_unpack::{BareSecret, GAVE_UP};
+use shelf_unpack::{GAVE_UP, Sought};
 
 use crate::{
     Detail, Kind, Reason, Report, Unread,
@@ -61,7 +61,7 @@ pub struct Scan<'a> {
     member_times: Option<[String; 2]>,
     unread: BTreeSet<Unread>,
     /// Set if it looks for our own secrets, and not for details.
-    sought: Option<BareSecret>,
+    sought: Option<Sought>,
     /// Whether damage or a limit has kept a part of the current file from being read.
     has_missed: bool,
 }
@@ -92,7 +92,7 @@ impl<'a> Scan<'a> {
     pub fn new(
         work_limit: &'a WorkLimit,
         tell: &'a dyn Fn(Finding),
-        sought: Option<BareSecret>,
+        sought: Option<Sought>,
     ) -> Self {
         let (path, details, listed_bytes, member_times, unread) = Default::default();
         Self {
@@ -117,7 +117,7 @@ impl<'a> Scan<'a> {
 
     /// If it looks for secrets, it does so in these decoded bytes, and says that it has.
     pub fn seek_secrets(&self, bytes: &[u8]) -> bool {
-        if self.seeks_secrets() && secrets::are_in(bytes) {
+        if self.sought.is_some_and(|it| it.search().finds_in(bytes)) {
             (self.tell)(Finding::Secret);
         }
         self.seeks_secrets()
@@ -125,17 +125,17 @@ impl<'a> Scan<'a> {
 
     /// If it looks for secrets, it does so in all that is packed in `stream`, whatever its format.
     pub fn seek_packed(&mut self, stream: &mut dyn Read) {
-        let Some(bare) = self.sought else { return };
+        let Some(sought) = self.sought else { return };
         let tell = self.tell;
         // A part and its format take a level each. Deeper down only decompressors are run.
         let has_opened_all = if self.depth + 2 > DEPTH_MAX {
-            let outcome = shelf_unpack::packs_secret(stream, bare);
+            let outcome = shelf_unpack::packs_secret(stream, sought);
             if matches!(outcome, Ok(true)) {
                 tell(Finding::Secret);
             }
             !outcome.is_err_and(|error| error.kind() == GAVE_UP)
         } else {
-            let stream = &mut bare.watch(stream, || tell(Finding::Secret));
+            let stream = &mut sought.watch(stream, || tell(Finding::Secret));
             shelf_unpack::for_each_part(stream, self.depth, &mut |name, part| {
                 let name = String::from_utf8_lossy(name);
                 self.nested("", |scan| {
@@ -261,9 +261,10 @@ impl<'a> Scan<'a> {
     pub fn file(&mut self, name: &str, input: Input) {
         self.part(name, |scan| {
             // Some secrets are known by their file's name or start, which the outer search cannot see.
-            if let Some(bare) = scan.sought {
+            if let Some(sought) = scan.sought {
                 let name = scan.path.last().map_or("", String::as_str);
-                if bare.is(name.as_bytes(), &input.up_to(BareSecret::BYTES as u64 + 1).bytes()?) {
+                if sought.is(name.as_bytes(), &input.up_to(Sought::BARE_BYTES as u64 + 1).bytes()?)
+                {
                     (scan.tell)(Finding::Secret);
                 }
                 let start = input.up_to(secrets::RECORD_HEAD_BYTES as u64).bytes()?;
@@ -320,9 +321,9 @@ impl<'a> Scan<'a> {
         self.work_limit.spend(UNPACK_COST)?;
         let room = UNPACKED_BYTES_MAX.saturating_sub(self.unpacked_bytes);
         let mut bytes = Vec::new();
-        let (bare, tell) = (self.sought.unwrap_or_default(), self.tell);
-        let packed = bare.watch(self.metered(packed), move || tell(Finding::Secret));
-        let mut packed = Searched::new(packed, self.seeks_secrets());
+        let (sought, tell) = (self.sought.unwrap_or_default(), self.tell);
+        let packed = sought.watch(self.metered(packed), move || tell(Finding::Secret));
+        let mut packed = Searched::new(packed, self.sought);
         let unpacked = packed.by_ref().take(room + 1).read_to_end(&mut bytes);
         let len = bytes.len() as u64;
         let listed = (len > room).then(|| self.unread.clone());

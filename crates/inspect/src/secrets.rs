@@ -5,7 +5,7 @@
 use std::io::{self, BufRead, BufReader, Read, Seek};
 
 use shelf_format::secrets::Search;
-use shelf_unpack::{BareSecret, FIRST_BYTES, GAVE_UP};
+use shelf_unpack::{FIRST_BYTES, GAVE_UP, Sought};
 
 use crate::{
     formats::{self, mail},
@@ -17,11 +17,11 @@ use crate::{
 const FILE_FIRST_BYTES: u64 = 256 << 20;
 
 /// Tells of each [`Finding::Secret`] in a file. It fails with [`GAVE_UP`] at its limit of work.
-pub fn in_file(file: impl Read + Seek, bare: BareSecret, tell: &dyn Fn(Finding)) -> io::Result<()> {
+pub fn in_file(file: impl Read + Seek, sought: Sought, tell: &dyn Fn(Finding)) -> io::Result<()> {
     let (disk, work_limit) = (Disk::new(file)?, WorkLimit::growing(FILE_FIRST_BYTES));
     work_limit.earn(disk.len());
     let file = Input::of_disk(&disk, &work_limit);
-    let mut scan = Scan::new(&work_limit, tell, Some(bare));
+    let mut scan = Scan::new(&work_limit, tell, Some(sought));
     match formats::identify(file) {
         Ok(Some(format)) => scan.part("", |scan| scan.in_format(format, file)),
         _ => scan.seek_packed(&mut file.reader()),
@@ -30,13 +30,13 @@ pub fn in_file(file: impl Read + Seek, bare: BareSecret, tell: &dyn Fn(Finding))
 }
 
 /// As [`in_file`], for a pipe.
-pub fn in_stream(stream: impl Read, bare: BareSecret, tell: &dyn Fn(Finding)) -> io::Result<()> {
+pub fn in_stream(stream: impl Read, sought: Sought, tell: &dyn Fn(Finding)) -> io::Result<()> {
     let work_limit = WorkLimit::growing(FIRST_BYTES);
     let (mut stream, mut start) = (Earning { stream, work_limit: &work_limit }, Vec::new());
     stream.by_ref().take(formats::START_BYTES).read_to_end(&mut start)?;
     let format = formats::identify(Input::of_memory(&start, &work_limit)).ok().flatten();
     let mut stream = BufReader::with_capacity(64 << 10, start.chain(stream));
-    Scan::new(&work_limit, tell, Some(bare)).part("", |scan| match format {
+    Scan::new(&work_limit, tell, Some(sought)).part("", |scan| match format {
         Some(format) if format.name == "mailbox" => mailbox_stream(stream, scan),
         Some(format) if !["tar", "gzip", "xz", "zip"].contains(&format.name) => {
             scan.unpack(stream, |file, scan| scan.in_format(format, file))
@@ -103,9 +103,9 @@ pub struct Searched<R> {
 }
 
 impl<R: Read> Searched<R> {
-    /// It only passes them on, unless it `seeks_secrets`.
-    pub fn new(reader: R, seeks_secrets: bool) -> Self {
-        Self { reader, search: seeks_secrets.then(Search::default) }
+    /// It only passes them on, unless something is `sought`.
+    pub fn new(reader: R, sought: Option<Sought>) -> Self {
+        Self { reader, search: sought.map(|it| it.search()) }
     }
 
     /// Reads what is left too, since a part that is too large for memory can still be searched.

@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use shelf_confine::files::{FileWorker, Serve, Served, TimeLimit, serve_tasks, serving};
 use shelf_format::printable::is_unprintable;
-use shelf_unpack::{BareSecret, GAVE_UP};
+use shelf_unpack::{GAVE_UP, Sought};
 
 use crate::{Detail, Reason, Report, Unread, formats, inspect_telling, scan::Finding, secrets};
 
@@ -28,10 +28,10 @@ const DETAILS_BYTES_MAX: usize = 64 << 20;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Task {
     Details(u64),
-    Secrets(u64, BareSecret),
-    SecretsInStream(BareSecret),
+    Secrets(u64, Sought),
+    SecretsInStream(Sought),
     /// Runs decompressors, but no parser of documents that could break off.
-    SecretsPlainly(u64, BareSecret),
+    SecretsPlainly(u64, Sought),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,27 +64,24 @@ impl Checker {
     /// Whether a pass, a feed's secret or an identity key is packed or encoded in `file`.
     /// It fails as [`check`](Self::check) does, with `Unsupported` if there is no worker, and
     /// with [`GAVE_UP`] if it could not search all of the file.
-    pub fn packs_secret(
-        &mut self,
-        mut file: impl Read + Seek,
-        bare: BareSecret,
-    ) -> io::Result<bool> {
-        let first = self.run_on_file(|size| Task::Secrets(size, bare), &mut file)?;
-        verdict(first)
-            .or_else(|_| verdict(self.run_on_file(|size| Task::SecretsPlainly(size, bare), file)?))
+    pub fn packs_secret(&mut self, mut file: impl Read + Seek, sought: Sought) -> io::Result<bool> {
+        let first = self.run_on_file(|size| Task::Secrets(size, sought), &mut file)?;
+        verdict(first).or_else(|_| {
+            verdict(self.run_on_file(|size| Task::SecretsPlainly(size, sought), file)?)
+        })
     }
 
     /// As [`packs_secret`](Self::packs_secret), for a pipe. It may leave some of that unread.
     pub fn stream_packs_secret(
         &mut self,
         mut stream: impl Read,
-        bare: BareSecret,
+        sought: Sought,
     ) -> io::Result<bool> {
         let mut serve = |_, len| {
             let mut bytes = Vec::new();
             stream.by_ref().take(len).read_to_end(&mut bytes).map(|_| Some(bytes))
         };
-        verdict(self.run(Task::SecretsInStream(bare), &mut serve)?)
+        verdict(self.run(Task::SecretsInStream(sought), &mut serve)?)
     }
 
     fn run_on_file(
@@ -154,13 +151,15 @@ pub fn serve() -> io::Result<()> {
             Task::Details(size) => {
                 tell(Told::Unread(inspect_telling(Served::new(size), &found)?.unread));
             }
-            Task::Secrets(size, bare) => secrets::in_file(Served::new(size), bare, &found)?,
-            Task::SecretsPlainly(size, bare) => {
-                if shelf_unpack::packs_secret(&mut Served::new(size), bare)? {
+            Task::Secrets(size, sought) => secrets::in_file(Served::new(size), sought, &found)?,
+            Task::SecretsPlainly(size, sought) => {
+                if shelf_unpack::packs_secret(&mut Served::new(size), sought)? {
                     found(Finding::Secret);
                 }
             }
-            Task::SecretsInStream(bare) => secrets::in_stream(Served::new(u64::MAX), bare, &found)?,
+            Task::SecretsInStream(sought) => {
+                secrets::in_stream(Served::new(u64::MAX), sought, &found)?
+            }
         }
         Ok(())
     })
@@ -212,9 +211,9 @@ mod tests {
 
     #[test]
     fn a_search_that_breaks_off_does_not_say_that_there_is_no_secret() {
-        let (mut checker, bare) = (scripted(&[Message::Confined], "exit 1"), BareSecret::default());
-        assert_eq!(checker.packs_secret(Cursor::new(b"file"), bare).unwrap_err().kind(), GAVE_UP);
-        assert_eq!(checker.stream_packs_secret(&b"pipe"[..], bare).unwrap_err().kind(), GAVE_UP);
+        let (mut checker, sought) = (scripted(&[Message::Confined], "exit 1"), Sought::default());
+        assert_eq!(checker.packs_secret(Cursor::new(b"file"), sought).unwrap_err().kind(), GAVE_UP);
+        assert_eq!(checker.stream_packs_secret(&b"pipe"[..], sought).unwrap_err().kind(), GAVE_UP);
     }
 
     #[test]
@@ -222,7 +221,7 @@ mod tests {
         let mut checker = scripted(&[Message::Confined], "exec sleep 1000");
         checker.time_max = TIME_STEP;
         let began = std::time::Instant::now();
-        checker.stream_packs_secret(&b"pipe"[..], BareSecret::default()).unwrap_err();
+        checker.stream_packs_secret(&b"pipe"[..], Sought::default()).unwrap_err();
         assert!(began.elapsed() >= 20 * TIME_STEP);
     }
 

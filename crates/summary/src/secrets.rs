@@ -10,8 +10,8 @@ use shelf_sdk::{
 
 /// As [`Source::refuse_packed_secrets`].
 pub fn refuse_packed_secrets(source: &Source, home: &Home) -> Result<(), SourceError> {
-    source.refuse_packed_secrets(home, |checker: &mut Checker, file, bare| {
-        checker.packs_secret(file, bare)
+    source.refuse_packed_secrets(home, |checker: &mut Checker, file, sought| {
+        checker.packs_secret(file, sought)
     })
 }
 
@@ -21,6 +21,7 @@ pub fn read_refusing_packed_secrets(
     home: &Home,
     send: impl FnMut(Vec<u8>) -> io::Result<()>,
 ) -> Result<(), SourceError> {
-    let worker = |pipe: &mut dyn io::Read, bare| Checker::default().stream_packs_secret(pipe, bare);
+    let worker =
+        |pipe: &mut dyn io::Read, sought| Checker::default().stream_packs_secret(pipe, sought);
     source.read_refusing_packed_secrets(home, worker, send)
 }

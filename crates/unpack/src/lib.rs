@@ -3,15 +3,15 @@
 //! It reads no table of contents. Each part is known by the bytes that it starts with, so the
 //! stream may have any size and any format, may be damaged, and is read once.
 
-mod bare;
 mod base64;
 mod lzma;
 mod parts;
 mod secrets;
 mod seven_zip;
+mod sought;
 mod window;
 
-pub use bare::BareSecret;
 pub use parts::for_each_part;
 use secrets::ReadWith;
 pub use secrets::{FIRST_BYTES, GAVE_UP, packs_secret};
+pub use sought::Sought;

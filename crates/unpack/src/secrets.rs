@@ -5,9 +5,7 @@ use std::{
     io::{self, Read},
 };
 
-use shelf_format::secrets::Search;
-
-use crate::{BareSecret, for_each_part};
+use crate::{Sought, for_each_part};
 
 /// The search gives up at a part that lies in so many others.
 const DEPTH_MAX: usize = 10;
@@ -18,16 +16,16 @@ const BYTES_PER_BYTE: u64 = 4000;
 /// How a search fails that could not go on to the end. That is not the same as "no secret".
 pub const GAVE_UP: io::ErrorKind = io::ErrorKind::FileTooLarge;
 
-/// Whether one of our secrets is packed in `stream`. Its own bytes are searched only for `bare`.
+/// Whether one of our secrets is packed in `stream`. Its own bytes are searched only for a bare secret.
 ///
 /// It runs decompressors in this process, but parses no document.
-pub fn packs_secret(stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool> {
-    search_within(FIRST_BYTES, stream, bare)
+pub fn packs_secret(stream: &mut dyn Read, sought: Sought) -> io::Result<bool> {
+    search_within(FIRST_BYTES, stream, sought)
 }
 
-fn search_within(first_bytes: u64, stream: &mut dyn Read, bare: BareSecret) -> io::Result<bool> {
+fn search_within(first_bytes: u64, stream: &mut dyn Read, sought: Sought) -> io::Result<bool> {
     let hunt = Hunt {
-        bare,
+        sought,
         bytes_left: Cell::new(first_bytes),
         is_found: Cell::new(false),
         has_missed: Cell::new(false),
@@ -53,7 +51,7 @@ fn search_within(first_bytes: u64, stream: &mut dyn Read, bare: BareSecret) -> i
 }
 
 struct Hunt {
-    bare: BareSecret,
+    sought: Sought,
     bytes_left: Cell<u64>,
     is_found: Cell<bool>,
     has_missed: Cell<bool>,
@@ -65,26 +63,26 @@ impl Hunt {
     }
 
     fn in_parts(&self, stream: &mut dyn Read, depth: usize) {
-        let stream = &mut self.bare.watch(stream, || self.is_found.set(true));
+        let stream = &mut self.sought.watch(stream, || self.is_found.set(true));
         let has_opened_all = for_each_part(stream, depth, &mut |name, part| {
             if depth == DEPTH_MAX {
-                let could_hold_one = part.read_exact(&mut [0; BareSecret::BYTES]).is_ok();
+                let could_hold_one = part.read_exact(&mut [0; Sought::BARE_BYTES]).is_ok();
                 return self.has_missed.update(|had_missed| had_missed || could_hold_one);
             }
-            let (mut search, mut start) = (Search::default(), Vec::new());
+            let (mut search, mut start) = (self.sought.search(), Vec::new());
             let mut searched = ReadWith(|buffer: &mut [u8]| {
                 if self.is_over() {
                     return Ok(0);
                 }
                 let count = part.read(buffer)?;
                 self.bytes_left.update(|left| left.saturating_sub(count as u64));
-                start.extend(buffer[..count].iter().take(BareSecret::BYTES + 1 - start.len()));
+                start.extend(buffer[..count].iter().take(Sought::BARE_BYTES + 1 - start.len()));
                 let is_found = search.push(&buffer[..count]);
                 self.is_found.update(|was_found| was_found || is_found);
                 Ok(count)
             });
             self.in_parts(&mut searched, depth + 1);
-            let is_found = search.finish() || self.bare.is(name, &start);
+            let is_found = search.finish() || self.sought.is(name, &start);
             self.is_found.update(|was_found| was_found || is_found);
         });
         self.has_missed.update(|had_missed| had_missed || !has_opened_all);
@@ -111,10 +109,10 @@ mod tests {
         let parts: [&[u8]; 2] =
             [include_bytes!("../tests/long.xz"), include_bytes!("../tests/long.zst")];
         for mut part in parts {
-            assert_eq!(packs_secret(&mut part, BareSecret::default()).unwrap_err().kind(), GAVE_UP);
+            assert_eq!(packs_secret(&mut part, Sought::default()).unwrap_err().kind(), GAVE_UP);
         }
         let mut chance: &[u8] = b"\x28\xb5\x2f\xfd\x04\xa8 and then other bytes";
-        assert!(!packs_secret(&mut chance, BareSecret::default()).unwrap());
+        assert!(!packs_secret(&mut chance, Sought::default()).unwrap());
     }
 
     #[test]
@@ -129,7 +127,7 @@ mod tests {
             header[..4].copy_from_slice(b"PK\x03\x04");
             (header[6], header[18]) = (if size == 0 { 8 } else { 0 }, size as u8);
             let zip = [&header[..], &tokens].concat();
-            packs_secret(&mut GzEncoder::new(&zip[..], Compression::best()), BareSecret::default())
+            packs_secret(&mut GzEncoder::new(&zip[..], Compression::best()), Sought::default())
                 .unwrap()
         };
         assert!(finds(tokens.len()) && finds(0));
@@ -138,7 +136,7 @@ mod tests {
     #[test]
     fn a_match_beyond_the_longest_history_is_not_called_free_of_secrets() {
         // Each has a key behind a match that reaches 200 or 300 MiB back. A second layer shrinks it.
-        let search = |mut part: &[u8]| packs_secret(&mut part, BareSecret::default());
+        let search = |mut part: &[u8]| packs_secret(&mut part, Sought::default());
         assert!(search(include_bytes!("../tests/far-200.7z.gz")).unwrap());
         assert_eq!(search(include_bytes!("../tests/far-300.7z.gz")).unwrap_err().kind(), GAVE_UP);
         assert_eq!(search(include_bytes!("../tests/far-300.zip.gz")).unwrap_err().kind(), GAVE_UP);
@@ -148,7 +146,7 @@ mod tests {
     fn a_bomb_is_not_called_free_of_secrets() {
         let pack = |bytes| GzEncoder::new(bytes, Compression::best());
         let mut bomb = GzEncoder::new(pack(io::repeat(0).take(20 << 20)), Compression::best());
-        let outcome = search_within(1 << 20, &mut bomb, BareSecret::default());
+        let outcome = search_within(1 << 20, &mut bomb, Sought::default());
         assert_eq!(outcome.unwrap_err().kind(), GAVE_UP);
     }
 }

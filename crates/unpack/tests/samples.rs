@@ -3,7 +3,7 @@
 use std::{fs, io};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use shelf_unpack::{BareSecret, GAVE_UP, for_each_part, packs_secret};
+use shelf_unpack::{GAVE_UP, Sought, for_each_part, packs_secret};
 
 fn samples() -> Vec<(String, Vec<u8>)> {
     let folder = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples")).unwrap();
@@ -16,7 +16,7 @@ fn samples() -> Vec<(String, Vec<u8>)> {
 }
 
 fn finds(mut bytes: &[u8]) -> bool {
-    packs_secret(&mut bytes, BareSecret::default()).unwrap()
+    packs_secret(&mut bytes, Sought::default()).unwrap()
 }
 
 fn noise(bytes: usize) -> Vec<u8> {
@@ -84,7 +84,7 @@ fn damage_causes_no_panic() {
                 damaged[random.random_range(0..sample.len())] = random.random();
             }
             // Damage can make a header ask for too much memory.
-            let outcome = packs_secret(&mut &damaged[..], BareSecret::default());
+            let outcome = packs_secret(&mut &damaged[..], Sought::default());
             assert!(outcome.err().is_none_or(|error| error.kind() == GAVE_UP));
         }
     }
@@ -101,7 +101,7 @@ fn small_numbers_and_zeros_are_not_unpacked_as_lzma() {
 fn known_bug_b411_late_damage_in_a_7z_with_a_short_history_is_no_reason_to_give_up() {
     // 300 MiB of zeros from `7z -mx1`, with 8 bytes changed near the end. A second layer shrinks it.
     let mut archive: &[u8] = include_bytes!("damaged-300.7z.gz");
-    assert!(packs_secret(&mut archive, BareSecret::default()).is_ok(), "B411: it is refused");
+    assert!(packs_secret(&mut archive, Sought::default()).is_ok(), "B411: it is refused");
 }
 
 fn note() -> Vec<u8> {

@@ -8,7 +8,7 @@ use encoding_rs::{Decoder, Encoding, UTF_8};
 use memchr::memmem;
 use zeroize::Zeroizing;
 
-use crate::{FileKey, letters::Letters, pasted};
+use crate::{letters::Letters, pasted};
 
 const BECH32: &[u8] = pasted::ALPHABET.as_bytes();
 const HEX: &[u8] = b"0123456789abcdef";
@@ -24,8 +24,11 @@ const KINDS: [(&[u8], &[u8]); 5] = [
 const BODY_CHARS: usize = 50;
 /// A secret with a typing error is easily mended, so no checksum is asked for.
 const STRAY_CHARS_MAX: usize = 1;
+const KEY_PREFIX: &[u8] = prefix("shelf1q is a prefix").as_bytes();
+/// That prefix is so short that a large film has it by chance.
+const KEY_CHARS: usize = 150;
 /// More than the longest prefix and a body.
-const KEPT_CHARS: usize = 32 + BODY_CHARS;
+const KEPT_CHARS: usize = 32 + KEY_CHARS;
 const STEP_BYTES: usize = 32 << 10;
 /// Tokens are kept in a file of records: a version, then each one's length, bytes and checksum.
 pub const RECORD_HEAD_BYTES: usize = 1 + 4;
@@ -62,16 +65,20 @@ pub struct Search {
     decoder: Option<Decoder>,
     filter: Letters,
     letters: Zeroizing<Vec<u8>>,
-    /// Letters of a file key that is looked for too.
-    key: Option<Zeroizing<Vec<u8>>>,
+    seeks_file_keys: bool,
     is_found: bool,
 }
 
 impl Search {
-    /// A search to which `key` is a secret too.
-    pub fn with_key(key: &FileKey) -> Self {
-        let letters = key.expose_text().as_bytes()["shelf1".len()..][..BODY_CHARS].to_vec();
-        Self { key: Some(letters.into()), ..Self::default() }
+    /// The default takes no file key for a secret, since a story may link to another.
+    pub fn new(seeks_file_keys: bool) -> Self {
+        Self { seeks_file_keys, ..Self::default() }
+    }
+
+    /// Whether `bytes`, all by themselves, hold a secret.
+    pub fn finds_in(mut self, bytes: &[u8]) -> bool {
+        bytes.len() > RECORD_HEAD_BYTES + RECORD_CHECKSUM_BYTES
+            && (self.push(bytes) || self.finish())
     }
 
     /// Takes the next piece, and says whether a secret has been found so far.
@@ -121,13 +128,14 @@ impl Search {
         });
         let bytes = decoded.as_ref().map_or(bytes, |text| text.as_bytes());
         self.filter.push(bytes, is_last, &mut self.letters);
-        self.is_found |= KINDS.iter().any(|(prefix, alphabet)| {
+        let has = |prefix: &[u8], alphabet: &[u8], chars| {
             let starts = memmem::find_iter(&self.letters, prefix).map(|at| at + prefix.len());
-            starts.filter_map(|at| self.letters.get(at..at + BODY_CHARS)).any(|body| {
+            starts.filter_map(|at| self.letters.get(at..at + chars)).any(|body| {
                 body.iter().filter(|letter| !alphabet.contains(letter)).count() <= STRAY_CHARS_MAX
             })
-        });
-        self.is_found |= self.key.iter().any(|key| memmem::find(&self.letters, key).is_some());
+        };
+        self.is_found |= KINDS.iter().any(|(prefix, alphabet)| has(prefix, alphabet, BODY_CHARS))
+            || self.seeks_file_keys && has(KEY_PREFIX, BECH32, KEY_CHARS);
         let searched = self.letters.len().saturating_sub(KEPT_CHARS);
         self.letters.drain(..searched);
     }
@@ -143,9 +151,7 @@ pub fn first_record_end(start: &[u8]) -> Option<usize> {
 
 /// Whether `bytes` hold a secret.
 pub fn are_in(bytes: &[u8]) -> bool {
-    let mut search = Search::default();
-    bytes.len() > RECORD_HEAD_BYTES + RECORD_CHECKSUM_BYTES
-        && (search.push(bytes) || search.finish())
+    Search::default().finds_in(bytes)
 }
 
 #[cfg(test)]

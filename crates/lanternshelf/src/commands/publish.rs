@@ -82,6 +82,11 @@ pub struct Args {
     /// Make a new edition of the folder whose key is in this file, and pay only for what differs
     #[arg(long, value_name = "KEY_FILE", conflicts_with = "exec")]
     base: Option<PathBuf>,
+    // None by default, since an earlier edition's key opens what was removed. Name a file that
+    // links to another story (journal/keys-in-editions.md).
+    /// With --base, let the files that fit this pattern hold other stories' keys
+    #[arg(long, value_name = "GLOB", requires = "base")]
+    allow_keys_in: Vec<String>,
     /// Also show the key as a QR code, on standard error
     #[arg(long)]
     qr: bool,
@@ -290,8 +295,9 @@ fn survey(
     // A dry run's output would be in the folder by the time of the publish, so it is listed.
     let outputs = [stdout_file(), stderr_file()].into_iter().flatten().filter(|_| !args.dry_run);
     let outputs = outputs.filter_map(|it| place_of(&it.metadata().ok()?)).collect();
-    let excludes = Excludes::new(&args.exclude)?;
-    let choice = Choice { hidden: args.hidden, outputs, excludes, stored_bytes_max };
+    let (excludes, may_hold_keys) =
+        (Excludes::new(&args.exclude)?, Excludes::new(&args.allow_keys_in)?);
+    let choice = Choice { hidden: args.hidden, outputs, excludes, may_hold_keys, stored_bytes_max };
     let mut source = match &args.path {
         Some(path) => Source::survey_with(path, choice, steps)?,
         None => Source::output_of(args.exec[0].clone().into(), args.exec[1..].to_vec()),

@@ -68,13 +68,13 @@ pub enum SourceError {
     /// Something other than a folder was given a base.
     #[error("only a folder can be a new edition of another. Publish this without a base")]
     NoEditions,
-    /// A file of a new edition holds the key of its base.
+    /// A file of a new edition holds a file key.
     #[error(
-        "{} holds the earlier edition's key, which opens all that you removed or changed. Move it \
-         out of the folder",
+        "{} holds a key. An earlier edition's key opens all that you removed or changed, so leave \
+         it out. If it is another story's, publish with --allow-keys-in and this file's path",
         printable_path(.0)
     )]
-    HoldsBase(PathBuf),
+    HoldsKey(PathBuf),
     /// There is no room to keep a pipe until its cost is known.
     #[error(
         "cannot keep the pipe in {} until its cost is known: {cause}. Free some space there",

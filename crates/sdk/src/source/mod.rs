@@ -10,6 +10,7 @@ mod excludes;
 mod file;
 mod held;
 mod index;
+mod keys;
 mod packed;
 mod sealed;
 mod secrets;

@@ -11,7 +11,7 @@ use std::{
     thread,
 };
 
-use shelf_unpack::{BareSecret, GAVE_UP, packs_secret};
+use shelf_unpack::{GAVE_UP, Sought, packs_secret};
 
 use super::{Source, SourceError, open_surveyed, unreadable};
 use crate::home::Home;
@@ -27,19 +27,27 @@ impl Source {
     pub fn refuse_packed_secrets<S: Default>(
         &self,
         home: &Home,
-        worker: impl Fn(&mut S, &File, BareSecret) -> io::Result<bool> + Sync,
+        worker: impl Fn(&mut S, &File, Sought) -> io::Result<bool> + Sync,
     ) -> Result<(), SourceError> {
-        let bare = bare_secret(home);
+        let secrets = bare_secret(home);
         let search = |state: &mut S, path: &Path| {
-            let packs = open_surveyed(path).and_then(|mut file| {
-                if bare.is(path.as_os_str().as_encoded_bytes(), &start_of(&mut file)?) {
+            let mut packs = |sought: Sought| {
+                let mut file = open_surveyed(path)?;
+                if sought.is(path.as_os_str().as_encoded_bytes(), &start_of(&mut file)?) {
                     return Ok(true);
                 }
-                or_here(worker(state, &file, bare), || {
-                    file.rewind().and_then(|()| packs_secret(&mut file, bare))
+                or_here(worker(state, &file, sought), || {
+                    file.rewind().and_then(|()| packs_secret(&mut file, sought))
                 })
-            });
-            judge(path, packs)
+            };
+            let mut sought = secrets;
+            sought.file_keys = self.bars_keys_in(path);
+            match packs(sought) {
+                Ok(true) if sought.file_keys && matches!(packs(secrets), Ok(false)) => {
+                    Err(SourceError::HoldsKey(path.into()))
+                }
+                packs => judge(path, packs),
+            }
         };
         self.on_each_file("Looking for secrets", search, |all| all.collect::<Result<(), _>>())?;
         self.is_searched.get_or_init(|| ());
@@ -50,19 +58,19 @@ impl Source {
     pub fn read_refusing_packed_secrets(
         &self,
         home: &Home,
-        worker: impl FnOnce(&mut dyn Read, BareSecret) -> io::Result<bool> + Send,
+        worker: impl FnOnce(&mut dyn Read, Sought) -> io::Result<bool> + Send,
         mut send: impl FnMut(Vec<u8>) -> io::Result<()>,
     ) -> Result<(), SourceError> {
         if self.size().is_some() {
             return self.read_chunks(send);
         }
-        let ((copies, chunks), bare) = (mpsc::sync_channel(1), bare_secret(home));
+        let ((copies, chunks), sought) = (mpsc::sync_channel(1), bare_secret(home));
         let search = move || {
             let mut stream = Chunks { chunks, current: io::Cursor::default() };
             let start = start_of(&mut stream)?;
             let mut stream = start.chain(stream);
-            Ok(bare.is(b"", &start)
-                || or_here(worker(&mut stream, bare), || packs_secret(&mut stream, bare))?)
+            Ok(sought.is(b"", &start)
+                || or_here(worker(&mut stream, sought), || packs_secret(&mut stream, sought))?)
         };
         thread::scope(|scope| {
             let mut search = Some(scope.spawn(search));
@@ -89,14 +97,14 @@ impl Source {
 }
 
 /// A dry run may have no home yet.
-fn bare_secret(home: &Home) -> BareSecret {
-    home.secret().map(|secret| BareSecret::of(&secret)).unwrap_or_default()
+fn bare_secret(home: &Home) -> Sought {
+    home.secret().map(|secret| Sought::of(&secret)).unwrap_or_default()
 }
 
 /// Enough to tell a bare secret.
 fn start_of(stream: impl Read) -> io::Result<Vec<u8>> {
     let mut start = Vec::new();
-    stream.take(BareSecret::BYTES as u64 + 1).read_to_end(&mut start).map(|_| start)
+    stream.take(Sought::BARE_BYTES as u64 + 1).read_to_end(&mut start).map(|_| start)
 }
 
 fn or_here(answer: io::Result<bool>, here: impl FnOnce() -> io::Result<bool>) -> io::Result<bool> {

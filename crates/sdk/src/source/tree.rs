@@ -1,11 +1,11 @@
 //! A surveyed folder as the stream that a publish reads, with its search index and its base.
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, sync::Arc};
 
-use shelf_format::{FileKey, folder::Units, layout::Base, secrets::Search};
+use shelf_format::{FileKey, folder::Units, layout::Base};
 use shelf_index::Numbers;
 
-use super::{CHUNK_BYTES, Source, SourceError, Survey, file::Snapshot};
+use super::{CHUNK_BYTES, Source, SourceError, Survey};
 
 /// The earlier edition that a folder builds on.
 #[derive(Clone)]
@@ -20,25 +20,15 @@ impl Source {
     /// Makes the folder a new edition of the one with `key`, which pays only for what differs.
     /// [`Publication::base`](shelf_client::Publication::base) gives `base`, and
     /// [`Browser::index_numbers`](shelf_browse::Browser::index_numbers) gives `numbers`.
-    /// It refuses a folder that holds `key`, which would open all that was removed.
+    /// It refuses a folder that holds a file key, which might open all that was removed.
     pub fn set_base(
         &mut self,
         key: &FileKey,
         base: Base,
         numbers: Numbers,
     ) -> Result<(), SourceError> {
-        self.folder().ok_or(SourceError::NoEditions)?;
-        let search = |(): &mut (), path: &Path, file: &Snapshot| {
-            let mut search = Search::with_key(key);
-            file.read(path, &mut |part| {
-                search.push(part);
-                Ok(())
-            })?;
-            if search.finish() { Err(SourceError::HoldsBase(path.into())) } else { Ok(()) }
-        };
-        self.on_each_snapshot("Looking for the old key", search, |all| {
-            all.collect::<Result<(), _>>()
-        })?;
+        self.refuse_file_keys()?;
+        self.is_searched.take();
         self.metered.take();
         let id = blake3::hash(key.expose_text().as_bytes());
         self.edition = Some(Edition { id, base: Arc::new(base), numbers: Arc::new(numbers) });

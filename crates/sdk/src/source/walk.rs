@@ -62,6 +62,8 @@ pub struct Choice {
     /// The files that the caller writes to, each by its [`place_of`]. They are left out.
     pub outputs: Vec<(u64, u64)>,
     pub excludes: Excludes,
+    /// The files of a new edition whose keys are known to be of other stories.
+    pub may_hold_keys: Excludes,
     /// A source that is sure to take more is refused from a sample, before all of it is read.
     pub stored_bytes_max: Option<u64>,
 }
@@ -101,7 +103,7 @@ impl Survey {
         Ok(survey)
     }
 
-    fn names(&self) -> impl Iterator<Item = &[u8]> {
+    pub(super) fn names(&self) -> impl Iterator<Item = &[u8]> {
         self.manifest.entries().iter().map(|entry| self.manifest.name(entry))
     }
 
