@@ -11,10 +11,12 @@ use shelf_zip::{Directory, ReaderAt, is_zip_name};
 use crate::{
     Error, Kind, Result,
     charset::decode_stream,
+    escapes::Unescaper,
     kind::START_BYTES,
     mail::{Mail, messages},
     markup::Stripper,
     office, read_whole, tables,
+    wrapping::{Unwrapper, page_text},
 };
 
 /// How many mails and zips may lie inside each other.
@@ -89,13 +91,20 @@ impl Extraction<'_> {
         }
         let file = start.chain(file);
         let is_whole = match Kind::of_file(name, &start)? {
-            Kind::Text | Kind::Csv => {
+            kind @ (Kind::Text | Kind::Csv) => {
+                let mut unescaper = Unescaper::of(name, &crate::decode(&start).0);
+                let mut unwrapper = Unwrapper::default();
+                // A table's rows do not run on.
+                let mut tell = |text: String| {
+                    self.text(&if kind == Kind::Csv { text } else { unwrapper.push(&text) });
+                };
                 // UTF-16 with no byte order mark may pass for UTF-8, with a zero after each letter.
                 let mut has_zeros = false;
                 let is_garbled = decode_stream(&start, file, |text| {
                     has_zeros |= text.contains('\0');
-                    self.text(text);
+                    tell(unescaper.push(text));
                 })?;
+                tell(unescaper.finish());
                 !is_garbled && !has_zeros
             }
             Kind::Html => {
@@ -112,14 +121,15 @@ impl Extraction<'_> {
                 });
             }
             Kind::Word => {
-                let (text, is_whole) = office::text_of(&read_whole(file)?)?;
+                let office::Text { text, unseen, is_whole } = office::text_of(&read_whole(file)?)?;
                 self.text(&text);
+                self.text(&unseen);
                 // One with no text is likely to hold a scan.
                 is_whole && !text.trim().is_empty()
             }
             Kind::Sheets => return self.sheets(&read_whole(file)?),
             Kind::Pdf => {
-                shelf_pdf::read_whole(read_whole(file)?, |page| self.text(&unwrapped(page)))
+                shelf_pdf::read_whole(read_whole(file)?, |page| self.text(&page_text(page)))
                     .map_err(|_| Error::Damaged)?
             }
         };
@@ -131,7 +141,7 @@ impl Extraction<'_> {
         let mail = Mail::parse(bytes)?;
         let attachments = Vec::from_iter(mail.attachments());
         let mut texts = Vec::from_iter(mail.headers().into_iter().map(|(_, value)| value));
-        texts.extend([mail.body(), mail.other_body()]);
+        texts.extend([mail.unwrapped_body(), mail.other_body()]);
         texts.extend(attachments.iter().map(|(name, _)| name.clone()));
         self.text(&texts.join("\n"));
         self.note(!mail.is_damaged());
@@ -217,17 +227,6 @@ impl Extraction<'_> {
             (self.tell)(Extracted::Missing);
         }
     }
-}
-
-/// A page's lines. In Chinese, Japanese and Thai a line may end inside a word, so those are joined.
-fn unwrapped(page: &str) -> String {
-    let runs_on = |it| matches!(it, '\u{e00}'..='\u{eff}' | '\u{3040}'..='\u{9fff}');
-    page.lines().fold(String::new(), |mut text, line| {
-        if line.starts_with(runs_on) && text.chars().nth_back(1).is_some_and(runs_on) {
-            text.pop();
-        }
-        text + line + "\n"
-    })
 }
 
 trait ReadSeek: Read + Seek {}

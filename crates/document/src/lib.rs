@@ -4,14 +4,17 @@
 //! is searched. A [`Parser`] runs them in a confined process.
 
 mod charset;
+mod escapes;
 mod extract;
 mod kind;
 mod mail;
 mod markup;
 mod office;
+mod revisions;
 mod show;
 mod tables;
 mod worker;
+mod wrapping;
 
 pub use charset::decode;
 pub use extract::Extracted;

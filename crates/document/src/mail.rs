@@ -1,14 +1,15 @@
 //! A mail's headers, body and attachments, and a mailbox's messages.
 
-use std::{borrow::Cow, collections::HashSet, io::BufRead};
+use std::{borrow::Cow, collections::HashSet, io::BufRead, sync::LazyLock};
 
 use mail_parser::{
     Addr, HeaderName, HeaderValue, Message, MessageParser, MessagePart, MimeHeaders, PartType,
-    decoders::charsets::map::charset_decoder, mailbox::mbox::MessageIterator,
+    decoders::charsets::map::charset_decoder,
 };
+use regex::bytes::Regex;
 use shelf_format::printable::is_unprintable;
 
-use crate::{Error, Result, markup};
+use crate::{Error, Result, markup, wrapping::unwrapped};
 
 const NAME_BYTES_MAX: usize = 200;
 const SUBJECT_CHARS_MAX: usize = 45;
@@ -27,7 +28,16 @@ impl<'a> Mail<'a> {
             return Err(Error::Damaged);
         }
         let is_mail = |it: &Message| it.headers().iter().any(|header| !header.name.is_other());
-        MessageParser::default().parse(bytes).filter(is_mail).map(Self).ok_or(Error::Damaged)
+        let mut mail =
+            MessageParser::default().parse(bytes).filter(is_mail).ok_or(Error::Damaged)?;
+        // The parser's own decoder drops the gaps between words, and lacks Exchange's name for it.
+        for part in mail.parts.iter_mut().filter(|part| is_utf7(part)) {
+            let Some(raw) = undecoded(bytes, part) else { continue };
+            if let PartType::Text(text) | PartType::Html(text) = &mut part.body {
+                *text = charset::UTF_7.decode_without_bom_handling(&raw).0.into_owned().into();
+            }
+        }
+        Ok(Self(mail))
     }
 
     /// Those that mail programs show.
@@ -54,18 +64,27 @@ impl<'a> Mail<'a> {
 
     /// The plain text, or else the text of the HTML.
     pub fn body(&self) -> String {
-        self.text_of(self.0.text_body.iter())
+        self.text_of(self.0.text_body.iter(), |text| text)
+    }
+
+    /// The same for a search.
+    pub fn unwrapped_body(&self) -> String {
+        self.text_of(self.0.text_body.iter(), |text| unwrapped(&text))
     }
 
     /// The text of HTML that comes beside a plain body. It may say more.
     pub fn other_body(&self) -> String {
         let plain: HashSet<_> = self.0.text_body.iter().collect();
-        self.text_of(self.0.html_body.iter().filter(|id| !plain.contains(id)))
+        self.text_of(self.0.html_body.iter().filter(|id| !plain.contains(id)), |text| text)
     }
 
-    fn text_of<'i>(&self, ids: impl Iterator<Item = &'i u32>) -> String {
+    fn text_of<'i>(
+        &self,
+        ids: impl Iterator<Item = &'i u32>,
+        plain: fn(String) -> String,
+    ) -> String {
         let texts = ids.filter_map(|id| match &self.0.part(*id)?.body {
-            PartType::Text(text) => Some(text.replace("\r\n", "\n")),
+            PartType::Text(text) => Some(plain(text.replace("\r\n", "\n"))),
             PartType::Html(html) => Some(markup::text_of(html)),
             _ => None,
         });
@@ -74,7 +93,11 @@ impl<'a> Mail<'a> {
 
     pub fn is_damaged(&self) -> bool {
         self.0.parts.iter().any(|part| {
+            let headers =
+                self.0.raw_message.get(part.offset_header as usize..part.offset_body as usize);
             part.is_encoding_problem
+                || headers
+                    .is_some_and(|it| it.windows(6).any(|it| it.eq_ignore_ascii_case(b"utf-7?")))
                 || matches!(&part.body, PartType::Text(text) | PartType::Html(text)
                     if (part.attachment_name().is_none() || is_converted(part))
                         && text.contains('\u{fffd}'))
@@ -95,18 +118,23 @@ impl<'a> Mail<'a> {
 
     /// The parser turns text into UTF-8, which would spoil a file whose charset it was not told.
     fn content_of<'p>(&'p self, part: &'p MessagePart) -> Cow<'p, [u8]> {
-        use mail_parser::{
-            Encoding,
-            decoders::{base64::base64_decode, quoted_printable::quoted_printable_decode},
-        };
-        let raw = self.0.raw_message.get(part.offset_body as usize..part.offset_end as usize);
-        raw.filter(|_| part.is_text() && !is_converted(part))
-            .and_then(|raw| match part.encoding {
-                Encoding::None => Some(raw.into()),
-                Encoding::Base64 => base64_decode(raw).map(Cow::from),
-                Encoding::QuotedPrintable => quoted_printable_decode(raw).map(Cow::from),
-            })
-            .unwrap_or(part.contents().into())
+        let is_spoiled = part.is_text() && !is_converted(part);
+        let raw = is_spoiled.then(|| undecoded(&self.0.raw_message, part));
+        raw.flatten().unwrap_or(part.contents().into())
+    }
+}
+
+/// A part's bytes, still in their own charset.
+fn undecoded<'m>(mail: &'m [u8], part: &MessagePart) -> Option<Cow<'m, [u8]>> {
+    use mail_parser::{
+        Encoding,
+        decoders::{base64::base64_decode, quoted_printable::quoted_printable_decode},
+    };
+    let raw = mail.get(part.offset_body as usize..part.offset_end as usize)?;
+    match part.encoding {
+        Encoding::None => Some(raw.into()),
+        Encoding::Base64 => base64_decode(raw).map(Cow::from),
+        Encoding::QuotedPrintable => quoted_printable_decode(raw).map(Cow::from),
     }
 }
 
@@ -117,23 +145,59 @@ pub fn messages(
     if mailbox.fill_buf()?.starts_with("\u{feff}".as_bytes()) {
         mailbox.consume(3);
     }
-    // The parser would pass over all that comes before such a line.
-    let start = mailbox.fill_buf()?.trim_ascii_start();
-    if !start.is_empty() && !start.starts_with(b"From ") {
+    let lines = std::iter::from_fn(move || {
+        let mut line = Vec::new();
+        mailbox.read_until(b'\n', &mut line).map(|count| (count > 0).then_some(line)).transpose()
+    });
+    let mut lines =
+        lines.skip_while(|it| it.as_ref().is_ok_and(|it| it.trim_ascii().is_empty())).peekable();
+    if lines.next().transpose()?.is_some_and(|first| !first.starts_with(b"From ")) {
         return Err(Error::Damaged);
     }
-    Ok(MessageIterator::new(mailbox).zip(1..).map(|(message, number)| {
-        let bytes = message?.unwrap_contents();
+    Ok((1..).map_while(move |number| {
+        lines.peek()?;
+        let mut bytes = Vec::new();
+        while let Some(line) = lines.next() {
+            let Ok(line) = line else { return Some(Err(Error::Damaged)) };
+            if starts_message(
+                &line,
+                lines.peek().and_then(|it| it.as_deref().ok()).unwrap_or_default(),
+            ) {
+                break;
+            }
+            let quotes = line.iter().take_while(|byte| **byte == b'>').count();
+            bytes.extend(&line[usize::from(quotes > 0 && line[quotes..].starts_with(b"From "))..]);
+        }
         let name = message_name(MessageParser::default().parse_headers(&bytes).as_ref(), number);
-        Ok((name, bytes))
+        Some(Ok((name, bytes)))
     }))
+}
+
+/// Not every program quotes a body's `From `, so a date or a mail's header must follow it.
+fn starts_message(line: &[u8], next: &[u8]) -> bool {
+    static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
+        let date = r" (?:Mon|Tue|Wed|Thu|Fri|Sat|Sun),? +\w+ +\w+ .*\d:\d\d";
+        let known = r"from|to|date|subject|received|return-path|delivered-to|message-id|mime-version|x-[\w-]+";
+        Regex::new(&format!(r"(?-u)\A.*(?:{date}|\n(?i:{known}):)")).expect("it is tested")
+    });
+    line.starts_with(b"From ") && SIGNS.is_match(&[line, next].concat())
 }
 
 /// Whether a part names a charset other than UTF-8 or ASCII, which mail programs claim of any file.
 fn is_converted(part: &MessagePart) -> bool {
-    part.content_type().and_then(|it| it.attribute("charset")).is_some_and(|name| {
-        !name.to_ascii_lowercase().ends_with("ascii") && charset_decoder(name.as_bytes()).is_some()
-    })
+    let name = charset_of(part);
+    is_utf7(part) || !name.ends_with("ascii") && charset_decoder(name.as_bytes()).is_some()
+}
+
+fn is_utf7(part: &MessagePart) -> bool {
+    charset_of(part).replace(['-', '_'], "").ends_with("utf7")
+}
+
+fn charset_of(part: &MessagePart) -> String {
+    part.content_type()
+        .and_then(|it| it.attribute("charset"))
+        .unwrap_or_default()
+        .to_ascii_lowercase()
 }
 
 fn address(address: &Addr) -> String {

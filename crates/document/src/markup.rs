@@ -9,6 +9,8 @@ use html5ever::tokenizer::{
     states::RawKind,
 };
 
+use crate::wrapping::runs_on;
+
 /// Takes markup in pieces.
 pub struct Stripper {
     tokenizer: Tokenizer<Sink>,
@@ -45,7 +47,7 @@ struct Sink(RefCell<State>);
 #[derive(Default)]
 struct State {
     text: String,
-    has_begun: bool,
+    last: Option<char>,
     /// What goes before the next word.
     gap: Gap,
     is_in_code: bool,
@@ -57,6 +59,10 @@ enum Gap {
     #[default]
     None,
     Space,
+    /// A line break in the source.
+    Wrap,
+    /// A tag that sets words apart.
+    Apart,
     Cell,
     Line,
 }
@@ -71,9 +77,14 @@ impl TokenSink for Sink {
             Token::CharacterTokens(_) if state.is_in_code => {}
             Token::CharacterTokens(text) if state.is_preformatted => state.write(&text),
             Token::CharacterTokens(text) => {
-                for (index, word) in text.split(|it: char| it.is_ascii_whitespace()).enumerate() {
-                    state.gap = state.gap.max(if index > 0 { Gap::Space } else { Gap::None });
+                for part in text.split_inclusive(|it: char| it.is_ascii_whitespace()) {
+                    let word = part.trim_ascii_end();
                     state.write(word);
+                    state.gap = state.gap.max(match &part[word.len()..] {
+                        "" => Gap::None,
+                        "\n" => Gap::Wrap,
+                        _ => Gap::Space,
+                    });
                 }
             }
             _ => {}
@@ -85,9 +96,18 @@ impl TokenSink for Sink {
 impl State {
     fn write(&mut self, word: &str) {
         if !word.is_empty() {
-            let gap = ["", " ", "\t", "\n"][std::mem::take(&mut self.gap) as usize];
-            self.text.extend([if self.has_begun { gap } else { "" }, word]);
-            self.has_begun = true;
+            let gap = match (std::mem::take(&mut self.gap), self.last) {
+                (Gap::None, _) | (_, None) => "",
+                (Gap::Wrap, Some(last)) if runs_on(last) && word.starts_with(runs_on) => {
+                    // Korean has spaces, and HTML's lines break at them.
+                    if ('가'..='힣').contains(&last) { " " } else { "" }
+                }
+                (Gap::Space | Gap::Wrap | Gap::Apart, _) => " ",
+                (Gap::Cell, _) => "\t",
+                (Gap::Line, _) => "\n",
+            };
+            self.text.extend([gap, word]);
+            self.last = word.chars().next_back();
         }
     }
 
@@ -142,7 +162,7 @@ fn gap_at(name: &str) -> Gap {
         | "text:span"
         | "text:soft-page-break" => Gap::None,
         _ if name.starts_with("text:bookmark") || name.starts_with("text:change") => Gap::None,
-        "del" | "img" | "ins" | "label" | "q" | "sup" | "text:s" => Gap::Space,
+        "del" | "img" | "ins" | "label" | "q" | "sup" | "text:s" => Gap::Apart,
         "td" | "th" | "text:tab" => Gap::Cell,
         _ => Gap::Line,
     }

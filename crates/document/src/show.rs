@@ -40,7 +40,10 @@ pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
             Document::Mail { headers: Vec::new(), body: String::new(), attachments }
         }
         Kind::Word => {
-            let (text, is_whole) = office::text_of(bytes)?;
+            let office::Text { mut text, unseen, is_whole } = office::text_of(bytes)?;
+            if !unseen.is_empty() {
+                text.extend(["\n\n[Passages with their deleted or hidden words]", &unseen]);
+            }
             room.is_cut = !is_whole;
             Document::Text(room.text(&text))
         }

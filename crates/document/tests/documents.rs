@@ -56,14 +56,21 @@ fn relation(kind: &str, target: &str) -> Vec<u8> {
 }
 
 fn docx() -> Vec<u8> {
-    let body =
-        b"<w:document xmlns:w='http://schemas.openxmlformats.org/wordprocessingml/2006/main'>\
-        <w:body><w:p><w:r><w:t>Off</w:t></w:r><w:r><w:t>shore</w:t></w:r></w:p>\
-        <w:p><w:r><w:t>trust</w:t></w:r></w:p></w:body></w:document>";
+    docx_of(
+        "<w:p><w:r><w:t>Off</w:t></w:r><w:r><w:t>shore</w:t></w:r></w:p>\
+         <w:p><w:r><w:t>trust</w:t></w:r></w:p>",
+    )
+}
+
+fn docx_of(paragraphs: &str) -> Vec<u8> {
+    let body = format!(
+        "<w:document xmlns:w='http://schemas.openxmlformats.org/wordprocessingml/2006/main'>\
+         <w:body>{paragraphs}</w:body></w:document>"
+    );
     zip(&[
         ("[Content_Types].xml", b"<Types/>"),
         ("_rels/.rels", &relation("officeDocument", "word/document.xml")),
-        ("word/document.xml", body),
+        ("word/document.xml", body.as_bytes()),
     ])
 }
 
@@ -265,4 +272,77 @@ fn mutated_files_cause_no_panic_and_what_cannot_be_shown_is_counted() {
         let is_whole = texts(name, &bytes)[""].1;
         assert!(Parser::unconfined().show(name, &bytes).is_ok() || !is_whole, "seed {seed}");
     }
+}
+
+#[test]
+fn escapes_are_undone_where_the_format_has_them_and_wherever_the_text_is_cut() {
+    for (name, written, meant) in [
+        (
+            "a.json",
+            r#"[1,"Dear\nM\u00fcller \ud842\udfb7\ud842\u0041 C:\\new"]"#,
+            "[1,\"Dear\nMüller 𠮷 A C:\\new\"]",
+        ),
+        ("chat.log", r#"{"to":"Jos\u00E9"}"#, r#"{"to":"José"}"#),
+        ("a.sql", r"-- MySQL dump 'one\ttwo'", "-- MySQL dump 'one\ttwo'"),
+        (
+            "a.kml",
+            "<a b='M&#252;ller'>Jos&amp;eacute; R&amp;D&#xA;?a&copy=1",
+            "<a b='Müller'>José R&D\n?a&copy=1",
+        ),
+        ("a.txt", r"C:\new &amp;", r"C:\new &amp;"),
+    ] {
+        assert_eq!(texts(name, written.as_bytes())[""], (meant.into(), true));
+        for cut in 0..written.len() {
+            let gap = " ".repeat((60 << 10) - written.len() - cut);
+            let text = texts(name, [written, written].join(&gap).as_bytes()).remove("").unwrap().0;
+            assert!(text == [meant, meant].join(&gap), "{name} at {cut}");
+        }
+    }
+}
+
+#[test]
+fn deleted_and_hidden_words_are_searched_and_are_shown_apart() {
+    let file = docx_of(
+        "<w:p><w:r><w:t>Pay Sm</w:t></w:r><w:del><w:r><w:delText>ith &amp; Co</w:delText></w:r></w:del>\
+         <w:ins><w:r><w:t>yth</w:t></w:r></w:ins></w:p><w:p><w:r><w:t>today</w:t></w:r></w:p>\
+         <w:p><w:r><w:t>in:</w:t></w:r><w:r><w:rPr><w:vanish/></w:rPr><w:t>cash</w:t></w:r></w:p>",
+    );
+    let (accepted, unseen) = ("Pay Smyth\ntoday\nin:", "\nin:cash\nPay Smith & Co");
+    assert_eq!(texts("a.docx", &file)[""], ([accepted, unseen].concat(), true));
+    let shown = [accepted, "\n\n[Passages with their deleted or hidden words]", unseen].concat();
+    assert_eq!(show("a.docx", &file).document, Document::Text(shown));
+}
+
+#[test]
+fn mail_in_utf7_keeps_its_words_apart() {
+    for label in ["UTF-7", "unicode-1-1-utf-7"] {
+        let mail = format!(
+            "To: a\nContent-Type: text/plain; charset={label}\n\nJos+AOk paid +BBgEMgQwBD0"
+        );
+        assert_eq!(texts("a.eml", mail.as_bytes())[""], ("a\nJosé paid Иван\n".into(), true));
+    }
+    assert!(!texts("a.eml", b"Subject: =?utf-7?Q?Jos+AOk_paid?=\n\nbody")[""].1);
+}
+
+#[test]
+fn a_word_without_spaces_runs_on_across_one_line_break() {
+    for (name, written, meant) in [
+        ("a.txt", "東\r\n　京\n都\n\n大 阪\nA", "東\u{200b}京\u{200b}都\n\n大 阪\nA"),
+        ("a.eml", "To: a\n\n> 東\n> 京", "a\n> 東\u{200b}京\n"),
+        ("a.html", "<p>東\n  <b>京</b> 都<p>서울\n시", "東京 都\n서울 시"),
+        ("a.csv", "東\n京", "東\n京"),
+    ] {
+        assert_eq!(texts(name, written.as_bytes())[""].0, meant);
+    }
+}
+
+#[test]
+fn a_bodys_line_that_starts_with_from_stays_in_its_message() {
+    let first = String::from_utf8(mail(&[("a.txt", b"attached")])).unwrap();
+    let first = first.replace("ich\n", "ich\n\nFrom Monday, 9:00\nPlace: here\n>From us\n");
+    let mailbox =
+        format!("From a\n{first}\nFrom - Fri Mar  1 09:00:00 2024\nOdd: 1\nSubject: Two\n\nend");
+    let all = texts("a.mbox", mailbox.as_bytes());
+    assert!(all.keys().eq(["", "1 Fees.eml", "1 Fees.eml/a.txt", "2 Two.eml"]), "{all:?}");
+    assert!(all["1 Fees.eml"].0.contains("\nFrom Monday, 9:00\nPlace: here\nFrom us"));
 }

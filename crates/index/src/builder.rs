@@ -67,20 +67,29 @@ impl<'a> Builder<'a> {
     ) -> io::Result<Counts> {
         self.terms.iter().try_for_each(|sorter| sorter.lock().set_aside())?;
         let arrived = self.arrived.into_inner();
-        // Numbers that are no longer used cost room.
-        let numbers_max = (2 * arrived).min(FILES_MAX.saturating_sub(arrived));
-        let numbers = Some(numbers).filter(|numbers| numbers.next <= numbers_max);
-        let mut unused = numbers.map_or(0, |numbers| numbers.next);
         let mut counts = Counts { indexed: 0, unread: self.unread.into_inner() };
         let mut final_numbers = vec![0; arrived as usize];
-        let mut by_number = Sorter::new(self.scratch, self.memory_bytes / 8);
-        self.paths.into_inner().drain(|path, arrivals| {
-            let file = numbers.and_then(|numbers| numbers.of(path)).unwrap_or(unused);
-            unused += u32::from(file == unused);
+        let [mut by_number, mut new] =
+            [(); 2].map(|()| Sorter::new(self.scratch, self.memory_bytes / 8));
+        let mut give = |file: u32, path: &[u8], arrivals: &[Posting]| {
             counts.indexed += 1;
             arrivals.iter().for_each(|arrival| final_numbers[arrival.file as usize] = file);
             let key = [&file.to_be_bytes(), path].concat();
             by_number.add(&key, Posting { file, ..Posting::default() })
+        };
+        // Numbers that are not used cost room, so high ones are not kept.
+        let mut is_free = vec![true; FILES_MAX.min(2 * arrived) as usize];
+        self.paths.into_inner().drain(|path, arrivals| {
+            let take = |file: &u32| is_free.get_mut(*file as usize).is_some_and(std::mem::take);
+            match numbers.of(path).filter(take) {
+                Some(file) => give(file, path, arrivals),
+                None => arrivals.iter().try_for_each(|arrival| new.add(path, *arrival)),
+            }
+        })?;
+        // The files of a renamed folder keep their order, and so get their old numbers back.
+        let mut free = (0..).zip(is_free).filter_map(|(file, is_free)| is_free.then_some(file));
+        new.drain(|path, arrivals| {
+            give(free.next().expect("there is one for each"), path, arrivals)
         })?;
 
         let mut table = TableWriter::new(out);

@@ -137,7 +137,10 @@ fn one_line(characters: impl Iterator<Item = char>, most: usize) -> String {
             let gap = line.iter().rposition(|it| *it == ' ').filter(|at| *at > most / 2);
             line.splice(gap.unwrap_or(most).., ['…']);
             break;
-        } else if !character.is_whitespace() && !is_unprintable(character) {
+        } else if !character.is_whitespace()
+            && character != '\u{200b}'
+            && !is_unprintable(character)
+        {
             line.push(character);
         } else if line.last() != Some(&' ') {
             line.push(' ');

@@ -49,7 +49,6 @@ pub fn is_valid(path: &[u8]) -> bool {
 pub struct Numbers {
     /// By a hash of the path.
     pub(crate) known: Vec<([u8; 16], u32)>,
-    pub(crate) next: u32,
 }
 
 impl Numbers {

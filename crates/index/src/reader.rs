@@ -178,7 +178,6 @@ impl<R: Ranged> Index<R> {
                 let group = paths::decode(value)?.into_iter().zip(paths::first_file(key)?..);
                 for (path, file) in group.filter(|(path, _)| !path.is_empty()) {
                     numbers.known.push((hash(&path), file));
-                    numbers.next = file + 1;
                 }
                 ensure(numbers.known.len() <= indexed)
             })?;

@@ -217,6 +217,19 @@ fn an_edition_keeps_most_blocks_and_nothing_of_a_removed_file() {
     }
 }
 
+#[test]
+fn a_renamed_folder_changes_only_the_blocks_of_its_paths() {
+    let files = corpus(6000);
+    let old = blocks(&files, 1 << 24, Numbers::default());
+    let files = Files::from_iter(files.into_iter().map(|it| (it.0.replace("box1/", "z/"), it.1)));
+    let numbers = now(now(Index::open(Bytes::from(old.concat()))).unwrap().numbers()).unwrap();
+    let new = blocks(&files, 1 << 24, numbers);
+    let changed = new.iter().filter(|block| !old.contains(block)).count();
+    assert!((1..6).contains(&changed) && new.len() > 50, "{changed} of {}", new.len());
+    let found = |index: Bytes| BTreeSet::from_iter(candidates(index, "w300").unwrap());
+    assert_eq!(found(new.concat().into()), found(build(&files)));
+}
+
 /// Bytes that end with `tail`. It notes the length of each round of reads.
 struct Watched<'a> {
     size: u64,

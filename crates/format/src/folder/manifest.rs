@@ -6,7 +6,8 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
-    ENTRIES_MAX, FolderError, LIST_BYTES_MAX, PATH_BYTES_MAX, Totals, check_name, names_in,
+    ENTRIES_MAX, FolderError, LIST_BYTES_MAX, NAME_BYTES_MAX, PATH_BYTES_MAX, Totals,
+    check_name_within, names_in,
 };
 use crate::layout::put_varying;
 
@@ -51,9 +52,15 @@ pub struct Manifest {
     /// Where in the publication the first file starts.
     start: u64,
     content_bytes: u64,
+    takes_long_names: bool,
 }
 
 impl Manifest {
+    /// An empty one for saving a zip, in which only the limit on paths bounds a name.
+    pub fn with_long_names() -> Self {
+        Self { takes_long_names: true, ..Self::default() }
+    }
+
     /// Adds the next entry of a depth-first walk that visits siblings in byte order.
     pub fn push(
         &mut self,
@@ -94,7 +101,8 @@ impl Manifest {
         name: &[u8],
         size: Option<u64>,
     ) -> Result<(), FolderError> {
-        check_name(name)?;
+        let bytes_max = if self.takes_long_names { PATH_BYTES_MAX } else { NAME_BYTES_MAX };
+        check_name_within(bytes_max, name)?;
         let path_bytes = match parent.map(|parent| self.entries.get(parent)) {
             None => name.len(),
             Some(Some(Entry { size: None, path_bytes, .. })) => {

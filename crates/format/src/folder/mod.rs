@@ -128,6 +128,10 @@ pub fn join(parent: &[u8], name: &[u8]) -> Vec<u8> {
 }
 
 fn check_name(name: &[u8]) -> Result<(), FolderError> {
+    check_name_within(NAME_BYTES_MAX, name)
+}
+
+fn check_name_within(bytes_max: usize, name: &[u8]) -> Result<(), FolderError> {
     let escapes = matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0);
-    if escapes || name.len() > NAME_BYTES_MAX { Err(FolderError::BadName) } else { Ok(()) }
+    if escapes || name.len() > bytes_max { Err(FolderError::BadName) } else { Ok(()) }
 }

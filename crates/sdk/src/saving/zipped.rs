@@ -138,7 +138,7 @@ impl Packed {
 }
 
 fn manifest_of(zip: &Zip, inside: &str) -> Result<Manifest, Error> {
-    let mut manifest = Manifest::default();
+    let mut manifest = Manifest::with_long_names();
     for (path, file) in zip.directory.walk(inside) {
         let mut names = path[inside.len()..].trim_start_matches('/').rsplit('/');
         let name = names.next().unwrap_or_default();

@@ -1,0 +1,72 @@
+//! Undoes the escapes with which JSON, XML and their like spell their text.
+
+use std::sync::LazyLock;
+
+use regex::{Captures, Regex};
+
+use crate::markup;
+
+/// A character may take a pair of escapes.
+static BACKSLASHES: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r#"(?:\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F]|\\u[[:xdigit:]]{2})[[:xdigit:]]{2}|\\["\\/bfnrt]"#,
+    )
+});
+/// HTML inside XML is escaped twice.
+static REFERENCES: LazyLock<Regex> = LazyLock::new(|| pattern("&(?:amp;)*(#?[[:alnum:]]+;)"));
+static BACKSLASHED_START: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r#"\A(?:[\[{][\[{[:space:]]*"|(?:--[[:space:]]+)+(?:MySQL|MariaDB|phpMyAdmin|PostgreSQL) )"#,
+    )
+});
+const BACKSLASHED_ENDINGS: [&str; 7] =
+    ["json", "jsonl", "ndjson", "js", "properties", "ics", "vcf"];
+
+fn pattern(text: &str) -> Regex {
+    Regex::new(text).expect("it is tested")
+}
+
+/// Takes text in pieces.
+pub struct Unescaper {
+    escapes: Option<&'static Regex>,
+    /// The end of the last piece, which may be the start of an escape.
+    waiting: String,
+}
+
+impl Unescaper {
+    /// For the file with this name and start. In plain text, `C:\new` must stay as it is.
+    pub fn of(name: &str, start: &str) -> Self {
+        let ending = name.rsplit_once('.').unwrap_or_default().1.to_ascii_lowercase();
+        let start = start.trim_start();
+        let escapes =
+            if BACKSLASHED_ENDINGS.contains(&&*ending) || BACKSLASHED_START.is_match(start) {
+                Some(&*BACKSLASHES)
+            } else {
+                start.starts_with('<').then(|| &*REFERENCES)
+            };
+        Self { escapes, waiting: String::new() }
+    }
+
+    /// The text that this piece completes.
+    pub fn push(&mut self, piece: &str) -> String {
+        let may_be_escape = |it: char| {
+            self.escapes.is_some() && (it.is_ascii_alphanumeric() || "\\&#;".contains(it))
+        };
+        let (whole, rest) = piece.split_at(piece.trim_end_matches(may_be_escape).len());
+        self.waiting += whole;
+        let text = if whole.is_empty() { String::new() } else { self.finish() };
+        self.waiting += rest;
+        text
+    }
+
+    pub fn finish(&mut self) -> String {
+        let text = std::mem::take(&mut self.waiting);
+        let Some(escapes) = self.escapes else { return text };
+        let decode = |found: &Captures| match found.get(1) {
+            Some(reference) => markup::text_of(&format!("<pre>&{}", reference.as_str())),
+            // Only half of a pair can fail.
+            None => serde_json::from_str(&format!("\"{}\"", &found[0])).unwrap_or(" ".into()),
+        };
+        escapes.replace_all(&text, decode).into()
+    }
+}
