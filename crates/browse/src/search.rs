@@ -47,6 +47,8 @@ pub struct Search {
     index: Index<Slice>,
     query: Query,
     candidates: Vec<u32>,
+    /// For very common words, the rest are looked up once these are used.
+    are_all: bool,
     /// How many of them are dealt with, and how many of those were hits.
     done: usize,
     hits: usize,
@@ -65,9 +67,9 @@ impl Browser {
     pub async fn search(&self, words: &str) -> Result<Search, SearchError> {
         let query = words.parse()?;
         let mut index = self.index().await?;
-        let candidates = index.candidates(&query).await?;
+        let (candidates, are_all) = index.first_candidates(&query).await?;
         let (browser, unchecked) = (self.clone(), Vec::new());
-        Ok(Search { browser, index, query, candidates, done: 0, hits: 0, unchecked })
+        Ok(Search { browser, index, query, candidates, are_all, done: 0, hits: 0, unchecked })
     }
 
     /// Reads the file at `path` for a match of `query`, unless that would fetch over a megabyte.
@@ -164,15 +166,17 @@ impl Search {
 
     /// How many files match. It may be fewer, unless the number [is exact](Self::is_exact).
     pub fn at_most(&self) -> usize {
-        self.hits + self.candidates.len() - self.done
+        let most =
+            if self.are_all { self.candidates.len() } else { self.index.counts().indexed as _ };
+        self.hits + most - self.done
     }
 
     pub fn is_exact(&self) -> bool {
-        self.query.is_settled_by_index() || self.is_over()
+        self.are_all && self.query.is_settled_by_index() || self.is_over()
     }
 
     pub fn is_over(&self) -> bool {
-        self.done == self.candidates.len()
+        self.are_all && self.done == self.candidates.len()
     }
 
     /// The files so far that have all the words, but could not be read for the phrase.
@@ -185,6 +189,12 @@ impl Search {
     pub async fn step(&mut self, count: usize) -> Result<Vec<Hit>, SearchError> {
         if self.unchecked.len() > UNCHECKED_MAX {
             return Err(SearchError::TooManyUnchecked);
+        }
+        if !self.are_all && self.done == self.candidates.len() {
+            let last = self.candidates.iter().max().copied();
+            let all = self.index.candidates(&self.query).await?;
+            self.candidates.extend(all.into_iter().filter(|file| Some(*file) > last));
+            self.are_all = true;
         }
         let is_settled = self.query.is_settled_by_index();
         let left = &self.candidates[self.done..];

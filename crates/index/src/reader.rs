@@ -14,6 +14,10 @@ use crate::{
 const ALL: usize = usize::MAX;
 /// Of a longer column of weights only so many leaves are read. Later files get the least weight.
 const WEIGHT_LEAVES: usize = 2;
+/// If all of a query's lists are long, and together longer than this, their starts are read first.
+const LISTS_BYTES_MAX: u64 = 96 << 10;
+/// A list's first leaf may hold little of it.
+const START_LEAVES: usize = 2;
 /// Roughly what it costs to rule a file out by reading it.
 const FILE_COST_BYTES: u64 = 16 << 10;
 const FOLLOWERS_BYTES_MAX: u64 = 256 << 10;
@@ -54,10 +58,18 @@ impl<R: Ranged> Index<R> {
     /// The numbers of all files that match, best first. Unless the query
     /// [is settled by the index](Query::is_settled_by_index), there may be others among them.
     pub async fn candidates(&mut self, query: &Query) -> Result<Vec<u32>> {
+        Ok(self.find(query, u64::MAX).await?.0)
+    }
+
+    /// The same, or for very common words only those among the first files. It says if they are all.
+    pub async fn first_candidates(&mut self, query: &Query) -> Result<(Vec<u32>, bool)> {
+        self.find(query, LISTS_BYTES_MAX).await
+    }
+
+    async fn find(&mut self, query: &Query, lists_bytes_max: u64) -> Result<(Vec<u32>, bool)> {
         let (mut terms, mut leaves, mut guides) = (Vec::new(), Vec::new(), Vec::new());
         for (term, followers) in query.terms() {
             let term = Wanted { key: lists::key(&term).to_vec(), followers };
-            leaves.push((term.keys(Column::Files), ALL));
             leaves.push((term.keys(Column::Weights), WEIGHT_LEAVES));
             guides.push(term.key.clone()..term.keys(Column::Followers).end);
             terms.push(term);
@@ -68,6 +80,11 @@ impl<R: Ranged> Index<R> {
         }
         self.table.forget_leaves();
         self.table.read_guides(&guides).await?;
+        let lists = || terms.iter().map(|term| term.keys(Column::Files));
+        let is_all = lists().map(|keys| self.table.leaf_bytes(&keys)).sum::<u64>()
+            <= lists_bytes_max
+            || lists().any(|keys| self.table.leaves_of(&keys).count() <= 2 * START_LEAVES);
+        leaves.extend(lists().map(|keys| (keys, if is_all { ALL } else { START_LEAVES })));
         self.table.read_leaves(&leaves).await?;
         let mut found = self.having_all(&terms)?;
 
@@ -75,7 +92,7 @@ impl<R: Ranged> Index<R> {
         leaves.clear();
         for term in terms.iter().filter(|term| term.followers != 0) {
             let keys = term.keys(Column::Followers);
-            if self.table.leaves_of(&keys).map(|leaf| leaf.bytes()).sum::<u64>() <= worth {
+            if self.table.leaf_bytes(&keys) <= worth {
                 leaves.push((keys, ALL));
             }
         }
@@ -85,7 +102,7 @@ impl<R: Ranged> Index<R> {
             found = self.having_all(&terms)?;
         }
         found.sort_unstable_by(|one, other| other.1.total_cmp(&one.1).then(one.0.cmp(&other.0)));
-        Ok(found.into_iter().map(|(file, _)| file).collect())
+        Ok((found.into_iter().map(|(file, _)| file).collect(), is_all))
     }
 
     /// Goes by the leaves that are read.

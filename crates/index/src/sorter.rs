@@ -32,7 +32,8 @@ pub struct Sorter<'a> {
 
 impl<'a> Sorter<'a> {
     pub fn new(scratch: &'a dyn Scratch, bytes_max: usize) -> Self {
-        let (heads, postings, runs) = Default::default();
+        let (heads, runs) = Default::default();
+        let postings = Vec::with_capacity(bytes_max / size_of::<(Posting, u32)>() + 1);
         Self { scratch, bytes_max, bytes: 0, heads, postings, runs }
     }
 
@@ -53,8 +54,8 @@ impl<'a> Sorter<'a> {
 
     /// Turns what is in memory into a run.
     pub fn set_aside(&mut self) -> io::Result<()> {
-        let postings = std::mem::take(&mut self.postings);
-        let mut heads = Vec::from_iter(std::mem::take(&mut self.heads));
+        // Both keep their room. If each run grew its own, every thread's heap would keep some.
+        let (postings, mut heads) = (&mut self.postings, Vec::from_iter(self.heads.drain()));
         heads.sort_unstable();
         let (mut run, mut blob, mut list) = (Vec::new(), Vec::new(), Vec::new());
         for (key, mut at) in heads {
@@ -71,6 +72,7 @@ impl<'a> Sorter<'a> {
         if !blob.is_empty() {
             run.push(self.scratch.put(&blob)?);
         }
+        postings.clear();
         self.runs.push(run);
         self.bytes = 0;
         Ok(())

@@ -265,6 +265,26 @@ fn a_search_waits_three_times_and_reads_little() {
     assert!(reads.len() == 3 && reads.iter().sum::<u64>() < 150_000, "{reads:?}");
 }
 
+#[test]
+fn the_first_files_with_very_common_words_need_only_the_starts_of_their_lists() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut text = || String::from_iter(["a ", "b ", "c "].into_iter().filter(|_| random.random()));
+    let tail = build(&(0..640_000).map(|number| (format!("{number:06}"), text())).collect());
+    let (reads, query) = (&Mutex::default(), "a b c".parse().unwrap());
+    let mut index = now(Index::open(Watched { size: tail.size(), tail, reads })).unwrap();
+    let (first, is_all) = now(index.first_candidates(&query)).unwrap();
+    let first_bytes = reads.lock().pop().unwrap();
+    let mut all = now(index.candidates(&query)).unwrap();
+    let all_bytes = reads.lock().pop().unwrap();
+    assert!(
+        !is_all && first.len() > 1000 && first_bytes < all_bytes * 2 / 3,
+        "{first_bytes} of {all_bytes}"
+    );
+    let last = *first.iter().max().unwrap();
+    all.retain(|file| *file <= last);
+    assert!(BTreeSet::from_iter(all) == BTreeSet::from_iter(first));
+}
+
 fn postcard(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap()
 }

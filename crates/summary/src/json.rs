@@ -1,7 +1,7 @@
 //! The summary for programs. `docs/reference/identifying-details.md` describes its fields.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     io::{self, Write},
 };
 
@@ -16,11 +16,15 @@ use shelf_inspect::{Coverage, Detail, Report, Unread};
 
 const VERSION: u32 = 1;
 
-/// Writes one JSON object, with nothing cut short. Each file is written as soon as it is checked.
+/// Writes one JSON object. Each file is written as soon as it is checked.
+///
+/// Of the files with no detail, gap or error it lists `plain_max`. `unlisted` then counts the rest
+/// of them that were not checked.
 pub fn write_json(
     source: &Source,
     lane: Lane,
     cost: Option<&Cost>,
+    plain_max: usize,
     out: &mut impl Write,
 ) -> io::Result<()> {
     let mut serializer = serde_json::Serializer::new(&mut *out);
@@ -49,8 +53,12 @@ pub fn write_json(
     );
     object.serialize_entry("skipped", &skipped.collect::<Vec<_>>())?;
 
-    let files = Files { source, tally: RefCell::new(Tally::new(0)) };
+    let files =
+        Files { source, tally: RefCell::new(Tally::new(0)), plain_max, unlisted: Cell::new(0) };
     object.serialize_entry("files", &files)?;
+    if files.unlisted.get() > 0 {
+        object.serialize_entry("unlisted", &files.unlisted)?;
+    }
     let kinds = files.tally.into_inner().kinds.into_iter().map(|(kind, tally)| {
         json!({"topic": kind.topic(), "kind": kind.label(), "values": tally.values(), "files": tally.files})
     });
@@ -63,6 +71,8 @@ pub fn write_json(
 struct Files<'a> {
     source: &'a Source,
     tally: RefCell<Tally>,
+    plain_max: usize,
+    unlisted: Cell<usize>,
 }
 
 impl Serialize for Files<'_> {
@@ -77,7 +87,19 @@ impl Serialize for Files<'_> {
             let Report { format, details, unread } = report.unwrap_or_default();
             File { name, coverage, format, error, details, unread }
         };
-        with_reports(self.source, |all| serializer.collect_seq(all.chain(pipe).map(file)))
+        let mut plain = 0;
+        let is_listed = |file: &File| {
+            let is_plain =
+                file.details.is_empty() && file.unread.is_empty() && file.error.is_none();
+            plain += usize::from(is_plain);
+            let is_listed = !is_plain || plain <= self.plain_max;
+            self.unlisted
+                .update(|it| it + usize::from(!is_listed && file.coverage == Coverage::NotChecked));
+            is_listed
+        };
+        with_reports(self.source, |all| {
+            serializer.collect_seq(all.chain(pipe).map(file).filter(is_listed))
+        })
     }
 }
 

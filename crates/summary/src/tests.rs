@@ -58,7 +58,7 @@ fn a_whole_summary_names_every_file() {
 #[test]
 fn json_has_every_file_and_kind() {
     let mut out = Vec::new();
-    write_json(&folder().1, "reader".parse().unwrap(), None, &mut out).unwrap();
+    write_json(&folder().1, "reader".parse().unwrap(), None, usize::MAX, &mut out).unwrap();
     let summary: Value = serde_json::from_slice(&out).unwrap();
     let kinds = json!([
         {"topic": "location", "kind": "GPS position", "values": 250, "files": 250},

@@ -39,7 +39,7 @@ export function longList(title, values, describe, className = "") {
 export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, text);
 
 /** The summary's paragraphs and lists. */
-export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, kinds, files } }, { lane }) {
+export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, kinds, files, unlisted } }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
@@ -56,6 +56,7 @@ export function describe({ id, counts, idleExcludes, base, summary: { name, byte
     ...detailLists(kinds, files),
     list("Files only partly checked", covered("partial"), withGaps),
     list("Files not checked", covered("not_checked", "unreadable"), withGaps),
+    unlisted > 0 && make("p", {}, `More files not checked, too many to list: ${number(unlisted)}`),
     list("Left out", skipped, ({ name, reason }) => [foreign(name), quiet(` (${reason})`)]),
     paths && list("Files and folders", paths, (path) => foreign(path)),
     make("p", {}, "No check finds everything, and none reads what the documents say or show."),

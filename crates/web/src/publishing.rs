@@ -30,6 +30,8 @@ use super::{
 
 const OUTDATED: &str = "this summary is old. Choose the file again";
 const PATHS_AT_ONCE: usize = 200;
+/// A million rows would take 300 MB here, and more in the browser.
+const PLAIN_FILES_MAX: usize = 50_000;
 const NO_BASE: &str = "cannot use the earlier edition";
 
 pub struct Reviewed {
@@ -93,7 +95,13 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     let (surveyed, due) = (source.clone(), cost.as_ref().map(|cost| cost.due));
     let summarise = move || -> Result<_> {
         let mut summary = Vec::new();
-        shelf_summary::write_json(&surveyed, status.lane, cost.as_ref(), &mut summary)?;
+        shelf_summary::write_json(
+            &surveyed,
+            status.lane,
+            cost.as_ref(),
+            PLAIN_FILES_MAX,
+            &mut summary,
+        )?;
         let summary = RawValue::from_string(String::from_utf8(summary)?)?;
         let entries = surveyed.folder().map(|survey| survey.manifest.entries());
         let counts = entries.map(|all| (all.iter().filter_map(Entry::size).count(), all.len()));

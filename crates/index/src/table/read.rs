@@ -112,6 +112,11 @@ impl<R: Ranged> Table<R> {
         guides.flat_map(|guide| &guide.leaves[covering(&guide.leaves, |leaf| leaf, keys)])
     }
 
+    /// The length of those leaves.
+    pub fn leaf_bytes(&self, keys: &Range<Vec<u8>>) -> u64 {
+        self.leaves_of(keys).map(Block::bytes).sum()
+    }
+
     /// Reads, all at once, the first so many leaves of each range of keys.
     pub async fn read_leaves(&mut self, wanted: &[(Range<Vec<u8>>, usize)]) -> Result<()> {
         self.read_guides(&Vec::from_iter(wanted.iter().map(|it| it.0.clone()))).await?;

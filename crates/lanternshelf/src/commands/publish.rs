@@ -109,7 +109,7 @@ pub fn run(args: Args) -> Result<()> {
         );
         let (lane, cost) = (home.settings()?.lane, cost_if_running(&home, &source)?);
         if args.json {
-            summary::write_json(&source, lane, cost.as_ref(), &mut out)?;
+            summary::write_json(&source, lane, cost.as_ref(), usize::MAX, &mut out)?;
         } else {
             summary::summarise(&source, lane, usize::MAX, &mut out)?;
             write_cost(cost.as_ref(), control::status(&home).ok().as_ref(), &mut out)?;

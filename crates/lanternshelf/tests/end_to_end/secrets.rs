@@ -75,6 +75,39 @@ fn a_secret_is_refused_at_any_offset_wrapped_or_packed_in_a_file_or_a_pipe() {
 }
 
 #[test]
+fn an_edition_is_refused_with_an_older_key_anywhere_in_it_unless_that_file_is_allowed() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("leak/memo", "names a source");
+    let first = client.publish("leak");
+    client.write("first.key", &first);
+    client.write("leak/memo", "names nobody");
+    client.write("second.key", client.run("publish --yes --base first.key leak").ok());
+
+    let (start, rest) = first.split_at(70);
+    client.write("page.html", format!("<span lang=en>{start}</span><span lang=de>{rest}"));
+    let names = hide(&client, &first);
+    let encoded = BASE64_MIME.encode(first.as_bytes());
+    client.write(
+        "unquoted",
+        format!(
+            "From a\nFrom: a@example.org\nContent-Type: multipart/mixed; boundary=b\n\n--b\n\n\
+         From me\nto you\n--b\nContent-Transfer-Encoding: base64\n\n{encoded}--b--\n"
+        ),
+    );
+    client.write(first.trim(), "");
+    for name in names.into_iter().chain(["page.html", "unquoted", first.trim()]) {
+        client.write(&format!("leak/{name}"), client.read(name));
+        client.run("publish --yes --base second.key leak").fails_with(&[name, "holds a key"]);
+        std::fs::remove_file(client.at(&format!("leak/{name}"))).unwrap();
+    }
+    client.shell("cp zip wrapped leak").ok();
+    let allowing = "publish --yes --base second.key leak --allow-keys-in wrapped";
+    client.run(allowing).fails_with(&["zip", "holds a key"]);
+    client.run(allowing).flag("--allow-keys-in", "zip").ok();
+}
+
+#[test]
 fn a_secret_is_refused_in_a_part_that_is_too_large_for_memory() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

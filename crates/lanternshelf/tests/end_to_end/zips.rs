@@ -82,6 +82,15 @@ fn a_zip_is_listed_and_fetched_like_a_folder() {
 }
 
 #[test]
+fn a_name_that_is_too_long_for_the_disk_is_shortened() {
+    let net = Net::shared();
+    let (client, long) = (net.publisher("--lane newsroom"), "東".repeat(100));
+    client.write("a.zip", zipped(&[(&format!("in/{long}/{long}.txt"), b"memo")]));
+    client.fetch(client.publish("a.zip"), "out").flag("--only", "in").ok();
+    assert_eq!(client.read(&format!("out/{}/{}.txt", &long[..255], &long[..249])), b"memo");
+}
+
+#[test]
 fn a_hostile_zip_is_refused_and_leaves_nothing() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

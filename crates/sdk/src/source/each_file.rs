@@ -1,7 +1,7 @@
 //! A pass over a source's files in which each thread keeps a confined worker.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     sync::mpsc::sync_channel,
     thread::{self, available_parallelism},
 };
@@ -14,6 +14,7 @@ use super::{Source, file::Snapshot};
 const THREADS_MAX: usize = 32;
 /// How far the others go on past a file that takes long.
 const FILES_AHEAD: usize = 8192;
+const LONG_BYTES: u64 = 1 << 20;
 
 impl Source {
     /// Does `work` on each of [`Self::files`], on all cores, as the step `doing`. `consume` gets the
@@ -24,11 +25,24 @@ impl Source {
         work: impl Fn(&mut S, &Path) -> R + Sync,
         consume: impl FnOnce(&mut dyn Iterator<Item = R>) -> T,
     ) -> T {
-        self.on_each_snapshot(doing, |state, path, _| work(state, path), consume)
+        self.on_these(self.with_content(), doing, |state, path, _| work(state, path), consume)
     }
 
+    /// The same with the long files first, so that no thread is left alone with one at the end.
     pub(super) fn on_each_snapshot<S: Default, R: Send, T>(
         &self,
+        doing: &'static str,
+        work: impl Fn(&mut S, &Path, &Snapshot) -> R + Sync,
+        consume: impl FnOnce(&mut dyn Iterator<Item = R>) -> T,
+    ) -> T {
+        let files =
+            |are_long| self.with_content().filter(move |it| (it.1.size > LONG_BYTES) == are_long);
+        self.on_these(files(true).chain(files(false)), doing, work, consume)
+    }
+
+    fn on_these<'a, S: Default, R: Send, T>(
+        &self,
+        files: impl Iterator<Item = (PathBuf, &'a Snapshot)> + Clone + Send,
         doing: &'static str,
         work: impl Fn(&mut S, &Path, &Snapshot) -> R + Sync,
         consume: impl FnOnce(&mut dyn Iterator<Item = R>) -> T,
@@ -41,7 +55,7 @@ impl Source {
             result
         };
         let (order, in_order) = sync_channel(FILES_AHEAD);
-        let jobs = Mutex::new(self.with_content().map_while(|job| {
+        let jobs = Mutex::new(files.clone().map_while(|job| {
             let (answer, result) = sync_channel(1);
             order.send(result).ok().map(|()| (job, answer))
         }));
@@ -56,8 +70,8 @@ impl Source {
             let spawn = |_: &_| thread::Builder::new().spawn_scoped(scope, run).is_ok();
             if (0..wanted).take_while(spawn).count() == 0 {
                 let mut state = S::default();
-                let alone = |(path, file): (std::path::PathBuf, _)| work(&mut state, &path, file);
-                return consume(&mut self.with_content().map(alone));
+                let alone = |(path, file): (PathBuf, _)| work(&mut state, &path, file);
+                return consume(&mut files.map(alone));
             }
             // No file may be passed over, since it could hold a secret.
             let results = in_order.into_iter().take(count);

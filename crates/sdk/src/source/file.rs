@@ -3,6 +3,7 @@
 use std::{
     fs::Metadata,
     io::{self, Read},
+    num::NonZeroU64,
     path::Path,
     time::SystemTime,
 };
@@ -21,18 +22,21 @@ pub(super) struct Snapshot {
     identity: u64,
     /// Whether `identity` lasts only until the disk is mounted again.
     pub(super) is_renumbered: bool,
-    pub(super) origin: Option<Origin>,
+    created: Option<NonZeroU64>,
     hash: blake3::Hash,
 }
 
 /// Tells a file from all others for as long as it exists, and cannot be guessed afterwards.
 pub(super) type Origin = [u8; 32];
 
-/// `None` unless the disk keeps a file's number, and its time of creation to under a millisecond.
-pub(super) fn origin(found: &Metadata, number: u64) -> Option<Origin> {
+pub(super) fn origin(created: NonZeroU64, number: u64) -> Origin {
+    blake3::hash(&[created.get(), number].map(|it| u128::from(it).to_le_bytes()).concat()).into()
+}
+
+/// In nanoseconds. `None` unless the disk keeps a time of creation to under a millisecond.
+pub(super) fn created(found: &Metadata) -> Option<NonZeroU64> {
     let created = found.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
-    let both = [created.as_nanos(), number.into()].map(u128::to_le_bytes).concat();
-    (created.subsec_nanos() % 1_000_000 != 0).then(|| blake3::hash(&both).into())
+    NonZeroU64::new(created.as_nanos().try_into().ok()?).filter(|it| it.get() % 1_000_000 != 0)
 }
 
 pub(super) fn is_gone(error: &io::Error) -> bool {
@@ -64,15 +68,19 @@ impl Snapshot {
         let (modified, identity) =
             (found.modified().ok(), identity(file.get_ref()).map_err(unreadable(path))?);
         let is_renumbered = is_renumbered(file.get_ref());
-        let origin = origin(&found, identity).filter(|_| !is_renumbered);
+        let created = created(&found).filter(|_| !is_renumbered);
         Ok(Self {
             size: found.len(),
             modified,
             identity,
             is_renumbered,
-            origin,
+            created,
             hash: hasher.finalize(),
         })
+    }
+
+    pub(super) fn origin(&self) -> Option<Origin> {
+        Some(origin(self.created?, self.identity))
     }
 
     /// Passes the file to `send`, and fails by its end unless it is the surveyed content.

@@ -152,6 +152,12 @@ impl Source {
         }
     }
 
+    /// Its name and path alone, for a list of finished publishes. A survey takes 200 bytes a file.
+    pub fn without_content(&self) -> Self {
+        let empty = Self::untitled(self.path.clone(), Content::Folder(Survey::default()));
+        Self { name: self.name.clone(), ..empty }
+    }
+
     /// A folder's entries, and what was left out.
     pub fn folder(&self) -> Option<&Survey> {
         if let Content::Folder(survey) = &self.content { Some(survey) } else { None }
@@ -172,7 +178,7 @@ impl Source {
         self.with_content().map(|(path, _)| path)
     }
 
-    fn with_content(&self) -> impl Iterator<Item = (PathBuf, &Snapshot)> {
+    fn with_content(&self) -> impl Iterator<Item = (PathBuf, &Snapshot)> + Clone {
         let is_single = self.folder().is_none();
         self.snapshots().filter(move |(_, file)| is_single || file.size > 0)
     }
@@ -282,7 +288,7 @@ impl Source {
         }
     }
 
-    fn snapshots(&self) -> impl Iterator<Item = (PathBuf, &Snapshot)> {
+    fn snapshots(&self) -> impl Iterator<Item = (PathBuf, &Snapshot)> + Clone {
         let single = match &self.content {
             Content::File(file) => Some((self.path.clone(), file)),
             _ => None,

@@ -89,7 +89,7 @@ impl Source {
             ticket.update(&survey.origin?);
         }
         let largest = self.files_as_surveyed().filter(|it| it.size > 0).max_by_key(|it| it.size)?;
-        Some(ticket.update(&largest.origin?).finalize().into())
+        Some(ticket.update(&largest.origin()?).finalize().into())
     }
 
     fn exact_ticket(&self, stamps: Stamps) -> Ticket {

@@ -17,7 +17,7 @@ use shelf_runtime::disk::{is_marked_hidden, name_from_bytes, place_of};
 
 use super::{
     Excludes, Snapshot, SourceError, Steps, estimate,
-    file::{Origin, origin},
+    file::{Origin, created, origin},
     unreadable,
 };
 use crate::home;
@@ -83,7 +83,7 @@ impl Survey {
             return Err(SourceError::Home(root.into()));
         }
         let found = root.metadata().map_err(unreadable(root))?;
-        let origin = origin(&found, place_of(&found).unwrap_or_default().1);
+        let origin = created(&found).map(|it| origin(it, place_of(&found).unwrap_or_default().1));
         let mut survey = Self { choice, origin, ..Self::default() };
         steps.begin("Listing", None);
         survey.visit(root, None, steps)?;

@@ -162,7 +162,14 @@ impl Transfer {
             if let Some(ticket) = ticket {
                 site.transfers.disown_if_gone(ticket, &site.service).await;
             }
-            let _ = site.transfers.with(&id, |transfer| transfer.phase = phase);
+            let _ = site.transfers.with(&id, |transfer| {
+                if let (Job::Publish { source, .. }, Phase::Published { .. }) =
+                    (&mut transfer.job, &phase)
+                {
+                    *source = Arc::new(source.without_content());
+                }
+                transfer.phase = phase;
+            });
         });
         self.phase = Phase::Running { _task };
     }
