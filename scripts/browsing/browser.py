@@ -32,7 +32,7 @@ CHROMIUM_FLAGS = [
     "--disable-component-update",
     "--disable-dev-shm-usage",
     "--disable-sync",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
 ]
 FIREFOX_SETTINGS: dict[str, bool | int] = {
     "network.dns.disabled": True,
@@ -247,7 +247,7 @@ def program(*names: str) -> str:
 
 @contextmanager
 def browser(name: str, folder: Path) -> Iterator[WebDriver]:
-    """Chromium or Firefox, which can reach only 127.0.0.1 and writes only under `folder`."""
+    """Chromium or Firefox, which can reach only loopback and writes only under `folder`."""
     for part in ("profile", "downloads"):
         (folder / part).mkdir(parents=True)
     environment = {**os.environ, "HOME": str(folder / "profile")}

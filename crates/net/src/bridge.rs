@@ -1,8 +1,9 @@
 //! What a guard signs for a bridge: the line that readers are given, and the bridge's own ticket.
 
-use std::{fmt, io};
+use std::{fmt, io, time::Duration};
 
 use data_encoding::BASE32_NOPAD_NOCASE as LETTERS;
+use futures::{FutureExt, future::select_ok};
 use serde::{Deserialize, Serialize};
 use shelf_format::signing::Signature;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -11,6 +12,7 @@ use crate::{
     host::Stream,
     identity::{Identity, ServerId},
     source::{Bridge, Source},
+    time::sleep,
     wire,
 };
 
@@ -21,6 +23,8 @@ const PREFIX: &str = "lanternshelf-bridge-";
 const VERSION: &str = "1:";
 const LINE_LABEL: &str = "lanternshelf 6 bridge line";
 const TICKET_LABEL: &str = "lanternshelf 6 bridge ticket";
+/// Each further bridge of a guard is tried this much later.
+const NEXT_AFTER: Duration = Duration::from_secs(1);
 /// Five bytes make eight letters.
 const GROUP: (usize, usize) = (5, 8);
 
@@ -93,6 +97,29 @@ impl fmt::Display for Line {
         bytes.resize(bytes.len().next_multiple_of(GROUP.0), 0);
         write!(f, "{PREFIX}{VERSION}{}", LETTERS.encode(&bytes).to_ascii_lowercase())
     }
+}
+
+/// Tries `through` on the address of each of `lines` that leads to `guard`.
+pub async fn dial<'a, T, F: Future<Output = io::Result<T>>>(
+    lines: &'a [Line],
+    guard: ServerId,
+    through: impl Fn(&'a str) -> F,
+) -> io::Result<T> {
+    let tries =
+        lines.iter().filter(|line| line.guard == guard).map(|line| through(&line.url)).collect();
+    first_to_succeed(tries, NEXT_AFTER).await
+}
+
+/// Starts the tries `gap` apart, and gives the last error if all fail.
+pub async fn first_to_succeed<T>(
+    tries: Vec<impl Future<Output = io::Result<T>>>,
+    gap: Duration,
+) -> io::Result<T> {
+    if tries.is_empty() {
+        return Err(io::ErrorKind::NotFound.into());
+    }
+    let spaced = (0..).zip(tries).map(|(turn, it)| Box::pin(sleep(gap * turn).then(|()| it)));
+    Ok(select_ok(Vec::from_iter(spaced)).await?.0)
 }
 
 /// A secret by which a guard knows its own bridge, and the share that it gave it. The guard keeps

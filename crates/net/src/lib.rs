@@ -11,6 +11,7 @@ pub mod host;
 pub mod lane;
 pub mod link;
 pub mod notices;
+pub mod obstacle;
 pub mod parcel;
 pub mod permit;
 pub mod placement;
@@ -24,6 +25,8 @@ pub mod rpc;
 pub mod seats;
 pub mod source;
 pub mod time;
+pub mod tls;
 pub mod token;
+pub mod wander;
 
 pub use shelf_roster::{identity, wire};

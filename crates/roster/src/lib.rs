@@ -20,6 +20,7 @@ mod table;
 mod tests;
 mod update;
 mod vote;
+mod web_address;
 pub mod wire;
 mod zone;
 
@@ -40,4 +41,5 @@ pub use table::{
 };
 pub use update::{BadUpdate, UPDATE_BYTES_MAX, Update, Versions};
 pub use vote::{Reason, Vote};
+pub use web_address::{BadWebAddress, WebAddress};
 pub use zone::{BadZone, Zone};

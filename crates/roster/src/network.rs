@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 use data_encoding::HEXLOWER_PERMISSIVE;
 
 use crate::{
-    Chain, Member,
+    Chain, Member, WebAddress,
     address::is_public,
     identity::{Contact, ServerId},
     wire,
@@ -98,6 +98,11 @@ impl Network {
     /// The private-address rule. A roster names no server that breaks it.
     pub fn may_dial(&self, address: SocketAddr) -> bool {
         self.private || is_public(address.ip())
+    }
+
+    /// The same rule for a web address, which on a public network must also use HTTPS.
+    pub fn may_open(&self, address: &WebAddress) -> bool {
+        self.private || address.is_secure() && address.is_public()
     }
 
     /// Whether each of the server's addresses may be dialled.

@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow};
 use shelf_net::{
     host::{Accepted, Stream},
     source::{Source, Waiting},
+    tls::{self, Secured},
 };
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -18,12 +19,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::{
-    Traffic,
-    socket::{Secured, Socket},
-    tls,
-    websocket::WebSocket,
-};
+use super::{Traffic, socket::Socket, websocket::WebSocket};
 
 /// Long enough for a handshake through Tor.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);

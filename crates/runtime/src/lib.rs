@@ -15,7 +15,6 @@ mod read_ahead;
 mod records;
 mod socket;
 mod timing;
-mod tls;
 #[cfg(unix)]
 mod unix;
 mod websocket;
@@ -23,10 +22,11 @@ mod websocket;
 mod windows;
 
 pub use machine::{Machine, Threads, run};
-pub use reach::{Obstacle, Obstacles, Proxy, ProxyKind, Reach};
+pub use reach::{Proxy, ProxyKind, Reach};
 pub use records::RecordsAt;
 use shelf_crypto::fill_random;
 pub use shelf_crypto::random;
+pub use shelf_net::obstacle::{Obstacle, Obstacles};
 pub use socket::Traffic;
 pub use system::{disk, local, terminal};
 #[cfg(unix)]

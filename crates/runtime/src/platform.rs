@@ -15,15 +15,16 @@ use shelf_net::{
     host::{Accepted, Host, Platform, Pool, Stream},
     identity::{Contact, Identity},
     source::Source,
+    tls,
 };
 use tokio::{
     net::TcpListener,
     sync::{Mutex, mpsc},
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsAcceptor;
 
 use super::{
-    Machine, Reach, door, machine::BLOCKING_THREADS_MAX, overflow::Overflow, timing::rank, tls,
+    Machine, Reach, door, machine::BLOCKING_THREADS_MAX, overflow::Overflow, timing::rank,
 };
 
 const ACCEPTED_QUEUE_MAX: usize = 64;
@@ -146,10 +147,10 @@ impl Platform for RealPlatform {
     }
 
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        let connector = TlsConnector::from(Arc::new(tls::dialler(to.id, self.credentials.clone())));
+        let credentials = self.credentials.clone();
         let (home, to, reach) = (self.home, *to, self.reach.clone());
         let traffic = self.machine.traffic().clone();
-        async move { reach.dial(home, to, connector, traffic).await }.boxed()
+        async move { reach.dial(home, to, credentials, traffic).await }.boxed()
     }
 
     fn accept_within(

@@ -77,7 +77,7 @@ fn as_io(error: Error) -> io::Error {
 }
 
 impl<S: Stream> Stream for WebSocket<S> {
-    crate::socket::pass_down!(self, self.messages.get_ref(), self.messages.get_mut());
+    shelf_net::pass_down!(self, self.messages.get_ref(), self.messages.get_mut());
 
     fn hold_batches(&mut self, from_bytes: usize) {
         self.messages.get_mut().hold_batches(from_bytes);

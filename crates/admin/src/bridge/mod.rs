@@ -15,12 +15,13 @@ use shelf_net::{
     bridge::{Line, Ticket, URL_BYTES_MAX},
     identity::{Contact, ServerId},
     roster::House,
+    roster::WebAddress,
     source::{Bridge, BridgeId},
     wire,
 };
 use shelf_runtime::{Threads, files, process, random};
 
-pub use self::site::{Site, WebServer};
+pub use self::site::WebServer;
 use crate::volunteer;
 
 const VERSION: u32 = 1;
@@ -62,7 +63,7 @@ enum Command {
 pub struct Plan {
     /// The website that the bridge hides behind, such as https://example.org
     #[arg(long, value_name = "URL")]
-    pub site: Site,
+    pub site: WebAddress,
     /// Where the bridge listens for that site's web server
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7410")]
     pub listen: SocketAddr,
@@ -102,7 +103,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Run => serve(dir)?,
         Command::Line => println!("{}", line(dir)?),
         Command::WebServer { server } => {
-            print!("{}", line(dir)?.url().parse::<Site>()?.settings(server, settings(dir)?.listen));
+            print!("{}", server.settings(&line(dir)?.url().parse()?, settings(dir)?.listen));
         }
         Command::Unit => print!("{}", settings(dir).and(crate::unit::text("bridge", dir))?),
     }
@@ -172,7 +173,7 @@ fn serve(dir: &Path) -> Result<()> {
     let ticket = HEXLOWER.decode(hex.as_bytes()).ok().and_then(|it| wire::decode(&it).ok());
     let ticket = ticket.with_context(|| format!("{} is damaged", path.display()))?;
     let (site, guard) = (
-        line.url().parse::<Site>()?,
+        line.url().parse::<WebAddress>()?,
         Contact { id: line.guard(), address: settings.guard_address },
     );
     shelf_runtime::run(Threads::server(), async |machine| {

@@ -62,8 +62,9 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
 /// Makes the list of guards from `old` and the present roster.
 pub fn renew(shared: &Shared, old: &[ServerId]) {
     let (Shared { secret, lane, bridged, .. }, roster) = (shared, shared.directory.current());
+    let can_reach = |id: &_| !shared.by_web || shared.directory.web_address(id).is_some();
     let guards = match bridged.is_empty() {
-        true => paths::renewed(old, secret, &roster, *lane),
+        true => paths::renewed_among(old, secret, &roster, *lane, can_reach),
         false => paths::guards_among(secret, &roster, *lane, |id| bridged.contains(id)),
     };
     shared.guards.lock().set_guards(guards, Instant::now());

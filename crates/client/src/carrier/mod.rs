@@ -71,6 +71,8 @@ pub struct Settings {
     pub guards: Vec<ServerId>,
     /// The guards that its bridges lead to. If there are any, it uses no other.
     pub bridged: Vec<ServerId>,
+    /// Whether it can reach only the guards that have a web address, as in a browser.
+    pub by_web: bool,
     /// What [`Carrier::fast_record`] last gave. Without one the client is steady.
     pub fast_record: Option<FastRecord>,
     /// Whether it can publish. Its visits then carry only cover: a guard that could hurry its
@@ -89,6 +91,7 @@ impl Settings {
             secret,
             guards: Vec::new(),
             bridged: Vec::new(),
+            by_web: false,
             fast_record: None,
             publishes: false,
             offline: false,
@@ -116,6 +119,7 @@ struct Shared {
     secret: Zeroizing<[u8; 32]>,
     offline: bool,
     bridged: Vec<ServerId>,
+    by_web: bool,
     guards: Mutex<GuardSet>,
     mailbox: Arc<Mailbox>,
     /// The circuits of the steady links.
@@ -145,8 +149,17 @@ impl Shared {
 impl Carrier {
     /// Starts to dial its guards, and does not wait for them.
     pub fn start(host: Host, settings: Settings) -> Self {
-        let Settings { lane, directory, secret, guards, bridged, fast_record, publishes, offline } =
-            settings;
+        let Settings {
+            lane,
+            directory,
+            secret,
+            guards,
+            bridged,
+            by_web,
+            fast_record,
+            publishes,
+            offline,
+        } = settings;
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
@@ -157,6 +170,7 @@ impl Carrier {
             secret: Zeroizing::new(secret),
             offline,
             bridged,
+            by_web,
             guards: Mutex::new(GuardSet::new(lane, Instant::now())),
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),

@@ -64,9 +64,20 @@ pub fn guards_among(
 /// The list of a client whose guards were `old`, under today's roster. A newcomer only fills a gap.
 /// Otherwise every new guard would get a chance at every client, and change its links (R7, R9).
 pub fn renewed(old: &[ServerId], secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
-    let fresh = guards(secret, roster, lane);
+    renewed_among(old, secret, roster, lane, |_| true)
+}
+
+/// The same for a client that can reach only some.
+pub fn renewed_among(
+    old: &[ServerId],
+    secret: &[u8; 32],
+    roster: &Roster,
+    lane: Lane,
+    can_reach: impl Fn(&ServerId) -> bool,
+) -> Vec<Guard> {
+    let fresh = guards_among(secret, roster, lane, &can_reach);
     let mut list: Vec<Guard> = Vec::new();
-    for member in old.iter().filter_map(|id| roster.admitted(id)) {
+    for member in old.iter().filter(|id| can_reach(id)).filter_map(|id| roster.admitted(id)) {
         let repeat = list.iter().filter(|it| it.contact.id == member.id()).count() as u8;
         let is_wanted = member.house == House::Guard && (repeat == 0 || lane.links() > 1);
         list.extend(is_wanted.then_some(Guard { contact: member.contact, repeat }));
@@ -74,21 +85,27 @@ pub fn renewed(old: &[ServerId], secret: &[u8; 32], roster: &Roster, lane: Lane)
     let newcomers: Vec<_> = fresh.iter().filter(|guard| !list.contains(guard)).collect();
     list.extend(newcomers);
     list.truncate(fresh.len());
-    span_zones(&mut list, secret, roster);
+    span_zones(&mut list, secret, roster, can_reach);
     list
 }
 
 /// If all the guards that a client links to are in one zone, the last gives its place to the best
 /// of another. That one must rank well by itself, or a zone of one server would have every client.
-fn span_zones(list: &mut Vec<Guard>, secret: &[u8; 32], roster: &Roster) {
+fn span_zones(
+    list: &mut Vec<Guard>,
+    secret: &[u8; 32],
+    roster: &Roster,
+    can_reach: impl Fn(&ServerId) -> bool,
+) {
     let Some(first) = list.first().and_then(|it| roster.admitted(&it.contact.id)) else { return };
     let is_apart =
         |guard: &Guard| roster.admitted(&guard.contact.id).is_some_and(|it| !it.shares_zone(first));
     if list.get(..=WARM_LINKS).is_none_or(|linked| linked.iter().any(is_apart)) {
         return;
     }
-    let ranked = race(secret, b"guard", roster, House::Guard).into_iter().take(2 * GUARDS);
-    let ranked = ranked.map(|it| Guard { contact: it.contact, repeat: 0 });
+    let ranked =
+        race(secret, b"guard", roster, House::Guard).into_iter().filter(|it| can_reach(&it.id()));
+    let ranked = ranked.take(2 * GUARDS).map(|it| Guard { contact: it.contact, repeat: 0 });
     if let Some(other) = list.iter().copied().chain(ranked).find(is_apart) {
         list.remove(list.iter().position(|it| *it == other).unwrap_or(list.len() - 1));
         list.insert(WARM_LINKS, other);

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 
 use super::{
     Amendment, BadUpdate, Fact, Known, List, Network, NetworkFile, Roster, SignedList, Snapshot,
-    Table, Tag, Update, Versions, recap,
+    Table, Tag, Update, Versions, WebAddress, recap,
 };
 use crate::identity::{Contact, Identity, ServerId};
 
@@ -92,6 +92,20 @@ impl Directory {
     /// The rows in force.
     pub fn table(&self) -> Arc<Table> {
         self.0.state.read().known.table().clone()
+    }
+
+    /// Where a browser reaches this guard. On a private network its own port will do.
+    pub fn web_address(&self, id: &ServerId) -> Option<WebAddress> {
+        let (table, network) = (self.table(), self.network());
+        let listing = table.listing(id)?;
+        let own = || format!("ws://{}", listing.member.contact.address);
+        listing
+            .web_address
+            .clone()
+            .unwrap_or_else(own)
+            .parse()
+            .ok()
+            .filter(|it| network.may_open(it))
     }
 
     pub fn current(&self) -> Arc<Roster> {

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 #[cfg(not(target_family = "wasm"))]
 use shelf_crypto::rsa::{Signer, pss_sha384_signed};
 use shelf_format::PassKey;
-use zeroize::Zeroizing;
 
 /// The length of a modulus, a blinded message and a signature.
 pub const SIGNATURE_BYTES: usize = 256;
@@ -46,12 +45,12 @@ struct Stream(blake3::OutputReader);
 #[cfg(not(target_family = "wasm"))]
 impl SecretKey {
     /// A new key in PKCS #8, for saving and for [`Self::from_der`]. Takes about 150 ms.
-    pub fn generate_der(seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
+    pub fn generate_der(seed: &[u8; 32]) -> zeroize::Zeroizing<Vec<u8>> {
         let mut stream = Stream::new("lanternshelf 2 token key", &[seed]);
         let pair =
             brsa::KeyPair::<Sha384, PSS, Deterministic>::generate(&mut stream, SIGNATURE_BYTES * 8);
         let key = pair.expect("the library supports this size").sk;
-        Zeroizing::new(key.to_der().expect("a sound key encodes"))
+        key.to_der().expect("a sound key encodes").into()
     }
 
     /// Reads a key in PKCS #8.

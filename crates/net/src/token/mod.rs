@@ -20,7 +20,6 @@ pub use self::{
     },
     period::Period,
 };
-use crate::roster::Roster;
 
 /// How much of a file one token pays for.
 pub const TOKEN_BYTES: u64 = STRIPE_DATA_BYTES as u64;
@@ -63,7 +62,7 @@ pub struct Token {
 impl Token {
     /// Whether it was made out for `subject`, and a majority of today's stewards issued it.
     #[cfg(not(target_family = "wasm"))]
-    pub fn is_genuine(&self, roster: &Roster, subject: &StripeName) -> bool {
+    pub fn is_genuine(&self, roster: &crate::roster::Roster, subject: &StripeName) -> bool {
         let is_signed_by = |issuer: &&Issuer| {
             let signature = self.signatures.iter().find(|(id, _)| *id == issuer.key_id());
             signature.is_some_and(|(_, it)| issuer.keys.tokens.signed(&self.stamp.pass, it))

@@ -5,36 +5,30 @@ mod proxy;
 mod web;
 
 use std::{
-    collections::BTreeMap,
-    fmt, io,
+    io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
 
-use futures::{FutureExt, future::select_ok};
-use parking_lot::Mutex;
+use rustls::sign::CertifiedKey;
 use shelf_net::{
-    bridge::Line,
+    bridge::{self, Line, first_to_succeed},
     host::Stream,
-    identity::{Contact, ServerId},
+    identity::Contact,
+    obstacle::{Obstacle, Obstacles},
     roster::is_public,
+    tls,
 };
-use tokio::{
-    net::{TcpSocket, TcpStream, lookup_host},
-    time::sleep,
-};
-use tokio_rustls::TlsConnector;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
 pub use self::proxy::{Proxy, ProxyKind};
-use crate::{
-    Traffic,
-    socket::{Secured, Socket},
-};
+use crate::{Traffic, socket::Socket};
 
-/// Each further address of a site, or bridge of a guard, is tried this much later.
+/// Each further address of a site is tried this much later.
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(250);
-const NEXT_BRIDGE_AFTER: Duration = Duration::from_secs(1);
+
+type Credentials = Option<Arc<CertifiedKey>>;
 
 #[derive(Clone, Default)]
 pub struct Reach {
@@ -47,18 +41,6 @@ pub struct Reach {
     pub obstacles: Obstacles,
 }
 
-/// A failure to connect whose cause lies before the server.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-pub struct Obstacle {
-    pub text: String,
-    /// Whether it stops every connection until the user acts.
-    pub is_lasting: bool,
-}
-
-/// What stopped the last dial of each server. Clones share it.
-#[derive(Clone, Default)]
-pub struct Obstacles(Arc<Mutex<BTreeMap<ServerId, Obstacle>>>);
-
 impl Reach {
     /// With no proxy and no bridges.
     pub fn direct(private: bool) -> Self {
@@ -70,26 +52,19 @@ impl Reach {
         &self,
         home: Option<IpAddr>,
         to: Contact,
-        tls: TlsConnector,
+        own: Credentials,
         traffic: Traffic,
     ) -> io::Result<Box<dyn Stream>> {
         let outcome = if self.bridges.is_empty() {
             match self.connect(home, to.address).await {
-                Ok(tcp) => secure(&tls, to, Socket::new(tcp, traffic)?).await,
+                Ok(tcp) => tls::dial(&to, own, Socket::new(tcp, traffic)?).await,
                 Err(error) => Err(error),
             }
         } else {
-            let lines = self.bridges.iter().filter(|line| line.guard() == to.id);
-            let tries = lines.map(|it| self.through_site(it.url(), to, &tls, traffic.clone()));
-            first_to_succeed(tries.collect(), NEXT_BRIDGE_AFTER).await
+            let through = |url| self.through_site(url, to, own.clone(), traffic.clone());
+            bridge::dial(&self.bridges, to.id, through).await
         };
-        let obstacles = &mut *self.obstacles.0.lock();
-        match outcome.as_ref().map_err(Obstacle::of) {
-            Err(Some(obstacle)) => _ = obstacles.insert(to.id, obstacle.clone()),
-            // One proxy or line serves all, and it works.
-            Ok(_) if self.bridges.is_empty() => obstacles.clear(),
-            _ => _ = obstacles.remove(&to.id),
-        }
+        self.obstacles.note(to.id, &outcome, self.bridges.is_empty());
         outcome
     }
 
@@ -127,56 +102,6 @@ impl Reach {
     fn allows(&self, ip: IpAddr) -> bool {
         self.private || is_public(ip)
     }
-}
-
-impl Obstacle {
-    fn passing(text: impl Into<String>) -> io::Error {
-        // A stranger's certificate or answer may be quoted in it.
-        let text = text.into().replace(|it: char| !matches!(it, ' '..='~'), "?");
-        io::Error::other(Self { text, is_lasting: false })
-    }
-
-    fn of(error: &io::Error) -> Option<&Self> {
-        error.get_ref()?.downcast_ref()
-    }
-}
-
-impl fmt::Display for Obstacle {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.text)
-    }
-}
-
-impl std::error::Error for Obstacle {}
-
-impl Obstacles {
-    /// Each one once.
-    pub fn list(&self) -> Vec<Obstacle> {
-        let mut all = Vec::from_iter(self.0.lock().values().cloned());
-        all.sort_unstable();
-        all.dedup();
-        all
-    }
-}
-
-async fn secure(
-    tls: &TlsConnector,
-    to: Contact,
-    stream: impl Stream + 'static,
-) -> io::Result<Box<dyn Stream>> {
-    Ok(Box::new(Secured(tls.connect(to.address.ip().into(), stream).await?.into())))
-}
-
-/// Starts the tries `gap` apart, and gives the last error if all fail.
-async fn first_to_succeed<T>(
-    tries: Vec<impl Future<Output = io::Result<T>>>,
-    gap: Duration,
-) -> io::Result<T> {
-    if tries.is_empty() {
-        return Err(io::ErrorKind::NotFound.into());
-    }
-    let spaced = (0..).zip(tries).map(|(turn, it)| Box::pin(sleep(gap * turn).then(|()| it)));
-    Ok(select_ok(Vec::from_iter(spaced)).await?.0)
 }
 
 fn has_no_route(error: &io::Error) -> bool {

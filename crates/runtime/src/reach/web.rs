@@ -6,16 +6,16 @@ use std::{
 };
 
 use rustls::{ClientConfig, RootCertStore, client::Resumption, crypto::aws_lc_rs};
-use shelf_net::{host::Stream, identity::Contact};
+use shelf_net::{
+    host::Stream,
+    identity::Contact,
+    tls::{self, Secured},
+};
 use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::http::Uri;
 
-use super::{Obstacle, Reach, secure};
-use crate::{
-    Traffic,
-    socket::{Secured, Socket},
-    websocket::WebSocket,
-};
+use super::{Credentials, Obstacle, Reach};
+use crate::{Traffic, socket::Socket, websocket::WebSocket};
 
 impl Reach {
     /// Dials `to` through the WebSocket at `url`. An error names the site, and not the secret path.
@@ -23,11 +23,11 @@ impl Reach {
         &self,
         url: &str,
         to: Contact,
-        tls: &TlsConnector,
+        own: Credentials,
         traffic: Traffic,
     ) -> io::Result<Box<dyn Stream>> {
         let url: Uri = url.parse().map_err(|_| Obstacle::passing("a bridge has no web address"))?;
-        let what = match self.open(&url, to, tls, traffic).await {
+        let what = match self.open(&url, to, own, traffic).await {
             Ok(Ok(stream)) => return Ok(stream),
             Ok(Err(_)) => "answers, but does not lead to its guard".to_owned(),
             Err(error) if Obstacle::of(&error).is_some() => return Err(error),
@@ -41,7 +41,7 @@ impl Reach {
         &self,
         url: &Uri,
         to: Contact,
-        tls: &TlsConnector,
+        own: Credentials,
         traffic: Traffic,
     ) -> io::Result<io::Result<Box<dyn Stream>>> {
         let (is_plain, usual_port) = match url.scheme_str() {
@@ -53,12 +53,12 @@ impl Reach {
         let tcp = self.connect_to_name(host, url.port_u16().unwrap_or(usual_port)).await?;
         let socket = Socket::new(tcp, traffic)?;
         if is_plain {
-            return Ok(secure(tls, to, WebSocket::open(url, socket).await?).await);
+            return Ok(tls::dial(&to, own, WebSocket::open(url, socket).await?).await);
         }
         let name = host.trim_matches(['[', ']']).to_owned().try_into().map_err(io::Error::other)?;
         let connector = TlsConnector::from(tokio::task::spawn_blocking(web_config).await?);
         let secured = Secured(connector.connect(name, socket).await?.into());
-        Ok(secure(tls, to, WebSocket::open(url, secured).await?).await)
+        Ok(tls::dial(&to, own, WebSocket::open(url, secured).await?).await)
     }
 }
 

@@ -7,9 +7,9 @@ mod linux;
 pub(crate) mod naps;
 #[cfg(not(target_os = "linux"))]
 mod portable;
-mod wander;
 
 #[cfg(target_os = "linux")]
 pub(crate) use linux::{alarm, rank, window};
 #[cfg(not(target_os = "linux"))]
 pub(crate) use portable::{alarm, rank, window};
+use shelf_net::wander;

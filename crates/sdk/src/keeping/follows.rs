@@ -9,9 +9,9 @@ use std::{
     io::{self, Read},
 };
 
-use argon2::{Algorithm, Argon2, Params, Version};
 use serde::{Deserialize, Serialize};
 use shelf_client::feeds::{OldSnapshot, Snapshot};
+pub(super) use shelf_crypto::PASSPHRASE_CHARS_MIN;
 use shelf_net::wire;
 use shelf_runtime::{files, random};
 use zeroize::Zeroizing;
@@ -19,13 +19,9 @@ use zeroize::Zeroizing;
 use super::{KEPT_STORY_BYTES, KeepError, changes, cipher::Cipher, file_error};
 use crate::home::Home;
 
-pub(super) const PASSPHRASE_CHARS_MIN: usize = 8;
-
 const VERSION: u8 = 3;
 const SALT_BYTES: usize = 16;
 const HEADER_BYTES: usize = 1 + SALT_BYTES + 32;
-/// The second choice of RFC 9106: 64 MiB, three passes and four lanes.
-const COST: (u32, u32, u32) = (64 * 1024, 3, 4);
 /// The text is padded to this size times a power of two, which hides how much is followed.
 const PADDED_BYTES_MIN: usize = 256 * 1024;
 
@@ -145,10 +141,5 @@ pub(super) fn unpad(padded: &[u8]) -> Option<&[u8]> {
 }
 
 fn derive(passphrase: &str, salt: &[u8]) -> Result<Cipher, KeepError> {
-    let params = Params::new(COST.0, COST.1, COST.2, None).expect("the costs are in range");
-    let mut key = Zeroizing::new([0; 32]);
-    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-        .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
-        .map_err(file_error)?;
-    Ok(Cipher::new(&key))
+    Ok(Cipher::new(&*shelf_crypto::stretch(passphrase, salt).map_err(file_error)?))
 }

@@ -32,6 +32,12 @@ impl FastRecord {
         self.day != date.as_secs() / DAY || self.parts <= (WHOLE_VISITS_A_DAY - 1) * PARTS
     }
 
+    /// This, and what another tab's record has gained from `old` to `new`.
+    pub fn with_growth(self, old: Self, new: Self) -> Self {
+        let parts = |record: Self| if record.day == new.day { record.parts } else { 0 };
+        Self { day: new.day, parts: parts(self) + new.parts.saturating_sub(parts(old)) }
+    }
+
     /// This, and a visit that began on `date` and has cost `bytes`.
     pub(super) fn with_visit(self, lane: Lane, date: Duration, bytes: u64) -> Self {
         let day = date.as_secs() / DAY;
@@ -43,6 +49,16 @@ impl FastRecord {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tabs_that_start_from_one_record_share_the_days_ration() {
+        let record = |visits, day| FastRecord::after(visits, Duration::from_secs(day * DAY));
+        for (old, new, both) in
+            [(record(1, 7), record(2, 7), record(3, 7)), (record(5, 7), record(1, 8), record(2, 8))]
+        {
+            assert_eq!(old.with_growth(old, new).with_growth(old, new), both);
+        }
+    }
 
     #[test]
     fn short_visits_come_more_often_and_no_day_passes_its_ration() {

@@ -1,7 +1,12 @@
 //! TLS 1.3 between pinned Ed25519 keys: no certificates, names or resumption, and one hybrid
 //! post-quantum key exchange.
 
-use std::sync::{Arc, LazyLock};
+mod secured;
+
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+};
 
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
@@ -10,7 +15,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, aws_lc_rs as aws, verify_tls13_signature_with_raw_key},
+    crypto::{CryptoProvider, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
@@ -20,8 +25,13 @@ use rustls::{
     version::TLS13,
 };
 use shelf_format::signing::PublicKey;
-use shelf_net::identity::{Identity, ServerId};
-use zeroize::Zeroizing;
+use tokio_rustls::TlsConnector;
+
+pub use self::secured::Secured;
+use crate::{
+    host::Stream,
+    identity::{Contact, Identity, ServerId},
+};
 
 /// What comes before the 32 bytes of an Ed25519 key in its DER forms (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -31,16 +41,25 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| shelf_crypto::tls_provider().into());
 
 /// An identity in the form that rustls signs with.
-pub(super) fn credentials(identity: &Identity) -> Arc<CertifiedKey> {
-    let der = Zeroizing::new([SECRET_PREFIX, identity.expose_seed()].concat());
-    let key = aws::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(der.as_slice()))
-        .expect("any seed is an Ed25519 key");
+pub fn credentials(identity: &Identity) -> Arc<CertifiedKey> {
+    // The provider wipes it.
+    let der = PrivatePkcs8KeyDer::from([SECRET_PREFIX, identity.expose_seed()].concat());
+    let key = PROVIDER.key_provider.load_private_key(der.into()).expect("any seed is a key");
     let public = [PUBLIC_PREFIX, &identity.public().0].concat();
     Arc::new(CertifiedKey::new(vec![public.into()], key))
 }
 
-/// Settings for dialling `to`. Clients have no `credentials`, and so stay anonymous.
-pub(super) fn dialler(to: ServerId, credentials: Option<Arc<CertifiedKey>>) -> ClientConfig {
+/// Shakes hands with `to` over `stream`. Clients have no `credentials`, and so stay anonymous.
+pub async fn dial(
+    to: &Contact,
+    credentials: Option<Arc<CertifiedKey>>,
+    stream: impl Stream + 'static,
+) -> io::Result<Box<dyn Stream>> {
+    let connector = TlsConnector::from(Arc::new(dialler(to.id, credentials)));
+    Ok(Box::new(Secured(connector.connect(to.address.ip().into(), stream).await?.into())))
+}
+
+fn dialler(to: ServerId, credentials: Option<Arc<CertifiedKey>>) -> ClientConfig {
     let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider speaks TLS 1.3")
@@ -57,7 +76,7 @@ pub(super) fn dialler(to: ServerId, credentials: Option<Arc<CertifiedKey>>) -> C
     config
 }
 
-pub(super) fn listener(credentials: Arc<CertifiedKey>) -> ServerConfig {
+pub fn listener(credentials: Arc<CertifiedKey>) -> ServerConfig {
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider speaks TLS 1.3")
@@ -69,7 +88,7 @@ pub(super) fn listener(credentials: Arc<CertifiedKey>) -> ServerConfig {
 }
 
 /// The id in a raw public key.
-pub(super) fn id_of(key: &CertificateDer<'_>) -> Result<ServerId, Error> {
+pub fn id_of(key: &CertificateDer<'_>) -> Result<ServerId, Error> {
     let bytes = key.strip_prefix(PUBLIC_PREFIX).and_then(|bytes| bytes.try_into().ok());
     Ok(ServerId(PublicKey(bytes.ok_or(CertificateError::BadEncoding)?)))
 }

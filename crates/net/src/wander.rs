@@ -6,14 +6,15 @@
 use std::{ops::Range, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tokio::time::Instant;
+
+use crate::time::Instant;
 
 const LASTS: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(3500);
 /// As a share of the whole span.
 const WIDTH: Range<f64> = 0.4..0.8;
 const STALL_CHANCE: Range<f64> = 0.0..0.1;
 
-pub(crate) struct Wander {
+pub struct Wander {
     rng: StdRng,
     start: f64,
     width: f64,
@@ -22,7 +23,7 @@ pub(crate) struct Wander {
 }
 
 impl Wander {
-    pub(crate) fn new(seed: [u8; 32]) -> Self {
+    pub fn new(seed: [u8; 32]) -> Self {
         Self {
             rng: StdRng::from_seed(seed),
             start: 0.0,
@@ -33,7 +34,7 @@ impl Wander {
     }
 
     /// A delay of less than `span`.
-    pub(crate) fn draw(&mut self, now: Instant, span: Duration) -> Duration {
+    pub fn draw(&mut self, now: Instant, span: Duration) -> Duration {
         if self.until.is_none_or(|until| now >= until) {
             self.until = Some(now + self.rng.random_range(LASTS));
             self.width = self.rng.random_range(WIDTH);
@@ -47,7 +48,7 @@ impl Wander {
 
     /// As [`Self::draw`], but now and then longer by up to another `span`. Otherwise the longest
     /// of many delays is so regular that one wait for a processor stands out.
-    pub(crate) fn draw_with_stalls(&mut self, now: Instant, span: Duration) -> Duration {
+    pub fn draw_with_stalls(&mut self, now: Instant, span: Duration) -> Duration {
         let delay = self.draw(now, span);
         let stalls = self.rng.random_bool(self.stall_chance);
         delay + if stalls { span.mul_f64(self.rng.random()) } else { Duration::ZERO }

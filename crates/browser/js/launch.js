@@ -1,0 +1,33 @@
+// Starts the client's worker and its pacer, from the page's thread.
+
+import { resource } from "./resources.js";
+
+export class NoWebAssembly extends Error {}
+
+// From a blob, a worker has the page's security policy, and works from the disk too.
+const workerOf = (source) => new Worker(URL.createObjectURL(new Blob([source], { type: "text/javascript" })));
+
+// Gives the port that site/calls.js serves. Nothing is connected to until a call starts the client.
+// If the client crashes later, its links are closed and `onCrash` gets the error.
+export async function launch(onCrash = reportError) {
+  if (!globalThis.WebAssembly || !globalThis.DecompressionStream) throw new NoWebAssembly();
+  const [client, pacer, code, network] = await Promise.all([
+    ...["worker.js", "pacer.js"].map(async (name) => workerOf(await (await resource(name)).text())),
+    resource("shelf_browser.wasm").then((it) => it.arrayBuffer()),
+    resource("network.toml").then((it) => it.text()),
+  ]);
+  const [calls, sockets] = [new MessageChannel(), new MessageChannel()];
+  const isLocal = !/^https?:$/.test(location.protocol);
+  pacer.postMessage(0, [sockets.port1]);
+  client.postMessage({ code, network, isLocal }, [code, calls.port1, sockets.port2]);
+  return new Promise((resolve, fail) => {
+    client.onmessage = ({ data: { failure, isUnsupported } }) => {
+      if (failure) {
+        for (const worker of [client, pacer]) worker.terminate();
+        return fail(isUnsupported ? new NoWebAssembly(failure) : new Error(failure));
+      }
+      fail = onCrash;
+      resolve(calls.port2);
+    };
+  });
+}

@@ -1,0 +1,40 @@
+// The client's worker: runs the WebAssembly, and gives it what it imports from `lantern`.
+
+import * as wasm from "shelf_browser";
+import { serve } from "../site/calls.js";
+import { recallBytes, replaceBytes, setLocal } from "./storage.js";
+
+// A timer of 0 ms would wait 4.
+function turns() {
+  const soon = new MessageChannel();
+  let timer;
+  soon.port1.onmessage = () => wasm.takeTurn();
+  return (milliseconds) => {
+    clearTimeout(timer);
+    if (milliseconds > 0) timer = setTimeout(() => wasm.takeTurn(), Math.min(Math.ceil(milliseconds), 60_000));
+    else soon.port2.postMessage(0);
+  };
+}
+
+onmessage = async ({ data: { code, network, isLocal }, ports: [page, pacer] }) => {
+  setLocal(isLocal);
+  globalThis.lantern = {
+    crashed: (place) => postMessage({ failure: `it crashed at ${place}` }),
+    networkFile: () => network,
+    turnIn: turns(),
+    open: (id, url) => pacer.postMessage({ id, url }),
+    send: (id, bytes, after) =>
+      pacer.postMessage({ id, bytes, at: after && performance.timeOrigin + performance.now() + after }, [bytes.buffer]),
+    close: (id) => pacer.postMessage({ id }),
+    recallBytes,
+    replaceBytes,
+  };
+  try {
+    await wasm.default({ module_or_path: code });
+    pacer.onmessage = ({ data: { news, id, value } }) => wasm[news](id, value);
+    serve(page, wasm);
+    postMessage({});
+  } catch (error) {
+    postMessage({ failure: String(error), isUnsupported: error instanceof WebAssembly.CompileError });
+  }
+};

@@ -1,0 +1,97 @@
+//! [`Platform`] in a browser's worker.
+
+use std::{cell::Cell, io, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use shelf_net::{
+    bridge::{self, Line},
+    host::{Accepted, Platform, Pool, Stream},
+    identity::Contact,
+    obstacle::{Obstacle, Obstacles},
+    roster::{Directory, WebAddress},
+    time::Instant,
+    tls,
+};
+
+use crate::{socket::Socket, tasks};
+
+/// A smaller step of the date is only a correction, or a browser's rounding.
+const SLEEP_MIN: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Browser {
+    pub directory: Directory,
+    /// If there are any, nothing else is connected to.
+    pub bridges: Arc<[Line]>,
+    pub obstacles: Obstacles,
+}
+
+impl Browser {
+    async fn connect(self, to: Contact) -> io::Result<Box<dyn Stream>> {
+        let outcome = if self.bridges.is_empty() {
+            let url = self.directory.web_address(&to.id).ok_or(io::ErrorKind::NotFound)?;
+            self.through("guard", &url.to_string(), to).await
+        } else {
+            bridge::dial(&self.bridges, to.id, |url| self.through("bridge", url, to)).await
+        };
+        self.obstacles.note(to.id, &outcome, self.bridges.is_empty());
+        outcome
+    }
+
+    /// An error names the site, and not a bridge's secret path.
+    async fn through(&self, kind: &str, url: &str, to: Contact) -> io::Result<Box<dyn Stream>> {
+        let url = url.parse::<WebAddress>().ok().filter(|it| self.directory.network().may_open(it));
+        let url =
+            url.ok_or_else(|| Obstacle::passing(format!("a {kind} has no public HTTPS address")))?;
+        let failed = |what| match self.bridges.is_empty() {
+            // People quote errors, and a list of guards would identify them (R15).
+            true => Obstacle::passing(format!("a guard's website {what}")),
+            false => Obstacle::passing(format!("the bridge at {} {what}", url.host())),
+        };
+        let socket =
+            Socket::open(&url.to_string()).await.ok_or_else(|| failed("cannot be reached"))?;
+        tls::dial(&to, None, socket)
+            .await
+            .map_err(|_| failed("answers, but does not lead to its guard"))
+    }
+}
+
+impl Platform for Browser {
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
+        tasks::spawn(pool, task);
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        tasks::push(Pool::Work, job);
+    }
+
+    fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        self.clone().connect(*to).boxed()
+    }
+
+    fn accept(&self) -> BoxFuture<'static, io::Result<Accepted>> {
+        async { Err(io::ErrorKind::Unsupported.into()) }.boxed()
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        shelf_crypto::fill_random(bytes);
+    }
+
+    fn unix_time(&self) -> Duration {
+        Duration::from_millis(js_sys::Date::now() as u64)
+    }
+
+    /// Only the date runs on while the machine sleeps, so a date that is put forward counts too.
+    fn time_asleep(&self) -> Duration {
+        thread_local! {
+            static LAST: Cell<Option<(Instant, Duration)>> = Cell::default();
+            static ASLEEP: Cell<Duration> = Cell::default();
+        }
+        let (now, date) = (Instant::now(), self.unix_time());
+        let gained = LAST
+            .replace(Some((now, date)))
+            .map(|(then, old)| date.saturating_sub(old + (now - then)));
+        ASLEEP.set(ASLEEP.get() + gained.filter(|it| *it >= SLEEP_MIN).unwrap_or_default());
+        ASLEEP.get()
+    }
+}

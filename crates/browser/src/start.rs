@@ -1,0 +1,150 @@
+//! Starts the client from the site's network file and what the browser has kept.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::RemoteHandle};
+use serde::{Deserialize, Serialize};
+use shelf_client::{
+    Client,
+    carrier::{Carrier, FastRecord, Settings},
+};
+use shelf_crypto::PASSPHRASE_CHARS_MIN;
+use shelf_net::{
+    bridge::Line,
+    host::Host,
+    identity::ServerId,
+    lane::Lane,
+    obstacle::Obstacles,
+    roster::{BadNetwork, House, NetworkFile},
+    time::{Instant, sleep},
+};
+use wasm_bindgen::prelude::*;
+use zeroize::Zeroizing;
+
+use crate::{platform::Browser, storage::Storage};
+
+const KEPT: &str = "guards";
+const ROSTER: &str = "roster";
+/// Timers drive all saving, so that it shows no demand. A tab gets no warning before it is closed.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const ROSTER_INTERVAL: Duration = Duration::from_secs(60);
+
+#[wasm_bindgen(js_namespace = lantern)]
+extern "C" {
+    #[wasm_bindgen(js_name = networkFile)]
+    fn network_file() -> String;
+}
+
+pub struct Choices {
+    pub lane: Lane,
+    /// Whether to do without a visit's fast start.
+    pub steady: bool,
+    pub bridges: Vec<Line>,
+    /// Seals what is kept. Without one, a page that was opened from the disk keeps nothing.
+    pub passphrase: Option<Zeroizing<String>>,
+}
+
+/// Hangs up when it is dropped.
+pub struct Running {
+    pub client: Client,
+    pub obstacles: Obstacles,
+    _saving: RemoteHandle<()>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("this copy of the reader has a damaged network file: {0}")]
+    Network(#[from] BadNetwork),
+    #[error("no guard of this network has a web address. Use a bridge, or the installed program")]
+    NoWebAddress,
+    #[error("none of these bridges leads to a guard of this network")]
+    ForeignBridges,
+    #[error("the passphrase needs at least {PASSPHRASE_CHARS_MIN} characters")]
+    ShortPassphrase,
+    #[error("that is not the passphrase that this browser's guards are kept under")]
+    WrongPassphrase,
+    #[error("what this browser has kept is damaged. Clear this page's data to get new guards")]
+    Damaged,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Kept {
+    secret: Zeroizing<[u8; 32]>,
+    guards: Vec<ServerId>,
+    visits: FastRecord,
+}
+
+pub async fn start(choices: Choices) -> Result<Running, StartError> {
+    let Choices { lane, steady, bridges, passphrase } = choices;
+    let mut file = NetworkFile::parse(&network_file())?;
+    let storage =
+        Storage::open(&file.network.id, passphrase.as_deref().map(String::as_str)).await?;
+    let fresh = Zeroizing::new(shelf_crypto::random());
+    let kept = storage.update(KEPT, |kept| kept.unwrap_or_else(|| Kept::new(&fresh))).await?;
+    if let Some(saved) = storage.get::<String>(ROSTER).await? {
+        file = file.merged_with(NetworkFile::parse(&saved).map_err(|_| StartError::Damaged)?);
+    }
+    let (directory, obstacles) = (file.directory(), Obstacles::default());
+    let (roster, bridged) = (directory.current(), Vec::from_iter(bridges.iter().map(Line::guard)));
+    let mut guards = roster.admitted_in(House::Guard).iter().map(|guard| guard.id());
+    match bridged.is_empty() {
+        true => {
+            guards.find(|id| directory.web_address(id).is_some()).ok_or(StartError::NoWebAddress)?
+        }
+        false => guards.find(|id| bridged.contains(id)).ok_or(StartError::ForeignBridges)?,
+    };
+    // Bridges bring their own guards.
+    let owns_guards = bridged.is_empty();
+    let settings = Settings {
+        guards: kept.guards.clone(),
+        bridged,
+        by_web: true,
+        fast_record: (!steady).then_some(kept.visits),
+        ..Settings::new(lane, directory.clone(), *kept.secret)
+    };
+    let browser = Browser { directory, bridges: bridges.into(), obstacles: obstacles.clone() };
+    let client = Client::start(Host::new(Arc::new(browser)), settings, None);
+    let (saving, _saving) =
+        keep_saved(storage, client.carrier().clone(), kept, owns_guards).remote_handle();
+    wasm_bindgen_futures::spawn_local(saving);
+    Ok(Running { client, obstacles, _saving })
+}
+
+impl Kept {
+    fn new(secret: &Zeroizing<[u8; 32]>) -> Self {
+        Self { secret: secret.clone(), guards: Vec::new(), visits: FastRecord::default() }
+    }
+}
+
+/// Storage that is damaged meanwhile stops no reader. The next start reports it.
+async fn keep_saved(storage: Storage, carrier: Carrier, mut saved: Kept, owns_guards: bool) {
+    let directory = carrier.directory();
+    let (mut revision, mut roster_at) = (directory.revision(), Instant::now());
+    loop {
+        let guards = if owns_guards { carrier.guards() } else { saved.guards.clone() };
+        let visits = carrier.fast_record().unwrap_or(saved.visits);
+        if guards != saved.guards || visits != saved.visits {
+            let change = |kept: Option<Kept>| {
+                let mut kept = kept.unwrap_or_else(|| Kept::new(&saved.secret));
+                // Another secret shows that the page's data was cleared, to be rid of these guards.
+                if kept.secret == saved.secret && guards != saved.guards {
+                    kept.guards.clone_from(&guards);
+                }
+                Kept { visits: kept.visits.with_growth(saved.visits, visits), ..kept }
+            };
+            let _ = storage.update(KEPT, change).await;
+            (saved.guards, saved.visits) = (guards, visits);
+        }
+        if roster_at.elapsed() >= ROSTER_INTERVAL && revision != directory.revision() {
+            (revision, roster_at) = (directory.revision(), Instant::now());
+            let _ = storage.update(ROSTER, |_| directory.to_file().to_toml()).await;
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.client.carrier().hang_up();
+    }
+}

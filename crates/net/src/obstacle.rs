@@ -1,0 +1,54 @@
+//! Failures to connect whose cause lies before the server.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::identity::ServerId;
+
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+#[error("{text}")]
+pub struct Obstacle {
+    pub text: String,
+    /// Whether it stops every connection until the user acts.
+    pub is_lasting: bool,
+}
+
+/// What stopped the last dial of each server. Clones share it.
+#[derive(Clone, Default)]
+pub struct Obstacles(Arc<Mutex<BTreeMap<ServerId, Obstacle>>>);
+
+impl Obstacle {
+    pub fn passing(text: impl Into<String>) -> io::Error {
+        // A stranger's certificate or answer may be quoted in it.
+        let text = text.into().replace(|it: char| !matches!(it, ' '..='~'), "?");
+        io::Error::other(Self { text, is_lasting: false })
+    }
+
+    pub fn of(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
+impl Obstacles {
+    /// Takes in a dial's outcome. If one proxy or line `serves_all`, one success shows that it works.
+    pub fn note<T>(&self, to: ServerId, outcome: &io::Result<T>, serves_all: bool) {
+        let mut obstacles = self.0.lock();
+        match outcome.as_ref().map_err(Obstacle::of) {
+            Err(Some(obstacle)) => _ = obstacles.insert(to, obstacle.clone()),
+            Ok(_) if serves_all => obstacles.clear(),
+            _ => _ = obstacles.remove(&to),
+        }
+    }
+
+    /// Each one once.
+    pub fn list(&self) -> Vec<Obstacle> {
+        let mut all = Vec::from_iter(self.0.lock().values().cloned());
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+}
