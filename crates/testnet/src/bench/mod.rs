@@ -1,5 +1,6 @@
 //! `lanternshelf bench`: real clients against real servers, with every byte checked.
 
+mod cover;
 mod crowd;
 mod document;
 mod feeds;
@@ -33,6 +34,8 @@ pub enum Mode {
     Flash,
     /// Clients only hold their links
     Idle,
+    /// Visitors only hold their links
+    Cover,
     /// Clients follow feeds, open their stories and fetch other files, during raids
     News,
     /// Every client follows one feed, which gets one story of the largest size
@@ -70,7 +73,7 @@ pub struct Args {
     /// A client's mean rest before each fetch [for news and visits: 10s]
     #[arg(long, default_value = "1s", default_value_ifs([("mode", "news", "10s"), ("mode", "visits", "10s")]), value_name = "TIME", value_parser = parse_duration)]
     rest: Duration,
-    /// How long the steady, idle and visits modes run, the news mode posts, and a rush peaks [for news and rush: 10m, for visits: 4m]
+    /// How long the steady, idle, cover and visits modes run, the news mode posts, and a rush peaks [for news and rush: 10m, for visits: 4m]
     #[arg(long, default_value = "30s", default_value_ifs([("mode", "news", "10m"), ("mode", "rush", "10m"), ("mode", "visits", "4m")]), value_name = "TIME", value_parser = parse_duration)]
     duration: Duration,
     /// For visits: each client makes one visit of this length, and asks once in each --rest

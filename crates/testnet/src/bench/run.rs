@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use super::{
     Args, Mode,
+    cover::cover,
     crowd::Crowd,
     document::Document,
     feeds::{self, Findings, Setup, User},
@@ -53,7 +54,7 @@ pub async fn bench(machine: Machine, args: &Args) -> Result<Report> {
 
 fn sizes(args: &Args) -> Vec<u64> {
     match args.mode {
-        Mode::Idle | Mode::Headline | Mode::Newcomer => Vec::new(),
+        Mode::Idle | Mode::Cover | Mode::Headline | Mode::Newcomer => Vec::new(),
         Mode::Flash => vec![args.size_max.0],
         Mode::Visits => feeds::file_sizes(args),
         Mode::Raids | Mode::Steady | Mode::News | Mode::Rush => {
@@ -96,7 +97,7 @@ async fn measure(
     net: Option<&Testnet>,
 ) -> Result<Report> {
     let documents = publish(machine, entrance, sizes).await?;
-    let steady = if args.mode == Mode::Visits { 0 } else { args.clients };
+    let steady = if matches!(args.mode, Mode::Visits | Mode::Cover) { 0 } else { args.clients };
     eprintln!("starting {} clients", steady + args.publishers);
     let readers = join(machine, &entrance.for_readers(), args.lane, steady).await?;
     let publishers = join(machine, entrance, Lane::Desk, args.publishers).await?;
@@ -110,7 +111,7 @@ async fn measure(
     let mut crowd = Crowd::new();
     crowd.keep_publishing(publishers, args.publish_size.0);
     match args.mode {
-        Mode::Idle | Mode::News | Mode::Headline | Mode::Newcomer | Mode::Visits => {}
+        Mode::Idle | Mode::Cover | Mode::News | Mode::Headline | Mode::Newcomer | Mode::Visits => {}
         Mode::Flash => crowd.fetch_at_once(&readers, &documents),
         Mode::Raids | Mode::Steady | Mode::Rush => {
             crowd.keep_fetching(&readers, &documents, args.rest)?
@@ -136,6 +137,9 @@ async fn measure(
         (Mode::Rush, Some((net, _))) => {
             let both = rush::rush(&setup, net, &mut crowd).await?;
             (found, rush) = (both.0, Some(both.1));
+        }
+        (Mode::Cover, Some((_, meter))) => {
+            found.fast_cost = Some(cover(machine, args, &entrance.for_readers(), meter).await?);
         }
         (Mode::Newcomer, _) => found = feeds::newcomer(&setup, &crowd.record).await?,
         (Mode::Flash, _) => {}

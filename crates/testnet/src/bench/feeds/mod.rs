@@ -112,7 +112,7 @@ pub fn sizes(args: &super::Args) -> Vec<u64> {
         Mode::Visits => (0, args.feeds.feeds * (1 + visits::STORIES_PER_POST) * 5 / 4),
         Mode::Headline => (1, 1),
         Mode::Newcomer => (1, args.feeds.entries / PAGE_ENTRIES_MAX + 2),
-        Mode::Raids | Mode::Steady | Mode::Flash | Mode::Idle | Mode::Rush => (0, 0),
+        Mode::Raids | Mode::Steady | Mode::Flash | Mode::Idle | Mode::Cover | Mode::Rush => (0, 0),
     };
     [vec![args.size_max.0; stories], vec![0; pages]].concat()
 }
