@@ -123,7 +123,7 @@ impl Machine {
             Pool::Work => &self.0.work,
             Pool::Paced => {
                 let turn = self.0.next_paced.fetch_add(1, Ordering::Relaxed);
-                let start = || self.start_paced().expect("the system has room for a thread");
+                let start = || self.start_paced(false).expect("the system has room for a thread");
                 self.0.paced[turn % self.0.paced.len()].get_or_init(start)
             }
         }
@@ -132,15 +132,16 @@ impl Machine {
     /// Starts now the threads that a server cannot do without, since it may be short of room later.
     pub(super) fn start_threads(&self) -> io::Result<()> {
         for paced in self.0.paced.iter().filter(|it| it.get().is_none()) {
-            let handle = self.start_paced()?;
+            let handle = self.start_paced(true)?;
             paced.get_or_init(|| handle);
         }
         self.0.work.spawn_blocking(|| {});
         Ok(())
     }
 
-    fn start_paced(&self) -> io::Result<Handle> {
-        let runtime = naps::enable(Builder::new_current_thread().enable_all()).build()?;
+    fn start_paced(&self, is_server: bool) -> io::Result<Handle> {
+        let runtime =
+            naps::enable(Builder::new_current_thread().enable_all(), is_server).build()?;
         let handle = runtime.handle().clone();
         let mut running = self.0.running.clone();
         thread::Builder::new().name("paced".into()).spawn(move || {

@@ -46,6 +46,8 @@ pub(super) struct Socket {
     /// Whether so much arrives that it needs a fast link's window, however little is sent.
     receives_fast: bool,
     held: Option<Box<Held>>,
+    /// Set while the system's buffer is full, which could otherwise be filled only once a heartbeat.
+    blocked: Option<ShortNaps>,
     ahead: ReadAhead,
     bytes_read: u64,
 }
@@ -69,6 +71,7 @@ impl Socket {
             held_from_bytes: usize::MAX,
             receives_fast: false,
             held: None,
+            blocked: None,
             ahead,
             bytes_read: 0,
         })
@@ -136,7 +139,7 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { tcp, traffic, held, .. } = &mut *self;
+        let Self { tcp, traffic, held, blocked, .. } = &mut *self;
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         let written = match held.as_deref_mut() {
             None => Pin::new(tcp).poll_write_vectored(cx, bufs),
@@ -145,6 +148,7 @@ impl AsyncWrite for Socket {
                 window::while_open(tcp, intake.is_fast, write)
             }),
         };
+        *blocked = written.is_pending().then(ShortNaps::new);
         written.map_ok(|written| {
             traffic.sent.inc_by(written as u64);
             written

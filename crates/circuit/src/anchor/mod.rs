@@ -289,6 +289,11 @@ impl Anchor {
         })
     }
 
+    /// Before then, [`Self::poll_slot`] has nothing for this tail.
+    pub fn next_slot(&mut self, id: TailId) -> Option<Time> {
+        self.tail(id).filter(|tail| tail.stage < Stage::Draining).map(|tail| tail.slot_at)
+    }
+
     // Time.
 
     /// When [`Self::advance`] or [`Self::poll_order`] next has something to do.
@@ -378,6 +383,11 @@ impl Anchor {
     /// Drops the cells that wait to go down, for a server that is short of memory.
     pub fn shed(&mut self) {
         self.leg.iter_mut().for_each(|leg| leg.downlink.shed());
+    }
+
+    /// What every cell will touch, for a caller that prefetches.
+    pub fn tails_memory(&self) -> &[impl Sized] {
+        &self.tails
     }
 
     /// Whether the client has gone and every tail has ended.

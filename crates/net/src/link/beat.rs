@@ -1,10 +1,11 @@
 //! Drives one link: a batch on every tick, and frames in as they come.
 
 use std::{
+    cell::RefCell,
     future::{Future, poll_fn},
     io,
     pin::{Pin, pin},
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
@@ -12,16 +13,29 @@ use futures::task::AtomicWaker;
 use shelf_circuit::message::HANDSHAKE_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::frame::{BULK_PART_BYTES_MAX, Deframer, Frame, Kind};
+use super::{
+    frame::{BULK_PART_BYTES_MAX, CircuitId, Deframer, Frame, Kind, Sink},
+    prefetch,
+};
 use crate::{
     host::Stream,
     time::{Instant, sleep_until},
 };
 
+/// A server wakes this often for all of its links together. A wake-up costs more than several
+/// batches, and what arrives meanwhile would have waited for some link's tick anyway.
+pub const HEARTBEAT: Duration = Duration::from_millis(25);
+
+const READ_BYTES_MAX: usize = 64 * 1024;
 /// Reads between two looks at the clock, so that a flood cannot starve the tick.
 const READS_PER_POLL: usize = 16;
 /// A timer that rings later than this shows that the process was not running.
 const PAUSE_MIN: Duration = Duration::from_millis(10);
+
+thread_local! {
+    /// Shared by a thread's links, so that it stays in the processor's cache.
+    static ROOM: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES_MAX]);
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -39,6 +53,9 @@ pub enum LinkError {
 
 /// One end of a link. It touches no socket and reads no clock.
 pub trait Endpoint {
+    /// Whether its batches pass on what other links have brought.
+    const FORWARDS: bool = false;
+
     /// The longest cell that the other end may send.
     fn cell_bytes_max(&self) -> usize;
 
@@ -53,6 +70,9 @@ pub trait Endpoint {
 
     /// Makes this tick's batch. Skipped while the connection has not taken the last one.
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>);
+
+    /// Frames for these circuits come next, so it may [`prefetch`] what it will need for them.
+    fn expect(&self, _circuits: impl Iterator<Item = CircuitId>) {}
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError>;
 
@@ -87,13 +107,21 @@ pub async fn run<E: Endpoint>(
     };
     let mut timer = pin!(sleep_until(Instant::now()));
     let (mut last_tick, mut tick) = (timer.deadline(), timer.deadline());
-    let mut silence = Duration::ZERO;
+    let (mut silence, mut has_yielded) = (Duration::ZERO, false);
     let mut step = |cx: &mut Context<'_>| -> Result<(), LinkError> {
+        prefetch(&*wire.stream);
+        prefetch(endpoint);
         waker.register(cx.waker());
         let now = Instant::now();
         let overslept = now.saturating_duration_since(timer.deadline());
         if overslept > PAUSE_MIN {
             endpoint.handle_pause(overslept);
+        }
+        // After a heartbeat's sleep every link reads before any sends, or cells would miss their tick.
+        has_yielded = E::FORWARDS && now > tick && !has_yielded;
+        if has_yielded {
+            cx.waker().wake_by_ref();
+            return wire.read(cx, now, endpoint);
         }
         if now >= tick {
             // A tick that was brought forward stands for less than a whole interval.
@@ -121,7 +149,7 @@ pub async fn run<E: Endpoint>(
         if timer.deadline() != wake_at {
             timer.as_mut().reset(wake_at);
         }
-        if timer.as_mut().poll(cx).is_ready() {
+        if wake_at <= now || timer.as_mut().poll(cx).is_ready() {
             cx.waker().wake_by_ref();
         }
         Ok(())
@@ -129,8 +157,12 @@ pub async fn run<E: Endpoint>(
     poll_fn(|cx| step(cx).err().map_or(Poll::Pending, Poll::Ready)).await
 }
 
-/// The first point after `now` on the grid. Missed ticks are skipped, never made up (R7).
+/// The next point on the grid. Missed ticks are skipped, never made up (R7).
 fn next_tick(last: Instant, interval: Duration, now: Instant) -> Instant {
+    // Only links between relays tick this often. One heartbeat can span two of their ticks.
+    if interval <= HEARTBEAT && now < last + 2 * HEARTBEAT {
+        return last + interval;
+    }
     let into_interval = now.saturating_duration_since(last).as_nanos() % interval.as_nanos();
     now.max(last) + interval - Duration::from_nanos(into_interval as u64)
 }
@@ -168,30 +200,55 @@ impl Wire {
         now: Instant,
         endpoint: &mut impl Endpoint,
     ) -> Result<(), LinkError> {
-        for _ in 0..READS_PER_POLL {
-            let mut room = ReadBuf::new(self.main.room());
-            if Pin::new(&mut self.stream).poll_read(cx, &mut room)?.is_pending() {
-                return Ok(());
-            }
-            let count = room.filled().len();
-            if count == 0 {
-                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
-            }
-            self.main.filled(count);
-            self.heard = true;
-            endpoint.handle_bytes(now, count)?;
-            while let Some(frame) = self.main.next_frame()? {
-                if frame.kind != Kind::Bulk {
-                    endpoint.handle_frame(now, frame)?;
-                    continue;
+        ROOM.with_borrow_mut(|room| {
+            for _ in 0..READS_PER_POLL {
+                let mut room = ReadBuf::new(room);
+                let outcome = self.poll_fill(cx, &mut room);
+                if let bytes @ [_, ..] = room.filled_mut() {
+                    self.heard = true;
+                    endpoint.handle_bytes(now, bytes.len())?;
+                    self.main.feed(bytes, &mut Arrival { endpoint, bulk: &mut self.bulk, now })?;
                 }
-                self.bulk.extend(frame.body);
-                while let Some(frame) = self.bulk.next_frame()? {
-                    endpoint.handle_frame(now, frame)?;
+                if outcome?.is_pending() {
+                    return Ok(());
                 }
+            }
+            cx.waker().wake_by_ref();
+            Ok(())
+        })
+    }
+
+    fn poll_fill(&mut self, cx: &mut Context<'_>, room: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        while let left @ 1.. = room.remaining() {
+            ready!(Pin::new(&mut self.stream).poll_read(cx, room))?;
+            if room.remaining() == left {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
             }
         }
-        cx.waker().wake_by_ref();
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Gives an endpoint the frames of both streams.
+struct Arrival<'a, E> {
+    endpoint: &'a mut E,
+    bulk: &'a mut Deframer,
+    now: Instant,
+}
+
+impl<E: Endpoint> Sink for Arrival<'_, E> {
+    fn expect(&mut self, circuits: impl Iterator<Item = CircuitId>) {
+        self.endpoint.expect(circuits);
+    }
+
+    fn take(&mut self, frame: Frame<'_>) -> Result<(), LinkError> {
+        if frame.kind != Kind::Bulk {
+            return self.endpoint.handle_frame(self.now, frame);
+        }
+        self.bulk.extend(frame.body);
+        while let Some(frame) = self.bulk.next_frame()? {
+            self.endpoint.handle_frame(self.now, frame)?;
+        }
         Ok(())
     }
 }
@@ -199,6 +256,7 @@ impl Wire {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::lane::Lane;
 
     #[test]
     fn a_late_tick_stays_on_the_grid_and_is_not_made_up() {
@@ -206,5 +264,15 @@ mod tests {
         assert_eq!(next_tick(start, ms(100), start), start + ms(100));
         assert_eq!(next_tick(start, ms(100), start + ms(3)), start + ms(100));
         assert_eq!(next_tick(start, ms(100), start + ms(950)), start + ms(1000));
+    }
+
+    #[test]
+    fn a_heartbeat_costs_a_relay_no_tick_and_gives_a_client_none_back() {
+        let (start, late) = (Instant::now(), HEARTBEAT / 10);
+        assert_eq!(next_tick(start, HEARTBEAT, start + HEARTBEAT + late), start + HEARTBEAT);
+        assert_eq!(next_tick(start, HEARTBEAT, start + HEARTBEAT * 2), start + HEARTBEAT * 3);
+        for tick in Lane::ALL.into_iter().chain(Lane::SPARE).map(Lane::tick) {
+            assert_eq!(next_tick(start, tick, start + tick + late), start + tick * 2);
+        }
     }
 }

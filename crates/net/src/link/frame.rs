@@ -1,5 +1,11 @@
 //! The frames on a link. They run on from one batch to the next, and zero bytes fill the gaps.
 
+use std::{
+    collections::HashMap,
+    hash::{BuildHasherDefault, DefaultHasher},
+    ops::Range,
+};
+
 use super::LinkError;
 
 /// Kind (1), circuit (2) and length (3), little-endian.
@@ -22,11 +28,11 @@ pub const PIECE_IS_LAST: u8 = 1;
 /// Set there if the update is part of the recap, and not news.
 pub const PIECE_OF_RECAP: u8 = 2;
 
-const BUFFER_BYTES_MIN: usize = 1024;
-const READ_BYTES_MAX: usize = 64 * 1024;
-
 /// A circuit's number on one link. The side that dialled chooses it.
 pub type CircuitId = u16;
+/// A lookup in a tree would miss the cache several times. The hash is fixed, so that a simulation
+/// repeats. There are too few numbers for many of them to collide.
+pub type CircuitMap<T> = HashMap<CircuitId, T, BuildHasherDefault<DefaultHasher>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -69,8 +75,22 @@ pub struct Frame<'a> {
 pub struct Deframer {
     buffer: Vec<u8>,
     start: usize,
-    end: usize,
     body_bytes_max: usize,
+}
+
+/// Takes the frames that a [`Deframer`] is fed.
+pub trait Sink {
+    /// Frames for these circuits come next.
+    fn expect(&mut self, circuits: impl Iterator<Item = CircuitId>);
+
+    fn take(&mut self, frame: Frame<'_>) -> Result<(), LinkError>;
+}
+
+/// What a frame's header says, and where its body lies. That may not have come yet.
+struct Header {
+    kind: Option<Kind>,
+    circuit: CircuitId,
+    body: Range<usize>,
 }
 
 impl Kind {
@@ -95,70 +115,128 @@ pub fn header(kind: Kind, circuit: CircuitId, body_bytes: usize) -> [u8; HEADER_
     [kind as u8, circuit[0], circuit[1], length[0], length[1], length[2]]
 }
 
+impl Header {
+    /// The first one after `from`, and after any padding there.
+    fn find(bytes: &[u8], from: usize) -> Option<Self> {
+        let start = from + padding_bytes(bytes.get(from..)?);
+        let &[kind, c0, c1, l0, l1, l2] = bytes[start..].first_chunk()?;
+        let length = u32::from_le_bytes([l0, l1, l2, 0]) as usize;
+        let body = start + HEADER_BYTES..start + HEADER_BYTES + length;
+        Some(Self { kind: Kind::from_byte(kind), circuit: u16::from_le_bytes([c0, c1]), body })
+    }
+}
+
+fn padding_bytes(bytes: &[u8]) -> usize {
+    let whole = 16 * bytes.as_chunks().0.iter().take_while(|it| **it == [0; 16]).count();
+    whole + bytes[whole..].iter().take_while(|byte| **byte == 0).count()
+}
+
 impl Deframer {
     pub fn new(body_bytes_max: usize) -> Self {
-        Self { buffer: Vec::new(), start: 0, end: 0, body_bytes_max }
+        Self { buffer: Vec::new(), start: 0, body_bytes_max }
     }
 
-    /// Room for the next read. It grows with the traffic, so that a quiet link stays small.
-    pub fn room(&mut self) -> &mut [u8] {
-        let filled_last_time = self.end == self.buffer.len();
-        if self.start > 0 {
-            self.buffer.copy_within(self.start..self.end, 0);
-            (self.start, self.end) = (0, self.end - self.start);
-        }
-        if filled_last_time && self.buffer.len() - self.end < READ_BYTES_MAX {
-            self.buffer.resize((self.buffer.len() * 2).max(BUFFER_BYTES_MIN), 0);
-        }
-        &mut self.buffer[self.end..]
-    }
-
-    /// Records that `count` bytes were read into [`Self::room`].
-    pub fn filled(&mut self, count: usize) {
-        self.end += count;
-    }
-
-    /// Adds bytes that were read elsewhere.
-    pub fn extend(&mut self, mut bytes: &[u8]) {
-        while !bytes.is_empty() {
-            let room = self.room();
-            let (now, later) = bytes.split_at(room.len().min(bytes.len()));
-            room[..now.len()].copy_from_slice(now);
-            self.filled(now.len());
-            bytes = later;
-        }
+    /// Adds bytes for [`Self::next_frame`].
+    pub fn extend(&mut self, bytes: &[u8]) {
+        self.buffer.drain(..std::mem::take(&mut self.start));
+        self.buffer.extend_from_slice(bytes);
     }
 
     /// The next whole frame, if there is one. Those of unknown kinds are skipped, so that a later
     /// version can add some.
     pub fn next_frame(&mut self) -> Result<Option<Frame<'_>>, LinkError> {
-        loop {
-            let unread = &self.buffer[self.start..self.end];
-            self.start += unread.iter().position(|byte| *byte != 0).unwrap_or(unread.len());
-            let Some(&[kind, c0, c1, l0, l1, l2]) = self.buffer[self.start..self.end].first_chunk()
-            else {
-                return Ok(None);
-            };
-            let length = u32::from_le_bytes([l0, l1, l2, 0]) as usize;
-            if length > self.body_bytes_max {
-                return Err(LinkError::Violation);
-            }
-            let body = self.start + HEADER_BYTES..self.start + HEADER_BYTES + length;
-            if body.end > self.end {
-                return Ok(None);
-            }
+        while let Some(Header { kind, circuit, body }) = self.whole(&self.buffer, self.start)? {
             self.start = body.end;
-            if let Some(kind) = Kind::from_byte(kind) {
-                let circuit = u16::from_le_bytes([c0, c1]);
+            if let Some(kind) = kind {
                 return Ok(Some(Frame { kind, circuit, body: &mut self.buffer[body] }));
             }
+        }
+        self.start += padding_bytes(&self.buffer[self.start..]);
+        if self.start == self.buffer.len() {
+            self.buffer.clear();
+            self.start = 0;
+        }
+        Ok(None)
+    }
+
+    /// Hands over each frame that `bytes` completes. Only one that is cut in two gets copied.
+    pub fn feed(&mut self, mut bytes: &mut [u8], sink: &mut impl Sink) -> Result<(), LinkError> {
+        while !self.buffer.is_empty() && !bytes.is_empty() {
+            let header = Header::find(&self.buffer, self.start);
+            let lacks =
+                header.map_or(self.start + HEADER_BYTES, |it| it.body.end) - self.buffer.len();
+            let (now, later) = bytes.split_at_mut(lacks.min(bytes.len()));
+            self.extend(now);
+            while let Some(frame) = self.next_frame()? {
+                sink.take(frame)?;
+            }
+            bytes = later;
+        }
+        let headers =
+            std::iter::successors(Header::find(bytes, 0), |it| Header::find(bytes, it.body.end));
+        sink.expect(headers.map(|it| it.circuit));
+        let mut start = 0;
+        while let Some(Header { kind, circuit, body }) = self.whole(bytes, start)? {
+            start = body.end;
+            if let Some(kind) = kind {
+                sink.take(Frame { kind, circuit, body: &mut bytes[body] })?;
+            }
+        }
+        self.extend(&bytes[start + padding_bytes(&bytes[start..])..]);
+        Ok(())
+    }
+
+    fn whole(&self, bytes: &[u8], from: usize) -> Result<Option<Header>, LinkError> {
+        match Header::find(bytes, from) {
+            Some(header) if header.body.len() > self.body_bytes_max => Err(LinkError::Violation),
+            header => Ok(header.filter(|it| it.body.end <= bytes.len())),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
     use super::*;
+
+    impl Sink for Vec<(CircuitId, Vec<u8>)> {
+        fn expect(&mut self, circuits: impl Iterator<Item = CircuitId>) {
+            circuits.for_each(|circuit| assert!((1..200).contains(&circuit)));
+        }
+
+        fn take(&mut self, frame: Frame<'_>) -> Result<(), LinkError> {
+            self.push((frame.circuit, frame.body.to_vec()));
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn frames_are_found_wherever_reads_cut_them_and_nothing_is_kept_after() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for read_bytes_max in [1, 7, 100, 5000] {
+            let (mut stream, mut sent, mut received) = (Vec::new(), Vec::new(), Vec::new());
+            for circuit in 1..200 {
+                let body = Vec::from_iter((0..circuit % 50).map(|_| rng.random_range(0..3)));
+                let mut header = header(Kind::Cell, circuit, body.len());
+                match rng.random_bool(0.9) {
+                    true => sent.push((circuit, body.clone())),
+                    false => header[0] = 200,
+                }
+                let padding = vec![0; rng.random_range(0..80usize).saturating_sub(40)];
+                stream.extend([&header[..], &body, &padding].concat());
+            }
+            let (mut deframer, mut rest) = (Deframer::new(49), &mut stream[..]);
+            while !rest.is_empty() {
+                let count = rng.random_range(1..=read_bytes_max).min(rest.len());
+                deframer.feed(rest.split_off_mut(..count).unwrap(), &mut received).unwrap();
+            }
+            assert_eq!((&received, deframer.buffer.len()), (&sent, 0));
+            let mut overlong = header(Kind::Cell, 1, 50);
+            let mut reads = overlong.chunks_mut(read_bytes_max);
+            assert!(reads.any(|bytes| deframer.feed(bytes, &mut received).is_err()));
+        }
+    }
 
     #[test]
     fn a_frame_of_an_unknown_kind_is_skipped_whole() {

@@ -3,7 +3,9 @@
 mod beat;
 pub mod frame;
 mod outbox;
+mod prefetch;
 pub mod schedule;
 
-pub use beat::{Endpoint, LinkError, run};
+pub use beat::{Endpoint, HEARTBEAT, LinkError, run};
 pub use outbox::Outbox;
+pub use prefetch::prefetch;

@@ -52,7 +52,12 @@ impl Outbox {
     /// Makes `batch` exactly `size` bytes: frames, then bulk, then padding.
     pub fn fill(&mut self, batch: &mut Vec<u8>, size: usize) {
         batch.clear();
-        take(&mut self.frames, size, batch);
+        if self.frames.len() <= size {
+            *batch = std::mem::replace(&mut self.frames, std::mem::take(batch).into()).into();
+            batch.shrink_to(2 * size.max(BACKLOG_BYTES_MIN));
+        } else {
+            take(&mut self.frames, size, batch);
+        }
         let bulk = (size - batch.len()).saturating_sub(HEADER_BYTES).min(self.bulk.len());
         let bulk = bulk.min(frame::BULK_PART_BYTES_MAX);
         if bulk > 0 {

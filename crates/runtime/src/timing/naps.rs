@@ -1,15 +1,17 @@
-//! Lets a crowded paced thread take its work in gulps.
+//! Lets a paced thread take its work in gulps.
 //!
-//! A guard's clients each send at their own moment, so it would wake for every packet, and a
-//! wake-up costs more than the packet. Sleeping through a moment gathers many for one.
+//! Each link sends at its own moment, so the thread would wake for every packet, and a wake-up costs
+//! more than the packet. Sleeping through a moment gathers many for one.
 
 use std::{
     cell::{Cell, RefCell},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     thread,
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
+use shelf_net::link::HEARTBEAT;
 use tokio::runtime::Builder;
 
 use super::wander::Wander;
@@ -20,10 +22,6 @@ const NAP_MAX: Duration = Duration::from_millis(4);
 /// wake-ups of a quiet one.
 const WATCH: Duration = Duration::from_millis(100);
 const CROWD: u32 = 80;
-/// A thread that holds no batches wakes only at multiples of this, once it is crowded. What arrives
-/// meanwhile would have waited for some link's tick anyway. It is half of the shortest tick.
-const HEARTBEAT: Duration = Duration::from_millis(10);
-const HEARTBEAT_CROWD: u32 = 15;
 /// Naps before the thread looks again at how often it would wake without them.
 const NAPS_IN_A_ROW: u32 = 1000;
 
@@ -34,29 +32,40 @@ struct Rhythm {
     naps_left: u32,
 }
 
-/// Keeps its thread's naps short while it lives, for a link whose batches leave at exact moments.
+/// When a server's threads wake, unless they hold batches. Each heartbeat is late by a random
+/// nap, beside which the time that any one cell takes is lost (R7).
+struct Heart {
+    beat: Instant,
+    wakes_at: Instant,
+    delays: Wander,
+}
+
+/// Keeps its thread's naps short while it lives, for a link that cannot wait for a heartbeat.
 pub(crate) struct ShortNaps {
     _count: Arc<()>,
 }
 
+/// Threads wake together, so that what one has read is in time for another's ticks.
+static HEART: LazyLock<Mutex<Heart>> = LazyLock::new(|| Mutex::new(Heart::new(Instant::now())));
+
 thread_local! {
     /// Each [`ShortNaps`] holds a clone.
     static HELD_LINKS: Arc<()> = Arc::default();
-    static EPOCH: Instant = Instant::now();
     static RHYTHM: Cell<Rhythm> = Cell::new(Rhythm { since: Instant::now(), wake_ups: 0, naps_left: 0 });
     static LENGTHS: RefCell<Wander> = RefCell::new(Wander::new(crate::random()));
 }
 
-pub(crate) fn enable(builder: &mut Builder) -> &mut Builder {
-    builder.on_thread_park(|| {
+pub(crate) fn enable(builder: &mut Builder, is_server: bool) -> &mut Builder {
+    builder.on_thread_park(move || {
         let now = Instant::now();
-        let (rhythm, nap) = if HELD_LINKS.with(Arc::strong_count) > 1 {
-            let length = || LENGTHS.with_borrow_mut(|lengths| lengths.draw(now.into(), NAP_MAX));
-            RHYTHM.get().before_waiting(now, CROWD, |last| last + length())
+        let nap = if is_server && HELD_LINKS.with(Arc::strong_count) == 1 {
+            HEART.lock().next_after(now) - now
         } else {
-            RHYTHM.get().before_waiting(now, HEARTBEAT_CROWD, next_heartbeat)
+            let length = || LENGTHS.with_borrow_mut(|lengths| lengths.draw(now.into(), NAP_MAX));
+            let (rhythm, nap) = RHYTHM.get().before_waiting(now, length);
+            RHYTHM.set(rhythm);
+            nap
         };
-        RHYTHM.set(rhythm);
         if !nap.is_zero() {
             thread::sleep(nap);
         }
@@ -69,28 +78,33 @@ impl ShortNaps {
     }
 }
 
-fn next_heartbeat(after: Instant) -> Instant {
-    let into_beat = EPOCH.with(|epoch| after - *epoch).as_nanos() % HEARTBEAT.as_nanos();
-    after + HEARTBEAT - Duration::from_nanos(into_beat as u64)
+impl Heart {
+    fn new(now: Instant) -> Self {
+        Self { beat: now, wakes_at: now, delays: Wander::new(crate::random()) }
+    }
+
+    fn next_after(&mut self, now: Instant) -> Instant {
+        if self.wakes_at <= now {
+            let into_beat = (now - self.beat).as_nanos() % HEARTBEAT.as_nanos();
+            self.beat = now + HEARTBEAT - Duration::from_nanos(into_beat as u64);
+            self.wakes_at = self.beat + self.delays.draw(now.into(), NAP_MAX);
+        }
+        self.wakes_at
+    }
 }
 
 impl Rhythm {
     /// The thread has run out of work. Returns how long it should sleep whatever arrives.
-    /// `next_end` is given the end of the last nap.
-    fn before_waiting(
-        self,
-        now: Instant,
-        crowd: u32,
-        next_end: impl FnOnce(Instant) -> Instant,
-    ) -> (Self, Duration) {
+    /// A nap's `length` counts from the end of the last.
+    fn before_waiting(self, now: Instant, length: impl FnOnce() -> Duration) -> (Self, Duration) {
         if self.naps_left > 0 {
-            let end = next_end(self.since);
+            let end = self.since + length();
             let next = Self { since: end.max(now), wake_ups: 0, naps_left: self.naps_left - 1 };
             return (next, end.saturating_duration_since(now));
         }
         let next = match self.wake_ups + 1 {
             _ if now >= self.since + WATCH => Self { since: now, wake_ups: 0, naps_left: 0 },
-            wake_ups if wake_ups < crowd => Self { wake_ups, ..self },
+            wake_ups if wake_ups < CROWD => Self { wake_ups, ..self },
             _ => Self { naps_left: NAPS_IN_A_ROW, ..self },
         };
         (next, Duration::ZERO)
@@ -110,12 +124,26 @@ mod tests {
         let (mut now, mut slept) = (start, Duration::ZERO);
         while now < start + Duration::from_secs(10) {
             let nap;
-            (rhythm, nap) = rhythm.before_waiting(now, CROWD, |last| last + NAP);
+            (rhythm, nap) = rhythm.before_waiting(now, || NAP);
             assert!(nap <= NAP);
             slept += nap;
             now += nap + gap;
         }
         slept.as_secs_f64() / 10.0
+    }
+
+    #[test]
+    fn threads_wake_together_once_in_each_heartbeat_and_off_its_grid() {
+        let start = Instant::now();
+        let (mut heart, mut now, mut delays) = (Heart::new(start), start, Vec::new());
+        for beat in 1..1000 {
+            let wakes_at = heart.next_after(now);
+            assert_eq!(heart.next_after(now + HEARTBEAT / 2), wakes_at);
+            delays.push(wakes_at.checked_duration_since(start + HEARTBEAT * beat).unwrap());
+            now = wakes_at;
+        }
+        delays.sort();
+        assert!(delays[998] < NAP_MAX && delays[998] - delays[0] > NAP_MAX / 4);
     }
 
     #[test]

@@ -12,9 +12,10 @@ use shelf_net::{
     link::{
         Endpoint, LinkError,
         frame::{
-            BULK_PART_BYTES_MAX, Frame, HEADER_BYTES, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM,
-            NO_CIRCUIT, OPENS_WITH_RELIEF,
+            BULK_PART_BYTES_MAX, CircuitId, Frame, HEADER_BYTES, Kind, MODE_ACTIVE, MODE_FAILOVER,
+            MODE_WARM, NO_CIRCUIT, OPENS_WITH_RELIEF,
         },
+        prefetch,
         schedule::{Beat, Mode, Schedule, relief_time},
     },
 };
@@ -270,6 +271,8 @@ fn priority_of(place: &Place, claimed: Priority) -> Priority {
 }
 
 impl Endpoint for ClientLink {
+    const FORWARDS: bool = true;
+
     fn cell_bytes_max(&self) -> usize {
         self.port.lane.cell_bytes(Direction::Up, 2)
     }
@@ -283,6 +286,7 @@ impl Endpoint for ClientLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
+        prefetch(&*self.port);
         let is_over = self.port.lane.is_spare() && now - self.made_at > fast_start::LENGTH;
         if self
             .active
@@ -332,6 +336,10 @@ impl Endpoint for ClientLink {
 
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
         self.intake.count_bytes(now, count)
+    }
+
+    fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
+        self.port.expect(circuits);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {

@@ -1,7 +1,8 @@
 //! A courier's end of a link from a middle, where tails end and their cover begins.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    cell::RefCell,
+    collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -11,7 +12,8 @@ use shelf_net::{
     lane::{Direction, Lane},
     link::{
         Endpoint, LinkError, Outbox,
-        frame::{CircuitId, Frame, Kind},
+        frame::{CircuitId, CircuitMap, Frame, Kind},
+        prefetch,
     },
 };
 use tokio::time::Instant;
@@ -28,18 +30,22 @@ use super::{
 
 const PHASE_MAX: Duration = Duration::from_millis(150);
 
+thread_local! {
+    /// Shared by a thread's links, so that it stays in the processor's cache.
+    static CELL: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
 /// The circuits that end at this courier, on one link.
 pub struct CourierLink {
     relay: Arc<Relay>,
     lane: Lane,
     pace: Pace,
     outbox: Outbox,
-    circuits: BTreeMap<CircuitId, CircuitEnd>,
+    circuits: CircuitMap<CircuitEnd>,
     /// The running circuits, in the order that their next cells are due.
     due_order: VecDeque<(Instant, CircuitId)>,
     /// Those that have had a cell but do not run, and when they must have begun to.
     starting: VecDeque<(Instant, CircuitId)>,
-    cell: Vec<u8>,
 }
 
 struct CircuitEnd {
@@ -58,10 +64,9 @@ impl CourierLink {
             relay,
             lane,
             outbox: Outbox::default(),
-            circuits: BTreeMap::new(),
+            circuits: CircuitMap::default(),
             due_order: VecDeque::new(),
             starting: VecDeque::new(),
-            cell: Vec::new(),
         }
     }
 
@@ -136,9 +141,11 @@ impl CourierLink {
     fn queue_cell(&mut self, circuit: CircuitId) {
         let Some(CircuitEnd { tip, errands, .. }) = self.circuits.get_mut(&circuit) else { return };
         let fill = |cell: &mut _, size| errands.iter().for_each(|it| it.fill(cell, size));
-        if tip.make_cell(&mut self.cell, fill) {
-            self.outbox.push(Kind::Cell, circuit, &[&self.cell]);
-        }
+        CELL.with_borrow_mut(|cell| {
+            if tip.make_cell(cell, fill) {
+                self.outbox.push(Kind::Cell, circuit, &[cell]);
+            }
+        });
     }
 }
 
@@ -176,6 +183,11 @@ impl Endpoint for CourierLink {
     /// Cells are made only when the batch has room for them, so they carry the newest answers.
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
         let (room, tick) = (self.pace.cell_room(), self.lane.tick());
+        let due = self.due_order.iter().take_while(|(due, _)| *due <= now);
+        for end in due.filter_map(|(_, circuit)| self.circuits.get(circuit)) {
+            prefetch(end);
+            end.errands.iter().for_each(Errands::prefetch);
+        }
         while self.outbox.queued_bytes() < room {
             let Some((due, circuit)) = self.due_order.pop_front_if(|(due, _)| *due <= now) else {
                 break;
@@ -185,6 +197,10 @@ impl Endpoint for CourierLink {
             self.schedule(circuit, (due + tick).max(now - tick));
         }
         self.pace.fill(&mut self.outbox, batch);
+    }
+
+    fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
+        circuits.filter_map(|circuit| self.circuits.get(&circuit)).for_each(prefetch);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {

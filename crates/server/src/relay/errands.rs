@@ -115,6 +115,10 @@ impl Errands {
         cells.try_send(fragments.to_vec()).map_err(|_| End::Broken)
     }
 
+    pub fn prefetch(&self) {
+        shelf_net::link::prefetch(&*self.answers);
+    }
+
     pub fn fill(&self, cell: &mut Vec<u8>, size: usize) {
         // The beat never waits for the worker's thread.
         if let Some(mut answers) = self.answers.try_lock() {

@@ -85,6 +85,10 @@ impl Hop {
         self.settle(result);
     }
 
+    pub fn prefetch(&self) {
+        shelf_net::link::prefetch(&*self.back.port);
+    }
+
     /// Tells the client that a link further on went silent, or came back.
     pub fn report_stall(&self, stalled: bool) {
         self.back.send(Kind::Stalled, &[stalled.into()]);

@@ -153,19 +153,25 @@ impl Junction {
         });
     }
 
-    /// Queues the cells that are due to go up `tail`. Its link asks just before each batch.
-    pub fn fill_slots(&self, tail: TailId, now: Instant) {
+    pub fn prefetch(&self) {
+        self.state.try_lock().inspect(|it| shelf_net::link::prefetch(it.anchor.tails_memory()));
+    }
+
+    /// Queues the cells that are due to go up `tail`, and says when its link should ask again.
+    pub fn fill_slots(&self, tail: TailId, now: Instant) -> Option<Instant> {
         self.with(now, |state, time| {
             if state.grant.as_ref().is_some_and(Grant::is_revoked) {
                 state.end_leg(time, End::NoRoom);
-                return state.anchor.abort();
+                state.anchor.abort();
+                return None;
             }
             while let Some(cell) = state.anchor.poll_slot(time, tail)
                 && let Some((onward, _)) = state.tails.get(&tail)
             {
                 onward.send_cell(now, Duration::ZERO, onward.port.lane, &cell);
             }
-        });
+            state.anchor.next_slot(tail).map(|time| self.clock.instant(time))
+        })
     }
 
     pub fn report_stall(&self, tail: TailId, stalled: bool) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shelf_net::{
     lane::{Direction, Lane},
-    link::{LinkError, Outbox, frame, schedule::Beat},
+    link::{HEARTBEAT, LinkError, Outbox, frame, schedule::Beat},
 };
 use tokio::time::Instant;
 
@@ -17,7 +17,6 @@ const DEAD_AFTER: Duration = Duration::from_secs(4);
 /// The tick of a link that has only spare circuits.
 const IDLE_TICK: Duration = Duration::from_millis(200);
 const IDLE_UP_EVERY: u64 = 5;
-const TICK_MIN: Duration = Duration::from_millis(20);
 const BATCHES_PER_TICK_MAX: u32 = 16;
 /// The rate steps down only at multiples of this.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -156,7 +155,7 @@ impl Pace {
     /// One cell's share of the lane's tick: faster would only cut cells in pieces.
     fn interval_for(&self, circuits: usize) -> Duration {
         let share = self.period / (circuits + self.spare_circuits) as u32;
-        share.max(TICK_MIN).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
+        share.max(HEARTBEAT).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
     }
 
     /// The part of each batch that is for cells.

@@ -3,7 +3,6 @@
 //! Queuing a cell wakes nobody. The link's own tick picks it up.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -16,7 +15,10 @@ use parking_lot::Mutex;
 use shelf_circuit::{Broken, message::TailId};
 use shelf_net::{
     lane::Lane,
-    link::frame::{CircuitId, Kind, NO_CIRCUIT},
+    link::{
+        frame::{CircuitId, CircuitMap, Kind, NO_CIRCUIT},
+        prefetch,
+    },
 };
 use tokio::time::Instant;
 
@@ -39,9 +41,9 @@ pub struct Port {
 
 #[derive(Default)]
 struct Table {
-    passages: BTreeMap<CircuitId, Passage>,
-    /// The tails whose cells go up this link.
-    open: BTreeMap<CircuitId, Passage>,
+    passages: CircuitMap<Passage>,
+    /// The circuits that this link asks for cells, and when each has its next. In order.
+    open: Vec<(CircuitId, Option<Instant>, Passage)>,
     last_id: CircuitId,
     closed: bool,
 }
@@ -144,12 +146,29 @@ impl Port {
         RunningSlot(self.clone())
     }
 
-    /// Has each open tail queue the cells that are due.
+    /// Starts to load what frames for `circuits` will need.
+    pub fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
+        prefetch(self);
+        let table = self.table.lock();
+        Passage::prefetch(&Vec::from_iter(circuits.filter_map(|it| table.passages.get(&it))));
+    }
+
+    /// Has each open circuit queue the cells that are due.
     pub fn fill_slots(&self, now: Instant) {
-        let open = Vec::from_iter(self.table.lock().open.values().cloned());
-        for passage in open {
-            if let Passage::Tail(junction, tail) = passage {
-                junction.fill_slots(tail, now);
+        let due = {
+            let table = self.table.lock();
+            let due = table.open.iter().filter(|(_, at, _)| at.is_some_and(|at| at <= now));
+            Passage::prefetch(&Vec::from_iter(due.clone().map(|(.., passage)| passage)));
+            Vec::from_iter(due.cloned())
+        };
+        for (circuit, _, passage) in due {
+            let next = match passage {
+                Passage::Tail(junction, tail) => junction.fill_slots(tail, now),
+                _ => None,
+            };
+            let mut table = self.table.lock();
+            if let Ok(index) = table.find_open(circuit) {
+                table.open[index].1 = next;
             }
         }
     }
@@ -161,7 +180,25 @@ impl Port {
     }
 }
 
+impl Table {
+    fn find_open(&self, circuit: CircuitId) -> Result<usize, usize> {
+        self.open.binary_search_by_key(&circuit, |(circuit, ..)| *circuit)
+    }
+}
+
 impl Passage {
+    /// Loads all of them first, and then what they point to.
+    fn prefetch(passages: &[&Self]) {
+        passages.iter().for_each(|passage| match passage {
+            Self::Hop(hop) => prefetch(&**hop),
+            Self::Leg(junction) | Self::Tail(junction, _) => prefetch(&**junction),
+        });
+        passages.iter().for_each(|passage| match passage {
+            Self::Hop(hop) => hop.prefetch(),
+            Self::Leg(junction) | Self::Tail(junction, _) => junction.prefetch(),
+        });
+    }
+
     /// Tells its client that the link further on went silent, or came back.
     pub fn report_stall(&self, stalled: bool) {
         match self {
@@ -196,16 +233,22 @@ impl Outlet {
 
     /// Has the link ask for this tail's cells, and make room for them.
     pub fn open(&self) -> RunningSlot {
-        let Table { passages, open, .. } = &mut *self.port.table.lock();
-        open.extend(passages.get(&self.circuit).map(|passage| (self.circuit, passage.clone())));
+        let mut table = self.port.table.lock();
+        if let Some(passage) = table.passages.get(&self.circuit).cloned()
+            && let Err(index) = table.find_open(self.circuit)
+        {
+            table.open.insert(index, (self.circuit, Some(Instant::now()), passage));
+        }
         self.port.add_running()
     }
 
     pub fn close(&self, end: End) {
         let no_room = end == End::NoRoom;
         self.port.met_no_room.fetch_or(no_room, Relaxed);
-        self.port.table.lock().passages.remove(&self.circuit);
-        self.port.table.lock().open.remove(&self.circuit);
+        let mut table = self.port.table.lock();
+        table.passages.remove(&self.circuit);
+        table.open.retain(|(circuit, ..)| *circuit != self.circuit);
+        drop(table);
         self.send(Kind::Close, &[no_room.into()]);
     }
 }

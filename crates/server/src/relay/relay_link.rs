@@ -6,7 +6,7 @@ use shelf_net::{
     lane::Direction,
     link::{
         Endpoint, LinkError,
-        frame::{Frame, Kind},
+        frame::{CircuitId, Frame, Kind},
     },
 };
 use tokio::time::Instant;
@@ -54,6 +54,8 @@ impl RelayLink {
 }
 
 impl Endpoint for RelayLink {
+    const FORWARDS: bool = true;
+
     fn cell_bytes_max(&self) -> usize {
         let incoming = if self.inbound.is_some() { Direction::Up } else { Direction::Down };
         self.port.lane.cell_bytes(incoming, 2)
@@ -92,6 +94,10 @@ impl Endpoint for RelayLink {
         let mut queue = self.port.queue.lock();
         queue.release(now, self.pace.cell_room());
         self.pace.fill(&mut queue.outbox, batch);
+    }
+
+    fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
+        self.port.expect(circuits);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
