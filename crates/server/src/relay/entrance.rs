@@ -8,7 +8,7 @@ use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use shelf_net::{
     entry::{self, PUZZLE_BITS_MAX, Welcome},
     fast_start,
-    host::{FAST_BATCH_BYTES, Pool, Stream},
+    host::{Pool, Stream},
     lane::{Direction, Lane},
     link::{
         self,
@@ -134,7 +134,6 @@ impl Relay {
         let relay = self.clone();
         node.host.spawn(Pool::Paced, async move {
             let Ok(()) = stream.adopt() else { return };
-            stream.hold_batches(FAST_BATCH_BYTES);
             let (port, waker) = (Port::new(lane, &relay.admission.backlog), AtomicWaker::new());
             let mut end = ClientLink::of_visit(relay, port.clone(), place, loan);
             tokio::select! {
