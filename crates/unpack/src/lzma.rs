@@ -1,4 +1,4 @@
-//! LZMA, as `.lzma` files, zip and 7z hold it. Its history grows only as the output does.
+//! LZMA, as `.lzma` files, zip and 7z hold it. Its lookback grows only as the output does.
 
 use std::io::{self, Read};
 
@@ -6,7 +6,7 @@ use lzma_rust2::LzmaReader;
 
 use crate::{
     ReadWith,
-    parts::{History, TOO_LONG_A_HISTORY, Visit, pass},
+    parts::{Lookback, TOO_LONG_A_LOOKBACK, Visit, pass},
     window::Window,
 };
 
@@ -27,49 +27,49 @@ pub fn reader<R: Read>(
     from: R,
     size: u64,
     properties: u8,
-    history_bytes: u32,
+    lookback_bytes: u32,
 ) -> io::Result<LzmaReader<R>> {
-    let mut reader = LzmaReader::new_with_props(from, size, properties, history_bytes, None)?;
+    let mut reader = LzmaReader::new_with_props(from, size, properties, lookback_bytes, None)?;
     reader.set_defer_errors(true);
     Ok(reader)
 }
 
 /// Visits a `.lzma` file.
-pub fn file(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
+pub fn file(from: &mut Window, lookback: Lookback, visit: Visit) -> io::Result<()> {
     let (mut settings, mut size) = ([0; 5], [0; 8]);
     from.read_exact(&mut settings)?;
     from.read_exact(&mut size)?;
     if is_mostly_zeros(from.peek(PROOF_BYTES)) {
         return Err(io::ErrorKind::InvalidData.into());
     }
-    stream(from, settings, u64::from_le_bytes(size), history, visit)
+    stream(from, settings, u64::from_le_bytes(size), lookback, visit)
 }
 
-/// Visits a stream whose `settings` are its properties and the length of its history.
+/// Visits a stream whose `settings` are its properties and the length of its lookback.
 pub fn stream(
     from: &mut Window,
     [properties, a, b, c, d]: [u8; 5],
     size: u64,
-    history: History,
+    lookback: Lookback,
     visit: Visit,
 ) -> io::Result<()> {
-    let (wanted, allowed) = (u32::from_le_bytes([a, b, c, d]), history.lzma_bytes);
+    let (wanted, allowed) = (u32::from_le_bytes([a, b, c, d]), lookback.lzma_bytes);
     let part = reader(from, size, properties, wanted.min(allowed))?;
     if wanted > allowed { pass_within(allowed, part, visit) } else { pass(part, visit) }?;
     // The decoder has read past its end.
     Err(io::ErrorKind::Other.into())
 }
 
-/// Visits `part`, whose decoder may have been given less history than it needs.
-pub fn pass_within(history_bytes: u32, mut part: impl Read, visit: Visit) -> io::Result<()> {
+/// Visits `part`, whose decoder may have been given less lookback than it needs.
+pub fn pass_within(lookback_bytes: u32, mut part: impl Read, visit: Visit) -> io::Result<()> {
     let mut total = 0;
     let counted = |buffer: &mut [u8]| match part.read(buffer) {
         // A match reaches too far back. The read that fails may have made some bytes too.
         Err(error)
             if error.kind() == io::ErrorKind::Other
-                && total + buffer.len() as u64 > history_bytes.into() =>
+                && total + buffer.len() as u64 > lookback_bytes.into() =>
         {
-            Err(TOO_LONG_A_HISTORY.into())
+            Err(TOO_LONG_A_LOOKBACK.into())
         }
         read => read.inspect(|count| total += *count as u64),
     };

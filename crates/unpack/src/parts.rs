@@ -17,20 +17,20 @@ use crate::{ReadWith, base64, lzma, seven_zip, window::Window};
 
 /// What a decompressor may remember.
 #[derive(Clone, Copy)]
-pub struct History {
+pub struct Lookback {
     bytes: u32,
     /// For 7z, zip and `.lzma`, since 7-Zip's highest level uses more.
     pub lzma_bytes: u32,
 }
 
 /// Enough for any usual level, or for all but the highest deep down.
-const OUTER_HISTORY: History = History { bytes: 128 << 20, lzma_bytes: 256 << 20 };
-const INNER_HISTORY: History = History { bytes: 64 << 20, lzma_bytes: 64 << 20 };
+const OUTER_LOOKBACK: Lookback = Lookback { bytes: 128 << 20, lzma_bytes: 256 << 20 };
+const INNER_LOOKBACK: Lookback = Lookback { bytes: 64 << 20, lzma_bytes: 64 << 20 };
 const OUTER_DEPTH_MAX: usize = 2;
-/// How a part fails that is no chance mark, but needs more history than that.
-pub const TOO_LONG_A_HISTORY: io::ErrorKind = io::ErrorKind::OutOfMemory;
+/// How a part fails that is no chance mark, but needs more lookback than that.
+pub const TOO_LONG_A_LOOKBACK: io::ErrorKind = io::ErrorKind::OutOfMemory;
 const TAR_MARK_OFFSET: u64 = 257;
-/// The usual properties, a round length of history, and a size or none.
+/// The usual properties, a round length of lookback, and a size or none.
 const LZMA_MARK: &str = concat!(
     r"\x5d\x00(?:[^\x00]\x00\x00|\x00[^\x00]\x00|\x00\x00[^\x00])",
     r"(?:\xff{8}|[\x00-\xff]{5}\x00{3})\x00[\x00-\x7f]",
@@ -39,7 +39,7 @@ const LZMA_MARK: &str = concat!(
 /// Takes a part's name, if it has one, and its unpacked bytes.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &mut dyn Read);
 /// Visits what starts at a mark. An error means that the mark may have been chance.
-type Unpack = fn(&mut Window, History, Visit) -> io::Result<()>;
+type Unpack = fn(&mut Window, Lookback, Visit) -> io::Result<()>;
 
 /// No two marks start with one byte, which is given first.
 const KINDS: [(&[u8], &str, Unpack); 11] = [
@@ -68,13 +68,13 @@ fn pattern(shape: &str) -> Regex {
 ///
 /// Says whether it had the memory for every part.
 pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) -> bool {
-    let history = if depth <= OUTER_DEPTH_MAX { OUTER_HISTORY } else { INNER_HISTORY };
+    let lookback = if depth <= OUTER_DEPTH_MAX { OUTER_LOOKBACK } else { INNER_LOOKBACK };
     let (mut window, mut has_opened_all) = (Window::new(stream), true);
     while window.find(&MARKS).is_some() {
         let (mark, first) = (window.position(), window.peek(1)[0]);
         let kind = KINDS.iter().find(|kind| kind.0.contains(&first)).expect("it has matched");
-        let outcome = (kind.2)(&mut window, history, visit).map_err(|error| error.kind());
-        has_opened_all &= outcome != Err(TOO_LONG_A_HISTORY);
+        let outcome = (kind.2)(&mut window, lookback, visit).map_err(|error| error.kind());
+        has_opened_all &= outcome != Err(TOO_LONG_A_LOOKBACK);
         if outcome.is_err() || window.position() <= mark {
             // The next part may start in what the decompressor has taken.
             window.go_to(mark + 1);
@@ -100,7 +100,7 @@ fn pass_and_step_back(part: impl Read, visit: Visit) -> io::Result<()> {
     pass(part, visit).and(Err(io::ErrorKind::Other.into()))
 }
 
-fn zip_member(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
+fn zip_member(from: &mut Window, lookback: Lookback, visit: Visit) -> io::Result<()> {
     let mut header = [0; 30];
     from.read_exact(&mut header)?;
     let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
@@ -121,14 +121,14 @@ fn zip_member(from: &mut Window, history: History, visit: Visit) -> io::Result<(
             let has_end_mark = short(6) & 2 != 0;
             let size = u64::from(short(22)) | u64::from(short(24)) << 16;
             let size = if has_end_mark { lzma::UNKNOWN_SIZE } else { size };
-            lzma::stream(from, settings, size, history, visit)
+            lzma::stream(from, settings, size, lookback, visit)
         }
         // The other methods have marks of their own.
         _ => Err(io::ErrorKind::Unsupported.into()),
     }
 }
 
-fn tar_member(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
+fn tar_member(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     let start = from.position().checked_sub(TAR_MARK_OFFSET).ok_or(io::ErrorKind::InvalidData)?;
     from.go_to(start);
     let mut archive = tar::Archive::new(from);
@@ -138,11 +138,11 @@ fn tar_member(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
     pass_named(&name, member, visit)
 }
 
-fn xz(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
-    pass_and_step_back(XzReader::new_mem_limit(from, true, (history.bytes >> 10) + 1024), visit)
+fn xz(from: &mut Window, lookback: Lookback, visit: Visit) -> io::Result<()> {
+    pass_and_step_back(XzReader::new_mem_limit(from, true, (lookback.bytes >> 10) + 1024), visit)
 }
 
-fn bzip2(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
+fn bzip2(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     /// What the decoder is given at a time, and more than it holds besides.
     const STEP_BYTES: usize = 32;
     let (position, mut decoded_to) = (Cell::new(from.position()), from.position());
@@ -163,30 +163,31 @@ fn bzip2(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
     Ok(())
 }
 
-fn zstandard(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
-    const HISTORY_BYTES_MAX: u64 = 1 << 31;
+fn zstandard(from: &mut Window, lookback: Lookback, visit: Visit) -> io::Result<()> {
+    const LOOKBACK_BYTES_MAX: u64 = 1 << 31;
     // Four bytes come by chance in a large file, so the rest must look like the tool's work too.
     let has_usual_flags = from.peek(5).get(4).is_some_and(|flags| flags & 0x1b == 0);
-    match StreamingDecoder::new_with_max_window_size(&mut *from, history.bytes.into()) {
+    match StreamingDecoder::new_with_max_window_size(&mut *from, lookback.bytes.into()) {
         Ok(frame) => return pass(frame, visit),
-        Err(FrameDecoderError::WindowSizeTooBig { requested: ..=HISTORY_BYTES_MAX, .. }) => {}
+        Err(FrameDecoderError::WindowSizeTooBig { requested: ..=LOOKBACK_BYTES_MAX, .. }) => {}
         Err(error) => return Err(io::Error::other(error)),
     }
     // A block has a known type and at most 128 KiB.
     let has_block = matches!(from.peek(3), [kind, _, ..=0x10, ..] if kind & 6 != 6);
-    Err(if has_usual_flags && has_block { TOO_LONG_A_HISTORY } else { io::ErrorKind::Other }.into())
+    Err(if has_usual_flags && has_block { TOO_LONG_A_LOOKBACK } else { io::ErrorKind::Other }
+        .into())
 }
 
-fn lz4(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
+fn lz4(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     pass(lz4_flex::frame::FrameDecoder::new(from), visit)
 }
 
-fn pdf_stream(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
+fn pdf_stream(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     from.skip_until(b'\n')?;
     pass(ZlibDecoder::new(from), visit)
 }
 
-fn attachment(from: &mut Window, _: History, visit: Visit) -> io::Result<()> {
+fn attachment(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     const HEADER_BYTES_MAX: usize = 8 << 10;
     let ahead = from.peek(HEADER_BYTES_MAX);
     let end = EMPTY_LINE.find(&ahead[..ahead.len().min(HEADER_BYTES_MAX)]).map(|it| it.end());

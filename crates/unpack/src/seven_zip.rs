@@ -10,7 +10,7 @@ use lzma_rust2::Lzma2Reader;
 
 use crate::{
     lzma::{self, PROOF_BYTES, UNKNOWN_SIZE, USUAL_PROPERTIES},
-    parts::{History, TOO_LONG_A_HISTORY, Visit, pass},
+    parts::{Lookback, TOO_LONG_A_LOOKBACK, Visit, pass},
     window::Window,
 };
 
@@ -20,7 +20,7 @@ const OVERRUN_BYTES_MAX: u64 = 32 << 10;
 const GAP_BYTES_MAX: u64 = 4 << 10;
 
 /// Visits the streams of an archive, as far as they can be found.
-pub fn archive(from: &mut Window, history: History, visit: Visit) -> io::Result<()> {
+pub fn archive(from: &mut Window, lookback: Lookback, visit: Visit) -> io::Result<()> {
     let mut header = [0; 32];
     from.read_exact(&mut header)?;
     let size = u64::from_le_bytes(*header[12..].first_chunk().expect("it has 20 bytes"));
@@ -28,7 +28,7 @@ pub fn archive(from: &mut Window, history: History, visit: Visit) -> io::Result<
     let end = if size == 0 { u64::MAX } else { from.position().saturating_add(size) };
     while from.position() < end && !from.peek(1).is_empty() {
         let start = from.position();
-        if !(whole_stream(from, history, visit)? || lzma_stream(from, end, history, visit)?) {
+        if !(whole_stream(from, lookback, visit)? || lzma_stream(from, end, lookback, visit)?) {
             if from.position() == start {
                 let _ = pass(Deflate64Decoder::with_buffer(&mut *from), visit);
             }
@@ -40,13 +40,13 @@ pub fn archive(from: &mut Window, history: History, visit: Visit) -> io::Result<
 }
 
 /// Visits a stream that shows its end, and says whether it was one. If not, it steps back.
-fn whole_stream(from: &mut Window, history: History, visit: Visit) -> io::Result<bool> {
+fn whole_stream(from: &mut Window, lookback: Lookback, visit: Visit) -> io::Result<bool> {
     let start = from.position();
     if is_lzma2(from.peek(5)) {
-        let part = Lzma2Reader::new(&mut *from, history.lzma_bytes, None);
-        match lzma::pass_within(history.lzma_bytes, part, visit) {
+        let part = Lzma2Reader::new(&mut *from, lookback.lzma_bytes, None);
+        match lzma::pass_within(lookback.lzma_bytes, part, visit) {
             Ok(()) => return Ok(true),
-            Err(error) if error.kind() == TOO_LONG_A_HISTORY => return Err(error),
+            Err(error) if error.kind() == TOO_LONG_A_LOOKBACK => return Err(error),
             Err(_) => from.go_to(start),
         }
     }
@@ -60,12 +60,12 @@ fn whole_stream(from: &mut Window, history: History, visit: Visit) -> io::Result
 }
 
 /// Visits a stream of LZMA, and goes to the next one before `end`. Says whether it has found one.
-fn lzma_stream(from: &mut Window, end: u64, history: History, visit: Visit) -> io::Result<bool> {
+fn lzma_stream(from: &mut Window, end: u64, lookback: Lookback, visit: Visit) -> io::Result<bool> {
     let start = from.position();
     if !from.peek(1).starts_with(&[0]) {
         return Ok(false);
     }
-    let mut part = lzma::reader(&mut *from, UNKNOWN_SIZE, USUAL_PROPERTIES, history.lzma_bytes)?;
+    let mut part = lzma::reader(&mut *from, UNKNOWN_SIZE, USUAL_PROPERTIES, lookback.lzma_bytes)?;
     let _ = pass(&mut part, visit);
     let unused = part.into_parts().1.len() as u64;
     let failed_at = from.position() - unused;
@@ -81,7 +81,7 @@ fn lzma_stream(from: &mut Window, end: u64, history: History, visit: Visit) -> i
     Ok(false)
 }
 
-/// Its first chunk resets the history.
+/// Its first chunk resets the lookback.
 fn is_lzma2(ahead: &[u8]) -> bool {
     match *ahead {
         // A stored block of Deflate starts alike, but repeats its length inverted.

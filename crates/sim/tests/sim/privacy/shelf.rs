@@ -28,7 +28,7 @@ const FILES_PER_SITTING: usize = 25;
 
 /// The truth, which no server has.
 #[derive(Default)]
-struct History {
+struct Truth {
     /// The order in which stripes were stored.
     arrival: BTreeMap<StripeName, usize>,
     /// The stacks of each file.
@@ -39,10 +39,10 @@ struct History {
 type Placed = (StripeName, f64);
 
 /// Notes each Store. With `by_popularity`, a control, picks follow how much a stripe is used.
-fn recorder(courier: &SimServer, history: Arc<Mutex<History>>, by_popularity: bool) -> Lie {
+fn recorder(courier: &SimServer, truth: Arc<Mutex<Truth>>, by_popularity: bool) -> Lie {
     let host = courier.machine.host();
     Arc::new(move |honest, errand| {
-        let History { arrival, files } = &mut *history.lock();
+        let Truth { arrival, files } = &mut *truth.lock();
         match errand {
             Errand::Store { name, .. } => {
                 let next = arrival.len() + 1;
@@ -65,13 +65,13 @@ async fn fill(
     files: usize,
     bytes_max: f64,
     by_popularity: bool,
-) -> (Cluster, History) {
+) -> (Cluster, Truth) {
     let slots = 300 + files * 16;
     let cluster =
         Cluster::start(world, ClusterSpec { slots, seed_stripes: 16, ..ClusterSpec::default() });
-    let history = Arc::new(Mutex::new(History::default()));
+    let truth = Arc::new(Mutex::new(Truth::default()));
     for courier in cluster.house(House::Courier) {
-        courier.set_courier_lie(Some(recorder(courier, history.clone(), by_popularity)));
+        courier.set_courier_lie(Some(recorder(courier, truth.clone(), by_popularity)));
     }
     let publish_share = async |_| {
         let mut rng = world.rng();
@@ -85,17 +85,17 @@ async fn fill(
                     let all = client.open(&key).await.unwrap().stacks();
                     stacks = all.map_ok(|it| *it.stripes()).try_collect().await.unwrap();
                 }
-                history.lock().files.push(stacks);
+                truth.lock().files.push(stacks);
             }
             client.machine.kill();
         }
     };
     join_all((0..PUBLISHERS).map(publish_share)).await;
-    let history = std::mem::take(&mut *history.lock());
-    (cluster, history)
+    let truth = std::mem::take(&mut *truth.lock());
+    (cluster, truth)
 }
 
-impl History {
+impl Truth {
     /// Seeds came first.
     fn rank(&self, stripe: &StripeName) -> usize {
         self.arrival.get(stripe).copied().unwrap_or(0)
@@ -185,10 +185,10 @@ fn popular_control(files: usize) -> (f64, usize) {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn stripes_are_shared_evenly_and_nothing_says_which_was_new() {
     World::run(1, async |world| {
-        let (cluster, history) = fill(&world, QUICK_FILES, 2e4, false).await;
-        history.assert_past_is_hidden(&cluster);
+        let (cluster, truth) = fill(&world, QUICK_FILES, 2e4, false).await;
+        truth.assert_past_is_hidden(&cluster);
         // The last few stripes have had no time to be used again.
-        let (shared, busiest) = history.reuse();
+        let (shared, busiest) = truth.reuse();
         assert!(shared > 0.75 && busiest < 15, "{shared}, {busiest}");
     });
     let (shared, busiest) = popular_control(QUICK_FILES);
@@ -199,10 +199,10 @@ fn stripes_are_shared_evenly_and_nothing_says_which_was_new() {
 #[ignore = "a full-size measurement, which needs 24 GB of memory"]
 fn five_thousand_files() {
     World::run(1, async |world| {
-        let (cluster, history) = fill(&world, 5000, 1.2e6, false).await;
-        let (shared, busiest) = history.reuse();
-        println!("{} stripes, {shared:.4} shared, busiest {busiest}", history.arrival.len());
-        history.assert_past_is_hidden(&cluster);
+        let (cluster, truth) = fill(&world, 5000, 1.2e6, false).await;
+        let (shared, busiest) = truth.reuse();
+        println!("{} stripes, {shared:.4} shared, busiest {busiest}", truth.arrival.len());
+        truth.assert_past_is_hidden(&cluster);
         assert!(shared > 0.99 && busiest <= 50);
     });
 }

@@ -27,7 +27,7 @@ struct Model {
     front_page: Option<Vec<u8>>,
 }
 
-struct History<'a> {
+struct Walk<'a> {
     cluster: &'a Cluster,
     servers: Vec<SimServer>,
     rng: StdRng,
@@ -40,7 +40,7 @@ fn unsalted(member: &Member) -> Member {
     Member { salt: [0; 8], ..*member }
 }
 
-impl History<'_> {
+impl Walk<'_> {
     fn majority(&self) -> usize {
         (self.up.len() + self.down.len()) / 2 + 1
     }
@@ -212,21 +212,21 @@ async fn run(world: World, stewards: usize) {
     let in_force = (0..cluster.servers.len()).map(|it| (it, listing(it))).collect();
     let model = Model { in_force, ..Model::default() };
     let (up, down) = (cluster.stewards.clone(), Vec::new());
-    let (mut history, mut steps) = (
-        History { cluster, servers: cluster.servers.clone(), rng: world.rng(), up, down, model },
+    let (mut walk, mut steps) = (
+        Walk { cluster, servers: cluster.servers.clone(), rng: world.rng(), up, down, model },
         Vec::new(),
     );
     for _ in 0..STEPS {
-        steps.push(history.step().await);
-        history.check(&steps);
+        steps.push(walk.step().await);
+        walk.check(&steps);
     }
     // Whichever majority is left must be watching every server.
-    history.down.iter().for_each(SimSteward::restart);
-    history.up.append(&mut history.down);
-    history.some(history.majority() - 1).iter().for_each(|it| it.machine.power_off());
-    let is_admitted = |it: &usize| history.model.in_force[it].is_some();
+    walk.down.iter().for_each(SimSteward::restart);
+    walk.up.append(&mut walk.down);
+    walk.some(walk.majority() - 1).iter().for_each(|it| it.machine.power_off());
+    let is_admitted = |it: &usize| walk.model.in_force[it].is_some();
     let dead: Vec<_> =
-        SUBJECTS.rev().filter(is_admitted).take(3).map(|it| &history.servers[it]).collect();
+        SUBJECTS.rev().filter(is_admitted).take(3).map(|it| &walk.servers[it]).collect();
     dead.iter().for_each(|it| it.kill());
     sleep(3 * GRACE).await;
     assert!(dead.iter().all(|it| standing(cluster, it) == Standing::Silent), "after {steps:?}");
