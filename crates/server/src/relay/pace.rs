@@ -17,6 +17,9 @@ const DEAD_AFTER: Duration = Duration::from_secs(4);
 /// The tick of a link that has only spare circuits.
 const IDLE_TICK: Duration = Duration::from_millis(200);
 const IDLE_UP_EVERY: u64 = 5;
+/// Most visits have their links to themselves, so their cost is that of their batches. A shorter
+/// tick makes no fetch quicker (journal/relay-cpu.md).
+const VISITS_TICK_MIN: Duration = HEARTBEAT.saturating_mul(2);
 const BATCHES_PER_TICK_MAX: u32 = 16;
 /// The rate steps down only at multiples of this.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -56,6 +59,9 @@ pub struct Pace {
     /// The most circuits seen in the last period, and in this one.
     peaks: [usize; 2],
     period_end: Instant,
+    /// Set for visits' tails, most of which have a link to themselves for a few seconds. They end
+    /// on the beat, so padding on after the last would hide nothing.
+    stops_at_once: bool,
     /// Set until the batch that was hurried has gone, so that a blocked link does not spin.
     hurried: bool,
     spare_circuits: usize,
@@ -75,6 +81,7 @@ impl Pace {
             frame_bytes,
             peaks: [0; 2],
             period_end: Instant::now() + PERIOD,
+            stops_at_once: lane.is_spare() && stretch == Stretch::Tail,
             hurried: false,
             spare_circuits: 0,
             headroom,
@@ -109,6 +116,9 @@ impl Pace {
         }
         if now >= self.period_end {
             (self.peaks, self.period_end) = ([self.peaks[1], 0], now + PERIOD);
+        }
+        if self.stops_at_once && running == 0 && outbox.queued_bytes() == 0 {
+            self.peaks = [0; 2];
         }
         self.reserve(running);
         self.book(running);
@@ -155,7 +165,8 @@ impl Pace {
     /// One cell's share of the lane's tick: faster would only cut cells in pieces.
     fn interval_for(&self, circuits: usize) -> Duration {
         let share = self.period / (circuits + self.spare_circuits) as u32;
-        share.max(HEARTBEAT).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
+        let least = if self.lane.is_spare() { VISITS_TICK_MIN } else { HEARTBEAT };
+        share.max(least).max(self.lane.tick() / BATCHES_PER_TICK_MAX)
     }
 
     /// The part of each batch that is for cells.
@@ -202,6 +213,20 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_visits_link_to_its_courier_stops_with_its_last_circuit() {
+        for (lane, stretch, stops) in [
+            (Lane::Sprint, Stretch::Tail, true),
+            (Lane::Sprint, Stretch::Leg, false),
+            (Lane::Reader, Stretch::Tail, false),
+        ] {
+            let mut pace = Pace::new(lane, Direction::Down, stretch, Headroom::default());
+            pace.reserve(1);
+            pace.handle_tick(Instant::now(), Duration::ZERO, 0, &Outbox::default()).unwrap();
+            assert_eq!(pace.is_idle(), stops, "{lane}");
+        }
+    }
 
     #[test]
     fn a_link_has_room_for_its_circuits_and_little_more() {
