@@ -4,14 +4,15 @@
 
 use std::{
     io,
-    pin::Pin,
-    task::{Context, Poll, ready},
+    pin::{Pin, pin},
+    task::{Context, Poll, Waker, ready},
 };
 
 use bytes::{Buf, BytesMut};
 use tokio::{
-    io::{AsyncRead, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, ReadBuf},
     net::TcpStream,
+    task::coop::unconstrained,
 };
 use tokio_util::io::poll_read_buf;
 
@@ -30,10 +31,12 @@ impl ReadAhead {
         self.unread.is_empty()
     }
 
-    /// Takes up to `bytes` in one call, without waiting. Returns how many there were.
-    pub(super) fn take(&mut self, tcp: &TcpStream, bytes: usize) -> io::Result<usize> {
-        self.unread.reserve(bytes);
-        tcp.try_read_buf(&mut self.unread)
+    /// Takes the `bytes` that wait, in one call. Later ones wake nobody.
+    pub(super) fn take(&mut self, tcp: &mut TcpStream, bytes: usize) -> Poll<io::Result<usize>> {
+        // Room left over tells the runtime that the socket is empty, which saves it asking.
+        self.unread.reserve(bytes + 1);
+        let read = unconstrained(tcp.read_buf(&mut self.unread));
+        pin!(read).poll(&mut Context::from_waker(Waker::noop()))
     }
 
     pub(super) fn poll_read(

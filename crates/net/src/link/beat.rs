@@ -104,6 +104,7 @@ pub async fn run<E: Endpoint>(
         batch: Vec::new(),
         written: None,
         heard: true,
+        has_news: true,
     };
     let mut timer = pin!(sleep_until(Instant::now()));
     let (mut last_tick, mut tick) = (timer.deadline(), timer.deadline());
@@ -111,6 +112,7 @@ pub async fn run<E: Endpoint>(
     let mut step = |cx: &mut Context<'_>| -> Result<(), LinkError> {
         prefetch(&*wire.stream);
         prefetch(endpoint);
+        wire.has_news |= waker.take().is_none();
         waker.register(cx.waker());
         let now = Instant::now();
         let overslept = now.saturating_duration_since(timer.deadline());
@@ -141,15 +143,18 @@ pub async fn run<E: Endpoint>(
         }
         wire.write(cx)?;
         wire.read(cx, now, endpoint)?;
-        let deadline = endpoint.check_deadlines(now, &*wire.stream);
-        if let Some(delay) = endpoint.rephase(now) {
-            tick = now + delay;
+        // A held stream wakes this task several times a tick, mostly with nothing for the endpoint.
+        if std::mem::take(&mut wire.has_news) || now >= timer.deadline() {
+            let deadline = endpoint.check_deadlines(now, &*wire.stream);
+            if let Some(delay) = endpoint.rephase(now) {
+                tick = now + delay;
+            }
+            let wake_at = deadline.map_or(tick, |deadline| deadline.min(tick));
+            if timer.deadline() != wake_at {
+                timer.as_mut().reset(wake_at);
+            }
         }
-        let wake_at = deadline.map_or(tick, |deadline| deadline.min(tick));
-        if timer.deadline() != wake_at {
-            timer.as_mut().reset(wake_at);
-        }
-        if wake_at <= now || timer.as_mut().poll(cx).is_ready() {
+        if timer.deadline() <= now || timer.as_mut().poll(cx).is_ready() {
             cx.waker().wake_by_ref();
         }
         Ok(())
@@ -175,6 +180,8 @@ struct Wire {
     /// How much of `batch` the connection has taken, until all of it is flushed.
     written: Option<usize>,
     heard: bool,
+    /// Whether bytes have come, or the waker has rung, since the endpoint was last asked for its times.
+    has_news: bool,
 }
 
 impl Wire {
@@ -205,7 +212,7 @@ impl Wire {
                 let mut room = ReadBuf::new(room);
                 let outcome = self.poll_fill(cx, &mut room);
                 if let bytes @ [_, ..] = room.filled_mut() {
-                    self.heard = true;
+                    (self.heard, self.has_news) = (true, true);
                     endpoint.handle_bytes(now, bytes.len())?;
                     self.main.feed(bytes, &mut Arrival { endpoint, bulk: &mut self.bulk, now })?;
                 }

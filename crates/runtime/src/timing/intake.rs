@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::{net::TcpStream, time::Instant};
+use tokio::{io::Interest, net::TcpStream, time::Instant};
 
 use super::{alarm::Alarm, wander::Wander, window};
 use crate::read_ahead::ReadAhead;
@@ -41,23 +41,22 @@ impl Intake {
         ahead: &mut ReadAhead,
     ) -> Poll<io::Result<()>> {
         loop {
-            match self.moment {
-                Some(moment) => ready!(self.alarm.poll_until(cx, moment))?,
-                None => ready!(tcp.poll_read_ready(cx))?,
-            }
-            let (now, waiting) = (Instant::now(), rustix::io::ioctl_fionread(&*tcp)? as usize);
-            if self.moment.is_none() && waiting > 0 {
+            let Some(moment) = self.moment else {
+                ready!(tcp.poll_read_ready(cx))?;
+                let now = Instant::now();
                 self.moment = Some(now + self.waits.draw(now, SLOW_WAIT_MAX));
                 continue;
-            }
-            self.moment = self.is_fast.then(|| self.next_in_chain(now));
-            let taken = match waiting {
-                0 => ahead.take(tcp, 1),
-                _ => window::while_open(tcp, self.is_fast, |tcp| ahead.take(tcp, waiting)),
             };
-            match taken {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                taken => return Poll::Ready(taken.map(drop)),
+            ready!(self.alarm.poll_until(cx, moment))?;
+            self.moment = self.is_fast.then(|| self.next_in_chain(Instant::now()));
+            // This asks the system only if something has arrived.
+            let count = || Ok(rustix::io::ioctl_fionread(&*tcp)? as usize);
+            let waiting = match tcp.try_io(Interest::READABLE, count) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
+                waiting => waiting?,
+            };
+            if window::while_open(tcp, self.is_fast, |tcp| ahead.take(tcp, waiting))?.is_ready() {
+                return Poll::Ready(Ok(()));
             }
         }
     }
