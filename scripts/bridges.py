@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs bridges behind real Caddy and nginx, with the settings that the program prints for them.
+"""Runs bridges and guards behind real Caddy and nginx, with the settings that the program prints.
 
 It checks that a reader gets exact bytes, that a prober sees only the site, and that no log names
 the reader or the secret path. With --blocked, as root, the reader is in a network namespace where
@@ -7,6 +7,7 @@ every address in the roster is dropped, and fetches are timed against direct one
 """
 
 import argparse
+import base64
 import http.client
 import os
 import re
@@ -15,6 +16,8 @@ import ssl
 import subprocess
 import sys
 import time
+import tomllib
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -34,6 +37,13 @@ def demand(holds: object, what: str) -> None:
     if not holds:
         sys.exit(f"FAILED: {what}")
     print(f"ok: {what}", flush=True)
+
+
+def await_truth(holds: Callable[[], object], what: str) -> None:
+    limit = time.monotonic() + 60
+    while not (outcome := holds()) and time.monotonic() < limit:
+        time.sleep(0.2)
+    demand(outcome, what)
 
 
 def free_port() -> int:
@@ -81,12 +91,19 @@ def spawn(
     sys.exit((folder / "output.log").read_text())
 
 
-def start_bridge(net: Network, server: str, guard: int) -> Bridge:
-    folder, port, inner = net.folder / server, free_port(), free_port()
-    place = ["--dir", folder]
-    site = ["--site", f"https://{SITE}:{port}", "--listen", f"{SITE}:{inner}"]
-    run("bridge", "init", *place, *site, "--guard", net.server_dir(guard))
-    printed = run("bridge", "web-server", server, *place)
+def make_certificate(net: Network) -> None:
+    pem, key = net.folder / "pem", net.folder / "key"
+    words = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=site -days 2"
+    words += f" -addext subjectAltName=IP:{SITE} -addext basicConstraints=CA:false"
+    command = [*words.split(), "-out", str(pem), "-keyout", str(key)]
+    subprocess.run(command, check=True, capture_output=True)
+    os.environ["SSL_CERT_FILE"] = str(pem)
+
+
+def start_site(
+    net: Network, server: str, folder: Path, port: int, printed: str
+) -> None:
+    """Serves `folder`/site over HTTPS, with the `printed` settings added."""
     pem, key, settings = net.folder / "pem", net.folder / "key", folder / "settings"
     command: list[object] = [server]
     if server == "caddy":
@@ -103,11 +120,77 @@ def start_bridge(net: Network, server: str, guard: int) -> Bridge:
             ssl_certificate {pem}; ssl_certificate_key {key}; {printed} }} }}"""
         command += ["-e", "stderr", "-p", folder, "-c", settings]
     settings.write_text(text)
-    process = spawn(net, folder, inner, PROGRAM, "bridge", "run", *place)
     spawn(net, folder, port, *command)
+
+
+def start_bridge(net: Network, server: str, guard: int) -> Bridge:
+    folder, port, inner = net.folder / server, free_port(), free_port()
+    place = ["--dir", folder]
+    site = ["--site", f"https://{SITE}:{port}", "--listen", f"{SITE}:{inner}"]
+    run("bridge", "init", *place, *site, "--guard", net.server_dir(guard))
+    printed = run("bridge", "web-server", server, *place)
+    process = spawn(net, folder, inner, PROGRAM, "bridge", "run", *place)
+    start_site(net, server, folder, port, printed)
     path = re.findall("/[0-9a-f]{32}", printed)[0]
     (folder / "line").write_text(run("bridge", "line", *place))
     return Bridge(server, folder, port, path, process)
+
+
+def put_behind(net: Network, server: str, guard: int) -> int:
+    """Gives a guard a site, as the volunteers' guide says, and returns that site's port."""
+    folder, port, place = (
+        net.folder / f"front{guard}",
+        free_port(),
+        net.server_dir(guard),
+    )
+    with (place / "server.toml").open("a") as settings:
+        settings.write(f'web_address = "https://{SITE}:{port}/lanternshelf"\n')
+    demand("does not lead here" in findings(net, guard), "a missing site is noticed")
+    folder.mkdir()
+    start_site(
+        net, server, folder, port, run("server", "web-server", server, "--dir", place)
+    )
+    return port
+
+
+def findings(net: Network, guard: int) -> str:
+    words = [PROGRAM, "server", "check", "--dir", str(net.server_dir(guard))]
+    return subprocess.run(words, capture_output=True, text=True, check=False).stdout
+
+
+def list_guards_sites(net: Network) -> list[int]:
+    """Puts every guard behind a site, and those in the roster and the network's file."""
+    guards = range(0, net.size, 3)
+    ports = [put_behind(net, ["caddy", "nginx"][it % 2], it) for it in guards]
+    for guard in guards:
+        run("server", "apply", "--dir", net.server_dir(guard))
+    for steward in (0, 1):
+        place = ["--dir", net.dir / f"stewards/{steward}"]
+        shown = run("steward", "queue", *place).count(f'to "wss://{SITE}:')
+        demand(shown == len(guards), "a steward sees each web address")
+        run("steward", "approve", "1-99", *place)
+    await_truth(
+        lambda: all("Browsers reach" in findings(net, it) for it in guards),
+        "each guard answers at its listed site",
+    )
+    file = net.dir / "network.toml"
+
+    def is_exported() -> bool:
+        run("steward", "export", *place, "--output", file)
+        table = base64.b64decode(tomllib.loads(file.read_text())["table"])
+        return table.count(b"wss://") == len(guards)
+
+    await_truth(is_exported, "the network's file has the web addresses")
+    return ports
+
+
+def demand_clean_logs(folder: Path, secret: str = READER) -> None:
+    logs = [it.read_text() for it in folder.glob("*.log")]
+    found = re.findall(rf".*(?:{READER}|{secret})\b.*", "".join(logs))
+    demand(
+        logs and not found,
+        f"the logs in {folder.name} name no reader {found[:1] or ''}",
+    )
 
 
 def check(net: Network, bridge: Bridge, document: Document) -> None:
@@ -118,17 +201,14 @@ def check(net: Network, bridge: Bridge, document: Document) -> None:
     probes = [bridge.answer(bridge.path[:-1], UPGRADE), bridge.answer(bridge.path, {})]
     demand(probes == [usual] * 2, f"{name} shows a prober only the site")
     bridge.process.kill()
-    limit = time.monotonic() + 60
-    while (
-        "502" not in reader.run("client", "status", "--json").partition("obstacles")[2]
-    ):
-        if time.monotonic() > limit:
-            demand(False, f"the reader learns that {name}'s bridge is down")
-        time.sleep(0.2)
+    await_truth(
+        lambda: (
+            "502" in reader.run("client", "status", "--json").partition("obstacles")[2]
+        ),
+        f"the reader learns that {name}'s bridge is down",
+    )
     reader.run("client", "stop")
-    logs = "".join(it.read_text() for it in bridge.folder.glob("*.log"))
-    found = re.findall(rf".*(?:{READER}\b|{bridge.path}).*", logs)
-    demand(logs and not found, f"{name} and its bridge log no reader {found[:1] or ''}")
+    demand_clean_logs(bridge.folder, bridge.path)
 
 
 def compare(net: Network, bridges: list[Bridge], publisher: Client) -> None:
@@ -173,12 +253,7 @@ def main() -> None:
     elif args.blocked:
         os.execvp("unshare", ["unshare", "-n", sys.executable, __file__, "--inside"])
     with network(12) as net:
-        pem, key = net.folder / "pem", net.folder / "key"
-        words = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=site -days 2"
-        words += f" -addext subjectAltName=IP:{SITE} -addext basicConstraints=CA:false"
-        command = [*words.split(), "-out", str(pem), "-keyout", str(key)]
-        subprocess.run(command, check=True, capture_output=True)
-        os.environ["SSL_CERT_FILE"] = str(pem)
+        make_certificate(net)
         bridges = [start_bridge(net, "caddy", 0), start_bridge(net, "nginx", 3)]
         publisher = net.client("newsroom" if args.inside else "desk")
         if args.inside:
@@ -186,6 +261,9 @@ def main() -> None:
         document = publisher.publish(300_000)
         for bridge in bridges:
             check(net, bridge, document)
+        list_guards_sites(net)
+        for folder in net.folder.glob("front*"):
+            demand_clean_logs(folder)
 
 
 if __name__ == "__main__":

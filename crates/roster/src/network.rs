@@ -105,6 +105,12 @@ impl Network {
         self.private || address.is_secure() && address.is_public()
     }
 
+    /// Whether stewards may list `text` as a guard's web address.
+    pub fn may_list(&self, text: &str) -> bool {
+        let is_sound = |it: WebAddress| self.may_open(&it) && it.to_string() == text;
+        text.len() <= WebAddress::LISTED_BYTES_MAX && text.parse().is_ok_and(is_sound)
+    }
+
     /// Whether each of the server's addresses may be dialled.
     pub fn may_dial_all(&self, member: &Member) -> bool {
         self.may_dial(member.contact.address)

@@ -21,6 +21,9 @@ pub struct WebAddress {
 pub struct BadWebAddress;
 
 impl WebAddress {
+    /// Every reader downloads every guard's.
+    pub const LISTED_BYTES_MAX: usize = 100;
+
     pub fn is_secure(&self) -> bool {
         self.is_secure
     }

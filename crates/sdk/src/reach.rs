@@ -62,7 +62,12 @@ impl Home {
     pub(crate) fn reach(&self, settings: &Settings, directory: &Directory) -> Result<Reach> {
         let (login, bridges) = (self.proxy_login()?, self.bridges()?);
         let proxy = settings.proxy().map(|(kind, it)| Proxy { kind, address: it.into(), login });
-        Ok(Reach { proxy, bridges, ..Reach::direct(directory.network().private) })
+        Ok(Reach {
+            proxy,
+            bridges,
+            directory: Some(directory.clone()),
+            ..Reach::direct(directory.network().private)
+        })
     }
 
     fn write_or_remove(&self, name: &str, text: Option<&str>) -> Result<()> {

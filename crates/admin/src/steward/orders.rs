@@ -178,13 +178,22 @@ pub fn in_zone(zone: Option<Zone>) -> String {
     zone.map_or_else(String::new, |it| format!(", zone {it}"))
 }
 
+/// More of that line.
+pub fn further_addresses(listing: &Listing) -> String {
+    let other = listing.member.other_address.map(|it| format!(", also at {it}"));
+    let web = listing.web_address.as_ref().map(|it| format!(", web address {it:?}"));
+    other.into_iter().chain(web).collect()
+}
+
 /// In words, how `new` differs from `old`.
 pub fn differences(old: &Listing, new: &Listing, usual_capacity: u64) -> String {
-    let fields = |Listing { member: it, .. }: &Listing| {
+    let fields = |Listing { member: it, web_address, .. }: &Listing| {
         [
             ("house", it.house.to_string()),
             ("operator", it.operator.to_string()),
             ("address", it.contact.address.to_string()),
+            ("other address", it.other_address.map_or("(none)".into(), |it| it.to_string())),
+            ("web address", web_address.as_ref().map_or("(none)".into(), |it| format!("{it:?}"))),
             ("capacity", capacity_of(it, usual_capacity)),
             ("bandwidth", exact_rate(it.bandwidth)),
             ("zone", it.zone.map_or("(none)".into(), String::from)),

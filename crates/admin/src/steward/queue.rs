@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Write as _,
     io::{self, Write as _},
+    net::SocketAddr,
     ops::RangeInclusive,
 };
 
@@ -63,6 +64,10 @@ struct QueueRow<'a> {
     bandwidth: u64,
     operator: &'a str,
     zone: Option<Zone>,
+    other_address: Option<SocketAddr>,
+    web_address: Option<&'a str>,
+    #[serde(skip)]
+    further_addresses: String,
     note: &'a str,
     /// What it would change about a server that is already listed.
     change: Option<String>,
@@ -234,6 +239,9 @@ impl Proposal {
             capacity: application.request.capacity,
             bandwidth: application.request.bandwidth,
             operator: &application.operator,
+            other_address: self.wanted.member.other_address,
+            web_address: self.wanted.web_address.as_deref(),
+            further_addresses: orders::further_addresses(&self.wanted),
             note: &application.note,
             change: old.map(|old| orders::differences(old, &self.wanted, usual_capacity)),
             was_revoked: self.was_revoked,
@@ -260,6 +268,7 @@ fn table(lines: &[QueueRow]) -> Result<String> {
             let disk = capacity.map_or("no disk".into(), |bytes| ByteSize(bytes).to_string());
             write!(text, "{disk}, {}, operator {:?}", exact_rate(*bandwidth), printable(operator))?;
             text.push_str(&orders::in_zone(line.zone));
+            text.push_str(&line.further_addresses);
         }
         if !note.is_empty() {
             write!(text, ", note {:?}", printable(note))?;

@@ -53,12 +53,16 @@ fn in_words(decision: Decision, usual_capacity: u64) -> String {
     }
 }
 
-fn describe(Listing { member, .. }: &Listing, usual_capacity: u64) -> String {
+fn describe(listing @ Listing { member, .. }: &Listing, usual_capacity: u64) -> String {
     let Member { house, operator, bandwidth, zone, .. } = member;
     let disk = match house {
         House::Guard => String::new(),
         _ => format!("{}, ", orders::capacity_of(member, usual_capacity)),
     };
     let rate = crate::volunteer::exact_rate(*bandwidth);
-    format!("{house}, {disk}{rate}, operator {operator}{}", orders::in_zone(*zone))
+    format!(
+        "{house}, {disk}{rate}, operator {operator}{}{}",
+        orders::in_zone(*zone),
+        orders::further_addresses(listing)
+    )
 }

@@ -4,7 +4,11 @@ use std::{fs, net::SocketAddr, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use shelf_net::{identity::Contact, roster::Zone, rpc::Peers};
+use shelf_net::{
+    identity::Contact,
+    roster::{WebAddress, Zone},
+    rpc::Peers,
+};
 use shelf_runtime::{Machine, files};
 use shelf_server::steward::{
     Application, Correction, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress, Request,
@@ -78,6 +82,7 @@ pub fn note_request(
     let has_zone = directory.current().admitted(id).is_some_and(|it| it.zone.is_some());
     let request = Request {
         serial: last
+            .as_ref()
             .map_or(0, |it| it.serial.saturating_add(1))
             .max(host.unix_time().as_millis() as u64),
         address: settings.public_address(),
@@ -85,7 +90,14 @@ pub fn note_request(
         bandwidth: settings.offered_bandwidth(),
         // Once the stewards have given a zone, only --zone asks for another.
         zone: zone.or(last.and_then(|it| it.zone).filter(|_| !has_zone)),
+        other_address: settings.other_address,
+        web_address: settings.web_address()?.map(|it| it.to_string()),
     };
+    ensure!(
+        request.web_address.as_ref().is_none_or(|it| network.may_list(it)),
+        "web_address must begin with https://, name a public site, and have at most {} characters",
+        WebAddress::LISTED_BYTES_MAX
+    );
     // Asking for what is listed already withdraws a waiting change only if that is meant.
     if directory
         .table()
@@ -94,7 +106,7 @@ pub fn note_request(
     {
         files::write_secret(
             &folder.file(REQUEST),
-            serde_json::to_vec(&(REQUEST_VERSION, request))?,
+            serde_json::to_vec(&(REQUEST_VERSION, &request))?,
         )?;
     }
     Ok(request)

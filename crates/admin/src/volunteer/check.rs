@@ -5,10 +5,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use shelf_net::{
+    bridge::Line,
     host::{Host, Purpose},
-    identity::{Contact, ServerId},
+    identity::{Contact, Identity, ServerId},
     placement::HOLDER_HOUSES,
-    roster::{Directory, Member, Standing, Zone},
+    roster::{Directory, House, Member, Standing, Zone},
     rpc::Peers,
 };
 use shelf_runtime::{Machine, Reach, congestion, process};
@@ -91,7 +92,15 @@ impl Outsider {
         } else {
             fail(format!("{stewards}. Allow outgoing TCP, or ask for a newer network file"))
         };
-        vec![inbound, outbound]
+        let mut findings = vec![inbound, outbound];
+        if let Some(address) = self.settings.other_address
+            && !answers(&self.host, &Contact { id: self.id, address }).await
+        {
+            findings.push(fail(format!(
+                "This server does not answer at {address}. Listen on [::], and open the firewall"
+            )));
+        }
+        findings
     }
 
     fn is_reached_by_stewards(&self) -> bool {
@@ -132,6 +141,36 @@ impl Outsider {
                  that this is still its address, and the firewall"
             )),
         }
+    }
+
+    /// Dials this guard as a browser would.
+    async fn web(&self, machine: &Machine, identity: &Identity) -> Result<Option<Finding>> {
+        let listed = self.directory.table().listing(&self.id).and_then(|it| it.web_address.clone());
+        let Some(ours) = self.settings.web_address()?.map(|it| it.to_string()) else {
+            let stale = |it| {
+                fail(format!(
+                    "The stewards list the web address {it:?}, but {SETTINGS} has none. {APPLY}"
+                ))
+            };
+            return Ok(listed.map(stale));
+        };
+        let bridges = vec![Line::new(identity, ours.clone())];
+        let reach = Reach { bridges, ..Reach::direct(self.directory.network().private) };
+        let contact = Contact { id: self.id, address: self.settings.public_address() };
+        Ok(Some(if !answers(&machine.client_host(reach.clone()), &contact).await {
+            let cause = reach
+                .obstacles
+                .list()
+                .pop()
+                .map_or("no answer".into(), |it| it.text.replace("the bridge at ", ""));
+            fail(format!(
+                "{ours} does not lead here: {cause}. See `lanternshelf server web-server`"
+            ))
+        } else if listed.as_ref() != Some(&ours) {
+            fail(format!("The stewards do not list {ours}. {APPLY}"))
+        } else {
+            pass(format!("Browsers reach this guard at {ours}, when tried from here"))
+        }))
     }
 
     /// The blocks that a server is sent follow the stewards' figure, whatever its disk holds.
@@ -181,6 +220,14 @@ pub async fn run(folder: &Folder, machine: &Machine) -> Result<()> {
         )),
     });
     findings.extend(member.and_then(|member| outsider.capacity(&member)));
+    if member.is_some_and(|it| it.house == House::Guard) {
+        findings.extend(outsider.web(machine, &folder.identity()?).await?);
+    }
+    if member.is_some_and(|it| it.other_address != outsider.settings.other_address) {
+        findings.push(fail(format!(
+            "The stewards do not list other_address as {SETTINGS} has it. {APPLY}"
+        )));
+    }
     findings.iter().for_each(|finding| println!("{finding}"));
     let ours = outsider.settings.offered_bandwidth();
     if let Some(listed) = member.map(|member| member.bandwidth).filter(|listed| *listed != ours) {

@@ -17,6 +17,7 @@ mod upgrade;
 use std::{
     env, fs,
     io::{self, ErrorKind},
+    net::{Ipv4Addr, Ipv6Addr},
     path::{self, PathBuf},
 };
 
@@ -29,6 +30,7 @@ pub use self::{
     settings::Settings,
     status::Report,
 };
+use crate::bridge::WebServer;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,6 +75,8 @@ enum Command {
     },
     /// Say whether a version 0.2 network has room for the upgrade, and how much to add if not
     UpgradeCheck,
+    /// Print what a web server needs to bring browsers to this guard, and to log none of them
+    WebServer { server: WebServer },
     /// Print a systemd user unit that keeps the server running
     Unit,
 }
@@ -98,6 +102,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Resize => resize::run(folder),
         Command::Reset { yes } => reset(folder, yes),
         Command::UpgradeCheck => upgrade::check(folder),
+        Command::WebServer { server } => print_web_settings(folder, server),
         Command::Unit => folder
             .settings()
             .and_then(|_| crate::unit::text("server", folder.path()))
@@ -118,6 +123,23 @@ fn status(folder: &Folder, json: bool) -> Result<()> {
         ensure!(report.alarms().is_empty(), "the server needs attention");
         ensure!(report.status.house.is_some(), "the stewards do not list this server");
     }
+    Ok(())
+}
+
+fn print_web_settings(folder: &Folder, server: WebServer) -> Result<()> {
+    let settings = folder.settings()?;
+    let address = settings.web_address()?.with_context(|| {
+        format!("first set web_address in {}", folder.file(folder::SETTINGS).display())
+    })?;
+    let mut listen = settings.listen;
+    if listen.ip().is_unspecified() {
+        listen.set_ip(if listen.is_ipv4() {
+            Ipv4Addr::LOCALHOST.into()
+        } else {
+            Ipv6Addr::LOCALHOST.into()
+        });
+    }
+    print!("{}", server.settings(&address, listen));
     Ok(())
 }
 

@@ -5,10 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use log::LevelFilter;
 use serde::Deserialize;
-use shelf_net::roster::{BANDWIDTH_MAX, BANDWIDTH_USUAL};
+use shelf_net::roster::{BANDWIDTH_MAX, BANDWIDTH_USUAL, WebAddress};
 use shelf_runtime::Threads;
 use shelf_server::Limits;
 
@@ -39,6 +39,9 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Where others reach the server, if not at `listen`.
     pub address: Option<SocketAddr>,
+    /// Where readers reach a guard who have no route to that one.
+    pub other_address: Option<SocketAddr>,
+    web_address: Option<String>,
     /// Bytes for everything that the server writes. A guard, which holds no blocks, needs none.
     #[serde(default, deserialize_with = "amounts::some_size")]
     pub capacity: Option<u64>,
@@ -75,6 +78,8 @@ impl Settings {
             version: VERSION,
             listen,
             address: None,
+            other_address: None,
+            web_address: None,
             capacity,
             bandwidth,
             repair_rate,
@@ -109,7 +114,17 @@ impl Settings {
             self.paced_threads.max(self.work_threads) <= Some(THREADS_MAX),
             "a pool may have at most {THREADS_MAX} threads"
         );
+        ensure!(
+            self.other_address.is_none_or(|it| it.is_ipv4() != self.public_address().is_ipv4()),
+            "of address and other_address, one must be IPv4 and the other IPv6"
+        );
+        self.web_address()?;
         self.revoked_bridges().map(drop)
+    }
+
+    /// Where browsers reach a guard.
+    pub fn web_address(&self) -> Result<Option<WebAddress>> {
+        self.web_address.as_deref().map(str::parse).transpose().context("web_address is unusable")
     }
 
     pub fn revoked_bridges(&self) -> Result<Vec<shelf_net::source::BridgeId>> {
@@ -203,6 +218,13 @@ impl Settings {
             version = self.version,
             listen = quoted(&self.listen),
             address = optional("address", address(self.address), "\"203.0.113.7:7400\""),
+            other_address =
+                optional("other_address", address(self.other_address), "\"[2001:db8::7]:7400\""),
+            web_address = optional(
+                "web_address",
+                self.web_address.as_ref().map(|it| quoted(it)),
+                "\"https://example.org/lanternshelf\""
+            ),
             capacity =
                 optional("capacity", self.capacity.map(|it| quoted(&exact_size(it))), "\"270 GB\""),
             bandwidth = optional("bandwidth", rate(self.bandwidth), "\"500 Mbit/s\""),
@@ -229,6 +251,8 @@ mod tests {
         let plain = Settings::new("127.0.0.1:7400".parse().unwrap(), 64 << 20);
         let full = Settings {
             address: Some("[::1]:7401".parse().unwrap()),
+            other_address: Some("127.0.0.1:7401".parse().unwrap()),
+            web_address: Some("example.org/a".into()),
             bandwidth: Some(12_500_000),
             repair_rate: Some(9321),
             blocks: "/mnt/a \"disk\"/b\\locks".into(),

@@ -46,6 +46,32 @@ fn servers_prove_who_they_are_and_clients_do_not() {
     });
 }
 
+/// Linux finds no route for TCP to a multicast address, and sends nothing.
+#[cfg(target_os = "linux")]
+#[test]
+fn with_no_route_to_a_guard_a_client_takes_its_other_address() {
+    use shelf_net::roster::{House, Member, Network, found};
+    on_a_server(|machine, _server, real| async move {
+        let (steward, hour) = (Identity::from_seed([2; 32]), Duration::from_secs(3600));
+        let network =
+            Network::new(vec![Contact { id: ServerId::of(&steward), ..real }], hour, true);
+        let contact = Contact { address: "[ff01::1]:9".parse().unwrap(), ..real };
+        let member = Member {
+            other_address: Some(real.address),
+            ..Member::new(contact, House::Guard, [0; 8])
+        };
+        let pass = shelf_format::Pass::from_seed([0; 32]).key();
+        let directory =
+            Some(found(network, [&steward], &[member], pass, hour).unwrap().directory());
+        assert!(machine.client_host(local()).dial(&contact, Purpose::Calls).await.is_err());
+        machine
+            .client_host(Reach { directory, ..local() })
+            .dial(&contact, Purpose::Calls)
+            .await
+            .unwrap();
+    });
+}
+
 #[test]
 fn another_key_at_the_address_is_refused() {
     on_a_server(|machine, _server, contact| async move {

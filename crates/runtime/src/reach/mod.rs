@@ -17,7 +17,7 @@ use shelf_net::{
     host::Stream,
     identity::Contact,
     obstacle::{Obstacle, Obstacles},
-    roster::is_public,
+    roster::{Directory, is_public},
     tls,
 };
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
@@ -38,6 +38,8 @@ pub struct Reach {
     pub proxy: Option<Proxy>,
     /// If there are any, nothing else is connected to.
     pub bridges: Vec<Line>,
+    /// Where to find a server's other address.
+    pub directory: Option<Directory>,
     pub obstacles: Obstacles,
 }
 
@@ -56,7 +58,9 @@ impl Reach {
         traffic: Traffic,
     ) -> io::Result<Box<dyn Stream>> {
         let outcome = if self.bridges.is_empty() {
-            match self.connect(home, to.address).await {
+            let other =
+                self.directory.as_ref().and_then(|it| it.current().admitted(&to.id)?.other_address);
+            match self.connect(home, to.address, other).await {
                 Ok(tcp) => tls::dial(&to, own, Socket::new(tcp, traffic)?).await,
                 Err(error) => Err(error),
             }
@@ -68,7 +72,13 @@ impl Reach {
         outcome
     }
 
-    async fn connect(&self, home: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {
+    /// `other` is tried only for lack of a route, so that no server can ask for both of our addresses.
+    async fn connect(
+        &self,
+        home: Option<IpAddr>,
+        address: SocketAddr,
+        other: Option<SocketAddr>,
+    ) -> io::Result<TcpStream> {
         if !self.allows(address.ip()) {
             let reason = "a public network's servers cannot have private addresses";
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
@@ -76,7 +86,14 @@ impl Reach {
         if let Some(proxy) = &self.proxy {
             return proxy.connect(&address.to_string()).await;
         }
-        match (connect_directly(home, address).await, address) {
+        let outcome = connect_directly(home, address).await;
+        if outcome.as_ref().is_err_and(has_no_route)
+            && let Some(other) = other.filter(|it| self.allows(it.ip()))
+            && let Ok(tcp) = connect_directly(None, other).await
+        {
+            return Ok(tcp);
+        }
+        match (outcome, address) {
             (Err(error), SocketAddr::V4(to)) if has_no_route(&error) => {
                 let translated = (nat64::translate(*to.ip()).await, to.port()).into();
                 connect_directly(None, translated).await.map_err(|error| match error.kind() {
@@ -95,7 +112,7 @@ impl Reach {
         if let (Some(proxy), Err(_)) = (&self.proxy, target.parse::<SocketAddr>()) {
             return proxy.connect(&target).await;
         }
-        let tries = lookup_host(target).await?.map(|address| self.connect(None, address));
+        let tries = lookup_host(target).await?.map(|address| self.connect(None, address, None));
         first_to_succeed(tries.collect(), NEXT_ADDRESS_AFTER).await
     }
 

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
@@ -67,7 +67,7 @@ pub enum Progress {
 /// Why a steward did not take an application.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ApplyError {
-    #[error("the address is not public, or the bandwidth, label or note is out of range")]
+    #[error("an address is not public, or the bandwidth, label or note is out of range")]
     Invalid,
     #[error("a new server needs --operator, a label for whoever runs it")]
     NoOperator,
@@ -135,9 +135,12 @@ impl Call for Reject {
 
 impl Application {
     fn is_valid(&self, network: &Network) -> bool {
-        network.may_dial(self.request.address)
-            && !self.request.address.ip().is_unspecified()
-            && self.request.address.port() != 0
+        let Request { address, other_address, web_address, .. } = &self.request;
+        let can_dial =
+            |it: SocketAddr| network.may_dial(it) && !it.ip().is_unspecified() && it.port() != 0;
+        can_dial(*address)
+            && other_address.is_none_or(|it| can_dial(it) && it.is_ipv4() != address.is_ipv4())
+            && web_address.as_ref().is_none_or(|it| network.may_list(it))
             && (1..=BANDWIDTH_MAX).contains(&self.request.bandwidth)
             && self.operator.len() <= OPERATOR_BYTES_MAX
             && self.note.len() <= NOTE_BYTES_MAX
@@ -146,7 +149,7 @@ impl Application {
     /// Admitting a new server grants its application, whatever label and zone the stewards give it.
     fn is_granted(&self, network: &Network, listing: &Listing) -> bool {
         let corrected = listing.member.zone.filter(|_| !self.operator.is_empty());
-        Request { zone: corrected.or(self.request.zone), ..self.request }
+        Request { zone: corrected.or(self.request.zone), ..self.request.clone() }
             .is_granted(network, listing)
     }
 
@@ -178,7 +181,7 @@ impl State for Queue {
     }
 
     fn records(&self) -> Vec<QueueRecord> {
-        let requests = self.requests.iter().map(|(id, it)| QueueRecord::Request(*id, *it));
+        let requests = self.requests.iter().map(|(id, it)| QueueRecord::Request(*id, it.clone()));
         let waiting = self.waiting.iter().cloned().map(QueueRecord::Queued);
         [QueueRecord::Dropped(vec![self.last_number])]
             .into_iter()
@@ -195,7 +198,7 @@ impl Queue {
     }
 
     pub(super) fn request_of(&self, id: &ServerId) -> Option<Request> {
-        self.requests.get(id).copied()
+        self.requests.get(id).cloned()
     }
 
     /// The record that adds `new`, unless it waits already. A server that is `listed` has at most one
@@ -238,7 +241,7 @@ impl Shared {
         is_correction: bool,
     ) -> Result<Progress, ApplyError> {
         let (network, request, table) =
-            (self.directory.network(), application.request, self.desk.table());
+            (self.directory.network(), application.request.clone(), self.desk.table());
         if !application.is_valid(&network) || network.steward(&id).is_some() {
             return Err(ApplyError::Invalid);
         }
@@ -384,7 +387,15 @@ mod tests {
     fn queued(server: u8, address: &str) -> Queued {
         let (operator, note) = ("heron".into(), String::new());
         let address = address.parse().unwrap();
-        let request = Request { serial: 0, address, capacity: None, bandwidth: 9, zone: None };
+        let request = Request {
+            serial: 0,
+            address,
+            capacity: None,
+            bandwidth: 9,
+            zone: None,
+            other_address: None,
+            web_address: None,
+        };
         let application = Application { request, operator, note };
         Queued { number: 0, id: ServerId(PublicKey([server; 32])), received: 0, application }
     }

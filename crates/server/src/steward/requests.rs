@@ -15,7 +15,7 @@ use shelf_net::{
 use super::{OrderError, Shared, desk::ORDER_PATIENCE};
 
 /// What a volunteer wants the roster to say of a server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// Higher in each later request.
     #[serde(default)]
@@ -27,6 +27,10 @@ pub struct Request {
     pub bandwidth: u64,
     /// `None` leaves it as it is listed.
     pub zone: Option<Zone>,
+    /// In the other IP version.
+    pub other_address: Option<SocketAddr>,
+    /// Where browsers reach it. Only a guard's is listed.
+    pub web_address: Option<String>,
 }
 
 /// Asks a server for its volunteer's latest request, if there is one. It answers only stewards.
@@ -46,6 +50,8 @@ impl Request {
         member.points = Member::points_for(self.capacity.unwrap_or(0), network.usual_capacity);
         member.bandwidth = self.bandwidth;
         member.zone = self.zone.or(member.zone);
+        member.other_address = self.other_address;
+        listing.web_address = self.web_address.clone().filter(|_| member.house == House::Guard);
         listing
     }
 

@@ -184,6 +184,8 @@ pub(super) async fn apply(
 ) -> Result<Progress, ApplyError> {
     let application = Application {
         request: Request {
+            other_address: None,
+            web_address: None,
             zone: None,
             serial: factor,
             address: server.member.contact.address,
