@@ -1,11 +1,14 @@
 //! Dials the guards that [`GuardSet`](super::guard_set::GuardSet) asks for, and runs their links.
 
 use std::{
+    future::poll_fn,
     io::{
         self,
         ErrorKind::{ConnectionRefused, InvalidData, Unsupported},
     },
+    mem::replace,
     sync::Arc,
+    task::Poll,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered, task::AtomicWaker};
@@ -30,9 +33,15 @@ use super::{
 /// `generation` is that of the roster that the list of guards was made from.
 pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
     let (mut links, mut steps_up_at) = (FuturesUnordered::new(), None);
+    let mut woke_at = shared.woke_at();
     loop {
         let now = Instant::now();
-        shared.wakefulness.lock().observe(now);
+        // The guards have hung up. Finding that out link by link would pass for their failure (R9).
+        if replace(&mut woke_at, shared.woke_at()) != woke_at {
+            links.clear();
+            let lane = *shared.step.lock();
+            shared.guards.lock().change_lane(lane, now);
+        }
         if generation != shared.directory.generation() {
             generation = shared.directory.generation();
             let old = shared.guards.lock().ids();
@@ -51,8 +60,11 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
             (guards.dial(now), guards.is_settled())
         };
         links.extend(dials.into_iter().map(|guard| keep(&shared, guard)));
+        let waking =
+            poll_fn(|_| if shared.woke_at() == woke_at { Poll::Pending } else { Poll::Ready(()) });
         tokio::select! {
             biased;
+            () = waking => {}
             Some(()) = links.next() => {}
             () = sleep(REVIEW_INTERVAL[usize::from(is_settled)]) => {}
         }

@@ -132,6 +132,10 @@ struct Shared {
 }
 
 impl Shared {
+    fn woke_at(&self) -> Instant {
+        self.wakefulness.lock().woke_at(Instant::now(), self.host.platform().time_asleep())
+    }
+
     /// Whether `courier` is admitted with the bandwidth that an upload needs.
     fn can_store(&self, courier: &ServerId) -> bool {
         let roster = self.directory.current();
@@ -174,7 +178,10 @@ impl Carrier {
             guards: Mutex::new(GuardSet::new(lane, Instant::now())),
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
-            wakefulness: Mutex::new(Wakefulness::new(Instant::now())),
+            wakefulness: Mutex::new(Wakefulness::new(
+                Instant::now(),
+                host.platform().time_asleep(),
+            )),
             heard: Heard::new(),
             fast_pipes: Pipes::new(),
             fast: Mutex::new(FastState::new(fast_record)),

@@ -10,11 +10,21 @@ use super::timing::DEAD_AFTER;
 pub struct Wakefulness {
     seen_at: Instant,
     woke_at: Instant,
+    time_asleep: Duration,
 }
 
 impl Wakefulness {
-    pub fn new(now: Instant) -> Self {
-        Self { seen_at: now, woke_at: now }
+    pub fn new(now: Instant, time_asleep: Duration) -> Self {
+        Self { seen_at: now, woke_at: now, time_asleep }
+    }
+
+    /// When it last woke. A frozen tab's timers run on, and those of a machine that sleeps do not.
+    pub fn woke_at(&mut self, now: Instant, time_asleep: Duration) -> Instant {
+        if time_asleep >= std::mem::replace(&mut self.time_asleep, time_asleep) + DEAD_AFTER {
+            self.woke_at = now;
+        }
+        self.observe(now);
+        self.woke_at
     }
 
     /// Notes that the process runs. Returns for how long it has done so without a freeze.

@@ -12,7 +12,7 @@ use shelf_net::{
     roster::House,
 };
 use shelf_sim::{Cluster, ClusterSpec, Conditions, World, cluster::SimClient, world::Tap};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -73,6 +73,40 @@ fn a_pause_of_the_clients_own_line_changes_no_guard_and_causes_no_burst() {
             });
             let changed: Vec<_> = join_all(tries).await.into_iter().flatten().collect();
             assert!(changed.is_empty(), "{lane} at {round_trip_ms} ms: {changed:?}");
+        });
+    }
+}
+
+/// A phone freezes the page, may drop its sockets, and may take a while to find its network again.
+#[test]
+fn b710_a_locked_screen_changes_no_guard_and_costs_a_fetch_only_seconds() {
+    for (locked, offline) in [(3, None), (7, None), (20, None), (2, Some(0)), (20, Some(3))] {
+        World::run(u64::from(locked), async |world| {
+            let cluster = start(&world, 80);
+            let content = world.random_bytes(600_000);
+            let key = cluster.publish(&content).await.unwrap();
+            let client =
+                cluster.visitor(world.machine(None), Lane::Reader, None, [locked as u8; 32]);
+            client.carrier().ready().await;
+            let (me, guard) = (client.machine.id(), client.carrier().guards()[0]);
+            for _ in 0..4 {
+                let mut fetch = std::pin::pin!(client.fetch_bytes(&key));
+                assert!(timeout(SECOND / 20, &mut fetch).await.is_err());
+                client.machine.pause();
+                sleep(locked * SECOND).await;
+                let down_for = offline.map_or(Duration::ZERO, |it| it * SECOND + SECOND / 2);
+                let until = world.elapsed() + down_for;
+                let _line = world.tap(move |it| it.reset = it.from == me && it.at < until);
+                client.machine.resume();
+                assert!(fetch.await.unwrap() == content);
+                let wait = world.elapsed().saturating_sub(until);
+                sleep(10 * SECOND).await;
+                let guards = BTreeSet::from_iter(client.carrier().paths().iter().map(|it| it[0]));
+                assert!(guards == [guard].into(), "another guard after {locked} s and {offline:?}");
+                assert!(wait < 10 * SECOND, "{wait:?} after {locked} s and {offline:?}");
+                // A visit ends after three links that broke for no reason that the client can see.
+                assert!(client.carrier().fast_start().is_some() || locked == 2);
+            }
         });
     }
 }

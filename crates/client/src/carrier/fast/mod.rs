@@ -229,11 +229,13 @@ impl<'a> Visit<'a> {
     async fn run_with(&mut self, guard: Guard) {
         let mut breaks = 0;
         while let Some(step) = self.step().filter(|_| breaks < BREAKS_MAX) {
+            let woke_at = self.shared.woke_at();
             match self.link(guard, step.lane).await {
                 Ok(()) => {}
                 Err(LinkError::Refused) => break,
                 Err(_) => {
-                    breaks += 1;
+                    // No guard is to blame for a sleep.
+                    breaks += u32::from(self.shared.woke_at() == woke_at);
                     self.shared.fast.lock().set_running(None);
                     sleep(REDIAL_AFTER).await;
                     // If no guard can be reached, this one is not to blame.

@@ -3,6 +3,7 @@
 //! Its inputs are the links' health and the clock. Nothing here knows about demand (R7).
 
 mod changes;
+mod outage;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,6 @@ use shelf_net::{
 pub use self::changes::GuardChanges;
 use self::changes::Reason;
 use super::{
-    Outage,
     paths::Guard,
     patience::Patience,
     timing::{
@@ -41,6 +41,8 @@ pub struct GuardSet {
     pub crowded_until: Option<Instant>,
     /// When a cell last came.
     served_at: Option<Instant>,
+    /// Whether all guards have been given another turn since then.
+    has_started_over: bool,
     /// The shortest of the circuits that last brought cells. A link that takes over has none yet.
     pub round_trip: Duration,
     /// For the batches of active links.
@@ -130,6 +132,7 @@ impl GuardSet {
             refusers: BTreeSet::new(),
             crowded_until: None,
             served_at: None,
+            has_started_over: false,
             round_trip: lane.shape().round_trip_max(),
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
@@ -197,6 +200,9 @@ impl GuardSet {
 
     /// Notes that a dial succeeded. `waker` is woken when the link has something new to do.
     pub fn linked(&mut self, guard: &Guard, waker: Arc<AtomicWaker>, now: Instant) {
+        if self.starts_over(guard, now) {
+            return;
+        }
         if let Some(entry) = self.entry(guard) {
             let (role, health) = (LinkRole::Warm, LinkHealth::default());
             let link = Link {
@@ -340,7 +346,7 @@ impl GuardSet {
 
     /// Notes that a circuit is bringing cells.
     pub fn served(&mut self, now: Instant) {
-        self.served_at = Some(now);
+        (self.served_at, self.has_started_over) = (Some(now), false);
         self.first_refused_at = None;
         self.refusers.clear();
     }
@@ -355,23 +361,6 @@ impl GuardSet {
         let links = || self.entries.iter().filter_map(Entry::link);
         let wanted = (self.active_wanted + WARM_LINKS).min(self.entries.len());
         links().count() == wanted && links().all(Link::is_sound)
-    }
-
-    /// The likeliest reason why no circuit runs.
-    pub fn outage(&self, now: Instant) -> Outage {
-        let answers = |link: &Link| link.heard.is_some() && !link.health.silent;
-        let losses = || self.entries.iter().filter_map(|entry| Some(entry.last_loss?.0));
-        if self.refused_lately(now) {
-            Outage::Full
-        } else if self.entries.iter().filter_map(Entry::link).any(answers) {
-            Outage::NoPath
-        } else if losses().any(|loss| loss == Loss::OtherVersion) {
-            Outage::OtherVersion
-        } else if 2 * losses().filter(|loss| *loss == Loss::Gone).count() >= self.entries.len() {
-            Outage::GuardsGone
-        } else {
-            Outage::NoGuardAnswers
-        }
     }
 
     /// Notes that `guard`, or a server behind it, had no room for a link or a circuit.

@@ -1,0 +1,45 @@
+//! What the guards' failures say when all of them fail.
+
+use shelf_net::time::Instant;
+
+use super::{Connection, Entry, GuardSet, Link, Loss};
+use crate::carrier::{Outage, paths::Guard};
+
+impl GuardSet {
+    /// The likeliest reason why no circuit runs.
+    pub fn outage(&self, now: Instant) -> Outage {
+        let answers = |link: &Link| link.heard.is_some() && !link.health.silent;
+        let losses = || self.entries.iter().filter_map(|entry| Some(entry.last_loss?.0));
+        if self.refused_lately(now) {
+            Outage::Full
+        } else if self.entries.iter().filter_map(Entry::link).any(answers) {
+            Outage::NoPath
+        } else if losses().any(|loss| loss == Loss::OtherVersion) {
+            Outage::OtherVersion
+        } else if 2 * losses().filter(|loss| *loss == Loss::Gone).count() >= self.entries.len() {
+            Outage::GuardsGone
+        } else {
+            Outage::NoGuardAnswers
+        }
+    }
+
+    /// If `guard` is the first to answer after all had failed, our own line was to blame, and it is
+    /// first only by chance. Then its link is not taken, and the best are dialled at once (R9).
+    pub(super) fn starts_over(&mut self, guard: &Guard, now: Instant) -> bool {
+        let is_cut_off = |it: &Entry| {
+            it.failures > 0 && matches!(it.last_loss, Some((Loss::Other | Loss::Gone, _)))
+        };
+        let starts_over = !self.has_started_over
+            && self.entries.iter().all(|it| it.link().is_none())
+            && self.entries.first().is_some_and(is_cut_off)
+            && self.entries[1..].iter().any(|it| it.guard == *guard && is_cut_off(it));
+        self.has_started_over |= starts_over;
+        for entry in self.entries.iter_mut().filter(|it| starts_over && is_cut_off(it)) {
+            entry.failures = 0;
+            if let Connection::Down { retry_at } = &mut entry.state {
+                *retry_at = now;
+            }
+        }
+        starts_over
+    }
+}
