@@ -77,6 +77,9 @@ class Client:
 
 
 class Run:
+    watches_relays = True
+    shorter_file_bytes = SHORTER_FILE_BYTES
+
     def __init__(
         self, args: argparse.Namespace, folder: Path, stack: ExitStack
     ) -> None:
@@ -169,7 +172,7 @@ class Run:
         self.keys["fail"] = self.publish_on(self.folder / "other", "16MiB", 400_000)
         self.program("testnet", "down", "--dir", self.folder / "other")
         is_slow = {"pocket", "reader", FAST_START}.issuperset(self.args.clients)
-        size = SHORTER_FILE_BYTES if is_slow else FILE_BYTES
+        size = self.shorter_file_bytes if is_slow else FILE_BYTES
         self.keys["fetch"] = self.publish_on(
             self.net, self.args.capacity, size, "ahead" in self.args.activities
         )
@@ -374,7 +377,10 @@ class Run:
             )
             # A visitor's steady circuits run on the lane of `reader`.
             alike |= {FAST_START} if "reader" in alike else set()
-            if sum(other.lane in alike for other in clients) == 1:
+            if (
+                self.watches_relays
+                and sum(other.lane in alike for other in clients) == 1
+            ):
                 for house, name in enumerate(["guard to middle", "middle to courier"]):
                     views[name] = features.relay_links(links, first, house, client.lane)
             views |= {
@@ -401,7 +407,7 @@ class Run:
                 yield about | {"windows": client.windows, "features": rows}
 
 
-def main() -> None:
+def main(kind: type[Run] = Run) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output", type=Path)
     parser.add_argument(
@@ -440,7 +446,7 @@ def main() -> None:
         tempfile.TemporaryDirectory(prefix="observer-") as folder,
         ExitStack() as stack,
     ):
-        args.output.write_text(json.dumps(Run(args, Path(folder), stack).record()))
+        args.output.write_text(json.dumps(kind(args, Path(folder), stack).record()))
 
 
 if __name__ == "__main__":
