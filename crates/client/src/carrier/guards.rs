@@ -40,7 +40,7 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
         if replace(&mut woke_at, shared.woke_at()) != woke_at {
             links.clear();
             let lane = *shared.step.lock();
-            shared.guards.lock().change_lane(lane, now);
+            shared.guards.lock().wake(lane, now);
         }
         if generation != shared.directory.generation() {
             generation = shared.directory.generation();

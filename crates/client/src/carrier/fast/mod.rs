@@ -173,12 +173,15 @@ impl<'a> Visit<'a> {
 
     /// Asks each guard that becomes active for what is left.
     async fn run(mut self) {
-        let (shared, mut last) = (self.shared, None);
+        let (shared, mut last, mut asked_at) = (self.shared, None, Instant::now());
         while let Some(step) = self.step() {
+            // If its steady link broke too, our own line or sleep may be to blame.
+            last = last.filter(|it| !shared.guards.lock().was_lost_since(it, asked_at));
             if last.is_none() {
                 shared.await_visit(step.lane);
             }
             let Ok(guard) = timeout(REDIAL_AFTER, next_guard(shared, last)).await else { continue };
+            asked_at = Instant::now();
             last = tokio::select! {
                 biased;
                 _ = next_guard(shared, Some(guard)) => None,
@@ -229,13 +232,11 @@ impl<'a> Visit<'a> {
     async fn run_with(&mut self, guard: Guard) {
         let mut breaks = 0;
         while let Some(step) = self.step().filter(|_| breaks < BREAKS_MAX) {
-            let woke_at = self.shared.woke_at();
             match self.link(guard, step.lane).await {
                 Ok(()) => {}
                 Err(LinkError::Refused) => break,
                 Err(_) => {
-                    // No guard is to blame for a sleep.
-                    breaks += u32::from(self.shared.woke_at() == woke_at);
+                    breaks += 1;
                     self.shared.fast.lock().set_running(None);
                     sleep(REDIAL_AFTER).await;
                     // If no guard can be reached, this one is not to blame.

@@ -43,6 +43,7 @@ pub struct GuardSet {
     served_at: Option<Instant>,
     /// Whether all guards have been given another turn since then.
     has_started_over: bool,
+    woke_at: Option<Instant>,
     /// The shortest of the circuits that last brought cells. A link that takes over has none yet.
     pub round_trip: Duration,
     /// For the batches of active links.
@@ -133,6 +134,7 @@ impl GuardSet {
             crowded_until: None,
             served_at: None,
             has_started_over: false,
+            woke_at: None,
             round_trip: lane.shape().round_trip_max(),
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),

@@ -1,6 +1,6 @@
 //! What the guards' failures say when all of them fail.
 
-use shelf_net::time::Instant;
+use shelf_net::{lane::Lane, time::Instant};
 
 use super::{Connection, Entry, GuardSet, Link, Loss};
 use crate::carrier::{Outage, paths::Guard};
@@ -21,6 +21,21 @@ impl GuardSet {
         } else {
             Outage::NoGuardAnswers
         }
+    }
+
+    /// Whether a link or dial to `guard` has broken since `moment`.
+    pub fn was_lost_since(&mut self, guard: &Guard, moment: Instant) -> bool {
+        self.woke_at > Some(moment)
+            || self
+                .entry(guard)
+                .and_then(|it| it.last_loss)
+                .is_some_and(|(loss, at)| loss != Loss::Full && at > moment)
+    }
+
+    /// Starts afresh after a sleep, once every link has been dropped.
+    pub fn wake(&mut self, lane: Lane, now: Instant) {
+        self.change_lane(lane, now);
+        self.woke_at = Some(now);
     }
 
     /// If `guard` is the first to answer after all had failed, our own line was to blame, and it is

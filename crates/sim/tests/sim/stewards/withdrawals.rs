@@ -10,10 +10,17 @@ async fn correct(server: &SimServer, to: &[&SimSteward], member: Member) -> Vec<
     let Member { contact, bandwidth, .. } = member;
     let (operator, note) = Default::default();
     let serial = server.machine.host().unix_time().as_millis() as u64;
-    let request =
-        Request { serial, address: contact.address, capacity: None, bandwidth, zone: None };
-    server.with(|it| it.read_request_with(move || Some(request)));
-    let application = Application { request, operator, note };
+    let request = Request {
+        serial,
+        address: contact.address,
+        capacity: None,
+        bandwidth,
+        zone: None,
+        other_address: None,
+        web_address: None,
+    };
+    let application = Application { request: request.clone(), operator, note };
+    server.with(|it| it.read_request_with(move || Some(request.clone())));
     let (peers, call) = (Peers::new(server.machine.host(), server.id()), Correction(application));
     let mut replies = Vec::new();
     for steward in to {
