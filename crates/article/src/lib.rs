@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     sheets::{Sheet, SheetSource},
     target::Target,
-    worker::{WORKER_COMMAND, parse_confined, serve},
+    worker::{WORKER_COMMAND, parse_confined, serve, work},
 };
 
 /// The longest Markdown or HTML, with any pictures that are embedded in it.

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use shelf_document::{Error, Kind};
 use shelf_zip::{DEPTH_MAX, Member, ZipError, is_zip_name};
 
-use crate::{BrowseError, Browser, Content, Folder, Node, Surroundings, Zip, joined, split};
+use crate::{
+    BrowseError, Browser, Content, Folder, Node, Surroundings, Zip, joined, parsing::Job, split,
+};
 
 /// The largest file that is read into memory.
 pub const WHOLE_BYTES_MAX: u64 = 128 << 20;
@@ -157,7 +159,7 @@ impl File {
         let path = joined(&self.path, name.as_bytes());
         let read = async {
             let mail = self.read_all().await?;
-            self.parse(mail, move |parser, mail, bytes| parser.attachment(mail, bytes, &name)).await
+            Ok(self.parse(mail, Job::Attachment(name)).await?.attachment()?)
         };
         let origin = match self.browser.0.files.get_or(&path, read).await {
             Err(BrowseError::Document(Error::NoSuchAttachment)) => return Ok(None),

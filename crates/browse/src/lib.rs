@@ -10,6 +10,7 @@ mod folder;
 mod kept;
 mod link;
 pub mod names;
+pub mod parsing;
 mod pieces;
 mod published;
 pub mod search;

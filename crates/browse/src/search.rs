@@ -1,13 +1,14 @@
 //! A search of a published folder's text.
 
-use std::ops::ControlFlow;
-
 use futures::future::join_all;
 use shelf_client::{Kind, Slice};
-use shelf_index::{Index, Matcher};
+use shelf_index::Index;
 pub use shelf_index::{IndexError, Numbers, Query, QueryError, Snippet};
 
-use crate::{BrowseError, Browser, File, Node, WHOLE_BYTES_MAX, is_zip_name};
+use crate::{
+    BrowseError, Browser, File, Node, WHOLE_BYTES_MAX, is_zip_name,
+    parsing::{Job, Verdict},
+};
 
 /// A larger file is not fetched for its snippet alone.
 const SNIPPET_FILE_BYTES_MAX: u64 = 1_000_000;
@@ -55,13 +56,6 @@ pub struct Search {
     unchecked: Vec<Vec<u8>>,
 }
 
-/// What a file's text says of a query.
-enum Verdict {
-    Matches(Snippet),
-    DoesNotMatch,
-    Unknown,
-}
-
 impl Browser {
     /// Looks for the files that have all these words. Those in quotes must follow each other.
     pub async fn search(&self, words: &str) -> Result<Search, SearchError> {
@@ -107,21 +101,8 @@ impl Browser {
         bytes_max: u64,
     ) -> Result<Verdict, BrowseError> {
         let read = async {
-            let (file, query) = (self.file_within(path, bytes_max).await?, query.clone());
-            let parsed = file.parse(file.read_all().await?, move |parser, name, bytes| {
-                let mut matcher = Matcher::new(&query);
-                let has_ended = parser.own_text(name, bytes, &mut |text| {
-                    matcher.push(text);
-                    if matcher.has_enough() {
-                        ControlFlow::Break(())
-                    } else {
-                        ControlFlow::Continue(())
-                    }
-                });
-                let otherwise = if has_ended { Verdict::DoesNotMatch } else { Verdict::Unknown };
-                Ok(matcher.finish().map_or(otherwise, Verdict::Matches))
-            });
-            parsed.await
+            let file = self.file_within(path, bytes_max).await?;
+            Ok(file.parse(file.read_all().await?, Job::Match(query.clone())).await?.verdict())
         };
         match read.await {
             Err(error @ BrowseError::Fetch(_)) => Err(error),

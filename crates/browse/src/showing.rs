@@ -1,9 +1,8 @@
 //! What a reader is shown of a text, a mail, a Word file or a table.
 
-use bytes::Bytes;
-use shelf_document::{Document, Error, Kind, Parser, START_BYTES, Shown};
+use shelf_document::{Document, Error, Kind, START_BYTES, Shown};
 
-use crate::{BrowseError, File};
+use crate::{BrowseError, File, parsing::Job};
 
 /// Of a longer text or CSV file, only so much is fetched before the reader asks for the rest.
 pub const FIRST_BYTES: u64 = 250_000;
@@ -29,34 +28,21 @@ impl File {
     pub async fn show(&self, whole: bool, progress: impl Fn(f64)) -> Result<Showing, BrowseError> {
         let kind = self.kind().await?.ok_or(Error::UnknownKind)?;
         let is_lines = matches!(kind, Kind::Text | Kind::Html | Kind::Csv);
-        let show = move |parser: &mut Parser, name: &str, bytes: &[u8]| {
-            parser.show(if kind == Kind::Html { ".txt" } else { name }, bytes)
-        };
+        let show = if kind == Kind::Html { Job::ShowSource } else { Job::Show };
         if kind == Kind::Pdf {
             return Ok(Showing::Pages);
         }
         if whole || !is_lines || self.size() <= FIRST_BYTES {
-            return self.parse(self.read_all_with(progress).await?, show).await.map(Showing::Whole);
+            let parsed = self.parse(self.read_all_with(progress).await?, show).await?;
+            return Ok(Showing::Whole(parsed.shown()?));
         }
         let start = self.content().await?.part(0..FIRST_BYTES).read(progress).await?;
-        let mut shown = self.parse(start.slice(..clean_end(&start)), show).await?;
+        let mut shown = self.parse(start.slice(..clean_end(&start)), show).await?.shown()?;
         if let Document::Tables(tables) = &mut shown.document {
             // The cut may have shortened a number in the last row.
             tables.iter_mut().for_each(|table| drop(table.rows.pop()));
         }
         Ok(Showing::Start(shown))
-    }
-
-    /// One of a publication's files is parsed at a time, which bounds the memory.
-    pub(crate) async fn parse<T: Send + 'static>(
-        &self,
-        bytes: Bytes,
-        job: impl FnOnce(&mut Parser, &str, &[u8]) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, BrowseError> {
-        let (shared, name) = (&self.browser.0, String::from_utf8_lossy(self.name()).into_owned());
-        let turn = shared.parsing.clone().lock_owned().await;
-        let parse = move || (job(&mut Parser::default(), &name, &bytes), turn).0;
-        Ok(shared.host.blocking(parse).await?)
     }
 }
 

@@ -5,6 +5,7 @@
 
 pub mod carrier;
 pub mod feeds;
+pub mod status;
 mod transfer;
 pub mod wallet;
 

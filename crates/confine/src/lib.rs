@@ -4,33 +4,62 @@
 //! A worker is this program with a hidden command. It calls [`this_process`] before it reads any
 //! of a file, and talks only to its parent, over its standard input and output. Each message is a
 //! 32-bit length and that many bytes of postcard.
+//!
+//! In a browser it is a web worker with a WebAssembly module of its own, and the same messages.
 
+#[cfg_attr(target_family = "wasm", path = "web_worker.rs")]
+#[cfg_attr(not(target_family = "wasm"), path = "process.rs")]
+mod child;
 pub mod files;
+#[cfg(not(target_family = "wasm"))]
 mod limits;
 
 use std::{
     io::{self, Read, Write},
-    process::Command,
+    time::Duration,
 };
 
-pub use limits::this_process;
+use child::Child;
+pub use child::{Command, from_parent, this_process, to_parent, worker};
 use serde::{Serialize, de::DeserializeOwned};
+use shelf_net::time::{Instant, timeout};
 
-/// This program, with `argument` and nothing of our environment.
-pub fn worker(argument: &str) -> io::Result<Command> {
-    // On Linux this still works after an upgrade has replaced the program's file.
-    let program =
-        if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
-    let mut command = Command::new(program);
-    limits::name_parent(command.arg(argument).env_clear());
-    // A client that has no console would otherwise flash one up for each worker.
-    #[cfg(windows)]
-    std::os::windows::process::CommandExt::creation_flags(&mut command, CREATE_NO_WINDOW);
-    Ok(command)
+/// A worker that takes turns with its parent. Dropping this kills it.
+pub struct Worker {
+    child: Child,
+    time_left: Duration,
+    reply_bytes_max: u32,
 }
 
-#[cfg(windows)]
-const CREATE_NO_WINDOW: u32 = 0x0800_0000;
+impl Worker {
+    /// All of its turns together may take `time`.
+    pub async fn start(command: Command, time: Duration, reply_bytes_max: u32) -> io::Result<Self> {
+        Ok(Self { child: Child::start(command).await?, time_left: time, reply_bytes_max })
+    }
+
+    /// Its answer to `message`. `None` if it dies, takes too long or makes no sense.
+    pub async fn ask<T: DeserializeOwned>(&mut self, message: &impl Serialize) -> Option<T> {
+        self.turn(frame(message), false).await
+    }
+
+    /// As [`ask`](Self::ask), for the last message.
+    pub async fn finish<T: DeserializeOwned>(mut self, message: &impl Serialize) -> Option<T> {
+        self.turn(frame(message), true).await
+    }
+
+    async fn turn<T: DeserializeOwned>(&mut self, frame: Vec<u8>, is_last: bool) -> Option<T> {
+        let start = Instant::now();
+        let exchange = self.child.exchange(frame, is_last, self.reply_bytes_max);
+        let reply = timeout(self.time_left, exchange).await;
+        self.time_left = self.time_left.saturating_sub(start.elapsed());
+        postcard::from_bytes(&reply.ok()??).ok()
+    }
+}
+
+/// Runs work that waits for nothing, as a process's does, since its reads block.
+pub fn at_once<T>(work: impl Future<Output = T>) -> T {
+    futures::FutureExt::now_or_never(work).expect("nothing here waits")
+}
 
 /// A message as it is sent.
 pub fn frame(message: &impl Serialize) -> Vec<u8> {

@@ -20,7 +20,7 @@ pub use charset::decode;
 pub use extract::Extracted;
 pub use kind::{Kind, START_BYTES};
 use serde::{Deserialize, Serialize};
-pub use worker::{Parser, serve_if_worker};
+pub use worker::{Parser, serve_if_worker, time_to_read};
 
 /// The largest file that is parsed in memory. Text, HTML, mailboxes and zips are searched at any size.
 pub const FILE_BYTES_MAX: u64 = 256_000_000;

@@ -39,6 +39,15 @@ pub fn serve_if_worker() {
     CAN_BE_WORKER.store(true, Relaxed);
 }
 
+/// The longest that any job may take for a file of `size` bytes.
+pub fn time_to_read(size: u64) -> Duration {
+    with_time_for(size, EXTRACT_TIME_MAX)
+}
+
+fn with_time_for(size: u64, time: Duration) -> Duration {
+    time + Duration::from_secs(size / BYTES_PER_SECOND_MIN)
+}
+
 /// Parses one file after another. Its methods block.
 pub struct Parser(Mode);
 
@@ -156,7 +165,7 @@ impl Parser {
         mut file: impl Read + Seek,
         take: &mut dyn FnMut(Told) -> ControlFlow<()>,
     ) -> io::Result<bool> {
-        let time = TimeLimit::InAll(time + Duration::from_secs(task.size / BYTES_PER_SECOND_MIN));
+        let time = TimeLimit::InAll(with_time_for(task.size, time));
         let is_cautious = match &mut self.0 {
             Mode::Here { is_cautious } => *is_cautious,
             Mode::Confined(worker) => {

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, str::FromStr};
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
     lists::{self, Term},
     words::{Splitter, Word},
@@ -12,14 +14,14 @@ pub const WORDS_MAX: usize = 64;
 
 /// Words that a file must all have. Those in quotes, or with no space between them, as in an
 /// address, must follow each other.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Query {
     /// A word alone is a phrase too.
     pub(crate) phrases: Vec<Vec<Wanted>>,
 }
 
 /// As a [`Word`].
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Wanted {
     pub folded: String,
     is_unspaced: bool,

@@ -50,7 +50,7 @@ enum Command {
     /// Write the manual pages into a folder
     Manual { folder: PathBuf },
     /// Draw one page of a PDF for the client that started this process
-    #[command(name = shelf_web::WORKER_COMMAND, hide = true)]
+    #[command(name = shelf_pdf::WORKER_COMMAND, hide = true)]
     DrawPdf,
     /// Parse one article for the client that started this process
     #[command(name = shelf_article::WORKER_COMMAND, hide = true)]
@@ -102,7 +102,7 @@ fn run(command: Command) -> Result<()> {
         Command::Demo(args) => shelf_testnet::demo::run(args),
         #[cfg(target_os = "linux")]
         Command::Bench(args) => shelf_testnet::bench::run(*args),
-        Command::DrawPdf => Ok(shelf_web::serve_as_worker()?),
+        Command::DrawPdf => Ok(shelf_pdf::serve()?),
         Command::ParseArticle => Ok(shelf_article::serve()?),
         Command::CheckFiles => Ok(shelf_inspect::serve()?),
         Command::Completions { shell } => {

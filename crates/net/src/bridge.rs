@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::{
     host::Stream,
     identity::{Identity, ServerId},
+    roster::{Directory, House},
     source::{Bridge, Source},
     time::sleep,
     wire,
@@ -47,6 +48,11 @@ pub enum LineError {
     Version(usize),
     #[error("it has over {LINES_MAX} bridge lines. Three are enough")]
     TooMany,
+    #[error(
+        "none of these bridges leads to a guard in your network file. Get other bridges, or a \
+         newer network file"
+    )]
+    NoGuard,
 }
 
 impl Line {
@@ -79,6 +85,14 @@ impl Line {
             }
         }
         if lines.is_empty() { Err(LineError::None) } else { Ok(lines) }
+    }
+
+    /// Fails if there are lines, and none leads to a guard of this network.
+    pub fn ensure_usable(lines: &[Self], directory: &Directory) -> Result<(), LineError> {
+        let roster = directory.current();
+        let house = |line: &Self| roster.admitted(&line.guard).map(|it| it.house);
+        let has_guard = lines.iter().any(|line| house(line) == Some(House::Guard));
+        if has_guard || lines.is_empty() { Ok(()) } else { Err(LineError::NoGuard) }
     }
 
     /// A line says how long it is, so whatever follows it is ignored.

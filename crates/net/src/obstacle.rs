@@ -52,3 +52,6 @@ impl Obstacles {
         all
     }
 }
+
+pub const NO_BBR: &str = "TCP BBR is not allowed here, so fast links can fail on paths that lose \
+                          packets. On Linux, set net.ipv4.tcp_congestion_control=bbr with sysctl";

@@ -1,13 +1,14 @@
 //! The text of the pages whose bytes are at hand, for a search that fetches nothing.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hayro::hayro_syntax::page::Page;
 use serde::{Deserialize, Serialize};
+use web_time::Instant;
 
 use crate::{
     Error, Transcriber, annotations,
-    excerpt::{Excerpt, Fetch},
+    excerpt::{Excerpt, Fetch, without_waiting},
     fields,
     render::with_page,
     text,
@@ -33,29 +34,36 @@ pub struct Texts {
 /// Reads pages from index `from` on, and passes over those for which `fetch` brings nothing.
 /// Like [`draw`](crate::draw), it has no limits.
 pub fn read_arrived(file_bytes: u64, from: u32, fetch: Fetch<'_>) -> Texts {
-    let mut excerpt = Excerpt::new(file_bytes, fetch);
+    shelf_confine::at_once(read_from(Excerpt::new(file_bytes, &mut without_waiting(fetch)), from))
+}
+
+pub async fn read_from(mut excerpt: Excerpt<'_>, from: u32) -> Texts {
     // With the whole file, each font is loaded only once.
-    if let Ok(pdf) = excerpt.whole() {
+    if let Ok(pdf) = excerpt.whole().await {
         let mut transcriber = Transcriber::default();
-        return collect(from, |index| {
+        return collect(from, async |index| {
             let page = pdf.pages().get(index as usize).ok_or(Error::NoSuchPage)?;
             Ok(text_of(page, &mut transcriber).0)
-        });
+        })
+        .await;
     }
-    if excerpt.start().and_then(|catalog| crate::page_tree::count(&mut excerpt, catalog)).is_err() {
+    let Ok(catalog) = excerpt.start().await else { return Texts::default() };
+    if crate::page_tree::count(&mut excerpt, catalog).await.is_err() {
         return Texts::default();
     }
-    collect(from, |index| {
+    collect(from, async |index| {
         with_page(&mut excerpt, index, false, |page, _| {
             Ok(text_of(page, &mut Transcriber::default()).0)
         })
+        .await
     })
+    .await
 }
 
-fn collect(from: u32, mut read: impl FnMut(u32) -> Result<String, Error>) -> Texts {
+async fn collect(from: u32, mut read: impl AsyncFnMut(u32) -> Result<String, Error>) -> Texts {
     let (start, mut pages, mut bytes) = (Instant::now(), Vec::new(), 0);
     for index in from..u32::MAX {
-        match read(index) {
+        match read(index).await {
             Ok(text) => {
                 bytes += text.len();
                 pages.push((index, text));

@@ -7,6 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::Write,
     ops::Range,
+    pin::Pin,
 };
 
 use hayro::hayro_syntax::{
@@ -30,10 +31,17 @@ const PIECE_BYTES: u64 = 32 * 1024;
 /// Brings the file's bytes for some ranges. It may bring more, or nothing if they are not to be had.
 pub type Fetch<'a> = &'a mut dyn FnMut(Vec<Range<u64>>) -> Result<Vec<Chunk>, Error>;
 
+/// What a [`Fetch`] gives, for a web worker, which must return to its browser to be told anything.
+pub type Coming = Pin<Box<dyn Future<Output = Result<Vec<Chunk>, Error>>>>;
+
+pub fn without_waiting(fetch: Fetch<'_>) -> impl FnMut(Vec<Range<u64>>) -> Coming {
+    |ranges| Box::pin(std::future::ready(fetch(ranges)))
+}
+
 /// The file, fetched as it is needed, and the objects copied from it so far.
 pub struct Excerpt<'a> {
     file: Sparse,
-    fetch: Fetch<'a>,
+    fetch: &'a mut dyn FnMut(Vec<Range<u64>>) -> Coming,
     xref: Xref,
     body: Vec<u8>,
     /// Where each object is in the excerpt, and its generation.
@@ -43,23 +51,23 @@ pub struct Excerpt<'a> {
 }
 
 impl<'a> Excerpt<'a> {
-    pub fn new(file_bytes: u64, fetch: Fetch<'a>) -> Self {
+    pub fn new(file_bytes: u64, fetch: &'a mut dyn FnMut(Vec<Range<u64>>) -> Coming) -> Self {
         let (xref, body, places, settled) = Default::default();
         Self { file: Sparse::new(file_bytes), fetch, xref, body, places, settled }
     }
 
     /// Empties the excerpt, reads the trailer, copies what decryption needs, and names the catalog.
-    pub fn start(&mut self) -> Result<ObjRef, Error> {
+    pub async fn start(&mut self) -> Result<ObjRef, Error> {
         (self.places, self.settled) = Default::default();
         self.body = b"%PDF-1.7\n".into();
         self.write(OWN, 0, format!("<</Pages {} 0 R>>", OWN + 1).as_bytes());
         self.write(OWN + 1, 0, b"<</Kids[]>>");
-        let trailer = self.trailer()?;
+        let trailer = self.trailer().await?;
         let trailer = Dict::from_bytes(&trailer).ok_or(Error::Damaged)?;
-        self.add(trailer.get_ref("Encrypt").into_iter().chain(trailer.get_ref("ID")))?;
+        self.add(trailer.get_ref("Encrypt").into_iter().chain(trailer.get_ref("ID"))).await?;
         // Settings that are spread over further objects would decrypt every page to nothing.
         if let Some(id) = trailer.get_ref("Encrypt")
-            && self.open(None)?.xref().get(id.into()).is_none_or(|dict| refers(&dict))
+            && self.open(None).await?.xref().get(id.into()).is_none_or(|dict| refers(&dict))
         {
             return Err(Error::Damaged);
         }
@@ -80,7 +88,7 @@ impl<'a> Excerpt<'a> {
     }
 
     /// Copies objects in. Whatever they all lack is fetched together, to save round trips.
-    pub fn add(&mut self, objects: impl IntoIterator<Item = ObjRef>) -> Result<(), Error> {
+    pub async fn add(&mut self, objects: impl IntoIterator<Item = ObjRef>) -> Result<(), Error> {
         let numbers: Vec<_> = objects.into_iter().map(|it| it.obj_number).collect();
         loop {
             let mut missing = Vec::new();
@@ -94,16 +102,16 @@ impl<'a> Excerpt<'a> {
             if missing.is_empty() {
                 return Ok(());
             }
-            self.bring(missing)?;
+            self.bring(missing).await?;
         }
     }
 
     /// How many of `objects`, from the first, start in no more than so many pieces of the file.
-    pub fn within(&mut self, objects: &[ObjRef], pieces_max: usize) -> Result<usize, Error> {
+    pub async fn within(&mut self, objects: &[ObjRef], pieces_max: usize) -> Result<usize, Error> {
         let mut pieces = BTreeSet::new();
         for (index, object) in objects.iter().enumerate() {
-            let place = match self.place(object.obj_number)? {
-                Some(Place::Packed { stream, .. }) => self.place(stream)?,
+            let place = match self.place(object.obj_number).await? {
+                Some(Place::Packed { stream, .. }) => self.place(stream).await?,
                 place => place,
             };
             if let Some(Place::Offset(offset)) = place
@@ -116,11 +124,11 @@ impl<'a> Excerpt<'a> {
         Ok(objects.len())
     }
 
-    fn place(&mut self, number: u32) -> Result<Option<Place>, Error> {
+    async fn place(&mut self, number: u32) -> Result<Option<Place>, Error> {
         loop {
             match self.xref.find(&self.file, number) {
                 Ok(place) => return Ok(place),
-                Err(Stop::Missing(range)) => self.bring(vec![range])?,
+                Err(Stop::Missing(range)) => self.bring(vec![range]).await?,
                 Err(Stop::Damaged) => return Err(Error::Damaged),
             }
         }
@@ -132,7 +140,7 @@ impl<'a> Excerpt<'a> {
     }
 
     /// The excerpt as a PDF. Without a `catalog` it has no pages, and serves to read objects.
-    pub fn open(&mut self, catalog: Option<ObjRef>) -> Result<Pdf, Error> {
+    pub async fn open(&mut self, catalog: Option<ObjRef>) -> Result<Pdf, Error> {
         let (mut numbers, mut entries) = (String::new(), Vec::new());
         for (number, (place, generation)) in &self.places {
             let (kind, first, second) = match *place {
@@ -144,7 +152,7 @@ impl<'a> Excerpt<'a> {
                 .extend([kind].into_iter().chain(first.to_be_bytes()).chain(second.to_be_bytes()));
         }
         let catalog = catalog.unwrap_or(ObjRef::new(OWN, 0));
-        let (trailer, mut bytes) = (self.trailer()?, self.body.clone());
+        let (trailer, mut bytes) = (self.trailer().await?, self.body.clone());
         let _ = write!(
             bytes,
             "{} 0 obj<</Type/XRef/Size {0}/W[1 4 4]/Index[{numbers}]/Length {}/Root {} {} R",
@@ -162,36 +170,36 @@ impl<'a> Excerpt<'a> {
     }
 
     /// The whole file, for when its index is wrong. The renderer then searches it for objects.
-    pub fn whole(&mut self) -> Result<Pdf, Error> {
-        if memchr::memmem::find(self.range(1024)?, b"%PDF-").is_none() {
+    pub async fn whole(&mut self) -> Result<Pdf, Error> {
+        if memchr::memmem::find(self.range(1024).await?, b"%PDF-").is_none() {
             return Err(Error::Damaged);
         }
         if self.file.size() > FETCH_BYTES_MAX {
             return Err(Error::TooMuch);
         }
-        load(self.range(u64::MAX)?.into())
+        load(self.range(u64::MAX).await?.into())
     }
 
     /// At least the file's first `length` bytes.
-    fn range(&mut self, length: u64) -> Result<&[u8], Error> {
+    async fn range(&mut self, length: u64) -> Result<&[u8], Error> {
         if let Err(Stop::Missing(range)) = self.file.at(0, length) {
-            self.bring(vec![range])?;
+            self.bring(vec![range]).await?;
         }
         self.file.at(0, length).map_err(|_| Error::Damaged)
     }
 
-    fn trailer(&mut self) -> Result<Vec<u8>, Error> {
+    async fn trailer(&mut self) -> Result<Vec<u8>, Error> {
         loop {
             match self.xref.trailer(&self.file) {
                 Ok(trailer) => return Ok(trailer.into()),
-                Err(Stop::Missing(range)) => self.bring(vec![range])?,
+                Err(Stop::Missing(range)) => self.bring(vec![range]).await?,
                 Err(Stop::Damaged) => return Err(Error::Damaged),
             }
         }
     }
 
-    fn bring(&mut self, ranges: Vec<Range<u64>>) -> Result<(), Error> {
-        let chunks = (self.fetch)(ranges)?;
+    async fn bring(&mut self, ranges: Vec<Range<u64>>) -> Result<(), Error> {
+        let chunks = (self.fetch)(ranges).await?;
         if chunks.is_empty() {
             return Err(Error::NotArrived);
         }

@@ -26,8 +26,12 @@ pub struct Layers {
 
 /// Puts its outcome in the place of each expression, and hides the annotations of `page` that are off.
 /// Says whether viewers may differ on one that it hid.
-pub fn settle(excerpt: &mut Excerpt<'_>, catalog: ObjRef, page: ObjRef) -> Result<bool, Error> {
-    let pdf = excerpt.open(None)?;
+pub async fn settle(
+    excerpt: &mut Excerpt<'_>,
+    catalog: ObjRef,
+    page: ObjRef,
+) -> Result<bool, Error> {
+    let pdf = excerpt.open(None).await?;
     let get = |id: ObjRef| pdf.xref().get::<Dict<'_>>(id.into());
     if get(catalog).is_none_or(|it| !it.contains_key("OCProperties")) {
         return Ok(false);

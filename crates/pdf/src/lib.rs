@@ -35,7 +35,7 @@ pub use self::{
     render::{WIDTH_MAX, draw},
     strings::decode_string,
     text::{Text, Transcriber, Word},
-    worker::{Worker, serve},
+    worker::{WORKER_COMMAND, Worker, serve, work},
 };
 
 /// The most of a file that is fetched for one page.

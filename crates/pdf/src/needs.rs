@@ -71,14 +71,14 @@ struct Mentions {
 }
 
 /// `path` runs from the root of the page tree to the page. Gives the streams of content.
-pub fn gather(
+pub async fn gather(
     excerpt: &mut Excerpt<'_>,
     catalog: ObjRef,
     path: &[ObjRef],
 ) -> Result<Vec<ObjRef>, Error> {
     let mut mentions = Mentions::default();
     loop {
-        let (pdf, known) = (excerpt.open(None)?, mentions.names.len());
+        let (pdf, known) = (excerpt.open(None).await?, mentions.names.len());
         let pages = path.iter().map(|node| (MaybeRef::Ref(*node), ObjectRole::Page));
         let queue = pages.chain([(MaybeRef::Ref(catalog), ObjectRole::Catalog)]).collect();
         let (visited, missing) = Default::default();
@@ -92,7 +92,7 @@ pub fn gather(
         if missing.is_empty() {
             return Ok(mentions.streams.into_values().collect());
         }
-        excerpt.add(missing)?;
+        excerpt.add(missing).await?;
     }
 }
 

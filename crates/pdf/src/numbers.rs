@@ -14,8 +14,8 @@ const PLAIN_BYTES: usize = 10;
 
 /// Puts a likely number in the place of each malformed one, so that the rest is drawn. Says whether
 /// there was any, since viewers differ on what they mean.
-pub fn mend(excerpt: &mut Excerpt<'_>, streams: &[ObjRef]) -> Result<bool, Error> {
-    let (pdf, mut has_any) = (excerpt.open(None)?, false);
+pub async fn mend(excerpt: &mut Excerpt<'_>, streams: &[ObjRef]) -> Result<bool, Error> {
+    let (pdf, mut has_any) = (excerpt.open(None).await?, false);
     for &id in streams {
         let Some(stream) = pdf.xref().get::<Stream<'_>>(id.into()) else { continue };
         let content = stream.decoded().unwrap_or_default();

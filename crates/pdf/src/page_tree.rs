@@ -27,24 +27,28 @@ struct Node {
 }
 
 /// Finds page `index`. If `is_thorough`, the result is checked.
-pub fn find(
+pub async fn find(
     excerpt: &mut Excerpt<'_>,
     catalog: ObjRef,
     mut index: u32,
     is_thorough: bool,
 ) -> Result<Found, Error> {
-    let root = root(excerpt, catalog)?;
-    let mut node = Node::read(excerpt, root)?;
+    let root = root(excerpt, catalog).await?;
+    let mut node = Node::read(excerpt, root).await?;
     let mut found = Found { count: node.count, path: vec![root], is_checked: true };
     if index >= node.count {
         return Err(if node.count == 0 { Error::Damaged } else { Error::NoSuchPage });
     }
     while let Some(kids) = node.kids.filter(|_| found.path.len() < DEPTH_MAX) {
-        let (kid, within, is_checked) = step_down(excerpt, &kids, node.count, index, is_thorough)?;
+        let (kid, within, is_checked) =
+            step_down(excerpt, &kids, node.count, index, is_thorough).await?;
         let count = node.count;
-        (node, index) = (Node::read(excerpt, kid)?, within);
+        (node, index) = (Node::read(excerpt, kid).await?, within);
         // A list of pages with a wrong count would hide some, or show some twice.
-        if node.kids.is_none() && kids.len() != count as usize && total(excerpt, &kids)? != count {
+        if node.kids.is_none()
+            && kids.len() != count as usize
+            && total(excerpt, &kids).await? != count
+        {
             return Err(Error::Damaged);
         }
         found.is_checked &= is_checked;
@@ -54,18 +58,18 @@ pub fn find(
 }
 
 /// The number of pages, which is not zero.
-pub fn count(excerpt: &mut Excerpt<'_>, catalog: ObjRef) -> Result<u32, Error> {
-    let root = root(excerpt, catalog)?;
-    Some(Node::read(excerpt, root)?.count).filter(|count| *count > 0).ok_or(Error::Damaged)
+pub async fn count(excerpt: &mut Excerpt<'_>, catalog: ObjRef) -> Result<u32, Error> {
+    let root = root(excerpt, catalog).await?;
+    Some(Node::read(excerpt, root).await?.count).filter(|count| *count > 0).ok_or(Error::Damaged)
 }
 
-fn root(excerpt: &mut Excerpt<'_>, catalog: ObjRef) -> Result<ObjRef, Error> {
-    read(excerpt, catalog, |dict| dict.get_ref("Pages"))?.ok_or(Error::Damaged)
+async fn root(excerpt: &mut Excerpt<'_>, catalog: ObjRef) -> Result<ObjRef, Error> {
+    read(excerpt, catalog, |dict| dict.get_ref("Pages")).await?.ok_or(Error::Damaged)
 }
 
 /// The kid that holds page `index` of a node's `count`, that page's index within the kid, and
 /// whether the kids before it were all read.
-fn step_down(
+async fn step_down(
     excerpt: &mut Excerpt<'_>,
     kids: &[ObjRef],
     count: u32,
@@ -87,14 +91,18 @@ fn step_down(
     if kids.len() == count as usize {
         let (before, kid) = (&kids[..skip as usize], kids[skip as usize]);
         let read =
-            if is_thorough { before.len() } else { excerpt.within(before, CHECKED_PIECES)? };
-        if counts(excerpt, &[&before[..read], &[kid]].concat())?.iter().all(|pages| *pages == 1) {
+            if is_thorough { before.len() } else { excerpt.within(before, CHECKED_PIECES).await? };
+        if counts(excerpt, &[&before[..read], &[kid]].concat())
+            .await?
+            .iter()
+            .all(|pages| *pages == 1)
+        {
             return Ok((kid, 0, read == before.len()));
         }
-        excerpt.add(before.iter().copied())?;
+        excerpt.add(before.iter().copied()).await?;
     }
     for kid in kids {
-        let pages = Node::read(excerpt, kid)?.count;
+        let pages = Node::read(excerpt, kid).await?.count;
         if skip < pages {
             return Ok((kid, from_end(skip, pages), true));
         }
@@ -103,25 +111,29 @@ fn step_down(
     Err(Error::Damaged)
 }
 
-fn total(excerpt: &mut Excerpt<'_>, kids: &[ObjRef]) -> Result<u32, Error> {
-    Ok(counts(excerpt, kids)?.into_iter().fold(0, u32::saturating_add))
+async fn total(excerpt: &mut Excerpt<'_>, kids: &[ObjRef]) -> Result<u32, Error> {
+    Ok(counts(excerpt, kids).await?.into_iter().fold(0, u32::saturating_add))
 }
 
 /// How many pages each of `kids` holds. They are fetched together.
-fn counts(excerpt: &mut Excerpt<'_>, kids: &[ObjRef]) -> Result<Vec<u32>, Error> {
-    excerpt.add(kids.iter().copied())?;
-    let pdf = excerpt.open(None)?;
-    let count = |kid: &ObjRef| match pdf.xref().get::<Dict<'_>>((*kid).into()) {
-        Some(page) if !page.contains_key("Kids") => Ok(1),
-        _ => Ok(Node::read(excerpt, *kid)?.count),
-    };
-    kids.iter().map(count).collect()
+async fn counts(excerpt: &mut Excerpt<'_>, kids: &[ObjRef]) -> Result<Vec<u32>, Error> {
+    excerpt.add(kids.iter().copied()).await?;
+    let pdf = excerpt.open(None).await?;
+    let mut counts = Vec::new();
+    for kid in kids {
+        counts.push(match pdf.xref().get::<Dict<'_>>((*kid).into()) {
+            Some(page) if !page.contains_key("Kids") => 1,
+            _ => Node::read(excerpt, *kid).await?.count,
+        });
+    }
+    Ok(counts)
 }
 
 impl Node {
-    fn read(excerpt: &mut Excerpt<'_>, id: ObjRef) -> Result<Self, Error> {
-        let indirect = read(excerpt, id, |dict| ["Kids", "Count"].map(|key| dict.get_ref(key)))?;
-        excerpt.add(indirect.into_iter().flatten())?;
+    async fn read(excerpt: &mut Excerpt<'_>, id: ObjRef) -> Result<Self, Error> {
+        let indirect =
+            read(excerpt, id, |dict| ["Kids", "Count"].map(|key| dict.get_ref(key))).await?;
+        excerpt.add(indirect.into_iter().flatten()).await?;
         read(excerpt, id, |dict| match dict.get::<Array<'_>>("Kids") {
             Some(kids) => Self {
                 kids: Some(kids.raw_iter().filter_map(|kid| kid.as_obj_ref()).collect()),
@@ -129,14 +141,15 @@ impl Node {
             },
             None => Self { kids: None, count: 1 },
         })
+        .await
     }
 }
 
-fn read<T>(
+async fn read<T>(
     excerpt: &mut Excerpt<'_>,
     id: ObjRef,
     take: impl FnOnce(Dict<'_>) -> T,
 ) -> Result<T, Error> {
-    excerpt.add([id])?;
-    excerpt.open(None)?.xref().get(id.into()).map(take).ok_or(Error::Damaged)
+    excerpt.add([id]).await?;
+    excerpt.open(None).await?.xref().get(id.into()).map(take).ok_or(Error::Damaged)
 }

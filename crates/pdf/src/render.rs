@@ -14,7 +14,7 @@ use hayro::{
 
 use crate::{
     Error, Page, Request, Transcriber, annotations, borders, content,
-    excerpt::{Excerpt, Fetch},
+    excerpt::{Excerpt, Fetch, without_waiting},
     fields, layers, needs, numbers,
     page_tree::{self, Found},
 };
@@ -33,13 +33,20 @@ pub struct Facts {
 
 /// Draws in this process, with no limits. Use a [`Worker`](crate::Worker) for a stranger's file.
 pub fn draw(request: Request, fetch: Fetch<'_>) -> Result<Page, Error> {
-    let mut excerpt = Excerpt::new(request.file_bytes, fetch);
+    shelf_confine::at_once(draw_from(
+        Excerpt::new(request.file_bytes, &mut without_waiting(fetch)),
+        request,
+    ))
+}
+
+pub async fn draw_from(mut excerpt: Excerpt<'_>, request: Request) -> Result<Page, Error> {
     let drawn = with_page(&mut excerpt, request.page, request.is_thorough, |page, facts| {
         render(page, facts, request)
-    });
+    })
+    .await;
     match drawn {
         Err(Error::Damaged) => {
-            let pdf = excerpt.whole()?;
+            let pdf = excerpt.whole().await?;
             let lacking = if pdf.pages().is_empty() { Error::Damaged } else { Error::NoSuchPage };
             let page = pdf.pages().get(request.page as usize).ok_or(lacking)?;
             let count = pdf.pages().len() as u32;
@@ -50,18 +57,19 @@ pub fn draw(request: Request, fetch: Fetch<'_>) -> Result<Page, Error> {
 }
 
 /// Gathers what page `index` needs, and passes it to `take`.
-pub fn with_page<T>(
+pub async fn with_page<T>(
     excerpt: &mut Excerpt<'_>,
     index: u32,
     is_thorough: bool,
     take: impl FnOnce(&page::Page<'_>, Facts) -> Result<T, Error>,
 ) -> Result<T, Error> {
-    let catalog = excerpt.start()?;
-    let Found { count, path, is_checked } = page_tree::find(excerpt, catalog, index, is_thorough)?;
-    let streams = needs::gather(excerpt, catalog, &path)?;
-    let is_guessed = numbers::mend(excerpt, &streams)?
-        | layers::settle(excerpt, catalog, *path.last().ok_or(Error::Damaged)?)?;
-    let (pdf, id) = (excerpt.open(Some(catalog))?, path.last().map(|id| (*id).into()));
+    let catalog = excerpt.start().await?;
+    let Found { count, path, is_checked } =
+        page_tree::find(excerpt, catalog, index, is_thorough).await?;
+    let streams = needs::gather(excerpt, catalog, &path).await?;
+    let is_guessed = numbers::mend(excerpt, &streams).await?
+        | layers::settle(excerpt, catalog, *path.last().ok_or(Error::Damaged)?).await?;
+    let (pdf, id) = (excerpt.open(Some(catalog)).await?, path.last().map(|id| (*id).into()));
     let page = pdf.pages().iter().find(|page| page.raw().obj_id() == id);
     take(page.ok_or(Error::Damaged)?, Facts { count, is_number_checked: is_checked, is_guessed })
 }

@@ -5,10 +5,8 @@
 
 use std::io;
 
+pub use shelf_net::obstacle::NO_BBR;
 use tokio::net::TcpSocket;
-
-pub const NO_BBR: &str = "TCP BBR is not allowed here, so fast links can fail on paths that lose \
-                          packets. On Linux, set net.ipv4.tcp_congestion_control=bbr with sysctl";
 
 #[cfg(target_os = "linux")]
 pub(super) fn use_bbr(socket: impl std::os::fd::AsFd) -> io::Result<()> {

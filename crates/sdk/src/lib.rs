@@ -7,7 +7,6 @@
 #![doc = include_str!("../examples/fetch.rs")]
 //! ```
 
-mod allowance;
 mod checkpoint;
 mod entrance;
 mod error;
@@ -21,11 +20,9 @@ pub mod reach;
 pub mod saving;
 mod service;
 pub mod source;
-mod status;
 mod token_file;
 mod visits;
 
-pub use allowance::Allowance;
 pub use checkpoint::LeftPublishing;
 pub use entrance::Entrance;
 pub use error::Error;
@@ -33,13 +30,13 @@ pub use feed_secret::{FeedFileError, write_feed_secret};
 pub use keeping::{KEPT_STORY_BYTES, KEPT_STORY_BYTES_MAX, KeepError, Keeping, has_lost_letters};
 pub use service::Service;
 pub use shelf_browse as browse;
+pub use shelf_client::status::{Allowance, State, Status};
 pub use shelf_client::{Cost, FetchError, Folder, Progress, PublishError};
 pub use shelf_client::{Feeds, feeds};
 pub use shelf_document::serve_if_worker;
 pub use shelf_format::FileKey;
 pub use shelf_format::feed::{Address, FeedSecret};
 pub use shelf_runtime::{Machine, files::read_network};
-pub use status::{State, Status};
 
 use shelf_net::{fast_start, lane::Lane};
 

@@ -2,10 +2,7 @@
 
 use std::path::Path;
 
-use shelf_net::{
-    bridge::Line,
-    roster::{Directory, House},
-};
+use shelf_net::{bridge::Line, roster::Directory};
 use shelf_runtime::{Proxy, ProxyKind, Reach, files};
 use zeroize::Zeroizing;
 
@@ -83,13 +80,6 @@ pub fn read_bridges(path: &Path) -> Result<Vec<Line>> {
     Line::find_all(&files::read_text(path)?).map_err(|cause| {
         HomeError::File(format!("cannot take bridges from {}: {cause}", path.display()))
     })
-}
-
-/// How many of `lines` lead to a guard of this network.
-pub fn usable_bridges(lines: &[Line], directory: &Directory) -> usize {
-    let roster = directory.current();
-    let house = |line: &Line| roster.admitted(&line.guard()).map(|it| it.house);
-    lines.iter().filter(|line| house(line) == Some(House::Guard)).count()
 }
 
 /// Reads a file with one line, `USER:PASSWORD`.

@@ -5,10 +5,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shelf_client::{Client, Feeds, FetchError, Folder, Publication, PublishError, feeds};
+use shelf_client::{Client, Feeds, FetchError, Folder, Publication, feeds, status::Setup};
 use shelf_format::{PassKey, folder::Manifest};
 use shelf_net::{host::Host, roster::NetworkFile};
-use shelf_runtime::{Machine, Reach};
+use shelf_runtime::{Machine, Reach, congestion};
 use tokio::sync::Notify;
 use zeroize::Zeroizing;
 
@@ -20,6 +20,9 @@ use crate::{
 
 /// A large roster takes megabytes to save, and changes all day.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A slow lane needs minutes for a large draw. Its outcome is known long before that.
+const REFRESH_WAIT: Duration = Duration::from_secs(150);
 
 /// A running client and its home.
 pub struct Service {
@@ -187,14 +190,24 @@ impl Service {
 
     /// How the client is doing now.
     pub fn status(&self) -> Status {
-        Status::of(
-            self.client.carrier(),
-            &self.settings,
-            &self.reach,
-            self.pass.as_ref(),
-            self.client.wallet().map(crate::Allowance::of),
-            self.settled_at.get().map(Instant::elapsed),
-        )
+        let Settings { lane, steady, bridged, .. } = self.settings;
+        let setup = Setup {
+            pid: std::process::id(),
+            socks5: self.settings.socks5.clone(),
+            http_proxy: self.settings.http_proxy.clone(),
+            pass: self.pass.as_ref(),
+            lacks_bbr: lane.is_fast() && !congestion::is_bbr_allowed(),
+            ..Setup::reader(lane, steady, bridged, &self.reach.obstacles)
+        };
+        Status::of(&self.client, setup, self.settled_at.get().map(Instant::elapsed))
+    }
+
+    /// Asks the stewards now whether the allowance has been raised, and waits to hear. If too few
+    /// answer, the allowance's `supply` is [`DrawState::Unreachable`] afterwards.
+    pub async fn refresh_allowance(&self) {
+        if let Some(wallet) = self.client().wallet() {
+            wallet.refresh_within(REFRESH_WAIT).await;
+        }
     }
 
     /// The checked list of all of a folder's entries. [`Folder`] reads it by parts.
@@ -209,25 +222,7 @@ impl Service {
 
     /// An operation's error as one message for the user.
     pub fn explain(&self, error: &(dyn std::error::Error + 'static)) -> String {
-        let causes = || std::iter::successors(Some(error), |error| error.source());
-        let message = causes().map(ToString::to_string).collect::<Vec<_>>().join(": ");
-        let is_offline = |cause: &(dyn std::error::Error + 'static)| {
-            matches!(cause.downcast_ref(), Some(FetchError::Offline))
-                || matches!(cause.downcast_ref(), Some(PublishError::Offline))
-                || matches!(
-                    cause.downcast_ref(),
-                    Some(Error::Fetch(FetchError::Offline) | Error::Publish(PublishError::Offline))
-                )
-        };
-        let status = self.status();
-        match status.outage {
-            _ if status.offline && causes().any(is_offline) => status.trouble(),
-            // The transfer knows only that nothing came, and the links know why.
-            Some(_) if !status.ready && causes().any(is_offline) => {
-                format!("nothing has come for 60 s; {}", status.trouble())
-            }
-            _ => message,
-        }
+        self.status().explain(error)
     }
 
     /// A value that only this home can compute from `parts`.

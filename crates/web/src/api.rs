@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use axum::{
     Extension, Json, Router,
-    extract::{DefaultBodyLimit, State},
-    http::StatusCode,
+    extract::{DefaultBodyLimit, Path, State},
+    http::{StatusCode, header::CONTENT_TYPE},
     middleware::from_fn_with_state,
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
+use shelf_reading::Cause;
 
 use super::{
-    Site, article, assets, documents, gate, listing, overview, pdf, peer::Caller, picker, posting,
-    publishing, search, shelf, stories, stream, transfers, unfinished, waiting,
+    Site, assets, gate, overview, peer::Caller, picker, posting, publishing, settings, stream,
+    transfers, unfinished, waiting,
 };
 
 /// Room for a whole pasted message.
@@ -32,23 +33,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/state", post(overview::state))
         .route("/api/stop", post(overview::stop))
         .route("/api/refresh-allowance", post(overview::refresh_allowance))
-        .route("/api/find", post(shelf::find))
-        .route("/api/open", post(shelf::open))
-        .route("/api/arrived", post(shelf::arrived))
-        .route("/api/saved-share", post(shelf::saved_share))
-        .route("/api/close", post(shelf::close))
-        .route("/api/files", post(listing::files))
-        .route("/api/top", post(listing::top))
-        .route("/api/locate", post(listing::locate))
-        .route("/api/link", post(shelf::link))
-        .route("/api/search", post(search::results))
-        .route("/api/snippet", post(search::snippet))
-        .route("/api/front", post(article::front))
-        .route("/api/article", post(article::article))
-        .route("/api/article-file", post(article::used_file))
-        .route("/api/document", post(documents::show))
-        .route("/api/pdf", post(pdf::page))
-        .route("/api/pdf-texts", post(pdf::texts))
+        .route("/api/saved-share", post(transfers::saved_share))
         .route("/api/save", post(transfers::save))
         .route("/api/steer", post(transfers::steer))
         .route("/api/unfinished", post(unfinished::list))
@@ -61,17 +46,14 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/review-paths", post(publishing::paths))
         .route("/api/publish", post(publishing::publish))
         .route("/api/qr", post(publishing::qr))
-        .route("/api/stories", post(stories::list))
-        .route("/api/item-stories", post(stories::of_item))
-        .route("/api/mark-read", post(stories::mark_read))
-        .route("/api/follow", post(stories::follow))
-        .route("/api/unfollow", post(stories::unfollow))
-        .route("/api/keep", post(stories::keep))
+        .route("/api/keep", post(settings::keep))
+        .route("/api/bridges", post(settings::bridges))
         .route("/api/feed", post(posting::describe))
         .route("/api/feed-entries", post(posting::entries))
         .route("/api/create-feed", post(posting::create))
         .route("/api/review-post", post(posting::review))
         .route("/api/post", post(posting::post))
+        .route("/api/{call}", post(read))
         .route_layer(from_fn_with_state(site.clone(), waiting::answer_soon))
         .route_layer(from_fn_with_state(site.clone(), gate::require_token))
         .route("/api/enter", post(enter))
@@ -81,6 +63,16 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(from_fn_with_state(site.clone(), gate::guard))
         .with_state(site.clone())
+}
+
+/// The calls that the site has too.
+async fn read(
+    site: Shared,
+    Path(call): Path<String>,
+    Json(body): Json<Box<RawValue>>,
+) -> Result<Response, Refusal> {
+    let reply = site.room.clone().call(&call, body.get()).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], reply).into_response())
 }
 
 #[derive(Deserialize)]
@@ -112,6 +104,17 @@ impl Refusal {
     }
 }
 
+impl From<shelf_reading::Refusal> for Refusal {
+    fn from(refusal: shelf_reading::Refusal) -> Self {
+        let status = match refusal.cause {
+            Cause::Failed => StatusCode::BAD_REQUEST,
+            Cause::NotFound => StatusCode::NOT_FOUND,
+            Cause::Malformed => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        Self(status, refusal.message)
+    }
+}
+
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         (self.0, Json(json!({ "error": self.1 }))).into_response()
@@ -121,6 +124,6 @@ impl IntoResponse for Refusal {
 impl Site {
     /// A failure of the client, in the words that the commands use too.
     pub fn refusal(&self, error: impl Into<anyhow::Error>) -> Refusal {
-        Refusal::new(self.service.explain(&*error.into()))
+        self.room.refusal(error).into()
     }
 }

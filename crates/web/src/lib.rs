@@ -3,45 +3,38 @@
 //! It listens on loopback only, and not before the first `lanternshelf open`.
 
 mod api;
-mod article;
 mod assets;
-mod documents;
-mod entries;
 mod gate;
-mod listing;
-mod names;
 mod overview;
-mod pdf;
+mod owner;
 mod peer;
 mod picker;
 mod posting;
 mod publishing;
-mod search;
-mod shelf;
-mod stories;
+mod settings;
 mod stream;
-mod timeline;
 mod transfers;
 mod unfinished;
 mod waiting;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use axum::{Extension, Router};
-use data_encoding::HEXLOWER;
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
 use parking_lot::Mutex;
+use shelf_format::printable::printable_path;
 use shelf_net::host::Pool;
+use shelf_reading::{Room, names, random_id};
 use shelf_sdk::{Service, source::Steps};
 use tokio::{
     net::TcpListener,
@@ -50,11 +43,7 @@ use tokio::{
 };
 use zeroize::Zeroizing;
 
-pub use self::pdf::{WORKER_COMMAND, serve_as_worker};
-use self::{
-    gate::Gate, pdf::Drawing, peer::Caller, publishing::Reviewed, shelf::Shelf,
-    timeline::ReadMarks, transfers::Transfers,
-};
+use self::{gate::Gate, peer::Caller, publishing::Reviewed, transfers::Transfers};
 
 /// Other users can connect too, and must not use up the client's descriptors.
 const CONNECTIONS_MAX: usize = 128;
@@ -69,17 +58,13 @@ pub struct Page(OnceCell<Arc<Site>>);
 struct Site {
     service: Arc<Service>,
     gate: Gate,
-    shelf: Shelf,
-    read: ReadMarks,
+    room: Arc<Room>,
     transfers: Transfers,
     /// What the user was last shown a summary of, and so may publish.
     reviewed: Mutex<Option<Reviewed>>,
     /// How far the latest summary has come.
     steps: Mutex<Steps>,
     save_folder: Mutex<PathBuf>,
-    drawing: Drawing,
-    /// One article is parsed at a time, which bounds the memory.
-    parsing: tokio::sync::Mutex<()>,
     /// Each running download in the browser holds a clone.
     browser_downloads: Arc<()>,
     /// And of this, as does each video, picture or text that is on its way.
@@ -106,16 +91,13 @@ impl Site {
         let listener = listener.context("cannot listen on 127.0.0.1. Check that loopback is up")?;
         let address = listener.local_addr()?;
         let site = Arc::new(Self {
+            room: Room::new(owner::Local(service.clone())),
             service,
             gate: Gate::new(address),
-            shelf: Shelf::default(),
-            read: ReadMarks::default(),
             transfers: Transfers::default(),
             reviewed: Mutex::default(),
             steps: Mutex::default(),
             save_folder: Mutex::default(),
-            drawing: Drawing::default(),
-            parsing: Default::default(),
             browser_downloads: Arc::default(),
             streams: Arc::default(),
             waiting: Default::default(),
@@ -154,9 +136,12 @@ impl Site {
     }
 }
 
-/// 128 random bits, for anything that the page names in a URL or a request.
-fn random_id() -> String {
-    HEXLOWER.encode(&shelf_runtime::random::<16>())
+/// A folder as people know it, with their home as `~`.
+fn familiar(folder: &Path) -> String {
+    match std::env::home_dir().and_then(|home| folder.strip_prefix(home).ok()) {
+        Some(inside) => printable_path(&Path::new("~").join(inside)),
+        None => printable_path(folder),
+    }
 }
 
 /// A time as the page takes it.

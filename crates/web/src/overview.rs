@@ -5,12 +5,12 @@ use std::sync::Arc;
 use axum::Json;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_net::{host::Pool, lane::Lane};
-use shelf_sdk::{KEPT_STORY_BYTES, KEPT_STORY_BYTES_MAX, Keeping, fast_start_bytes, monthly_bytes};
+use shelf_net::host::Pool;
+use shelf_sdk::{KEPT_STORY_BYTES, KEPT_STORY_BYTES_MAX, Keeping};
 
 use super::{
     api::{Answer, Shared},
-    names,
+    familiar,
 };
 
 /// Lets the reply leave before the client ends.
@@ -31,12 +31,7 @@ pub struct Stopping {
 
 pub async fn state(site: Shared) -> Json<Value> {
     let transfers = site.transfers.show();
-    let status = site.service.status();
-    let steps = site.service.client().carrier().rates_ahead();
-    let lane = |lane: Lane| json!({ "name": lane, "rate": lane.down_rate(), "monthlyBytes": monthly_bytes(lane) });
     let step = site.steps.lock().now();
-    let feeds = site.service.feeds();
-    let changes = *feeds.changes().borrow() + site.service.kept_changes();
     let (kept, story_bytes, on_disk) = match site.service.keeping() {
         Keeping::Yes { story_bytes, story_bytes_on_disk } => {
             ("yes", story_bytes, story_bytes_on_disk)
@@ -44,32 +39,19 @@ pub async fn state(site: Shared) -> Json<Value> {
         Keeping::Locked { .. } => ("locked", KEPT_STORY_BYTES, 0),
         Keeping::No => ("no", KEPT_STORY_BYTES, 0),
     };
-    Json(json!({
-        "feeds": { "changes": changes, "count": feeds.feeds().len(), "kept": kept },
+    let mut state = site.room.state(kept, site.service.kept_changes());
+    let own = json!({
         "keptStories": { "bytes": story_bytes, "bytesOnDisk": on_disk, "bytesMax": KEPT_STORY_BYTES_MAX },
-        "staysOffline": status.offline,
-        "state": status.state,
-        "warnings": status.warnings(),
-        "lane": lane(status.lane),
-        "fastStart": (!status.steady && !status.offline).then(|| json!({
-            "bytes": fast_start_bytes(status.lane),
-            "secondsLeft": status.fast_seconds_left,
-            "rate": status.down_bytes_per_second,
-            "steps": Vec::from_iter(steps.iter().map(|(rate, ends_in)| [*rate, ends_in.as_secs()])),
-        })),
-        "lanes": Lane::ALL.map(lane),
-        "proxied": status.proxy().is_some(),
-        "hasPass": status.has_pass,
-        "allowance": status.allowance.as_ref().map(|it| {
-            json!({ "left": it.left_bytes, "text": it.to_string(), "passId": it.pass_id })
-        }),
-        "saveFolder": names::familiar(&site.save_folder.lock()),
+        "saveFolder": familiar(&site.save_folder.lock()),
         "browserDownloads": Arc::strong_count(&site.browser_downloads) - 1,
         "canStream": Arc::strong_count(&site.streams) - 1 < super::stream::STREAMS_MAX,
         "step": { "doing": step.doing, "done": step.done, "total": step.total },
-        "drawing": site.drawing.progress(),
         "transfers": transfers,
-    }))
+    });
+    for (name, value) in own.as_object().into_iter().flatten() {
+        state[name] = value.clone();
+    }
+    Json(state)
 }
 
 /// Asks the stewards whether the allowance has been raised.

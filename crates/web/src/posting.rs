@@ -20,7 +20,7 @@ use zeroize::Zeroizing;
 use super::{
     Site,
     api::{Answer, Refusal, Shared},
-    names,
+    familiar, names,
     picker::Place,
     transfers::Job,
 };
@@ -137,7 +137,7 @@ async fn read(site: &Site, path: &Path) -> Result<FeedSecret, Refusal> {
 
 fn view(path: &Path, secret: &FeedSecret) -> Value {
     json!({
-        "place": Place::of(path), "file": names::familiar(path), "name": printable(secret.name()),
+        "place": Place::of(path), "file": familiar(path), "name": printable(secret.name()),
         "address": secret.address().expose_text(), "fingerprint": secret.address().fingerprint(),
     })
 }

@@ -12,6 +12,7 @@ use shelf_format::{
     folder::Entry,
     printable::{printable, printable_path},
 };
+use shelf_reading::{Pasted, Preview};
 use shelf_sdk::{
     Service,
     source::{Choice, Excludes, Source, SourceError, Steps},
@@ -19,16 +20,13 @@ use shelf_sdk::{
 use zeroize::Zeroizing;
 
 use super::{
-    Site,
     api::{Answer, Refusal, Shared},
-    entries::Entries,
+    owner::InReview,
     picker::Place,
     random_id,
-    shelf::Pasted,
     transfers::{Job, Size},
 };
 
-const OUTDATED: &str = "this summary is old. Choose the file again";
 const PATHS_AT_ONCE: usize = 200;
 /// A million rows would take 300 MB here, and more in the browser.
 const PLAIN_FILES_MAX: usize = 50_000;
@@ -37,7 +35,7 @@ const NO_BASE: &str = "cannot use the earlier edition";
 pub struct Reviewed {
     id: String,
     source: Arc<Source>,
-    entries: Arc<Entries>,
+    _preview: Arc<Preview>,
     selection: Arc<Selection>,
     /// The tokens that the summary said it would cost.
     due: Option<u32>,
@@ -112,8 +110,9 @@ pub async fn review(site: Shared, Json(selection): Json<Selection>) -> Answer<Re
     };
     let review = site.service.host().blocking(summarise).await;
     let review = review.map_err(|error| site.refusal(error))?;
+    let _preview = site.room.preview(review.id.clone(), Box::new(InReview(source.clone())));
     *site.reviewed.lock() =
-        Some(Reviewed { id: review.id.clone(), source, entries: Arc::default(), selection, due });
+        Some(Reviewed { id: review.id.clone(), source, _preview, selection, due });
     Ok(Json(review))
 }
 
@@ -157,7 +156,8 @@ async fn survey(
 /// Starts the publish, or names what has changed since the summary.
 pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     let reviewed = site.reviewed.lock().take_if(|reviewed| reviewed.id == named.id);
-    let Reviewed { source, selection, due, .. } = reviewed.ok_or(Refusal::new(OUTDATED))?;
+    let Reviewed { source, selection, due, .. } =
+        reviewed.ok_or(Refusal::new(Preview::OUTDATED))?;
     let surveyed = source.clone();
     match site.service.host().blocking(move || surveyed.ensure_unchanged()).await {
         Err(SourceError::Changed(path) | SourceError::Removed(path)) => {
@@ -181,15 +181,6 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     Ok(Json(json!({})))
 }
 
-impl Site {
-    /// What the summary with this id describes, for a preview.
-    pub fn reviewed_source(&self, id: &str) -> Result<(Arc<Source>, Arc<Entries>), Refusal> {
-        let reviewed = self.reviewed.lock();
-        let reviewed = reviewed.as_ref().filter(|reviewed| reviewed.id == id);
-        reviewed.map(|it| (it.source.clone(), it.entries.clone())).ok_or(Refusal::new(OUTDATED))
-    }
-}
-
 /// A key or an address as the rows of a QR code.
 pub async fn qr(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
     // Capitals make a smaller code.
@@ -203,8 +194,10 @@ pub async fn qr(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
 /// Some of the paths that will go. The check skips empty files and subfolders, but their names are
 /// published too.
 pub async fn paths(site: Shared, Json(wanted): Json<PathsWanted>) -> Answer<Vec<String>> {
-    let (source, _) = site.reviewed_source(&wanted.id)?;
-    let manifest = &source.folder().ok_or(Refusal::new(OUTDATED))?.manifest;
+    let source =
+        site.reviewed.lock().as_ref().filter(|it| it.id == wanted.id).map(|it| it.source.clone());
+    let source = source.ok_or(Refusal::new(Preview::OUTDATED))?;
+    let manifest = &source.folder().ok_or(Refusal::new(Preview::OUTDATED))?.manifest;
     let path = |entry: &Entry| {
         printable(manifest.path(entry)) + if entry.size().is_some() { "" } else { "/" }
     };

@@ -12,11 +12,11 @@ use futures::{StreamExt, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use shelf_browse::BrowseError;
+use shelf_reading::Choice;
 
 use super::{
     api::{Refusal, Shared},
     names,
-    shelf::Choice,
 };
 
 /// If a browser ever showed a file as a page, it would have no origin and could load nothing.
@@ -48,7 +48,7 @@ pub async fn send(
     Query(which): Query<Which>,
     headers: HeaderMap,
 ) -> Result<Response, Refusal> {
-    let (item, file) = site.chosen_file(&Choice { item: id, entry: which.entry }).await?;
+    let (item, file) = site.room.chosen_file(&Choice { item: id, entry: which.entry }).await?;
     let (size, save_name) = (file.size(), names::save_name(file.name()));
     let asked = headers.get(header::RANGE).and_then(|value| value.to_str().ok());
     let (status, range) = match asked.and_then(|asked| wanted(asked, size)).unwrap_or(Wanted::Whole)

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{
     api::{Answer, Refusal, Shared},
-    names,
+    familiar,
     picker::Place,
     unix_seconds,
 };
@@ -26,7 +26,7 @@ pub async fn list(site: Shared) -> Answer {
         json!({
             "id": save.path.to_string_lossy(),
             "place": Place::of(&save.path),
-            "folder": save.path.parent().map(names::familiar),
+            "folder": save.path.parent().map(familiar),
             "size": save.bytes,
             "modified": unix_seconds(save.modified),
         })

@@ -73,13 +73,7 @@ impl WayArgs {
 impl Way {
     /// Fails if there are bridges and none leads into `network`.
     pub fn check(&self, network: &NetworkFile) -> Result<()> {
-        ensure!(
-            self.bridges.is_empty()
-                || reach::usable_bridges(&self.bridges, &network.directory()) > 0,
-            "none of these bridges leads to a guard in your network file. Get other bridges, or a \
-             newer network file"
-        );
-        Ok(())
+        Ok(Line::ensure_usable(&self.bridges, &network.directory())?)
     }
 
     /// Saves it with `settings`, in an order by which a kill leaves no password with another proxy.

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use shelf_browse::{Node, split};
 use shelf_client::Ticket;
+use shelf_reading::Choice;
 use shelf_sdk::{FileKey, Service, saving::Destination};
 
 pub use self::transfer::{Job, Size};
@@ -20,7 +21,6 @@ use super::{
     Site,
     api::{Answer, Refusal, Shared},
     names,
-    shelf::Choice,
 };
 
 const TRANSFERS_MAX: usize = 100;
@@ -153,7 +153,7 @@ impl Transfers {
 
 /// Starts a save, or resumes the listed one that has the same content.
 pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
-    let (item, path) = site.chosen(&choice)?;
+    let (item, path) = site.room.chosen(&choice)?;
     let only = (!path.is_empty()).then_some(path);
     let about = item.publication().about();
     let (name, files) = match &only {
@@ -178,6 +178,16 @@ pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
     let to = Destination { only, ..Destination::new(path) };
     let job = Job::Save(Box::new(Save { key: item.key.clone(), name, to }));
     site.transfers.add(&site, job, size).map(|_| Json(()))
+}
+
+/// The share of a publication that an unfinished save holds already.
+pub async fn saved_share(site: Shared, Json(choice): Json<Choice>) -> Answer<f64> {
+    let (item, _) = site.room.chosen(&choice)?;
+    let bytes = match site.transfers.bytes_arrived(&item.key) {
+        Some(listed) => listed,
+        None => site.service.bytes_arrived(&item.key).await,
+    };
+    Ok(Json((bytes as f64 / item.publication().about().size.max(1) as f64).min(1.0)))
 }
 
 pub async fn steer(site: Shared, Json(steering): Json<Steering>) -> Answer<()> {

@@ -19,7 +19,7 @@ use shelf_sdk::{
     source::Source,
 };
 
-use crate::{Site, names, publishing::Selection, random_id, unix_seconds};
+use crate::{Site, familiar, publishing::Selection, random_id, unix_seconds};
 
 /// A hostile folder can have a million names to change, and the list goes out with every poll.
 const RENAMED_MAX: usize = 1000;
@@ -175,7 +175,7 @@ impl Transfer {
     }
 
     pub fn view(&self) -> Value {
-        let folder = |path: &Path| path.parent().map(names::familiar).unwrap_or_default();
+        let folder = |path: &Path| path.parent().map(familiar).unwrap_or_default();
         let (kind, name, place) = match &self.job {
             Job::Save(save) => ("save", file_name(&save.to.path), folder(&save.to.path)),
             Job::Publish { source, .. } => {

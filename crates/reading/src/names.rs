@@ -5,10 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use shelf_article::Format;
 use shelf_document::Kind;
-use shelf_format::{
-    printable::{is_unprintable, printable_path},
-    windows_names::legal_on_windows,
-};
+use shelf_format::{printable::is_unprintable, windows_names::legal_on_windows};
 
 const NAME_BYTES_MAX: usize = 255;
 const ENDING_BYTES_MAX: usize = 16;
@@ -83,20 +80,12 @@ pub fn article_format(name: &str) -> Option<Format> {
     }
 }
 
-/// A folder as people know it, with their home as `~`.
-pub fn familiar(folder: &Path) -> String {
-    match std::env::home_dir().and_then(|home| folder.strip_prefix(home).ok()) {
-        Some(inside) => printable_path(&Path::new("~").join(inside)),
-        None => printable_path(folder),
-    }
-}
-
 /// Shortens the stem only if a disk would refuse the whole.
 fn fitted(stem: &str, ending: &str) -> String {
     format!("{}{ending}", &stem[..stem.floor_char_boundary(NAME_BYTES_MAX - ending.len())])
 }
 
-fn split(name: &str) -> (&str, &str) {
+pub(crate) fn split(name: &str) -> (&str, &str) {
     let dot = name.rfind('.').filter(|dot| name.len() - dot <= ENDING_BYTES_MAX);
     name.split_at(dot.unwrap_or(name.len()))
 }

@@ -1,12 +1,13 @@
 //! Searches of an open folder's text.
 
-use axum::Json;
+use std::sync::Arc;
+
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shelf_browse::search::{Hit, Query, Search, Snippet};
 
 use super::{
-    api::{Answer, Shared},
+    Answer, Room,
     entries::Entry,
     names,
     shelf::{Choice, Item},
@@ -32,16 +33,16 @@ pub struct Wanted {
 }
 
 /// One step of a search, which may find nothing before the last.
-pub async fn results(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
-    let item = site.shelf.find(&wanted.choice.item)?;
-    step(&item, wanted.words, wanted.from).await.map(Json).map_err(|error| site.refusal(error))
+pub async fn results(room: Arc<Room>, wanted: Wanted) -> Answer {
+    let item = room.shelf.find(&wanted.choice.item)?;
+    step(&item, wanted.words, wanted.from).await.map_err(|error| room.refusal(error))
 }
 
-pub async fn snippet(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
-    let (item, path) = site.chosen(&wanted.choice)?;
-    let query: Query = wanted.words.parse().map_err(|error| site.refusal(error))?;
-    let snippet = item.browser.snippet(&query, &path).await.map_err(|error| site.refusal(error))?;
-    Ok(Json(json!(snippet.as_ref().and_then(parts))))
+pub async fn snippet(room: Arc<Room>, wanted: Wanted) -> Answer {
+    let (item, path) = room.chosen(&wanted.choice)?;
+    let query: Query = wanted.words.parse().map_err(|error| room.refusal(error))?;
+    let snippet = item.browser.snippet(&query, &path).await.map_err(|error| room.refusal(error))?;
+    Ok(json!(snippet.as_ref().and_then(parts)))
 }
 
 async fn step(item: &Item, words: String, from: usize) -> anyhow::Result<Value> {

@@ -6,12 +6,10 @@ use bytes::Bytes;
 use serde::Deserialize;
 use shelf_article::Format;
 use shelf_browse::{Row, Surroundings, front_among};
-use shelf_format::folder;
-use shelf_sdk::source::Source;
+use shelf_format::folder::{self, Manifest};
 
 use crate::{
-    Site,
-    api::Refusal,
+    Refusal, Room,
     entries::{Entries, Entry},
     names::{self, Viewer},
     shelf::Item,
@@ -27,23 +25,56 @@ pub enum Place {
     Review(String),
 }
 
+/// A file or folder that is about to be published.
+pub trait Draft: Send + Sync {
+    fn name(&self) -> &str;
+    fn size(&self) -> Option<u64>;
+    /// `None` for a single file.
+    fn manifest(&self) -> Option<&Manifest>;
+    /// The single file, or one of the manifest's. It may block.
+    fn read_file(&self, entry: Option<usize>) -> anyhow::Result<Vec<u8>>;
+}
+
+/// A draft whose articles the page may ask for.
+pub struct Preview {
+    id: String,
+    draft: Box<dyn Draft>,
+    entries: Entries,
+}
+
+impl Room {
+    /// Shows `draft` under `id`, in the place of the last one, while the result is kept.
+    pub fn preview(&self, id: String, draft: Box<dyn Draft>) -> Arc<Preview> {
+        let preview = Arc::new(Preview { id, draft, entries: Entries::default() });
+        *self.preview.lock() = Arc::downgrade(&preview);
+        preview
+    }
+}
+
+impl Preview {
+    pub const OUTDATED: &str = "this summary is old. Choose the file again";
+}
+
 pub enum Files {
     Published(Arc<Item>),
-    Draft(Arc<Source>, Arc<Entries>),
+    Draft(Arc<Preview>),
 }
 
 impl Files {
-    pub fn at(site: &Site, place: &Place) -> Result<Self, Refusal> {
+    pub fn at(room: &Room, place: &Place) -> Result<Self, Refusal> {
         match place {
-            Place::Item(id) => site.shelf.find(id).map(Self::Published),
-            Place::Review(id) => site.reviewed_source(id).map(|it| Self::Draft(it.0, it.1)),
+            Place::Item(id) => room.shelf.find(id).map(Self::Published),
+            Place::Review(id) => {
+                let preview = room.preview.lock().upgrade().filter(|it| it.id == *id);
+                preview.map(Self::Draft).ok_or(Refusal::new(Preview::OUTDATED))
+            }
         }
     }
 
     pub fn entries(&self) -> &Entries {
         match self {
             Self::Published(item) => &item.entries,
-            Self::Draft(_, entries) => entries,
+            Self::Draft(preview) => &preview.entries,
         }
     }
 
@@ -59,9 +90,11 @@ impl Files {
     pub async fn front(&self) -> anyhow::Result<Option<Entry>> {
         let path = match self {
             Self::Published(item) => item.browser.front().await?.map(|file| file.path().into()),
-            Self::Draft(source, _) if source.folder().is_none() => Some(Vec::new()),
-            Self::Draft(source, _) => {
-                let top = Vec::from_iter(rows_of(source).filter(|row| !row.path.contains(&b'/')));
+            Self::Draft(preview) if preview.draft.manifest().is_none() => Some(Vec::new()),
+            Self::Draft(preview) => {
+                let top = Vec::from_iter(
+                    rows_of(&*preview.draft).filter(|row| !row.path.contains(&b'/')),
+                );
                 front_among(&top).map(|row| row.path.clone())
             }
         };
@@ -72,9 +105,9 @@ impl Files {
     pub async fn file(&self, path: &[u8]) -> anyhow::Result<Entry> {
         let (name, size) = match self {
             Self::Published(item) => {
-                (&item.publication().about().name, item.browser.file(path).await?.size())
+                (item.publication().about().name.as_str(), item.browser.file(path).await?.size())
             }
-            Self::Draft(source, _) => (&source.name, in_draft(source, path)?.1),
+            Self::Draft(preview) => (preview.draft.name(), in_draft(&*preview.draft, path)?.1),
         };
         let name =
             if path.is_empty() { names::save_name(name.as_bytes()).into() } else { path.to_vec() };
@@ -84,8 +117,8 @@ impl Files {
     pub async fn surroundings(&self, path: &[u8]) -> anyhow::Result<Surroundings> {
         match self {
             Self::Published(item) => Ok(item.browser.file(path).await?.surroundings().await?),
-            Self::Draft(source, _) => {
-                Ok(Surroundings::new(Vec::new(), Some(rows_of(source).collect())))
+            Self::Draft(preview) => {
+                Ok(Surroundings::new(Vec::new(), Some(rows_of(&*preview.draft).collect())))
             }
         }
     }
@@ -110,28 +143,27 @@ impl Files {
     }
 
     /// The caller bounds the size.
-    pub async fn read(&self, site: &Site, path: &[u8]) -> anyhow::Result<Bytes> {
+    pub async fn read(&self, room: &Room, path: &[u8]) -> anyhow::Result<Bytes> {
         match self {
             Self::Published(item) => Ok(item.read(&item.browser.file(path).await?).await?),
-            Self::Draft(source, _) => {
-                let (source, (entry, _)) = (source.clone(), in_draft(source, path)?);
-                Ok(site.service.host().blocking(move || source.read_file(entry)).await?.into())
+            Self::Draft(preview) => {
+                let (preview, (entry, _)) = (preview.clone(), in_draft(&*preview.draft, path)?);
+                Ok(room.host().blocking(move || preview.draft.read_file(entry)).await?.into())
             }
         }
     }
 }
 
-fn rows_of(draft: &Source) -> impl Iterator<Item = Row> {
-    draft.folder().into_iter().flat_map(|survey| {
-        let row =
-            |entry: &folder::Entry| Row { path: survey.manifest.path(entry), size: entry.size() };
-        survey.manifest.entries().iter().map(row)
+fn rows_of(draft: &dyn Draft) -> impl Iterator<Item = Row> {
+    draft.manifest().into_iter().flat_map(|manifest| {
+        let row = |entry: &folder::Entry| Row { path: manifest.path(entry), size: entry.size() };
+        manifest.entries().iter().map(row)
     })
 }
 
 /// The number and the size of the file at `path`.
-fn in_draft(draft: &Source, path: &[u8]) -> anyhow::Result<(Option<usize>, u64)> {
-    let found = match draft.folder() {
+fn in_draft(draft: &dyn Draft, path: &[u8]) -> anyhow::Result<(Option<usize>, u64)> {
+    let found = match draft.manifest() {
         None => draft.size().map(|size| (None, size)),
         Some(_) => {
             let found = rows_of(draft).enumerate().find(|(_, row)| row.path == path);

@@ -1,13 +1,12 @@
 //! The page names each path by a number, so that no name enters a URL, and any bytes survive JSON.
 
-use axum::http::StatusCode;
 use indexmap::IndexSet;
 use parking_lot::Mutex;
 use serde::Serialize;
 use shelf_format::printable::printable;
 
 use super::{
-    api::Refusal,
+    Refusal,
     names::{self, Viewer},
 };
 
@@ -35,7 +34,7 @@ impl Entries {
     pub fn path(&self, entry: Option<usize>) -> Result<Vec<u8>, Refusal> {
         let Some(number) = entry else { return Ok(Vec::new()) };
         let path = self.0.lock().get_index(number).map(|path| path.to_vec());
-        path.ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "the folder has no such file".into()))
+        path.ok_or_else(|| Refusal::not_found("the folder has no such file"))
     }
 
     /// `name` is the part of `path` that is shown.

@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use axum::{Json, http::StatusCode};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -12,13 +11,7 @@ use shelf_client::{Kind, Publication};
 use shelf_format::{FileKey, feed::Address, printable::printable};
 use zeroize::Zeroizing;
 
-use super::{
-    Site,
-    api::{Answer, Refusal, Shared},
-    entries::Entries,
-    names, random_id,
-    search::Searching,
-};
+use super::{Answer, Refusal, Room, entries::Entries, names, random_id, search::Searching};
 
 const ITEMS_MAX: usize = 16;
 /// So many of them, the last used, may keep files and zips in memory.
@@ -35,7 +28,7 @@ pub struct Item {
     pub key: FileKey,
     pub browser: Browser,
     pub entries: Entries,
-    pub searching: Mutex<Option<Searching>>,
+    pub(crate) searching: Mutex<Option<Searching>>,
     /// The share that has come so far of the file that is being read whole.
     arrived: Mutex<f64>,
 }
@@ -63,9 +56,9 @@ impl Shelf {
         let wanted = blake3::hash(id.as_bytes());
         let mut items = self.0.lock();
         let index = items.iter().position(|it| blake3::hash(it.id.as_bytes()) == wanted);
-        let found = index.and_then(|index| items.remove(index)).ok_or_else(|| {
-            Refusal(StatusCode::NOT_FOUND, "this was closed. Paste its key again".into())
-        })?;
+        let found = index
+            .and_then(|index| items.remove(index))
+            .ok_or_else(|| Refusal::not_found("this was closed. Paste its key again"))?;
         items.push_front(found.clone());
         items.iter().skip(KEEPING_MAX).for_each(|item| item.browser.forget());
         Ok(found)
@@ -78,7 +71,7 @@ impl Shelf {
     }
 }
 
-impl Site {
+impl Room {
     /// The item that the page means, and the path in it.
     pub fn chosen(&self, choice: &Choice) -> Result<(Arc<Item>, Vec<u8>), Refusal> {
         let item = self.shelf.find(&choice.item)?;
@@ -119,7 +112,7 @@ impl Item {
 }
 
 /// Each different key or link in a message, and how many more are damaged. Else a feed's address.
-pub async fn find(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
+pub async fn find(room: Arc<Room>, pasted: Pasted) -> Answer {
     let search = move || {
         let (mut keys, mut damaged) = (Vec::new(), 0);
         for found in Link::find_all(&pasted.text) {
@@ -132,19 +125,20 @@ pub async fn find(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
         }
         if keys.is_empty() {
             if let Ok(address) = Address::find(&pasted.text) {
-                return Ok(Json(json!({ "address": address.expose_text(), "damaged": damaged })));
+                return Ok(json!({ "address": address.expose_text(), "damaged": damaged }));
             }
             Link::find(&pasted.text).map_err(|error| Refusal::new(error.to_string()))?;
         }
-        Ok(Json(json!({ "keys": keys, "damaged": damaged })))
+        Ok(json!({ "keys": keys, "damaged": damaged }))
     };
-    site.service.host().blocking(search).await
+    room.host().blocking(search).await
 }
 
 /// Fetches only the head, so the user sees what a key is for before spending the lane on it.
-pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
-    let Link { key, path } = Link::find(&opening.key).map_err(|error| site.refusal(error))?;
-    let browser = site.service.browse(&key).await.map_err(|error| site.refusal(error))?;
+pub async fn open(room: Arc<Room>, opening: Opening) -> Answer {
+    let Link { key, path } = Link::find(&opening.key).map_err(|error| room.refusal(error))?;
+    let opened = room.owner.client().open(&key).await.map_err(|error| room.refusal(error))?;
+    let browser = Browser::new(room.host(), opened);
     let (entries, searching, arrived) = Default::default();
     let item = Item { id: random_id(), key, browser, entries, searching, arrived };
     let about = item.publication().about();
@@ -158,31 +152,21 @@ pub async fn open(site: Shared, Json(opening): Json<Opening>) -> Answer {
         "viewer": names::presentation(&names::save_name(about.name.as_bytes())).0.filter(|_| !folder),
         "linked": item.entries.number(&path),
     });
-    site.shelf.add(item);
-    Ok(Json(reply))
+    room.shelf.add(item);
+    Ok(reply)
 }
 
 /// The key, with the path of one file or subfolder.
-pub async fn link(site: Shared, Json(choice): Json<Choice>) -> Answer<Zeroizing<String>> {
-    let (item, path) = site.chosen(&choice)?;
-    Ok(Json(Link { key: item.key.clone(), path }.expose_text()))
+pub async fn link(room: Arc<Room>, choice: Choice) -> Answer<Zeroizing<String>> {
+    let (item, path) = room.chosen(&choice)?;
+    Ok(Link { key: item.key.clone(), path }.expose_text())
 }
 
-pub async fn arrived(site: Shared, Json(choice): Json<Choice>) -> Answer<f64> {
-    Ok(Json(*site.shelf.find(&choice.item)?.arrived.lock()))
+pub async fn arrived(room: Arc<Room>, choice: Choice) -> Answer<f64> {
+    Ok(*room.shelf.find(&choice.item)?.arrived.lock())
 }
 
-/// The share of a publication that an unfinished save holds already.
-pub async fn saved_share(site: Shared, Json(choice): Json<Choice>) -> Answer<f64> {
-    let item = site.shelf.find(&choice.item)?;
-    let bytes = match site.transfers.bytes_arrived(&item.key) {
-        Some(listed) => listed,
-        None => site.service.bytes_arrived(&item.key).await,
-    };
-    Ok(Json((bytes as f64 / item.publication().about().size.max(1) as f64).min(1.0)))
-}
-
-pub async fn close(site: Shared, Json(choice): Json<Choice>) -> Json<()> {
-    site.shelf.0.lock().retain(|item| item.id != choice.item);
-    Json(())
+pub async fn close(room: Arc<Room>, choice: Choice) -> Answer<()> {
+    room.shelf.0.lock().retain(|item| item.id != choice.item);
+    Ok(())
 }

@@ -5,12 +5,10 @@ use std::{
     num::NonZeroUsize,
     ops::Range,
     pin::pin,
-    process::Command,
     sync::Arc,
     time::Duration,
 };
 
-use axum::Json;
 use bytes::Bytes;
 use data_encoding::BASE64;
 use lru::LruCache;
@@ -19,17 +17,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use shelf_browse::{Content, Fetched, File, PIECE};
 use shelf_format::printable::is_unprintable;
-pub use shelf_pdf::serve as serve_as_worker;
-use shelf_pdf::{Demand, Error, FETCH_BYTES_MAX, Page, Request, Task, WIDTH_MAX, Worker};
-use tokio::time::timeout;
-
-use super::{
-    api::{Answer, Refusal, Shared},
-    shelf::Choice,
+use shelf_net::time::timeout;
+use shelf_pdf::{
+    Demand, Error, FETCH_BYTES_MAX, Page, Request, Task, WIDTH_MAX, WORKER_COMMAND, Worker,
 };
 
-/// The argument with which this program must run [`serve_as_worker`].
-pub const WORKER_COMMAND: &str = "draw-pdf";
+use super::{Answer, Refusal, Room, shelf::Choice};
 
 /// How long a worker keeps its turn while it waits for the network.
 const TURN_PATIENCE: Duration = Duration::from_secs(1);
@@ -69,49 +62,49 @@ pub struct Searched {
     whole: bool,
 }
 
-pub async fn page(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
-    let (item, file) = site.chosen_file(&wanted.file).await?;
-    let content = item.content(&file).await.map_err(|error| site.refusal(error))?;
-    let counted = site.drawing.pages.clone();
+pub async fn page(room: Arc<Room>, wanted: Wanted) -> Answer {
+    let (item, file) = room.chosen_file(&wanted.file).await?;
+    let content = item.content(&file).await.map_err(|error| room.refusal(error))?;
+    let counted = room.drawing.pages.clone();
     if Arc::strong_count(&counted) == 2 {
-        *site.drawing.progress.lock() = Fetched::default();
+        *room.drawing.progress.lock() = Fetched::default();
     }
     let document = blake3::Hasher::new()
         .update(item.key.expose_text().as_bytes())
         .update(file.path())
         .finalize();
-    let index = wanted.page.or(site.drawing.places.lock().get(&document).copied()).unwrap_or(0);
+    let index = wanted.page.or(room.drawing.places.lock().get(&document).copied()).unwrap_or(0);
     let is_thorough =
         wanted.thorough || item.publication().has_arrived() || matches!(content, Content::Held(_));
     let request =
         Request { file_bytes: file.size(), page: index, width: wanted.width, is_thorough };
-    if let Some(fast) = site.service.client().carrier().fast_start_for_fetches() {
+    if let Some(fast) = room.owner.client().carrier().fast_start_for_fetches() {
         let ends = ends_of(file.size(), fast.lane.down_rate());
-        file.pieces(ends, &site.drawing.progress).await.map_err(|error| site.refusal(error))?;
+        file.pieces(ends, &room.drawing.progress).await.map_err(|error| room.refusal(error))?;
     }
-    let page = draw(&site, &file, request).await?;
-    site.drawing.places.lock().put(document, index);
-    Ok(Json(describe(index, page)))
+    let page = draw(&room, &file, request).await?;
+    room.drawing.places.lock().put(document, index);
+    Ok(describe(index, page))
 }
 
 /// A worker that would wait long for the network gives up its turn, and another starts afterwards.
-async fn draw(site: &Shared, file: &File, request: Request) -> Result<Page, Refusal> {
+async fn draw(room: &Room, file: &File, request: Request) -> Result<Page, Refusal> {
     // The shared pieces may not last from one worker to the next.
     let mut held = BTreeMap::<u64, Bytes>::new();
     'workers: while held.len() as u64 <= FETCH_BYTES_MAX / PIECE {
-        let turn = site.drawing.turn.lock().await;
+        let turn = room.drawing.turn.lock().await;
         let (mut worker, mut step) = Worker::start(worker_command()?, Task::Draw(request)).await?;
         let mut pieces_left = FETCH_BYTES_MAX / PIECE;
         while let Demand::Fetch(ranges) = step {
             let numbers = pieces_under(file.size(), &ranges, &mut pieces_left)?;
             let missing = numbers.iter().copied().filter(|it| !held.contains_key(&(it * PIECE)));
-            let mut coming = pin!(file.pieces(missing.collect(), &site.drawing.progress));
+            let mut coming = pin!(file.pieces(missing.collect(), &room.drawing.progress));
             let Ok(pieces) = timeout(TURN_PATIENCE, &mut coming).await else {
                 drop((worker, turn));
-                held.extend(coming.await.map_err(|error| site.refusal(error))?);
+                held.extend(coming.await.map_err(|error| room.refusal(error))?);
                 continue 'workers;
             };
-            held.extend(pieces.map_err(|error| site.refusal(error))?);
+            held.extend(pieces.map_err(|error| room.refusal(error))?);
             let pieces = numbers.iter().filter_map(|it| held.get_key_value(&(it * PIECE)));
             step = worker.supply(pieces.map(|(at, it)| (*at, it.clone())).collect()).await?;
         }
@@ -122,12 +115,12 @@ async fn draw(site: &Shared, file: &File, request: Request) -> Result<Page, Refu
 }
 
 /// The text of pages whose bytes are here already. Unasked, a search fetches no more.
-pub async fn texts(site: Shared, Json(searched): Json<Searched>) -> Answer {
-    let (item, file) = site.chosen_file(&searched.file).await?;
+pub async fn texts(room: Arc<Room>, searched: Searched) -> Answer {
+    let (item, file) = room.chosen_file(&searched.file).await?;
     if searched.whole || file.member().is_some() {
-        item.read(&file).await.map_err(|error| site.refusal(error))?;
+        item.read(&file).await.map_err(|error| room.refusal(error))?;
     }
-    let _turn = site.drawing.turn.lock().await;
+    let _turn = room.drawing.turn.lock().await;
     let task = Task::Read { file_bytes: file.size(), from: searched.from };
     let (mut worker, mut step) = Worker::start(worker_command()?, task).await?;
     while let Demand::Fetch(ranges) = step {
@@ -137,7 +130,7 @@ pub async fn texts(site: Shared, Json(searched): Json<Searched>) -> Answer {
     }
     let Demand::Read(mut texts) = step else { return Err(Error::Damaged.into()) };
     texts.pages.iter_mut().for_each(|(_, text)| clean(text));
-    Ok(Json(json!(texts)))
+    Ok(json!(texts))
 }
 
 fn describe(index: u32, mut page: Page) -> Value {
@@ -176,7 +169,7 @@ impl From<Error> for Refusal {
     }
 }
 
-fn worker_command() -> Result<Command, Error> {
+fn worker_command() -> Result<shelf_confine::Command, Error> {
     shelf_confine::worker(WORKER_COMMAND).map_err(|_| Error::NoWorker)
 }
 

@@ -1,15 +1,13 @@
 //! Text, mail, Word files and tables. A confined worker parses each, and the page gets only strings.
 
-use axum::Json;
+use std::sync::Arc;
+
 use serde::Deserialize;
 use serde_json::json;
 use shelf_browse::{Showing, joined};
 use shelf_document::Document;
 
-use super::{
-    api::{Answer, Shared},
-    shelf::Choice,
-};
+use super::{Answer, Room, shelf::Choice};
 
 #[derive(Deserialize)]
 pub struct Wanted {
@@ -20,13 +18,13 @@ pub struct Wanted {
     whole: bool,
 }
 
-pub async fn show(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
-    let (item, file) = site.chosen_file(&wanted.file).await?;
+pub async fn show(room: Arc<Room>, wanted: Wanted) -> Answer {
+    let (item, file) = room.chosen_file(&wanted.file).await?;
     let showing = file.show(wanted.whole, item.progress()).await;
-    let (shown, is_start) = match showing.map_err(|error| site.refusal(error))? {
+    let (shown, is_start) = match showing.map_err(|error| room.refusal(error))? {
         Showing::Whole(shown) => (shown, false),
         Showing::Start(shown) => (shown, true),
-        Showing::Pages => return Ok(Json(json!({ "isPdf": true }))),
+        Showing::Pages => return Ok(json!({ "isPdf": true })),
     };
     let document = match shown.document {
         Document::Mail { headers, body, attachments } => {
@@ -38,5 +36,5 @@ pub async fn show(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
         }
         document => json!(document),
     };
-    Ok(Json(json!({ "document": document, "isCut": shown.is_cut, "isStart": is_start })))
+    Ok(json!({ "document": document, "isCut": shown.is_cut, "isStart": is_start }))
 }

@@ -1,16 +1,21 @@
 //! What a running client says about itself.
 
+mod allowance;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use shelf_client::carrier::{self, Carrier, GuardChanges, Outage};
 use shelf_net::{
     lane::{Lane, WARM_LINKS},
+    obstacle::{NO_BBR, Obstacle, Obstacles},
     roster::PassState,
 };
-use shelf_runtime::{Obstacle, Reach, congestion};
 
-use crate::{Allowance, home::Settings};
+pub use self::allowance::Allowance;
+use crate::{
+    Client, FetchError, PublishError,
+    carrier::{self, GuardChanges, Outage},
+};
 
 /// Below these, a few spies or one observer can cover most paths.
 const CROWD_SERVERS_MIN: usize = 100;
@@ -87,15 +92,33 @@ pub struct Status {
     pub needs_bbr: bool,
 }
 
+/// What only the program that started a client knows of it.
+pub struct Setup<'a> {
+    pub pid: u32,
+    pub lane: Lane,
+    pub steady: bool,
+    pub bridged: bool,
+    pub obstacles: &'a Obstacles,
+    pub socks5: Option<String>,
+    pub http_proxy: Option<String>,
+    pub pass: Option<&'a shelf_format::PassKey>,
+    /// Whether the lane is fast, and this system's TCP cannot keep its rate when packets are lost.
+    pub lacks_bbr: bool,
+}
+
+impl<'a> Setup<'a> {
+    /// With no process, proxy or pass.
+    pub fn reader(lane: Lane, steady: bool, bridged: bool, obstacles: &'a Obstacles) -> Self {
+        let (pid, socks5, http_proxy, pass, lacks_bbr) = Default::default();
+        Self { pid, lane, steady, bridged, obstacles, socks5, http_proxy, pass, lacks_bbr }
+    }
+}
+
 impl Status {
-    pub(super) fn of(
-        carrier: &Carrier,
-        settings: &Settings,
-        reach: &Reach,
-        pass: Option<&shelf_format::PassKey>,
-        allowance: Option<Allowance>,
-        settled_for: Option<Duration>,
-    ) -> Self {
+    /// `settled_for` is how long ago its lane first came up in full.
+    pub fn of(client: &Client, setup: Setup, settled_for: Option<Duration>) -> Self {
+        let (carrier, pass) = (client.carrier(), setup.pass);
+        let allowance = client.wallet().map(Allowance::of);
         let (link, directory) = (carrier.status(), carrier.directory());
         let roster = directory.current();
         let operators: BTreeSet<_> = roster.members().map(|member| member.operator).collect();
@@ -105,7 +128,7 @@ impl Status {
                 .map(|visit| visit.map_or(0, |it| it.time_left().as_secs_f64().ceil() as u64));
         Self {
             pid: std::process::id(),
-            lane: settings.lane,
+            lane: setup.lane,
             ready: link.ready,
             settled: settled_for.is_some(),
             state: match link.state {
@@ -119,18 +142,18 @@ impl Status {
             down_bytes_per_second: carrier.down_rate(),
             fast_seconds_left,
             visit_seconds_left,
-            steady: settings.steady,
+            steady: setup.steady,
             outage: link.outage,
             guard_changes: carrier.guard_changes(),
             servers: roster.len(),
-            socks5: settings.socks5.clone(),
-            http_proxy: settings.http_proxy.clone(),
-            bridged_guards: settings.bridged.then(|| BTreeSet::from_iter(carrier.guards()).len()),
+            socks5: setup.socks5,
+            http_proxy: setup.http_proxy,
+            bridged_guards: setup.bridged.then(|| BTreeSet::from_iter(carrier.guards()).len()),
             // That a proxy fails to reach some guard is no news while others answer.
-            obstacles: if link.ready && !settings.bridged {
+            obstacles: if link.ready && !setup.bridged {
                 Vec::new()
             } else {
-                reach.obstacles.list()
+                setup.obstacles.list()
             },
             has_pass: pass.is_some(),
             can_publish: match &allowance {
@@ -147,9 +170,7 @@ impl Status {
                 _ => carrier.crowd() < Some(LAUNCH_CROWD_MIN),
             },
             clock_wrong: clock_wrong(carrier.host().unix_time(), directory.signed_at(), caught_up),
-            needs_bbr: settings.lane.is_fast()
-                && !directory.network().private
-                && !congestion::is_bbr_allowed(),
+            needs_bbr: setup.lacks_bbr && !directory.network().private,
         }
     }
 
@@ -175,7 +196,7 @@ impl Status {
             (self.bridged_guards.is_some_and(|it| it <= WARM_LINKS), FEW_BRIDGES),
             (self.launch_stands_out, launch.as_str()),
             (self.clock_wrong, CLOCK_WRONG),
-            (self.needs_bbr, congestion::NO_BBR),
+            (self.needs_bbr, NO_BBR),
             (self.has_pass && !self.can_publish && self.allowance.is_none(), stale_pass),
         ]
         .into_iter()
@@ -185,6 +206,23 @@ impl Status {
         .chain(self.obstacles.iter().filter(|_| self.ready).map(Obstacle::to_string))
         .chain(self.allowance.iter().flat_map(Allowance::warnings))
         .collect()
+    }
+
+    /// An operation's error as one message for the user.
+    pub fn explain(&self, error: &(dyn std::error::Error + 'static)) -> String {
+        let causes = std::iter::successors(Some(error), |error| error.source());
+        let causes = Vec::from_iter(causes.map(ToString::to_string));
+        // By their words, since a transparent wrapper hides an error's type.
+        let offline = [FetchError::Offline.to_string(), PublishError::Offline.to_string()];
+        let is_offline = offline.iter().any(|it| causes.contains(it));
+        match self.outage {
+            _ if self.offline && is_offline => self.trouble(),
+            // The transfer knows only that nothing came, and the links know why.
+            Some(_) if !self.ready && is_offline => {
+                format!("nothing has come for 60 s; {}", self.trouble())
+            }
+            _ => causes.join(": "),
+        }
     }
 
     /// Why a client lacks its lane, with a next step.

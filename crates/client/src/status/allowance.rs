@@ -6,12 +6,8 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use shelf_client::wallet::{Amount, Balance, DrawState, Wallet};
 
-use crate::Service;
-
-/// A slow lane needs minutes for a large draw. Its outcome is known long before that.
-const REFRESH_WAIT: Duration = Duration::from_secs(150);
+use crate::wallet::{Amount, Balance, DrawState, Wallet};
 
 /// A pass's allowance in this period. Sizes count compressed files, each rounded up to 512 KiB.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,16 +64,6 @@ impl fmt::Display for Allowance {
         match self.balance.in_doubt {
             0 => Ok(()),
             held => write!(f, ". Another {} is held for unfinished publishing", Amount(held)),
-        }
-    }
-}
-
-impl Service {
-    /// Asks the stewards now whether the allowance has been raised, and waits to hear. If too few
-    /// answer, the allowance's `supply` is [`DrawState::Unreachable`] afterwards.
-    pub async fn refresh_allowance(&self) {
-        if let Some(wallet) = self.client().wallet() {
-            wallet.refresh_within(REFRESH_WAIT).await;
         }
     }
 }

@@ -1,8 +1,7 @@
 //! The reading room: followed feeds and their stories. Names and titles are hostile text.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use axum::Json;
 use data_encoding::HEXLOWER;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -13,8 +12,7 @@ use zeroize::Zeroizing;
 use shelf_browse::names::{Natural, Words, folded};
 
 use super::{
-    Site,
-    api::{Answer, Refusal, Shared},
+    Answer, Refusal, Room,
     shelf::{Choice, Pasted},
     timeline::{self, ReadMarks, Row, file_digest},
 };
@@ -37,101 +35,83 @@ pub struct Filter {
     in_view: bool,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Keeping {
-    /// None deletes what was kept.
-    passphrase: Option<Zeroizing<String>>,
-    /// None leaves the size for stories as it is.
-    story_bytes: Option<u64>,
-}
-
 /// The feeds, and the newest stories that pass the filter.
-pub async fn list(site: Shared, Json(filter): Json<Filter>) -> Json<Value> {
-    let host = site.service.host().clone();
+pub async fn list(room: Arc<Room>, filter: Filter) -> Answer {
+    let host = room.host().clone();
     let list = move || {
-        let stories = site.service.feeds().stories();
+        let stories = room.owner.feeds().stories();
         let rows = timeline::rows(&stories);
-        let matches = filter.apply(&rows, &site.read);
+        let matches = filter.apply(&rows, &room.read);
         let count = filter.more.saturating_add(1).saturating_mul(ROWS_PER_PAGE);
         let seen = matches.iter().take(count).filter(|_| filter.in_view);
-        site.service.feeds().mark_listed(seen.flat_map(|row| row.versions()));
-        let shown = matches.iter().take(count).map(|row| view(row, &site));
+        room.owner.feeds().mark_listed(seen.flat_map(|row| row.versions()));
+        let shown = matches.iter().take(count).map(|row| view(row, &room));
         json!({
-            "feeds": feed_views(&site, &rows), "matches": matches.len(),
+            "feeds": feed_views(&room, &rows), "matches": matches.len(),
             "stories": shown.collect::<Vec<_>>(),
         })
     };
-    Json(host.blocking(list).await)
+    Ok(host.blocking(list).await)
 }
 
 /// Marks the new stories that pass the filter as read.
-pub async fn mark_read(site: Shared, Json(filter): Json<Filter>) -> Json<()> {
-    let host = site.service.host().clone();
+pub async fn mark_read(room: Arc<Room>, filter: Filter) -> Answer<()> {
+    let host = room.host().clone();
     let mark = move || {
-        let stories = site.service.feeds().stories();
+        let stories = room.owner.feeds().stories();
         for row in
-            (Filter { only_new: true, ..filter }).apply(&timeline::rows(&stories), &site.read)
+            (Filter { only_new: true, ..filter }).apply(&timeline::rows(&stories), &room.read)
         {
-            site.read.add(row.story);
+            room.read.add(row.story);
         }
     };
     host.blocking(mark).await;
-    Json(())
+    Ok(())
 }
 
 /// The stories that list an open item's key. They are read from now on.
-pub async fn of_item(site: Shared, Json(choice): Json<Choice>) -> Answer {
-    let (item, host) = (site.shelf.find(&choice.item)?, site.service.host().clone());
+pub async fn of_item(room: Arc<Room>, choice: Choice) -> Answer {
+    let (item, host) = (room.shelf.find(&choice.item)?, room.host().clone());
     let find = move || {
-        let stories = site.service.feeds().stories();
+        let stories = room.owner.feeds().stories();
         let describe = |row: Row| {
             let story = row.versions().find(|it| it.keys.contains(&item.key))?;
-            site.read.add(story);
+            room.read.add(story);
             let is_current = story.number == row.story.number;
             let corrected = Row { story, earlier: Vec::new(), correction: Some(row.story) };
-            let mut view = view(if is_current { &row } else { &corrected }, &site);
+            let mut view = view(if is_current { &row } else { &corrected }, &room);
             // Of two entries with one file, it may be the earlier that has brought it.
             view["ready"] = json!(row.versions().any(|it| it.ready && it.key == item.key));
             Some(view)
         };
         timeline::rows(&stories).into_iter().filter_map(describe).take(ENTRIES_SHOWN).collect()
     };
-    Ok(Json(host.blocking(find).await))
+    Ok(host.blocking(find).await)
 }
 
 /// Follows every address in the text, or none if one is damaged. Answers how many there are.
-pub async fn follow(site: Shared, Json(pasted): Json<Pasted>) -> Answer<usize> {
+pub async fn follow(room: Arc<Room>, pasted: Pasted) -> Answer<usize> {
     let found: Vec<_> = Address::find_all(&pasted.text).collect();
     let (count, mut addresses) = (found.len(), Vec::new());
     for (place, address) in (1..).zip(found) {
         addresses.push(address.map_err(|error| match count {
-            1 => site.refusal(error),
+            1 => room.refusal(error),
             _ => Refusal::new(format!("none was followed. Address {place} of {count}: {error}")),
         })?);
     }
     if addresses.is_empty() {
-        Address::find(&pasted.text).map_err(|error| site.refusal(error))?;
+        Address::find(&pasted.text).map_err(|error| room.refusal(error))?;
     }
     addresses.sort();
     addresses.dedup();
     let count = addresses.len();
-    site.service.follow_all(addresses).await.map_err(|error| site.refusal(error))?;
-    Ok(Json(count))
+    room.owner.follow_all(addresses).await.map_err(|error| room.refusal(error))?;
+    Ok(count)
 }
 
-pub async fn unfollow(site: Shared, Json(pasted): Json<Pasted>) -> Answer<bool> {
-    let address = Address::find(&pasted.text).map_err(|error| site.refusal(error))?;
-    site.service.unfollow(&address).await.map(Json).map_err(|error| site.refusal(error))
-}
-
-/// Unlocks kept follows and stories, starts to keep them, or deletes them.
-pub async fn keep(site: Shared, Json(keeping): Json<Keeping>) -> Answer<()> {
-    let result = match keeping.passphrase {
-        Some(passphrase) => site.service.keep_follows(&passphrase, keeping.story_bytes).await,
-        None => site.service.forget_follows().await,
-    };
-    result.map(Json).map_err(|error| site.refusal(error))
+pub async fn unfollow(room: Arc<Room>, pasted: Pasted) -> Answer<bool> {
+    let address = Address::find(&pasted.text).map_err(|error| room.refusal(error))?;
+    room.owner.unfollow(address).await.map_err(|error| room.refusal(error))
 }
 
 impl Filter {
@@ -146,14 +126,14 @@ impl Filter {
 }
 
 /// The front page comes first, and the rest by name.
-fn feed_views(site: &Site, rows: &[Row]) -> Value {
+fn feed_views(room: &Room, rows: &[Row]) -> Value {
     let mut counts = BTreeMap::<_, (usize, usize)>::new();
     for Row { story, .. } in rows {
         let (total, new) = counts.entry(&story.address).or_default();
         *total += 1;
-        *new += usize::from(site.read.is_new(story));
+        *new += usize::from(room.read.is_new(story));
     }
-    let feeds = site.service.feeds().feeds().into_iter();
+    let feeds = room.owner.feeds().feeds().into_iter();
     let mut followed: Vec<_> = feeds.map(|feed| (feed.name.as_deref().map(look), feed)).collect();
     followed.sort_by_cached_key(|(_, feed)| {
         (!feed.is_front_page, feed.name.is_none(), feed.name.as_deref().map(Natural::of))
@@ -172,8 +152,8 @@ fn feed_views(site: &Site, rows: &[Row]) -> Value {
     views.collect()
 }
 
-fn view(Row { story, earlier, correction }: &Row, site: &Site) -> Value {
-    let (file, read) = (file_digest(story), &site.read);
+fn view(Row { story, earlier, correction }: &Row, room: &Room) -> Value {
+    let (file, read) = (file_digest(story), &room.read);
     let version = |other: &Story| {
         json!({
             "number": other.number, "title": printable(&other.title), "keys": keys(other),
@@ -187,7 +167,7 @@ fn view(Row { story, earlier, correction }: &Row, site: &Site) -> Value {
         "feed": printable(&story.feed), "fingerprint": fingerprint, "keys": keys(story),
         "number": story.number, "title": printable(&story.title), "size": story.size,
         "edition": story.edition, "replaces": story.replaces,
-        "ready": story.ready, "kept": site.service.is_kept(story), "arrived": story.arrived,
+        "ready": story.ready, "kept": room.owner.is_kept(story), "arrived": story.arrived,
         "isComing": story.is_coming, "isFailing": story.is_failing,
         "isNew": read.is_new(story), "isRead": read.has(story),
         "disowned": story.disowned, "forked": story.forked, "correction": correction.map(version),

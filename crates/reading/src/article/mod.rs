@@ -3,15 +3,17 @@
 mod files;
 mod targets;
 
-use axum::Json;
+use std::sync::Arc;
+
 use data_encoding::BASE64;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shelf_article::{Error, Format, SOURCE_BYTES_MAX, WORKER_COMMAND, parse_confined};
 
+pub use self::files::{Draft, Preview};
 use self::files::{Files, Place};
 use super::{
-    api::{Answer, Refusal, Shared},
+    Answer, Refusal, Room,
     entries::Entry,
     names::{self, Viewer},
 };
@@ -26,23 +28,23 @@ pub struct Wanted {
 }
 
 /// The file that a publication opens with, if that is an article.
-pub async fn front(site: Shared, Json(place): Json<Place>) -> Answer<Option<Entry>> {
-    let files = Files::at(&site, &place)?;
-    let front = files.front().await.map_err(|error| site.refusal(error))?;
-    Ok(Json(front.filter(|file| file.viewer == Some(Viewer::Article))))
+pub async fn front(room: Arc<Room>, place: Place) -> Answer<Option<Entry>> {
+    let files = Files::at(&room, &place)?;
+    let front = files.front().await.map_err(|error| room.refusal(error))?;
+    Ok(front.filter(|file| file.viewer == Some(Viewer::Article)))
 }
 
 /// Reads the article's own bytes and nothing that it names.
-pub async fn article(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
-    let files = Files::at(&site, &wanted.place)?;
+pub async fn article(room: Arc<Room>, wanted: Wanted) -> Answer {
+    let files = Files::at(&room, &wanted.place)?;
     let path = files.entries().path(wanted.entry)?;
-    let file = files.file(&path).await.map_err(|error| site.refusal(error))?;
+    let file = files.file(&path).await.map_err(|error| room.refusal(error))?;
     let format = names::article_format(&file.name).ok_or(Refusal::new("that is no article"))?;
     if file.size > Some(SOURCE_BYTES_MAX) {
         return Ok(refused(Error::TooLong));
     }
-    let source = files.read(&site, &path).await.map_err(|error| site.refusal(error))?;
-    let turn = site.parsing.lock().await;
+    let source = files.read(&room, &path).await.map_err(|error| room.refusal(error))?;
+    let turn = room.parsing.lock().await;
     let parsed = match shelf_confine::worker(WORKER_COMMAND) {
         Ok(command) => parse_confined(command, format, source).await,
         Err(_) => Err(Error::NoWorker),
@@ -52,8 +54,8 @@ pub async fn article(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
         Ok(article) => article,
         Err(error) => return Ok(refused(error)),
     };
-    let around = files.surroundings(&path).await.map_err(|error| site.refusal(error))?;
-    let feeds = site.service.feeds().clone();
+    let around = files.surroundings(&path).await.map_err(|error| room.refusal(error))?;
+    let feeds = room.owner.feeds().clone();
     let describe = move || {
         let followed: Vec<_> = feeds.feeds().into_iter().map(|feed| feed.address).collect();
         json!({
@@ -66,19 +68,19 @@ pub async fn article(site: Shared, Json(wanted): Json<Wanted>) -> Answer {
             "fewFiles": around.list().and_then(|list| files.few_files(list, format)),
         })
     };
-    Ok(Json(site.service.host().blocking(describe).await))
+    Ok(room.host().blocking(describe).await)
 }
 
 /// A picture or a style sheet of the folder, in Base64.
-pub async fn used_file(site: Shared, Json(wanted): Json<Wanted>) -> Answer<String> {
-    let files = Files::at(&site, &wanted.place)?;
+pub async fn used_file(room: Arc<Room>, wanted: Wanted) -> Answer<String> {
+    let files = Files::at(&room, &wanted.place)?;
     let path = files.entries().path(wanted.entry)?;
-    let file = files.file(&path).await.map_err(|error| site.refusal(error))?;
+    let file = files.file(&path).await.map_err(|error| room.refusal(error))?;
     if !is_picture(&file) && !is_sheet(&file) {
         return Err(Refusal::new("that is no picture or style sheet that an article can use"));
     }
-    let content = files.read(&site, &path).await.map_err(|error| site.refusal(error))?;
-    Ok(Json(site.service.host().blocking(move || BASE64.encode(&content)).await))
+    let content = files.read(&room, &path).await.map_err(|error| room.refusal(error))?;
+    Ok(room.host().blocking(move || BASE64.encode(&content)).await)
 }
 
 fn is_picture(file: &Entry) -> bool {
@@ -90,6 +92,6 @@ fn is_sheet(file: &Entry) -> bool {
 }
 
 /// Not a failure: the page can still show the source.
-fn refused(error: Error) -> Json<Value> {
-    Json(json!({ "refused": error.to_string() }))
+fn refused(error: Error) -> Value {
+    json!({ "refused": error.to_string() })
 }
