@@ -57,19 +57,13 @@ def only_a_picture_without_its_end_is_called_cut(desk: Desk) -> None:
       const drawn = async (type) =>
         new Uint8Array(await (await new Promise((done) => canvas.toBlob(done, type))).arrayBuffer());
       const gif = Uint8Array.from(atob("R0lGODlhAQABAIAAAP///wAAACH5BAEAAAAALAAAAAABAAEAAAICRAEAOw=="), (it) => it.charCodeAt());
-      const [real, verdicts] = [fetch, []];
+      const verdicts = [];
       for (const whole of [await drawn("image/jpeg"), await drawn("image/png"), gif]) {
         const trailed = Uint8Array.from([...whole, ...new Uint8Array(100_000).fill(7)]);
         for (const content of [whole, trailed, whole.slice(0, -9)]) {
-          window.fetch = async (address, options) => {
-            if (address !== "/picture") return real(address, options);
-            const [from, to] = options.headers.Range.match(/[0-9]+/g).map(Number);
-            return new Response(content.slice(from, to + 1));
-          };
-          verdicts.push(await isCutShort("/picture", content.length));
+          verdicts.push(await isCutShort(async (from, to) => content.slice(from, to), content.length));
         }
       }
-      window.fetch = real;
       return verdicts;
     })""")
     assert verdicts == [False, False, True] * 3, verdicts

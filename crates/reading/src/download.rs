@@ -49,6 +49,13 @@ struct Cursor {
 struct Written(RefCell<Vec<u8>>);
 
 impl Room {
+    /// All of a picture, film or sound, and the only type that it may be given.
+    pub async fn media(&self, choice: &Choice) -> Answer<(&'static str, Bytes)> {
+        let (item, file) = self.chosen_file(choice).await?;
+        let bytes = item.read(&file).await.map_err(|error| self.refusal(error))?;
+        Ok((names::presentation(&names::save_name(file.name())).1, bytes))
+    }
+
     pub async fn download(&self, choice: &Choice) -> Answer<Download> {
         let (item, path) = self.chosen(choice)?;
         let node = item.browser.find(&path).await.map_err(|error| self.refusal(error))?;

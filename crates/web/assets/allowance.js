@@ -1,10 +1,10 @@
 // What is left of a reporter's pass. A pass with no allowance shows nothing.
 
-import { call } from "/api.js";
-import { sentence } from "/format.js";
-import { ask } from "/question.js";
-import { onState, refresh } from "/state.js";
-import { announce, attempt, byId, setText } from "/view.js";
+import { call } from "./api.js";
+import { sentence } from "./format.js";
+import { ask } from "./question.js";
+import { onState, refresh } from "./state.js";
+import { announce, attempt, byId, setText } from "./view.js";
 
 /** Asks about tokens that would stand out, if there is such a `caution`. Says whether to go on. */
 export const acceptsCaution = (caution) =>

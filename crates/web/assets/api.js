@@ -1,65 +1,32 @@
-// Talks to the client. Only the token and the countersign are ever stored, and only in this tab.
+// Talks to the client, which is a program on this computer (http.js) or a worker in this tab (the site).
 
 /** The client stopped, or does not know this tab. */
 export class Locked extends Error {}
 
-const STOPPED = "the client has stopped. Run `lanternshelf open` to start it again";
-
 let locked = null;
+let transport;
 
-/** These may wait for the network, and are safe to repeat. So is any request that can be cancelled. */
-const SLOW = ["front", "top", "review-post"];
-const NOT_YET = 202;
+/** `chosen` has its own `call`, `openFile` and `loadFrame`. */
+export function useTransport(chosen) {
+  transport = chosen;
+}
 
 export async function call(name, body = {}, options = {}) {
-  // A slow request comes back again and again, so that it does not keep one of the browser's few connections.
-  const naming = options.signal || SLOW.includes(name) ? { "Waiting-For": crypto.randomUUID() } : {};
-  let response;
-  do response = await send(name, body, options, naming);
-  while (response.status === NOT_YET);
-  if (response.ok) {
-    const reply = await response.json();
-    // A reply that was on its way must not make a stopped client look alive.
-    if (locked) throw locked;
-    return reply;
-  }
-  const reason = await reasonOf(response);
-  if (response.status !== 401) throw new Error(reason);
-  sessionStorage.clear();
-  throw lock(reason);
+  ensureUnlocked();
+  const reply = await transport.call(name, body, options);
+  // A reply that was on its way must not make a stopped client look alive.
+  ensureUnlocked();
+  return reply;
 }
 
-async function send(name, body, options, headers, isRepeat = false) {
-  // Once the client has gone, another user's program could take its port. It must get no key.
+/** Gives a picture's, film's or sound's `address`, and `read(from, to)`. `note` is its status line. */
+export const openFile = (file, note, signal) => transport.openFile(file, note, signal);
+
+/** Loads an empty document, with article.css and a policy that lets it load nothing, once `attach` has put `frame` on the page. */
+export const loadFrame = (frame, hasQuirks, attach) => transport.loadFrame(frame, hasQuirks, attach);
+
+export function ensureUnlocked() {
   if (locked) throw locked;
-  let response;
-  try {
-    response = await fetch(`/api/${name}`, {
-      method: "POST",
-      headers: {
-        "Content-Type": "application/json",
-        Authorization: `Bearer ${sessionStorage.getItem("token")}`,
-        ...headers,
-      },
-      body: JSON.stringify(body),
-      ...options,
-    });
-  } catch (error) {
-    if (error.name === "AbortError") throw error;
-    // Sleep breaks a request that is under way. This one holds no key, so it is safe to repeat.
-    if (name === "state" && !isRepeat) return send(name, body, options, headers, true);
-    // A reload breaks requests too, so the token stays for the next page.
-    throw lock(STOPPED);
-  }
-  const countersign = sessionStorage.getItem("countersign");
-  if (countersign && response.headers.get("countersign") !== countersign) throw lock(STOPPED);
-  return response;
-}
-
-export async function reasonOf(response) {
-  if (response.status === 413) return "that text is too long. Paste only the part with the key";
-  const reply = await response.json().catch(() => null);
-  return reply?.error ?? "the client did not understand. Run `lanternshelf open` again";
 }
 
 /** Ends this tab's use of the client for good. */
@@ -67,15 +34,4 @@ export function lock(reason) {
   locked ??= new Locked(reason);
   dispatchEvent(new CustomEvent("locked", { detail: locked.message }));
   return locked;
-}
-
-/** Trades the link's ticket for the token, and takes the ticket out of the address bar. */
-export async function enter() {
-  const ticket = location.hash.slice(1);
-  history.replaceState(null, "", "/");
-  if (ticket && !sessionStorage.getItem("token")) {
-    const { token, countersign } = await call("enter", { ticket });
-    sessionStorage.setItem("token", token);
-    sessionStorage.setItem("countersign", countersign);
-  }
 }

@@ -1,8 +1,8 @@
 // The progress of a file that the client must read whole before it can answer.
 
-import { call } from "/api.js";
-import { bytes } from "/format.js";
-import { make, setText } from "/view.js";
+import { call } from "./api.js";
+import { bytes } from "./format.js";
+import { make, setText } from "./view.js";
 
 const PROGRESS_MS = 400;
 

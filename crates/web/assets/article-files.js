@@ -3,10 +3,10 @@
 // What is fetched unasked depends only on the folder's list: not on what the article names, and not
 // on how far the reader has scrolled.
 
-import { Locked, call } from "/api.js";
-import { aside, marked } from "/article-links.js";
-import { bytes, counted, decoded } from "/format.js";
-import { make, setText } from "/view.js";
+import { Locked, call } from "./api.js";
+import { aside, marked } from "./article-links.js";
+import { bytes, counted, decoded } from "./format.js";
+import { make, setText } from "./view.js";
 
 const FILES_MAX = 200;
 const BYTES_MAX = 200_000_000;

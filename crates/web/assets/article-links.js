@@ -1,8 +1,8 @@
 // An article's links. None has an address that the browser could follow, look up or fetch ahead.
 
-import { sentence } from "/format.js";
-import { ask } from "/question.js";
-import { announce, make, relabel, setText } from "/view.js";
+import { sentence } from "./format.js";
+import { ask } from "./question.js";
+import { announce, copyText, make, relabel, setText } from "./view.js";
 
 /** Of an outside address, beside its link. The warning shows the rest. */
 const ADDRESS_CHARS_MAX = 48;
@@ -82,7 +82,7 @@ function outside(element, { address }) {
   inward(element, async () => {
     const code = make("code", { dir: "ltr" }, address);
     const copies = await ask("This link leads outside Lanternshelf", { yes: "Copy the address", no: "Back to the article" }, code, OUTSIDE_WARNING);
-    if (copies) announce(await navigator.clipboard.writeText(address).then(() => "Copied the address.", () => "The browser did not let the page copy it."));
+    if (copies) announce((await copyText(address)) ? "Copied the address." : "The browser did not let the page copy it.");
     element.focus({ preventScroll: true });
   });
   marked(element, "outside").role = "button";

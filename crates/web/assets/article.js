@@ -1,10 +1,10 @@
 // Shows an article in a sandboxed frame. It comes as a list of parts, so no markup is parsed here.
 
-import { call } from "/api.js";
-import { supplier } from "/article-files.js";
-import { aside, linker, marked } from "/article-links.js";
-import { counted } from "/format.js";
-import { make, setText } from "/view.js";
+import { call, loadFrame } from "./api.js";
+import { supplier } from "./article-files.js";
+import { aside, linker, marked } from "./article-links.js";
+import { counted } from "./format.js";
+import { make, setText } from "./view.js";
 
 const CAPTION = "The article in the frame is the publisher's. It runs nothing and contacts nobody.";
 const PREVIEW_CAPTION = "This is what readers will see. They also get the whole source, with any comments and hidden text.";
@@ -25,17 +25,13 @@ export async function showArticle(place, file, note, actions, signal) {
   const article = await call("article", { ...place, entry: file.entry }, { signal });
   if (article.refused) throw new Refused(article.refused);
   const { isStyled, isPlain, hasQuirks } = article;
-  const frame = make("iframe", { title: "The article", sandbox: "allow-same-origin", src: hasQuirks && !isPlain ? "/article-quirks.html" : "/article.html" });
+  const frame = make("iframe", { title: "The article", sandbox: "allow-same-origin" });
   const files = supplier(place, article, signal);
   const caption = make("p", { className: "quiet" }, place.review ? PREVIEW_CAPTION : CAPTION, isStyled && STYLED, article.leftOut && LEFT_OUT);
   const box = make("div", { className: isStyled ? "article styled" : "article" }, files.offer, frame, caption);
-  await new Promise((resolve) => {
-    frame.onload = resolve;
-    note.after(box);
-  });
+  await loadFrame(frame, hasQuirks && !isPlain, () => note.after(box));
   signal.throwIfAborted();
   const inside = frame.contentDocument;
-  if (!inside?.querySelector("link")) throw new Error("the article's frame did not load. Try again");
 
   const root = dress(inside.body, article.body);
   marked(dress(inside.documentElement, article.html), `${isPlain ? "plain" : ""} ${isStyled ? "" : "unstyled"}`);

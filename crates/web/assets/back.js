@@ -1,6 +1,6 @@
 // Back, Forward and Escape. The browser's history gets a depth, and no name or key.
 
-import { byId } from "/view.js";
+import { byId } from "./view.js";
 
 /** Each has `depth()` and `leave()`. The innermost comes first. */
 const levels = [];

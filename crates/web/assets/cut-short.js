@@ -11,16 +11,11 @@ const letters = (content) => String.fromCharCode(...content);
 const viewOf = (content) => new DataView(content.buffer);
 
 /** Other data may follow a picture, as a motion photo's video does. Only then is all of it read. */
-export async function isCutShort(address, size, signal) {
-  const read = async (from, to) => {
-    const response = await fetch(address, { headers: { Range: `bytes=${Math.max(from, 0)}-${to - 1}` }, signal });
-    if (!response.ok) throw new Error("the picture cannot be read");
-    return new Uint8Array(await response.arrayBuffer());
-  };
+export async function isCutShort(read, size) {
   const start = await read(0, 8);
   if (letters(start).startsWith("RIFF")) return viewOf(start).getUint32(4, true) + 8 > size;
   const [, last, ends] = KINDS.find(([first]) => letters(start).startsWith(first)) ?? [];
-  if (!ends || letters(await read(size - last.length, size)) === last) return false;
+  if (!ends || letters(await read(Math.max(size - last.length, 0), size)) === last) return false;
   return !ends(await read(0, size));
 }
 

@@ -1,12 +1,12 @@
 // Text, mail, Word files and tables. The client parses each, and sends only strings.
 
-import { call } from "/api.js";
-import { whileArriving } from "/arriving.js";
-import { bytes, counted, number } from "/format.js";
-import { arrowKeys } from "/input.js";
-import { pdfReader } from "/pdf.js";
-import { tableReader } from "/tables.js";
-import { button, foreign, make, quiet, setText, verbFor, withMark } from "/view.js";
+import { call } from "./api.js";
+import { whileArriving } from "./arriving.js";
+import { bytes, counted, number } from "./format.js";
+import { arrowKeys } from "./input.js";
+import { pdfReader } from "./pdf.js";
+import { tableReader } from "./tables.js";
+import { button, foreign, make, quiet, setText, verbFor, withMark } from "./view.js";
 
 const ATTACHMENTS_PER_PAGE = 100;
 const CUT = "Some of this file is missing or wrong here: it is damaged, too long, or in an encoding that it does not name. The saved file has it all.";

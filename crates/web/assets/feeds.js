@@ -1,10 +1,10 @@
 // The followed feeds: the choice of one, and what a reader must know about it.
 
-import { number } from "/format.js";
-import { arrowKeys } from "/input.js";
-import { state } from "/state.js";
-import { fingerprint } from "/story.js";
-import { byId, foreign, keyedRows, make, onChange } from "/view.js";
+import { number } from "./format.js";
+import { arrowKeys } from "./input.js";
+import { state } from "./state.js";
+import { fingerprint } from "./story.js";
+import { byId, foreign, keyedRows, make, onChange } from "./view.js";
 
 export const ALL = "all";
 export const NEW = "new";

@@ -1,12 +1,12 @@
 // The box for feeds' addresses.
 
-import { call } from "/api.js";
-import { number } from "/format.js";
-import { onEnter } from "/input.js";
-import { closeItem } from "/item.js";
-import { refresh } from "/state.js";
-import { showPanel } from "/tabs.js";
-import { announce, attempt, byId } from "/view.js";
+import { call } from "./api.js";
+import { number } from "./format.js";
+import { onEnter } from "./input.js";
+import { closeItem } from "./item.js";
+import { refresh } from "./state.js";
+import { showPanel } from "./tabs.js";
+import { announce, attempt, byId } from "./view.js";
 
 const box = byId("address");
 

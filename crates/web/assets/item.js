@@ -1,15 +1,15 @@
 // The publication that is open: its facts, and the ways to save or view it.
 
-import { call } from "/api.js";
-import { addLevel } from "/back.js";
-import { bytes, duration, moment } from "/format.js";
-import { offerSearch } from "/listing.js";
-import { pickSaveFolder } from "/picker.js";
-import { enter, leavePlaces, reach, showFront } from "/places.js";
-import { onState, refresh, state } from "/state.js";
-import { cautions, fingerprint } from "/story.js";
-import { announce, attempt, byId, foreign, latest, make, onChange, setText, verbFor } from "/view.js";
-import { fetchSeconds } from "/waits.js";
+import { call } from "./api.js";
+import { addLevel } from "./back.js";
+import { bytes, duration, moment } from "./format.js";
+import { offerSearch } from "./listing.js";
+import { pickSaveFolder } from "./picker.js";
+import { enter, leavePlaces, reach, showFront } from "./places.js";
+import { onState, refresh, state } from "./state.js";
+import { cautions, fingerprint } from "./story.js";
+import { announce, attempt, byId, foreign, latest, make, onChange, setText, verbFor } from "./view.js";
+import { fetchSeconds } from "./waits.js";
 
 /** What a fetch takes beyond its size over the lane's rate. */
 const ADDED_SECONDS = 0.5;
@@ -107,6 +107,12 @@ function replaceItem(key, copies) {
   const errorId = into.querySelector(".error").id;
   announce("Looking…");
   return attempt(errorId, () => openItem(key, { into, onClose, copies }));
+}
+
+/** For a client that has started anew. False if nothing is open. */
+export function reopenItem() {
+  left = null;
+  return Boolean(item && replaceItem(item.key, item.copies));
 }
 
 const showPosts = onChange((stories) => {

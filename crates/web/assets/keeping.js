@@ -1,11 +1,11 @@
 // Keeping follows and stories past a stop, under a passphrase.
 
-import { call } from "/api.js";
-import { bytes } from "/format.js";
-import { onEnter } from "/input.js";
-import { ask } from "/question.js";
-import { onState, refresh, state } from "/state.js";
-import { attempt, byId, onChange, setText } from "/view.js";
+import { call } from "./api.js";
+import { bytes } from "./format.js";
+import { onEnter } from "./input.js";
+import { ask } from "./question.js";
+import { onState, refresh, state } from "./state.js";
+import { attempt, byId, onChange, setText } from "./view.js";
 
 const MEGABYTE = 1_000_000;
 const TITLES = {

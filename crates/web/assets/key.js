@@ -1,7 +1,7 @@
 // A key or a feed's address, as text to copy and as a QR code.
 
-import { call } from "/api.js";
-import { make, relabel } from "/view.js";
+import { call } from "./api.js";
+import { copyText, make, relabel } from "./view.js";
 
 const SVG = "http://www.w3.org/2000/svg";
 const QR_MARGIN = 4;
@@ -14,7 +14,7 @@ function copyButton(code, label, about) {
   const copy = relabel(make("button", { className: "primary" }), label, about);
   copy.onclick = async () => {
     getSelection().selectAllChildren(code);
-    const isCopied = await navigator.clipboard.writeText(code.textContent).then(() => true, () => false);
+    const isCopied = await copyText(code.textContent);
     if (isCopied) code.dispatchEvent(new Event("copied", { bubbles: true }));
     uncopy();
     uncopy = () => relabel(copy, label, about);

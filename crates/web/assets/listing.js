@@ -3,11 +3,11 @@
 // A listing has a folder's `entry`, and may have a `filter` for names or `words` to find in the
 // text. It also keeps what was loaded for it, so that going back to it fetches nothing.
 
-import { call } from "/api.js";
-import { bytes, counted, number } from "/format.js";
-import { arrowKeys, onEnter } from "/input.js";
-import { fillSnippets, moreResults } from "/results.js";
-import { attempt, button, byId, foreign, latest, make, quiet, setText, verbFor } from "/view.js";
+import { call } from "./api.js";
+import { bytes, counted, number } from "./format.js";
+import { arrowKeys, onEnter } from "./input.js";
+import { fillSnippets, moreResults } from "./results.js";
+import { attempt, button, byId, foreign, latest, make, quiet, setText, verbFor } from "./view.js";
 
 const [list, field, more] = ["files", "filter", "more"].map(byId);
 const nextLoad = latest();

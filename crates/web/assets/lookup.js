@@ -1,11 +1,12 @@
 // The box for keys: finds the keys in a message, and looks one up.
 
-import { call } from "/api.js";
-import { counted } from "/format.js";
-import { arrowKeys, onEnter } from "/input.js";
-import { closeItem, focusItem, openItem } from "/item.js";
-import { offerToFollow } from "/following.js";
-import { attempt, button, byId, latest, make, setText } from "/view.js";
+import { call } from "./api.js";
+import { counted } from "./format.js";
+import { arrowKeys, onEnter } from "./input.js";
+import { closeItem, focusItem, openItem } from "./item.js";
+import { offerToFollow } from "./following.js";
+import { showPanel } from "./tabs.js";
+import { attempt, button, byId, latest, make, setText } from "./view.js";
 
 /** Enough of a key's end to find it in the message. */
 const ENDING_CHARS = 8;
@@ -18,6 +19,14 @@ let pending = null;
 let arriving = null;
 
 const inTab = (work) => attempt("fetch-error", work);
+
+/** Looks up `text` as if it had been pasted. */
+export function lookUpText(text) {
+  showPanel("fetch");
+  [box.value, pending] = [text, null];
+  box.blur();
+  return inTab(lookUp);
+}
 
 /** If `pasted` holds a key by itself it replaces what the box held. Else it may be a key's second half. */
 async function lookUp(pasted) {

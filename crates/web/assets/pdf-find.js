@@ -1,9 +1,9 @@
 // Searches the pages of a PDF that have arrived. It fetches the rest only if the reader asks.
 
-import { Locked, call } from "/api.js";
-import { whileArriving } from "/arriving.js";
-import { bytes, counted, number, sentence } from "/format.js";
-import { latest, make, setText } from "/view.js";
+import { Locked, call } from "./api.js";
+import { whileArriving } from "./arriving.js";
+import { bytes, counted, number, sentence } from "./format.js";
+import { latest, make, setText } from "./view.js";
 
 /** The most text of one document that is kept, in characters. */
 const KEPT_MAX = 30_000_000;

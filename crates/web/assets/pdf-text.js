@@ -1,6 +1,6 @@
 // A page's words, laid unseen over its picture, so that they can be selected and marked.
 
-import { foreign, make } from "/view.js";
+import { foreign, make } from "./view.js";
 
 const WORDS_MAX = 20_000;
 const MEASURED_PIXELS = 100;

@@ -1,13 +1,13 @@
 // A PDF, one page at a time. The client draws each page, so the browser gets only a picture and plain text.
 
-import { Locked, call } from "/api.js";
-import { bytes, decoded, number, sentence } from "/format.js";
-import { onEnter } from "/input.js";
-import { finder } from "/pdf-find.js";
-import { showText } from "/pdf-text.js";
-import { onState } from "/state.js";
-import { byId, latest, make, setText } from "/view.js";
-import { onKeys, zoomer } from "/zoom.js";
+import { Locked, call } from "./api.js";
+import { bytes, decoded, number, sentence } from "./format.js";
+import { onEnter } from "./input.js";
+import { finder } from "./pdf-find.js";
+import { showText } from "./pdf-text.js";
+import { onState } from "./state.js";
+import { byId, latest, make, setText } from "./view.js";
+import { onKeys, zoomer } from "./zoom.js";
 
 /** Wide enough to stay sharp under a small zoom, and the widest that the client draws. */
 const [WIDTH_MIN, WIDTH_MAX] = [1400, 5200];

@@ -1,10 +1,10 @@
 // A dialog for choosing a file or folder on this computer.
 
-import { call } from "/api.js";
-import { bytes, number } from "/format.js";
-import { arrowKeys, onEnter } from "/input.js";
-import { refresh } from "/state.js";
-import { attempt, byId, foreign, latest, make, quiet, setText } from "/view.js";
+import { call } from "./api.js";
+import { bytes, number } from "./format.js";
+import { arrowKeys, onEnter } from "./input.js";
+import { refresh } from "./state.js";
+import { attempt, byId, foreign, latest, make, quiet, setText } from "./view.js";
 
 const dialog = byId("picker");
 const nextVisit = latest();

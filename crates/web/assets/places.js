@@ -2,11 +2,11 @@
 //
 // A place has a `listing`, a `file` that is shown above it, or both.
 
-import { call } from "/api.js";
-import { addLevel, syncHistory } from "/back.js";
-import { openListings, showListing } from "/listing.js";
-import { attempt, byId, latest } from "/view.js";
-import { closeViewer, view } from "/viewer.js";
+import { call } from "./api.js";
+import { addLevel, syncHistory } from "./back.js";
+import { openListings, showListing } from "./listing.js";
+import { attempt, byId, latest } from "./view.js";
+import { closeViewer, view } from "./viewer.js";
 
 /** A browser keeps only 50 entries of history. */
 const TRAIL_MAX = 30;

@@ -1,17 +1,17 @@
 // Posting a key to a feed, and making a feed.
 
-import { acceptsCaution } from "/allowance.js";
-import { call } from "/api.js";
-import { bytes, counted, moment } from "/format.js";
-import { arrowKeys } from "/input.js";
-import { keyBox } from "/key.js";
-import { pick } from "/picker.js";
-import { ask } from "/question.js";
-import { onState, refresh, state } from "/state.js";
-import { fingerprint } from "/story.js";
-import { costLine } from "/summary.js";
-import { showPanel } from "/tabs.js";
-import { attempt, button, byId, foreign, latest, make, quiet, setText } from "/view.js";
+import { acceptsCaution } from "./allowance.js";
+import { call } from "./api.js";
+import { bytes, counted, moment } from "./format.js";
+import { arrowKeys } from "./input.js";
+import { keyBox } from "./key.js";
+import { pick } from "./picker.js";
+import { ask } from "./question.js";
+import { onState, refresh, state } from "./state.js";
+import { fingerprint } from "./story.js";
+import { costLine } from "./summary.js";
+import { showPanel } from "./tabs.js";
+import { attempt, button, byId, foreign, latest, make, quiet, setText } from "./view.js";
 
 /** The lane with the largest crowd. */
 const CROWDED_LANE = "reader";

@@ -1,6 +1,6 @@
 // What a reporter may choose for a folder: what to leave out, whether to index it, and an earlier edition.
 
-import { byId } from "/view.js";
+import { byId } from "./view.js";
 
 const [hidden, excludes, index, base] = ["hidden", "excludes", "index", "base"].map(byId);
 

@@ -1,15 +1,15 @@
 // Publishing a file or folder: choose, read the summary, confirm.
 
-import { acceptsCaution } from "/allowance.js";
-import { call } from "/api.js";
-import { showArticle } from "/article.js";
-import { number, sentence } from "/format.js";
-import { pick } from "/picker.js";
-import { chosenOptions, showOptions } from "/publish-options.js";
-import { onState, refresh, state } from "/state.js";
-import { describe } from "/summary.js";
-import { showPanel } from "/tabs.js";
-import { announce, attempt, byId, latest, make, setText } from "/view.js";
+import { acceptsCaution } from "./allowance.js";
+import { call } from "./api.js";
+import { showArticle } from "./article.js";
+import { number, sentence } from "./format.js";
+import { pick } from "./picker.js";
+import { chosenOptions, showOptions } from "./publish-options.js";
+import { onState, refresh, state } from "./state.js";
+import { describe } from "./summary.js";
+import { showPanel } from "./tabs.js";
+import { announce, attempt, byId, latest, make, setText } from "./view.js";
 
 const nextReview = latest();
 const nextPreview = latest();

@@ -1,6 +1,6 @@
 // Asks before a step that cannot be undone. Unlike confirm(), it lets the page go on updating.
 
-import { byId, make, setText } from "/view.js";
+import { byId, make, setText } from "./view.js";
 
 const dialog = byId("question");
 

@@ -1,8 +1,8 @@
 // The results of a search in a publication's text. Paths come first, and snippets follow.
 
-import { call } from "/api.js";
-import { counted, number } from "/format.js";
-import { make } from "/view.js";
+import { call } from "./api.js";
+import { counted, number } from "./format.js";
+import { make } from "./view.js";
 
 /** More would leave the browser no connection for a file. */
 const SNIPPETS_AT_ONCE = 2;

@@ -1,6 +1,6 @@
 // The client's state, polled for all parts of the page.
 
-import { call } from "/api.js";
+import { call } from "./api.js";
 
 const POLL_BUSY_MS = 100;
 const POLL_IDLE_MS = 1000;

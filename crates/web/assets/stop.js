@@ -1,10 +1,10 @@
-// Stopping the client, and what the page shows once it has gone. A key on the page may be the only copy.
+// Stopping the client.
 
-import { Locked, call, lock } from "/api.js";
-import { counted, sentence } from "/format.js";
-import { ask } from "/question.js";
-import { refresh, state } from "/state.js";
-import { attempt, byId, make, setText } from "/view.js";
+import { Locked, call, lock } from "./api.js";
+import { counted, sentence } from "./format.js";
+import { ask } from "./question.js";
+import { refresh, state } from "./state.js";
+import { attempt, byId } from "./view.js";
 
 async function stop() {
   const { transfers, browserDownloads, feeds } = await call("state");
@@ -40,20 +40,4 @@ async function stop() {
   throw new Error("the client is still running, because a publish has just finished. Copy its key, then stop again");
 }
 
-function showLocked({ detail }) {
-  const rows = [...document.querySelectorAll("#transfers > li:has(.key)")];
-  for (const row of rows) {
-    row.querySelectorAll(".controls, .to-feed").forEach((it) => it.remove());
-    row.querySelectorAll("button").forEach((button) => (button.tabIndex = 0));
-  }
-  const keys = rows.length > 0 && make("ul", { id: "transfers", className: "rows card" }, ...rows);
-  const notice = make("p", { id: "locked", className: "notice", role: "alert", tabIndex: -1 }, sentence(detail));
-  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
-  byId("page").replaceWith(make("main", {}, notice, keys));
-  byId("connection").dataset.state = "stopped";
-  setText(byId("connection"), "Not connected");
-  notice.focus();
-}
-
 byId("stop").onclick = () => attempt("transfers-error", stop);
-addEventListener("locked", showLocked, { once: true });

@@ -1,14 +1,14 @@
 // The timeline: the stories of all feeds or of one, newest first, and the search in them.
 
-import { call } from "/api.js";
-import { addLevel, syncHistory } from "/back.js";
-import { ALL, NEW, countNew, feedChooser, feedNotes, nameOf, showCount, timelineNotes } from "/feeds.js";
-import { counted, number } from "/format.js";
-import { arrowKeys } from "/input.js";
-import { ask } from "/question.js";
-import { onState, state } from "/state.js";
-import { cancelOpening, storyRow } from "/story-row.js";
-import { attempt, byId, foreign, keyedRows, latest, onChange, relabel, setText } from "/view.js";
+import { call } from "./api.js";
+import { addLevel, syncHistory } from "./back.js";
+import { ALL, NEW, countNew, feedChooser, feedNotes, nameOf, showCount, timelineNotes } from "./feeds.js";
+import { counted, number } from "./format.js";
+import { arrowKeys } from "./input.js";
+import { ask } from "./question.js";
+import { onState, state } from "./state.js";
+import { cancelOpening, storyRow } from "./story-row.js";
+import { attempt, byId, foreign, keyedRows, latest, onChange, relabel, setText } from "./view.js";
 
 const [list, search] = [byId("timeline"), byId("story-search")];
 const nextLoad = latest();

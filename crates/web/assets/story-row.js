@@ -1,11 +1,11 @@
 // One story in the list: its source, whether it is here, and opening it.
 
-import { Locked } from "/api.js";
-import { age, bytes, moment, sentence } from "/format.js";
-import { openItem } from "/item.js";
-import { state } from "/state.js";
-import { cautions, fingerprint } from "/story.js";
-import { button, byId, foreign, latest, make, onChange, setText } from "/view.js";
+import { Locked } from "./api.js";
+import { age, bytes, moment, sentence } from "./format.js";
+import { openItem } from "./item.js";
+import { state } from "./state.js";
+import { cautions, fingerprint } from "./story.js";
+import { button, byId, foreign, latest, make, onChange, setText } from "./view.js";
 
 /** Cancels the story that is being looked for, and returns the signal for the next. */
 export const cancelOpening = latest();

@@ -1,6 +1,6 @@
 // What the list of stories and an open story both say about one.
 
-import { button, foreign, make } from "/view.js";
+import { button, foreign, make } from "./view.js";
 
 export const fingerprint = (text) => make("code", { className: "fingerprint" }, text);
 

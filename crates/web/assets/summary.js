@@ -1,8 +1,8 @@
 // What a reporter reads before a publish. Every kind of detail and every file can be reached.
 
-import { call } from "/api.js";
-import { bytes, counted, duration, number } from "/format.js";
-import { attempt, foreign, make, quiet } from "/view.js";
+import { call } from "./api.js";
+import { bytes, counted, duration, number } from "./format.js";
+import { attempt, foreign, make, quiet } from "./view.js";
 
 const ROWS_PER_PAGE = 200;
 /** A list this short starts open. */

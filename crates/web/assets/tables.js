@@ -1,7 +1,7 @@
 // The sheets of a spreadsheet or a CSV file. Each cell is text, and no formula is run.
 
-import { counted, number } from "/format.js";
-import { foreign, make, setText, withMark } from "/view.js";
+import { counted, number } from "./format.js";
+import { foreign, make, setText, withMark } from "./view.js";
 
 const [ROWS_PER_PAGE, CELLS_PER_PAGE] = [200, 10_000];
 const NUMBER = /^[-+−]?[\d\s.,]+%?$/;

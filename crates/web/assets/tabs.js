@@ -1,6 +1,6 @@
 // The tabs of the main card.
 
-import { byId } from "/view.js";
+import { byId } from "./view.js";
 
 const tabs = [...document.querySelectorAll("[role=tab]")];
 const panelOf = (tab) => byId(tab.getAttribute("aria-controls"));

@@ -1,18 +1,16 @@
 // The list of saves, publishes and posts.
 
-import { call } from "/api.js";
-import { bytes, duration, moment, sentence } from "/format.js";
-import { arrowKeys } from "/input.js";
-import { keyBox } from "/key.js";
-import { pickSaveFolder } from "/picker.js";
-import { draftPost } from "/post.js";
-import { reviewAgain } from "/publish.js";
-import { ask } from "/question.js";
-import { isMoving, onState, refresh } from "/state.js";
-import { longList } from "/summary.js";
-import { showCard } from "/tabs.js";
-import { announce, attempt, button, byId, foreign, keyedRows, make, relabel, setText } from "/view.js";
-import { fetchSeconds, lineRate } from "/waits.js";
+import { call } from "./api.js";
+import { bytes, duration, moment, sentence } from "./format.js";
+import { arrowKeys } from "./input.js";
+import { keyBox } from "./key.js";
+import { pickSaveFolder } from "./picker.js";
+import { ask } from "./question.js";
+import { isMoving, onState, refresh } from "./state.js";
+import { longList } from "./summary.js";
+import { showCard } from "./tabs.js";
+import { announce, attempt, button, byId, foreign, keyedRows, make, relabel, setText } from "./view.js";
+import { fetchSeconds, lineRate } from "./waits.js";
 
 /** The time left follows the speed over this long. */
 const SPEED_WINDOW_MS = 30_000;
@@ -25,6 +23,9 @@ const KEY_STAYS_LEFT =
   "The client stopped first, so copying it no longer keeps whoever has this computer and the unchanged file from making it again. To end that, run `lanternshelf open` and press “Forget it”.";
 const FAILURES = { save: "no file was saved", publish: "there is no key", post: "the post is not confirmed" };
 
+/** A page that publishes puts `draftPost` and `reviewAgain` here. */
+export const publishing = {};
+
 const act = (work) => () => attempt("transfers-error", work);
 
 class Row {
@@ -32,7 +33,7 @@ class Row {
 
   constructor(transfer) {
     this.main = make("button", { onclick: act(() => this.proceed()) });
-    this.elsewhere = make("button", { onclick: act(async () => (await pickSaveFolder()) && this.steer("resume")) });
+    this.elsewhere = make("button", { className: "local", onclick: act(async () => (await pickSaveFolder()) && this.steer("resume")) });
     this.remove = make("button", { onclick: act(() => (this.transfer.phase === "done" ? this.clear() : this.cancel())) });
     this.origin = make("p", { className: "origin quiet" });
     this.bar = make("progress", { max: Math.max(transfer.size, 1), ariaLabel: transfer.name });
@@ -57,7 +58,7 @@ class Row {
     const { outdated } = this.transfer;
     if (!outdated) return this.steer(isMoving(this.transfer) ? "pause" : "resume");
     await this.steer("cancel");
-    await reviewAgain(outdated);
+    await publishing.reviewAgain(outdated);
   }
 
   async cancel() {
@@ -111,7 +112,7 @@ class Row {
     // Not the button beside it, which a key press meant for this one would then set off.
     if (focused.hidden) byId("transfers-title").focus({ preventScroll: true });
     if (key) {
-      const toFeed = Object.assign(button("Post to a feed", this.about(), () => draftPost(key)), { className: "to-feed" });
+      const toFeed = Object.assign(button("Post to a feed", this.about(), () => publishing.draftPost(key)), { className: "to-feed" });
       this.advice = make("span");
       const box = keyBox(key, this.about(), "key", this.advice, toFeed);
       box.addEventListener("copied", act(() => this.steer("copied")));
@@ -122,7 +123,7 @@ class Row {
   }
 
   describe() {
-    const { kind, phase, done, size, error, posted } = this.transfer;
+    const { kind, phase, done, size, error, posted, isHandedOver } = this.transfer;
     const amount = `${bytes(done)} of ${bytes(size)}`;
     if (phase !== "running") this.samples = [];
     switch (phase) {
@@ -136,6 +137,7 @@ class Row {
       case "failed":
         return `Failed; ${FAILURES[kind]}.\n${sentence(error)}`;
       default:
+        if (isHandedOver) return "Verified, and handed to your browser. Look in its downloads.";
         if (posted) return `Posted as no. ${posted.number}. Followers will see it at ${moment(posted.edition)}.`;
         return kind === "save" ? "Verified and saved." : "Published. Every block is on three servers.";
     }

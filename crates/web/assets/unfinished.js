@@ -1,12 +1,12 @@
 // What earlier saves and publishes have left on the disk, so that nothing stays there unseen.
 
-import { call } from "/api.js";
-import { bytes, counted, moment } from "/format.js";
-import { arrowKeys } from "/input.js";
-import { ask } from "/question.js";
-import { onState } from "/state.js";
-import { showCard } from "/tabs.js";
-import { attempt, button, byId, foreign, keyedRows, make, quiet, setText } from "/view.js";
+import { call } from "./api.js";
+import { bytes, counted, moment } from "./format.js";
+import { arrowKeys } from "./input.js";
+import { ask } from "./question.js";
+import { onState } from "./state.js";
+import { showCard } from "./tabs.js";
+import { attempt, button, byId, foreign, keyedRows, make, quiet, setText } from "./view.js";
 
 /** The list can change only when this does, or by a command. */
 let cause = null;

@@ -1,7 +1,7 @@
 // Building blocks of the page. Text only ever becomes text nodes, never markup.
 
-import { Locked } from "/api.js";
-import { sentence } from "/format.js";
+import { Locked } from "./api.js";
+import { sentence } from "./format.js";
 
 const TOAST_MS = 5000;
 const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read", article: "Read" };
@@ -52,6 +52,9 @@ export function announce(text) {
   clearTimeout(toastTimer);
   toastTimer = setTimeout(() => (byId("toast").textContent = ""), TOAST_MS);
 }
+
+/** Says whether the browser allowed it. */
+export const copyText = async (text) => navigator.clipboard?.writeText(text).then(() => true, () => false);
 
 /** Runs `work`, and shows its failure in the element `errorId`. */
 export async function attempt(errorId, work) {

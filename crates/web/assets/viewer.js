@@ -1,15 +1,15 @@
 // Shows a fetched file in the page, in a way that lets it run nothing and contact nobody.
 
-import { Locked, call, reasonOf } from "/api.js";
-import { whileArriving } from "/arriving.js";
-import { Refused, showArticle } from "/article.js";
-import { isCutShort } from "/cut-short.js";
-import { documentReader } from "/documents.js";
-import { sentence } from "/format.js";
-import { pdfReader } from "/pdf.js";
-import { ask } from "/question.js";
-import { announce, button, byId, foreign, latest, make, relabel, setText } from "/view.js";
-import { onKeys, zoomer } from "/zoom.js";
+import { Locked, call, openFile } from "./api.js";
+import { whileArriving } from "./arriving.js";
+import { Refused, showArticle } from "./article.js";
+import { isCutShort } from "./cut-short.js";
+import { documentReader } from "./documents.js";
+import { sentence } from "./format.js";
+import { pdfReader } from "./pdf.js";
+import { ask } from "./question.js";
+import { announce, button, byId, copyText, foreign, latest, make, relabel, setText } from "./view.js";
+import { onKeys, zoomer } from "./zoom.js";
 
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
@@ -20,8 +20,6 @@ const CUT_PICTURE = "This file does not end as a picture does, so the picture ma
 
 const viewer = byId("viewer");
 const nextViewing = latest();
-
-const addressOf = ({ item, entry }) => `/file/${item}${entry === undefined ? "" : `?entry=${entry}`}`;
 
 /** Returns the signal for whatever is shown next. */
 export function closeViewer() {
@@ -65,7 +63,7 @@ export async function view(file, actions) {
 async function copyLink({ item, entry }) {
   const link = await call("link", { item, entry }).catch((error) => announce(sentence(error.message)));
   if (!link) return;
-  const isCopied = await navigator.clipboard.writeText(link).then(() => true, () => false);
+  const isCopied = await copyText(link);
   if (isCopied) announce(`Copied. ${LINK_ADVICE}`);
   else if (await ask("The link to this file", { yes: "Copy it", no: "Close" }, make("code", {}, link), LINK_ADVICE)) copyLink({ item, entry });
 }
@@ -89,8 +87,9 @@ async function articleReader(file, { note, bar }, actions, signal) {
 }
 
 async function player(file, note, signal) {
+  const { address, read } = await openFile(file, note, signal);
   // A player obeys a playlist whatever its name, and would ask for the addresses in it.
-  if (file.viewer !== "image" && !MEDIA_START.test(String.fromCharCode(...(await startOf(file, 8, signal))))) {
+  if (file.viewer !== "image" && !MEDIA_START.test(String.fromCharCode(...(await read(0, 8))))) {
     throw new Error("this cannot be shown here: it is not the kind of file that its name says");
   }
   const element = file.viewer === "image" ? make("img", { alt: file.name }) : make(file.viewer, { controls: true, autoplay: true });
@@ -101,7 +100,7 @@ async function player(file, note, signal) {
   };
   element.onload = () => {
     warn("");
-    isCutShort(addressOf(file), file.size, signal).then((isCut) => isCut && warn(CUT_PICTURE), () => {});
+    isCutShort(read, file.size).then((isCut) => isCut && warn(CUT_PICTURE), () => {});
   };
   element.onloadedmetadata = () => warn(file.viewer === "video" && element.videoWidth === 0 && NO_PICTURE);
   element.ontimeupdate = () => {
@@ -114,9 +113,9 @@ async function player(file, note, signal) {
     note.className = "error";
     setText(note, "This cannot be shown here: the fetch failed, or the browser does not know the format. Try Save.");
     // The client may know better.
-    startOf(file, 1, signal).catch((error) => error.name === "Error" && setText(note, sentence(error.message)));
+    read(0, 1).catch((error) => error.name === "Error" && setText(note, sentence(error.message)));
   };
-  element.src = addressOf(file);
+  element.src = address;
   return shown;
 }
 
@@ -126,10 +125,4 @@ function zoomable(photo, closed) {
   photo.onclick = zoom.toggle;
   onKeys(viewer, zoom.keys, closed);
   return make("div", {}, make("div", { className: "tools" }, zoom.controls), zoom.frame);
-}
-
-async function startOf(file, length, signal) {
-  const response = await fetch(addressOf(file), { headers: { Range: `bytes=0-${length - 1}` }, signal });
-  if (!response.ok) throw new Error(await reasonOf(response));
-  return new Uint8Array(await response.arrayBuffer());
 }

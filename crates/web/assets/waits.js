@@ -1,6 +1,6 @@
 // How long a fetch will take.
 
-import { state } from "/state.js";
+import { state } from "./state.js";
 
 /** The bytes that the link brings each second, for now. */
 export const lineRate = () => Math.max(state.lane.rate, state.fastStart?.secondsLeft > 0 ? state.fastStart.rate : 0);

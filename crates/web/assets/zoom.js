@@ -1,6 +1,6 @@
 // Zooms a photo or a PDF's page, in a frame that pans.
 
-import { make, setText } from "/view.js";
+import { make, setText } from "./view.js";
 
 const STEP = 1.5;
 const FACTOR_MAX = 8;

@@ -1,0 +1,85 @@
+// The way to the client on this computer. Only the token and the countersign are ever stored, and only in this tab.
+
+import { ensureUnlocked, lock } from "./api.js";
+
+const STOPPED = "the client has stopped. Run `lanternshelf open` to start it again";
+
+/** These may wait for the network, and are safe to repeat. So is any request that can be cancelled. */
+const SLOW = ["front", "top", "review-post"];
+const NOT_YET = 202;
+
+export async function call(name, body, options = {}) {
+  // A slow request comes back again and again, so that it does not keep one of the browser's few connections.
+  const naming = options.signal || SLOW.includes(name) ? { "Waiting-For": crypto.randomUUID() } : {};
+  let response;
+  do response = await send(name, body, options, naming);
+  while (response.status === NOT_YET);
+  if (response.ok) return response.json();
+  const reason = await reasonOf(response);
+  if (response.status !== 401) throw new Error(reason);
+  sessionStorage.clear();
+  throw lock(reason);
+}
+
+async function send(name, body, options, headers, isRepeat = false) {
+  // Once the client has gone, another user's program could take its port. It must get no key.
+  ensureUnlocked();
+  let response;
+  try {
+    response = await fetch(`/api/${name}`, {
+      method: "POST",
+      headers: {
+        "Content-Type": "application/json",
+        Authorization: `Bearer ${sessionStorage.getItem("token")}`,
+        ...headers,
+      },
+      body: JSON.stringify(body),
+      ...options,
+    });
+  } catch (error) {
+    if (error.name === "AbortError") throw error;
+    // Sleep breaks a request that is under way. This one holds no key, so it is safe to repeat.
+    if (name === "state" && !isRepeat) return send(name, body, options, headers, true);
+    // A reload breaks requests too, so the token stays for the next page.
+    throw lock(STOPPED);
+  }
+  const countersign = sessionStorage.getItem("countersign");
+  if (countersign && response.headers.get("countersign") !== countersign) throw lock(STOPPED);
+  return response;
+}
+
+async function reasonOf(response) {
+  if (response.status === 413) return "that text is too long. Paste only the part with the key";
+  const reply = await response.json().catch(() => null);
+  return reply?.error ?? "the client did not understand. Run `lanternshelf open` again";
+}
+
+export function openFile({ item, entry }, _note, signal) {
+  const address = `/file/${item}${entry === undefined ? "" : `?entry=${entry}`}`;
+  async function read(from, to) {
+    const response = await fetch(address, { headers: { Range: `bytes=${from}-${to - 1}` }, signal });
+    if (!response.ok) throw new Error(await reasonOf(response));
+    return new Uint8Array(await response.arrayBuffer());
+  }
+  return { address, read };
+}
+
+export async function loadFrame(frame, hasQuirks, attach) {
+  frame.src = hasQuirks ? "/article-quirks.html" : "/article.html";
+  await new Promise((resolve) => {
+    frame.onload = resolve;
+    attach();
+  });
+  if (!frame.contentDocument?.querySelector("link")) throw new Error("the article's frame did not load. Try again");
+}
+
+/** Trades the link's ticket for the token, and takes the ticket out of the address bar. */
+export async function enter() {
+  const ticket = location.hash.slice(1);
+  history.replaceState(null, "", "/");
+  if (ticket && !sessionStorage.getItem("token")) {
+    const { token, countersign } = await call("enter", { ticket });
+    sessionStorage.setItem("token", token);
+    sessionStorage.setItem("countersign", countersign);
+  }
+}

@@ -1,0 +1,60 @@
+// The parts that the local page and the site share. It shows the connection and what that costs.
+
+import "./back.js";
+import "./bridges.js";
+import { bytes, sentence } from "./format.js";
+import "./following.js";
+import "./locked.js";
+import "./lookup.js";
+import { onState, refresh } from "./state.js";
+import "./stories.js";
+import { showPanel } from "./tabs.js";
+import "./transfers.js";
+import { byId, make, onChange, setText } from "./view.js";
+
+const STATES = { connecting: "Connecting", online: "Connected", offline: "Offline", busy: "Network busy" };
+const HOURS_PER_MONTH = 30 * 24;
+
+let hasBegun = false;
+
+export const hourlyBytes = (lane) => lane.monthlyBytes / HOURS_PER_MONTH;
+
+function showConnection(state) {
+  byId("connection").dataset.state = state.state;
+  setText(byId("connection"), STATES[state.state]);
+  const warnings = state.warnings.map(sentence);
+  if (byId("warnings").textContent !== warnings.join("")) {
+    byId("warnings").replaceChildren(...warnings.map((text) => make("p", { className: "notice" }, text)));
+  }
+}
+
+const showLane = onChange(([lane, lanes, proxied]) => {
+  setText(byId("lane"), lane.name);
+  setText(byId("monthly"), bytes(lane.monthlyBytes));
+  setText(byId("hourly"), bytes(hourlyBytes(lane)));
+  byId("proxied").hidden = !proxied;
+  const row = ({ name, rate, monthlyBytes }) =>
+    make("tr", {}, make("th", { scope: "row" }, name), make("td", {}, `${bytes(rate)}/s`), make("td", {}, bytes(monthlyBytes)));
+  byId("lanes").replaceChildren(...lanes.map(row));
+});
+
+function showFastStart({ fastStart }) {
+  byId("fast-start").hidden = !fastStart;
+  const { secondsLeft = 0, rate } = fastStart ?? {};
+  const left = `${Math.floor(secondsLeft / 60)}:${String(secondsLeft % 60).padStart(2, "0")}`;
+  setText(byId("fast-left"), secondsLeft > 0 ? `Fast visit: ${bytes(rate)}/s for up to ${left} more` : "");
+  if (fastStart) setText(byId("fast-bytes"), bytes(fastStart.bytes));
+}
+
+onState((state) => {
+  showConnection(state);
+  showFastStart(state);
+  showLane([state.lane, state.lanes, state.proxied]);
+  if (hasBegun) return;
+  hasBegun = true;
+  byId("page").hidden = false;
+  const hasStories = state.feeds.count > 0 || state.feeds.kept !== "no" || state.staysOffline;
+  showPanel(hasStories ? "stories" : "fetch");
+  byId(state.feeds.kept === "locked" ? "passphrase" : hasStories ? "stories-tab" : "key").focus();
+  refresh();
+});
