@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Uses the local page in headless Chromium and Firefox, on a throwaway network.
+"""Uses the local page and the site in headless Chromium and Firefox, on a throwaway network.
 
 Run it through `.ci/browsers`, which installs what it needs.
 """
@@ -23,6 +23,7 @@ from browsing import (
     folders,
     interruptions,
     leaks,
+    memory,
     paying,
     publishing,
     reading,
@@ -31,18 +32,21 @@ from browsing import (
     stories,
     styles,
     truth,
+    visits,
     waits,
 )
 from browsing.browser import NARROW, browser
 from browsing.desk import MEGABYTE, Case, Desk, Suite
 from browsing.line import line
 from browsing.samples import page_saying, pdf
+from browsing.visitor import Visitor, build_site, serving
 from selenium.common.exceptions import WebDriverException
 from testnet import CommandError, Network, in_parallel, network
 
 BROWSERS = ["chromium", "firefox"]
 # The longest come first.
 SUITES = [
+    *visits.SUITES,
     *interruptions.SUITES,
     *paying.SUITES,
     *stories.SUITES,
@@ -67,8 +71,13 @@ def desks(net: Network, publisher: Path, name: str) -> Iterator[Callable[..., De
         driver = cleanup.enter_context(browser(name, folder))
 
         def new_desk(
-            lane: str, can_be_cut: bool = False, starts_fast: bool = False
+            lane: str, can_be_cut: bool = False, starts_fast: bool = False, is_at_site: bool = False
         ) -> Desk:
+            if is_at_site:
+                site = cleanup.enter_context(serving(net.folder / "site"))
+                made.append(visitor := Visitor(net, driver, publisher, site, folder))
+                visitor.choose(lane, starts_fast)
+                return visitor
             proxy = cleanup.enter_context(line()) if can_be_cut else None
             made.append(Desk(net, driver, publisher, lane, proxy, starts_fast))
             cleanup.callback(made[-1].stop)
@@ -86,7 +95,7 @@ def run_case(case: Case, desk: Desk) -> bool:
     try:
         desk.tidy()
         seconds = waits.timed(case, desk)
-        troubles = tab.value("window.troubles")
+        troubles = desk.troubles()
         assert not troubles, troubles
     except (AssertionError, CommandError, OSError, WebDriverException):
         picture = Path(tempfile.gettempdir()) / f"{label}.png"
@@ -110,17 +119,20 @@ def check(arguments: argparse.Namespace) -> None:
             own if suite.has_own_network else nullcontext(net) as used,
             desks(used, publisher, name) as new_desk,
         ):
-            desk = new_desk(suite.lane, suite.can_be_cut, suite.starts_fast)
+            desk = new_desk(suite.lane, suite.can_be_cut, suite.starts_fast, suite.is_at_site)
             return [run_case(case, desk) for case in cases].count(False)
 
     names = [arguments.browser] if arguments.browser else BROWSERS
-    runs = [(name, suite) for suite in SUITES for name in names]
+    suites = [it for it in SUITES if arguments.at != ("local" if it.is_at_site else "site")]
+    runs = [(name, suite) for suite in suites for name in names]
     with (
-        network(12, "--capacity", "288MiB") as net,
+        network(12, "--capacity", "448MiB", "--bridges", 3) as net,
         starting.taken_ports(),
         ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as pool,
     ):
         publisher = net.client("newsroom").home
+        if any(arguments.only in it.__name__ for _, suite in runs for it in suite.cases if suite.is_at_site):
+            build_site(net)
         start = starting.a_browser_outlasts_a_stall
         starts = pool.map(start, names if arguments.only in start.__name__ else [])
         failures = sum(pool.map(lambda run: run_suite(*run), runs))
@@ -147,6 +159,17 @@ def time_all(arguments: argparse.Namespace) -> None:
         waits.of_file(new_desk("reader"), 10_000)
         waits.of_file(desk := new_desk("newsroom"), 100 * MEGABYTE)
         waits.of_folder(desk, 100_000)
+
+
+def save_large(arguments: argparse.Namespace) -> None:
+    with (
+        network(12, "--capacity", f"{arguments.megabytes * 2 // 3 + 64}MiB") as net,
+        desks(net, net.client("archive").home, arguments.browser or "chromium") as new_desk,
+    ):
+        build_site(net)
+        desk = new_desk("newsroom", is_at_site=True)
+        assert isinstance(desk, Visitor)
+        memory.of_save(desk, arguments.megabytes * MEGABYTE)
 
 
 def shoot(arguments: argparse.Namespace) -> None:
@@ -195,6 +218,7 @@ def shoot(arguments: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--browser", choices=BROWSERS)
+    parser.add_argument("--at", choices=["local", "site"], help="check only this one")
     tasks = parser.add_subparsers(required=True)
 
     def task(
@@ -211,6 +235,7 @@ def main() -> None:
     timing.add_argument(
         "--steady", action="store_true", help="open them without a fast start"
     )
+    task("memory", save_large, "a large save at the site").add_argument("megabytes", type=int)
     task("shoot", shoot, "screenshots").add_argument("folder", type=Path)
     arguments = parser.parse_args()
     arguments.run(arguments)

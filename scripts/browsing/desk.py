@@ -88,6 +88,10 @@ class Desk:
         self.tab.go(self.tab.value("location.origin"))
         self.tab.shows("#connection", "Connected")
 
+    def troubles(self) -> list[str]:
+        """What went wrong unseen since `tidy`."""
+        return list(self.tab.value("window.troubles ?? []"))
+
     def stop(self) -> None:
         run("client", "stop", "--home", self.home)
 
@@ -183,3 +187,4 @@ class Suite:
     starts_fast: bool = False
     # For cases that break a part of it.
     has_own_network: bool = False
+    is_at_site: bool = False

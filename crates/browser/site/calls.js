@@ -1,10 +1,86 @@
-export function serve(port, wasm) {
-  const reader = wasm.Reader.start("reader", false);
-  port.onmessage = async ({ data: { key } }) => {
+// Answers the page's calls, in the client's worker. A reply that is a string is JSON.
+
+import { Helper } from "./helper.js";
+import { Save } from "./saves.js";
+
+export function serve(page, wasm) {
+  /** How to cancel each call that the client is working on. */
+  const running = new Map();
+  /** Each has the `choice` that it was asked for with. */
+  let saves = [];
+  let reader = null;
+  /** What the next client takes over from the last. */
+  let follows = "";
+  let starts = 0;
+  let onStart;
+  let started = new Promise((resolve) => (onStart = resolve));
+
+  globalThis.startParser = async (command) => {
+    const parser = new Helper(page, { helper: "parser", command });
+    await parser.ready;
+    return parser;
+  };
+
+  function hangUp() {
+    if (!reader) return;
+    running.forEach((cancel) => cancel());
+    saves.splice(0).forEach((save) => save.cancel());
+    follows = reader.follows();
+    reader.free();
+    reader = null;
+    started = new Promise((resolve) => (onStart = resolve));
+  }
+
+  const withoutClient = {
+    lanes: () => wasm.lanes(),
+    "bridge-lines": ({ text }) => wasm.bridgeLines(text),
+    "hang-up": hangUp,
+    async start({ lane, steady, bridges, passphrase }) {
+      hangUp();
+      reader = await wasm.Reader.start(lane, steady, bridges, passphrase, follows);
+      starts++;
+      onStart();
+    },
+  };
+
+  const own = {
+    state: () => ({ ...JSON.parse(reader.state(starts)), saveFolder: "", transfers: saves.map(({ view }) => view) }),
+    media: (body, cancelled) => reader.media(JSON.stringify(body), cancelled),
+    "saved-share": () => 0,
+    async save(body, cancelled) {
+      const choice = JSON.stringify(body);
+      const download = await reader.download(choice, cancelled);
+      const same = saves.find((it) => it.choice === choice && it.view.phase !== "done");
+      if (same) same.resume();
+      else saves.push(Object.assign(new Save(download, page), { choice }));
+    },
+    steer({ transfer, action }) {
+      const save = saves.find(({ view }) => view.id === transfer);
+      if (action === "pause" || action === "resume") return save?.[action]();
+      if (action === "cancel" && save?.view.phase === "done") throw new Error("it finished before it could be cancelled");
+      save?.cancel();
+      saves = saves.filter((it) => it !== save);
+    },
+  };
+
+  async function answer(id, name, body) {
+    if (name in withoutClient) return { reply: await withoutClient[name](body) };
+    let isAborted = false;
+    const cancelled = new Promise((resolve) => running.set(id, () => resolve((isAborted = true))));
     try {
-      port.postMessage({ bytes: await (await reader).fetch(key) });
+      while (!reader) await started;
+      return { reply: await (name in own ? own[name](body, cancelled) : reader.call(name, JSON.stringify(body), cancelled)) };
     } catch (error) {
-      port.postMessage({ failure: error.message });
+      if (isAborted) return { isAborted };
+      throw error;
+    } finally {
+      running.get(id)();
+      running.delete(id);
     }
+  }
+
+  page.onmessage = async ({ data: { id, name, body } }) => {
+    if (!name) return running.get(id)?.();
+    page.postMessage({ id, ...(await answer(id, name, body).catch((error) => ({ failure: error.message }))) });
   };
 }

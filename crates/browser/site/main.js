@@ -1,11 +1,60 @@
-import { launch } from "../js/launch.js";
+// Starts the site: the reader's page, with the client in a worker of this tab.
 
-const [state, save] = ["state", "save"].map((id) => document.getElementById(id));
+import "./parts.js";
+import { Locked, lock, useTransport } from "../../web/assets/api.js";
+import { sentence } from "../../web/assets/format.js";
+import { lookUpText } from "../../web/assets/lookup.js";
+import { ask } from "../../web/assets/question.js";
+import "../../web/assets/reader.js";
+import { onState, poll, state } from "../../web/assets/state.js";
+import { byId, onChange, setText } from "../../web/assets/view.js";
+import { NoWebAssembly } from "../js/launch.js";
+import { forget } from "../js/storage.js";
+import { beginReading, hasUnfinishedSaves } from "./settings.js";
+import * as transport from "./transport.js";
 
-launch().then((port) => {
-  port.onmessage = ({ data: { bytes, failure } }) => {
-    state.textContent = failure ?? "Verified";
-    if (bytes) Object.assign(save, { href: URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" })), hidden: false });
-  };
-  port.postMessage({ key: location.hash.slice(1) });
-}, (error) => (state.textContent = error));
+const NO_WEB_ASSEMBLY = `This reader needs WebAssembly, which this browser lacks or has turned off.
+Update the browser, or use another. Tor Browser allows it only at the Standard level, and Lockdown Mode only for sites that you exempt.
+If you need those protections, keep them, and install the Lanternshelf program on a computer instead.`;
+
+function openAddress() {
+  if (location.hash.length > 1 && state && byId("page")) lookUpText(location.hash.slice(1));
+}
+
+async function stop(reason) {
+  await transport.call("hang-up");
+  lock(`${reason}. Load the page again to go on`);
+}
+
+async function main() {
+  setText(byId("starting"), "Loading the reader…");
+  useTransport(transport);
+  await transport.connect();
+  byId("starting").hidden = true;
+  await beginReading();
+  transport.supplyParsers();
+  const once = onChange(openAddress);
+  onState(() => once(true));
+  await poll();
+}
+
+byId("stop").onclick = async () => {
+  const losses = [hasUnfinishedSaves() && "Unfinished saves are lost.", "The feeds that you follow are forgotten."];
+  if (await ask("Stop the client?", { yes: "Stop the client", no: "Keep it running" }, ...losses)) stop("the client has stopped, and uses no more data");
+};
+byId("erase").onclick = async () => {
+  const loss = "This stops the client. Your next visit gets new guards, and connects without bridges. It does not clear the browser's history or downloads.";
+  if (!(await ask("Erase what this page has stored?", { yes: "Erase it", no: "Keep it" }, loss))) return;
+  await transport.call("hang-up");
+  await forget().then(() => stop("what this page had stored is erased"), () => stop("the browser refused to erase it. Clear this site's data in its settings"));
+};
+byId("to-trust").onclick = () => byId("trust-title").focus();
+// Loading the page again would begin a new visit, which would show when a link was opened.
+addEventListener("hashchange", openAddress);
+addEventListener("beforeunload", (event) => byId("page") && hasUnfinishedSaves() && event.preventDefault());
+
+main().catch((error) => {
+  if (error instanceof Locked) return;
+  byId("starting").hidden = false;
+  setText(byId("starting"), error instanceof NoWebAssembly ? NO_WEB_ASSEMBLY : sentence(`the reader did not load: ${error.message}. Check your connection, and load the page again`));
+});

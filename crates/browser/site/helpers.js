@@ -1,0 +1,55 @@
+// Starts and ends the workers that the client's worker asks for: one for each parse, and one for each save.
+
+import { make } from "../../web/assets/view.js";
+import { isFromDisk } from "./parts.js";
+import saverSource from "./saver.js" with { type: "text" };
+
+/** By then the browser's download has a hold of its own on the file. */
+const HANDOVER_MS = 10_000;
+
+const addressOf = (source) => URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
+const saverAddress = addressOf(saverSource);
+
+export let supplyParserCode;
+const parserCode = new Promise((resolve) => (supplyParserCode = resolve));
+let parser;
+
+/** The new worker talks to the client's on `line`. Any message on `leash` ends it. */
+export function startHelper({ helper, ...task }, [line, leash]) {
+  ({ parser: startParser, saver: startSaver })[helper](task, line, leash);
+}
+
+function leashed(address, leash) {
+  const worker = new Worker(address);
+  leash.onmessage = () => (worker.terminate(), leash.close());
+  worker.onerror = (event) => (event.preventDefault(), leash.postMessage("failed"));
+  return worker;
+}
+
+async function startParser({ command }, line, leash) {
+  parser ??= parserCode.then(async ([source, code]) => [addressOf(source), await WebAssembly.compile(code)]);
+  try {
+    const [address, module] = await parser;
+    leashed(address, leash).postMessage({ module, command }, [line]);
+  } catch {
+    leash.postMessage("failed");
+  }
+}
+
+function startSaver({ name }, line, leash) {
+  const worker = leashed(saverAddress, leash);
+  // Chromium gives a local file's workers origins of their own, so their addresses are of no use here.
+  worker.postMessage({ wantsBlob: isFromDisk }, [line]);
+  worker.onmessage = ({ data }) => {
+    const href = isFromDisk ? URL.createObjectURL(data) : data;
+    make("a", { href, download: name }).click();
+    leash.onmessage = null;
+    leash.postMessage("done");
+    setTimeout(release, HANDOVER_MS, href, worker);
+  };
+}
+
+function release(href, worker) {
+  URL.revokeObjectURL(href);
+  worker.terminate();
+}

@@ -1,0 +1,97 @@
+// The reader's lane and bridges: asking for them, remembering them, and starting the client with them.
+
+import { bytes, duration } from "../../web/assets/format.js";
+import { reopenItem } from "../../web/assets/item.js";
+import { lookUpText } from "../../web/assets/lookup.js";
+import { ask } from "../../web/assets/question.js";
+import { hourlyBytes } from "../../web/assets/reader.js";
+import { refresh, state } from "../../web/assets/state.js";
+import { attempt, byId, make, setText } from "../../web/assets/view.js";
+import { recall, remember } from "../js/storage.js";
+import { isFromDisk } from "./parts.js";
+import { answerHere, call } from "./transport.js";
+
+const RECORD = "settings 1";
+const LANES = { metered: "pocket", unmetered: "reader" };
+const WHY = "Data flows while this page is open, whether you read or not. That hides you.";
+const MEGABYTE = 1_000_000;
+
+let settings = { lane: LANES.unmetered, steady: false, bridges: "", isAnswered: false };
+let isRunning = false;
+let onStarted;
+
+export const hasUnfinishedSaves = () => state?.transfers.some(({ phase }) => phase !== "done");
+
+/** Ends once the client has started. */
+export async function beginReading() {
+  const started = new Promise((resolve) => (onStarted = resolve));
+  settings = { ...settings, ...(await recall(RECORD)) };
+  showCosts(await call("lanes"));
+  // A file from the disk has shown nobody anything yet, and its reader may need bridges.
+  const mustAsk = isFromDisk || navigator.connection?.saveData || navigator.connection?.type === "cellular";
+  if (settings.isAnswered || !mustAsk) await attempt("welcome-error", () => start(settings));
+  show();
+  return started;
+}
+
+function showCosts(lanes) {
+  for (const [id, name] of Object.entries(LANES)) {
+    const lane = lanes.find((it) => it.name === name);
+    const cost = `Up to ${bytes(lane.visitBytes)} in the first ten minutes, plus ${bytes(hourlyBytes(lane))} an hour.`;
+    setText(byId(id).lastElementChild, `${cost} A megabyte takes ${duration(MEGABYTE / lane.visitRate)} at first.`);
+  }
+  byId("lane-choice").append(...lanes.map(({ name }) => make("option", {}, name)));
+}
+
+function show() {
+  document.body.classList.toggle("waiting", !isRunning);
+  if (!isRunning) {
+    byId("page").hidden = false;
+    byId("connection").dataset.state = "stopped";
+    setText(byId("connection"), "Not connected");
+  }
+  byId("welcome").hidden = isRunning && settings.isAnswered;
+  byId("sealing").hidden = !isFromDisk || isRunning;
+  setText(byId("welcome-text"), `${WHY} ${isRunning ? "It is fast until you answer." : "Nothing connects until you answer."}`);
+  byId("lane-choice").value = settings.lane;
+  byId("visit-choice").checked = !settings.steady;
+}
+
+async function start({ lane, steady, bridges }) {
+  isRunning = false;
+  await call("start", { lane, steady, bridges, passphrase: byId("seal").value || null });
+  isRunning = true;
+  onStarted();
+  refresh();
+  if (!reopenItem() && byId("key").value) lookUpText(byId("key").value);
+}
+
+/** Only settings with which the client has started are remembered. If it does not, nothing is connected. */
+async function change(changes) {
+  const wanted = { ...settings, ...changes };
+  const differs = ["lane", "steady", "bridges"].some((name) => wanted[name] !== settings[name]);
+  try {
+    if (isRunning ? differs : wanted.isAnswered) {
+      const agrees = !isRunning || !hasUnfinishedSaves() || (await ask("Connect anew?", { yes: "Connect anew", no: "Not now" }, "Unfinished saves are lost."));
+      if (!agrees) throw new DOMException("", "AbortError");
+      await start(wanted);
+    }
+    settings = wanted;
+    if (isRunning) await remember(RECORD, settings);
+  } catch (error) {
+    // Whoever asked for bridges must not be connected without them by their next press.
+    if (!isRunning) settings.bridges = wanted.bridges;
+    if (settings.bridges) byId("no-bridges").hidden = false;
+    throw error;
+  } finally {
+    show();
+  }
+}
+
+answerHere("bridges", async ({ text }) => {
+  const lines = await call("bridge-lines", { text });
+  await change({ bridges: lines.join("\n") });
+  return lines.length;
+});
+for (const [id, lane] of Object.entries(LANES)) byId(id).onclick = () => attempt("welcome-error", () => change({ lane, isAnswered: true }));
+byId("change-lane").onclick = () => attempt("lane-error", () => change({ lane: byId("lane-choice").value, steady: !byId("visit-choice").checked, isAnswered: true }));

@@ -1,0 +1,76 @@
+// The way to the client in this tab's worker. calls.js is its other end.
+
+import { lock } from "../../web/assets/api.js";
+import articleStyles from "../../web/assets/article.css" with { type: "text" };
+import { whileArriving } from "../../web/assets/arriving.js";
+import { make } from "../../web/assets/view.js";
+import { launch } from "../js/launch.js";
+import { resource } from "../js/resources.js";
+import { startHelper, supplyParserCode } from "./helpers.js";
+
+/** The frame has the page's policy too. This one also keeps it from the site and the guards. */
+const ARTICLE_POLICY = "default-src 'none'; img-src blob:; base-uri 'none'; form-action 'none'";
+const RETRY_MS = 10_000;
+
+const waiting = new Map();
+const answeredHere = new Map();
+let port;
+let lastId = 0;
+
+export async function connect() {
+  port = await launch((error) => lock(`the client has stopped, because ${error.message}. Load the page again`));
+  port.onmessage = ({ data, ports }) => (data.helper ? startHelper(data, ports) : waiting.get(data.id)?.(data));
+}
+
+/** For a call that concerns the page's own settings. */
+export function answerHere(name, answer) {
+  answeredHere.set(name, answer);
+}
+
+export async function call(name, body = {}, { signal } = {}) {
+  if (answeredHere.has(name)) return answeredHere.get(name)(body);
+  signal?.throwIfAborted();
+  const id = ++lastId;
+  let cancel;
+  try {
+    return await new Promise((resolve, reject) => {
+      waiting.set(id, ({ reply, failure, isAborted }) => (isAborted ? reject(new DOMException("", "AbortError")) : failure ? reject(new Error(failure)) : resolve(reply)));
+      cancel = () => {
+        port.postMessage({ id });
+        reject(signal.reason);
+      };
+      signal?.addEventListener("abort", cancel);
+      port.postMessage({ id, name, body });
+    }).then((reply) => (typeof reply === "string" ? JSON.parse(reply) : reply));
+  } finally {
+    waiting.delete(id);
+    signal?.removeEventListener("abort", cancel);
+  }
+}
+
+/** A blob has the site's origin. Its type is always one of pixels or sound, which no browser takes for a page. */
+export async function openFile(file, note, signal) {
+  const [type, content] = await whileArriving(file, note, call("media", { item: file.item, entry: file.entry }, { signal }));
+  const address = URL.createObjectURL(new Blob([content], { type }));
+  signal.addEventListener("abort", () => URL.revokeObjectURL(address));
+  return { address, read: async (from, to) => content.slice(from, to) };
+}
+
+/** Neither kind of empty frame asks the site for anything. One with no source has quirks. */
+export async function loadFrame(frame, hasQuirks, attach) {
+  if (!hasQuirks) frame.srcdoc = globalThis.trustedTypes?.emptyHTML ?? "";
+  await new Promise((resolve) => {
+    frame.onload = resolve;
+    attach();
+  });
+  const { documentElement, head } = frame.contentDocument;
+  Object.assign(documentElement, { translate: false, spellcheck: false });
+  head.append(make("title", {}, "Article"), make("style", {}, articleStyles));
+  head.append(make("meta", { httpEquiv: "Content-Security-Policy", content: ARTICLE_POLICY }));
+}
+
+/** Everyone fetches them, right after the start. On demand, that would show what was opened and when. */
+export function supplyParsers() {
+  const load = async () => Promise.all([(await resource("parser.js")).text(), (await resource("shelf_parsers.wasm")).arrayBuffer()]);
+  load().then(supplyParserCode, () => setTimeout(supplyParsers, RETRY_MS));
+}

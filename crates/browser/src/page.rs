@@ -1,0 +1,198 @@
+//! What `site/calls.js` can ask of the client. The answers are `shelf_reading`'s, as on the local page.
+
+use std::{
+    pin::pin,
+    rc::Rc,
+    sync::{Arc, OnceLock},
+};
+
+use futures::future::{Either, select};
+use js_sys::{Array, Promise, Uint8Array};
+use shelf_client::{
+    Client, Feeds, feeds,
+    status::{Setup, Status},
+};
+use shelf_format::feed::Address;
+use shelf_net::{
+    host::{Pool, Task},
+    lane::Lane,
+    obstacle::Obstacles,
+    time::Instant,
+};
+use shelf_reading::{Choice, Owner, Receiver, Refusal, Room, overview};
+use wasm_bindgen::prelude::*;
+use wasm_bindgen_futures::{JsFuture, future_to_promise};
+
+use crate::{Choices, Running};
+
+/// Stories that arrive unasked may fill this much of a phone's memory.
+const STORY_BYTES_MAX: u64 = 32 << 20;
+
+#[wasm_bindgen]
+extern "C" {
+    /// As `site/saves.js` makes it.
+    pub type Saver;
+
+    #[wasm_bindgen(catch, method, js_name = take)]
+    async fn pass_on(this: &Saver, bytes: Uint8Array) -> Result<(), JsValue>;
+    #[wasm_bindgen(method, js_name = waitAfter)]
+    async fn stand_still(this: &Saver, failure: &str);
+}
+
+/// A running client. Freeing it hangs up.
+#[wasm_bindgen]
+pub struct Reader {
+    room: Arc<Room>,
+    feeds: Feeds,
+    _running: Running,
+    _settling: Task,
+}
+
+#[wasm_bindgen]
+pub struct Download(Rc<shelf_reading::Download>, Arc<Room>);
+
+struct Tab {
+    client: Client,
+    feeds: Feeds,
+    obstacles: Obstacles,
+    lane: Lane,
+    steady: bool,
+    bridged: bool,
+    settled_at: Arc<OnceLock<Instant>>,
+}
+
+/// Each lane and its costs, as JSON.
+#[wasm_bindgen]
+pub fn lanes() -> String {
+    serde_json::json!(Lane::ALL.map(overview::lane)).to_string()
+}
+
+/// The bridges' lines in a message, without its other words.
+#[wasm_bindgen(js_name = bridgeLines)]
+pub fn bridge_lines(text: &str) -> Result<Vec<String>, JsError> {
+    let lines = overview::bridges_in(text).map_err(|error| JsError::new(&format!("{error:#}")))?;
+    Ok(lines.iter().map(ToString::to_string).collect())
+}
+
+#[wasm_bindgen]
+impl Reader {
+    /// `follows` is what [`follows`](Self::follows) gave for the client before this one.
+    pub async fn start(
+        lane: String,
+        steady: bool,
+        bridges: String,
+        passphrase: Option<String>,
+        follows: String,
+    ) -> Result<Reader, JsError> {
+        let (lane, passphrase) = (lane.parse()?, passphrase.map(Into::into));
+        let bridges =
+            overview::bridges_in(&bridges).map_err(|error| JsError::new(&format!("{error:#}")))?;
+        let bridged = !bridges.is_empty();
+        let _running = crate::start(Choices { lane, steady, bridges, passphrase }).await?;
+        let (client, obstacles) = (_running.client.clone(), _running.obstacles.clone());
+        let feeds = Feeds::start(&client, feeds::Settings::for_lane(lane));
+        feeds.set_memory_bytes(STORY_BYTES_MAX);
+        feeds.follow_all(&Vec::from_iter(Address::find_all(&follows).flatten()))?;
+        let settled_at = Arc::new(OnceLock::new());
+        let (watched, settled) = (client.clone(), settled_at.clone());
+        let _settling = client.carrier().host().spawn_owned(Pool::Work, async move {
+            watched.ready().await;
+            settled.get_or_init(Instant::now);
+        });
+        let tab =
+            Tab { client, feeds: feeds.clone(), obstacles, lane, steady, bridged, settled_at };
+        Ok(Self { room: Room::new(tab), feeds, _running, _settling })
+    }
+
+    /// The addresses that the reader has chosen to follow.
+    pub fn follows(&self) -> String {
+        let chosen = self.feeds.feeds().into_iter().filter(|feed| !feed.is_front_page);
+        chosen.map(|feed| format!("{}\n", *feed.address.expose_text())).collect()
+    }
+
+    /// `starts` counts this tab's clients, so that the page takes a new one's stories for news.
+    pub fn state(&self, starts: u32) -> String {
+        self.room.state("no", u64::from(starts) << 32).to_string()
+    }
+
+    pub fn call(&self, name: &str, body: &str, cancelled: Promise) -> Promise {
+        until(cancelled, self.room.clone().call(name, body))
+    }
+
+    /// A picture's, film's or sound's type and bytes.
+    pub fn media(&self, choice: &str, cancelled: Promise) -> Result<Promise, JsError> {
+        let (room, choice) = (self.room.clone(), serde_json::from_str::<Choice>(choice)?);
+        Ok(until(cancelled, async move {
+            let (content_type, bytes) = room.media(&choice).await?;
+            Ok(Array::of2(&content_type.into(), &Uint8Array::from(&bytes[..])))
+        }))
+    }
+
+    pub fn download(&self, choice: &str, cancelled: Promise) -> Result<Promise, JsError> {
+        let (room, choice) = (self.room.clone(), serde_json::from_str::<Choice>(choice)?);
+        Ok(until(
+            cancelled,
+            async move { Ok(Download(room.download(&choice).await?.into(), room)) },
+        ))
+    }
+}
+
+#[wasm_bindgen]
+impl Download {
+    #[wasm_bindgen(getter)]
+    pub fn name(&self) -> String {
+        self.0.name.clone()
+    }
+
+    #[wasm_bindgen(getter)]
+    pub fn size(&self) -> f64 {
+        self.0.size as f64
+    }
+
+    pub fn send(&self, saver: Saver, cancelled: Promise) -> Promise {
+        let (download, room) = (self.0.clone(), self.1.clone());
+        until(cancelled, async move { download.send(&room, &saver).await.map(|()| JsValue::NULL) })
+    }
+}
+
+impl Receiver for Saver {
+    async fn take(&self, bytes: &[u8]) {
+        // A saver that fails cancels the download, which must not seem to go on meanwhile.
+        if self.pass_on(bytes.into()).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    async fn wait_after(&self, failure: &str) {
+        self.stand_still(failure).await;
+    }
+}
+
+impl Owner for Tab {
+    fn client(&self) -> &Client {
+        &self.client
+    }
+
+    fn feeds(&self) -> &Feeds {
+        &self.feeds
+    }
+
+    fn status(&self) -> Status {
+        let setup = Setup::reader(self.lane, self.steady, self.bridged, &self.obstacles);
+        Status::of(&self.client, setup, self.settled_at.get().map(Instant::elapsed))
+    }
+}
+
+/// Drops `work` once `cancelled` settles.
+fn until<T: Into<JsValue>>(
+    cancelled: Promise,
+    work: impl Future<Output = Result<T, Refusal>> + 'static,
+) -> Promise {
+    future_to_promise(async move {
+        match select(JsFuture::from(cancelled), pin!(work)).await {
+            Either::Left(_) => Err(JsError::new("it was cancelled").into()),
+            Either::Right((Ok(reply), _)) => Ok(reply.into()),
+            Either::Right((Err(refusal), _)) => Err(JsError::new(&refusal.message).into()),
+        }
+    })
+}

@@ -1,0 +1,141 @@
+"""One person at the site, which a plain web server serves."""
+
+from __future__ import annotations
+
+import json
+import shutil
+import subprocess
+import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+from selenium.webdriver.remote.webdriver import WebDriver
+from testnet import Network
+
+from .browser import Tab, query, wait_for
+from .desk import NEWEST, Desk
+
+# The page asks for the state every second, and so shows its port to the client.
+CALL = """new Promise((resolve) => {{
+  const post = MessagePort.prototype.postMessage;
+  MessagePort.prototype.postMessage = function (...message) {{
+    MessagePort.prototype.postMessage = post;
+    this.postMessage(...message);
+    this.addEventListener("message", ({{data}}) => data.id === 0 && resolve(data.reply));
+    this.postMessage({{id: 0, name: {name}, body: {body}}});
+  }};
+}})"""
+
+
+class Site(ThreadingHTTPServer):
+    """Adds no header of its own, and notes every request."""
+
+    def __init__(self, folder: Path, port: int) -> None:
+        super().__init__(("127.0.0.1", port), partial(Request, directory=folder))
+        self.folder = folder
+        self.requests: list[str] = []
+        self.url = f"http://127.0.0.1:{self.server_port}"
+
+
+class Request(SimpleHTTPRequestHandler):
+    server: Site
+
+    def log_message(self, format: str, *args: object) -> None:
+        self.server.requests.append(self.requestline)
+
+
+@contextmanager
+def serving(folder: Path, port: int = 0) -> Iterator[Site]:
+    with Site(folder, port) as site:
+        threading.Thread(target=site.serve_forever, daemon=True).start()
+        try:
+            yield site
+        finally:
+            site.shutdown()
+
+
+def build_site(net: Network) -> Path:
+    script, folder = Path(__file__).parent.parent / "site", net.folder / "site"
+    options: list[str | Path] = ["--network", net.dir / "network.toml"]
+    subprocess.check_output([script, *options, "--output", folder])
+    return folder
+
+
+class Visitor(Desk):
+    """The local page's cases run here too, unless they publish or need the client's home."""
+
+    def __init__(
+        self,
+        net: Network,
+        driver: WebDriver,
+        publisher: Path,
+        site: Site,
+        browser_folder: Path,
+    ) -> None:
+        self.net, self.publisher, self.site, self.proxy = net, publisher, site, None
+        self.folder = Path(tempfile.mkdtemp(dir=net.folder, prefix="visitor"))
+        self.home, self.files = self.folder / "home", self.folder / "in"
+        self.downloads = browser_folder / "downloads"
+        self.profile = browser_folder / "profile"
+        self.keys: list[str] = []
+        self.origin = site.url
+        self.tab = Tab(driver, site.url)
+
+    def choose(self, lane: str, starts_fast: bool) -> None:
+        self.tab.shows("#connection", "Connected")
+        self.tab.value(f"{query('#lane-choice')}.value = {lane!r}")
+        self.tab.value(f"{query('#visit-choice')}.checked = {int(starts_fast)}")
+        self.tab.value(f"{query('#change-lane')}.click()")
+        self.tab.until(f"{query('#welcome')}.hidden")
+
+    def call(self, name: str, **body: object) -> Any:
+        reply = self.tab.value(CALL.format(name=repr(name), body=json.dumps(body)))
+        return json.loads(reply) if isinstance(reply, str) else reply
+
+    def visit(self, url: str) -> None:
+        self.tab.go("about:blank")
+        self.tab.go(url)
+
+    def tidy(self) -> None:
+        self.tab.activate()
+        self.visit(self.origin)
+        self.tab.shows("#connection", "Connected")
+        self.await_all_parts()
+        shutil.rmtree(self.downloads)
+        self.downloads.mkdir()
+
+    def await_all_parts(self) -> None:
+        """Every visitor fetches all of the site unasked. From then on it must hear nothing."""
+        self.tab.until("""[...document.querySelectorAll("[data-path]")].every((it) =>
+          performance.getEntriesByName(new URL(it.dataset.path, location).href).length)""")
+        self.site.requests.clear()
+
+    def troubles(self) -> list[str]:
+        return [*super().troubles(), *self.site.requests]
+
+    def stop(self) -> None:
+        """The client ends with its tab."""
+
+    def save(self, button: str = "#save") -> None:
+        before = set(self.downloads.iterdir())
+        self.start(button)
+        self.await_download(before)
+
+    def await_download(self, before: set[Path]) -> None:
+        """Firefox holds the name with an empty file until the download has ended."""
+
+        def has_ended() -> bool:
+            new = set(self.downloads.iterdir()) - before
+            drafts = (it for it in new if it.suffix in (".part", ".crdownload") or it.name.startswith("."))
+            try:
+                return len(new) == 1 and not any(drafts) and new.pop().stat().st_size > 0
+            except FileNotFoundError:
+                return False
+
+        self.tab.shows(NEWEST, "handed to your browser")
+        wait_for(has_ended, "the download has ended")

@@ -1,0 +1,283 @@
+"""The reader in a browser: what it has of its own, and which of the local page's cases it shares."""
+
+from __future__ import annotations
+
+import os
+import subprocess
+import zipfile
+from collections.abc import Callable
+from functools import wraps
+
+from selenium.webdriver.common.keys import Keys
+
+from . import articles, documents, folders, leaks, reading, stories, styles
+from .article_samples import hostile
+from .browser import NARROW, WIDE, query, wait_for
+from .desk import MEGABYTE, NEWEST, Case, Desk, Suite
+from .samples import png, write_noise
+from .visitor import Visitor
+
+
+def at_site(case: Callable[[Visitor], None]) -> Case:
+    @wraps(case)
+    def run(desk: Desk) -> None:
+        assert isinstance(desk, Visitor)
+        case(desk)
+
+    return run
+
+
+def linked(desk: Visitor, name: str, content: bytes) -> str:
+    """The end of a link to a new file. The browser's history keeps such a key, as the page says."""
+    desk.publish(desk.write(name, content))
+    return f"#{desk.keys.pop()}"
+
+
+def is_in_profile(desk: Visitor, text: str) -> bool:
+    return subprocess.call(["grep", "-rqsF", text, desk.profile]) == 0
+
+
+@at_site
+def a_link_shows_its_file_and_save_leaves_no_other_copy(desk: Visitor) -> None:
+    tab, mark = desk.tab, os.urandom(16).hex()
+    # So large that the browser spools it to its disk.
+    content = b"".join(mark.encode() + os.urandom(100_000) for _ in range(120))
+    desk.visit(f"{desk.origin}/index.html{linked(desk, 'report.bin', content)}")
+    tab.shows("#item-name", "report.bin")
+    assert not any("shelf1" in it for it in desk.site.requests)
+    desk.await_all_parts()
+    desk.save()
+    assert (desk.downloads / "report.bin").read_bytes() == content
+    tab.check_fit()
+    tab.check_accessibility()
+    wait_for(lambda: not is_in_profile(desk, mark), "the browser's copy is gone")
+
+    # A second link goes to the client that is running.
+    tab.value(f"location.hash = {linked(desk, 'second.txt', b'two')!r}")
+    tab.shows("#item-name", "second.txt")
+    assert "report.bin" in tab.text(NEWEST)
+
+
+@at_site
+def a_folder_is_saved_as_a_zip_whose_paths_stay_inside(desk: Visitor) -> None:
+    inner = {"day 1/memo.txt": b"Pay.", "photo.bin": os.urandom(70_000)}
+    files = {
+        "empty": b"",
+        "保存/large.bin": os.urandom(2_500_000),
+        "old.zip": folders.zipped(inner),
+        **{f"notes/{it}.txt": b"note %d" % it for it in range(300)},
+    }
+    for name, content in {**files, "..\\up": b"up"}.items():
+        desk.write(f"bundle/{name}", content)
+    (desk.files / "bundle/nothing").mkdir()
+
+    def saved(name: str) -> dict[str, bytes]:
+        with zipfile.ZipFile(desk.downloads / name) as archive:
+            return {it: archive.read(it) for it in archive.namelist()}
+
+    desk.look_up(desk.publish(desk.files / "bundle"))
+    desk.save()
+    empty = dict.fromkeys(["保存/", "notes/", "nothing/"], b"")
+    assert saved("bundle.zip") == {**files, ".._up": b"up", **empty}
+    desk.save("#files [aria-label='Save 保存']")
+    assert saved("保存.zip") == {"large.bin": files["保存/large.bin"]}
+    folders.press(desk.tab, "Open old.zip")
+    desk.save("#files [aria-label='Save day 1']")
+    assert saved("day 1.zip") == {"memo.txt": b"Pay."}
+
+
+@at_site
+def a_paused_save_goes_on_and_a_cancelled_one_gives_no_file(desk: Visitor) -> None:
+    tab, content = desk.tab, os.urandom(1000)
+    desk.look_up(desk.publish(desk.write("endless.bin", os.urandom(10 * MEGABYTE))))
+    desk.start()
+    desk.reach(1)
+    desk.steer("Pause")
+    tab.shows(NEWEST, "Paused")
+    paused_at = desk.progress()
+    desk.steer("Resume")
+    desk.reach(paused_at + 200_000)
+    desk.steer("Cancel")
+    tab.click("#question-yes")
+    wait_for(lambda: not tab.sees("#transfers"))
+    desk.look_up(desk.publish(desk.write("short.bin", content)))
+    desk.save()
+    assert [it.read_bytes() for it in desk.downloads.iterdir()] == [content]
+
+
+@at_site
+def no_fetched_file_runs_with_the_sites_origin(desk: Visitor) -> None:
+    tab, away = desk.tab, f"{desk.origin}/heard"
+    script = f"<script>localStorage.ran = 1; fetch('{away}')</script>"
+    svg = f"<svg xmlns='http://www.w3.org/2000/svg'>{script}<image href='{away}'/></svg>"
+    playlist = f"#EXTM3U\n#EXT-X-TARGETDURATION:9\n#EXTINF:9,\n{away}.ts\n#EXT-X-ENDLIST\n"
+    write_noise(sound := desk.write("sound.wav", b""), 2)
+    tab.value("""void ((make) => URL.createObjectURL = (blob) => {
+      (window.types ??= []).push(blob.type);
+      return make(blob);
+    })(URL.createObjectURL)""")
+    for name, content, selector, shown in [
+        ("page.html", hostile(away).encode(), "#item", "are left out"),
+        ("chart.svg", svg.encode(), "#item", "<script>"),
+        ("photo.png", svg.encode(), "#item", "cannot be shown"),
+        ("clip.mp4", playlist.encode(), "#item", "cannot be shown"),
+        ("markup.pdf", script.encode(), "#item", "is not a PDF"),
+        ("both.png", png(9, 9) + script.encode(), "#viewer img", ""),
+        ("sound.wav", sound.read_bytes(), "#viewer audio", ""),
+    ]:
+        desk.look_up(desk.publish(desk.write(name, content)))
+        tab.click("#view")
+        tab.shows(selector, shown)
+        desk.save()
+        assert (desk.downloads / name).read_bytes() == content
+    tab.until(f"{query('#viewer audio')}.duration == 2")
+    # The script is the parser's own.
+    types = set(tab.value("types")) - {"text/javascript"}
+    assert types == {"image/png", "video/mp4", "audio/wav"}, types
+    assert tab.value("[document.title, localStorage.length]") == ["Lanternshelf", 0]
+
+
+@at_site
+def the_page_can_load_nothing_from_elsewhere(desk: Visitor) -> None:
+    with articles.listening() as other:
+        desk.tab.value(f"""Promise.allSettled([
+          fetch("{other.url}"), Object.assign(new Image(), {{src: "{other.url}"}}).decode(),
+        ]).then(() => null)""")
+        desk.tab.until("troubles.length == 2")
+        desk.tab.value("troubles.length = 0")
+        assert not other.heard
+
+
+@at_site
+def it_asks_once_whether_the_line_is_metered(desk: Visitor) -> None:
+    tab = desk.tab
+    tab.click("#erase")
+    tab.click("#question-yes")
+    tab.shows("#locked", "erased")
+    desk.visit(f"{desk.origin}/{linked(desk, 'note.md', b'# Quay 4')}")
+    articles.reads(tab, "h1", "Quay 4")
+    for choice in ("#metered", "#unmetered"):
+        tab.shows(choice, "MB an hour")
+    tab.shows("#trust-line", "could alter it")
+    tab.check_fit()
+    tab.check_accessibility()
+    tab.resize(*NARROW)
+    tab.value(f"{articles.FRAME}.id = 'before'")
+    tab.click("#metered")
+    tab.shows("#lane", "pocket")
+    tab.until(f"!{query('#before')} && {query('#welcome')}.hidden")
+    articles.reads(tab, "h1", "Quay 4")
+    tab.resize(*WIDE)
+    desk.tidy()
+    assert tab.text("#lane") == "pocket" and not tab.sees("#welcome")
+
+
+def paste_bridges(desk: Desk) -> None:
+    tab, lines = desk.tab, (desk.net.dir / "bridges.txt").read_text()
+    tab.click("#bridges summary")
+    tab.click("#use-bridges")
+    tab.shows("#bridges-error", "no bridge's line")
+    tab.fill("#bridge-lines", lines[:60])
+    tab.click("#use-bridges")
+    tab.shows("#bridges-error", "cut short")
+    tab.fill("#bridge-lines", f"> Here: {lines[:70]}\n> {lines[70:]}")
+    tab.click("#use-bridges")
+    tab.shows("#bridges-saved", "3 bridges")
+
+
+def the_local_page_takes_bridges_for_the_next_start(desk: Desk) -> None:
+    paste_bridges(desk)
+    assert desk.tab.sees("#bridges-later") and not desk.tab.sees("#bridged")
+    desk.tab.check_accessibility()
+    desk.reopen("reader")
+    desk.tab.shows("#bridged")
+    desk.tab.click("#bridges summary")
+    desk.tab.click("#no-bridges")
+    desk.tab.click("#question-yes")
+    desk.tab.shows("#bridges-saved", "No bridge")
+    desk.reopen("reader")
+    assert not desk.call("state")["bridged"]
+
+
+@at_site
+def pasted_bridges_are_used_at_once_and_remembered(desk: Visitor) -> None:
+    stories.Feed(desk, "Harbour Post").follow()
+    paste_bridges(desk)
+    desk.tab.shows("#bridged")
+    assert desk.call("state")["feeds"]["count"] == 1
+    desk.tidy()
+    desk.tab.shows("#bridged")
+    desk.look_up(desk.publish(desk.write("far.md", b"# From afar")))
+    articles.reads(desk.tab, "h1", "From afar")
+
+
+@at_site
+def the_single_file_reads_and_saves_from_the_disk(desk: Visitor) -> None:
+    tab, source = desk.tab, b"# From the disk"
+    page = desk.write("alone/reader.html", (desk.site.folder / "lanternshelf.html").read_bytes())
+    desk.visit(page.as_uri() + linked(desk, "note.md", source))
+    tab.shows("#welcome", "Nothing connects until you answer")
+    paste_bridges(desk)
+    assert tab.text("#connection") == "Not connected"
+    tab.click("#sealing summary")
+    tab.fill("#seal", "short")
+    tab.click("#unmetered")
+    tab.shows("#welcome-error", "passphrase")
+    tab.check_accessibility()
+    tab.fill("#seal", stories.PASSPHRASE)
+    tab.press(Keys.TAB, Keys.TAB, Keys.ENTER)
+    articles.reads(tab, "h1", "From the disk")
+    assert tab.sees("#bridged") and not tab.sees("#trust-line")
+    desk.save()
+    assert (desk.downloads / "note.md").read_bytes() == source
+
+
+@at_site
+def without_webassembly_it_says_what_to_do(desk: Visitor) -> None:
+    page = (desk.site.folder / "lanternshelf.html").read_bytes()
+    page = page.replace(b"<head>", b"<head><script>delete window.WebAssembly</script>", 1)
+    desk.visit(desk.write("bare.html", page).as_uri())
+    desk.tab.shows("#starting", "install the Lanternshelf program")
+    assert "needs WebAssembly, which" in desk.tab.text()
+
+
+SUITES = [
+    Suite(
+        "reader",
+        [
+            folders.back_and_forward_walk_through_folders_and_zips,
+            reading.a_long_pdf_opens_at_its_first_page,
+            documents.a_pdf_is_searched_only_where_it_has_arrived,
+            a_paused_save_goes_on_and_a_cancelled_one_gives_no_file,
+            the_page_can_load_nothing_from_elsewhere,
+        ],
+        is_at_site=True,
+    ),
+    Suite(
+        "desk",
+        [
+            leaks.a_mail_is_read_with_its_attachments,
+            leaks.a_search_shows_snippets_and_what_it_lacks,
+            styles.figures_read_as_their_styles_set_them,
+            articles.a_hostile_article_runs_nothing_and_calls_nobody,
+            articles.an_article_past_a_limit_is_refused_or_waits,
+            no_fetched_file_runs_with_the_sites_origin,
+            a_folder_is_saved_as_a_zip_whose_paths_stay_inside,
+        ],
+        is_at_site=True,
+    ),
+    Suite(
+        "desk",
+        [
+            stories.stories_arrive_with_their_source_and_corrections,
+            a_link_shows_its_file_and_save_leaves_no_other_copy,
+            pasted_bridges_are_used_at_once_and_remembered,
+            it_asks_once_whether_the_line_is_metered,
+            the_single_file_reads_and_saves_from_the_disk,
+            without_webassembly_it_says_what_to_do,
+        ],
+        starts_fast=True,
+        is_at_site=True,
+    ),
+    Suite("reader", [the_local_page_takes_bridges_for_the_next_start]),
+]
