@@ -71,7 +71,10 @@ def desks(net: Network, publisher: Path, name: str) -> Iterator[Callable[..., De
         driver = cleanup.enter_context(browser(name, folder))
 
         def new_desk(
-            lane: str, can_be_cut: bool = False, starts_fast: bool = False, is_at_site: bool = False
+            lane: str,
+            can_be_cut: bool = False,
+            starts_fast: bool = False,
+            is_at_site: bool = False,
         ) -> Desk:
             if is_at_site:
                 site = cleanup.enter_context(serving(net.folder / "site"))
@@ -119,11 +122,15 @@ def check(arguments: argparse.Namespace) -> None:
             own if suite.has_own_network else nullcontext(net) as used,
             desks(used, publisher, name) as new_desk,
         ):
-            desk = new_desk(suite.lane, suite.can_be_cut, suite.starts_fast, suite.is_at_site)
+            desk = new_desk(
+                suite.lane, suite.can_be_cut, suite.starts_fast, suite.is_at_site
+            )
             return [run_case(case, desk) for case in cases].count(False)
 
     names = [arguments.browser] if arguments.browser else BROWSERS
-    suites = [it for it in SUITES if arguments.at != ("local" if it.is_at_site else "site")]
+    suites = [
+        it for it in SUITES if arguments.at != ("local" if it.is_at_site else "site")
+    ]
     runs = [(name, suite) for suite in suites for name in names]
     with (
         network(12, "--capacity", "448MiB", "--bridges", 3) as net,
@@ -131,7 +138,12 @@ def check(arguments: argparse.Namespace) -> None:
         ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as pool,
     ):
         publisher = net.client("newsroom").home
-        if any(arguments.only in it.__name__ for _, suite in runs for it in suite.cases if suite.is_at_site):
+        if any(
+            arguments.only in it.__name__
+            for _, suite in runs
+            for it in suite.cases
+            if suite.is_at_site
+        ):
             build_site(net)
         start = starting.a_browser_outlasts_a_stall
         starts = pool.map(start, names if arguments.only in start.__name__ else [])
@@ -164,7 +176,9 @@ def time_all(arguments: argparse.Namespace) -> None:
 def save_large(arguments: argparse.Namespace) -> None:
     with (
         network(12, "--capacity", f"{arguments.megabytes * 2 // 3 + 64}MiB") as net,
-        desks(net, net.client("archive").home, arguments.browser or "chromium") as new_desk,
+        desks(
+            net, net.client("archive").home, arguments.browser or "chromium"
+        ) as new_desk,
     ):
         build_site(net)
         desk = new_desk("newsroom", is_at_site=True)
@@ -235,7 +249,9 @@ def main() -> None:
     timing.add_argument(
         "--steady", action="store_true", help="open them without a fast start"
     )
-    task("memory", save_large, "a large save at the site").add_argument("megabytes", type=int)
+    task("memory", save_large, "a large save at the site").add_argument(
+        "megabytes", type=int
+    )
     task("shoot", shoot, "screenshots").add_argument("folder", type=Path)
     arguments = parser.parse_args()
     arguments.run(arguments)

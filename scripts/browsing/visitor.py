@@ -131,9 +131,15 @@ class Visitor(Desk):
 
         def has_ended() -> bool:
             new = set(self.downloads.iterdir()) - before
-            drafts = (it for it in new if it.suffix in (".part", ".crdownload") or it.name.startswith("."))
+            drafts = (
+                it
+                for it in new
+                if it.suffix in (".part", ".crdownload") or it.name.startswith(".")
+            )
             try:
-                return len(new) == 1 and not any(drafts) and new.pop().stat().st_size > 0
+                return (
+                    len(new) == 1 and not any(drafts) and new.pop().stat().st_size > 0
+                )
             except FileNotFoundError:
                 return False
 

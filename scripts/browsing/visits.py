@@ -67,7 +67,7 @@ def a_folder_is_saved_as_a_zip_whose_paths_stay_inside(desk: Visitor) -> None:
         "old.zip": folders.zipped(inner),
         **{f"notes/{it}.txt": b"note %d" % it for it in range(300)},
     }
-    for name, content in {**files, "..\\up": b"up"}.items():
+    for name, content in {**files, "a\\..\\..\\up": b"up"}.items():
         desk.write(f"bundle/{name}", content)
     (desk.files / "bundle/nothing").mkdir()
 
@@ -78,7 +78,7 @@ def a_folder_is_saved_as_a_zip_whose_paths_stay_inside(desk: Visitor) -> None:
     desk.look_up(desk.publish(desk.files / "bundle"))
     desk.save()
     empty = dict.fromkeys(["保存/", "notes/", "nothing/"], b"")
-    assert saved("bundle.zip") == {**files, ".._up": b"up", **empty}
+    assert saved("bundle.zip") == {**files, "a_.._.._up": b"up", **empty}
     desk.save("#files [aria-label='Save 保存']")
     assert saved("保存.zip") == {"large.bin": files["保存/large.bin"]}
     folders.press(desk.tab, "Open old.zip")
@@ -109,13 +109,21 @@ def a_paused_save_goes_on_and_a_cancelled_one_gives_no_file(desk: Visitor) -> No
 def no_fetched_file_runs_with_the_sites_origin(desk: Visitor) -> None:
     tab, away = desk.tab, f"{desk.origin}/heard"
     script = f"<script>localStorage.ran = 1; fetch('{away}')</script>"
-    svg = f"<svg xmlns='http://www.w3.org/2000/svg'>{script}<image href='{away}'/></svg>"
-    playlist = f"#EXTM3U\n#EXT-X-TARGETDURATION:9\n#EXTINF:9,\n{away}.ts\n#EXT-X-ENDLIST\n"
+    svg = (
+        f"<svg xmlns='http://www.w3.org/2000/svg'>{script}<image href='{away}'/></svg>"
+    )
+    playlist = (
+        f"#EXTM3U\n#EXT-X-TARGETDURATION:9\n#EXTINF:9,\n{away}.ts\n#EXT-X-ENDLIST\n"
+    )
     write_noise(sound := desk.write("sound.wav", b""), 2)
     tab.value("""void ((make) => URL.createObjectURL = (blob) => {
       (window.types ??= []).push(blob.type);
       return make(blob);
     })(URL.createObjectURL)""")
+    # With no sound card, Firefox gives up once it has read this.
+    tab.value(
+        "document.addEventListener('loadedmetadata', (it) => window.duration = it.target.duration, true)"
+    )
     for name, content, selector, shown in [
         ("page.html", hostile(away).encode(), "#item", "are left out"),
         ("chart.svg", svg.encode(), "#item", "<script>"),
@@ -123,14 +131,14 @@ def no_fetched_file_runs_with_the_sites_origin(desk: Visitor) -> None:
         ("clip.mp4", playlist.encode(), "#item", "cannot be shown"),
         ("markup.pdf", script.encode(), "#item", "is not a PDF"),
         ("both.png", png(9, 9) + script.encode(), "#viewer img", ""),
-        ("sound.wav", sound.read_bytes(), "#viewer audio", ""),
+        ("sound.wav", sound.read_bytes(), "#viewer", "Hide"),
     ]:
         desk.look_up(desk.publish(desk.write(name, content)))
         tab.click("#view")
         tab.shows(selector, shown)
         desk.save()
         assert (desk.downloads / name).read_bytes() == content
-    tab.until(f"{query('#viewer audio')}.duration == 2")
+    tab.until("window.duration == 2")
     # The script is the parser's own.
     types = set(tab.value("types")) - {"text/javascript"}
     assert types == {"image/png", "video/mp4", "audio/wav"}, types
@@ -214,7 +222,9 @@ def pasted_bridges_are_used_at_once_and_remembered(desk: Visitor) -> None:
 @at_site
 def the_single_file_reads_and_saves_from_the_disk(desk: Visitor) -> None:
     tab, source = desk.tab, b"# From the disk"
-    page = desk.write("alone/reader.html", (desk.site.folder / "lanternshelf.html").read_bytes())
+    page = desk.write(
+        "alone/reader.html", (desk.site.folder / "lanternshelf.html").read_bytes()
+    )
     desk.visit(page.as_uri() + linked(desk, "note.md", source))
     tab.shows("#welcome", "Nothing connects until you answer")
     paste_bridges(desk)
@@ -235,7 +245,9 @@ def the_single_file_reads_and_saves_from_the_disk(desk: Visitor) -> None:
 @at_site
 def without_webassembly_it_says_what_to_do(desk: Visitor) -> None:
     page = (desk.site.folder / "lanternshelf.html").read_bytes()
-    page = page.replace(b"<head>", b"<head><script>delete window.WebAssembly</script>", 1)
+    page = page.replace(
+        b"<head>", b"<head><script>delete window.WebAssembly</script>", 1
+    )
     desk.visit(desk.write("bare.html", page).as_uri())
     desk.tab.shows("#starting", "install the Lanternshelf program")
     assert "needs WebAssembly, which" in desk.tab.text()

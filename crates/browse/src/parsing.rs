@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_document::{Error, Parser, Shown};
+use shelf_document::{Error, Kind, Parser, Shown};
 use shelf_index::{Matcher, Query, Snippet};
 
 use crate::{BrowseError, File};
@@ -14,6 +14,8 @@ pub const WORKER_COMMAND: &str = "parse-document";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Job {
+    /// Of a file's first bytes.
+    Kind,
     Show,
     ShowSource,
     Attachment(String),
@@ -22,6 +24,7 @@ pub(crate) enum Job {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Parsed {
+    Kind(Option<Kind>),
     Shown(Shown),
     Attachment(Bytes),
     Verdict(Verdict),
@@ -40,17 +43,19 @@ impl File {
     pub(crate) async fn parse(&self, bytes: Bytes, job: Job) -> Result<Parsed, BrowseError> {
         let (shared, name) = (&self.browser.0, String::from_utf8_lossy(self.name()).into_owned());
         let turn = shared.parsing.clone().lock_owned().await;
-        if cfg!(target_family = "wasm") {
-            return Ok(job.run_in_web_worker(name, bytes).await?);
-        }
-        let parse = move || (job.run(&mut Parser::default(), &name, &bytes), turn).0;
-        Ok(shared.host.blocking(parse).await?)
+        #[cfg(target_family = "wasm")]
+        let parsed = async { (job.run_in_web_worker(name, bytes).await, turn).0 };
+        #[cfg(not(target_family = "wasm"))]
+        let parsed =
+            shared.host.blocking(move || (job.run(&mut Parser::default(), &name, &bytes), turn).0);
+        Ok(parsed.await?)
     }
 }
 
 impl Job {
     fn run(self, parser: &mut Parser, name: &str, bytes: &[u8]) -> Result<Parsed, Error> {
         match self {
+            Self::Kind => Ok(Parsed::Kind(Kind::of_start(bytes))),
             Self::Show => parser.show(name, bytes).map(Parsed::Shown),
             Self::ShowSource => parser.show(".txt", bytes).map(Parsed::Shown),
             Self::Attachment(it) => parser.attachment(name, bytes, &it).map(Parsed::Attachment),
@@ -71,6 +76,7 @@ impl Job {
     }
 
     /// A [`Parser`] blocks while its worker runs, which nothing may do in a browser.
+    #[cfg(target_family = "wasm")]
     async fn run_in_web_worker(self, name: String, bytes: Bytes) -> Result<Parsed, Error> {
         let time = shelf_document::time_to_read(bytes.len() as u64);
         let command = shelf_confine::worker(WORKER_COMMAND).map_err(|_| Error::NoWorker)?;
@@ -81,6 +87,10 @@ impl Job {
 }
 
 impl Parsed {
+    pub(crate) fn kind(self) -> Option<Kind> {
+        if let Self::Kind(kind) = self { kind } else { None }
+    }
+
     pub(crate) fn shown(self) -> Result<Shown, Error> {
         if let Self::Shown(shown) = self { Ok(shown) } else { Err(Error::Damaged) }
     }

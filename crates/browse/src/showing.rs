@@ -21,7 +21,8 @@ impl File {
         if let Some(kind) = Kind::of(self.name()) {
             return Ok(Some(kind));
         }
-        Ok(Kind::of_start(&self.content().await?.part(0..START_BYTES as u64).read(drop).await?))
+        let start = self.content().await?.part(0..START_BYTES as u64).read(drop).await?;
+        Ok(self.parse(start, Job::Kind).await?.kind())
     }
 
     /// Markup is shown as its source. `progress` is told the share that has come.

@@ -33,7 +33,7 @@ async function main() {
   byId("starting").hidden = true;
   await beginReading();
   transport.supplyParsers();
-  const once = onChange(openAddress);
+  const once = onChange(() => queueMicrotask(openAddress));
   onState(() => once(true));
   await poll();
 }

@@ -8,7 +8,7 @@ use regex::bytes::Regex;
 /// How much of a file's start tells its kind and its charset.
 pub const START_BYTES: usize = 8192;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Kind {
     Text,
     Html,

@@ -55,6 +55,7 @@ onState((state) => {
   byId("page").hidden = false;
   const hasStories = state.feeds.count > 0 || state.feeds.kept !== "no" || state.staysOffline;
   showPanel(hasStories ? "stories" : "fetch");
-  byId(state.feeds.kept === "locked" ? "passphrase" : hasStories ? "stories-tab" : "key").focus();
+  // Later listeners may have yet to show it.
+  queueMicrotask(() => byId(state.feeds.kept === "locked" ? "passphrase" : hasStories ? "stories-tab" : "key").focus());
   refresh();
 });

@@ -127,7 +127,7 @@ impl Status {
             [carrier.fast_start_for_fetches(), carrier.fast_start()]
                 .map(|visit| visit.map_or(0, |it| it.time_left().as_secs_f64().ceil() as u64));
         Self {
-            pid: std::process::id(),
+            pid: setup.pid,
             lane: setup.lane,
             ready: link.ready,
             settled: settled_for.is_some(),
