@@ -26,6 +26,16 @@ fn pattern(text: &str) -> Regex {
     Regex::new(text).expect("it is tested")
 }
 
+/// Whether a text, such as a mail that was saved as `.txt`, announces a part that stays encoded.
+pub fn has_encoded_part(text: &str) -> bool {
+    static HEADER: LazyLock<Regex> = LazyLock::new(|| {
+        pattern(
+            r"(?i-u)(?:transfer-encoding: *|;encoding=)(?:base64|quoted-printable)|=\?[\w-]+\?[bq]\?",
+        )
+    });
+    HEADER.is_match(text)
+}
+
 /// Takes text in pieces.
 pub struct Unescaper {
     escapes: Option<&'static Regex>,

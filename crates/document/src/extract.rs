@@ -11,7 +11,7 @@ use shelf_zip::{Directory, ReaderAt, is_zip_name};
 use crate::{
     Error, Kind, Result,
     charset::decode_stream,
-    escapes::Unescaper,
+    escapes::{Unescaper, has_encoded_part},
     kind::START_BYTES,
     mail::{Mail, messages},
     markup::Stripper,
@@ -99,13 +99,13 @@ impl Extraction<'_> {
                     self.text(&if kind == Kind::Csv { text } else { unwrapper.push(&text) });
                 };
                 // UTF-16 with no byte order mark may pass for UTF-8, with a zero after each letter.
-                let mut has_zeros = false;
+                let mut is_coded = false;
                 let is_garbled = decode_stream(&start, file, |text| {
-                    has_zeros |= text.contains('\0');
+                    is_coded |= text.contains('\0') || has_encoded_part(text);
                     tell(unescaper.push(text));
                 })?;
                 tell(unescaper.finish());
-                !is_garbled && !has_zeros
+                !is_garbled && !is_coded
             }
             Kind::Html => {
                 let mut stripper = Stripper::new();

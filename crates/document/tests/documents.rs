@@ -346,3 +346,10 @@ fn a_bodys_line_that_starts_with_from_stays_in_its_message() {
     assert!(all.keys().eq(["", "1 Fees.eml", "1 Fees.eml/a.txt", "2 Two.eml"]), "{all:?}");
     assert!(all["1 Fees.eml"].0.contains("\nFrom Monday, 9:00\nPlace: here\nFrom us"));
 }
+
+#[test]
+fn a_text_with_a_mails_encoded_parts_is_not_called_fully_indexed() {
+    assert!(!texts("saved.txt", &mail(&[]))[""].1);
+    assert!(!texts("a.vcf", b"N;ENCODING=QUOTED-PRINTABLE:M=C3=BCller")[""].1);
+    assert!(texts("saved.txt", b"To: a\nContent-Transfer-Encoding: 8bit\n\nplain")[""].1);
+}
