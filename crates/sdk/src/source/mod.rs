@@ -69,7 +69,7 @@ pub struct Source {
 
 enum Content {
     File(Snapshot),
-    Folder(Survey),
+    Folder(Box<Survey>),
     /// Standard input, or a path that can be read only once.
     Pipe,
     /// Standard input that a shell has led to a file. It is read as a pipe, but can be seen to change.
@@ -107,7 +107,7 @@ impl Source {
             return Err(SourceError::Secret(path.into()));
         }
         let content = if found.is_dir() {
-            Content::Folder(Survey::of(&real, choice, steps)?)
+            Content::Folder(Survey::of(&real, choice, steps)?.into())
         } else if found.len() > PUBLISH_BYTES_MAX {
             return Err(SourceError::TooLarge);
         } else {
@@ -154,7 +154,7 @@ impl Source {
 
     /// Its name and path alone, for a list of finished publishes. A survey takes 200 bytes a file.
     pub fn without_content(&self) -> Self {
-        let empty = Self::untitled(self.path.clone(), Content::Folder(Survey::default()));
+        let empty = Self::untitled(self.path.clone(), Content::Folder(Box::default()));
         Self { name: self.name.clone(), ..empty }
     }
 
