@@ -150,10 +150,13 @@ impl Bug {
                 drop(middle.machine.spawn(evict(cluster.servers.clone(), cluster.seed_stripes[0])))
             }
             Self::SlowReads => {
-                let mut has_published = false;
+                let mut slow_from = Duration::MAX;
                 return Some(world.tap(move |packet| {
-                    has_published |= is_call::<Confirm>(packet);
-                    if is_call::<Get>(packet) && has_published {
+                    // A publish may still read randomizers after its first stripe is saved.
+                    if is_call::<Confirm>(packet) {
+                        slow_from = slow_from.min(packet.at + Duration::from_secs(3));
+                    }
+                    if is_call::<Get>(packet) && packet.at >= slow_from {
                         packet.delay = Duration::from_secs(70);
                     }
                 }));
