@@ -12,7 +12,7 @@ use shelf_net::{
 /// A generous count for the handshakes of TCP and TLS.
 const DIAL_BYTES: u64 = 6000;
 /// How often steady links open is judged over no less than this.
-const TREND_MIN: Duration = Duration::from_secs(120);
+const TREND_MIN: Duration = Duration::from_secs(75);
 
 #[derive(Default)]
 pub struct Cost {
