@@ -30,9 +30,11 @@ const fn tenths(span: Duration, tenths: u64) -> Duration {
 
 // What follows from a lane.
 
-/// A generous round trip of a circuit: three links, a holder, and the waits for ticks.
+/// A generous round trip of a circuit: its links, a holder, and the waits for ticks.
 pub fn round_trip(lane: Lane) -> Duration {
-    lane.longer_of(LINK_ROUND_TRIP * 4 + Duration::from_millis(200), 3)
+    // A visit has one more link, and few circuits on each to make it tick sooner.
+    let (trips, ticks) = if lane.is_spare() { (5, 10) } else { (4, 3) };
+    lane.longer_of(LINK_ROUND_TRIP * trips + Duration::from_millis(200), ticks)
 }
 
 fn round_trip_max(lane: Lane) -> Duration {
