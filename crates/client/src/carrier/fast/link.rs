@@ -25,6 +25,10 @@ use crate::carrier::{
     timing::{DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER},
 };
 
+/// The pace of new legs, and how many may get ahead of it. A guard ends a link that asks for more.
+const BUILD_INTERVAL: Duration = Duration::from_millis(600);
+const BUILDS_AHEAD: u32 = 10;
+
 pub struct FastLink {
     shared: Arc<Shared>,
     lane: Lane,
@@ -34,6 +38,8 @@ pub struct FastLink {
     broadcast: BroadcastIntake,
     patience: Patience,
     legs: Legs,
+    /// When the next leg would be built at that pace.
+    builds_at: Instant,
     /// Since when a built leg has waited for that of an earlier path.
     overtaken_at: Option<Instant>,
     /// Until then only legs with a standby run, since that is quicker than a beat.
@@ -52,6 +58,7 @@ impl FastLink {
         Self {
             broadcast: BroadcastIntake::new(&shared, guard.contact.id),
             legs,
+            builds_at: now,
             shared,
             lane,
             schedule: Schedule::new(lane, Mode::Active, now),
@@ -70,12 +77,15 @@ impl FastLink {
     }
 
     fn build_legs(&mut self, now: Instant) {
-        while self.legs.circuits.len() < PATHS_PER_GUARD {
+        while self.legs.circuits.len() < PATHS_PER_GUARD
+            && self.builds_at <= now + BUILD_INTERVAL * BUILDS_AHEAD
+        {
             let is_free = |path| self.legs.count(|it| it.path == path) == 0;
             let due = self.legs.slots.iter().filter(|it| it.retry_at <= now && is_free(it.path));
             let best = due.min_by_key(|it| (!self.legs.may_run(&it.path), it.failures));
             let Some(path) = best.map(|slot| slot.path) else { return };
             self.legs.build(path, &mut self.outbox);
+            self.builds_at = self.builds_at.max(now) + BUILD_INTERVAL;
         }
     }
 
