@@ -338,7 +338,7 @@ impl Endpoint for ClientLink {
         self.intake.count_bytes(now, count)
     }
 
-    fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
+    fn expect(&self, circuits: impl Iterator<Item = CircuitId> + Clone) {
         self.port.expect(circuits);
     }
 

@@ -85,8 +85,9 @@ impl Hop {
         self.settle(result);
     }
 
-    pub fn prefetch(&self) {
-        shelf_net::link::prefetch(&*self.back.port);
+    /// The link towards its client.
+    pub fn back(&self) -> &Port {
+        &self.back.port
     }
 
     /// Tells the client that a link further on went silent, or came back.
