@@ -72,7 +72,7 @@ pub trait Endpoint {
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>);
 
     /// Frames for these circuits come next, so it may [`prefetch`] what it will need for them.
-    fn expect(&self, _circuits: impl Iterator<Item = CircuitId> + Clone) {}
+    fn expect(&self, _circuits: impl Iterator<Item = CircuitId>) {}
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError>;
 
@@ -244,7 +244,7 @@ struct Arrival<'a, E> {
 }
 
 impl<E: Endpoint> Sink for Arrival<'_, E> {
-    fn expect(&mut self, circuits: impl Iterator<Item = CircuitId> + Clone) {
+    fn expect(&mut self, circuits: impl Iterator<Item = CircuitId>) {
         self.endpoint.expect(circuits);
     }
 

@@ -1,6 +1,10 @@
 //! The frames on a link. They run on from one batch to the next, and zero bytes fill the gaps.
 
-use std::ops::Range;
+use std::{
+    collections::HashMap,
+    hash::{BuildHasherDefault, DefaultHasher},
+    ops::Range,
+};
 
 use super::LinkError;
 
@@ -26,6 +30,9 @@ pub const PIECE_OF_RECAP: u8 = 2;
 
 /// A circuit's number on one link. The side that dialled chooses it.
 pub type CircuitId = u16;
+/// A lookup in a tree would miss the cache several times. The hash is fixed, so that a simulation
+/// repeats. There are too few numbers for many of them to collide.
+pub type CircuitMap<T> = HashMap<CircuitId, T, BuildHasherDefault<DefaultHasher>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -74,13 +81,12 @@ pub struct Deframer {
 /// Takes the frames that a [`Deframer`] is fed.
 pub trait Sink {
     /// Frames for these circuits come next.
-    fn expect(&mut self, circuits: impl Iterator<Item = CircuitId> + Clone);
+    fn expect(&mut self, circuits: impl Iterator<Item = CircuitId>);
 
     fn take(&mut self, frame: Frame<'_>) -> Result<(), LinkError>;
 }
 
 /// What a frame's header says, and where its body lies. That may not have come yet.
-#[derive(Clone)]
 struct Header {
     kind: Option<Kind>,
     circuit: CircuitId,
@@ -195,7 +201,7 @@ mod tests {
     use super::*;
 
     impl Sink for Vec<(CircuitId, Vec<u8>)> {
-        fn expect(&mut self, circuits: impl Iterator<Item = CircuitId> + Clone) {
+        fn expect(&mut self, circuits: impl Iterator<Item = CircuitId>) {
             circuits.for_each(|circuit| assert!((1..200).contains(&circuit)));
         }
 

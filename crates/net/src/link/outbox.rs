@@ -49,12 +49,6 @@ impl Outbox {
         self.bulk.len()
     }
 
-    /// Starts to load the front of the queue, which is all of it on a reader's link.
-    pub fn prefetch(&self) {
-        let bytes = self.frames.capacity().min(BACKLOG_BYTES_MIN);
-        super::prefetch::prefetch_bytes(self.frames.as_slices().0.as_ptr().cast(), bytes);
-    }
-
     /// Makes `batch` exactly `size` bytes: frames, then bulk, then padding.
     pub fn fill(&mut self, batch: &mut Vec<u8>, size: usize) {
         batch.clear();

@@ -8,12 +8,8 @@ const LINE_BYTES: usize = 64;
 /// Starts to load `value` into the cache. It reads nothing, so `value` may be locked.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
-}
-
-#[inline]
-pub(super) fn prefetch_bytes(start: *const i8, count: usize) {
-    let lines = start.addr() / LINE_BYTES..(start.addr() + count).div_ceil(LINE_BYTES);
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let lines = start.addr() / LINE_BYTES..(start.addr() + size_of_val(value)).div_ceil(LINE_BYTES);
     lines.for_each(|line| prefetch_line(start.with_addr(line * LINE_BYTES)));
 }
 

@@ -197,13 +197,6 @@ impl Grant {
         }
     }
 
-    /// Starts to load what [`Self::is_revoked`] reads.
-    pub fn prefetch(&self) {
-        if let Self::Allotted(it) = self {
-            shelf_net::link::prefetch(&*it.is_revoked);
-        }
-    }
-
     /// Whether another has taken its room. Its owner must then stop sending.
     pub fn is_revoked(&self) -> bool {
         match self {

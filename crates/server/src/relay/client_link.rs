@@ -338,7 +338,7 @@ impl Endpoint for ClientLink {
         self.intake.count_bytes(now, count)
     }
 
-    fn expect(&self, circuits: impl Iterator<Item = CircuitId> + Clone) {
+    fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
         self.port.expect(circuits);
     }
 

@@ -12,7 +12,7 @@ use shelf_net::{
     lane::{Direction, Lane},
     link::{
         Endpoint, LinkError, Outbox,
-        frame::{CircuitId, Frame, Kind},
+        frame::{CircuitId, CircuitMap, Frame, Kind},
         prefetch,
     },
 };
@@ -22,7 +22,6 @@ use super::{
     Relay,
     admission::Share,
     bandwidth::{Grant, Priority},
-    circuit_map::CircuitMap,
     errands::Errands,
     headroom::Headroom,
     pace::{Pace, Stretch},
@@ -42,7 +41,7 @@ pub struct CourierLink {
     lane: Lane,
     pace: Pace,
     outbox: Outbox,
-    circuits: CircuitMap<Box<CircuitEnd>>,
+    circuits: CircuitMap<CircuitEnd>,
     /// The running circuits, in the order that their next cells are due.
     due_order: VecDeque<(Instant, CircuitId)>,
     /// Those that have had a cell but do not run, and when they must have begun to.
@@ -78,13 +77,13 @@ impl CourierLink {
 
     fn try_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), End> {
         let (relay, lane, first_due) = (&self.relay, self.lane, now + self.phase());
-        match (frame.kind, self.circuits.get_mut(&frame.circuit).map(Box::as_mut)) {
+        match (frame.kind, self.circuits.get_mut(&frame.circuit)) {
             (Kind::Create, None) if relay.node.is_cut_off.load(Relaxed) => return Err(End::Broken),
             (Kind::Create, None) => {
                 let place = relay.admission.circuits.take(1).ok_or(End::NoRoom)?;
                 let (tip, reply) = Tip::answer(&relay.node.identity, lane.shape(), frame.body)?;
                 let end = CircuitEnd { tip, errands: None, rate: None, _place: place };
-                self.circuits.insert(frame.circuit, Box::new(end));
+                self.circuits.insert(frame.circuit, end);
                 self.outbox.push_by_kind(Kind::Created, frame.circuit, &[&reply]);
             }
             (Kind::Run, Some(CircuitEnd { rate: rate @ None, .. })) => {
@@ -140,11 +139,7 @@ impl CourierLink {
     }
 
     fn queue_cell(&mut self, circuit: CircuitId) {
-        let Some(CircuitEnd { tip, errands, .. }) =
-            self.circuits.get_mut(&circuit).map(Box::as_mut)
-        else {
-            return;
-        };
+        let Some(CircuitEnd { tip, errands, .. }) = self.circuits.get_mut(&circuit) else { return };
         let fill = |cell: &mut _, size| errands.iter().for_each(|it| it.fill(cell, size));
         CELL.with_borrow_mut(|cell| {
             if tip.make_cell(cell, fill) {
@@ -173,7 +168,7 @@ impl Endpoint for CourierLink {
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         if self.relay.node.is_cut_off.load(Relaxed) {
             self.due_order.clear();
-            for &circuit in std::mem::take(&mut self.circuits).numbers() {
+            for circuit in std::mem::take(&mut self.circuits).into_keys() {
                 self.outbox.push(Kind::Close, circuit, &[&[0]]);
             }
         }
@@ -189,7 +184,10 @@ impl Endpoint for CourierLink {
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
         let (room, tick) = (self.pace.cell_room(), self.lane.tick());
         let due = self.due_order.iter().take_while(|(due, _)| *due <= now);
-        self.expect(due.map(|(_, circuit)| *circuit));
+        for end in due.filter_map(|(_, circuit)| self.circuits.get(circuit)) {
+            prefetch(end);
+            end.errands.iter().for_each(Errands::prefetch);
+        }
         while self.outbox.queued_bytes() < room {
             let Some((due, circuit)) = self.due_order.pop_front_if(|(due, _)| *due <= now) else {
                 break;
@@ -201,14 +199,8 @@ impl Endpoint for CourierLink {
         self.pace.fill(&mut self.outbox, batch);
     }
 
-    fn expect(&self, circuits: impl Iterator<Item = CircuitId> + Clone) {
-        let ends = circuits.filter_map(|circuit| self.circuits.get(&circuit));
-        ends.clone().for_each(prefetch);
-        ends.clone().for_each(|end| prefetch(&**end));
-        ends.for_each(|end| {
-            end.rate.iter().for_each(Grant::prefetch);
-            end.errands.iter().for_each(Errands::prefetch);
-        });
+    fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
+        circuits.filter_map(|circuit| self.circuits.get(&circuit)).for_each(prefetch);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {

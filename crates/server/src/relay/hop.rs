@@ -85,9 +85,8 @@ impl Hop {
         self.settle(result);
     }
 
-    /// The link towards its client.
-    pub fn back(&self) -> &Port {
-        &self.back.port
+    pub fn prefetch(&self) {
+        shelf_net::link::prefetch(&*self.back.port);
     }
 
     /// Tells the client that a link further on went silent, or came back.

@@ -3,7 +3,6 @@
 mod admission;
 mod backlog;
 mod bandwidth;
-mod circuit_map;
 mod client_link;
 mod courier_link;
 mod entrance;

@@ -16,15 +16,14 @@ use shelf_circuit::{Broken, message::TailId};
 use shelf_net::{
     lane::Lane,
     link::{
-        frame::{CircuitId, Kind, NO_CIRCUIT},
+        frame::{CircuitId, CircuitMap, Kind, NO_CIRCUIT},
         prefetch,
     },
 };
 use tokio::time::Instant;
 
 use super::{
-    Relay, admission::Share, backlog::Backlog, circuit_map::CircuitMap, hop::Hop,
-    junction::Junction, queue::Queue,
+    Relay, admission::Share, backlog::Backlog, hop::Hop, junction::Junction, queue::Queue,
 };
 
 /// A lead of this many ticks is ordinary jitter. Cells beyond it yield to other circuits.
@@ -43,8 +42,8 @@ pub struct Port {
 #[derive(Default)]
 struct Table {
     passages: CircuitMap<Passage>,
-    /// The circuits that this link asks for cells, and when each has its next.
-    open: CircuitMap<(Option<Instant>, Passage)>,
+    /// The circuits that this link asks for cells, and when each has its next. In order.
+    open: Vec<(CircuitId, Option<Instant>, Passage)>,
     last_id: CircuitId,
     closed: bool,
 }
@@ -90,7 +89,7 @@ impl Port {
     }
 
     pub fn passages(&self) -> Vec<Passage> {
-        self.table.lock().passages.values().to_vec()
+        self.table.lock().passages.values().cloned().collect()
     }
 
     /// For a client's link, which has no other kind.
@@ -100,7 +99,7 @@ impl Port {
     }
 
     pub fn circuits(&self) -> usize {
-        self.table.lock().passages.numbers().len()
+        self.table.lock().passages.len()
     }
 
     pub fn running(&self) -> usize {
@@ -135,7 +134,7 @@ impl Port {
         }
         let circuit = (1..=CircuitId::MAX)
             .map(|step| table.last_id.wrapping_add(step))
-            .find(|circuit| *circuit != NO_CIRCUIT && table.passages.get(circuit).is_none())?;
+            .find(|circuit| *circuit != NO_CIRCUIT && !table.passages.contains_key(circuit))?;
         table.last_id = circuit;
         table.passages.insert(circuit, passage);
         Some(Outlet { port: self.clone(), circuit })
@@ -148,30 +147,28 @@ impl Port {
     }
 
     /// Starts to load what frames for `circuits` will need.
-    pub fn expect(&self, circuits: impl Iterator<Item = CircuitId> + Clone) {
+    pub fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
         prefetch(self);
         let table = self.table.lock();
-        Passage::prefetch(circuits.filter_map(|it| table.passages.get(&it)));
+        Passage::prefetch(&Vec::from_iter(circuits.filter_map(|it| table.passages.get(&it))));
     }
 
     /// Has each open circuit queue the cells that are due.
-    pub fn fill_slots(self: &Arc<Self>, now: Instant) {
+    pub fn fill_slots(&self, now: Instant) {
         let due = {
-            let open = &self.table.lock().open;
-            let all = open.numbers().iter().zip(open.values());
-            let due = all.filter(|(_, (at, _))| at.is_some_and(|at| at <= now));
-            Passage::prefetch(due.clone().map(|(_, (_, passage))| passage));
-            Vec::from_iter(due.map(|(circuit, (_, passage))| (*circuit, passage.clone())))
+            let table = self.table.lock();
+            let due = table.open.iter().filter(|(_, at, _)| at.is_some_and(|at| at <= now));
+            Passage::prefetch(&Vec::from_iter(due.clone().map(|(.., passage)| passage)));
+            Vec::from_iter(due.cloned())
         };
-        for (circuit, passage) in due {
+        for (circuit, _, passage) in due {
             let next = match passage {
-                Passage::Tail(junction, tail) => {
-                    junction.fill_slots(tail, &Outlet { port: self.clone(), circuit }, now)
-                }
+                Passage::Tail(junction, tail) => junction.fill_slots(tail, now),
                 _ => None,
             };
-            if let Some((at, _)) = self.table.lock().open.get_mut(&circuit) {
-                *at = next;
+            let mut table = self.table.lock();
+            if let Ok(index) = table.find_open(circuit) {
+                table.open[index].1 = next;
             }
         }
     }
@@ -183,23 +180,23 @@ impl Port {
     }
 }
 
+impl Table {
+    fn find_open(&self, circuit: CircuitId) -> Result<usize, usize> {
+        self.open.binary_search_by_key(&circuit, |(circuit, ..)| *circuit)
+    }
+}
+
 impl Passage {
-    /// Each round follows one more pointer, for all of them at once.
-    fn prefetch<'a>(passages: impl Iterator<Item = &'a Self> + Clone) {
-        passages.clone().for_each(prefetch);
-        passages.clone().for_each(|passage| match passage {
+    /// Loads all of them first, and then what they point to.
+    fn prefetch(passages: &[&Self]) {
+        passages.iter().for_each(|passage| match passage {
             Self::Hop(hop) => prefetch(&**hop),
             Self::Leg(junction) | Self::Tail(junction, _) => prefetch(&**junction),
         });
-        passages.clone().for_each(|passage| match passage {
-            Self::Hop(hop) => prefetch(hop.back()),
+        passages.iter().for_each(|passage| match passage {
+            Self::Hop(hop) => hop.prefetch(),
             Self::Leg(junction) | Self::Tail(junction, _) => junction.prefetch(),
         });
-        for passage in passages {
-            if let Self::Hop(hop) = passage {
-                hop.back().queue.try_lock().inspect(|queue| queue.outbox.prefetch());
-            }
-        }
     }
 
     /// Tells its client that the link further on went silent, or came back.
@@ -236,9 +233,11 @@ impl Outlet {
 
     /// Has the link ask for this tail's cells, and make room for them.
     pub fn open(&self) -> RunningSlot {
-        let Table { passages, open, .. } = &mut *self.port.table.lock();
-        if let Some(passage) = passages.get(&self.circuit) {
-            open.insert(self.circuit, (Some(Instant::now()), passage.clone()));
+        let mut table = self.port.table.lock();
+        if let Some(passage) = table.passages.get(&self.circuit).cloned()
+            && let Err(index) = table.find_open(self.circuit)
+        {
+            table.open.insert(index, (self.circuit, Some(Instant::now()), passage));
         }
         self.port.add_running()
     }
@@ -246,8 +245,10 @@ impl Outlet {
     pub fn close(&self, end: End) {
         let no_room = end == End::NoRoom;
         self.port.met_no_room.fetch_or(no_room, Relaxed);
-        self.port.table.lock().passages.remove(&self.circuit);
-        self.port.table.lock().open.remove(&self.circuit);
+        let mut table = self.port.table.lock();
+        table.passages.remove(&self.circuit);
+        table.open.retain(|(circuit, ..)| *circuit != self.circuit);
+        drop(table);
         self.send(Kind::Close, &[no_room.into()]);
     }
 }

@@ -66,8 +66,7 @@ impl Queue {
 
     /// Moves to the outbox the cells that are due, and more while it holds under `room` bytes.
     pub fn release(&mut self, now: Instant, room: usize) {
-        while self.early_bytes > 0
-            && let Some(first) = self.early.first_entry()
+        while let Some(first) = self.early.first_entry()
             && (first.key().0 <= now || self.outbox.queued_bytes() < room)
         {
             let ((_, circuit), cell) = first.remove_entry();

@@ -96,7 +96,7 @@ impl Endpoint for RelayLink {
         self.pace.fill(&mut queue.outbox, batch);
     }
 
-    fn expect(&self, circuits: impl Iterator<Item = CircuitId> + Clone) {
+    fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {
         self.port.expect(circuits);
     }
 
