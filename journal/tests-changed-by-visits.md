@@ -7,7 +7,6 @@ Someone other than the author has read those above the line.
 |---|---|---|
 | `feeds::visits::a_new_home_has_ten_feeds…` | Stories get 25 s and an edition period, not 15 s | Feed legs are gone, and stories are held back on purpose |
 | `feeds::twins` | The busy twin must have titles, not a story | Its endless fetches share tails with stories |
-| `feeds::lone_courier` | No longer demands that keys and feeds keep apart | It would fail: B705. Restore it with the fix |
 | `feeds::linking`, `crowd::after_a_start…` | No clue from spans; one old story may finish first | Titles come before any lookup |
 | Checklists' and feed legs' tests | Deleted | So were they. A replayed index has only a unit test |
 | Scenarios' visitors | One in 60 stays to the end, not one in 20 | No reason was recorded. Visits are three times as long |

@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 
 use super::{
     Carrier,
-    pipe::{CircuitRole, Event, Pipe, Serial},
+    pipe::{Cargo, CircuitRole, Event, Pipe, Serial},
 };
 
 /// Tags 1 to this are for small errands. Uploads take the rest, so that no read waits behind one.
@@ -140,6 +140,16 @@ impl CircuitHandle {
     /// Whether it runs on a fast start's link.
     pub fn is_of_fast_start(&self) -> bool {
         !matches!(self.pipe.role, CircuitRole::LongLived | CircuitRole::ShortLived)
+    }
+
+    /// What it is kept for, if it is a visit's and has been used.
+    pub(crate) fn cargo(&self) -> Option<Cargo> {
+        self.pipe.cargo.get().copied()
+    }
+
+    /// Keeps fetches off the next of its visit's tails.
+    pub(crate) fn keep_next_for_feed(&self) {
+        self.carrier.shared.mailbox.feed_waits.store(true, Relaxed);
     }
 
     /// Its guard, middle and courier. For measurements; never log it (R15).
@@ -269,6 +279,10 @@ impl FlowState {
 
     pub fn is_fetch(&self) -> bool {
         self.reach == Reach::Fastest
+    }
+
+    pub fn cargo(&self) -> Cargo {
+        if self.is_fetch() { Cargo::Keys } else { Cargo::Feed }
     }
 
     pub fn last_progress(&self) -> Instant {

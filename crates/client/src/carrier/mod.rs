@@ -42,6 +42,7 @@ use shelf_net::{
 };
 use zeroize::Zeroizing;
 
+pub(crate) use self::pipe::Cargo;
 pub(crate) use self::weights::Weights;
 use self::{
     broadcast::Heard,

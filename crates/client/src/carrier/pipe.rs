@@ -8,7 +8,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -32,10 +32,17 @@ pub enum CircuitRole {
     ShortLived,
     /// A third, for about a second after a change of guard. Only fetches use it.
     Relief,
-    /// A visit's, for fetches and for flows that keep to it.
+    /// A visit's, for fetches or for flows that keep to it.
     Keys,
     /// A visit's, on a client that can publish. It carries only cover.
     Unused,
+}
+
+/// A visit's tail carries only what came to it first, so its courier links no key to a follow (R20).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cargo {
+    Keys,
+    Feed,
 }
 
 /// A running circuit, as the dispatcher sees it.
@@ -54,6 +61,7 @@ pub struct Pipe {
     pub can_store: bool,
     /// The one flow that may use the circuit, if it is private.
     pub owner: OnceLock<Serial>,
+    pub cargo: OnceLock<Cargo>,
     pub outgoing: Mutex<Sender>,
     distrusts: AtomicU32,
 }
@@ -93,6 +101,8 @@ pub struct Mailbox {
     steady_paces: Arc<()>,
     /// Until then, fetches keep off the steady circuits.
     awaits_visit_until: Mutex<Option<Instant>>,
+    /// Whether a visit's next tail is kept for a feed.
+    pub feed_waits: AtomicBool,
 }
 
 /// Keeps fetches to the steady lane's two circuits until it is dropped.
@@ -109,7 +119,7 @@ impl Pipe {
         span: Range<Instant>,
         can_store: bool,
     ) -> Arc<Self> {
-        let (owner, outgoing, distrusts) = Default::default();
+        let (owner, cargo, outgoing, distrusts) = Default::default();
         Arc::new(Self {
             serial,
             hops,
@@ -125,6 +135,7 @@ impl Pipe {
             role,
             can_store,
             owner,
+            cargo,
             outgoing,
             distrusts,
         })
@@ -158,6 +169,9 @@ impl PipeEnd {
     ) -> Self {
         let can_store = shared.can_store(&hops[2]);
         let pipe = Pipe::new(shared.mailbox.serial(), hops, lane, role, span, can_store);
+        if role == CircuitRole::Keys && shared.mailbox.feed_waits.swap(false, Relaxed) {
+            pipe.cargo.get_or_init(|| Cargo::Feed);
+        }
         shared.mailbox.send(Event::Opened(pipe.clone()));
         shared.pipes_for(role).change(|pipes| drop(pipes.insert(pipe.serial, pipe.clone())));
         Self { shared, pipe, dropped_cells: false }
@@ -237,8 +251,19 @@ impl Pipes {
 impl Mailbox {
     pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<Event>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let (backlog_bytes, serials, steady_paces, awaits_visit_until) = Default::default();
-        (Arc::new(Self { events, backlog_bytes, serials, steady_paces, awaits_visit_until }), inbox)
+        let (backlog_bytes, serials, steady_paces, awaits_visit_until, feed_waits) =
+            Default::default();
+        (
+            Arc::new(Self {
+                events,
+                backlog_bytes,
+                serials,
+                steady_paces,
+                awaits_visit_until,
+                feed_waits,
+            }),
+            inbox,
+        )
     }
 
     pub fn steady_pace(&self) -> SteadyPace {

@@ -18,7 +18,7 @@ use super::{
     library::Library,
     tasks::{Circuit, Request, Task, Urgency},
 };
-use crate::carrier::{Carrier, CircuitHandle, Flow, Route};
+use crate::carrier::{Cargo, Carrier, CircuitHandle, Flow, Route};
 
 /// How often to look for new circuits, and for tasks whose time has come.
 const CHECK: Duration = Duration::from_millis(250);
@@ -30,6 +30,8 @@ const LAST_CALL: u32 = 4;
 const SLICE_BYTES_MIN: usize = 4096;
 /// What a request counts for at least, which bounds how many are on their way.
 const REQUEST_BYTES_MIN: usize = 1024;
+/// A circuit that brings this much in a round trip has room for a feed's news in half of its life.
+const ROOMY_BYTES: usize = 128 * 1024;
 /// A feed gets a further circuit only if those that it has need more round trips than this.
 const ALONE_ROUND_TRIPS: u32 = 2;
 /// A circuit that answers nothing for this many round trips leaves its feed to others as long.
@@ -123,6 +125,13 @@ fn assign(
             && let Some((address, urgency, task)) =
                 choose(&workers[at], workers, couriers, library, now)
         {
+            if workers[at].handle.cargo() == Some(Cargo::Keys) {
+                // A long fetch would otherwise be first on every tail.
+                if urgency.is_prompt() && !has_feed_in_visit(workers) {
+                    workers[at].handle.keep_next_for_feed();
+                }
+                break;
+            }
             let worker = &mut workers[at];
             couriers.note(&worker.handle, &address);
             match library.begin(&address, task, worker.circuit, bytes_max) {
@@ -132,6 +141,11 @@ fn assign(
         }
     }
     has_changed
+}
+
+fn has_feed_in_visit(workers: &[Worker]) -> bool {
+    let mut of_visit = workers.iter().filter(|it| it.handle.is_of_fast_start());
+    of_visit.any(|it| it.feed.is_some() || it.handle.cargo() == Some(Cargo::Feed))
 }
 
 /// The next task of the worker's feed, or the most urgent of any feed if it has none yet.
@@ -156,6 +170,12 @@ fn choose(
         Choice::Only(address) => Some(address),
         Choice::Nothing => return None,
     };
+    // A key may be pasted at any moment, and could not share the tail. So a feed gets only the
+    // second half of one, unless that would be too little and the visit's other tail is free.
+    let stays_free = worker.handle.is_of_fast_start()
+        && worker.handle.cargo() != Some(Cargo::Feed)
+        && worker.life(now) > worker.lane.turn().end / 2
+        && (worker.bytes_in(worker.round_trip()) >= ROOMY_BYTES || has_feed_in_visit(all));
     let allowed = library.feeds.values().filter(|feed| only.is_none_or(|it| *it == feed.address));
     let tasks = allowed.filter_map(|feed| {
         let (urgency, task) = feed.next_task(worker.circuit, now)?;
@@ -169,7 +189,7 @@ fn choose(
                 worker.circuit,
                 now,
             );
-        let is_due = !can_wait || now >= worker.last_call;
+        let is_due = !can_wait && !stays_free || now >= worker.last_call;
         (is_due && !is_served).then_some(((can_wait, urgency), feed, task))
     });
     let ((_, urgency), feed, task) = tasks.min_by_key(|(urgency, ..)| *urgency)?;

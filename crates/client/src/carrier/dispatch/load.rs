@@ -175,7 +175,9 @@ impl Load {
             (Reach::Fastest, CircuitRole::Keys | CircuitRole::Relief) => !self.is_pace_steady,
             _ => false,
         };
-        is_in_reach && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
+        is_in_reach
+            && self.pipe.cargo.get().is_none_or(|cargo| *cargo == flow.cargo())
+            && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
     }
 
     /// That of its lane.
@@ -251,6 +253,9 @@ impl Load {
 
     /// `may_move` is for a read that another courier could answer.
     pub fn send(&mut self, flow: &FlowState, part: Part, message: Bytes, may_move: bool) {
+        if self.pipe.role == CircuitRole::Keys {
+            self.pipe.cargo.get_or_init(|| flow.cargo());
+        }
         let id = loop {
             self.sent_count += 1;
             let id = (self.sent_count % u64::from(REFUSED)) as MessageId;

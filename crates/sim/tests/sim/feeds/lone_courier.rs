@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     SECOND, User,
     linking::{LABEL, Seen, auc_of, stack_owners},
-    new_feed, post,
+    new_feed, post, wait_for,
 };
 
 const LENGTH: std::time::Duration = SECOND.saturating_mul(180);
@@ -279,6 +279,40 @@ fn during_a_fast_start_feeds_keep_off_the_steady_paths_and_without_one_are_linke
     let mut served = seen[0].iter().filter(|it| it.feed.is_some());
     assert!(served.clone().count() >= 10 && served.all(|it| !it.is_steady));
     assert!(report(groups[1], &seen[1], 6).1 > 0.9, "the control went unseen");
+}
+
+/// B705. One reader pastes a key now and then, and the other never stops fetching.
+#[test]
+fn no_tail_of_a_visit_carries_both_a_feed_and_a_pasted_key() {
+    World::run(2, async |world| {
+        let fleet = Fleet::open(&world, 18, 5).await;
+        let key = fleet.cluster.publish(&world.random_bytes(900_000)).await.unwrap();
+        let ids = Vec::from_iter(fleet.feeds.iter().map(|it| it.address().id()));
+        fleet.seen.lock().clear();
+        let visits = [(1, 3 * SECOND), (3, SECOND / 100)].map(async |(count, rest)| {
+            let (machine, secret) = (world.machine(None), world.rng().random());
+            let client = fleet.cluster.visitor(machine, Lane::Reader, None, secret);
+            let user = User::of(client, Settings::for_lane(Lane::Reader));
+            fleet.feeds.iter().for_each(|feed| user.follow(feed));
+            let pasting = join_all((0..count).map(async |_| {
+                loop {
+                    user.client.fetch_bytes(&key).await.unwrap();
+                    sleep(rest).await;
+                }
+            }));
+            let reading = wait_for("the stories", 100 * SECOND, || user.ready().len() == 10);
+            tokio::select! { biased; _ = pasting => {} _ = reading => {} }
+        });
+        join_all(visits).await;
+        let is_of_feed = |errand: &Errand| match errand {
+            Errand::Read { stripes, .. } => fleet.owners.contains_key(stripes),
+            errand => matches!(errand, Errand::Feed(FeedErrand::Lookup(id)) if ids.contains(id)),
+        };
+        let seen = fleet.seen.lock();
+        let tails =
+            seen.values().map(|errands| BTreeSet::from_iter(errands.iter().map(is_of_feed)));
+        assert_eq!(BTreeSet::from_iter(tails), [[false].into(), [true].into()].into());
+    });
 }
 
 #[test]
