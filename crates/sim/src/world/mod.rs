@@ -107,6 +107,11 @@ impl World {
         self.0.network.lock().conditions = conditions;
     }
 
+    /// The least time from one machine to another. It is half the sum of each one's to itself.
+    pub fn delay(&self, from: MachineId, to: MachineId) -> Duration {
+        self.0.network.lock().delay(from, to)
+    }
+
     /// Silently drops what `from` sends to `to`. As with TCP, the other direction stalls too once
     /// its buffer is unacknowledged, and nothing is lost if the cut heals.
     pub fn cut_one_way(&self, from: &Machine, to: &Machine) {

@@ -16,91 +16,101 @@ use shelf_net::{
     identity::{Contact, Identity, ServerId},
     roster::{self, House, Member, Network, Roster},
 };
-use shelf_sim::{ClusterSpec, Conditions, World};
+use shelf_sim::{Cluster, ClusterSpec, Conditions, World, world::MachineId};
 use tokio::time::{Instant, sleep};
 
 use super::*;
 
 /// Clients online, and servers.
-const NETWORKS: [(f64, u16); 3] = [(2e6, 3000), (1e5, 300), (5e3, 60)];
+pub const NETWORKS: [(f64, u16); 3] = [(2e6, 3000), (1e5, 300), (5e3, 60)];
 /// Twice what the design's model gives, at launch and for a pasted key.
 const LIMITS: [[f64; 2]; 3] = [[0.0108, 0.0012], [0.22, 0.022], [1.0, 0.36]];
 /// Starts a second, for each client online.
-const STARTS: f64 = 46.3 / 2e6;
+pub const STARTS: f64 = 46.3 / 2e6;
 /// The shares of all fetches that are asked for at launch, and pasted soon after. They are a guess.
-const MIX: [f64; 2] = [0.25, 0.35];
+pub const MIX: [f64; 2] = [0.25, 0.35];
 /// A read this early in its tail has probably waited for it.
 const EARLY: Duration = Duration::from_millis(600);
 
 type Draw = fn(&[u8; 32], &Roster, &Guard, u64) -> Vec<Path>;
 
 #[derive(Clone, Copy)]
-struct Trial {
-    is_pasted: bool,
+pub struct Trial {
+    pub is_pasted: bool,
     /// Seconds from the client's start, which the watcher sees, until its user asked.
-    asked: f64,
+    pub asked: f64,
     /// And until a courier had the first read. Holders see it later still.
-    seen: f64,
-    is_early: bool,
+    pub seen: f64,
+    pub is_early: bool,
+    pub client: MachineId,
+    /// The guard, middle and courier of that read, and the world's time then.
+    pub path: [ServerId; 3],
+    pub read_at: Duration,
+    /// How many times likelier the spies' other clues make the true reader than a stranger.
+    pub lift: f64,
 }
 
 /// Each of `seats` visits so many times.
-fn visits(seed: u64, lane: Lane, (seats, times): (usize, usize)) -> Vec<Trial> {
-    World::run(seed, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        let mut keys = Vec::new();
-        let reporter = cluster.client(Lane::Desk).await;
-        for _ in 0..seats {
-            keys.push(reporter.publish_bytes("memo", world.random_bytes(900)).await.unwrap());
-        }
-        reporter.machine.kill();
-        world.set_conditions(Conditions { delay: 36 * MS, ..Conditions::default() });
-        let reads = Arc::new(Mutex::new(BTreeMap::new()));
-        for courier in cluster.house(House::Courier) {
-            let (reads, id) = (reads.clone(), courier.id());
-            courier.set_onlooker(Arc::new(move |errand, answer| {
-                if let (Errand::Read { stripes, .. }, None) = (errand, answer) {
-                    reads.lock().entry(stripes.clone()).or_insert((Instant::now(), id));
-                }
-            }));
-        }
-        let visit = async |key: &FileKey, is_pasted: bool| {
-            let (mut rng, name) = (world.rng(), stripes(key).to_vec());
-            sleep(BEAT.mul_f64(1.0 + rng.random::<f64>())).await;
-            reads.lock().remove(&name);
-            let client = cluster.visitor(world.machine(None), lane, None, rng.random());
-            // Nearly lognormal, with a median of 20 s.
-            let normal = (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;
-            let asked = f64::from(is_pasted) * (20.0 * (0.9 * normal).exp()).min(110.0);
-            let (started, mut tails) = (Instant::now(), BTreeMap::new());
-            let watch = async {
-                loop {
-                    for tail in client.carrier().fast_circuits() {
-                        tails.entry(tail.serial()).or_insert((Instant::now(), tail.courier()));
-                    }
-                    sleep(20 * MS).await;
-                }
-            };
-            let fetch = async {
-                sleep(SECOND.mul_f64(asked)).await;
-                client.fetch_bytes(key).await.unwrap()
-            };
-            tokio::select! { biased; _ = fetch => {} () = watch => {} }
-            let (at, courier) = reads.lock()[&name];
-            let tail = tails.values().rfind(|(began, it)| *it == courier && *began <= at);
-            let (began, _) = tail.expect("a steady tail's middle would name the guard");
-            let seen = (at - started).as_secs_f64();
-            Trial { is_pasted, asked, seen, is_early: at - *began < EARLY }
-        };
-        let seat = async |key| {
-            let mut trials = Vec::new();
-            for turn in 0..times {
-                trials.push(visit(key, turn % 4 == 3).await);
+pub async fn visits(
+    cluster: &Cluster,
+    conditions: Conditions,
+    lane: Lane,
+    (seats, times): (usize, usize),
+) -> Vec<Trial> {
+    let (world, mut keys) = (&cluster.world, Vec::new());
+    let reporter = cluster.client(Lane::Desk).await;
+    for _ in 0..seats {
+        keys.push(reporter.publish_bytes("memo", world.random_bytes(900)).await.unwrap());
+    }
+    reporter.machine.kill();
+    world.set_conditions(conditions);
+    let reads = Arc::new(Mutex::new(BTreeMap::new()));
+    for courier in cluster.house(House::Courier) {
+        let (reads, id) = (reads.clone(), courier.id());
+        courier.set_onlooker(Arc::new(move |errand, answer| {
+            if let (Errand::Read { stripes, .. }, None) = (errand, answer) {
+                reads.lock().entry(stripes.clone()).or_insert((Instant::now(), id));
             }
-            trials
+        }));
+    }
+    let visit = async |key: &FileKey, is_pasted: bool| {
+        let (mut rng, name) = (world.rng(), stripes(key).to_vec());
+        sleep(BEAT.mul_f64(1.0 + rng.random::<f64>())).await;
+        reads.lock().remove(&name);
+        let client = cluster.visitor(world.machine(None), lane, None, rng.random());
+        // Nearly lognormal, with a median of 20 s.
+        let normal = (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;
+        let asked = f64::from(is_pasted) * (20.0 * (0.9 * normal).exp()).min(110.0);
+        let (started, mut tails) = (Instant::now(), BTreeMap::new());
+        let watch = async {
+            loop {
+                for tail in client.carrier().fast_circuits() {
+                    tails.entry(tail.serial()).or_insert((Instant::now(), tail.path()));
+                }
+                sleep(20 * MS).await;
+            }
         };
-        join_all(keys.iter().map(seat)).await.concat()
-    })
+        let fetch = async {
+            sleep(SECOND.mul_f64(asked)).await;
+            client.fetch_bytes(key).await.unwrap()
+        };
+        tokio::select! { biased; _ = fetch => {} () = watch => {} }
+        let (at, courier) = reads.lock()[&name];
+        let tail = tails.values().rfind(|(began, it)| it[2] == courier && *began <= at);
+        let &(began, path) = tail.expect("a steady tail's middle would name the guard");
+        let seen = (at - started).as_secs_f64();
+        let (client, read_at) = (client.machine.id(), world.elapsed() - at.elapsed());
+        let is_early = at - began < EARLY;
+        Trial { is_pasted, asked, seen, is_early, client, path, read_at, lift: 1.0 }
+    };
+    let seat = async |key| {
+        let mut trials = Vec::new();
+        for turn in 0..times {
+            trials.push(visit(key, turn % 4 == 3).await);
+        }
+        trials
+    };
+    join_all(keys.iter().map(seat)).await.concat()
 }
 
 /// The share of all clients that a middle leaves as candidates, once a watcher knows their guards.
@@ -132,7 +142,7 @@ fn bin(seconds: f64) -> (u64, f64) {
 
 /// The scores at launch and for pasted keys, in each world by what the others taught. `starts` is
 /// how many candidates start each second, and `others` the share of fetches that follow no start.
-fn scores(worlds: &[Vec<Trial>], starts: f64, others: f64) -> [f64; 2] {
+pub fn scores(worlds: &[Vec<Trial>], starts: f64, others: f64) -> [f64; 2] {
     let (mut rng, mut all) = (StdRng::seed_from_u64(2), [Vec::new(), Vec::new()]);
     for (unseen, trials) in worlds.iter().enumerate() {
         let known = [&worlds[..unseen], &worlds[unseen + 1..]].concat().concat();
@@ -152,14 +162,20 @@ fn scores(worlds: &[Vec<Trial>], starts: f64, others: f64) -> [f64; 2] {
                 ago -= (-rng.random::<f64>()).ln_1p() / starts;
                 rivals += odds(ago);
             }
-            all[usize::from(trial.is_pasted)].push(odds(trial.seen) / (odds(trial.seen) + rivals));
+            let own = odds(trial.seen) * trial.lift;
+            all[usize::from(trial.is_pasted)].push(own / (own + rivals));
         }
     }
     all.map(|it| it.iter().sum::<f64>() / it.len() as f64)
 }
 
 fn play(lane: Lane, size: (usize, usize)) {
-    let worlds = crate::in_parallel(1..5, |seed| visits(*seed, lane, size));
+    let worlds = crate::in_parallel(1..5, |seed| {
+        World::run(*seed, async |world| {
+            let conditions = Conditions { delay: 36 * MS, ..Conditions::default() };
+            visits(&Cluster::start(&world, ClusterSpec::default()), conditions, lane, size).await
+        })
+    });
     // With no circuits at all, and a second's doubt about when a client started.
     let mut rng = StdRng::seed_from_u64(3);
     let mut bare = worlds.clone();
