@@ -10,7 +10,8 @@
 //! a cell in every slot, whether or not the client is still there.
 //!
 //! [`Leg`] is the client's end, [`Anchor`] the middle and [`Tip`] the courier's end. A guard only
-//! passes frames on. Only [`onion`] uses a cryptographic library or the system's randomness.
+//! passes frames on, as does the [`usher`] that a visit has before its middle.
+//! Only [`onion`] uses a cryptographic library or the system's randomness.
 
 pub mod anchor;
 pub mod leg;
@@ -21,6 +22,7 @@ mod shape;
 #[cfg(test)]
 mod tests;
 mod tip;
+pub mod usher;
 mod window;
 
 pub use anchor::Anchor;

@@ -10,6 +10,7 @@ use shelf_circuit::{
     BEAT, Broken, DRAIN, Leg,
     leg::Event,
     message::{Loss, Start, TailId},
+    usher::Approach,
 };
 use shelf_net::{
     identity::ServerId,
@@ -42,6 +43,8 @@ pub struct Circuit {
     guard: ServerId,
     shared: Arc<Shared>,
     leg: Leg,
+    /// On a path with an usher, until the middle has answered.
+    approach: Option<Box<Approach>>,
     made_at: Instant,
     tails: BTreeMap<TailId, Tail>,
     /// The standby that is built, and when to order a fresh one.
@@ -103,7 +106,10 @@ impl Circuit {
         outbox: &mut Outbox,
     ) -> Self {
         let (leg, share) = Leg::create(path.middle.0, lane.shape(), shared.host.random());
-        outbox.push_by_kind(Kind::Create, id, &[path.middle.as_bytes(), &share]);
+        let mut request = [&path.middle.as_bytes()[..], &share].concat();
+        let approach =
+            path.usher.map(|it| Box::new(Approach::start(it.0, lane as u8, &mut request)));
+        outbox.push_by_kind(Kind::Create, id, &[&request]);
         Self {
             path,
             lane,
@@ -112,6 +118,7 @@ impl Circuit {
             guard,
             shared: shared.clone(),
             leg,
+            approach,
             made_at: Instant::now(),
             tails: BTreeMap::new(),
             standby: None,
@@ -492,7 +499,16 @@ impl Circuit {
         match frame.kind {
             Kind::Stalled => self.pulse.is_stalled = frame.flag(),
             Kind::Created => {
-                self.leg.handle_created(frame.body)?;
+                match &mut self.approach {
+                    Some(it) => {
+                        outbox.push_by_kind(Kind::Note, self.id, &[&it.handle_created(frame.body)?])
+                    }
+                    None => self.leg.handle_created(frame.body)?,
+                }
+                self.pulse.restart();
+            }
+            Kind::Note if self.approach.is_some() => {
+                self.leg.handle_created(self.approach.take().ok_or(Broken)?.finish(frame.body)?)?;
                 self.pulse.restart();
             }
             Kind::Note => {

@@ -82,13 +82,16 @@ impl Legs {
             // A leg is still good if only its path's first courier has changed.
             let is_free = self.count(|it| it.path == *path) == 0;
             let mut stale = self.circuits.values_mut().filter(|it| !today.contains(&it.path));
-            if let Some(circuit) = stale.find(|it| is_free && it.path.middle == path.middle) {
+            if let Some(circuit) = stale
+                .find(|it| is_free && (it.path.usher, it.path.middle) == (path.usher, path.middle))
+            {
                 circuit.path = *path;
             }
         }
         self.slots.set_paths(today, now);
         self.close_where(outbox, now, false, |circuit| {
-            circuit.couriers().chain([circuit.path.middle]).any(|id| roster.admitted(&id).is_none())
+            let relays = circuit.path.usher.into_iter().chain([circuit.path.middle]);
+            circuit.couriers().chain(relays).any(|id| roster.admitted(&id).is_none())
         });
     }
 

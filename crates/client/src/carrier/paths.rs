@@ -33,9 +33,10 @@ pub struct Guard {
     pub repeat: u8,
 }
 
-/// The two hops after a guard: a leg's middle, and the first courier that it tries.
+/// The hops after a guard: a visit's usher, a leg's middle, and the first courier that it tries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Path {
+    pub usher: Option<ServerId>,
     pub middle: ServerId,
     pub courier: ServerId,
 }
@@ -143,7 +144,7 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
         let draw = [&draw[..], middle.as_bytes()].concat();
         let least_used = ranked(&draw, &weights[1], &middle)
             .iter()
-            .map(|courier| Path { middle, courier: courier.id() })
+            .map(|courier| Path { usher: None, middle, courier: courier.id() })
             .filter(|path| !paths.contains(path))
             .min_by_key(|path| {
                 let uses = paths.iter().filter(|used| used.courier == path.courier).count();
@@ -154,14 +155,27 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
     paths
 }
 
-/// The same for a visit: any middles, each with paths for a link's running legs and a spare. Their
-/// couriers only tell the paths apart, since each tail's is drawn anew.
+/// The same for a visit: any middles, each behind an usher of its own, and with paths for a link's
+/// running legs and a spare. Their couriers only tell the paths apart, since each tail's is drawn anew.
 pub fn of_visit(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
     let draw = [b"visit", &path_draw(guard, day)[..]].concat();
-    let middles = race(secret, &draw, roster, House::Middle).into_iter().map(|it| it.id());
-    let middles = middles.filter(|id| roster.member(id).is_some()).take(MIDDLES_PER_VISIT);
+    let [mut ushers, middles] = [House::Guard, House::Middle].map(|house| {
+        let ranked = race(secret, &draw, roster, house).into_iter();
+        Vec::from_iter(ranked.filter(|it| roster.member(&it.id()).is_some()))
+    });
+    // An usher hides nothing from its own operator. A network with one guard has none at all.
+    let operator = roster.admitted(&guard.contact.id).map(|it| it.operator);
+    ushers.retain(|it| it.id() != guard.contact.id);
+    ushers.sort_by_key(|it| Some(it.operator) == operator);
+    let count = MIDDLES_PER_VISIT.min(ushers.len().max(middles.len()));
+    let mut ushers = ushers.iter().map(Member::id).cycle();
+    let pairs = middles.iter().cycle().take(count).map(|middle| (ushers.next(), middle.id()));
     let couriers = || roster.admitted_in(House::Courier).iter().take(CIRCUITS_PER_LINK + 1);
-    middles.flat_map(|middle| couriers().map(move |it| Path { middle, courier: it.id() })).collect()
+    pairs
+        .flat_map(|(usher, middle)| {
+            couriers().map(move |it| Path { usher, middle, courier: it.id() })
+        })
+        .collect()
 }
 
 /// The only couriers that tails on `path` will go to on `day`, in order.
@@ -319,7 +333,7 @@ pub mod tests {
         let today = paths(&SECRET, &roster, &guard, 7);
         let hops: BTreeSet<_> = today.iter().flat_map(|path| [path.middle, path.courier]).collect();
         assert_eq!(hops.len(), 2 * PATHS_PER_GUARD);
-        for Path { middle, courier } in &today {
+        for Path { middle, courier, .. } in &today {
             assert!(roster.may_relay(&guard.contact.id, middle));
             assert!(roster.may_relay(middle, courier));
         }

@@ -1,4 +1,4 @@
-//! One leg at its guard: what comes in on one link goes out on the other.
+//! One leg at its guard or its usher: what comes in on one link goes out on the other.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,11 +9,12 @@ use shelf_circuit::{
     onion::{REPLY_BYTES, SHARE_BYTES},
 };
 use shelf_net::{
+    host::Pool,
     lane::{Direction, Lane},
-    link::frame::{Frame, Kind},
+    link::frame::{CircuitId, Frame, Kind},
     wire,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     Relay,
@@ -21,6 +22,7 @@ use super::{
     meter::Meter,
     pace::STALLED_AFTER,
     port::{End, Outlet, Passage, Port, RunningSlot},
+    usher::Ushering,
 };
 
 /// How far ahead of its rate a circuit may get: a full window, and the trickle of a long stall.
@@ -46,6 +48,7 @@ struct State {
     stall_reports: Meter,
     /// `None` once the circuit is closed.
     place: Option<Share>,
+    usher: Option<Box<Ushering>>,
 }
 
 struct Running {
@@ -58,7 +61,22 @@ struct Running {
 impl Hop {
     /// Answers a client's `Create` by passing its share to the middle that it names.
     pub fn create(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
-        let Some((back, place)) = port.accept(relay, frame.circuit) else { return };
+        let Some(hop) = Self::accept(relay, port, frame.circuit) else { return };
+        let result = hop.connect(relay, frame.body, &mut hop.state.lock().onward);
+        hop.settle(result);
+    }
+
+    /// Answers another guard's `Create` as an usher. The client's first note will name the middle.
+    pub fn usher(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
+        let Some(hop) = Self::accept(relay, port, frame.circuit) else { return };
+        hop.settle(Ushering::answer(relay, port.lane, frame.body).map(|(usher, reply)| {
+            hop.state.lock().usher = Some(Box::new(usher));
+            hop.back.send(Kind::Created, &reply);
+        }));
+    }
+
+    fn accept(relay: &Relay, port: &Arc<Port>, circuit: CircuitId) -> Option<Arc<Self>> {
+        let (back, place) = port.accept(relay, circuit)?;
         let state = State {
             onward: None,
             is_built: false,
@@ -66,21 +84,21 @@ impl Hop {
             running: None,
             stall_reports: Meter::new(Instant::now()),
             place: Some(place),
+            usher: None,
         };
         let hop = Arc::new(Self { lane: port.lane, back, state: Mutex::new(state) });
-        port.insert(frame.circuit, Passage::Hop(hop.clone()));
-        let result = hop.connect(relay, frame.body);
-        hop.settle(result);
+        port.insert(circuit, Passage::Hop(hop.clone()));
+        Some(hop)
     }
 
     /// Handles a frame from the client.
-    pub fn forward(&self, now: Instant, frame: Frame<'_>) {
+    pub fn forward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) {
         let result = self.try_forward(now, frame);
         self.settle(result);
     }
 
     /// Handles a frame from the middle.
-    pub fn backward(&self, now: Instant, frame: Frame<'_>) {
+    pub fn backward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) {
         let result = self.try_backward(now, frame);
         self.settle(result);
     }
@@ -99,25 +117,40 @@ impl Hop {
         if state.place.take().is_none() {
             return;
         }
-        state.running = None;
+        (state.running, state.usher) = (None, None);
         self.back.close(end);
         state.onward.take().inspect(|onward| onward.close(End::Broken));
     }
 
     /// `request` is the middle's id and a key share for it.
-    fn connect(self: &Arc<Self>, relay: &Arc<Relay>, request: &[u8]) -> Result<(), End> {
-        let state = &mut *self.state.lock();
+    fn connect(
+        self: &Arc<Self>,
+        relay: &Arc<Relay>,
+        request: &[u8],
+        onward: &mut Option<Outlet>,
+    ) -> Result<(), End> {
         let split = request.len().checked_sub(SHARE_BYTES).ok_or(End::Broken)?;
         let (middle, share) = request.split_at(split);
         let middle = wire::decode(middle).map_err(|_| End::Broken)?;
         let port = relay.onward(middle, self.lane).ok_or(End::Broken)?;
-        let onward = port.allocate(Passage::Hop(self.clone())).ok_or(End::Broken)?;
-        state.onward.insert(onward).send(Kind::Create, share);
+        let outlet = port.allocate(Passage::Hop(self.clone())).ok_or(End::Broken)?;
+        onward.insert(outlet).send(Kind::Create, share);
         Ok(())
     }
 
-    fn try_forward(&self, now: Instant, frame: Frame<'_>) -> Result<(), End> {
-        let State { onward, is_built, notes_due, running, .. } = &mut *self.state.lock();
+    fn try_forward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) -> Result<(), End> {
+        let State { onward, is_built, notes_due, running, usher, .. } = &mut *self.state.lock();
+        match (usher, frame.kind) {
+            (Some(usher), _) if usher.is_revoked() => return Err(End::NoRoom),
+            (Some(usher), Kind::Run) => usher.run(self.lane)?,
+            (Some(usher), Kind::Note) => {
+                usher.asked_at = now;
+                if let Some(keys) = usher.keys.as_mut().filter(|_| onward.is_none()) {
+                    return self.connect(&usher.relay, keys.open(frame.body)?, onward);
+                }
+            }
+            _ => {}
+        }
         let onward = onward.as_ref().filter(|_| *is_built).ok_or(End::Broken)?;
         match (frame.kind, running.as_mut()) {
             (Kind::Close, Some(running)) if frame.body == DRAIN => {
@@ -143,9 +176,11 @@ impl Hop {
         Ok(())
     }
 
-    fn try_backward(&self, now: Instant, frame: Frame<'_>) -> Result<(), End> {
+    fn try_backward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) -> Result<(), End> {
         let state = &mut *self.state.lock();
         match frame.kind {
+            // An usher's keys are gone by then, and the middle's reply must not go back bare.
+            _ if state.place.is_none() => {}
             Kind::Cell => {
                 let running = state.running.as_mut().ok_or(End::Broken)?;
                 let lead = self.check_cell(running, now, Direction::Down, frame.body)?;
@@ -153,11 +188,14 @@ impl Hop {
             }
             Kind::Created if !state.is_built && frame.body.len() == REPLY_BYTES => {
                 state.is_built = true;
-                self.back.send(Kind::Created, frame.body);
+                match state.usher.as_mut().and_then(|it| it.keys.take()) {
+                    Some(keys) => self.pass_note(state, now, keys.seal(frame.body)),
+                    None => self.back.send(Kind::Created, frame.body),
+                }
             }
             Kind::Note if state.notes_due > 0 && frame.body.len() <= HANDSHAKE_BYTES_MAX => {
                 state.notes_due -= 1;
-                self.back.send(Kind::Note, frame.body);
+                self.pass_note(state, now, frame.body.to_vec());
             }
             Kind::Stalled => {
                 // An honest middle sends two for each stall. More would crowd the client's link.
@@ -170,6 +208,19 @@ impl Hop {
             _ => return Err(End::Broken),
         }
         Ok(())
+    }
+
+    fn pass_note(self: &Arc<Self>, state: &mut State, now: Instant, note: Vec<u8>) {
+        let Some(usher) = &mut state.usher else { return self.back.send(Kind::Note, &note) };
+        usher.notes.push(note);
+        let (hop, due) = (self.clone(), usher.note_due(now));
+        usher.relay.node.host.spawn(Pool::Paced, async move {
+            sleep_until(due).await;
+            // Another note's task may have woken first, and notes must keep their order.
+            let state = &mut *hop.state.lock();
+            let notes = state.usher.iter_mut().flat_map(|it| it.notes.drain(..));
+            notes.for_each(|note| hop.back.send(Kind::Note, &note));
+        });
     }
 
     /// Cells have one size, so that a length carries no mark, and one rate, so that no circuit

@@ -18,6 +18,7 @@ mod relay_link;
 mod roster_feed;
 mod sources;
 mod spare;
+mod usher;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -86,9 +87,9 @@ impl Relay {
         self.admission.bandwidth.allotted.get() as u64
     }
 
-    /// Serves a guard as its middle, or a middle as its courier.
+    /// Serves a guard as its usher or middle, or a middle as its courier.
     pub fn accept_relay(self: &Arc<Self>, mut stream: Box<dyn Stream>, peer: ServerId) {
-        if !is_next_house(&self.node.directory.current(), &peer, &self.node.id) {
+        if !may_visit(&self.node.directory.current(), &peer, &self.node.id) {
             return;
         }
         let Some(place) = self.admission.relay_link(peer) else { return };
@@ -177,14 +178,16 @@ impl Relay {
 }
 
 /// Steady lanes keep to a few neighbours, which keeps their links few and full. A visit may go to
-/// any server of the next house, or its path would tell a courier which guards it came through.
+/// any usher or server of the next house, or its path would tell a courier where it came from.
 fn may_relay(roster: &Roster, from: &ServerId, to: &ServerId, lane: Lane) -> bool {
-    if lane.is_spare() { is_next_house(roster, from, to) } else { roster.may_relay(from, to) }
+    if lane.is_spare() { may_visit(roster, from, to) } else { roster.may_relay(from, to) }
 }
 
-fn is_next_house(roster: &Roster, from: &ServerId, to: &ServerId) -> bool {
+fn may_visit(roster: &Roster, from: &ServerId, to: &ServerId) -> bool {
     let hops = roster.admitted(from).zip(roster.admitted(to));
-    hops.is_some_and(|(from, to)| from.house.next() == Some(to.house))
+    hops.is_some_and(|(from, to)| {
+        from.house.next() == Some(to.house) || [from.house, to.house] == [House::Guard; 2]
+    })
 }
 
 /// Reads the byte that names an accepted link's lane.

@@ -1,4 +1,4 @@
-//! A link between a guard and a middle, from either end, or from a middle to a courier.
+//! A link from a guard to an usher or a middle, at either end, or from a middle to a courier.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,12 +8,14 @@ use shelf_net::{
         Endpoint, LinkError,
         frame::{CircuitId, Frame, Kind},
     },
+    roster::House,
 };
 use tokio::time::Instant;
 
 use super::{
     Relay,
     headroom::Headroom,
+    hop::Hop,
     junction::Junction,
     pace::{Pace, STALLED_AFTER, Stretch},
     port::{Passage, Port},
@@ -26,7 +28,7 @@ const UNUSED_AFTER: Duration = Duration::from_secs(20);
 const VISITS_UNUSED_AFTER: Duration = Duration::from_secs(3);
 
 pub struct RelayLink {
-    /// Set on a middle's link from a guard, where circuits begin.
+    /// Set on a link from a guard, where circuits begin.
     inbound: Option<Arc<Relay>>,
     port: Arc<Port>,
     pace: Pace,
@@ -102,9 +104,11 @@ impl Endpoint for RelayLink {
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
         match (&self.inbound, self.port.passage(frame.circuit)) {
-            (Some(relay), _) if frame.kind == Kind::Create => {
-                Junction::create(relay, &self.port, frame);
-            }
+            (Some(relay), _) if frame.kind == Kind::Create => match relay.house() {
+                Some(House::Guard) => Hop::usher(relay, &self.port, frame),
+                _ => Junction::create(relay, &self.port, frame),
+            },
+            (Some(_), Some(Passage::Hop(hop))) => hop.forward(now, frame),
             (Some(relay), Some(Passage::Leg(junction))) => junction.forward(relay, now, frame),
             (None, Some(Passage::Tail(junction, tail))) => junction.backward(tail, now, frame),
             (None, Some(Passage::Hop(hop))) => hop.backward(now, frame),

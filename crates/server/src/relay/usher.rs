@@ -1,0 +1,57 @@
+//! What a leg's [usher](shelf_circuit::usher) does beyond a guard's work.
+
+use std::{sync::Arc, time::Duration};
+
+use shelf_circuit::usher::Usher;
+use shelf_net::lane::{Direction, Lane};
+use tokio::time::Instant;
+
+use super::{Relay, bandwidth::Grant, port::End};
+
+/// A note goes back a multiple of this after the one that it answers, or the guard could time how far
+/// away the middle is. One covers a dial and a handshake at a round trip of 130 ms.
+const NOTE_STEP: Duration = Duration::from_millis(400);
+
+pub struct Ushering {
+    pub relay: Arc<Relay>,
+    /// Until the middle has answered.
+    pub keys: Option<Usher>,
+    /// When the latest note came up.
+    pub asked_at: Instant,
+    /// Those that wait to go back.
+    pub notes: Vec<Vec<u8>>,
+    loan: Option<Grant>,
+}
+
+impl Ushering {
+    /// Answers a `Create`. Returns the body of the `Created` too.
+    pub fn answer(relay: &Arc<Relay>, lane: Lane, share: &[u8]) -> Result<(Self, Vec<u8>), End> {
+        let (keys, reply) = Usher::answer(&relay.node.identity, lane as u8, share)?;
+        Ok((
+            Self {
+                relay: relay.clone(),
+                keys: Some(keys),
+                asked_at: Instant::now(),
+                notes: Vec::new(),
+                loan: None,
+            },
+            reply,
+        ))
+    }
+
+    /// Borrows the bandwidth for the leg to run.
+    pub fn run(&mut self, lane: Lane) -> Result<(), End> {
+        let rate = lane.relay_rate(Direction::Down) + lane.relay_rate(Direction::Up);
+        self.loan = Some(self.relay.reserve(lane, rate)?);
+        Ok(())
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.loan.as_ref().is_some_and(Grant::is_revoked)
+    }
+
+    /// When a note that has come down by `now` goes on.
+    pub fn note_due(&self, now: Instant) -> Instant {
+        self.asked_at + NOTE_STEP * ((now - self.asked_at).div_duration_f64(NOTE_STEP) as u32 + 1)
+    }
+}
