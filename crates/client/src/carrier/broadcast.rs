@@ -29,6 +29,9 @@ const WAITING_MAX: usize = 4096;
 /// Guards speak every round, so a longer silence means that the client was away.
 const ABSENCE: Duration = ROUND.saturating_mul(3);
 
+/// The next index is late after this.
+const INDEX_DUE: Duration = ROUND.saturating_add(Duration::from_secs(30));
+
 /// What has come from all guards.
 pub struct Heard {
     /// Apart, so that one guard's forgeries displace nothing of another's.
@@ -36,6 +39,8 @@ pub struct Heard {
     /// Counts the heads that have come.
     pub serial: u64,
     pub index: Option<Arc<Index>>,
+    /// When that came.
+    indexed_at: Option<Instant>,
     /// When the client started, or came back after an absence.
     pub woke_at: Instant,
     /// By the wall clock, which goes on while a laptop sleeps.
@@ -59,8 +64,20 @@ pub struct BroadcastIntake {
 
 impl Heard {
     pub(super) fn new() -> Arc<Mutex<Self>> {
-        let (guards, serial, index, last_at) = Default::default();
-        Arc::new(Mutex::new(Self { guards, serial, index, woke_at: Instant::now(), last_at }))
+        let (guards, serial, index, indexed_at, last_at) = Default::default();
+        Arc::new(Mutex::new(Self {
+            guards,
+            serial,
+            index,
+            indexed_at,
+            woke_at: Instant::now(),
+            last_at,
+        }))
+    }
+
+    /// Whether a newer index should have come by now. No clock but the client's own counts here.
+    pub fn is_index_late(&self) -> bool {
+        self.indexed_at.is_some_and(|at| at.elapsed() > INDEX_DUE)
     }
 
     /// The heads of `feed` that have come since `serial`, oldest first. Any may be forged.
@@ -161,8 +178,12 @@ async fn read(
                 else {
                     continue;
                 };
-                let index = &mut heard.lock().index;
-                if index.as_ref().is_none_or(|old| old.time <= new.time) {
+                let Heard { index, indexed_at, .. } = &mut *heard.lock();
+                let old_time = index.as_ref().map(|old| old.time);
+                if old_time < Some(new.time) {
+                    *indexed_at = Some(Instant::now());
+                }
+                if old_time <= Some(new.time) {
                     *index = Some(Arc::new(new));
                 }
             }

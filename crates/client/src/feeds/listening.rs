@@ -49,7 +49,7 @@ impl Library {
             let last = feed.serial.replace(serial);
             (heard.since(feed.address.id(), last.unwrap_or(0)), last.is_some())
         });
-        let news = Vec::from_iter(news);
+        let (news, is_late) = (Vec::from_iter(news), heard.is_index_late());
         drop(heard);
         if std::mem::replace(&mut self.woke_at, woke_at) != woke_at {
             self.hold_all();
@@ -76,7 +76,7 @@ impl Library {
             }
             // A guard must not choose the moment of a lookup.
             let delay = || spread.mul_f64(carrier.host().rng().random());
-            has_changed |= feed.lookups.judge(standing, now, delay);
+            has_changed |= feed.lookups.judge((standing, is_late), now, delay);
         }
         if has_news {
             self.allot_memory();

@@ -23,6 +23,8 @@ pub(super) struct Hold {
 pub(super) struct Lookups {
     pub(super) hold: Hold,
     standing: Standing,
+    /// Whether that is the word of an index whose successor is late. It is no cause for a lookup yet.
+    is_late: bool,
     /// The broadcast's short form did not have all that is new.
     pub(super) needs_notice: bool,
     due_at: Instant,
@@ -39,6 +41,7 @@ impl Lookups {
         Self {
             hold,
             standing: Standing::Unknown,
+            is_late: false,
             needs_notice: false,
             due_at: hold.lookups,
             heard: BTreeSet::new(),
@@ -59,7 +62,7 @@ impl Lookups {
     /// Takes what the index says, and says whether that is new.
     pub(super) fn judge(
         &mut self,
-        standing: Standing,
+        (standing, is_late): (Standing, bool),
         now: Instant,
         delay: impl FnOnce() -> Duration,
     ) -> bool {
@@ -70,7 +73,7 @@ impl Lookups {
         if !self.is_wanted() {
             self.heard.clear();
         }
-        standing != before
+        std::mem::replace(&mut self.is_late, is_late) != is_late || standing != before
     }
 
     /// Whether something may be missing, and no courier has been heard yet.
@@ -78,9 +81,9 @@ impl Lookups {
         self.is_wanted() && self.heard.is_empty()
     }
 
-    /// Whether newer entries may exist, though couriers have been asked.
+    /// Whether newer entries may exist: the index is late, or couriers have been asked in vain.
     pub(super) fn is_unconfirmed(&self) -> bool {
-        self.standing != Standing::Current && !self.heard.is_empty()
+        if self.standing == Standing::Current { self.is_late } else { !self.heard.is_empty() }
     }
 
     /// Whether something is known to be missing, and more couriers are worth asking at once.

@@ -103,8 +103,12 @@ impl Bulletin {
         }
     }
 
-    /// A link's next item. Heads and the index share its room equally.
+    /// A link's next item. Heads and the first index share its room equally. Later changes go first,
+    /// so that a link that is too narrow for all the news still learns what it lacks.
     pub(crate) fn next(&self, cursor: &mut Cursor, now: Instant) -> Option<Bytes> {
+        if cursor.rows.is_none() {
+            return self.next_of_index(cursor).or_else(|| self.next_head(cursor, now));
+        }
         let is_heads_turn = cursor.lead <= 0;
         let next = |cursor: &mut Cursor, of_heads| match of_heads {
             true => self.next_head(cursor, now),

@@ -199,6 +199,43 @@ fn a_reader_is_told_while_its_guards_and_five_couriers_hide_an_entry_and_gets_it
     });
 }
 
+/// B704. A steady `pocket` link has too little padding for all the news.
+#[test]
+fn a_feed_whose_news_waits_for_a_narrow_link_soon_stops_showing_as_up_to_date() {
+    World::run(8, async |world| {
+        let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Newsroom).await;
+        let (_, key) = post_old(&cluster, &reporter, &feed).await;
+        let reader = cluster.start_client(world.machine(None), Lane::Pocket, None);
+        let reader = User::of(reader, Settings::for_lane(Lane::Pocket));
+        reader.follow(&feed);
+        let others = futures::future::join_all((0..100).map(async |turn| {
+            sleep(4 * SECOND * turn).await;
+            reporter.post(&new_feed(&world, "Other"), &"x".repeat(70), &key).await
+        }));
+        let watching = async {
+            for count in 2..5 {
+                sleep(45 * SECOND).await;
+                let posted =
+                    reporter.post(&feed, "New", &reporter.publish(&world, 100).await).await;
+                reporter.wait_for_edition(posted).await;
+                let has_it = || reader.titles().len() == count;
+                let is_told =
+                    || reader.feeds.feeds().iter().any(|it| it.checking || it.unconfirmed);
+                let told =
+                    wait_for("the post or a doubt", 91 * SECOND, || has_it() || is_told()).await;
+                println!("told after {told:?}");
+                wait_for("the post", 150 * SECOND, has_it).await;
+            }
+            // Nothing at all now comes through.
+            wait_for("an index", 91 * SECOND, || !reader.feeds.feeds()[0].unconfirmed).await;
+            reader.client.machine.isolate();
+            wait_for("a doubt", 91 * SECOND, || reader.feeds.feeds()[0].unconfirmed).await;
+        };
+        tokio::join!(biased; others, watching);
+    });
+}
+
 /// It runs past a full hour, when the panels change.
 #[test]
 fn an_honest_network_raises_no_doubt_and_causes_no_lookup() {
