@@ -30,6 +30,8 @@ const TAILS_MAX: usize = 4;
 /// How far ahead of its rate a courier may get.
 const BURST: Duration = Duration::from_secs(5);
 const BURST_TICKS: u32 = 15;
+/// What a courier usually needs to be dialled and to answer a handshake.
+const ANSWER_TIME: Duration = Duration::from_millis(450);
 
 /// A frame to send.
 #[derive(Debug, PartialEq, Eq)]
@@ -472,5 +474,8 @@ fn next_to(tails: &[Tail], to: TailId, now: Time, answered_at: Time, shape: &Sha
     let due = tails.iter().rfind(|tail| tail.takes_cells_at(answered_at, shape));
     let kept = tails.iter().find(|tail| tail.id == to && tail.stage < Stage::Draining);
     let is_ahead = |tail: &&Tail| tail.span.is_some_and(|(start, _)| start > now);
-    kept.filter(is_ahead).or(due).map_or(NO_TAIL, |tail| tail.id)
+    // On a long leg the next tail is due before its courier can have answered. That is no failure.
+    let awaits_next =
+        |tail: &&Tail| tail.span.is_some_and(|(_, end)| now + shape.lead() < end + ANSWER_TIME);
+    kept.filter(is_ahead).or(due).or(kept.filter(awaits_next)).map_or(NO_TAIL, |tail| tail.id)
 }

@@ -1,5 +1,5 @@
 //! Servers that work together try to name a reader or a reporter.
 
 mod sightings;
-mod visitors;
 mod steady;
+mod visitors;
