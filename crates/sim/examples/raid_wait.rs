@@ -191,6 +191,19 @@ async fn read(
         true => cluster.visitor(machine, lane, None, rng.random()),
         false => cluster.start_client(machine, lane, None),
     };
+    if args.visit {
+        let ((key, size), began) = (&files[0], Instant::now());
+        client.fetch_bytes(key).await.expect("it is fetched");
+        let (hit, added) = ("calm, launch", began.elapsed().as_secs_f64());
+        outcome.borrow_mut().fetches.push(Fetch {
+            seed,
+            hit,
+            size: *size,
+            began: 0.0,
+            added,
+            left: 0.0,
+        });
+    }
     sleep_until(raid.at - CALM).await;
     let popularity =
         WeightedIndex::new((1..=files.len()).map(|rank| 1.0 / rank as f64)).expect("sound");

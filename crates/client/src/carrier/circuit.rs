@@ -455,7 +455,9 @@ impl Circuit {
         if running.is_draining {
             return self.pulse.silence() > patience;
         }
-        let mut has_stopped = self.pulse.has_stopped(patience, has_spare);
+        // A visit's tail is not worth waiting for: the other one can take its errands.
+        let is_cheap = self.lane.is_spare() && self.pulse.is_leg_alive();
+        let mut has_stopped = self.pulse.has_stopped(patience, has_spare || is_cheap);
         // The middle's cells still come, so this is the courier's doing.
         if let Some(id) = self.current_id().filter(|_| has_stopped && self.pulse.is_leg_alive()) {
             self.lose(id, Loss::Failed);

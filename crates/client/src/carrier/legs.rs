@@ -238,7 +238,9 @@ impl Legs {
         outbox: &mut Outbox,
         now: Instant,
     ) {
-        let spares = self.count(Circuit::is_spare);
+        let spares = self.count(|it| it.is_spare() && self.may_run(&it.path));
+        // Those of a visit's other middle help only when its own is lost.
+        let has_any = self.count(Circuit::is_spare) > 0;
         // Where middles are full too, or tiny, a spare might not get the place that a leg has.
         let is_tight = self.count(Circuit::lacked_room) > 0 && {
             let (roster, least) =
@@ -251,7 +253,7 @@ impl Legs {
         };
         let stays = |it: &Circuit| is_tight && it.lacked_room();
         self.close_where(outbox, now, true, |it| {
-            let has_spare = spares > 0 && !stays(it);
+            let has_spare = (spares > 0 || has_any && !it.pulse.is_leg_alive()) && !stays(it);
             it.has_failed(timeout, patience, has_spare)
         });
         let stranded = self.circuits.values_mut().filter(|it| it.is_between_tails() && !stays(it));
