@@ -47,12 +47,14 @@ pub struct Sighting {
     pub courier: [f64; CLUES.len()],
 }
 
-pub const CLUES: [&str; 5] = [
+/// The last is the control: what the first would be if an usher passed notes on at once.
+pub const CLUES: [&str; 6] = [
     "the wait for the first note",
     "the wait for the first cell",
     "the wait for a standby",
     "a stumble as the courier answers",
     "a stumble as its cells begin",
+    "the usher's own wait",
 ];
 
 impl Log {
@@ -152,6 +154,9 @@ impl Log {
         let stumbles = cells.flat_map(|it| stumbles(&it, leg.lane.tick()));
         let stumbles = Vec::from_iter(stumbles.map(|at| at - beat - far(next)));
         let behind = far(courier) + 2.0 * far(middle) - beat;
+        let asked = times(&onward, leg.circuit, Kind::Note, true)[0];
+        let replies = between([next, middle]).into_iter().filter(|it| it.kind == Kind::Created);
+        let own_wait = replies.map(|it| it.at - asked).find(|it| *it > 0.0);
         Sighting {
             names_middle,
             guard: [
@@ -160,6 +165,7 @@ impl Log {
                 wait(&spare, Kind::Note, <[_]>::last),
                 stumbles.clone(),
                 stumbles,
+                Vec::from_iter(own_wait.map(|it| it + far(middle) - far(guard) - 6.0 * far(next))),
             ],
             // A dial takes two round trips.
             courier: [
@@ -168,6 +174,7 @@ impl Log {
                 8.0 * far(middle),
                 answered + behind,
                 began + behind,
+                6.0 * far(middle),
             ],
         }
     }

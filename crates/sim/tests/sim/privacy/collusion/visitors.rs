@@ -113,13 +113,12 @@ fn play(lane: Lane, spread: u32, size: (usize, usize)) -> [[f64; 3]; 2] {
     let (games, courier) = (visits(lane, spread, size), spying_courier());
     for (clue, name) in CLUES.iter().enumerate() {
         let trials = lifted(&games, &[clue]).concat();
-        println!(
-            "{name}: {:.2}",
-            trials.iter().map(|it| it.lift).sum::<f64>() / trials.len() as f64
-        );
+        let lift = trials.iter().map(|it| it.lift).sum::<f64>() / trials.len() as f64;
+        println!("{name}: {lift:.2}");
+        assert!(clue < CLUES.len() - 1 || lift > 2.5, "the control went unseen");
     }
     let (by_time, by_clues) =
-        (lifted(&games, &[]), lifted(&games, &Vec::from_iter(0..CLUES.len())));
+        (lifted(&games, &[]), lifted(&games, &Vec::from_iter(0..CLUES.len() - 1)));
     let all = NETWORKS.map(|(clients, servers)| {
         let score = |is_told: bool| {
             let mut worlds = by_clues.clone();
@@ -152,7 +151,7 @@ fn play(lane: Lane, spread: u32, size: (usize, usize)) -> [[f64; 3]; 2] {
 fn check([[launch, pasted, tenth], control]: [[f64; 3]; 2]) {
     let visitor = (launch * MIX[0] + pasted * MIX[1]) / (MIX[0] + MIX[1]);
     assert!(visitor <= 0.02 && tenth <= 0.015, "{visitor}, {tenth}");
-    assert!(control[0] > 0.8 && control[2] > 0.015, "the control went unseen");
+    assert!(control[0] > 0.8 && control[2] > 1.3 * tenth, "the control went unseen");
 }
 
 #[test]
