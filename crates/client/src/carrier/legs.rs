@@ -82,9 +82,7 @@ impl Legs {
             // A leg is still good if only its path's first courier has changed.
             let is_free = self.count(|it| it.path == *path) == 0;
             let mut stale = self.circuits.values_mut().filter(|it| !today.contains(&it.path));
-            if let Some(circuit) = stale
-                .find(|it| is_free && (it.path.usher, it.path.middle) == (path.usher, path.middle))
-            {
+            if let Some(circuit) = stale.find(|it| is_free && it.path.has_leg_of(path)) {
                 circuit.path = *path;
             }
         }
@@ -122,11 +120,10 @@ impl Legs {
         ready.min_by_key(|(_, it)| self.objections(it, now)).map(|(id, _)| *id)
     }
 
-    /// A visit's running legs share a middle. Two that were seen together would tell a guard
-    /// which of its clients it is.
+    /// A visit's running legs share an usher and a middle. Two that were seen together would
+    /// tell a guard which of its clients it is.
     pub fn may_run(&self, path: &Path) -> bool {
-        !self.lane.is_spare()
-            || self.count(|it| it.is_running() && it.path.middle != path.middle) == 0
+        !self.lane.is_spare() || self.count(|it| it.is_running() && !it.path.has_leg_of(path)) == 0
     }
 
     /// What speaks against running `circuit`, weightiest first.

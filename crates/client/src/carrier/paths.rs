@@ -41,6 +41,13 @@ pub struct Path {
     pub courier: ServerId,
 }
 
+impl Path {
+    /// Whether it is the same as `other` as far as the middle.
+    pub fn has_leg_of(&self, other: &Self) -> bool {
+        (self.usher, self.middle) == (other.usher, other.middle)
+    }
+}
+
 /// The client's guards, best first. Silent ones keep their places.
 pub fn guards(secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
     guards_among(secret, roster, lane, |_| true)
@@ -167,15 +174,21 @@ pub fn of_visit(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> 
     let operator = roster.admitted(&guard.contact.id).map(|it| it.operator);
     ushers.retain(|it| it.id() != guard.contact.id);
     ushers.sort_by_key(|it| Some(it.operator) == operator);
-    let count = MIDDLES_PER_VISIT.min(ushers.len().max(middles.len()));
-    let mut ushers = ushers.iter().map(Member::id).cycle();
-    let pairs = middles.iter().cycle().take(count).map(|middle| (ushers.next(), middle.id()));
-    let couriers = || roster.admitted_in(House::Courier).iter().take(CIRCUITS_PER_LINK + 1);
-    pairs
-        .flat_map(|(usher, middle)| {
-            couriers().map(move |it| Path { usher, middle, courier: it.id() })
-        })
-        .collect()
+    ushers.truncate(MIDDLES_PER_VISIT);
+    let (couriers, mut paths) = (roster.admitted_in(House::Courier), Vec::new());
+    // The second round gives each middle another's usher, or three failures could leave no path.
+    for round in 0..ushers.len().clamp(1, 2) {
+        for (rank, middle) in middles.iter().take(MIDDLES_PER_VISIT).enumerate() {
+            let usher = ushers.iter().cycle().nth(rank + round).map(Member::id);
+            for (leg, courier) in couriers.iter().take(CIRCUITS_PER_LINK + 1).enumerate() {
+                let is_later = round > 0 || rank + leg > CIRCUITS_PER_LINK;
+                paths.push((is_later, Path { usher, middle: middle.id(), courier: courier.id() }));
+            }
+        }
+    }
+    // A link builds the first six: three legs at one middle, two at the next and one at the last.
+    paths.sort_by_key(|(is_later, _)| *is_later);
+    paths.into_iter().map(|(_, path)| path).collect()
 }
 
 /// The only couriers that tails on `path` will go to on `day`, in order.
