@@ -22,6 +22,7 @@ const WORKER_COMMAND: &str = "read-lanternshelf-documents";
 const SHOW_TIME_MAX: Duration = Duration::from_secs(10);
 const EXTRACT_TIME_MAX: Duration = Duration::from_secs(30);
 const BYTES_PER_SECOND_MIN: u64 = 200_000;
+const SHORT_BYTES_MAX: u64 = 256 << 10;
 
 static CAN_BE_WORKER: AtomicBool = AtomicBool::new(false);
 
@@ -168,6 +169,8 @@ impl Parser {
         let time = TimeLimit::InAll(with_time_for(task.size, time));
         let is_cautious = match &mut self.0 {
             Mode::Here { is_cautious } => *is_cautious,
+            // Decoding it needs no confining, and takes less time than the trip to the worker.
+            Mode::Confined(_) if task.indexes_short_text() => true,
             Mode::Confined(worker) => {
                 match worker.run(task, time, &mut serving(&mut file, task.size), take) {
                     Err(error) if error.kind() == io::ErrorKind::Unsupported => true,
@@ -205,6 +208,12 @@ enum Told {
 }
 
 impl Task {
+    fn indexes_short_text(&self) -> bool {
+        matches!(self.job, Job::Extract { with_inner: true })
+            && matches!(Kind::of(&self.name), Some(Kind::Text | Kind::Csv))
+            && self.size <= SHORT_BYTES_MAX
+    }
+
     fn run(&self, mut file: impl Read + Seek, is_cautious: bool, tell: &mut dyn FnMut(Told)) {
         let mut whole = || {
             let bytes = read_whole(&mut file)?;

@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use shelf_confine::files::{FileWorker, Serve, Served, TimeLimit, serve_tasks, serving};
 use shelf_format::printable::is_unprintable;
-use shelf_unpack::{GAVE_UP, Sought};
+use shelf_unpack::{GAVE_UP, Sought, may_have_parts};
 
 use crate::{Detail, Reason, Report, Unread, formats, inspect_telling, scan::Finding, secrets};
 
@@ -23,6 +23,8 @@ const BYTES_PER_SECOND_MIN: u64 = 1 << 20;
 const PLAIN_TIME_FACTOR: u32 = 30;
 /// More than a sound worker sends for one file.
 const DETAILS_BYTES_MAX: usize = 64 << 20;
+/// A shorter file with nothing to parse or unpack is spared the trip to the worker.
+const PLAIN_BYTES_MAX: u64 = 256 << 10;
 
 /// What the parent asks for, with the file's size if that is known.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -57,7 +59,10 @@ impl Default for Checker {
 impl Checker {
     /// An error means that `file` could not be read, or that no worker could be confined. If the
     /// worker dies or hangs, the report says so, and has what was found until then.
-    pub fn check(&mut self, file: impl Read + Seek) -> io::Result<Report> {
+    pub fn check(&mut self, mut file: impl Read + Seek) -> io::Result<Report> {
+        if formats::of_start(&start_of(&mut file, formats::START_BYTES)?).is_none() {
+            return Ok(Report::default());
+        }
         Ok(self.run_on_file(Task::Details, file)?.unwrap_or_default())
     }
 
@@ -65,6 +70,11 @@ impl Checker {
     /// It fails as [`check`](Self::check) does, with `Unsupported` if there is no worker, and
     /// with [`GAVE_UP`] if it could not search all of the file.
     pub fn packs_secret(&mut self, mut file: impl Read + Seek, sought: Sought) -> io::Result<bool> {
+        let start = start_of(&mut file, PLAIN_BYTES_MAX)?;
+        let is_plain = formats::of_start(&start).is_none() && !may_have_parts(&start);
+        if is_plain && (start.len() as u64) < PLAIN_BYTES_MAX {
+            return shelf_unpack::packs_secret(&mut &start[..], sought);
+        }
         let first = self.run_on_file(|size| Task::Secrets(size, sought), &mut file)?;
         verdict(first).or_else(|_| {
             verdict(self.run_on_file(|size| Task::SecretsPlainly(size, sought), file)?)
@@ -135,6 +145,12 @@ impl Checker {
     }
 }
 
+fn start_of(mut file: impl Read + Seek, bytes: u64) -> io::Result<Vec<u8>> {
+    let mut start = Vec::with_capacity(formats::START_BYTES as usize);
+    file.rewind()?;
+    file.take(bytes).read_to_end(&mut start).map(|_| start)
+}
+
 /// Whether a search has found a secret. One that broke off has no answer.
 fn verdict(report: Option<Report>) -> io::Result<bool> {
     match report {
@@ -201,7 +217,7 @@ mod tests {
         ] {
             let mut checker = scripted(&start().chain(last).collect::<Vec<_>>(), end);
             for _ in 0..2 {
-                let report = checker.check(Cursor::new(b"file")).unwrap();
+                let report = checker.check(Cursor::new(b"GIF8")).unwrap();
                 assert_eq!(report.coverage(), Coverage::Partial);
                 assert_eq!(report.unread[0].reason, Reason::BrokeOff);
                 assert_eq!(report.details[0].value, "Ann");
@@ -212,7 +228,7 @@ mod tests {
     #[test]
     fn a_search_that_breaks_off_does_not_say_that_there_is_no_secret() {
         let (mut checker, sought) = (scripted(&[Message::Confined], "exit 1"), Sought::default());
-        assert_eq!(checker.packs_secret(Cursor::new(b"file"), sought).unwrap_err().kind(), GAVE_UP);
+        assert_eq!(checker.packs_secret(Cursor::new(b"GIF8"), sought).unwrap_err().kind(), GAVE_UP);
         assert_eq!(checker.stream_packs_secret(&b"pipe"[..], sought).unwrap_err().kind(), GAVE_UP);
     }
 
@@ -227,7 +243,7 @@ mod tests {
 
     #[test]
     fn a_worker_that_is_not_confined_gets_no_file() {
-        let error = scripted(&[], "exit 1").check(Cursor::new(b"file")).unwrap_err();
+        let error = scripted(&[], "exit 1").check(Cursor::new(b"GIF8")).unwrap_err();
         assert_eq!(error.to_string(), NO_WORKER);
     }
 }

@@ -11,7 +11,7 @@ mod seven_zip;
 mod sought;
 mod window;
 
-pub use parts::for_each_part;
+pub use parts::{for_each_part, may_have_parts};
 use secrets::ReadWith;
 pub use secrets::{FIRST_BYTES, GAVE_UP, packs_secret};
 pub use sought::Sought;

@@ -63,6 +63,11 @@ fn pattern(shape: &str) -> Regex {
     RegexBuilder::new(shape).unicode(false).build().expect("the tests compile every pattern")
 }
 
+/// Whether [`for_each_part`] would try to unpack anything in `bytes`.
+pub fn may_have_parts(bytes: &[u8]) -> bool {
+    MARKS.is_match(bytes)
+}
+
 /// Reads `stream` to its end or its first error, and gives `visit` the name and the bytes of each
 /// packed part. It does not look inside those. `depth` is how many parts `stream` lies in.
 ///

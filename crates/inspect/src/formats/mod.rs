@@ -82,8 +82,13 @@ static FORMATS: &[Format] = &[
 
 /// The format of `input`, going by its first bytes.
 pub fn identify(input: Input) -> Result<Option<&'static Format>> {
-    let start = input.up_to(START_BYTES).bytes()?;
-    Ok(FORMATS.iter().find(|format| (format.matches)(&start)))
+    Ok(of_start(&input.up_to(START_BYTES).bytes()?))
+}
+
+/// The same for a file that starts with `bytes`. It parses nothing.
+pub fn of_start(bytes: &[u8]) -> Option<&'static Format> {
+    let start = &bytes[..bytes.len().min(START_BYTES as usize)];
+    FORMATS.iter().find(|format| (format.matches)(start))
 }
 
 /// Checks a file of any format, for passing to [`Scan::unpack`].
