@@ -10,6 +10,9 @@ Each file records one decision: the problem, the options with their numbers, and
 - [folder-trees](folder-trees.md): Folders as trees, editions, and Brotli in units of 128 KiB.
 - [search-index](search-index.md): One sorted table, phrases without positions, and what an edition costs.
 - [editions-and-search-in-use](editions-and-search-in-use.md): An edition that held its base's key, silent misses, and the price of copies (B690 to B699).
+- [keys-in-editions](keys-in-editions.md): An edition may hold no file key at all (B691).
+- [silent-misses](silent-misses.md): Escaped, deleted and wrapped words (B697 to B699, B780).
+- [large-leaks](large-leaks.md): The marks for a million files, and why some stay missed.
 - [slot-store](slot-store.md): Keep blocks in one noise-filled file of random slots.
 - [placement](placement.md): Where a block's third copy goes.
 - [ring-points](ring-points.md): Scale ring points by the network's usual capacity.

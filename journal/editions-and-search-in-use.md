@@ -12,7 +12,7 @@ Folders were published on test networks of 12 servers: 3,138 entries with odd na
 | B695 | Thai and Khmer queries missed across a zero-width space | It is dropped after an unspaced letter |
 | B696 | A post with `--copies 3` of an edition was quoted at 7.5 MiB, and of the same folder without a base at 18.5 | A tree's copy is priced from its pieces' lengths, not its count of stacks |
 
-B697 to B699 are in the README's known issues.
+B697 to B699 were [mended later](silent-misses.md).
 
 ## Options
 

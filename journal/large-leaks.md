@@ -1,0 +1,37 @@
+# The marks for a large leak
+
+**Problem.** Most marks for [folders](folder-trees.md), [search](search-index.md) and [uploads](upload-speed.md) had been calculated, or timed under load. `scripts/leak.py` repeats them.
+
+## On a calm machine
+
+It had 32 cores, with all files in memory, and ran 0.5 and this version in turn. These runs came before plain files were spared the worker.
+
+| Random bytes on `archive`, 30 servers | Seconds | The command's CPU | Command, client |
+|---|---|---|---|
+| 128 MB on 0.5 | 24.3, 25.4, 25.3 | 2 s | 91 MB, 155 to 166 MB |
+| 128 MB | 12.9, 13.9, 13.6 | 2 to 3 s | 91 MB, 260 to 299 MB |
+| 1,024 MB | 45.4 | 17 s | 91 MB, 334 MB |
+| 4,096 MB (mark: 180 s) | **149.4** | 65 s | 91 MB, 361 MB |
+
+That is 10 s and then 29 MB/s, in nearly constant memory.
+
+Checking and indexing took **51.8, 58.0 and 62.2 s** on 8 cores, with 270 to 336 s of CPU. The 72,170 files of 1.5 GB were Debian's documentation of Python, Linux, PostgreSQL, OpenJDK and Rust, its handbook, and two packages of TeX's manuals.
+The mark is 45 s for 56,000 files of 1.4 GB, which this misses when scaled by bytes. The profile is flat: PDFs' text takes about a quarter, led by `shelf_pdf::numbers::malformed` with 5.5%, and the filter of the search for secrets 5.4%.
+Indexing long files first showed no gain that stands out: one run before it took 58.6 s, on another machine.
+
+## A million files
+
+We took small files to cost only CPU, which more cores would give. But the calm machine had not published and searched 100,000 notes after 100 s, nor a million after 400 s, and both runs were cut off.
+Each pass sent each file to a confined worker, and managed about 5,000 files a second on 8 cores, and 2,300 on 32 busy ones. The likely cause is that each trip starts a thread to time it.
+
+A file with nothing to parse or unpack now stays in the command. The search for secrets rose to 50,000 notes a second, and indexing from 2,100 to 10,000, in a development build at a load of 100. **Mail and HTML still make the trip.**
+
+## Marks that stay missed
+
+These figures are from the earlier entries, and nothing new was tried.
+
+| Mark | Figure | Why |
+|---|---|---|
+| Bytes at 82% | Past the first 64 MiB, text is at 89% and CSV at 86% | Level 9 gains one point for five times the CPU. Level 10 meets the mark at 1.2 MB/s a core, so 4 GB in three minutes would need 19 cores. Longer units cost every reader of a small file |
+| An index of 20% | Mail of 2 KB is at 24%, and notes of 520 bytes at 26% | A list has an entry for each different word of a file, and a short file repeats few. Without the followers, a phrase would read 1,203 mails in place of 353 |
+| A removal for a few MiB | 5 to 16 MB in an index of 39 MB | Every leaf with one of the file's words must change. A list of removed files would be free, but would give their words to the new edition's readers |
