@@ -9,10 +9,11 @@ use std::{
         atomic::{AtomicUsize, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use shelf_net::host::Pool;
 use tokio::{
     runtime::{Builder, Handle},
@@ -21,7 +22,10 @@ use tokio::{
 
 use super::{
     Traffic,
-    timing::{naps, rank},
+    timing::{
+        naps::{self, Heart},
+        rank,
+    },
 };
 
 const SERVER_THREADS_MAX: usize = 4;
@@ -123,7 +127,7 @@ impl Machine {
             Pool::Work => &self.0.work,
             Pool::Paced => {
                 let turn = self.0.next_paced.fetch_add(1, Ordering::Relaxed);
-                let start = || self.start_paced(false).expect("the system has room for a thread");
+                let start = || self.start_paced(None).expect("the system has room for a thread");
                 self.0.paced[turn % self.0.paced.len()].get_or_init(start)
             }
         }
@@ -131,17 +135,17 @@ impl Machine {
 
     /// Starts now the threads that a server cannot do without, since it may be short of room later.
     pub(super) fn start_threads(&self) -> io::Result<()> {
+        let heart = Arc::new(Mutex::new(Heart::new(Instant::now(), self.0.paced.len())));
         for paced in self.0.paced.iter().filter(|it| it.get().is_none()) {
-            let handle = self.start_paced(true)?;
+            let handle = self.start_paced(Some(heart.clone()))?;
             paced.get_or_init(|| handle);
         }
         self.0.work.spawn_blocking(|| {});
         Ok(())
     }
 
-    fn start_paced(&self, is_server: bool) -> io::Result<Handle> {
-        let runtime =
-            naps::enable(Builder::new_current_thread().enable_all(), is_server).build()?;
+    fn start_paced(&self, heart: Option<Arc<Mutex<Heart>>>) -> io::Result<Handle> {
+        let runtime = naps::enable(Builder::new_current_thread().enable_all(), heart).build()?;
         let handle = runtime.handle().clone();
         let mut running = self.0.running.clone();
         thread::Builder::new().name("paced".into()).spawn(move || {

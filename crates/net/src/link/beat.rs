@@ -22,7 +22,7 @@ use crate::{
     time::{Instant, sleep_until},
 };
 
-/// A server wakes this often for all of its links together. A wake-up costs more than several
+/// A server sleeps for up to this long, and then serves all links. A wake-up costs more than several
 /// batches, and what arrives meanwhile would have waited for some link's tick anyway.
 pub const HEARTBEAT: Duration = Duration::from_millis(25);
 

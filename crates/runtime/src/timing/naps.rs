@@ -5,7 +5,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    sync::{Arc, LazyLock},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -34,7 +34,8 @@ struct Rhythm {
 
 /// When a server's threads wake, unless they hold batches. Each heartbeat is late by a random
 /// nap, beside which the time that any one cell takes is lost (R7).
-struct Heart {
+pub(crate) struct Heart {
+    period: Duration,
     beat: Instant,
     wakes_at: Instant,
     delays: Wander,
@@ -45,9 +46,6 @@ pub(crate) struct ShortNaps {
     _count: Arc<()>,
 }
 
-/// Threads wake together, so that what one has read is in time for another's ticks.
-static HEART: LazyLock<Mutex<Heart>> = LazyLock::new(|| Mutex::new(Heart::new(Instant::now())));
-
 thread_local! {
     /// Each [`ShortNaps`] holds a clone.
     static HELD_LINKS: Arc<()> = Arc::default();
@@ -55,11 +53,14 @@ thread_local! {
     static LENGTHS: RefCell<Wander> = RefCell::new(Wander::new(crate::random()));
 }
 
-pub(crate) fn enable(builder: &mut Builder, is_server: bool) -> &mut Builder {
+/// Only a server has a `heart`.
+pub(crate) fn enable(builder: &mut Builder, heart: Option<Arc<Mutex<Heart>>>) -> &mut Builder {
     builder.on_thread_park(move || {
         let now = Instant::now();
-        let nap = if is_server && HELD_LINKS.with(Arc::strong_count) == 1 {
-            HEART.lock().next_after(now) - now
+        let nap = if let Some(heart) = &heart
+            && HELD_LINKS.with(Arc::strong_count) == 1
+        {
+            heart.lock().next_after(now) - now
         } else {
             let length = || LENGTHS.with_borrow_mut(|lengths| lengths.draw(now.into(), NAP_MAX));
             let (rhythm, nap) = RHYTHM.get().before_waiting(now, length);
@@ -79,14 +80,16 @@ impl ShortNaps {
 }
 
 impl Heart {
-    fn new(now: Instant) -> Self {
-        Self { beat: now, wakes_at: now, delays: Wander::new(crate::random()) }
+    pub(crate) fn new(now: Instant, threads: usize) -> Self {
+        // A cell that one thread reads may just miss another's tick, and then waits a whole period.
+        let period = if threads > 1 { HEARTBEAT / 2 } else { HEARTBEAT };
+        Self { period, beat: now, wakes_at: now, delays: Wander::new(crate::random()) }
     }
 
     fn next_after(&mut self, now: Instant) -> Instant {
         if self.wakes_at <= now {
-            let into_beat = (now - self.beat).as_nanos() % HEARTBEAT.as_nanos();
-            self.beat = now + HEARTBEAT - Duration::from_nanos(into_beat as u64);
+            let into_beat = (now - self.beat).as_nanos() % self.period.as_nanos();
+            self.beat = now + self.period - Duration::from_nanos(into_beat as u64);
             self.wakes_at = self.beat + self.delays.draw(now.into(), NAP_MAX);
         }
         self.wakes_at
@@ -135,7 +138,7 @@ mod tests {
     #[test]
     fn threads_wake_together_once_in_each_heartbeat_and_off_its_grid() {
         let start = Instant::now();
-        let (mut heart, mut now, mut delays) = (Heart::new(start), start, Vec::new());
+        let (mut heart, mut now, mut delays) = (Heart::new(start, 1), start, Vec::new());
         for beat in 1..1000 {
             let wakes_at = heart.next_after(now);
             assert_eq!(heart.next_after(now + HEARTBEAT / 2), wakes_at);
