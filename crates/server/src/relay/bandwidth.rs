@@ -17,12 +17,12 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use shelf_net::{
-    lane::Lane,
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
     roster::{House, Roster},
     source::Source,
 };
 
-use super::spare::{Ceiling, Loan, Need, Spare};
+use super::spare::{Loan, Room, Spare};
 use crate::{Limits, Node, node::LaneRates};
 
 /// The share of a house that newcomers leave free: a tenth, and some for uneven luck.
@@ -31,13 +31,13 @@ const RESERVE: f64 = 0.15;
 const SMALL_HOUSE_MIN: usize = 4;
 /// The share of what newcomers may take that is open to fast lanes.
 const FAST_SHARE: f64 = 0.75;
-/// Guards lend until the narrowest house is this full. Luck is uneven, so more would only have
-/// middles and couriers refuse what guards have lent.
-const LENT_SHARE: f64 = 0.97;
-/// What a middle or courier does not lend, so that not every new circuit has to take some back.
+/// Guards plan to lend this much of what the narrowest house has to spare. Luck is uneven, so more
+/// would only have relays refuse what guards have lent.
+const PLANNED_SHARE: f64 = 0.98;
+/// What is not lent to circuits, so that not every new circuit has to take some back.
 const UNLENT_SHARE: f64 = 0.02;
 /// So few links of visits cannot use up the circuits that are there to spare.
-const CLIENTS_PER_FAST_LINK: u64 = 8;
+const CLIENTS_PER_FAST_LINK: usize = 8;
 
 /// Who asks for bandwidth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,10 +84,8 @@ enum Class {
 struct RateLimits {
     total: u64,
     newcomers: u64,
-    /// Allotments and loans together may come to this much once a loan is made.
-    lendable: u64,
-    /// Past this, loans are taken back.
-    with_loans: u64,
+    /// What a guard's links may come to, before they would fill its share of a later house.
+    onward: u64,
 }
 
 /// A rate that its owner may send at, given back on drop.
@@ -112,20 +110,38 @@ impl Bandwidth {
     /// Allots `rate` to a client of `lane`, if there is room for its priority.
     pub fn grant(&self, node: &Node, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
         if lane.is_spare() {
-            return self.lend(node, Need::circuit(lane, rate), u64::MAX);
+            let ceiling =
+                self.left_of((self.limits(node).total as f64 * (1.0 - UNLENT_SHARE)) as u64);
+            return self.spare.lend_circuit(ceiling, rate).map(Grant::Lent);
         }
         self.grant_within(self.limits(node), lane, rate, priority)
     }
 
-    /// Lends a visit's link the fastest step that there is room for, from `asked` down.
+    /// Lends a visit's link `asked`, or a step below it.
     pub fn lend_to(&self, node: &Node, source: Source, asked: Lane) -> Option<(Lane, Grant)> {
-        let links = (node.limits.clients_max as u64).div_ceil(CLIENTS_PER_FAST_LINK);
-        asked.and_below().find_map(|it| Some((it, self.lend(node, Need::link(it, source), links)?)))
+        let (lane, loan) = self.spare.lend_link(self.room_for_links(node), source, asked)?;
+        self.spare.take_back(self.left_of(self.limits(node).total));
+        Some((lane, Grant::Lent(loan)))
     }
 
-    fn lend(&self, node: &Node, need: Need, loans: u64) -> Option<Grant> {
-        let rate = self.limits(node).lendable.saturating_sub(self.allotted.get() as u64);
-        self.spare.lend(Ceiling { rate, loans }, need).map(Grant::Lent)
+    /// Steps visits down, if room is short. A guard calls it on each mark.
+    pub fn pass_mark(&self, node: &Node) {
+        self.spare.pass_mark(self.room_for_links(node));
+    }
+
+    fn room_for_links(&self, node: &Node) -> Room {
+        let RateLimits { total, onward, .. } = self.limits(node);
+        let spare = self.left_of(total.min(onward)) as f64;
+        Room {
+            planned: (spare * PLANNED_SHARE) as u64,
+            most: self.left_of(total),
+            links: node.limits.clients_max.div_ceil(CLIENTS_PER_FAST_LINK),
+        }
+    }
+
+    /// What allotments leave of `rate`.
+    fn left_of(&self, rate: u64) -> u64 {
+        rate.saturating_sub(self.allotted.get() as u64)
     }
 
     /// Whether an admitted client of `lane` would be granted `rate` now.
@@ -147,7 +163,7 @@ impl Bandwidth {
 
     /// What is neither allotted nor lent.
     pub fn unallotted(&self, node: &Node) -> u64 {
-        self.limits(node).total.saturating_sub(self.allotted.get() as u64 + self.spare.lent())
+        self.left_of(self.limits(node).total).saturating_sub(self.spare.lent())
     }
 
     fn limits(&self, node: &Node) -> RateLimits {
@@ -178,7 +194,7 @@ impl Bandwidth {
             self.revocations.inc();
         }
         self.allotted.inc_by(rate as i64);
-        self.spare.take_back(limits.with_loans.saturating_sub(self.allotted.get() as u64));
+        self.spare.take_back(self.left_of(limits.total));
         books.serials += 1;
         let (key, is_revoked) = ((class, rate, books.serials), Arc::<AtomicBool>::default());
         books.grants.insert(key, is_revoked.clone());
@@ -187,9 +203,12 @@ impl Bandwidth {
 }
 
 impl Grant {
-    /// From now on, any other grant that needs its room takes it. That is so for loans already.
+    /// From now on, any other grant that needs its room takes it.
     pub fn give_way(&mut self) {
-        let Self::Allotted(Allotment { bandwidth, key, .. }) = self else { return };
+        let Allotment { bandwidth, key, .. } = match self {
+            Self::Allotted(allotment) => allotment,
+            Self::Lent(loan) => return loan.give_way(),
+        };
         let grants = &mut bandwidth.books.lock().grants;
         if let Some(flag) = grants.remove(key) {
             key.0 = Class::Orphan;
@@ -235,21 +254,27 @@ impl RateLimits {
         let house = roster.admitted(&node.id).map_or(House::Middle, |member| member.house);
         let Some(total) = node.limits.lane_budget(house) else {
             let all = u64::MAX;
-            return Self { total: all, newcomers: all, lendable: all, with_loans: all };
+            return Self { total: all, newcomers: all, onward: all };
         };
-        let part = |share: f64| (total as f64 * share) as u64;
         if house != House::Guard {
-            return Self {
-                total,
-                newcomers: total,
-                lendable: part(1.0 - UNLENT_SHARE),
-                with_loans: total,
-            };
+            return Self { total, newcomers: total, onward: total };
         }
-        let newcomers = part(guards_share(&roster, reserve_of));
-        let full = guards_share(&roster, |_| 0.0);
-        Self { total, newcomers, lendable: part(full * LENT_SHARE), with_loans: part(full) }
+        // This guard's part of a house.
+        let part = |house| {
+            total as f64
+                * (house_total(&roster, house) / house_total(&roster, House::Guard).max(1.0))
+        };
+        let usable = |house| part(house) * (1.0 - reserve_of(roster.house(house).len()));
+        let newcomers = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min) as u64;
+        let onward = part(House::Courier).min(part(House::Middle) / middles_cost()) as u64;
+        Self { total, newcomers, onward }
     }
+}
+
+/// What middles book for each byte that a guard does. It is much the same on every step.
+fn middles_cost() -> f64 {
+    let link = Lane::Reader.link_rate(Direction::Down) + Lane::Reader.link_rate(Direction::Up);
+    CIRCUITS_PER_LINK as f64 * Lane::Reader.middle_rate() as f64 / link as f64
 }
 
 /// The share that newcomers leave free in a house of so many `servers`.
@@ -257,16 +282,11 @@ fn reserve_of(servers: usize) -> f64 {
     if servers < SMALL_HOUSE_MIN { RESERVE } else { RESERVE.max(1.0 / servers as f64) }
 }
 
-/// How full guards can be, so that the narrowest house still has its `reserve`.
-fn guards_share(roster: &Roster, reserve: impl Fn(usize) -> f64) -> f64 {
-    let house_total = |house| -> f64 {
-        let limits = |bandwidth| Limits { bandwidth: Some(bandwidth), ..Limits::default() };
-        let members = roster.house(house).iter();
-        members.filter_map(|it| limits(it.bandwidth).lane_budget(house)).sum::<u64>() as f64
-    };
-    let usable = |house| house_total(house) * (1.0 - reserve(roster.house(house).len()));
-    let narrowest = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min);
-    narrowest / house_total(House::Guard).max(1.0)
+/// What all of a house gives to lanes.
+fn house_total(roster: &Roster, house: House) -> f64 {
+    let limits = |bandwidth| Limits { bandwidth: Some(bandwidth), ..Limits::default() };
+    let members = roster.house(house).iter();
+    members.filter_map(|it| limits(it.bandwidth).lane_budget(house)).sum::<u64>() as f64
 }
 
 #[cfg(test)]
@@ -276,7 +296,7 @@ mod tests {
     #[test]
     fn admitted_readers_get_the_reserve_and_then_the_room_of_the_largest_fast_lane() {
         let bandwidth = Bandwidth::default();
-        let limits = RateLimits { total: 100, newcomers: 80, lendable: 90, with_loans: 100 };
+        let limits = RateLimits { total: 100, newcomers: 80, onward: 100 };
         let ask = |lane, rate, priority| bandwidth.grant_within(limits, lane, rate, priority);
         let fast = [40, 20].map(|rate| ask(Lane::Desk, rate, Newcomer).unwrap());
         assert!(ask(Lane::Desk, 1, Newcomer).is_none() && ask(Lane::Desk, 41, Admitted).is_none());

@@ -135,15 +135,23 @@ impl Relay {
         node.host.spawn(Pool::Paced, async move {
             let Ok(()) = stream.adopt() else { return };
             let (port, waker) = (Port::new(lane, &relay.admission.backlog), AtomicWaker::new());
-            let mut end = ClientLink::of_visit(relay, port.clone(), place, loan);
+            let mut end = ClientLink::of_visit(relay.clone(), port.clone(), place, loan);
             tokio::select! {
                 biased;
                 Some(_) = OptionFuture::from(displaced) => {}
+                () = relay.keep_marks() => {}
                 _ = link::run(stream, &mut end, &waker) => {}
             }
             port.close();
         });
         Ok(())
+    }
+
+    async fn keep_marks(&self) {
+        loop {
+            sleep(fast_start::MARK - fast_start::since_mark(self.node.host.unix_time())).await;
+            self.admission.bandwidth.pass_mark(&self.node);
+        }
     }
 
     /// The largest part of this guard's links, clients or bandwidth that one link takes.

@@ -1,16 +1,17 @@
 //! Lends a server's spare bandwidth to visits, and takes it back for any lane (R23).
 //!
-//! When room is short the fastest visits step down, the oldest of them first, so all stay within a
-//! step of each other. That follows from the count of links alone.
+//! On each mark a guard makes room for as many newcomers as came since the last. The fastest visits
+//! step down, the oldest of them first, so all stay within a step of each other. That follows from
+//! counts of links alone, and looks like a step of the timetable. Further on, whoever comes first
+//! keeps the room, since guards lend no more than there is.
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -19,18 +20,16 @@ use prometheus_client::{
     registry::Registry,
 };
 use shelf_net::{
+    fast_start::MARK,
     lane::{Direction, Lane},
     source::Source,
 };
 use tokio::time::Instant;
 
-/// A younger link does not give way to another on its step: it takes about this long to start and
-/// fetch a document.
-const KEPT_FOR: Duration = Duration::from_secs(8);
-/// A source that holds more than this part of the room, in at least so many loans, gives way first.
+/// A source that holds more than this part of the room, in at least so many links, gives way first.
 /// A small guard has room for about ten, of which a few often share an address by chance.
 const GREEDY_SHARE: f64 = 0.25;
-const GREEDY_LOANS: usize = 4;
+const GREEDY_LINKS: usize = 4;
 
 /// One server's loans. Rates are bytes sent each second.
 #[derive(Clone, Default)]
@@ -40,57 +39,65 @@ pub struct Spare {
     books: Arc<Mutex<Books>>,
 }
 
-/// What all loans together may come to.
+/// What a guard's links of visits may come to.
 #[derive(Clone, Copy)]
-pub struct Ceiling {
-    pub rate: u64,
-    pub loans: u64,
-}
-
-/// What a loan is for.
-#[derive(Clone, Copy)]
-pub struct Need {
-    lane: Lane,
-    rate: u64,
-    /// That of a link at its guard. A circuit further on has none.
-    source: Option<Source>,
+pub struct Room {
+    /// By the next mark.
+    pub planned: u64,
+    /// All that the guard itself has.
+    pub most: u64,
+    pub links: usize,
 }
 
 #[derive(Default)]
 struct Books {
-    /// Oldest first.
-    loans: BTreeMap<u64, Entry>,
+    /// With their rates.
+    loans: BTreeMap<Key, (u64, Arc<AtomicBool>)>,
+    /// By serial.
+    links: BTreeMap<u64, Link>,
     serials: u64,
+    plan: Option<Plan>,
 }
 
-struct Entry {
-    need: Need,
-    since: Instant,
-    is_revoked: Arc<AtomicBool>,
+/// A loan's use and serial.
+type Key = (Use, u64);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Use {
+    /// A tail whose client has gone.
+    Orphan,
+    /// It can move to another server, and its client's line does not show that.
+    Circuit,
+    Link,
 }
+
+#[derive(Clone, Copy)]
+struct Link {
+    lane: Lane,
+    source: Source,
+    /// Whether it has asked for a first step since the last mark.
+    is_new: bool,
+}
+
+/// What the last mark decided.
+#[derive(Clone, Copy)]
+struct Plan {
+    made_at: Instant,
+    newcomers: usize,
+    /// What the links will come to with those.
+    rate: u64,
+    /// That of the last link that had to step down. None is granted a higher one.
+    bar: Option<Greed>,
+}
+
+/// Whether a link's source is greedy, and its rate. The highest gives way first.
+type Greed = (bool, u64);
 
 /// A lent rate, given back on drop.
 pub struct Loan {
     spare: Spare,
-    serial: u64,
+    key: Key,
     is_revoked: Arc<AtomicBool>,
-}
-
-impl Need {
-    pub fn link(lane: Lane, source: Source) -> Self {
-        let rate = lane.link_rate(Direction::Down) + lane.link_rate(Direction::Up);
-        Self { lane, rate, source: Some(source) }
-    }
-
-    pub fn circuit(lane: Lane, rate: u64) -> Self {
-        Self { lane, rate, source: None }
-    }
-
-    /// What ending it frees for good. A link's client comes back for the next step.
-    fn freed(self) -> u64 {
-        let next = self.lane.lower().zip(self.source);
-        self.rate - next.map_or(0, |(lane, source)| Self::link(lane, source).rate)
-    }
 }
 
 impl Spare {
@@ -110,99 +117,156 @@ impl Spare {
         self.lent.get() as u64
     }
 
-    /// Lends what is needed, if it fits under `ceiling` once those with less claim have given way.
-    pub fn lend(&self, ceiling: Ceiling, need: Need) -> Option<Loan> {
-        let (books, since) = (&mut *self.books.lock(), Instant::now());
-        let lacking = self.lent().saturating_add(need.rate).saturating_sub(ceiling.rate);
-        let lacks_place = books.loans.len() as u64 >= ceiling.loans;
-        if lacking > 0 || lacks_place {
-            let excess = books.excess(ceiling);
-            let is_greedy = excess.contains_key(&need.source);
-            let gives_way = |(is_excess, _, entry): &(bool, u64, &Entry)| {
-                // A circuit that is ended only moves, so equals would chase each other round.
-                let has_had_its_turn = need.source.is_some() && since - entry.since >= KEPT_FOR;
-                let has_less_claim =
-                    entry.need.rate > need.rate || entry.need.rate == need.rate && has_had_its_turn;
-                match is_greedy {
-                    true => entry.need.source == need.source && has_less_claim && !lacks_place,
-                    false => *is_excess || has_less_claim && !lacks_place,
-                }
-            };
-            let line = books.in_order_of_giving_way(excess).into_iter().filter(gives_way);
-            let ended = enough(line.map(|(_, serial, it)| (serial, it.need.freed())), lacking)?;
-            self.revoke(books, ended);
+    /// Lends `rate` to a circuit, if all loans then come to `ceiling` or less.
+    pub fn lend_circuit(&self, ceiling: u64, rate: u64) -> Option<Loan> {
+        let books = &mut *self.books.lock();
+        let kept = books.plan().map_or(0, |plan| plan.rate.saturating_sub(books.links_rate()));
+        while self.lent() + kept + rate > ceiling {
+            let orphan = *books.loans.keys().next().filter(|key| key.0 == Use::Orphan)?;
+            self.revoke(books, orphan);
         }
-        books.serials += 1;
-        let (serial, is_revoked) = (books.serials, Arc::<AtomicBool>::default());
-        books.loans.insert(serial, Entry { need, since, is_revoked: is_revoked.clone() });
-        self.lent.inc_by(need.rate as i64);
-        Some(Loan { spare: self.clone(), serial, is_revoked })
+        Some(self.lend(books, Use::Circuit, rate))
+    }
+
+    /// Lends a link the step that the others are on, or `asked` if that is lower. It is refused only
+    /// if there is no room for even one link.
+    pub fn lend_link(&self, room: Room, source: Source, asked: Lane) -> Option<(Lane, Loan)> {
+        let books = &mut *self.books.lock();
+        let last = asked.and_below().last().filter(|it| rate(*it) <= room.most)?;
+        let (greedy, plan, held) = (books.greedy(room), books.plan(), books.links_rate());
+        let bar = plan.and_then(|it| it.bar);
+        let is_barred = |lane| bar.is_some_and(|bar| greed(&greedy, source, lane) > bar);
+        let have_come = books.links.values().filter(|it| it.is_new).count() + 1;
+        let to_come = plan.map_or(0, |it| it.newcomers.saturating_sub(have_come)) as u64;
+        let is_planned =
+            |it: Lane| held + rate(it) + to_come * it.lower().map_or(0, rate) <= room.planned;
+        // The next mark will make room for that much. A link never steps up.
+        let even_share = room.planned / (books.links.len() as u64 + 1 + to_come);
+        let is_due = |it| !is_barred(it) && (is_planned(it) || rate(it) <= even_share);
+        let fits = |it: &Lane| is_due(*it) && held + rate(*it) <= room.most;
+        let lane = asked.and_below().find(fits).unwrap_or(last);
+        // Only a crowd that nobody expected moves a link off the marks.
+        while books.links_rate() + rate(lane) > room.most || books.links.len() >= room.links {
+            self.revoke(books, books.first_link(&greedy)?);
+        }
+        let loan = self.lend(books, Use::Link, rate(lane));
+        let is_new = Lane::SPARE.iter().all(|it| it.lower() != Some(asked));
+        books.links.insert(loan.key.1, Link { lane, source, is_new });
+        Some((lane, loan))
+    }
+
+    /// Call it on each mark, as often as you like. A link that is ended comes back for its next step.
+    pub fn pass_mark(&self, room: Room) {
+        let books = &mut *self.books.lock();
+        if books.plan.is_some_and(|it| it.made_at.elapsed() < MARK / 2) {
+            return;
+        }
+        let greedy = books.greedy(room);
+        let expected = books.links.values().filter(|it| it.is_new && books.links.len() > 1);
+        let newcomers = expected.clone().count();
+        // One burst ends nobody's visit for the sake of a second.
+        let doubtful = newcomers.saturating_sub(books.plan().map_or(0, |it| it.newcomers)) as u64;
+        let first_step =
+            |lane| Lane::SPARE.into_iter().rfind(|it| it.and_below().any(|it| it == lane));
+        let expected =
+            expected.filter_map(|it| Some(((false, u64::MAX), first_step(it.lane)?, it.source)));
+        // Those who have only just come do not give way to equals who may never.
+        let links =
+            books.links.iter().map(|(serial, it)| ((it.is_new, *serial), it.lane, it.source));
+        let mut line = BinaryHeap::from_iter(
+            links
+                .chain(expected)
+                .map(|(youth, lane, source)| (greed(&greedy, source, lane), Reverse(youth), lane)),
+        );
+        let total = line.iter().map(|(.., lane)| rate(*lane)).sum();
+        let mut plan = Plan { made_at: Instant::now(), newcomers, rate: total, bar: None };
+        while plan.rate > room.planned
+            && let Some((greed, age @ Reverse((_, serial)), lane)) = line.pop()
+        {
+            if lane.lower().is_none() && plan.rate <= room.planned + doubtful * rate(lane) {
+                plan.rate = room.planned;
+                break;
+            }
+            self.revoke(books, (Use::Link, serial));
+            line.extend(lane.lower().map(|it| ((greed.0, rate(it)), age, it)));
+            plan.rate -= rate(lane) - lane.lower().map_or(0, rate);
+            plan.bar = Some(greed);
+        }
+        books.links.values_mut().for_each(|it| it.is_new = false);
+        books.plan = Some(plan);
     }
 
     /// Ends loans until the rest come to `rate` or less.
     pub fn take_back(&self, rate: u64) {
         let books = &mut *self.books.lock();
-        if let Some(lacking @ 1..) = self.lent().checked_sub(rate) {
-            let line =
-                books.in_order_of_giving_way(books.excess(Ceiling { rate, loans: u64::MAX }));
-            let ended = enough(line.iter().map(|(_, serial, it)| (*serial, it.need.rate)), lacking);
-            self.revoke(books, ended.expect("ending every loan would be enough"));
+        while self.lent() > rate
+            && let Some(&first) = books.loans.keys().next()
+        {
+            let link = (first.0 == Use::Link).then(|| books.first_link(&BTreeSet::new()));
+            self.revoke(books, link.flatten().unwrap_or(first));
         }
     }
 
-    fn revoke(&self, books: &mut Books, serials: Vec<u64>) {
-        for entry in serials.iter().filter_map(|serial| books.loans.remove(serial)) {
-            entry.is_revoked.store(true, Relaxed);
-            self.lent.dec_by(entry.need.rate as i64);
+    fn lend(&self, books: &mut Books, to: Use, rate: u64) -> Loan {
+        books.serials += 1;
+        let (key, is_revoked) = ((to, books.serials), Arc::<AtomicBool>::default());
+        books.loans.insert(key, (rate, is_revoked.clone()));
+        self.lent.inc_by(rate as i64);
+        Loan { spare: self.clone(), key, is_revoked }
+    }
+
+    fn revoke(&self, books: &mut Books, key: Key) {
+        if let Some(is_revoked) = self.remove(books, key) {
+            is_revoked.store(true, Relaxed);
             self.shortened.inc();
         }
     }
+
+    fn remove(&self, books: &mut Books, key: Key) -> Option<Arc<AtomicBool>> {
+        let (rate, is_revoked) = books.loans.remove(&key)?;
+        books.links.remove(&key.1);
+        self.lent.dec_by(rate as i64);
+        Some(is_revoked)
+    }
 }
 
-/// The first serials, at least one, whose rates come to `lacking`.
-fn enough(line: impl Iterator<Item = (u64, u64)>, lacking: u64) -> Option<Vec<u64>> {
-    let (mut freed, mut ended) = (0, Vec::new());
-    for (serial, rate) in line {
-        ended.push(serial);
-        freed += rate;
-        if freed >= lacking {
-            return Some(ended);
-        }
-    }
-    None
+/// What a guard sends for a link.
+fn rate(lane: Lane) -> u64 {
+    lane.link_rate(Direction::Down) + lane.link_rate(Direction::Up)
+}
+
+fn greed(greedy: &BTreeSet<Source>, source: Source, lane: Lane) -> Greed {
+    (greedy.contains(&source), rate(lane))
 }
 
 impl Books {
-    /// How many loans each greedy source has, beyond the few that any may.
-    fn excess(&self, ceiling: Ceiling) -> BTreeMap<Option<Source>, usize> {
-        let mut held = BTreeMap::<_, (u64, usize)>::new();
-        for Entry { need, .. } in self.loans.values().filter(|it| it.need.source.is_some()) {
-            let (rate, count) = held.entry(need.source).or_default();
-            (*rate, *count) = (*rate + need.rate, *count + 1);
-        }
-        let excess = |(source, (rate, count)): (_, (u64, usize))| {
-            let share =
-                (rate as f64 / ceiling.rate as f64).max(count as f64 / ceiling.loans as f64);
-            (count >= GREEDY_LOANS && share > GREEDY_SHARE)
-                .then(|| (source, count + 1 - GREEDY_LOANS))
-        };
-        held.into_iter().filter_map(excess).collect()
+    /// A guard with no links makes none, so the last may be out of date.
+    fn plan(&self) -> Option<Plan> {
+        self.plan.filter(|it| it.made_at.elapsed() < MARK * 3 / 2)
     }
 
-    /// Each loan with its serial, and whether it is of its source's `excess`. Those come first.
-    fn in_order_of_giving_way(
-        &self,
-        mut excess: BTreeMap<Option<Source>, usize>,
-    ) -> Vec<(bool, u64, &Entry)> {
-        let mut line = Vec::from_iter(self.loans.iter().map(|(serial, it)| (false, *serial, it)));
-        line.sort_by_key(|(.., entry)| Reverse(entry.need.rate));
-        for (is_excess, _, entry) in &mut line {
-            if let Some(left @ 1..) = excess.get_mut(&entry.need.source) {
-                (*left, *is_excess) = (*left - 1, true);
-            }
+    fn links_rate(&self) -> u64 {
+        self.loans.range((Use::Link, 0)..).map(|(_, (rate, _))| rate).sum()
+    }
+
+    /// The next to give way.
+    fn first_link(&self, greedy: &BTreeSet<Source>) -> Option<Key> {
+        let first =
+            self.links.iter().min_by_key(|(_, it)| Reverse(greed(greedy, it.source, it.lane)));
+        first.map(|(serial, _)| (Use::Link, *serial))
+    }
+
+    fn greedy(&self, room: Room) -> BTreeSet<Source> {
+        let mut held = BTreeMap::<_, (u64, usize)>::new();
+        for link in self.links.values() {
+            let (sum, count) = held.entry(link.source).or_default();
+            (*sum, *count) = (*sum + rate(link.lane), *count + 1);
         }
-        line.sort_by_key(|(is_excess, ..)| !is_excess);
-        line
+        held.retain(|_, &mut (sum, count)| {
+            let share = (sum as f64 / room.planned as f64).max(count as f64 / room.links as f64);
+            count >= GREEDY_LINKS && share > GREEDY_SHARE
+        });
+        held.into_keys().collect()
     }
 }
 
@@ -211,115 +275,125 @@ impl Loan {
     pub fn is_revoked(&self) -> bool {
         self.is_revoked.load(Relaxed)
     }
+
+    /// From now on, any circuit that needs its room takes it.
+    pub fn give_way(&mut self) {
+        let loans = &mut self.spare.books.lock().loans;
+        if let Some(entry) = loans.remove(&self.key) {
+            self.key.0 = Use::Orphan;
+            loans.insert(self.key, entry);
+        }
+    }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        if let Some(entry) = self.spare.books.lock().loans.remove(&self.serial) {
-            self.spare.lent.dec_by(entry.need.rate as i64);
-        }
+        self.spare.remove(&mut self.spare.books.lock(), self.key);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::IpAddr;
+    use std::net::{IpAddr, Ipv4Addr};
 
-    use Lane::{Jog, Sprint, Trot, Walk};
+    use Lane::{Jog, Sprint, Walk};
     use tokio::time::sleep;
 
     use super::*;
 
-    fn link(lane: Lane, number: u8) -> Need {
-        Need::link(lane, IpAddr::from([192, 0, 2, number]).into())
+    /// A guard, and its visitors by age, who come back for the next step.
+    struct Guard {
+        spare: Spare,
+        room: Room,
+        visits: Vec<(u32, (Lane, Loan))>,
     }
 
-    fn room_for(lanes: &[Lane]) -> Ceiling {
-        Ceiling { rate: lanes.iter().map(|lane| link(*lane, 0).rate).sum(), loans: u64::MAX }
-    }
+    impl Guard {
+        fn with_room_for(lanes: &[Lane]) -> Self {
+            let planned = lanes.iter().map(|it| rate(*it)).sum();
+            let room = Room { planned, most: planned / 4 * 5, links: usize::MAX };
+            Self { spare: Spare::default(), room, visits: Vec::new() }
+        }
 
-    fn revoked(loans: &[Loan]) -> Vec<usize> {
-        (0..loans.len()).filter(|index| loans[*index].is_revoked()).collect()
-    }
+        fn enter(&self, asked: Lane, address: u32) -> (u32, (Lane, Loan)) {
+            let source = IpAddr::from(Ipv4Addr::from_bits(address)).into();
+            (address, self.spare.lend_link(self.room, source, asked).expect("nobody is refused"))
+        }
 
-    #[tokio::test(start_paused = true)]
-    async fn as_a_crowd_grows_all_stay_within_a_step_of_each_other_and_fill_the_room() {
-        for gap in [Duration::ZERO, KEPT_FOR / 8, KEPT_FOR] {
-            let (spare, ceiling) = (Spare::default(), room_for(&[Walk; 250]));
-            let enter = |asked: Lane, number| {
-                let lend = |lane| Some((lane, spare.lend(ceiling, link(lane, number))?));
-                asked.and_below().find_map(lend).expect("nobody is refused")
-            };
-            let mut visits = Vec::new();
-            for number in 0..240 {
-                visits.push(enter(Sprint, number));
-                while let Some(at) = visits.iter().position(|(_, loan)| loan.is_revoked()) {
-                    visits[at] = enter(visits[at].0.lower().expect("nobody is ended"), at as u8);
-                }
-                let slowest = visits.iter().map(|it| it.0.down_rate()).min().unwrap();
-                let is_near = |lane: Lane| lane.lower().is_none_or(|it| it.down_rate() <= slowest);
-                assert!(visits.iter().all(|(lane, _)| is_near(*lane)), "{number}");
-                assert!(spare.lent() <= ceiling.rate);
-                assert!(number < 10 || spare.lent() > ceiling.rate / 10 * 9, "{number}");
-                sleep(gap).await;
-            }
+        fn arrive(&mut self, address: u32) {
+            self.visits.push(self.enter(Sprint, address));
+        }
+
+        async fn pass_mark(&mut self) {
+            sleep(MARK).await;
+            self.spare.pass_mark(self.room);
+            let back =
+                |(address, (lane, loan)): (_, (Lane, Loan)), this: &Self| match loan.is_revoked() {
+                    true => Some(this.enter(lane.lower()?, address)),
+                    false => Some((address, (lane, loan))),
+                };
+            let visits = std::mem::take(&mut self.visits).into_iter();
+            self.visits = visits.filter_map(|it| back(it, self)).collect();
+        }
+
+        fn lanes(&self) -> Vec<Lane> {
+            self.visits.iter().filter(|it| !it.1.1.is_revoked()).map(|it| it.1.0).collect()
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_oldest_steps_down_for_a_newcomer_but_none_that_has_just_begun() {
-        let (spare, ceiling) = (Spare::default(), room_for(&[Sprint, Sprint, Jog, Walk]));
-        let needs = [link(Walk, 1), link(Sprint, 2), link(Sprint, 3)];
-        let mut loans = Vec::from(needs.map(|need| spare.lend(ceiling, need).unwrap()));
-        assert!(spare.lend(ceiling, link(Sprint, 4)).is_none());
-        sleep(KEPT_FOR).await;
-        loans.push(spare.lend(ceiling, link(Sprint, 4)).unwrap());
-        assert_eq!(revoked(&loans), [1]);
-
-        spare.take_back(1);
-        assert_eq!(revoked(&loans), [0, 1, 2, 3]);
-        drop(loans);
-        assert_eq!(spare.lent(), 0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_address_with_many_visits_gives_way_at_once_and_ends_only_its_own() {
-        for ceiling in [room_for(&[Walk; 10]), Ceiling { rate: u64::MAX, loans: 10 }] {
-            let spare = Spare::default();
-            let mut loans = vec![spare.lend(ceiling, link(Walk, 1)).unwrap()];
-            sleep(10 * KEPT_FOR).await;
-            loans.extend((0..9).map(|_| spare.lend(ceiling, link(Walk, 2)).unwrap()));
-            assert!(spare.lend(ceiling, link(Walk, 2)).is_none());
-            loans.push(spare.lend(ceiling, link(Walk, 3)).unwrap());
-            assert_eq!(revoked(&loans), [1]);
+    async fn a_growing_crowd_fills_the_room_and_steps_down_together_and_only_on_marks() {
+        let mut guard = Guard::with_room_for(&[Walk; 500]);
+        for mark in 0..70 {
+            (0..10).for_each(|it| guard.arrive(mark * 10 + it));
+            let (lanes, lent) = (guard.lanes(), guard.spare.lent() as f64);
+            assert_eq!(lanes.len(), guard.visits.len(), "one was ended before mark {mark}");
+            let slowest = lanes.iter().map(|it| it.down_rate()).min().unwrap();
+            assert!(lanes.iter().filter_map(|it| it.lower()).all(|it| it.down_rate() <= slowest));
+            let share = lent / guard.room.planned as f64;
+            assert!(mark < 3 || (0.95..1.02).contains(&share), "{share} at mark {mark}");
+            guard.pass_mark().await;
         }
+        assert_eq!(guard.lanes(), [Walk; 490]);
+        assert!(guard.visits[0].0 > 200, "the oldest leave the last step");
     }
 
     #[tokio::test(start_paused = true)]
-    async fn small_loans_at_an_address_do_not_cost_its_newest_visitor_the_first_seconds() {
-        let lanes = [Walk, Walk, Walk, Sprint];
-        let (spare, ceiling) = (Spare::default(), room_for(&lanes));
-        let loans = lanes.map(|lane| spare.lend(ceiling, link(lane, 1)).unwrap());
-        assert!(spare.lend(ceiling, link(Sprint, 2)).is_none());
-        assert_eq!(revoked(&loans), []);
+    async fn a_crowd_that_nobody_expected_is_let_in_and_a_lone_visitor_keeps_its_step() {
+        let mut guard = Guard::with_room_for(&[Sprint]);
+        guard.arrive(0);
+        guard.pass_mark().await;
+        assert_eq!(guard.lanes(), [Sprint]);
+        (1..100).for_each(|it| guard.arrive(it));
+        assert!(guard.spare.lent() <= guard.room.most && guard.lanes().len() > 15);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_full_middle_ends_a_circuit_only_for_a_slower_one() {
-        let (spare, ceiling) = (Spare::default(), Ceiling { rate: 30, loans: u64::MAX });
-        let loans = [(); 3].map(|()| spare.lend(ceiling, Need::circuit(Jog, 10)).unwrap());
-        sleep(10 * KEPT_FOR).await;
-        assert!(spare.lend(ceiling, Need::circuit(Jog, 10)).is_none());
-        assert!(spare.lend(ceiling, Need::circuit(Trot, 3)).is_some());
-        assert_eq!(revoked(&loans), [0]);
+    async fn an_address_with_many_visits_gives_way_before_older_ones_and_slows_no_newcomer() {
+        let mut guard = Guard::with_room_for(&[Sprint; 10]);
+        [1, 2, 2, 2, 2, 2, 2, 2, 2, 2].into_iter().for_each(|it| guard.arrive(it));
+        guard.pass_mark().await;
+        guard.arrive(3);
+        assert_eq!(guard.lanes(), [&[Sprint][..], &[Jog; 7], &[Sprint; 3]].concat());
+
+        guard.room.links = 11;
+        guard.arrive(2);
+        assert!(guard.visits[8].1.1.is_revoked() && guard.lanes().len() == 11);
     }
 
     #[tokio::test]
-    async fn a_lane_takes_back_links_and_circuits_alike_from_a_guard_that_has_changed_house() {
-        let spare = Spare::default();
-        let needs = [link(Sprint, 1), Need::circuit(Jog, 10), Need::circuit(Jog, 10)];
-        let _loans = needs.map(|need| spare.lend(room_for(&[Sprint; 2]), need).unwrap());
-        spare.take_back(5);
-        assert_eq!(spare.lent(), 0);
+    async fn a_circuit_displaces_only_an_orphan_and_a_lane_takes_circuits_back_before_links() {
+        let mut guard = Guard::with_room_for(&[Sprint]);
+        guard.arrive(0);
+        let lend = || guard.spare.lend_circuit(rate(Sprint) + 20, 10);
+        let mut loans = [(); 2].map(|()| lend().unwrap());
+        assert!(lend().is_none());
+        loans[1].give_way();
+        assert!(lend().is_some() && loans[1].is_revoked() && !loans[0].is_revoked());
+
+        guard.spare.take_back(rate(Sprint));
+        assert!(loans[0].is_revoked() && guard.lanes() == [Sprint]);
+        guard.spare.take_back(5);
+        assert_eq!((guard.spare.lent(), guard.lanes()), (0, vec![]));
     }
 }

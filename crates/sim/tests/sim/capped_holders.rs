@@ -130,7 +130,7 @@ fn fast_starts_leave_a_steady_reader_its_lane() {
             }
         };
         tokio::select! {
-            _ = join_all((0..10).map(visit)) => unreachable!("they fetch without end"),
+            _ = join_all((0..12).map(visit)) => unreachable!("they fetch without end"),
             shares = async {
                 sleep(10 * SECOND).await;
                 assert!(cluster.metric("fast_start_rate_bytes") > 20e6);

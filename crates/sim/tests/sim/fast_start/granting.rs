@@ -7,7 +7,11 @@ use shelf_client::{
     Client,
     carrier::{FastRecord, Settings},
 };
-use shelf_net::{host::Purpose, roster::House};
+use shelf_net::{
+    fast_start::{MARK, since_mark},
+    host::Purpose,
+    roster::House,
+};
 use shelf_server::Limits;
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
@@ -21,6 +25,10 @@ fn narrow(world: &World) -> Cluster {
     Cluster::start_uneven(world, plan, |_| limits.bandwidth)
 }
 
+fn until_mark(cluster: &Cluster) -> Duration {
+    MARK - since_mark(cluster.servers[0].machine.host().unix_time())
+}
+
 #[test]
 fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
     World::run(1, async |world| {
@@ -28,16 +36,20 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
         let mut visitors = Vec::new();
         for _ in 0..3 {
             let secret = world.rng().random();
+            let before = Vec::from_iter(visitors.iter().map(step).chain([Some(Lane::Sprint)]));
             visitors.push(cluster.visitor(world.machine(None), Lane::Reader, None, secret));
+            sleep(until_mark(&cluster)).await;
+            assert!(visitors.iter().map(step).eq(before), "one stepped down off the marks");
             sleep(seconds(6.5)).await;
         }
         let steps = || Vec::from_iter(visitors.iter().map(step));
-        assert_eq!(steps(), [Lane::Jog, Lane::Sprint, Lane::Sprint].map(Some));
+        assert_eq!(steps(), [Lane::Jog, Lane::Jog, Lane::Sprint].map(Some));
         assert!(visitors.iter().all(|it| it.carrier().status().ready));
 
         let crowd: Vec<_> = (0..48).map(|_| cluster.reader()).collect();
         join_all(crowd.iter().map(|it| it.ready())).await;
         assert!(crowd.iter().all(|it| it.carrier().status().ready));
+        sleep(until_mark(&cluster) + seconds(1.0)).await;
         assert!(!steps().contains(&Some(Lane::Sprint)));
         // What is still lent is room that the middle has left over.
         let guard = cluster.house(House::Guard).next().unwrap();
@@ -71,9 +83,9 @@ fn fast_starts_cost_a_full_network_not_one_steady_reader() {
 #[test]
 fn a_crowd_of_visitors_shares_the_room_and_all_of_their_links_carry_the_fetch() {
     World::run(4, async |world| {
-        let limits = Limits { bandwidth: Some(1_500_000), ..Limits::default() };
+        let limits = Limits { bandwidth: Some(1_600_000), ..Limits::default() };
         let plan = ClusterSpec { limits, ..ClusterSpec::default() };
-        let port = |index| (index % 3 == 0).then_some(1_500_000);
+        let port = |index| (index % 3 == 0).then_some(1_600_000);
         let cluster = Cluster::start_uneven(&world, plan, port);
         let (document, mut visitors) = (Document::publish(&cluster, 600_000).await, Vec::new());
         for _ in 0..15 {
@@ -81,7 +93,7 @@ fn a_crowd_of_visitors_shares_the_room_and_all_of_their_links_carry_the_fetch() 
             visitors.push(cluster.visitor(world.machine(None), Lane::Reader, None, [4; 32]));
             sleep(seconds(0.2)).await;
         }
-        sleep(seconds(8.0)).await;
+        sleep(until_mark(&cluster) + seconds(8.0)).await;
         assert!(visitors.iter().all(|it| step(it).is_some_and(|it| it != Lane::Sprint)));
         let slowest = visitors.iter().find(|it| step(it) == Some(Lane::Walk)).unwrap();
         let wait = document.wait(slowest).await;
@@ -132,19 +144,5 @@ fn an_address_that_holds_every_fast_link_gives_one_up_to_a_visitor() {
         assert_eq!(step(&visitor), Some(Lane::Sprint));
         sleep(seconds(1.0)).await;
         assert_eq!(cluster.metric("fast_links"), 4.0);
-    });
-}
-
-#[test]
-fn a_fast_start_that_gives_way_goes_on_at_the_next_rate() {
-    World::run(6, async |world| {
-        let cluster = narrow(&world);
-        let mut visitors = Vec::new();
-        for _ in 0..3 {
-            visitors.push(visit(&cluster, Lane::Reader).await);
-            sleep(seconds(16.0)).await;
-        }
-        let steps = Vec::from_iter(visitors.iter().map(step));
-        assert_eq!(steps, [Lane::Jog, Lane::Sprint, Lane::Sprint].map(Some));
     });
 }
