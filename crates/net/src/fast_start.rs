@@ -111,7 +111,7 @@ mod tests {
 
     #[test]
     fn each_step_fits_its_line_beside_the_steady_link() {
-        for (step, bits) in steps(Lane::Reader).zip([10e6, 4e6, 1.5e6, 0.7e6]) {
+        for (step, bits) in steps(Lane::Reader).zip([10e6, 4e6, 1.5e6, 0.8e6]) {
             let rate = [step.lane, Lane::Reader].map(|it| it.link_rate(Direction::Down));
             assert!((rate[0] + rate[1]) as f64 * 8.0 < bits * 0.92, "{step:?}: {rate:?}");
         }

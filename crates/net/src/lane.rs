@@ -40,7 +40,7 @@ const TABLE: [(&str, u64, u64, u64); 10] = [
     ("sprint", 864 * KIB, 14 * KIB, 50),
     ("jog", 320 * KIB, 6 * KIB, 50),
     ("trot", 96 * KIB, 3 * KIB, 100),
-    ("walk", 32 * KIB, 2 * KIB, 100),
+    ("walk", 48 * KIB, 2 * KIB, 100),
     ("stroll", 18 * KIB, 2 * KIB, 160),
 ];
 

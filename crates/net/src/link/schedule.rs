@@ -76,7 +76,7 @@ impl Beat {
                 let bytes = match (lane.is_spare(), direction) {
                     (false, _) if lane.is_fast() => 0,
                     // A visit's link has not been warm, so it has all of its legs to build.
-                    (true, Direction::Up) if lane.is_fast() => 2 * HANDSHAKE_BEAT.bytes,
+                    (true, Direction::Up) if lane.lower().is_some() => 2 * HANDSHAKE_BEAT.bytes,
                     (true, Direction::Down) => HEADLINES_BYTES + lane.down_rate() as usize / 64,
                     _ => HANDSHAKE_BEAT.bytes,
                 };

@@ -27,6 +27,12 @@ const SMALL_FETCH_BYTES: u64 = 64 * 1024;
 /// After so many turns, the next goes to the fetch that has waited longest, whatever its size.
 const OVERTAKES_MAX: u64 = 4;
 
+/// Whether circuits of `rate` share a flow with the `fastest`. A fetch on two links shows its couriers
+/// three middles, and few clients have all three, so the slower link must add two thirds.
+pub fn joins(rate: u64, fastest: u64) -> bool {
+    3 * rate >= 2 * fastest
+}
+
 impl Dispatcher {
     pub(super) fn assign(&mut self, now: Instant) {
         if self.queues.is_empty() {
@@ -130,11 +136,14 @@ impl Dispatcher {
         };
         let usable =
             || self.circuits.values().filter(|load| load.serves(flow) && !load.is_avoided());
-        let fastest = usable().map(Load::rate).max();
-        let willing = || usable().filter(|load| Some(load.rate()) == fastest);
+        let fastest = usable().map(Load::rate).max().unwrap_or(0);
+        let willing = || usable().filter(|load| joins(load.rate(), fastest));
         let asked: usize = willing().map(|load| load.backlog(flow, now)).sum();
         let waiting: usize = queue.reads.iter().map(|part| part.range.len()).sum();
-        let even = (asked + waiting).div_ceil(willing().count().max(1));
+        let rates: u64 = willing().map(Load::rate).sum();
+        let even = |load: &Load| {
+            ((asked + waiting) as u64 * load.rate()).div_ceil(rates.max(load.rate())) as usize
+        };
 
         let mut index = 0;
         while let Some(part) = queue.reads.get_mut(index) {
@@ -145,7 +154,8 @@ impl Dispatcher {
             let Question::Read { stripes, column, .. } = &pending.job.question else { return };
             let route = &pending.job.route;
             let is_free = *route == Route::Any && part.slow.is_none();
-            let level = |load: &Load| window(load).min(if is_free { even } else { usize::MAX });
+            let level =
+                |load: &Load| window(load).min(if is_free { even(load) } else { usize::MAX });
             let has_room = |load: &Load| {
                 let (level, window) = (level(load), window(load));
                 let slice_min = if level == window { part.range.len().min(window / 3) } else { 1 };
@@ -169,7 +179,8 @@ impl Dispatcher {
             let sliver = lane.payload_bytes(Direction::Down) / 4;
             let room = (level - load.backlog(flow, now)).max(sliver);
             // Two couriers would each fetch the blocks of a cut read, so cut only near the end.
-            let far_from_end = load.backlog(flow, now) + part.range.len() + window / 2 <= even;
+            let far_from_end =
+                load.backlog(flow, now) + part.range.len() + window / 2 <= even(load);
             let whole = part.range.len() < room + sliver
                 || far_from_end && ahead(lane) == timing::flow_ahead(lane)
                 || flow.is_pinned() && part.range.len() <= 2 * window;
@@ -238,8 +249,13 @@ fn eligible<'a, D: Ord + 'a, F: Fn(&Load) -> D + 'a>(
             Route::Via(wanted) => (*wanted != courier, None),
         };
         let is_slow = slow == Some(courier);
-        (unwanted, is_slow, load.is_avoided(), drawbacks(load), failed, Reverse(load.rate()))
+        (unwanted, is_slow, load.is_avoided(), drawbacks(load), failed)
     };
-    let fewest = circuits.values().filter(|load| load.serves(flow)).map(&objections).min();
-    circuits.values_mut().filter(move |load| load.serves(flow) && Some(objections(load)) == fewest)
+    let serving = circuits.values().filter(|load| load.serves(flow));
+    let best = serving.map(|load| (objections(load), Reverse(load.rate()))).min();
+    circuits.values_mut().filter(move |load| {
+        let is_as_good =
+            |(fewest, Reverse(rate)): &_| objections(load) == *fewest && joins(load.rate(), *rate);
+        load.serves(flow) && best.as_ref().is_some_and(is_as_good)
+    })
 }

@@ -16,6 +16,7 @@ use shelf_circuit::mux::{self, Fragment, REFUSED};
 use shelf_net::{errand::Refusal, identity::ServerId, lane::Lane, time::Instant, wire};
 use tokio::sync::{mpsc, oneshot};
 
+pub use self::assign::joins;
 use self::load::{Filling, Load, Sent, StartOrder};
 use super::{
     Delivered, Failure,
@@ -115,7 +116,7 @@ impl Dispatcher {
                     let _ = reply.send(pipe.serial);
                 }
                 if pipe.role == CircuitRole::Keys && !self.mailbox.is_pace_steady() {
-                    let is_slower = |load: &&mut Load| load.rate() < pipe.lane.down_rate();
+                    let is_slower = |load: &&mut Load| !joins(load.rate(), pipe.lane.down_rate());
                     let slower = self.circuits.values_mut().filter(is_slower);
                     let reads = slower.flat_map(Load::take_fast_reads).collect();
                     self.requeue(reads);

@@ -27,6 +27,7 @@ pub use self::record::FastRecord;
 use self::{cost::Cost, link::FastLink};
 use super::{
     Carrier, Shared,
+    dispatch::joins,
     paths::Guard,
     timing::{DIAL_TIMEOUT, READY_POLL, REDIAL_AFTER, REVIEW_INTERVAL, VISIT_GAP_MAX},
 };
@@ -128,10 +129,9 @@ impl Carrier {
         self.rate_with(steps(self.shared.lane).next().filter(|_| is_used).map(|step| step.lane))
     }
 
-    /// A fetch keeps to a visit's circuits, until those are no faster than the steady ones.
     fn rate_with(&self, visit: Option<Lane>) -> u64 {
-        let (steady, fast) = (self.lane().down_rate(), visit.map_or(0, Lane::down_rate));
-        if fast == steady { steady + fast } else { steady.max(fast) }
+        let rates = [self.lane().down_rate(), visit.map_or(0, Lane::down_rate)];
+        rates.into_iter().filter(|it| joins(*it, rates[0].max(rates[1]))).sum()
     }
 }
 
@@ -331,10 +331,9 @@ impl Shared {
         }
     }
 
-    /// Has fetches wait a little for a visit's tails on `lane`, if those are faster than the steady
-    /// ones. A fetch that used both would show its couriers three middles, and few clients have all three.
+    /// Has fetches wait a little for a visit's tails on `lane`, unless the steady ones would join them.
     fn await_visit(&self, lane: Lane) {
-        let waits = !self.publishes && lane.down_rate() > self.lane.down_rate();
+        let waits = !self.publishes && !joins(self.lane.down_rate(), lane.down_rate());
         self.mailbox.await_visit(waits.then(|| Instant::now() + VISIT_GAP_MAX));
     }
 }

@@ -97,7 +97,7 @@ fn a_crowd_of_visitors_shares_the_room_and_all_of_their_links_carry_the_fetch() 
         assert!(visitors.iter().all(|it| step(it).is_some_and(|it| it != Lane::Sprint)));
         let slowest = visitors.iter().find(|it| step(it) == Some(Lane::Walk)).unwrap();
         let wait = document.wait(slowest).await;
-        assert!(wait < seconds(600_000.0 / 65_536.0 + 1.5), "{wait:?}");
+        assert!(wait < seconds(600_000.0 / 81_920.0 + 1.5), "{wait:?}");
     });
 }
 
