@@ -35,7 +35,7 @@ const FAST_SHARE: f64 = 0.75;
 /// would only have relays refuse what guards have lent.
 const PLANNED_SHARE: f64 = 0.98;
 /// What is not lent to circuits, so that not every new circuit has to take some back.
-const UNLENT_SHARE: f64 = 0.02;
+const UNLENT_SHARE: f64 = 0.01;
 /// So few links of visits cannot use up the circuits that are there to spare.
 const CLIENTS_PER_FAST_LINK: usize = 8;
 
@@ -86,6 +86,8 @@ struct RateLimits {
     newcomers: u64,
     /// What a guard's links may come to, before they would fill its share of a later house.
     onward: u64,
+    /// What guards send as ushers, for each byte on the links of visits.
+    ushering: f64,
 }
 
 /// A rate that its owner may send at, given back on drop.
@@ -130,8 +132,9 @@ impl Bandwidth {
     }
 
     fn room_for_links(&self, node: &Node) -> Room {
-        let RateLimits { total, onward, .. } = self.limits(node);
-        let spare = self.left_of(total.min(onward)) as f64;
+        let RateLimits { total, onward, ushering, .. } = self.limits(node);
+        let spare =
+            (self.left_of(total) as f64 / (1.0 + ushering)).min(self.left_of(onward) as f64);
         Room {
             planned: (spare * PLANNED_SHARE) as u64,
             most: self.left_of(total),
@@ -254,10 +257,10 @@ impl RateLimits {
         let house = roster.admitted(&node.id).map_or(House::Middle, |member| member.house);
         let Some(total) = node.limits.lane_budget(house) else {
             let all = u64::MAX;
-            return Self { total: all, newcomers: all, onward: all };
+            return Self { total: all, newcomers: all, onward: all, ushering: 0.0 };
         };
         if house != House::Guard {
-            return Self { total, newcomers: total, onward: total };
+            return Self { total, newcomers: total, onward: total, ushering: 0.0 };
         }
         // This guard's part of a house.
         let part = |house| {
@@ -266,15 +269,20 @@ impl RateLimits {
         };
         let usable = |house| part(house) * (1.0 - reserve_of(roster.house(house).len()));
         let newcomers = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min) as u64;
-        let onward = part(House::Courier).min(part(House::Middle) / middles_cost()) as u64;
-        Self { total, newcomers, onward }
+        let onward =
+            part(House::Courier).min(part(House::Middle) / cost(Lane::Reader.middle_rate())) as u64;
+        let relayed = [Direction::Down, Direction::Up].map(|it| Lane::Reader.relay_rate(it));
+        let has_ushers = roster.house(House::Guard).len() > 1;
+        let ushering = if has_ushers { cost(relayed[0] + relayed[1]) } else { 0.0 };
+        Self { total, newcomers, onward, ushering }
     }
 }
 
-/// What middles book for each byte that a guard does. It is much the same on every step.
-fn middles_cost() -> f64 {
+/// What a hop that books `leg_rate` sends for each byte that a guard does. It is much the same on
+/// every step of a visit as on `reader`.
+fn cost(leg_rate: u64) -> f64 {
     let link = Lane::Reader.link_rate(Direction::Down) + Lane::Reader.link_rate(Direction::Up);
-    CIRCUITS_PER_LINK as f64 * Lane::Reader.middle_rate() as f64 / link as f64
+    CIRCUITS_PER_LINK as f64 * leg_rate as f64 / link as f64
 }
 
 /// The share that newcomers leave free in a house of so many `servers`.
@@ -296,7 +304,7 @@ mod tests {
     #[test]
     fn admitted_readers_get_the_reserve_and_then_the_room_of_the_largest_fast_lane() {
         let bandwidth = Bandwidth::default();
-        let limits = RateLimits { total: 100, newcomers: 80, onward: 100 };
+        let limits = RateLimits { total: 100, newcomers: 80, onward: 100, ushering: 0.0 };
         let ask = |lane, rate, priority| bandwidth.grant_within(limits, lane, rate, priority);
         let fast = [40, 20].map(|rate| ask(Lane::Desk, rate, Newcomer).unwrap());
         assert!(ask(Lane::Desk, 1, Newcomer).is_none() && ask(Lane::Desk, 41, Admitted).is_none());

@@ -83,9 +83,9 @@ fn fast_starts_cost_a_full_network_not_one_steady_reader() {
 #[test]
 fn a_crowd_of_visitors_shares_the_room_and_all_of_their_links_carry_the_fetch() {
     World::run(4, async |world| {
-        let limits = Limits { bandwidth: Some(1_600_000), ..Limits::default() };
+        let limits = Limits { bandwidth: Some(2_600_000), ..Limits::default() };
         let plan = ClusterSpec { limits, ..ClusterSpec::default() };
-        let port = |index| (index % 3 == 0).then_some(1_600_000);
+        let port = |index| (index % 3 == 0).then_some(2_600_000);
         let cluster = Cluster::start_uneven(&world, plan, port);
         let (document, mut visitors) = (Document::publish(&cluster, 600_000).await, Vec::new());
         for _ in 0..15 {
