@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use shelf_client::Client;
-use shelf_net::lane::Lane;
+use shelf_net::{lane::Lane, roster::House};
 use shelf_runtime::{Machine, files};
 use shelf_sdk::Entrance;
 use shelf_server::Limits;
@@ -194,7 +194,10 @@ pub async fn publish(
         return Ok(Arc::default());
     }
     eprintln!("publishing {} files", sizes.len());
-    let client = entrance.join(machine, Lane::Newsroom).await?;
+    let roster = entrance.file.directory().current();
+    let is_wide =
+        roster.house(House::Middle).iter().all(|it| it.bandwidth > 2 * Lane::Newsroom.up_rate());
+    let client = entrance.join(machine, if is_wide { Lane::Newsroom } else { Lane::Desk }).await?;
     let publishes = stream::iter(sizes).map(|size| Document::publish(&client, *size));
     let documents: Result<Vec<_>> = publishes.buffered(PUBLISHES_AT_ONCE).try_collect().await;
     Ok(documents.context("cannot publish the benchmark's files")?.into())
