@@ -26,7 +26,24 @@ Each pass sent each file to a confined worker, and managed about 5,000 files a s
 
 A file with nothing to parse or unpack now stays in the command. The search for secrets rose to 50,000 notes a second, and indexing from 2,100 to 10,000, in a development build at a load of 100. **Mail and HTML still make the trip.**
 
-## Marks that stay missed
+The figures below had a load of 65 to 120 on 32 cores. The million were 200,000 notes with five hard links each, in a development build. Publishing them took 224 s. The 100,000 were in a release build from before these changes.
+
+| The first ten paths, in seconds. Six cold clients at once, at 80 ms | One or two words | `the of and` | `"the kernel"` |
+|---|---|---|---|
+| Visitor, 100,000 files, one run | 4.4 to 4.6 | 5.0 | 10.6 |
+| Steady, 100,000 (mark: 10) | 6.2 to 7.0 | 8.9 | **34** |
+| Visitor, a million, two runs (mark: 5) | **6.6 to 8.3** | **8.4, 8.6** | **15** |
+| Steady, a million | 10.1 to 16.9 | 14.4, 15.0 | 36 |
+
+A visitor waits about as long for a rare name as for common words, so rounds are the likely limit, not bytes: each of the index's four reads first needs the layout's nodes. Reading those with the head was not tried. A phrase must also read its files.
+
+**300 KB.** `the of and` read 603 KB of index. A query whose lists are all long now reads two leaves of each first, and gives up its exact total for that. The bytes were not counted again. The steady lane's times only bound them, at 330 to 550 KB.
+
+**Memory (mark: 500 MB).** The command's peak fell from 515 to 398 MB, beside a client of 431 MB. The sorter now keeps its buffers between runs, and a survey takes 24 bytes less for each file. Their gains were not measured apart.
+The page does both jobs in one process. It had reached **684 MB** at 85% of the upload, where its test network was full. Its summary now lists 50,000 of the files with nothing to say, and counts the rest.
+A finished publish drops its survey, but what stays resident was not measured. Going lower needs the survey, at about 170 bytes a file, on the disk.
+
+## Other marks that stay missed
 
 These figures are from the earlier entries, and nothing new was tried.
 
