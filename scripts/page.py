@@ -39,7 +39,7 @@ from browsing.browser import NARROW, browser
 from browsing.desk import MEGABYTE, Case, Desk, Suite
 from browsing.line import line
 from browsing.samples import page_saying, pdf
-from browsing.visitor import Visitor, build_site, serving
+from browsing.visitor import Visitor, serving, site_of
 from selenium.common.exceptions import WebDriverException
 from testnet import CommandError, Network, in_parallel, network
 
@@ -77,7 +77,7 @@ def desks(net: Network, publisher: Path, name: str) -> Iterator[Callable[..., De
             is_at_site: bool = False,
         ) -> Desk:
             if is_at_site:
-                site = cleanup.enter_context(serving(net.folder / "site"))
+                site = cleanup.enter_context(serving(site_of(net)))
                 made.append(visitor := Visitor(net, driver, publisher, site, folder))
                 visitor.choose(lane, starts_fast)
                 return visitor
@@ -117,7 +117,7 @@ def check(arguments: argparse.Namespace) -> None:
         cases = [it for it in suite.cases if arguments.only in it.__name__]
         if not cases:
             return 0
-        own = network(12, "--capacity", "16MiB")
+        own = network(12, "--capacity", "24MiB")
         with (
             own if suite.has_own_network else nullcontext(net) as used,
             desks(used, publisher, name) as new_desk,
@@ -138,13 +138,6 @@ def check(arguments: argparse.Namespace) -> None:
         ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as pool,
     ):
         publisher = net.client("newsroom").home
-        if any(
-            arguments.only in it.__name__
-            for _, suite in runs
-            for it in suite.cases
-            if suite.is_at_site
-        ):
-            build_site(net)
         start = starting.a_browser_outlasts_a_stall
         starts = pool.map(start, names if arguments.only in start.__name__ else [])
         failures = sum(pool.map(lambda run: run_suite(*run), runs))
@@ -180,7 +173,6 @@ def save_large(arguments: argparse.Namespace) -> None:
             net, net.client("archive").home, arguments.browser or "chromium"
         ) as new_desk,
     ):
-        build_site(net)
         desk = new_desk("newsroom", is_at_site=True)
         assert isinstance(desk, Visitor)
         memory.of_save(desk, arguments.megabytes * MEGABYTE)

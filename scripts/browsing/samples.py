@@ -74,3 +74,18 @@ def write_noise(path: Path, seconds: int) -> None:
     with wave.open(str(path), "wb") as sound:
         sound.setparams((1, 2, 8000, 0, "NONE", ""))
         sound.writeframes(os.urandom(seconds * 16_000))
+
+
+def pdf_bomb() -> bytes:
+    """Its page unpacks without end: each layer makes 64 times as many bytes."""
+    ends = "80"
+    for _ in range(6):
+        ends = f"{len(ends) // 2 - 1:02x}{ends}80"
+    return f"""%PDF-1.4
+1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj
+2 0 obj<</Type/Pages/Count 1/Kids[3 0 R]>>endobj
+3 0 obj<</Type/Page/Contents 4 0 R>>endobj
+4 0 obj<</Filter[/ASCIIHexDecode{"/RunLengthDecode" * 7}]>>stream
+8181{ends}
+endstream endobj
+""".encode()

@@ -20,6 +20,7 @@ from testnet import Network
 from .browser import Tab, query, wait_for
 from .desk import NEWEST, Desk
 
+BUILDING = threading.Lock()
 # The page asks for the state every second, and so shows its port to the client.
 CALL = """new Promise((resolve) => {{
   const post = MessagePort.prototype.postMessage;
@@ -64,6 +65,13 @@ def build_site(net: Network) -> Path:
     options: list[str | Path] = ["--network", net.dir / "network.toml"]
     subprocess.check_output([script, *options, "--output", folder])
     return folder
+
+
+def site_of(net: Network) -> Path:
+    """Builds it for the first who asks."""
+    with BUILDING:
+        folder = net.folder / "site"
+        return folder if (folder / "index.html").exists() else build_site(net)
 
 
 class Visitor(Desk):

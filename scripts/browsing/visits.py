@@ -14,7 +14,7 @@ from . import articles, documents, folders, leaks, reading, stories, styles
 from .article_samples import hostile
 from .browser import NARROW, WIDE, query, wait_for
 from .desk import MEGABYTE, NEWEST, Case, Desk, Suite
-from .samples import png, write_noise
+from .samples import page_saying, pdf, pdf_bomb, png, write_noise
 from .visitor import Visitor
 
 
@@ -145,6 +145,40 @@ def no_fetched_file_runs_with_the_sites_origin(desk: Visitor) -> None:
     assert tab.value("[document.title, localStorage.length]") == ["Lanternshelf", 0]
 
 
+def a_parser_that_dies_takes_nothing_with_it(desk: Desk) -> None:
+    desk.look_up(desk.publish(desk.write("bomb.pdf", pdf_bomb())))
+    desk.tab.shows("#viewer", "too large or too complex")
+    desk.look_up(desk.publish(desk.write("deed.pdf", pdf([page_saying("Deed")]))))
+    desk.tab.shows("#viewer", "Page 1 of 1")
+
+
+@at_site
+def a_save_that_failed_goes_on_from_where_it_was(desk: Visitor) -> None:
+    content, guards = os.urandom(16 * MEGABYTE), range(0, desk.net.size, 3)
+    desk.publisher = desk.net.client("newsroom").home
+    desk.look_up(desk.publish(desk.write("film.bin", content)))
+    # The page pauses by itself, since the save might end before a busy test could.
+    desk.tab.value(f"""void (window.pauser = setInterval(() => {{
+      if (!{query(f"{NEWEST} progress")}?.value) return;
+      clearInterval(pauser);
+      {query("[aria-label^=Pause]")}.click();
+    }}, 10))""")
+    desk.start()
+    desk.tab.shows(NEWEST, "Paused")
+    desk.net.fault("kill", guards)
+    desk.steer("Resume")
+    desk.tab.shows(NEWEST, "no file was saved")
+    failed_at = desk.progress()
+    assert failed_at > 0 and not any(desk.downloads.iterdir())
+    desk.net.fault("restart", guards)
+    desk.tab.shows("#connection", "Connected")
+    desk.steer("Try again")
+    desk.tab.until(f"{query(NEWEST)}.dataset.phase != 'failed'")
+    assert desk.progress() >= failed_at
+    desk.await_download(set())
+    assert (desk.downloads / "film.bin").read_bytes() == content
+
+
 @at_site
 def the_page_can_load_nothing_from_elsewhere(desk: Visitor) -> None:
     with articles.listening() as other:
@@ -255,6 +289,12 @@ def without_webassembly_it_says_what_to_do(desk: Visitor) -> None:
 
 SUITES = [
     Suite(
+        "desk",
+        [a_save_that_failed_goes_on_from_where_it_was],
+        has_own_network=True,
+        is_at_site=True,
+    ),
+    Suite(
         "reader",
         [
             folders.back_and_forward_walk_through_folders_and_zips,
@@ -262,6 +302,7 @@ SUITES = [
             documents.a_pdf_is_searched_only_where_it_has_arrived,
             a_paused_save_goes_on_and_a_cancelled_one_gives_no_file,
             the_page_can_load_nothing_from_elsewhere,
+            a_parser_that_dies_takes_nothing_with_it,
         ],
         is_at_site=True,
     ),
@@ -281,13 +322,18 @@ SUITES = [
     Suite(
         "desk",
         [
-            stories.stories_arrive_with_their_source_and_corrections,
             a_link_shows_its_file_and_save_leaves_no_other_copy,
             pasted_bridges_are_used_at_once_and_remembered,
             it_asks_once_whether_the_line_is_metered,
             the_single_file_reads_and_saves_from_the_disk,
             without_webassembly_it_says_what_to_do,
         ],
+        starts_fast=True,
+        is_at_site=True,
+    ),
+    Suite(
+        "desk",
+        [stories.stories_arrive_with_their_source_and_corrections],
         starts_fast=True,
         is_at_site=True,
     ),

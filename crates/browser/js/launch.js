@@ -11,15 +11,15 @@ const workerOf = (source) => new Worker(URL.createObjectURL(new Blob([source], {
 // If the client crashes later, its links are closed and `onCrash` gets the error.
 export async function launch(onCrash = reportError) {
   if (!globalThis.WebAssembly || !globalThis.DecompressionStream) throw new NoWebAssembly();
-  const [client, pacer, code, network] = await Promise.all([
+  const [client, pacer, loader, code, network] = await Promise.all([
     ...["worker.js", "pacer.js"].map(async (name) => workerOf(await (await resource(name)).text())),
-    resource("shelf_browser.wasm").then((it) => it.arrayBuffer()),
+    ...["shelf_loader.wasm", "shelf_browser.lzma"].map(async (name) => (await resource(name)).arrayBuffer()),
     resource("network.toml").then((it) => it.text()),
   ]);
   const [calls, sockets] = [new MessageChannel(), new MessageChannel()];
   const isLocal = !/^https?:$/.test(location.protocol);
   pacer.postMessage(0, [sockets.port1]);
-  client.postMessage({ code, network, isLocal }, [code, calls.port1, sockets.port2]);
+  client.postMessage({ loader, code, network, isLocal }, [code, calls.port1, sockets.port2]);
   return new Promise((resolve, fail) => {
     client.onmessage = ({ data: { failure, isUnsupported } }) => {
       if (failure) {

@@ -1,6 +1,7 @@
 // The client's worker: runs the WebAssembly, and gives it what it imports from `lantern`.
 
 import * as wasm from "shelf_browser";
+import startLoader, { unpack } from "shelf_loader";
 import { serve } from "../site/calls.js";
 import { recallBytes, replaceBytes, setLocal } from "./storage.js";
 
@@ -16,7 +17,7 @@ function turns() {
   };
 }
 
-onmessage = async ({ data: { code, network, isLocal }, ports: [page, pacer] }) => {
+onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pacer] }) => {
   setLocal(isLocal);
   globalThis.lantern = {
     crashed: (place) => postMessage({ failure: `it crashed at ${place}` }),
@@ -30,7 +31,8 @@ onmessage = async ({ data: { code, network, isLocal }, ports: [page, pacer] }) =
     replaceBytes,
   };
   try {
-    await wasm.default({ module_or_path: code });
+    await startLoader({ module_or_path: loader });
+    await wasm.default({ module_or_path: unpack(new Uint8Array(code)) });
     pacer.onmessage = ({ data: { news, id, value } }) => wasm[news](id, value);
     serve(page, wasm);
     postMessage({});

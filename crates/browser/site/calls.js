@@ -15,11 +15,7 @@ export function serve(page, wasm) {
   let onStart;
   let started = new Promise((resolve) => (onStart = resolve));
 
-  globalThis.startParser = async (command) => {
-    const parser = new Helper(page, { helper: "parser", command });
-    await parser.ready;
-    return parser;
-  };
+  globalThis.startParser = (command) => new Helper(page, { helper: "parser", command });
 
   function hangUp() {
     if (!reader) return;

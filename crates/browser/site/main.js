@@ -27,6 +27,8 @@ async function stop(reason) {
 }
 
 async function main() {
+  // In another site's frame it would lack the reader's guards and bridges, and that site could disguise its buttons.
+  if (top !== self) return setText(byId("starting"), "This reader does not run inside another page. Open it in a tab of its own.");
   setText(byId("starting"), "Loading the reader…");
   useTransport(transport);
   await transport.connect();

@@ -1,6 +1,6 @@
 // The reader's lane and bridges: asking for them, remembering them, and starting the client with them.
 
-import { bytes, duration } from "../../web/assets/format.js";
+import { bytes } from "../../web/assets/format.js";
 import { reopenItem } from "../../web/assets/item.js";
 import { lookUpText } from "../../web/assets/lookup.js";
 import { ask } from "../../web/assets/question.js";
@@ -14,11 +14,11 @@ import { answerHere, call } from "./transport.js";
 const RECORD = "settings 1";
 const LANES = { metered: "pocket", unmetered: "reader" };
 const WHY = "Data flows while this page is open, whether you read or not. That hides you.";
-const MEGABYTE = 1_000_000;
 
 let settings = { lane: LANES.unmetered, steady: false, bridges: "", isAnswered: false };
 let isRunning = false;
 let onStarted;
+let lastChange = Promise.resolve();
 
 export const hasUnfinishedSaves = () => state?.transfers.some(({ phase }) => phase !== "done");
 
@@ -37,8 +37,8 @@ export async function beginReading() {
 function showCosts(lanes) {
   for (const [id, name] of Object.entries(LANES)) {
     const lane = lanes.find((it) => it.name === name);
-    const cost = `Up to ${bytes(lane.visitBytes)} in the first ten minutes, plus ${bytes(hourlyBytes(lane))} an hour.`;
-    setText(byId(id).lastElementChild, `${cost} A megabyte takes ${duration(MEGABYTE / lane.visitRate)} at first.`);
+    const cost = `Up to ${bytes(lane.visitBytes)} in ten minutes, plus ${bytes(hourlyBytes(lane))} an hour.`;
+    setText(byId(id).lastElementChild, `${cost} Starts at ${bytes(lane.visitRate)}/s.`);
   }
   byId("lane-choice").append(...lanes.map(({ name }) => make("option", {}, name)));
 }
@@ -66,8 +66,14 @@ async function start({ lane, steady, bridges }) {
   if (!reopenItem() && byId("key").value) lookUpText(byId("key").value);
 }
 
+/** Changes take turns, or two clients could run. */
+function change(changes) {
+  const next = () => apply(changes);
+  return (lastChange = lastChange.then(next, next));
+}
+
 /** Only settings with which the client has started are remembered. If it does not, nothing is connected. */
-async function change(changes) {
+async function apply(changes) {
   const wanted = { ...settings, ...changes };
   const differs = ["lane", "steady", "bridges"].some((name) => wanted[name] !== settings[name]);
   try {
@@ -77,7 +83,9 @@ async function change(changes) {
       await start(wanted);
     }
     settings = wanted;
-    if (isRunning) await remember(RECORD, settings);
+    // Another tab may have been given bridges since this one started.
+    const bridges = changes.bridges ?? (settings.bridges || (await recall(RECORD))?.bridges || "");
+    if (isRunning) await remember(RECORD, { ...settings, bridges });
   } catch (error) {
     // Whoever asked for bridges must not be connected without them by their next press.
     if (!isRunning) settings.bridges = wanted.bridges;

@@ -11,8 +11,10 @@ use wasm_bindgen::prelude::*;
 extern "C" {
     type Parser;
 
-    #[wasm_bindgen(catch, js_name = startParser)]
-    async fn start_parser(command: &str) -> Result<JsValue, JsValue>;
+    #[wasm_bindgen(js_name = startParser)]
+    fn start_parser(command: &str) -> Parser;
+    #[wasm_bindgen(catch, method, getter)]
+    async fn ready(this: &Parser) -> Result<(), JsValue>;
     #[wasm_bindgen(catch, method)]
     async fn exchange(this: &Parser, frame: Vec<u8>) -> Result<JsValue, JsValue>;
     #[wasm_bindgen(method)]
@@ -55,9 +57,10 @@ pub struct Child(SendWrapper<Parser>);
 impl Child {
     pub fn start(command: Command) -> impl Future<Output = io::Result<Self>> + Send {
         SendWrapper::new(async move {
-            let parser = start_parser(&command.get_program().to_string_lossy()).await;
-            let parser = parser.map_err(|_| io::ErrorKind::Unsupported)?;
-            Ok(Self(SendWrapper::new(parser.unchecked_into())))
+            let name = command.get_program().to_string_lossy();
+            let child = Self(SendWrapper::new(start_parser(&name)));
+            child.0.ready().await.map_err(|_| io::ErrorKind::Unsupported)?;
+            Ok(child)
         })
     }
 

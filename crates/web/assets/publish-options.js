@@ -2,11 +2,13 @@
 
 import { byId } from "./view.js";
 
-const [hidden, excludes, index, base] = ["hidden", "excludes", "index", "base"].map(byId);
+const [hidden, excludes, index, base, keyed] = ["hidden", "excludes", "index", "base", "allow-keys-in"].map(byId);
+const linesOf = (box) => box.value.split("\n").map((line) => line.trim()).filter(Boolean);
 
 export const chosenOptions = () => ({
   hidden: hidden.checked,
-  excludes: excludes.value.split("\n").map((line) => line.trim()).filter(Boolean),
+  excludes: linesOf(excludes),
+  allowKeysIn: linesOf(keyed),
   noIndex: !index.checked,
   base: base.value.trim() || null,
 });
@@ -15,6 +17,7 @@ export const chosenOptions = () => ({
 export function showOptions(options = {}) {
   hidden.checked = Boolean(options.hidden);
   excludes.value = options.excludes?.join("\n") ?? "";
+  keyed.value = options.allowKeysIn?.join("\n") ?? "";
   index.checked = !options.noIndex;
   base.value = options.base ?? "";
   byId("options").open = hidden.checked || !index.checked || Boolean(excludes.value || base.value);

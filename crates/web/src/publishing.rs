@@ -49,6 +49,8 @@ pub struct Selection {
     #[serde(default)]
     excludes: Vec<String>,
     #[serde(default)]
+    allow_keys_in: Vec<String>,
+    #[serde(default)]
     no_index: bool,
     /// A text with the key of the edition before this one.
     base: Option<Zeroizing<String>>,
@@ -125,6 +127,7 @@ async fn survey(
     let (status, home) = (service.status(), service.home().clone());
     ensure!(status.has_pass, "publishing needs a pass. Ask a steward for one");
     let excludes = Excludes::new(&selection.excludes)?;
+    let may_hold_keys = Excludes::new(&selection.allow_keys_in)?;
     let (mut base, mut base_name) = (None, None);
     if let Some(text) = &selection.base {
         let key = Link::find(text).context(NO_BASE)?.key;
@@ -137,7 +140,8 @@ async fn survey(
         ));
     }
     let survey = move || -> Result<_> {
-        let choice = Choice { hidden: selection.hidden, excludes, ..Choice::default() };
+        let choice =
+            Choice { hidden: selection.hidden, excludes, may_hold_keys, ..Choice::default() };
         let mut source = Source::survey_with(&selection.place.clone().into_path(), choice, &steps)?;
         source.size().context("that is neither a file nor a folder. Choose another")?;
         if let Some((key, pieces, numbers)) = base {
