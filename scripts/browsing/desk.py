@@ -90,7 +90,7 @@ class Desk:
 
     def troubles(self) -> list[str]:
         """What went wrong unseen since `tidy`."""
-        return list(self.tab.value("window.troubles ?? []"))
+        return list(self.tab.value("window.troubles"))
 
     def stop(self) -> None:
         run("client", "stop", "--home", self.home)
