@@ -44,6 +44,7 @@ from selenium.common.exceptions import WebDriverException
 from testnet import CommandError, Network, in_parallel, network
 
 BROWSERS = ["chromium", "firefox"]
+PLACES = ["local", "site"]
 # The longest come first.
 SUITES = [
     *visits.SUITES,
@@ -128,10 +129,16 @@ def check(arguments: argparse.Namespace) -> None:
             return [run_case(case, desk) for case in cases].count(False)
 
     names = [arguments.browser] if arguments.browser else BROWSERS
-    suites = [
-        it for it in SUITES if arguments.at != ("local" if it.is_at_site else "site")
+    # A client in a browser keeps its beat less well on a crowded machine, so these take turns.
+    rounds = [
+        [
+            (name, it)
+            for it in SUITES
+            for name in names
+            if it.is_at_site == (place == "site")
+        ]
+        for place in ([arguments.at] if arguments.at else PLACES)
     ]
-    runs = [(name, suite) for suite in suites for name in names]
     with (
         network(12, "--capacity", "448MiB", "--bridges", 3) as net,
         starting.taken_ports(),
@@ -140,7 +147,9 @@ def check(arguments: argparse.Namespace) -> None:
         publisher = net.client("newsroom").home
         start = starting.a_browser_outlasts_a_stall
         starts = pool.map(start, names if arguments.only in start.__name__ else [])
-        failures = sum(pool.map(lambda run: run_suite(*run), runs))
+        failures = sum(
+            sum(pool.map(lambda run: run_suite(*run), runs)) for runs in rounds
+        )
         for _ in starts:
             print(f"ok {start.__name__}")
     if failures:
@@ -224,7 +233,7 @@ def shoot(arguments: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--browser", choices=BROWSERS)
-    parser.add_argument("--at", choices=["local", "site"], help="check only this one")
+    parser.add_argument("--at", choices=PLACES, help="check only this one")
     tasks = parser.add_subparsers(required=True)
 
     def task(

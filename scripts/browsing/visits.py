@@ -307,13 +307,19 @@ SUITES = [
         is_at_site=True,
     ),
     Suite(
-        "desk",
+        "reader",
         [
             leaks.a_mail_is_read_with_its_attachments,
             leaks.a_search_shows_snippets_and_what_it_lacks,
             styles.figures_read_as_their_styles_set_them,
             articles.a_hostile_article_runs_nothing_and_calls_nobody,
             articles.an_article_past_a_limit_is_refused_or_waits,
+        ],
+        is_at_site=True,
+    ),
+    Suite(
+        "desk",
+        [
             no_fetched_file_runs_with_the_sites_origin,
             a_folder_is_saved_as_a_zip_whose_paths_stay_inside,
         ],
