@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""As record.py, with one tab of Chromium as the client. A busy tab is saving a file:
+
+.ci/browsers scripts/observer/record_tab.py run.json --clients sprint --activities fetch
+"""
+
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+
+import record
+from browsing.browser import Tab, browser, wait_for
+from browsing.desk import NEWEST
+from browsing.visitor import build_site, serving
+from tab import go_steady, held_to, progress
+from testnet import Network
+
+
+class TabRun(record.Run):
+    watches_relays = False
+    # A press of Cancel takes a while.
+    shorter_file_bytes = record.FILE_BYTES
+
+    def join(self, net: Path, client: record.Client) -> None:
+        if client.publishes:
+            return super().join(net, client)
+        if self.args.clients != [client.lane] or self.args.activities != ["fetch"]:
+            sys.exit("give one client, and --activities fetch")
+        site = build_site(Network(self.folder, record.SERVERS, self.stack))
+        origin = self.stack.enter_context(serving(site)).url
+        self.link = f"{origin}/#{self.keys['fetch'].decode().strip()}"
+        with held_to({int(it) for it in client.wrapper[-1].split(",")}):
+            self.tab = Tab(
+                self.stack.enter_context(browser("chromium", client.home)),
+                "about:blank",
+            )
+        self.visit(client)
+        owner = ["pgrep", "--full", f"NetworkService.*{client.home}"]
+        (client.home / "pid").write_bytes(subprocess.check_output(owner))
+
+    def visit(self, client: record.Client) -> None:
+        self.tab.go("about:blank")
+        everything = {"origin": self.link.partition("/#")[0], "storageTypes": "all"}
+        self.tab.driver.execute_cdp_cmd("Storage.clearDataForOrigin", everything)
+        client.started_at = time.time()
+        self.tab.go(self.link)
+        self.tab.shows("#item-name")
+        if client.lane != record.FAST_START:
+            go_steady(self.tab, client.lane)
+        time.sleep(10)
+
+    def keep_fast(self, client: record.Client, seconds: float) -> None:
+        if time.time() + seconds > client.started_at + record.FAST_START_SECONDS:
+            self.visit(client)
+
+    @contextmanager
+    def transfer(self, client: record.Client, activity: str) -> Iterator[None]:
+        self.tab.click("#save")
+        self.tab.shows(NEWEST)
+        yield
+        if not 0 < progress(self.tab) < record.FILE_BYTES:
+            sys.exit("the tab was not busy throughout, so this run is void")
+        self.tab.click(f"{NEWEST} [aria-label^=Cancel]")
+        wait_for(self.has_cancelled)
+
+    def has_cancelled(self) -> bool:
+        if self.tab.sees("#question-yes"):
+            self.tab.click("#question-yes")
+        return not self.tab.sees("#transfers")
+
+
+if __name__ == "__main__":
+    record.main(TabRun)
