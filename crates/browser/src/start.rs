@@ -79,8 +79,7 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
     let mut file = NetworkFile::parse(&network_file())?;
     let storage =
         Storage::open(&file.network.id, passphrase.as_deref().map(String::as_str)).await?;
-    let fresh = Zeroizing::new(shelf_crypto::random());
-    let kept = storage.update(KEPT, |kept| kept.unwrap_or_else(|| Kept::new(&fresh))).await?;
+    let kept = storage.update(KEPT, |kept| kept.unwrap_or_else(Kept::new)).await?;
     if let Some(saved) = storage.get::<String>(ROSTER).await? {
         file = file.merged_with(NetworkFile::parse(&saved).map_err(|_| StartError::Damaged)?);
     }
@@ -111,8 +110,12 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
 }
 
 impl Kept {
-    fn new(secret: &Zeroizing<[u8; 32]>) -> Self {
-        Self { secret: secret.clone(), guards: Vec::new(), visits: FastRecord::default() }
+    fn new() -> Self {
+        Self {
+            secret: shelf_crypto::random().into(),
+            guards: Vec::new(),
+            visits: FastRecord::default(),
+        }
     }
 }
 
@@ -125,7 +128,7 @@ async fn keep_saved(storage: Storage, carrier: Carrier, mut saved: Kept, owns_gu
         let visits = carrier.fast_record().unwrap_or(saved.visits);
         if guards != saved.guards || visits != saved.visits {
             let change = |kept: Option<Kept>| {
-                let mut kept = kept.unwrap_or_else(|| Kept::new(&saved.secret));
+                let mut kept = kept.unwrap_or_else(Kept::new);
                 // Another secret shows that the page's data was cleared, to be rid of these guards.
                 if kept.secret == saved.secret && guards != saved.guards {
                     kept.guards.clone_from(&guards);
