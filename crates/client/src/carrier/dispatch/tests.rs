@@ -10,7 +10,8 @@ use crate::carrier::{
     pipe::Pipe,
 };
 
-const LANE: Lane = Lane::Reader;
+/// It has the sizes of `reader`, and no horizon.
+const LANE: Lane = Lane::Walk;
 const CELL_BYTES: usize = LANE.payload_bytes(Direction::Down);
 
 type Outcome = oneshot::Receiver<Result<Delivered, Failure>>;
@@ -37,7 +38,7 @@ impl Rig {
                     [courier(side); 3],
                     LANE,
                     role,
-                    Instant::now()..retire_at,
+                    (Instant::now()..retire_at, Duration::ZERO),
                     true,
                 )
             });

@@ -21,6 +21,29 @@ fn score(task: Task, attacks: &[Attack], planted: bool, trials: usize) -> Score 
     score
 }
 
+/// All that a guard can do.
+const GUARDS: [Attack; 10] =
+    [Delays, Creeps, Bunches, Drops, DropsUp, Spoils, KillsLeg, Kills, Freezes, Revokes];
+
+#[test]
+fn couriers_and_holders_do_not_see_what_a_guard_does_to_a_fetch() {
+    assert!(score(Task::Fetch, &GUARDS, false, 5).auc.is_at_most(0.55));
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn nor_to_a_publish_or_a_post() {
+    for task in [Task::Publish, Task::Post] {
+        assert!(score(task, &GUARDS, false, 5).auc.is_at_most(0.55));
+    }
+}
+
+#[test]
+fn guards_and_a_watcher_do_not_see_what_a_courier_does() {
+    let attacks = [CourierBunches, CourierStalls, CourierLies, CourierDies];
+    assert!(score(Task::Fetch, &attacks, false, 4).auc.is_at_most(0.55));
+}
+
 #[test]
 fn each_end_finds_a_planted_leak() {
     for attack in [Delays, CourierBunches] {

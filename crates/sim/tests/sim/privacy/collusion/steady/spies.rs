@@ -120,9 +120,12 @@ impl Spies {
         let [lags, waits] = [Vec::from_iter(lags), Vec::from_iter(waits)];
         let [early, late] = [moment..moment + 3.0, moment + 2.0..moment + 6.0];
         let frames = || self.frames.iter().filter(|it| it.way == (House::Middle, House::Courier));
+        // In a crowd, nothing would tie a standby that never runs to the errands.
+        let cells = frames().filter(|it| it.kind == Kind::Cell);
+        let used = BTreeSet::from_iter(cells.clone().map(|it| it.circuit));
+        let frames = || frames().filter(|it| used.contains(&it.circuit));
         let count = |kind| frames().filter(|it| it.kind == kind && after.contains(&it.at)).count();
         let begun = frames().filter(|it| it.kind == Kind::Run);
-        let cells = frames().filter(|it| it.kind == Kind::Cell);
         let known = BTreeSet::from_iter(cells.filter(|it| it.at < moment).map(|it| it.from));
         let mut clues = vec![
             ("early lag", mean(&lags, &early) - mean(&lags, &(moment - 3.0..moment))),
