@@ -29,7 +29,7 @@ struct Args {
     /// All of them, if none is named
     #[arg(long, value_delimiter = ',')]
     attacks: Vec<Attack>,
-    /// Play one game, in which the attacks take turns
+    /// Play one game for each lookout, in which its attacks take turns
     #[arg(long)]
     mixed: bool,
     /// Plant a leak, which the spies must find
@@ -52,7 +52,7 @@ fn main() {
     let Args { tasks, attacks, mixed, planted, lane, trials, worlds, first } = Args::parse();
     let attacks = if attacks.is_empty() { Attack::value_variants() } else { &attacks };
     for task in tasks {
-        for attacks in attacks.chunks(if mixed { attacks.len() } else { 1 }) {
+        for attacks in attacks.chunk_by(|one, other| mixed && one.lookout() == other.lookout()) {
             let trials = trials.div_ceil(worlds);
             let game = &Game { task, lane, attacks: attacks.to_vec(), planted, trials };
             let played: Vec<_> = std::thread::scope(|scope| {

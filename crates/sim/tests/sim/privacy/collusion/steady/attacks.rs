@@ -50,15 +50,30 @@ pub enum Attack {
     CourierLies,
     /// It hangs up.
     CourierDies,
-    /// The client's line is cut for 3 s. Nothing defends against that.
+    /// A middle sends nothing to the guard for 0.6 s.
+    MiddleStalls,
+    /// The client's line is cut for 3 s.
     WatcherCuts,
+    /// It shows what chance scores.
+    Nothing,
+}
+
+/// Who looks for an attack.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lookout {
+    CouriersAndHolders,
+    GuardsAndWatcher,
+    Watcher,
 }
 
 impl Attack {
-    /// Whether the guard is the one that looks for it.
-    pub fn is_couriers(self) -> bool {
+    pub fn lookout(self) -> Lookout {
         use Attack::*;
-        matches!(self, CourierBunches | CourierStalls | CourierLies | CourierDies)
+        match self {
+            CourierBunches | CourierStalls | CourierLies | CourierDies => Lookout::GuardsAndWatcher,
+            MiddleStalls => Lookout::Watcher,
+            _ => Lookout::CouriersAndHolders,
+        }
     }
 
     /// Returns when it is over. With a `planted` leak, the middle passes the disturbance on.
@@ -98,6 +113,9 @@ impl Attack {
                     packet.delay += (1500 * MS).saturating_sub(since);
                 }
                 CourierDies if joins(courier, middle) => packet.reset = true,
+                MiddleStalls if way == (middle, guard) => {
+                    packet.delay += (600 * MS).saturating_sub(since);
+                }
                 WatcherCuts if packet.from == client || packet.to == client => {
                     packet.delay += (3000 * MS).saturating_sub(since);
                 }
@@ -112,7 +130,8 @@ impl Attack {
 
 /// A middle that keeps no time: 0.3 s of the disturbance shows on its other side.
 fn plant(packet: &mut Packet, attack: Attack, guard: MachineId, since: Duration) {
-    if (packet.to == guard) == attack.is_couriers() && since > 200 * MS {
+    if (packet.to == guard) == (attack.lookout() != Lookout::CouriersAndHolders) && since > 200 * MS
+    {
         packet.delay += 300 * MS;
     }
 }

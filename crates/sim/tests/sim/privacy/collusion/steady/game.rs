@@ -16,7 +16,7 @@ use shelf_sim::{Cluster, ClusterSpec, Conditions, World, cluster::SimClient};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    attacks::Attack,
+    attacks::{Attack, Lookout},
     spies::{Clues, Spies, WATCHED},
 };
 use crate::stats::{Auc, Sample, cross_validate, standardize};
@@ -29,6 +29,8 @@ const LOSS: f64 = 0.005;
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Task {
     Fetch,
+    /// Small fetches, each of which waits for the one before.
+    Browse,
     Publish,
     Post,
 }
@@ -37,7 +39,7 @@ pub enum Task {
 pub struct Game {
     pub task: Task,
     pub lane: Lane,
-    /// They take turns, and must all come from the same end.
+    /// They take turns, and must all have the same lookout.
     pub attacks: Vec<Attack>,
     /// Whether a leak is planted.
     pub planted: bool,
@@ -60,8 +62,9 @@ pub struct Score {
 impl Game {
     /// The trials of one world.
     pub fn play(&self, seed: u64) -> Vec<Trial> {
+        assert!(self.attacks.iter().all(|it| it.lookout() == self.attacks[0].lookout()));
         World::run(seed, async |world| {
-            let slots = 200 + self.trials * [0, 16, 32][self.task as usize];
+            let slots = 200 + self.trials * [0, 0, 16, 32][self.task as usize];
             let plan = ClusterSpec { servers: 18, slots, seed_stripes: 8, ..Default::default() };
             let jitter = Duration::from_millis(6);
             world.set_conditions(Conditions {
@@ -83,9 +86,10 @@ impl Game {
             coins.shuffle(&mut world.rng());
             for attack in coins {
                 let moment = self.trial(&cluster, &key, attack, &mut watch).await;
-                let clues = match self.attacks[0].is_couriers() {
-                    true => spies.lock().near_end(moment),
-                    false => spies.lock().far_end(moment),
+                let clues = match self.attacks[0].lookout() {
+                    Lookout::CouriersAndHolders => spies.lock().far_end(moment),
+                    Lookout::GuardsAndWatcher => spies.lock().near_end(moment),
+                    Lookout::Watcher => spies.lock().line(moment),
                 };
                 trials.push(Trial { was_attacked: attack.is_some(), clues });
             }
@@ -134,6 +138,11 @@ impl Task {
     async fn run(self, world: &World, client: &SimClient, key: &FileKey) {
         match self {
             Self::Fetch => drop(client.fetch_bytes(key).await.unwrap()),
+            Self::Browse => {
+                for _ in 0..12 {
+                    client.open(key).await.unwrap();
+                }
+            }
             Self::Publish => {
                 let bytes = client.carrier().lane().up_rate() as usize * 4;
                 drop(client.publish_bytes("memo", world.random_bytes(bytes)).await.unwrap());
@@ -151,7 +160,7 @@ impl Task {
     /// When it is attacked.
     fn middle(self) -> std::ops::Range<Duration> {
         match self {
-            Self::Fetch => 4 * SECOND..6 * SECOND,
+            Self::Fetch | Self::Browse => 4 * SECOND..6 * SECOND,
             Self::Publish | Self::Post => SECOND..8 * SECOND,
         }
     }

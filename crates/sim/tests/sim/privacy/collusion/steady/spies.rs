@@ -153,15 +153,20 @@ impl Spies {
         clues
     }
 
-    /// What every guard makes of it, with a watcher of the client's line.
-    pub fn near_end(&self, moment: f64) -> Clues {
+    /// What a watcher of the client's line makes of it.
+    pub fn line(&self, moment: f64) -> Clues {
         let after = moment..moment + WATCHED;
         let line = || self.line.iter().filter(|it| after.contains(&it.0));
-        let mut clues = vec![
+        vec![
             ("batches", line().count() as f64),
             ("bytes", line().map(|it| it.2 as f64).sum()),
             ("links", BTreeSet::from_iter(line().map(|it| it.1)).len() as f64),
-        ];
+        ]
+    }
+
+    /// And every guard, with that watcher.
+    pub fn near_end(&self, moment: f64) -> Clues {
+        let (after, mut clues) = (moment..moment + WATCHED, self.line(moment));
         for way in [(House::Middle, House::Guard), (House::Guard, House::Middle)] {
             let frames = || self.frames.iter().filter(|it| it.way == way && after.contains(&it.at));
             let cells = frames().filter(|it| it.kind == Kind::Cell);
