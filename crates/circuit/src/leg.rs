@@ -2,17 +2,13 @@
 //!
 //! It keeps no timetable. It orders tails, and the middle's cells say which of them to send to.
 
-mod lockstep;
-
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_format::signing::PublicKey;
 
-pub use self::lockstep::Step;
-use self::lockstep::Steps;
 use crate::{
     Broken, Direction, Shape, Time,
-    message::{DownHeader, DownNote, Loss, NO_TAIL, Order, Start, TailId, UpNote},
+    message::{DownHeader, DownNote, Loss, NO_TAIL, Order, Start, TailId, UP_HEADER_BYTES, UpNote},
     mux,
     onion::{Cipher, Handshake, Layer},
     window::Window,
@@ -33,7 +29,6 @@ pub struct Leg {
     notes: mux::Sender,
     was_note: bool,
     noise: Cipher,
-    steps: Steps,
 }
 
 enum Stage {
@@ -52,8 +47,6 @@ pub enum Event<'a> {
         fragments: &'a [u8],
         after_gap: bool,
     },
-    /// In lockstep: the tail takes no more plans. About so many cells will still come.
-    Closing(TailId, u32),
     /// The tail takes no more errands. About so many cells will still come.
     Ending(TailId, u32),
     Ended(TailId),
@@ -77,7 +70,6 @@ impl Leg {
             notes: mux::Sender::default(),
             was_note: false,
             noise: Cipher::for_noise(seed),
-            steps: Steps::default(),
         };
         (leg, share)
     }
@@ -133,7 +125,6 @@ impl Leg {
     pub fn run(&mut self, standby: Option<TailId>) {
         self.window = Some(Window::new(self.shape));
         self.sending_to = standby.unwrap_or(NO_TAIL);
-        self.steps.plans_to = self.sending_to;
         // The first cell must be the one that starts the standby.
         self.was_note = true;
     }
@@ -141,11 +132,6 @@ impl Leg {
     /// The shortest round trip to the middle, once it runs.
     pub fn round_trip(&self) -> Option<Duration> {
         self.window.as_ref().map(Window::shortest_round_trip)
-    }
-
-    /// Whether notes wait for cells to travel in.
-    pub fn has_notes(&self) -> bool {
-        self.notes.queued_messages() > 0
     }
 
     /// Cells that the middle has not acknowledged yet.
@@ -165,46 +151,27 @@ impl Leg {
         let Some(ack) = self.window.as_mut().and_then(|window| window.send(now)) else {
             return false;
         };
-        cell.clear();
-        cell.extend(ack.to_le_bytes());
-        match self.shape.is_lockstep() {
-            true => self.add_parts(urgent, cell, fill),
-            false => self.add_part(urgent, cell, fill),
-        }
-        let Ok(layer) = self.stage.layer() else { return false };
-        layer.up.seal_onto(cell, 0);
-        if self.shape.is_lockstep() {
-            self.keep_sent(now, cell);
-        }
-        true
-    }
-
-    /// Adds a tail's number and a cell for it, or notes in their place.
-    fn add_part(
-        &mut self,
-        urgent: bool,
-        cell: &mut Vec<u8>,
-        fill: impl FnOnce(&mut Vec<u8>, usize),
-    ) {
-        let is_notes_turn = self.has_notes() && (urgent || !self.was_note);
+        let is_notes_turn = self.notes.queued_messages() > 0 && (urgent || !self.was_note);
         let tail = self.tails.get_mut(&self.sending_to).filter(|_| !is_notes_turn);
         let tail = tail.and_then(|tail| tail.layer().ok());
         self.was_note = tail.is_none();
-        let Some(tail) = tail else { return self.add_notes(cell) };
-        cell.push(self.sending_to);
-        let (start, bytes) = (cell.len(), self.shape.payload_bytes[Direction::Up as usize]);
-        fill(cell, start + bytes);
-        // The same work either way, and only the courier can tell the results apart.
-        let cipher = if cell.len() > start { &mut tail.up } else { &mut self.noise };
-        cell.resize(start + bytes, 0);
-        cipher.seal_onto(cell, start);
-    }
-
-    fn add_notes(&mut self, cell: &mut Vec<u8>) {
-        cell.push(NO_TAIL);
-        let size = cell.len() + self.shape.tail_cell_bytes(Direction::Up);
-        self.notes.fill(cell, size);
-        cell.resize(size, 0);
+        cell.clear();
+        cell.extend(ack.to_le_bytes());
+        if let Some(tail) = tail {
+            let size = UP_HEADER_BYTES + self.shape.payload_bytes[Direction::Up as usize];
+            cell.push(self.sending_to);
+            fill(cell, size);
+            // The same work either way, and only the courier can tell the results apart.
+            let cipher = if cell.len() > UP_HEADER_BYTES { &mut tail.up } else { &mut self.noise };
+            cell.resize(size, 0);
+            cipher.seal_onto(cell, UP_HEADER_BYTES);
+        } else {
+            let size = UP_HEADER_BYTES + self.shape.tail_cell_bytes(Direction::Up);
+            cell.push(NO_TAIL);
+            self.notes.fill(cell, size);
+            cell.resize(size, 0);
+        }
+        self.stage.layer().map(|layer| layer.up.seal_onto(cell, 0)).is_ok()
     }
 
     /// Takes in a `Note` frame.
@@ -213,21 +180,16 @@ impl Leg {
         self.take_note(note)
     }
 
-    /// Takes in a `Cell` frame. In lockstep, use [`Self::receive`].
+    /// Takes in a `Cell` frame.
     pub fn handle_cell<'a>(
         &mut self,
         now: Time,
         cell: &'a mut [u8],
     ) -> Result<Vec<Event<'a>>, Broken> {
         let cell = self.stage.layer()?.down.open(cell)?;
-        let DownHeader { ack, .. } = DownHeader::decode(*cell.first_chunk().ok_or(Broken)?);
-        self.window.as_mut().ok_or(Broken)?.receive(ack, now)?;
-        self.read_cell(cell)
-    }
-
-    fn read_cell<'a>(&mut self, cell: &'a mut [u8]) -> Result<Vec<Event<'a>>, Broken> {
         let (header, body) = cell.split_first_chunk_mut().ok_or(Broken)?;
-        let DownHeader { from, number, to, left, .. } = DownHeader::decode(*header);
+        let DownHeader { ack, from, number, to, left } = DownHeader::decode(*header);
+        self.window.as_mut().ok_or(Broken)?.receive(ack, now)?;
         let mut events = Vec::new();
         if from == NO_TAIL {
             events.extend(self.take_note(body)?);
@@ -235,16 +197,7 @@ impl Leg {
         if let Some(tail) = self.tails.get_mut(&from) {
             let cipher = &mut tail.layer()?.down;
             let after_gap = cipher.skip_to(number.into())?;
-            match cipher.open(body) {
-                Ok(fragments) => events.push(Event::Cell { tail: from, fragments, after_gap }),
-                // If that ended the leg, a courier could signal to the guard.
-                Err(Broken) if self.shape.is_lockstep() => {
-                    self.tails.remove(&from);
-                    self.send(UpNote::Drop(from));
-                    events.push(Event::Lost(from, Loss::Failed));
-                }
-                Err(Broken) => return Err(Broken),
-            }
+            events.push(Event::Cell { tail: from, fragments: cipher.open(body)?, after_gap });
         }
         if to != self.sending_to {
             self.end_earlier(&mut events);
@@ -252,7 +205,7 @@ impl Leg {
             if self.tails.contains_key(&self.ending) {
                 events.push(Event::Ending(self.ending, left.into()));
             }
-            if to != NO_TAIL && !self.shape.is_lockstep() {
+            if to != NO_TAIL {
                 self.tails.get_mut(&to).ok_or(Broken)?.layer()?;
                 events.push(Event::Began(to));
             }

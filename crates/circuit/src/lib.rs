@@ -9,9 +9,6 @@
 //! only a tail, and the middle times all of that: it begins and ends on the middle's beat, and has
 //! a cell in every slot, whether or not the client is still there.
 //!
-//! A lane with a [horizon](Shape::horizon) runs in **lockstep**. There the middle also times what
-//! the guard sees and when errands reach the courier, and a leg can [`resume`] through another guard.
-//!
 //! [`Leg`] is the client's end, [`Anchor`] the middle and [`Tip`] the courier's end. A guard only
 //! passes frames on, as does the [`usher`] that a visit has before its middle.
 //! Only [`onion`] uses a cryptographic library or the system's randomness.
@@ -21,7 +18,6 @@ pub mod leg;
 pub mod message;
 pub mod mux;
 pub mod onion;
-pub mod resume;
 mod shape;
 #[cfg(test)]
 mod tests;

@@ -44,7 +44,7 @@ pub struct Order {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum UpNote {
     Order(Order),
-    /// Ends a standby tail, whether or not it has begun. In lockstep it ends any tail.
+    /// Ends a standby tail, whether or not it has begun.
     Drop(TailId),
 }
 
@@ -76,29 +76,6 @@ pub struct DownHeader {
     pub to: TailId,
     /// About how many cells earlier tails will still bring. It is 0 once they have brought all.
     pub left: u8,
-}
-
-/// What comes before that in lockstep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StepHeader {
-    /// The middle's count of ticks, which wraps.
-    pub tick: u8,
-    /// The tail that the answer to this cell goes to.
-    pub plans_to: TailId,
-    /// About how many cells other tails will still bring.
-    pub plans_left: u8,
-}
-
-impl StepHeader {
-    pub const BYTES: usize = 3;
-
-    pub fn encode(self) -> [u8; Self::BYTES] {
-        [self.tick, self.plans_to, self.plans_left]
-    }
-
-    pub fn decode([tick, plans_to, plans_left]: [u8; Self::BYTES]) -> Self {
-        Self { tick, plans_to, plans_left }
-    }
 }
 
 impl UpNote {

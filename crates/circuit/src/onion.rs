@@ -17,7 +17,6 @@ const REPLY_SHARE_BYTES: usize = 1120;
 const SIGNATURE_LABEL: &str = "lanternshelf 1 circuit handshake";
 const UP_LABEL: &str = "lanternshelf 1 circuit key up";
 const DOWN_LABEL: &str = "lanternshelf 1 circuit key down";
-const RESUME_LABEL: &str = "lanternshelf 3 circuit key resume";
 const NOISE_LABEL: &str = "lanternshelf 3 circuit noise";
 const CELLS: usize = 0;
 const NOTES: usize = 1;
@@ -33,13 +32,12 @@ pub struct Handshake {
 pub struct Layer {
     pub up: Cipher,
     pub down: Cipher,
-    pub resume_key: Zeroizing<[u8; 32]>,
 }
 
 /// One direction of a layer. The nonce is a count, so nothing can be dropped, repeated or moved.
 pub struct Cipher {
     key: Gcm,
-    /// Of cells, and of what cells may overtake: a leg's `Note` frames, or a tail's plans.
+    /// Of cells, and of `Note` frames, which cells may overtake.
     counts: [u64; 2],
 }
 
@@ -83,7 +81,7 @@ impl Layer {
     fn derive(secret: &[u8], transcript: &[u8]) -> Self {
         let material = Zeroizing::new([secret, transcript].concat());
         let [up, down] = [UP_LABEL, DOWN_LABEL].map(|label| Cipher::derive(label, &material));
-        Self { up, down, resume_key: blake3::derive_key(RESUME_LABEL, &material).into() }
+        Self { up, down }
     }
 }
 
@@ -110,11 +108,6 @@ impl Cipher {
 
     pub fn seal_note(&mut self, note: &mut Vec<u8>) {
         self.seal_in(NOTES, note, 0);
-    }
-
-    /// As [`Self::seal_onto`], but counted with the notes.
-    pub fn seal_apart(&mut self, part: &mut Vec<u8>, start: usize) {
-        self.seal_in(NOTES, part, start);
     }
 
     pub fn open_note<'a>(&mut self, note: &'a mut [u8]) -> Result<&'a mut [u8], Broken> {

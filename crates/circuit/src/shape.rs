@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::{
     Time,
-    message::{DownHeader, StepHeader, UP_HEADER_BYTES},
+    message::{DownHeader, UP_HEADER_BYTES},
     onion::TAG_BYTES,
 };
 
@@ -36,9 +36,6 @@ pub struct Shape {
     pub life_max: [Duration; 2],
     /// The longest that an unused standby outlasts its leg.
     pub linger_max: Duration,
-    /// How long after a tick the client's answer to it reaches the courier. A guard must be found
-    /// out and replaced within that. It is zero on a lane that does not run in lockstep.
-    pub horizon: Duration,
 }
 
 impl Shape {
@@ -49,33 +46,14 @@ impl Shape {
 
     /// The size of a cell between client and middle.
     pub const fn leg_cell_bytes(&self, direction: Direction) -> usize {
-        self.leg_plain_bytes(direction) + TAG_BYTES
-    }
-
-    pub(crate) const fn leg_plain_bytes(&self, direction: Direction) -> usize {
-        let cell = self.tail_cell_bytes(direction);
-        match (direction, self.is_lockstep()) {
-            (Direction::Up, false) => UP_HEADER_BYTES + cell,
-            (Direction::Up, true) => UP_HEADER_BYTES + 2 * (1 + cell),
-            (Direction::Down, false) => DownHeader::BYTES + cell,
-            (Direction::Down, true) => StepHeader::BYTES + DownHeader::BYTES + cell,
-        }
-    }
-
-    pub const fn is_lockstep(&self) -> bool {
-        !self.horizon.is_zero()
-    }
-
-    /// How long a middle keeps a leg that has no guard.
-    pub fn resume_within(&self) -> Duration {
-        2 * self.horizon
+        let header = [UP_HEADER_BYTES, DownHeader::BYTES][direction as usize];
+        header + self.tail_cell_bytes(direction) + TAG_BYTES
     }
 
     /// The time between the cells that go up a tail. It is under a tick, or cells that a delay had
     /// bunched would wait at the middle for ever.
     pub fn slot(&self) -> Duration {
         match self.payload_bytes[Direction::Up as usize] {
-            _ if self.is_lockstep() => self.tick * 2 / 5,
             ..=SMALL_CELL_BYTES => (self.tick / 2).min(SMALL_SLOT_MAX),
             _ => self.tick * 24 / 25,
         }
@@ -83,7 +61,7 @@ impl Shape {
 
     /// How long before its beat a tail's handshake goes to the courier.
     pub fn lead(&self) -> Duration {
-        self.longer_of(Duration::from_secs(1), 4) + self.horizon
+        self.longer_of(Duration::from_secs(1), 4)
     }
 
     /// How long before its beat cells start to go up a tail, so that the first to come down have

@@ -1,7 +1,5 @@
 //! The three ends, joined by lines in memory.
 
-mod lockstep;
-
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use shelf_format::signing::SigningKey;
@@ -23,7 +21,6 @@ pub const SHAPE: Shape = Shape {
     payload_bytes: [110, 1644],
     life_max: [Duration::from_secs(18), Duration::from_secs(126)],
     linger_max: Duration::from_secs(8),
-    horizon: Duration::ZERO,
 };
 
 /// What a courier can see.
@@ -50,9 +47,6 @@ enum Told {
 
 /// A leg with 80 ms each way, whose couriers are next to its middle.
 struct Path {
-    shape: Shape,
-    /// In lockstep: when each cell left the middle.
-    sent_down: Vec<Time>,
     now: Time,
     leg: Leg,
     anchor: Anchor,
@@ -72,28 +66,11 @@ fn key(number: u8) -> SigningKey {
 
 impl Path {
     fn new(now: Time) -> Self {
-        Self::of(SHAPE, now)
-    }
-
-    fn of(shape: Shape, now: Time) -> Self {
-        let (mut leg, share) = Leg::create(key(0).public(), shape, [1; 32]);
-        let (anchor, reply) = Anchor::answer(&key(0), shape, &share, [2; 32]).unwrap();
+        let (mut leg, share) = Leg::create(key(0).public(), SHAPE, [1; 32]);
+        let (anchor, reply) = Anchor::answer(&key(0), SHAPE, &share, [2; 32]).unwrap();
         leg.handle_created(&reply).unwrap();
-        let (tips, lines, is_busy, stall, seen, told, sent_down) = Default::default();
-        Self {
-            shape,
-            sent_down,
-            now,
-            leg,
-            anchor,
-            tips,
-            lines,
-            is_busy,
-            couriers_answer: true,
-            stall,
-            seen,
-            told,
-        }
+        let (tips, lines, is_busy, stall, seen, told) = Default::default();
+        Self { now, leg, anchor, tips, lines, is_busy, couriers_answer: true, stall, seen, told }
     }
 
     /// One that runs, and has ordered a tail of so many `beats`.
@@ -134,13 +111,8 @@ impl Path {
             self.lines[0].push_back((now + 80 * MS, cell));
         }
         while let Some(mut cell) = self.arrival(1) {
-            let events = match self.shape.is_lockstep() {
-                true => self.leg.receive(now, &mut cell).and_then(|_| self.leg.step(&mut cell)),
-                false => self.leg.handle_cell(now, &mut cell),
-            };
-            events.unwrap().into_iter().for_each(|event| self.note(event));
-            let asks = self.told.len().is_multiple_of(3);
-            self.leg.plan(|cell, _| cell.extend(asks.then_some(7)));
+            let events = self.leg.handle_cell(now, &mut cell).unwrap();
+            events.into_iter().for_each(|event| self.note(event));
         }
     }
 
@@ -155,18 +127,13 @@ impl Path {
             }
             Event::Began(tail) => Told::Began(tail),
             Event::Ended(tail) => Told::Ended(tail),
-            Event::Closing(..) | Event::Ending(..) => return,
+            Event::Ending(..) => return,
         };
         self.told.push((self.now, told));
     }
 
     fn step_middle(&mut self) {
         let now = self.now;
-        self.anchor.tick(now);
-        while let Some(cell) = self.anchor.poll_cell() {
-            self.lines[1].push_back((now + 80 * MS, cell.to_vec()));
-            self.sent_down.push(now);
-        }
         while let Some(mut cell) = self.arrival(0) {
             self.anchor.handle_cell(now, &mut cell).unwrap();
         }
@@ -174,7 +141,7 @@ impl Path {
             self.anchor.advance(now);
             while let Some(order) = self.anchor.poll_order(now) {
                 self.seen.push((now, order.tail, Seen::Create));
-                let (tip, reply) = Tip::answer(&key(1), self.shape, &order.share).unwrap();
+                let (tip, reply) = Tip::answer(&key(1), SHAPE, &order.share).unwrap();
                 if self.couriers_answer {
                     self.tips.push((order.tail, tip, None));
                     self.anchor.handle_built(now, order.tail, &reply).unwrap();

@@ -14,7 +14,6 @@ pub(crate) const LAST_CELLS_MAX: u32 = 2;
 pub struct Tip {
     layer: Layer,
     payload_bytes: usize,
-    takes_plans: bool,
     skips: u8,
     ticks: u32,
 }
@@ -24,21 +23,11 @@ impl Tip {
     pub fn answer(key: &SigningKey, shape: Shape, share: &[u8]) -> Result<(Self, Vec<u8>), Broken> {
         let (layer, reply) = onion::answer(key, shape.lane, share)?;
         let payload_bytes = shape.payload_bytes[Direction::Down as usize];
-        Ok((
-            Self { layer, payload_bytes, takes_plans: shape.is_lockstep(), skips: 0, ticks: 0 },
-            reply,
-        ))
+        Ok((Self { layer, payload_bytes, skips: 0, ticks: 0 }, reply))
     }
 
     /// The fragments in a cell, or `None` if it is noise.
     pub fn open<'a>(&mut self, cell: &'a mut [u8]) -> Option<&'a [u8]> {
-        // A try that fails spoils the bytes.
-        if self.takes_plans
-            && let Ok(plan) = self.layer.up.open_note(&mut cell.to_vec())
-        {
-            cell[..plan.len()].copy_from_slice(plan);
-            return Some(&cell[..plan.len()]);
-        }
         self.layer.up.open(cell).ok().map(|payload| &*payload)
     }
 

@@ -28,8 +28,8 @@ pub struct Window {
 
 impl Window {
     pub fn new(shape: Shape) -> Self {
-        let limit = shape.ticks_in(shape.round_trip_max() + shape.horizon);
-        let margin = shape.ticks_in(shape.longer_of(MARGIN, 3).max(shape.horizon));
+        let limit = shape.ticks_in(shape.round_trip_max());
+        let margin = shape.ticks_in(shape.longer_of(MARGIN, 3));
         let (sent, acked, received, sent_at, timed) = Default::default();
         Self { shape, sent, acked, received, limit, margin, sent_at, timed }
     }
@@ -58,14 +58,6 @@ impl Window {
         self.acked = ack;
         self.received = self.received.wrapping_add(1);
         Ok(())
-    }
-
-    pub fn received(&self) -> u16 {
-        self.received
-    }
-
-    pub fn acked(&self) -> u16 {
-        self.acked
     }
 
     /// The shortest round trip so far, in whole ticks. It is long until a cell is acknowledged.

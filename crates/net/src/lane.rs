@@ -20,8 +20,6 @@ pub const WARM_LINKS: usize = 2;
 pub const WARM_TICK: Duration = Duration::from_secs(1);
 /// The size of its batches.
 pub const WARM_BATCH_BYTES: usize = 200;
-/// Below this much slack in a batch, a handshake takes one cell's place.
-pub const HANDSHAKE_ROOM_MIN: usize = 128;
 
 /// The longest read request with its flow tag. It must fit in one cell on every lane.
 const READ_REQUEST_BYTES: usize = 106;
@@ -30,9 +28,6 @@ const SLACK_PERCENT: usize = 2;
 /// The frames that wake a warm link and run its circuits. Without room for them, the first cell
 /// of a new circuit would end a tick late.
 const SLACK_BYTES_MIN: usize = (1 + CIRCUITS_PER_LINK) * frame::HEADER_BYTES + 1;
-/// In lockstep, a tick that goes to a note or to a late courier is lost for good. The other cells
-/// make up for one in so many.
-const CELLS_PER_LOST_CELL: usize = 64;
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
 /// Each lane's name, its rates down and up, and its tick in milliseconds.
@@ -169,10 +164,6 @@ impl Lane {
     pub const fn payload_bytes(self, direction: Direction) -> usize {
         let data = self.circuit_bytes_in(direction, self.tick());
         let data = if data < READ_REQUEST_BYTES { READ_REQUEST_BYTES } else { data };
-        let data = match (self.is_lockstep(), direction) {
-            (true, Direction::Down) => data + data / CELLS_PER_LOST_CELL,
-            _ => data,
-        };
         // A header for each fragment that an ordinary cell holds.
         data + mux::HEADER_BYTES + data / 1024
     }
@@ -213,29 +204,14 @@ impl Lane {
             life_max: [self.turn().end, self.long_turn().end],
             // A visit has standbys at the middle that its fetches use.
             linger_max: Duration::from_secs(if self.is_spare() { 30 } else { 0 }),
-            horizon: self.horizon(),
         }
-    }
-
-    /// See [`Shape::horizon`]. `journal/lockstep.md` says why only one lane has one.
-    pub const fn horizon(self) -> Duration {
-        Duration::from_secs(if matches!(self, Self::Reader) { 2 } else { 0 })
-    }
-
-    pub const fn is_lockstep(self) -> bool {
-        !self.horizon().is_zero()
     }
 
     /// The size of every batch on an active client link.
     pub const fn batch_bytes(self, direction: Direction) -> usize {
         let cells = CIRCUITS_PER_LINK * (frame::HEADER_BYTES + self.cell_bytes(direction, 2));
         let slack = cells * SLACK_PERCENT / 100;
-        let least = match (self.is_lockstep(), direction) {
-            // Plans would take all the cells that a handshake had left.
-            (true, Direction::Up) => HANDSHAKE_ROOM_MIN,
-            _ => SLACK_BYTES_MIN,
-        };
-        cells + if slack < least { least } else { slack }
+        cells + if slack < SLACK_BYTES_MIN { SLACK_BYTES_MIN } else { slack }
     }
 
     /// Bytes a second in one direction of an active client link, with TLS.
@@ -347,10 +323,7 @@ mod tests {
             let cells = (lane.links() * CIRCUITS_PER_LINK) as f64 / lane.tick().as_secs_f64();
             let room = lane.payload_bytes(Direction::Down) - mux::HEADER_BYTES;
             let ratio = cells * room as f64 / lane.down_rate() as f64;
-            assert!(
-                (1.0..if lane.is_lockstep() { 1.017 } else { 1.002 }).contains(&ratio),
-                "{lane}: {ratio}"
-            );
+            assert!((1.0..1.002).contains(&ratio), "{lane}: {ratio}");
         }
     }
 }

@@ -12,8 +12,6 @@ use crate::{
 
 /// A backlog that has stood for this long is not jitter.
 const STANDING: Duration = Duration::from_secs(1);
-/// In lockstep a few cells may stand for longer, since they fill the ticks that a lost packet leaves.
-const FEW_STANDING: (usize, Duration) = (3, Duration::from_secs(3));
 
 /// A tail's cell, or a note.
 pub struct Held {
@@ -64,8 +62,7 @@ impl Downlink {
     /// Call it when the client is heard. Returns how many cells the courier should now leave out.
     pub fn take_standing(&mut self, now: Time, shape: &Shape) -> usize {
         let (shortest, since) = self.shortest;
-        let are_few = shape.is_lockstep() && (1..=FEW_STANDING.0).contains(&shortest);
-        if now < since + if are_few { FEW_STANDING.1 } else { shape.longer_of(STANDING, 4) } {
+        if now < since + shape.longer_of(STANDING, 4) {
             return 0;
         }
         // After a skip, the next period must begin from what the skip has left.

@@ -4,17 +4,14 @@
 //! carries out each [`Action`] in order. It lives on after its leg, until its last tail has ended.
 
 mod downlink;
-mod lockstep;
 mod tail;
 
 use std::{collections::VecDeque, time::Duration};
 
 use shelf_format::signing::SigningKey;
 
-pub use self::lockstep::Resumed;
 use self::{
     downlink::{Downlink, Held},
-    lockstep::Steps,
     tail::{Stage, Tail},
 };
 use crate::{
@@ -28,8 +25,8 @@ use crate::{
     window::Window,
 };
 
-/// One that drains, one that runs and one that is being built, and standbys.
-const TAILS_MAX: usize = 6;
+/// One that drains, one that runs and one that is being built, and a standby.
+const TAILS_MAX: usize = 4;
 /// How far ahead of its rate a courier may get.
 const BURST: Duration = Duration::from_secs(5);
 const BURST_TICKS: u32 = 15;
@@ -78,7 +75,6 @@ struct LegEnd {
     to: TailId,
     is_stalled: bool,
     is_draining: bool,
-    steps: Steps,
 }
 
 impl Anchor {
@@ -99,22 +95,16 @@ impl Anchor {
             to: NO_TAIL,
             is_stalled: false,
             is_draining: false,
-            steps: Steps::default(),
         };
         let (noise, tails, actions) = (Cipher::for_noise(seed), Vec::new(), VecDeque::new());
         Ok((Self { shape, leg: Some(leg), tails, noise, actions }, reply))
     }
 
-    // The client's side. After an error, call `guard_left`.
+    // The client's side. After an error, call `leg_ended`.
 
     pub fn handle_note(&mut self, now: Time, body: &mut [u8]) -> Result<(), Broken> {
         let note = self.leg.as_mut().ok_or(Broken)?.layer.up.open_note(body)?;
-        let runs = self.leg.as_ref().is_some_and(|leg| leg.running.is_some());
-        match UpNote::decode(note)? {
-            // The leg's first cell has overtaken it, and a `Drop` follows.
-            Some(UpNote::Order(order)) if runs && order.start == Start::Standby => Ok(()),
-            note => self.take_note(now, note),
-        }
+        self.take_note(now, note)
     }
 
     /// Only for a leg whose bandwidth is set aside.
@@ -122,30 +112,14 @@ impl Anchor {
         let (shape, leg) = (self.shape, self.leg.as_mut().ok_or(Broken)?);
         if cell.len() != shape.leg_cell_bytes(Direction::Up) || leg.is_draining {
             return Err(Broken);
-        } else if leg.steps.repeats > 0 {
-            leg.steps.repeats -= 1;
-            return Ok(());
         }
-        let &mut [a0, a1, ref body @ ..] = leg.layer.up.open(cell)? else { return Err(Broken) };
+        let &mut [a0, a1, to, ref body @ ..] = leg.layer.up.open(cell)? else { return Err(Broken) };
         let is_first = leg.running.is_none();
         let (_, window) = leg.running.get_or_insert_with(|| (now, Window::new(shape)));
         window.receive(u16::from_le_bytes([a0, a1]), now)?;
         if is_first {
             leg.orders.iter_mut().for_each(|(_, since)| *since = now);
         }
-        if shape.is_lockstep() {
-            return self.take_parts(now, body);
-        }
-        self.take_part(now, body, is_first)?;
-        self.advance(now);
-        self.send_down(now, true);
-        self.skip_standing(now);
-        Ok(())
-    }
-
-    /// Takes a tail's number, and a cell that is to go up it at once.
-    fn take_part(&mut self, now: Time, part: &[u8], is_first: bool) -> Result<(), Broken> {
-        let (shape, (&to, body)) = (self.shape, part.split_first().ok_or(Broken)?);
         if to == NO_TAIL {
             self.take_fragments(now, body)?;
         } else if let Some(tail) = self.tails.iter_mut().find(|tail| tail.id == to) {
@@ -155,21 +129,20 @@ impl Anchor {
             if tail.waiting.len() >= 2 * shape.ticks_in(shape.round_trip_max()) as usize {
                 return Err(Broken);
             }
-            if tail.takes_cells() {
+            if tail.span.is_some() && tail.stage < Stage::Draining {
                 tail.waiting.push_back(body.to_vec());
             }
         }
-        Ok(())
-    }
-
-    fn skip_standing(&mut self, now: Time) {
-        let Some(leg) = &mut self.leg else { return };
-        let standing = leg.downlink.take_standing(now, &self.shape).min(u8::MAX.into()) as u8;
+        self.advance(now);
+        self.send_down(now, true);
+        let leg = self.leg.as_mut().ok_or(Broken)?;
+        let standing = leg.downlink.take_standing(now, &shape).min(u8::MAX.into()) as u8;
         let running = self.tails.iter_mut().find(|tail| tail.stage == Stage::Running);
         if let Some(tail) = running.filter(|_| standing > 0) {
-            tail.skip(standing);
+            tail.skipped += u32::from(standing);
             self.actions.push_back(Action::Skip(tail.id, standing));
         }
+        Ok(())
     }
 
     /// The client sends no more, and waits for the cells of tails that are ending anyway. A guard
@@ -206,15 +179,15 @@ impl Anchor {
             partial.extend(fragment.bytes);
             if fragment.last {
                 let note = std::mem::take(partial);
-                self.take_note(now, UpNote::decode(&note)?)?;
+                self.take_note(now, &note)?;
             }
         }
         Ok(())
     }
 
-    fn take_note(&mut self, now: Time, note: Option<UpNote>) -> Result<(), Broken> {
+    fn take_note(&mut self, now: Time, note: &[u8]) -> Result<(), Broken> {
         let leg = self.leg.as_mut().ok_or(Broken)?;
-        match note {
+        match UpNote::decode(note)? {
             Some(UpNote::Order(order)) => {
                 let is_standby = |order: &Order| order.start == Start::Standby;
                 let ids = leg.orders.iter().map(|(it, _)| it.tail);
@@ -223,6 +196,9 @@ impl Anchor {
                     || leg.downlink.len() > 2 * self.shape.ticks_in(BURST) as usize + TAILS_MAX
                 {
                     return Err(Broken);
+                } else if is_standby(&order) && leg.running.is_some() {
+                    // The leg's first cell has overtaken it, and a `Drop` follows.
+                    return Ok(());
                 }
                 let alike = |(it, _): &mut (Order, Time)| is_standby(it) == is_standby(&order);
                 let replaced = leg.orders.extract_if(.., alike).next();
@@ -233,8 +209,7 @@ impl Anchor {
             }
             Some(UpNote::Drop(id)) => {
                 leg.orders.retain(|(order, _)| order.tail != id);
-                let may_drop = |tail: &&mut Tail| tail.is_standby || self.shape.is_lockstep();
-                match self.tails.iter_mut().find(|tail| tail.id == id).filter(may_drop) {
+                match self.tails.iter_mut().find(|tail| tail.id == id && tail.is_standby) {
                     Some(tail) if tail.span.is_some() => tail.cut(now),
                     Some(_) => self.forget(id),
                     None => {}
@@ -249,11 +224,9 @@ impl Anchor {
     // The couriers' side. After an error, call `tail_ended`.
 
     pub fn handle_built(&mut self, now: Time, id: TailId, reply: &[u8]) -> Result<(), Broken> {
-        let is_lockstep = self.shape.is_lockstep();
         let tail =
             self.tail(id).filter(|it| it.stage == Stage::Asked && reply.len() == REPLY_BYTES);
         let tail = tail.ok_or(Broken)?;
-        tail.round_trip = now.saturating_sub(tail.since) * u32::from(is_lockstep);
         tail.built(now);
         if let Some((start, _)) = tail.span {
             self.tails.iter_mut().filter(|it| it.id != id).for_each(|it| it.cut(start));
@@ -277,9 +250,8 @@ impl Anchor {
             tail.round_trip = now.saturating_sub(tail.since);
         }
         let number = tail.cells.try_into().map_err(|_| Broken)?;
-        let pause = tail.count_cell(&shape);
+        tail.cells += 1;
         if let Some(leg) = &mut self.leg {
-            leg.steps.longest_pause = leg.steps.longest_pause.max(pause);
             leg.downlink.push(Held { from: id, number, bytes: cell.to_vec() }, &shape);
         }
         self.send_down(now, false);
@@ -294,12 +266,10 @@ impl Anchor {
 
     /// Its courier has closed the tail, or cannot be reached.
     pub fn tail_ended(&mut self, now: Time, id: TailId, loss: Loss) {
-        let Some(&mut Tail { stage, courier, .. }) = self.tail(id) else { return };
+        let Some(was_due) = self.tail(id).map(|tail| tail.stage == Stage::Draining) else { return };
         self.forget(id);
-        if stage == Stage::Draining {
+        if was_due {
             return self.send_down(now, false);
-        } else if self.shape.is_lockstep() && stage >= Stage::Open {
-            self.fill_gap(now, courier);
         }
         // The next need no longer wait for it.
         let orders = self.leg.iter_mut().flat_map(|leg| &mut leg.orders);
@@ -312,10 +282,9 @@ impl Anchor {
         let shape = self.shape;
         let is_open = |tail: &&mut Tail| (Stage::Open..Stage::Draining).contains(&tail.stage);
         let tail = self.tail(id).filter(is_open).filter(|tail| tail.slot_at <= now)?;
-        let plan = tail.plans.pop_front_if(|(at, _)| *at <= tail.slot_at).map(|(_, plan)| plan);
         // Slots that a blocked link has missed are not made up.
         tail.slot_at = (tail.slot_at + shape.slot()).max(now.saturating_sub(shape.slot()));
-        plan.or_else(|| tail.waiting.pop_front()).or_else(|| {
+        tail.waiting.pop_front().or_else(|| {
             let mut noise = vec![0; shape.payload_bytes[Direction::Up as usize]];
             self.noise.seal_onto(&mut noise, 0);
             Some(noise)
@@ -333,8 +302,7 @@ impl Anchor {
     pub fn deadline(&self) -> Option<Time> {
         let orders = self.leg.iter().flat_map(|leg| &leg.orders);
         let releases = orders.filter_map(|(order, since)| self.release_time(order, *since));
-        let tails = self.tails.iter().filter_map(|tail| tail.deadline(&self.shape));
-        tails.chain(releases).chain(self.leg.iter().filter_map(|leg| leg.steps.ends_at)).min()
+        self.tails.iter().filter_map(|tail| tail.deadline(&self.shape)).chain(releases).min()
     }
 
     /// An order whose handshake must now go to its courier.
@@ -347,7 +315,7 @@ impl Anchor {
         let (order, _) = leg.orders.remove(index);
         let age = leg.running.as_ref().map_or(Time::ZERO, |(since, _)| now.saturating_sub(*since));
         let start = (order.start != Start::Standby).then(|| release + self.shape.lead());
-        self.tails.push(Tail::new(&order, start, self.shape.life(order.beats, age), now));
+        self.tails.push(Tail::new(order.tail, start, self.shape.life(order.beats, age), now));
         Some(order)
     }
 
@@ -361,11 +329,7 @@ impl Anchor {
         }
         leg.running.as_ref()?;
         let free_at = self.tails.iter().filter_map(|tail| tail.span).map(|(start, end)| {
-            if order.start == Start::Soon {
-                end.min(start + lead * 2 - self.shape.horizon)
-            } else {
-                end
-            }
+            if order.start == Start::Soon { end.min(start + lead * 2) } else { end }
         });
         Some(beat_from(free_at.fold(since + lead, Time::max)) - lead)
     }
@@ -373,9 +337,6 @@ impl Anchor {
     /// Takes each tail to the stage that it should be in by `now`.
     pub fn advance(&mut self, now: Time) {
         let shape = self.shape;
-        if self.leg.as_ref().and_then(|leg| leg.steps.ends_at).is_some_and(|at| at <= now) {
-            self.leg_ended(now);
-        }
         while let Some(tail) = (self.tails.iter_mut())
             .filter(|tail| tail.deadline(&shape).is_some_and(|at| at <= now))
             .min_by_key(|tail| tail.deadline(&shape))
@@ -416,20 +377,14 @@ impl Anchor {
 
     /// Bytes of cells that wait here, either way.
     pub fn held_bytes(&self) -> usize {
-        let down = self.leg.as_ref().map_or(0, |leg| leg.downlink.len() + leg.steps.unacked.len());
+        let down = self.leg.as_ref().map_or(0, |leg| leg.downlink.len());
         self.waiting_cells() * self.shape.tail_cell_bytes(Direction::Up)
             + down * self.shape.tail_cell_bytes(Direction::Down)
     }
 
     /// Drops the cells that wait to go down, for a server that is short of memory.
-    pub fn shed(&mut self, now: Time) {
+    pub fn shed(&mut self) {
         self.leg.iter_mut().for_each(|leg| leg.downlink.shed());
-        // A leg in lockstep cannot go on without the cells that it has made.
-        let most = self.shape.ticks_in(self.shape.horizon) as usize;
-        if self.leg.as_ref().is_some_and(|leg| leg.steps.unacked.len() > most) {
-            self.actions.push_back(Action::CloseLeg);
-            self.leg_ended(now);
-        }
     }
 
     /// What every cell will touch, for a caller that prefetches.
@@ -459,9 +414,7 @@ impl Anchor {
     /// A leg is stalled if the tail that it runs is, or the newest standby of one that does not run.
     fn report_stall(&mut self) {
         let Some(leg) = &mut self.leg else { return };
-        // In lockstep the guard must not hear of couriers.
-        let to = if self.shape.is_lockstep() { NO_TAIL } else { leg.to };
-        let matters = |tail: &&Tail| leg.running.is_none() || tail.id == to;
+        let matters = |tail: &&Tail| leg.running.is_none() || tail.id == leg.to;
         let is_stalled = self.tails.iter().rfind(matters).is_some_and(|tail| tail.is_stalled);
         if std::mem::replace(&mut leg.is_stalled, is_stalled) != is_stalled {
             self.actions.push_back(Action::Stalled(is_stalled));
@@ -482,8 +435,12 @@ impl Anchor {
     /// Sends what the window allows. `may_be_empty` lets a cell go that carries only its header.
     fn send_down(&mut self, now: Time, may_be_empty: bool) {
         let (shape, waiting) = (self.shape, self.waiting_cells());
-        let Some(leg) = self.leg.as_mut().filter(|_| !shape.is_lockstep()) else { return };
-        let left = |downlink: &Downlink, to| cells_left(&self.tails, downlink, to, now, &shape);
+        let Some(leg) = &mut self.leg else { return };
+        let left = |downlink: &Downlink, to| {
+            let earlier = self.tails.iter().filter(|tail| tail.id != to);
+            earlier.map(|tail| tail.cells_left(now, &shape)).sum::<u32>()
+                + downlink.cells_not_from(to) as u32
+        };
         while let Some((_, window)) = &mut leg.running
             && (leg.downlink.len() > 0 || may_be_empty && leg.downlink.has_cell(now, &shape))
             && let Some(received) = window.send(now)
@@ -496,7 +453,7 @@ impl Anchor {
             }
             // Cells count as received once they have gone on, so the window bounds those that wait.
             let (ack, to) = (received.wrapping_sub(waiting as u16), leg.to);
-            let left = left(&leg.downlink, to);
+            let left = left(&leg.downlink, to).min(u8::MAX.into()) as u8;
             let mut cell = Vec::with_capacity(shape.leg_cell_bytes(Direction::Down));
             cell.extend(DownHeader { ack, from, number, to, left }.encode());
             cell.extend(bytes);
@@ -510,13 +467,6 @@ impl Anchor {
         }
         self.report_stall();
     }
-}
-
-/// About how many cells will still go down from tails other than `to`.
-fn cells_left(tails: &[Tail], downlink: &Downlink, to: TailId, now: Time, shape: &Shape) -> u8 {
-    let earlier = tails.iter().filter(|tail| tail.id != to);
-    let cells = earlier.map(|tail| tail.cells_left(now, shape) as usize).sum::<usize>();
-    (cells + downlink.cells_not_from(to)).try_into().unwrap_or(u8::MAX)
 }
 
 /// The tail for the client's answer to a cell that leaves `now`. It never goes back to an earlier.

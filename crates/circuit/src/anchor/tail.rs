@@ -2,21 +2,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use shelf_format::signing::PublicKey;
-
-use crate::{
-    BEAT, Shape, Time,
-    message::{Order, TailId},
-    shape::beat_from,
-    tip::LAST_CELLS_MAX,
-};
+use crate::{BEAT, Shape, Time, message::TailId, shape::beat_from, tip::LAST_CELLS_MAX};
 
 /// Every link has room for one more cell in this many.
 const CELLS_PER_SPARE_CELL: u32 = 100;
-/// The limits of a courier's pause, in lockstep.
-const PATIENCE: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
-/// How late a lost packet can be on a long link.
-const LOSS_DELAY_MAX: Duration = Duration::from_millis(500);
 
 /// In the order that a tail goes through them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +23,6 @@ pub enum Stage {
 
 pub struct Tail {
     pub id: TailId,
-    pub courier: PublicKey,
     pub stage: Stage,
     /// When it came to that stage.
     pub since: Time,
@@ -48,19 +36,11 @@ pub struct Tail {
     pub slot_at: Time,
     /// The client's cells that wait for slots.
     pub waiting: VecDeque<Vec<u8>>,
-    /// And its plans, each with the time at which it goes on.
-    pub plans: VecDeque<(Time, Vec<u8>)>,
-    /// The leg's ticks since its last cell.
-    quiet_ticks: u32,
-    /// Cells that the courier is about to leave out.
-    excused: u32,
-    /// How far it has fallen behind two thirds of its rate.
-    deficit: Duration,
     /// How many cells have come down.
     pub cells: u32,
     /// And how many the courier was told to leave out.
     pub skipped: u32,
-    /// How long the first cell took, or until then the handshake.
+    /// How long the first cell took.
     pub round_trip: Duration,
     /// When all of them would have been due.
     pub due_at: Time,
@@ -69,10 +49,9 @@ pub struct Tail {
 
 impl Tail {
     /// `start` is a beat, or `None` for a standby.
-    pub fn new(order: &Order, start: Option<Time>, life: Duration, now: Time) -> Self {
+    pub fn new(id: TailId, start: Option<Time>, life: Duration, now: Time) -> Self {
         Self {
-            id: order.tail,
-            courier: order.courier,
+            id,
             stage: Stage::Asked,
             since: now,
             is_standby: start.is_none(),
@@ -81,10 +60,6 @@ impl Tail {
             closes_at: None,
             slot_at: now,
             waiting: VecDeque::new(),
-            plans: VecDeque::new(),
-            quiet_ticks: 0,
-            excused: 0,
-            deficit: Duration::ZERO,
             cells: 0,
             skipped: 0,
             round_trip: Duration::ZERO,
@@ -104,48 +79,6 @@ impl Tail {
         if self.span.is_some_and(|(start, _)| start < now) {
             self.span = Some((beat_from(now), beat_from(now) + self.life));
         }
-    }
-
-    /// Whether it is a standby that could begin.
-    pub fn stands_by(&self) -> bool {
-        self.stage == Stage::Built && self.span.is_none() && !self.is_stalled
-    }
-
-    /// Whether the client's cells for it are of any use.
-    pub fn takes_cells(&self) -> bool {
-        self.span.is_some() && self.stage < Stage::Draining
-    }
-
-    /// Notes that its courier is told to leave out so many `cells`.
-    pub fn skip(&mut self, cells: u8) {
-        (self.skipped, self.excused) = (self.skipped + u32::from(cells), cells.into());
-    }
-
-    /// Counts a cell, and returns for how long the courier had paused unasked.
-    pub fn count_cell(&mut self, shape: &Shape) -> Duration {
-        let missed = std::mem::take(&mut self.quiet_ticks).saturating_sub(1) * self.cells.min(1);
-        let excused = missed.min(self.excused);
-        (self.cells, self.excused) = (self.cells + 1, self.excused - excused);
-        self.deficit = self.deficit.saturating_sub(shape.tick * (3 + 2 * excused) / 2);
-        shape.tick * (missed - excused)
-    }
-
-    /// Counts a tick, and says whether to give the courier up. That takes twice the `longest_pause`
-    /// that did no harm. Without a standby it takes twice as long.
-    pub fn misses_tick(
-        &mut self,
-        longest_pause: Duration,
-        has_standby: bool,
-        shape: &Shape,
-    ) -> bool {
-        let pause = shape.tick * self.quiet_ticks.saturating_sub(self.excused);
-        self.deficit += shape.tick;
-        self.quiet_ticks += 1;
-        let for_a_loss = (4 * self.round_trip).saturating_sub(2 * shape.tick).min(LOSS_DELAY_MAX);
-        let patience =
-            for_a_loss.max(2 * longest_pause).max(PATIENCE[0]) * if has_standby { 1 } else { 2 };
-        let start = (self.round_trip + shape.tick) * u32::from(self.cells == 0);
-        pause >= patience.min(PATIENCE[1]) + start || self.deficit > 2 * PATIENCE[1]
     }
 
     /// Has it end at `time`, if that is sooner.

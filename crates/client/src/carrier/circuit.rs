@@ -3,8 +3,6 @@
 //! It gives each tail a pipe, and says when to order the next. It is judged by its cells alone,
 //! which are the same busy or idle.
 
-mod lockstep;
-
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use rand::Rng;
@@ -25,10 +23,9 @@ use shelf_net::{
     time::Instant,
 };
 
-use self::lockstep::Way;
 use super::{
     Shared,
-    paths::{self, Guard, Path},
+    paths::{self, Path},
     pipe::{CircuitRole, PipeEnd},
     pulse::Pulse,
     timing::{self, KEPT_FOR},
@@ -40,8 +37,6 @@ const LOSSES_MAX: u32 = 3;
 /// One leg, in whichever stage.
 pub struct Circuit {
     pub path: Path,
-    /// The guard whose path that is. In lockstep it may have moved to another.
-    pub home: Guard,
     pub lane: Lane,
     pub pulse: Pulse,
     id: CircuitId,
@@ -59,15 +54,13 @@ pub struct Circuit {
     losses_in_a_row: u32,
     last_loss: Option<Loss>,
     cell: Vec<u8>,
-    way: Way,
 }
 
 struct Tail {
     courier: ServerId,
     life: Duration,
     start: Start,
-    /// Once it is built: when a standby should make way for a fresh one.
-    renew_at: Option<Instant>,
+    is_built: bool,
     /// From when errands go to it.
     pipe: Option<PipeEnd>,
 }
@@ -107,7 +100,7 @@ pub enum Wish {
 impl Circuit {
     pub fn create(
         shared: &Arc<Shared>,
-        (home, path): (Guard, Path),
+        (guard, path): (ServerId, Path),
         lane: Lane,
         id: CircuitId,
         outbox: &mut Outbox,
@@ -122,8 +115,7 @@ impl Circuit {
             lane,
             pulse: Pulse::new(lane),
             id,
-            home,
-            guard: home.contact.id,
+            guard,
             shared: shared.clone(),
             leg,
             approach,
@@ -135,7 +127,6 @@ impl Circuit {
             losses_in_a_row: 0,
             last_loss: None,
             cell: Vec::new(),
-            way: Way::default(),
         }
     }
 
@@ -200,10 +191,8 @@ impl Circuit {
 
     /// The couriers that it has, or has ordered tails to.
     pub fn couriers(&self) -> impl Iterator<Item = ServerId> {
-        let is_over = |id: &TailId, tail: &Tail| match tail.pipe {
-            Some(_) => self.current_id() != Some(*id),
-            None => tail.start == Start::Standby && self.running.is_some(),
-        };
+        let is_over =
+            |id: &TailId, tail: &Tail| tail.pipe.is_some() && self.current_id() != Some(*id);
         self.tails.iter().filter(move |(id, tail)| !is_over(id, tail)).map(|(_, tail)| tail.courier)
     }
 
@@ -263,8 +252,7 @@ impl Circuit {
         outbox: &mut Outbox,
         now: Instant,
     ) {
-        let kept = self.standby.filter(|_| self.lane.is_lockstep());
-        self.drop_standbys(kept.map(|(tail, _)| tail), outbox);
+        self.drop_standbys(None, outbox);
         self.order(Start::Next, tail, outbox);
         self.start(role, None, outbox, now);
     }
@@ -309,17 +297,10 @@ impl Circuit {
 
     /// The tail to order now, if any: when it begins, its courier, and the range of its life.
     pub fn wants(&mut self, now: Instant) -> Option<(Start, Wish, Range<Duration>)> {
-        let standby = (Start::Standby, Wish::First, self.lane.turn());
-        self.wants_next(now).or_else(|| self.wants_standby(now).then_some(standby))
-    }
-
-    fn wants_next(&mut self, now: Instant) -> Option<(Start, Wish, Range<Duration>)> {
-        let is_spare = self.running.is_none();
         let (lane, shared) = (self.lane, &self.shared);
         let is_ordered = |start: Option<Start>| {
             let waiting = self.tails.values().filter(|it| it.pipe.is_none());
-            let mut waiting = waiting
-                .filter(|it| it.start != Start::Standby || is_spare && it.renew_at.is_none());
+            let mut waiting = waiting.filter(|it| it.start != Start::Standby || !it.is_built);
             waiting.any(|it| start.is_none_or(|start| it.start == start))
         };
         let Some(running) = &mut self.running else {
@@ -383,7 +364,7 @@ impl Circuit {
         let beats = self.shared.host.rng().random_range(beats(life.start)..=beats(life.end));
         let (tail, note) = self.leg.order(courier.0, start, beats);
         let life = BEAT * beats.into();
-        self.tails.insert(tail, Tail { courier, life, start, renew_at: None, pipe: None });
+        self.tails.insert(tail, Tail { courier, life, start, is_built: false, pipe: None });
         note.iter().for_each(|note| outbox.push_by_kind(Kind::Note, self.id, &[note]));
         self.pulse.ordered(self.running.is_some());
     }
@@ -405,13 +386,9 @@ impl Circuit {
             _ => tail.life,
         };
         let leg_trip = self.leg.round_trip().filter(|_| tail.start != Start::Standby);
-        let notice = match self.lane.is_lockstep() {
-            true => (self.leg.sends_to() != id).then(|| self.lane.horizon()),
-            false => leg_trip,
-        };
-        let wait = notice.map_or(Duration::ZERO, |it| it + self.lane.shape().head_start());
-        let span = (now..now + life, wait);
-        tail.pipe = Some(PipeEnd::open(self.shared.clone(), hops, self.lane, role, span));
+        let wait = leg_trip.map_or(Duration::ZERO, |trip| trip + self.lane.shape().head_start());
+        tail.pipe =
+            Some(PipeEnd::open(self.shared.clone(), hops, self.lane, role, now + wait..now + life));
         running.current = Some((id, now));
         running.courier_before = running.courier.replace(tail.courier);
         running.leaves_at = None;
@@ -456,7 +433,7 @@ impl Circuit {
             Some(_) => self.pulse.age_running(
                 time,
                 uplink_free,
-                !self.can_resume() && self.tails.values().any(|it| it.pipe.is_some()),
+                self.tails.values().any(|it| it.pipe.is_some()),
             ),
             None => {
                 let is_idle = self.lane.is_spare() && self.leg.is_built() && self.tails.is_empty();
@@ -471,15 +448,12 @@ impl Circuit {
         handshake_timeout: Duration,
         patience: Duration,
         has_spare: bool,
-        now: Instant,
     ) -> bool {
         let Some(running) = &self.running else {
             return self.losses_in_a_row >= LOSSES_MAX || self.pulse.silence() > handshake_timeout;
         };
         if running.is_draining {
             return self.pulse.silence() > patience;
-        } else if self.can_resume() {
-            return self.is_past_resuming(patience, has_spare, now);
         }
         // A visit's tail is not worth waiting for: the other one can take its errands.
         let is_cheap = self.lane.is_spare() && self.pulse.is_leg_alive();
@@ -499,20 +473,17 @@ impl Circuit {
     }
 
     pub fn queue_cell(&mut self, outbox: &mut Outbox, now: Instant) {
-        let is_open = |running: &&Running| !running.is_draining && !self.way.is_closed;
-        if let Some(running) = self.running.as_ref().filter(is_open) {
+        if let Some(running) = self.running.as_ref().filter(|it| !it.is_draining) {
             let is_late_at = running
                 .current
                 .zip(self.current())
                 .map(|((_, at), it)| at + timing::urgent_after(self.lane, it.life));
-            // In lockstep orders leave early, and prompt parts are few enough as it is.
-            let is_late = is_late_at.is_none_or(|at| now >= at + self.lane.horizon() * 3 / 2);
-            self.make_cell(is_late, outbox, now);
+            self.make_cell(is_late_at.is_none_or(|at| now >= at), outbox, now);
         }
     }
 
     fn make_cell(&mut self, urgent: bool, outbox: &mut Outbox, now: Instant) {
-        let pipe = self.tails.get(&self.leg.sends_to()).and_then(|tail| tail.pipe.as_ref());
+        let pipe = self.current_id().and_then(|id| self.tails.get(&id)?.pipe.as_ref());
         let fill = |cell: &mut _, size| pipe.iter().for_each(|pipe| pipe.fill(cell, size));
         if self.leg.make_cell(now - self.made_at, urgent, &mut self.cell, fill) {
             outbox.push(Kind::Cell, self.id, &[&self.cell]);
@@ -529,10 +500,6 @@ impl Circuit {
         let mut is_from_courier = false;
         match frame.kind {
             Kind::Stalled => self.pulse.is_stalled = frame.flag(),
-            // It is the answer to an order that has since been dropped.
-            Kind::Note if self.can_resume() => {}
-            Kind::Cell if self.lane.is_lockstep() => return self.receive(frame, now),
-            _ if self.can_resume() => return self.receive(frame, now),
             Kind::Created => {
                 match &mut self.approach {
                     Some(it) => {
@@ -565,18 +532,14 @@ impl Circuit {
     fn handle_event(&mut self, event: Event<'_>, outbox: &mut Outbox, now: Instant) {
         match event {
             Event::Built(id) => {
-                let is_renewal =
-                    self.standbys().any(|(_, it)| it.renew_at.is_some_and(|at| at <= now));
-                let term = timing::standby_term(self.lane, is_renewal);
-                let share = paths::share(&self.shared.secret, &self.guard, &self.path);
-                let renew_at = now + term.start + (term.end - term.start).mul_f64(share);
-                self.tails.entry(id).and_modify(|tail| tail.renew_at = Some(renew_at));
+                self.tails.get_mut(&id).into_iter().for_each(|tail| tail.is_built = true);
                 if self.running.is_none() {
-                    self.standby = Some((id, renew_at));
+                    let term = timing::standby_term(self.lane, self.standby.is_some());
+                    let share = paths::share(&self.shared.secret, &self.guard, &self.path);
+                    self.standby =
+                        Some((id, now + term.start + (term.end - term.start).mul_f64(share)));
                     self.losses_in_a_row = 0;
                     self.drop_standbys(Some(id), outbox);
-                } else {
-                    self.drop_surplus_standby();
                 }
             }
             Event::Lost(id, Loss::Replaced) | Event::Ended(id) => drop(self.tails.remove(&id)),
@@ -589,16 +552,13 @@ impl Circuit {
                     (self.losses_in_a_row, self.last_loss) = (0, None);
                 }
             }
-            Event::Closing(id, cells) | Event::Ending(id, cells) => {
-                let current =
-                    self.running.as_mut().and_then(|it| it.current.take_if(|it| it.0 == id));
+            Event::Ending(id, cells) => {
                 // The wait for the next tail begins only now, however early it was ordered.
                 self.pulse.ordered(true);
-                match self.tails.get(&id).and_then(|tail| tail.pipe.as_ref()) {
-                    Some(pipe) if matches!(event, Event::Closing(..)) => pipe.close_plans(cells),
-                    Some(pipe) if current.is_some() || self.can_resume() => pipe.drain(cells),
-                    _ => {}
-                }
+                let current =
+                    self.running.as_mut().and_then(|it| it.current.take_if(|it| it.0 == id));
+                let pipe = self.tails.get(&id).and_then(|tail| tail.pipe.as_ref());
+                pipe.filter(|_| current.is_some()).inspect(|pipe| pipe.drain(cells));
             }
             Event::Began(id) => {
                 self.running.iter_mut().for_each(|running| running.is_cut = false);

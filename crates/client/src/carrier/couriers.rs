@@ -18,7 +18,7 @@ use super::{
 };
 
 /// What a link remembers of the couriers behind its guard.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Couriers {
     lists: BTreeMap<Path, Vec<ServerId>>,
     /// A visit has this in place of `lists`: every courier, with its weight.
@@ -59,19 +59,6 @@ impl Couriers {
         }
         self.too_near = paths::too_near(&roster, guard);
         self.records.retain(|id, _| roster.admitted(id).is_some());
-    }
-
-    /// Goes on where another link has left off, for the legs on `paths`. Otherwise their couriers
-    /// could tell that the guard had changed.
-    pub fn take_on(&mut self, mut other: Self, paths: impl Iterator<Item = Path>) {
-        self.lists.extend(paths.filter_map(|path| other.lists.remove_entry(&path)));
-        (self.records, self.turns) = (other.records, other.turns);
-    }
-
-    /// Adds today's list for a leg on a `path` of another guard.
-    pub fn draw_for(&mut self, shared: &Shared, guard: &Guard, day: u64, path: Path) {
-        let roster = shared.directory.current();
-        self.lists.insert(path, paths::couriers(&shared.secret, &roster, guard, day, &path));
     }
 
     /// Takes in what `circuit` has found out about its couriers.

@@ -83,8 +83,6 @@ pub struct FlowState {
     pub last_turn: AtomicU64,
     /// The bytes that its reads have brought.
     pub bytes_read: AtomicU64,
-    /// When its first order was through, or will be.
-    pub ordered_at: Mutex<Option<Instant>>,
     last_progress: Mutex<Instant>,
 }
 
@@ -156,7 +154,7 @@ impl CircuitHandle {
 
     /// Its guard, middle and courier. For measurements; never log it (R15).
     pub fn path(&self) -> [ServerId; 3] {
-        self.pipe.hops()
+        self.pipe.hops
     }
 
     /// When it ends, to within a beat. It may fail sooner.
@@ -271,7 +269,6 @@ impl FlowState {
             reach,
             last_turn: AtomicU64::new(0),
             bytes_read: AtomicU64::new(0),
-            ordered_at: Mutex::new(None),
             last_progress: Mutex::new(Instant::now()),
         })
     }

@@ -19,9 +19,8 @@ use super::{
     Shared,
     broadcast::BroadcastIntake,
     circuit::Circuit,
-    doubt::Questions,
     guard_set::{LinkHealth, LinkRole},
-    legs::{Legs, Transfer},
+    legs::Legs,
     liveness::Liveness,
     paths::{Guard, PATHS_PER_GUARD},
     pipe::CircuitRole,
@@ -55,10 +54,6 @@ pub struct GuardLink {
     shortage: Shortage,
     throughput: Throughput,
     legs: Legs,
-    transfer: Transfer,
-    /// In lockstep: whether the client's running legs are this link's.
-    has_the_legs: bool,
-    questions: Questions,
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
     roster: RosterIntake,
@@ -66,15 +61,8 @@ pub struct GuardLink {
 }
 
 impl GuardLink {
-    pub fn new(
-        shared: Arc<Shared>,
-        guard: Guard,
-        lane: Lane,
-        round_trip: Duration,
-        transfer: Transfer,
-    ) -> Self {
+    pub fn new(shared: Arc<Shared>, guard: Guard, lane: Lane, round_trip: Duration) -> Self {
         let now = Instant::now();
-        shared.guards.lock().set_round_trip(&guard, round_trip);
         let mut link = Self {
             roster: RosterIntake::new(&shared.host, &shared.directory),
             broadcast: BroadcastIntake::new(&shared, guard.contact.id),
@@ -83,9 +71,6 @@ impl GuardLink {
             guard,
             lane,
             round_trip,
-            transfer,
-            has_the_legs: false,
-            questions: Questions::default(),
             outbox: Outbox::default(),
             schedule: Schedule::new(lane, Mode::Warm, now),
             awaits_opening: Some(now),
@@ -117,7 +102,6 @@ impl GuardLink {
         self.liveness.set_mode(mode, now);
         self.shortage = Shortage::new(self.lane);
         self.throughput = Throughput::new(self.lane, now);
-        self.hand_on_legs(now);
         self.legs
             .close_where(&mut self.outbox, now, false, |it| it.is_sending() || it.is_draining());
         self.restart_clocks();
@@ -130,31 +114,6 @@ impl GuardLink {
         };
         self.outbox.push(Kind::Mode, NO_CIRCUIT, &[body]);
         self.run_spares(now);
-    }
-
-    fn hand_on_legs(&mut self, now: Instant) {
-        if std::mem::take(&mut self.has_the_legs) {
-            self.legs.hand_on(&self.transfer, &mut self.outbox, now);
-            self.shared.guards.lock().wake_active();
-        }
-    }
-
-    /// Resumes the legs of the link that was active before. Says whether the link may run legs.
-    fn take_on_legs(&mut self, now: Instant) -> bool {
-        if self.is_active() && self.lane.is_lockstep() && !self.has_the_legs {
-            self.has_the_legs = self.legs.take_on(&self.transfer, &mut self.outbox, now);
-            return self.has_the_legs;
-        }
-        self.is_active()
-    }
-
-    /// Acts on what the middles have said.
-    fn follow_notes(&mut self, now: Instant) {
-        if self.count(Circuit::has_just_lacked_room) > 0 {
-            self.shared.guards.lock().refused(&self.guard, now);
-        }
-        self.run_spares(now);
-        self.legs.order_tails(self.schedule.is_opening(), &mut self.outbox, now);
     }
 
     /// Goes to the opening beat, once in each mode. Only the guard knows when it has room for that.
@@ -173,7 +132,7 @@ impl GuardLink {
     fn judge_circuits(&mut self, now: Instant) {
         let beat = self.schedule.beat(Direction::Down);
         let batches = self.unjudged_bytes / beat.bytes;
-        if batches == 0 && self.count(Circuit::is_in_doubt) == 0 {
+        if batches == 0 {
             return;
         }
         self.unjudged_bytes %= beat.bytes;
@@ -182,33 +141,16 @@ impl GuardLink {
         let patience = {
             let mut guards = self.shared.guards.lock();
             let serving = self.legs.circuits.values().filter(|circuit| circuit.pulse.has_served());
-            if let Some(round_trip) = serving.filter_map(Circuit::round_trip).min()
-                && batches > 0
-            {
+            if let Some(round_trip) = serving.filter_map(Circuit::round_trip).min() {
                 guards.served(now);
                 guards.round_trip = round_trip;
             }
             guards.circuit_patience.observe(gap, now);
             guards.circuit_patience.limit(guards.round_trip)
         };
-        let patience = if self.has_the_legs { self.patience() } else { patience };
         let timeout = timing::handshake_timeout(&self.schedule);
         self.legs.judge(timeout, patience, &mut self.outbox, now);
         self.run_spares(now);
-    }
-
-    /// How late its guard may be. Couriers have no say in that.
-    fn patience(&self) -> Duration {
-        let round_trip = timing::round_trip_through(self.lane, self.round_trip);
-        self.shared.guards.lock().link_patience.limit(round_trip)
-    }
-
-    /// Returns when to call it again.
-    fn doubt_legs(&mut self, now: Instant) -> Option<Instant> {
-        let patience = self.has_the_legs.then(|| self.patience())?;
-        let (guards, legs) = (&mut *self.shared.guards.lock(), self.legs.circuits.values_mut());
-        let legs = legs.filter(|it| it.can_resume());
-        legs.filter_map(|it| it.doubt((guards, &self.guard), patience, now)).min()
     }
 
     fn count(&self, test: impl Fn(&Circuit) -> bool) -> usize {
@@ -223,7 +165,7 @@ impl GuardLink {
 
     /// Puts legs to work until the link runs its share.
     fn run_spares(&mut self, now: Instant) {
-        while self.take_on_legs(now)
+        while self.is_active()
             && self.count(Circuit::is_running) < CIRCUITS_PER_LINK
             && let Some(id) = self.legs.best_ready(now)
         {
@@ -311,12 +253,6 @@ impl GuardLink {
     }
 }
 
-impl Drop for GuardLink {
-    fn drop(&mut self) {
-        self.hand_on_legs(Instant::now());
-    }
-}
-
 impl Endpoint for GuardLink {
     fn cell_bytes_max(&self) -> usize {
         self.lane.cell_bytes(Direction::Down, 2)
@@ -327,24 +263,16 @@ impl Endpoint for GuardLink {
     }
 
     fn rephase(&mut self, now: Instant) -> Option<Duration> {
-        let (role, should_ping, questions) = {
+        let (role, should_ping) = {
             let mut guards = self.shared.guards.lock();
-            (
-                guards.role(&self.guard),
-                guards.take_ping(&self.guard),
-                guards.take_questions(&self.guard),
-            )
+            (guards.role(&self.guard), guards.take_ping(&self.guard))
         };
         let mode = if role == LinkRole::Active { Mode::Active } else { Mode::Warm };
         if mode != self.schedule.mode() {
             self.set_mode(mode, now);
             return self.is_active().then_some(FIRST_TICK);
         }
-        self.take_on_legs(now);
-        let should_hurry = std::mem::take(&mut self.should_hurry) || !questions.is_empty();
-        for question in questions {
-            self.questions.ask(question, self.legs.free_id(), &mut self.outbox);
-        }
+        let should_hurry = std::mem::take(&mut self.should_hurry);
         if !should_ping || self.is_active() {
             return should_hurry.then_some(Duration::ZERO);
         }
@@ -361,7 +289,6 @@ impl Endpoint for GuardLink {
             return Err(LinkError::Silent);
         }
         self.schedule.advance(now);
-        self.questions.expire(&mut self.outbox, now);
         for circuit in self.legs.circuits.values_mut().filter(|it| it.is_relieved(now)) {
             circuit.drain(&mut self.outbox, now);
         }
@@ -391,13 +318,16 @@ impl Endpoint for GuardLink {
             }
             Kind::Broadcast => self.broadcast.take(frame.body),
             Kind::Roster => self.roster.take(frame.body)?,
-            _ if self.questions.handle_frame(&frame, now) => {
-                self.shared.guards.lock().wake_active()
-            }
             _ if self.legs.handle_frame(frame, &mut self.outbox, now) => {
                 self.throughput.count_cell()
             }
-            _ => self.follow_notes(now),
+            _ => {
+                if self.legs.circuits.get(&id).is_some_and(Circuit::has_just_lacked_room) {
+                    self.shared.guards.lock().refused(&self.guard, now);
+                }
+                self.run_spares(now);
+                self.legs.order_tails(self.schedule.is_opening(), &mut self.outbox, now);
+            }
         }
         Ok(())
     }
@@ -423,18 +353,14 @@ impl Endpoint for GuardLink {
     /// Reports the link's health. Halfway through the patience, the warm links are pinged, so that
     /// one is known to work by the end of it.
     fn check_deadlines(&mut self, now: Instant, stream: &dyn Stream) -> Option<Instant> {
-        let step_at = self.legs.step(&mut self.outbox, now);
-        if step_at.is_some() && self.count(Circuit::has_just_lacked_room) > 0 {
-            self.follow_notes(now);
-        }
-        let doubt_at = self.doubt_legs(now);
         self.judge_circuits(now);
         if self.is_active() {
             self.judge_paths(now);
             self.judge_throughput(now);
         }
-        let (due_at, patience) = (self.liveness.due_at(), self.patience());
         let mut guards = self.shared.guards.lock();
+        let round_trip = timing::round_trip_through(self.lane, self.round_trip);
+        let (due_at, patience) = (self.liveness.due_at(), guards.link_patience.limit(round_trip));
         // Bytes behind a lost packet show that the guard still sends.
         let is_sending = now >= due_at + patience / 2 && stream.has_unread_bytes();
         let patience = if is_sending { timing::patience(self.lane).end } else { patience };
@@ -442,7 +368,6 @@ impl Endpoint for GuardLink {
         let leave_at = if now >= overdue_at { guards.overdue(&self.guard, now) } else { None };
         let circuits = self.circuits_as(guards.role(&self.guard));
         guards.report(&self.guard, LinkHealth { silent: now >= silent_at, circuits }, now);
-        let times = [Some(overdue_at), Some(silent_at), leave_at, step_at, doubt_at];
-        times.into_iter().flatten().filter(|at| *at > now).min()
+        [overdue_at, silent_at].into_iter().chain(leave_at).filter(|at| *at > now).min()
     }
 }

@@ -25,7 +25,6 @@ use super::{
     Shared,
     guard_link::GuardLink,
     guard_set::Loss,
-    legs::Transfer,
     paths::{self, Guard},
     timing::{DIAL_TIMEOUT, REVIEW_INTERVAL, STEP_UP_AFTER},
 };
@@ -33,7 +32,6 @@ use super::{
 /// Keeps the links, on a lower lane while servers have no room for the client's own.
 /// `generation` is that of the roster that the list of guards was made from.
 pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
-    let transfer = Transfer::default();
     let (mut links, mut steps_up_at) = (FuturesUnordered::new(), None);
     let mut woke_at = shared.woke_at();
     loop {
@@ -41,11 +39,9 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
         // The guards have hung up. Finding that out link by link would pass for their failure (R9).
         if replace(&mut woke_at, shared.woke_at()) != woke_at {
             links.clear();
-            transfer.give_up();
             let lane = *shared.step.lock();
             shared.guards.lock().wake(lane, now);
         }
-        transfer.expire(now);
         if generation != shared.directory.generation() {
             generation = shared.directory.generation();
             let old = shared.guards.lock().ids();
@@ -56,7 +52,6 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
         if let Some(lane) = lower.or(steps_up_at.filter(|at| *at <= now).map(|_| shared.lane)) {
             steps_up_at = lower.map(|_| now + shared.host.rng().random_range(STEP_UP_AFTER));
             links.clear();
-            transfer.give_up();
             *shared.step.lock() = lane;
             shared.guards.lock().change_lane(lane, now);
         }
@@ -64,7 +59,7 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
             let mut guards = shared.guards.lock();
             (guards.dial(now), guards.is_settled())
         };
-        links.extend(dials.into_iter().map(|guard| keep(&shared, guard, &transfer)));
+        links.extend(dials.into_iter().map(|guard| keep(&shared, guard)));
         let waking =
             poll_fn(|_| if shared.woke_at() == woke_at { Poll::Pending } else { Poll::Ready(()) });
         tokio::select! {
@@ -87,8 +82,8 @@ pub fn renew(shared: &Shared, old: &[ServerId]) {
     shared.guards.lock().set_guards(guards, Instant::now());
 }
 
-async fn keep(shared: &Arc<Shared>, guard: Guard, transfer: &Transfer) {
-    let Err(end) = dial_and_run(shared, guard, transfer).await;
+async fn keep(shared: &Arc<Shared>, guard: Guard) {
+    let Err(end) = dial_and_run(shared, guard).await;
     let loss = match end {
         LinkError::Refused => Loss::Full,
         LinkError::Io(error) if error.kind() == Unsupported => Loss::OtherVersion,
@@ -104,7 +99,6 @@ async fn keep(shared: &Arc<Shared>, guard: Guard, transfer: &Transfer) {
 async fn dial_and_run(
     shared: &Arc<Shared>,
     guard: Guard,
-    transfer: &Transfer,
 ) -> Result<std::convert::Infallible, LinkError> {
     let lane = *shared.step.lock();
     let dial = async {
@@ -117,6 +111,6 @@ async fn dial_and_run(
     let waker = Arc::new(AtomicWaker::new());
     shared.guards.lock().linked(&guard, waker.clone(), Instant::now());
     stream.hold_batches(0);
-    let mut link = GuardLink::new(shared.clone(), guard, lane, round_trip, transfer.clone());
-    Err(link::run(stream, &mut link, &waker).await)
+    Err(link::run(stream, &mut GuardLink::new(shared.clone(), guard, lane, round_trip), &waker)
+        .await)
 }

@@ -1,14 +1,12 @@
 //! The legs of one link, and what every kind of link does with them.
 
-mod lockstep;
-
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::Rng;
-use shelf_circuit::{BEAT, message::Start};
+use shelf_circuit::BEAT;
 use shelf_net::{
     identity::ServerId,
-    lane::{CIRCUITS_PER_LINK, Direction, HANDSHAKE_ROOM_MIN, Lane},
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Outbox,
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
@@ -17,8 +15,6 @@ use shelf_net::{
     time::Instant,
 };
 
-use self::lockstep::Steps;
-pub use self::lockstep::Transfer;
 use super::{
     Shared,
     circuit::{Circuit, Wish},
@@ -29,6 +25,8 @@ use super::{
     timing::{self, DISTRUST_DELAY},
 };
 
+/// Below this much slack in a batch, a handshake takes one cell's place.
+const HANDSHAKE_ROOM_MIN: usize = 128;
 /// A middle with the bandwidth for fewer legs is often full by chance.
 const ROOMY_LEGS: u64 = 40;
 
@@ -48,7 +46,6 @@ pub struct Legs {
     hurries_until: Instant,
     /// When a visit first orders standbys. Sooner, their couriers would see just when it began.
     standbys_at: Option<Instant>,
-    steps: Steps,
 }
 
 impl Legs {
@@ -64,7 +61,6 @@ impl Legs {
             drawn_for,
             batches,
             couriers,
-            steps: Steps::default(),
             hurries_until: Instant::now(),
             standbys_at: (!lane.is_spare()).then(Instant::now),
         }
@@ -85,17 +81,9 @@ impl Legs {
         for path in &today {
             // A leg is still good if only its path's first courier has changed.
             let is_free = self.count(|it| it.path == *path) == 0;
-            let own = self.circuits.values_mut().filter(|it| it.home == self.guard);
-            let mut stale = own.filter(|it| !today.contains(&it.path));
+            let mut stale = self.circuits.values_mut().filter(|it| !today.contains(&it.path));
             if let Some(circuit) = stale.find(|it| is_free && it.path.has_leg_of(path)) {
                 circuit.path = *path;
-            }
-        }
-        // A leg that has resumed here lasts for as long as it would have at home.
-        for Circuit { home, path, .. } in self.circuits.values().filter(|it| it.home != self.guard)
-        {
-            if draw(secret, &roster, home, day).iter().any(|it| it.middle == path.middle) {
-                self.couriers.draw_for(&self.shared, home, day, *path);
             }
         }
         self.slots.set_paths(today, now);
@@ -110,16 +98,11 @@ impl Legs {
     }
 
     pub fn build(&mut self, path: Path, outbox: &mut Outbox) {
-        let (id, hops) = (self.free_id(), (self.guard, path));
-        self.circuits.insert(id, Circuit::create(&self.shared, hops, self.lane, id, outbox));
-    }
-
-    /// A circuit's number that has not been used lately.
-    pub fn free_id(&mut self) -> CircuitId {
         let mut ids = (1..=CircuitId::MAX).map(|step| self.last_id.wrapping_add(step));
         let id = ids.find(|id| *id != NO_CIRCUIT && !self.circuits.contains_key(id));
-        self.last_id = id.expect("it has few legs");
-        self.last_id
+        let (id, hops) = (id.expect("it has few legs"), (self.guard.contact.id, path));
+        self.circuits.insert(id, Circuit::create(&self.shared, hops, self.lane, id, outbox));
+        self.last_id = id;
     }
 
     /// Notes that tails have just been lost, here or on another link.
@@ -206,12 +189,8 @@ impl Legs {
             }
         }
         for (id, (start, wish, life)) in wanted {
-            let is_running = self.circuits[&id].is_running();
-            let mut taken = if is_running { self.taken(id) } else { Vec::new() };
+            let taken = if self.circuits[&id].is_running() { self.taken(id) } else { Vec::new() };
             let circuit = self.circuits.get_mut(&id).expect("it was just found");
-            if is_running && start == Start::Standby {
-                taken.extend(circuit.standby_couriers());
-            }
             match self.couriers.choose(&self.shared, &circuit.path, wish, &taken, now) {
                 Some(courier) => circuit.order(start, (courier, life), outbox),
                 None if circuit.is_running()
@@ -272,12 +251,9 @@ impl Legs {
         let stays = |it: &Circuit| is_tight && it.lacked_room();
         self.close_where(outbox, now, true, |it| {
             let has_spare = (spares > 0 || has_any && !it.pulse.is_leg_alive()) && !stays(it);
-            it.has_failed(timeout, patience, has_spare, now)
+            it.has_failed(timeout, patience, has_spare)
         });
-        let stranded = self
-            .circuits
-            .values_mut()
-            .filter(|it| it.is_between_tails() && !it.lane.is_lockstep() && !stays(it));
+        let stranded = self.circuits.values_mut().filter(|it| it.is_between_tails() && !stays(it));
         if stranded.take(spares).map(|circuit| circuit.drain(outbox, now)).count() > 0 {
             self.hurry(now);
         }
@@ -302,12 +278,10 @@ impl Legs {
             && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
         self.shared.count_batch(self.lane, schedule, self.batches == 0);
         self.batches += 1;
-        // Cells that a resumed leg repeats would otherwise hold up all later ones for good.
-        let is_repeating = self.lane.is_lockstep() && outbox.queued_bytes() >= size;
         let resting = crowded.then_some(self.batches % CIRCUITS_PER_LINK);
         let running = self.circuits.values_mut().filter(|circuit| circuit.is_sending());
         for (index, circuit) in running.enumerate() {
-            if resting != Some(index) && !is_repeating {
+            if resting != Some(index) {
                 circuit.queue_cell(outbox, now);
             }
         }

@@ -8,7 +8,6 @@ mod broadcast;
 mod circuit;
 mod couriers;
 mod dispatch;
-mod doubt;
 mod fast;
 mod flow;
 mod guard_link;
@@ -283,7 +282,7 @@ impl Carrier {
 
     /// Guard, middle and courier of each running circuit. For measurements; never log it (R15).
     pub fn paths(&self) -> Vec<[ServerId; 3]> {
-        self.shared.pipes.all().iter().map(|pipe| pipe.hops()).collect()
+        self.shared.pipes.all().iter().map(|pipe| pipe.hops).collect()
     }
 
     /// One transfer's share of the steady lane. A guard cannot hurry it by granting a fast start,

@@ -10,7 +10,6 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -49,10 +48,7 @@ pub enum Cargo {
 /// A running circuit, as the dispatcher sees it.
 pub struct Pipe {
     pub serial: Serial,
-    /// In lockstep a circuit outlasts its guard.
-    guard: Mutex<ServerId>,
-    /// Its middle and its courier.
-    relays: [ServerId; 2],
+    pub hops: [ServerId; 3],
     /// About when its first cell comes. Errands go to a tail a little before it runs.
     pub flows_at: Instant,
     /// About when its last cell comes, if that is known to within a tick or two.
@@ -66,10 +62,7 @@ pub struct Pipe {
     /// The one flow that may use the circuit, if it is private.
     pub owner: OnceLock<Serial>,
     pub cargo: OnceLock<Cargo>,
-    /// Errands that go to the courier at once.
     pub outgoing: Mutex<Sender>,
-    /// In lockstep, those that wait for the horizon.
-    pub planned: Mutex<Sender>,
     distrusts: AtomicU32,
 }
 
@@ -90,10 +83,6 @@ pub enum Event {
         fragments: Vec<u8>,
         after_gap: bool,
     },
-    /// The cells that follow are those of this step.
-    Step(Instant),
-    /// The circuit takes no more planned errands. About this many cells will still come.
-    Closing(Serial, u32),
     /// The circuit takes no more errands. About this many cells will still come.
     Draining(Serial, u32),
     Closed(Serial),
@@ -122,23 +111,25 @@ pub struct SteadyPace {
 }
 
 impl Pipe {
-    /// It takes errands during `span`, and its cells come `wait` later.
     pub fn new(
         serial: Serial,
-        [guard, relays @ ..]: [ServerId; 3],
+        hops: [ServerId; 3],
         lane: Lane,
         role: CircuitRole,
-        (span, wait): (Range<Instant>, Duration),
+        span: Range<Instant>,
         can_store: bool,
     ) -> Arc<Self> {
-        let (owner, cargo, outgoing, planned, distrusts) = Default::default();
+        let (owner, cargo, outgoing, distrusts) = Default::default();
         Arc::new(Self {
             serial,
-            guard: guard.into(),
-            relays,
-            flows_at: span.start + wait,
+            hops,
+            flows_at: span.start,
             // A tail's cells go on for as long as they took to begin. A standby's end is less sure.
-            dries_at: (!wait.is_zero()).then(|| span.end + wait),
+            dries_at: span
+                .start
+                .checked_duration_since(Instant::now())
+                .filter(|it| !it.is_zero())
+                .map(|wait| span.end + wait),
             retire_at: span.end,
             lane,
             role,
@@ -146,22 +137,12 @@ impl Pipe {
             owner,
             cargo,
             outgoing,
-            planned,
             distrusts,
         })
     }
 
     pub fn courier(&self) -> ServerId {
-        self.relays[1]
-    }
-
-    pub fn hops(&self) -> [ServerId; 3] {
-        [*self.guard.lock(), self.relays[0], self.relays[1]]
-    }
-
-    /// Of errands that have not left yet.
-    pub fn queued_bytes(&self) -> usize {
-        self.outgoing.lock().queued_bytes() + self.planned.lock().queued_bytes()
+        self.hops[2]
     }
 
     pub fn distrust(&self) {
@@ -184,7 +165,7 @@ impl PipeEnd {
         hops: [ServerId; 3],
         lane: Lane,
         role: CircuitRole,
-        span: (Range<Instant>, Duration),
+        span: Range<Instant>,
     ) -> Self {
         let can_store = shared.can_store(&hops[2]);
         let pipe = Pipe::new(shared.mailbox.serial(), hops, lane, role, span, can_store);
@@ -205,15 +186,6 @@ impl PipeEnd {
         self.shared.mailbox.send(Event::Draining(self.pipe.serial, cells));
     }
 
-    pub fn close_plans(&self, cells: u32) {
-        self.unlist();
-        self.shared.mailbox.send(Event::Closing(self.pipe.serial, cells));
-    }
-
-    pub fn set_guard(&self, guard: ServerId) {
-        *self.pipe.guard.lock() = guard;
-    }
-
     fn unlist(&self) {
         self.shared.pipes_for(self.pipe.role).change(|pipes| drop(pipes.remove(&self.pipe.serial)));
     }
@@ -221,12 +193,6 @@ impl PipeEnd {
     pub fn fill(&self, cell: &mut Vec<u8>, size: usize) {
         if let Some(mut outgoing) = self.pipe.outgoing.try_lock() {
             outgoing.fill(cell, size);
-        }
-    }
-
-    pub fn fill_plan(&self, cell: &mut Vec<u8>, size: usize) {
-        if let Some(mut planned) = self.pipe.planned.try_lock() {
-            planned.fill(cell, size);
         }
     }
 
@@ -272,7 +238,7 @@ impl Pipes {
     pub fn sharing(&self, path: &Path) -> [usize; 2] {
         let (pipes, _) = &*self.0.lock();
         [path.courier, path.middle]
-            .map(|hop| pipes.values().filter(|pipe| pipe.relays.contains(&hop)).count())
+            .map(|hop| pipes.values().filter(|pipe| pipe.hops.contains(&hop)).count())
     }
 
     fn change(&self, change: impl FnOnce(&mut BTreeMap<Serial, Arc<Pipe>>)) {

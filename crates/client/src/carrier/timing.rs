@@ -37,11 +37,6 @@ pub fn round_trip(lane: Lane) -> Duration {
     lane.longer_of(LINK_ROUND_TRIP * trips + Duration::from_millis(200), ticks)
 }
 
-/// The same for an errand that waits for the horizon, on a lane that has one.
-pub fn errand_trip(lane: Lane) -> Duration {
-    round_trip(lane) + lane.horizon()
-}
-
 fn round_trip_max(lane: Lane) -> Duration {
     lane.shape().round_trip_max()
 }
@@ -222,10 +217,6 @@ pub fn standby_term(lane: Lane, is_renewal: bool) -> Range<Duration> {
 
 // Errands.
 
-/// In lockstep, what the client gets to react to a cell before the answer to that cell is made.
-pub const REACTION_TIME: Duration = Duration::from_millis(25);
-/// All that a fetch asks for within this time of its first read is its first order.
-pub const FIRST_ORDER_TIME: Duration = LINK_ROUND_TRIP;
 /// What it usually takes to store a stripe.
 pub const STORE_TIME: Duration = tenths(LINK_ROUND_TRIP, 35);
 /// How often the flows that wait in line are told that the line moves.
@@ -233,17 +224,17 @@ pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How far ahead one flow asks: a round trip over three hops and a slow holder.
 pub fn flow_ahead(lane: Lane) -> Duration {
-    lane.longer_of(LINK_ROUND_TRIP * 10, 8) + lane.horizon()
+    lane.longer_of(LINK_ROUND_TRIP * 10, 8)
 }
 
 /// The same for all flows together.
 pub fn lane_ahead(lane: Lane) -> Duration {
-    (flow_ahead(lane) - lane.horizon()) * 5 / 3 + lane.horizon()
+    flow_ahead(lane) * 5 / 3
 }
 
 /// The same for a flow that only takes the place of cover.
 pub fn idle_ahead(lane: Lane) -> Duration {
-    (flow_ahead(lane) - lane.horizon()) * 2 / 3 + lane.horizon()
+    flow_ahead(lane) * 2 / 3
 }
 
 /// Cover where a read's answer could have been, before another courier is asked.
@@ -254,7 +245,7 @@ pub fn read_patience(lane: Lane) -> Duration {
 /// A courier that holds an errand back for longer is distrusted. An honest one answers, if only
 /// with a refusal, and the answer may then find a block in its way.
 pub fn stalling_after(lane: Lane) -> Duration {
-    ANSWER_WITHIN + round_trip_max(lane) + errand_trip(lane) + block_time(lane)
+    ANSWER_WITHIN + round_trip_max(lane) + round_trip(lane) + block_time(lane)
 }
 
 /// For how long a distrusted circuit gets no errands, the first time. By then another tail has

@@ -60,10 +60,6 @@ pub enum Kind {
     Ping,
     /// Middle to courier: leave out so many cells. One byte.
     Skip,
-    /// Up: as `Create`, with a ticket for a leg that the middle has in place of a key share.
-    Resume,
-    /// Down: the answer to a ticket that only asks.
-    Resumed,
     /// Guard to client: a piece of an [item](crate::broadcast::Item), after a byte of flags.
     Broadcast = 20,
 }
@@ -102,7 +98,7 @@ impl Kind {
         use Kind::*;
         let kinds =
             [Cell, Create, Note, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Skip];
-        kinds.into_iter().chain([Resume, Resumed, Broadcast]).find(|kind| *kind as u8 == byte)
+        kinds.into_iter().chain([Broadcast]).find(|kind| *kind as u8 == byte)
     }
 }
 

@@ -49,11 +49,7 @@ pub fn opening_time(lane: Lane) -> Duration {
 
 /// For how long a link that has just become active can run one more circuit, in the room that
 /// opening gives it. That makes up for the time which the change of guard took.
-/// In lockstep, the legs that resume take that room to catch up.
 pub fn relief_time(lane: Lane) -> Duration {
-    if lane.is_lockstep() {
-        return Duration::ZERO;
-    }
     let [opening, steady] =
         [Beat::opening, Beat::steady].map(|beat| beat(lane, Mode::Active, Direction::Down).bytes);
     let cell = HEADER_BYTES + lane.cell_bytes(Direction::Down, 2);

@@ -1,7 +1,6 @@
 //! A guard's end of a client's link. It pads whatever happens further along (R7).
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -35,8 +34,7 @@ use super::{
 use crate::notices::Cursor;
 
 const DEAD_AFTER: Duration = Duration::from_secs(10);
-/// Its own legs, two that resume, and questions to their middles.
-const CIRCUITS_MAX: usize = 12;
+const CIRCUITS_MAX: usize = 8;
 const BACKLOG_MAX: Duration = Duration::from_secs(8);
 const BULK_BACKLOG_BYTES_MAX: usize = 2 * BULK_PART_BYTES_MAX;
 /// The rate of frames other than cells, and how far a client may get ahead of it.
@@ -71,8 +69,6 @@ pub struct ClientLink {
     new_phase: Option<Duration>,
     intake: Intake,
     pings: Meter,
-    /// The circuits of tickets that a warm link has passed on. The answer to each goes at once.
-    questions: BTreeSet<CircuitId>,
     /// `None` until the client has asked for updates.
     roster: Option<RosterFeed>,
     /// Its place in the broadcast, and the rest of the item that is on its way.
@@ -122,7 +118,6 @@ impl ClientLink {
             new_phase: None,
             intake: Intake::new(up_rate, REQUEST_INTERVAL, REQUEST_BURST),
             pings: Meter::new(now),
-            questions: BTreeSet::new(),
             roster: None,
         }
     }
@@ -287,10 +282,6 @@ impl Endpoint for ClientLink {
     }
 
     fn rephase(&mut self, _now: Instant) -> Option<Duration> {
-        let answers = self.questions.extract_if(.., |id| self.port.hop(*id).is_none()).count();
-        if answers > 0 && self.schedule.mode() == Mode::Warm {
-            self.new_phase = Some(Duration::ZERO);
-        }
         self.new_phase.take()
     }
 
@@ -367,10 +358,6 @@ impl Endpoint for ClientLink {
                 self.roster = Some(RosterFeed::new(&self.relay.node.directory, now));
             }
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
-                Hop::create(&self.relay, &self.port, frame);
-            }
-            Kind::Resume if self.port.circuits() < CIRCUITS_MAX && self.port.lane.is_lockstep() => {
-                self.questions.extend(self.active.is_none().then_some(frame.circuit));
                 Hop::create(&self.relay, &self.port, frame);
             }
             Kind::Run

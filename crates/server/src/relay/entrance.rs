@@ -101,12 +101,12 @@ impl Relay {
         self.node.host.spawn(Pool::Paced, async move {
             let (_share, Ok(())) = (share, stream.adopt()) else { return };
             hold_from(GUARDS_HOLD_FROM, lane, &mut *stream);
-            let port = Port::new(lane, &relay.admission.backlog);
+            let (port, waker) = (Port::new(lane, &relay.admission.backlog), AtomicWaker::new());
             let mut end = ClientLink::new(relay, port.clone(), place);
             tokio::select! {
                 biased;
                 _ = displaced => {}
-                _ = link::run(stream, &mut end, &port.waker) => {}
+                _ = link::run(stream, &mut end, &waker) => {}
             }
             port.close();
         });

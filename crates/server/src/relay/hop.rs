@@ -7,18 +7,14 @@ use shelf_circuit::{
     DRAIN,
     message::HANDSHAKE_BYTES_MAX,
     onion::{REPLY_BYTES, SHARE_BYTES},
-    resume::{PROOF_BYTES, TICKET_BYTES},
 };
 use shelf_net::{
     host::Pool,
     lane::{Direction, Lane},
-    link::{
-        frame::{CircuitId, Frame, Kind},
-        schedule::opening_time,
-    },
+    link::frame::{CircuitId, Frame, Kind},
     wire,
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     Relay,
@@ -36,10 +32,6 @@ const BURST_TICKS: u32 = 15;
 const NOTES_PER_NOTE: u8 = 2;
 /// Enough for a standby and its successor.
 const NOTES_DUE_MAX: u8 = 2 * NOTES_PER_NOTE;
-/// A leg that resumes has the room of so many more going up, for the cells that it repeats.
-const CATCH_UP_LEGS: usize = 3;
-/// What a ticket and its answer wait for batches, on a link that is not idle.
-const BATCH_WAIT: Duration = Duration::from_millis(110);
 
 pub struct Hop {
     lane: Lane,
@@ -50,8 +42,6 @@ pub struct Hop {
 struct State {
     onward: Option<Outlet>,
     is_built: bool,
-    /// Whether it began with a ticket.
-    is_resumed: bool,
     /// Notes that may still come back. More would crowd the client's link.
     notes_due: u8,
     running: Option<Running>,
@@ -64,35 +54,16 @@ struct State {
 struct Running {
     /// `None` once it drains, when no more cells may go up.
     room: Option<[RunningSlot; 2]>,
-    /// More room, and until when.
-    catch_up: Option<(Instant, [RunningSlot; CATCH_UP_LEGS])>,
     /// By direction.
     cells: [Meter; 2],
 }
 
 impl Hop {
-    /// Answers a client's `Create` or `Resume` by passing it to the middle that it names.
+    /// Answers a client's `Create` by passing its share to the middle that it names.
     pub fn create(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
         let Some(hop) = Self::accept(relay, port, frame.circuit) else { return };
-        let is_resumed = frame.kind == Kind::Resume;
-        let result = {
-            let state = &mut *hop.state.lock();
-            (state.is_built, state.is_resumed) = (is_resumed, is_resumed);
-            hop.connect(relay, (frame.kind, frame.body), &mut state.onward)
-        };
+        let result = hop.connect(relay, frame.body, &mut hop.state.lock().onward);
         hop.settle(result);
-        if is_resumed {
-            let wait = 2 * *relay.dial_time.lock() + BATCH_WAIT;
-            relay.node.host.spawn(Pool::Paced, hop.give_up_after(wait));
-        }
-    }
-
-    /// Tells a client that waits to hear whether a middle lives that it has not answered.
-    async fn give_up_after(self: Arc<Self>, wait: Duration) {
-        sleep(wait).await;
-        if self.state.lock().running.is_none() {
-            self.close(End::Broken);
-        }
     }
 
     /// Answers another guard's `Create` as an usher. The client's first note will name the middle.
@@ -109,7 +80,6 @@ impl Hop {
         let state = State {
             onward: None,
             is_built: false,
-            is_resumed: false,
             notes_due: 0,
             running: None,
             stall_reports: Meter::new(Instant::now()),
@@ -152,37 +122,31 @@ impl Hop {
         state.onward.take().inspect(|onward| onward.close(End::Broken));
     }
 
-    /// `request` is the middle's id and a key share or a ticket for it.
+    /// `request` is the middle's id and a key share for it.
     fn connect(
         self: &Arc<Self>,
         relay: &Arc<Relay>,
-        (kind, request): (Kind, &[u8]),
+        request: &[u8],
         onward: &mut Option<Outlet>,
     ) -> Result<(), End> {
-        let bytes = if kind == Kind::Resume { TICKET_BYTES } else { SHARE_BYTES };
-        let split = request.len().checked_sub(bytes).ok_or(End::Broken)?;
+        let split = request.len().checked_sub(SHARE_BYTES).ok_or(End::Broken)?;
         let (middle, share) = request.split_at(split);
         let middle = wire::decode(middle).map_err(|_| End::Broken)?;
-        let port = relay.onward(middle, self.lane, kind == Kind::Resume).ok_or(End::Broken)?;
+        let port = relay.onward(middle, self.lane).ok_or(End::Broken)?;
         let outlet = port.allocate(Passage::Hop(self.clone())).ok_or(End::Broken)?;
-        onward.insert(outlet).send(kind, share);
+        onward.insert(outlet).send(Kind::Create, share);
         Ok(())
     }
 
     fn try_forward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) -> Result<(), End> {
-        let State { onward, is_built, is_resumed, notes_due, running, usher, .. } =
-            &mut *self.state.lock();
+        let State { onward, is_built, notes_due, running, usher, .. } = &mut *self.state.lock();
         match (usher, frame.kind) {
             (Some(usher), _) if usher.is_revoked() => return Err(End::NoRoom),
             (Some(usher), Kind::Run) => usher.run(self.lane)?,
             (Some(usher), Kind::Note) => {
                 usher.asked_at = now;
                 if let Some(keys) = usher.keys.as_mut().filter(|_| onward.is_none()) {
-                    return self.connect(
-                        &usher.relay,
-                        (Kind::Create, keys.open(frame.body)?),
-                        onward,
-                    );
+                    return self.connect(&usher.relay, keys.open(frame.body)?, onward);
                 }
             }
             _ => {}
@@ -194,7 +158,6 @@ impl Hop {
                 running.room.take().inspect(|_| onward.send(Kind::Close, DRAIN));
             }
             (Kind::Cell, Some(running)) if running.room.is_some() => {
-                running.catch_up.take_if(|(until, _)| *until <= now);
                 let lead = self.check_cell(running, now, Direction::Up, frame.body)?;
                 onward.send_cell(now, lead, self.lane, frame.body);
             }
@@ -206,10 +169,7 @@ impl Hop {
             (Kind::Run, None) => {
                 onward.send(Kind::Run, &[]);
                 let slots = [self.back.port.add_running(), onward.port.add_running()];
-                let more = || std::array::from_fn(|_| onward.port.add_running());
-                let catch_up = is_resumed.then(|| (now + opening_time(self.lane), more()));
-                *running =
-                    Some(Running { room: Some(slots), catch_up, cells: [Meter::new(now); 2] });
+                *running = Some(Running { room: Some(slots), cells: [Meter::new(now); 2] });
             }
             _ => return Err(End::Broken),
         }
@@ -236,10 +196,6 @@ impl Hop {
             Kind::Note if state.notes_due > 0 && frame.body.len() <= HANDSHAKE_BYTES_MAX => {
                 state.notes_due -= 1;
                 self.pass_note(state, now, frame.body.to_vec());
-            }
-            Kind::Resumed if state.is_resumed && frame.body.len() == PROOF_BYTES => {
-                self.back.send(Kind::Resumed, frame.body);
-                return Err(End::Broken);
             }
             Kind::Stalled => {
                 // An honest middle sends two for each stall. More would crowd the client's link.

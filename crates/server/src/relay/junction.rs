@@ -1,26 +1,18 @@
 //! One leg and its tails at their middle: gives an [`Anchor`] its links, its room and its clock.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_circuit::{
     Anchor, DRAIN, Time,
-    anchor::{Action, Resumed},
+    anchor::Action,
     message::{Loss, Order, TailId},
-    resume::{self, LegName},
 };
 use shelf_net::{
     host::{Host, Pool},
     identity::ServerId,
     lane::Lane,
-    link::{
-        frame::{Frame, Kind},
-        schedule::opening_time,
-    },
+    link::frame::{Frame, Kind},
 };
 use tokio::{
     sync::Notify,
@@ -46,10 +38,6 @@ pub struct Clock {
     date: Duration,
 }
 
-/// The legs that a ticket may name.
-#[derive(Default)]
-pub struct Resumable(Mutex<BTreeMap<LegName, Weak<Junction>>>);
-
 pub struct Junction {
     clock: Clock,
     state: Mutex<State>,
@@ -59,12 +47,10 @@ pub struct Junction {
 
 struct State {
     anchor: Anchor,
-    /// `None` while the leg has no guard.
+    /// `None` once the leg has ended.
     back: Option<Outlet>,
     /// The leg's room on that link, and how far ahead of its rate it is.
     running: Option<(RunningSlot, Meter)>,
-    /// After it has resumed, it has as much room again until then.
-    catch_up: Option<(Instant, RunningSlot)>,
     /// For the leg and its tails together.
     grant: Option<Grant>,
     tails: BTreeMap<TailId, (Outlet, Option<RunningSlot>)>,
@@ -102,7 +88,6 @@ impl Junction {
             anchor,
             back: Some(back),
             running: None,
-            catch_up: None,
             grant: None,
             tails: BTreeMap::new(),
             backlog: relay.admission.backlog.for_link(),
@@ -114,15 +99,13 @@ impl Junction {
     }
 
     async fn keep_time(self: Arc<Self>, relay: Arc<Relay>, lane: Lane, _place: Share) {
-        let name = self.state.lock().anchor.name();
-        relay.resumable.0.lock().extend(name.map(|name| (name, Arc::downgrade(&self))));
         loop {
             let (wakes_at, is_finished) = self.with(Instant::now(), |state, time| {
                 state.anchor.advance(time);
                 while let Some(Order { tail, courier, share, .. }) = state.anchor.poll_order(time) {
                     // The number may be that of a tail that has just ended.
                     state.act(self.clock.instant(time), time);
-                    let port = relay.onward(ServerId(courier), lane, false);
+                    let port = relay.onward(ServerId(courier), lane);
                     match port.and_then(|port| port.allocate(Passage::Tail(self.clone(), tail))) {
                         Some(onward) => {
                             onward.send(Kind::Create, &share);
@@ -135,7 +118,7 @@ impl Junction {
                 (state.wakes_at, state.anchor.is_finished())
             });
             match wakes_at.map(|time| self.clock.instant(time)) {
-                _ if is_finished => break,
+                _ if is_finished => return,
                 Some(at) => tokio::select! {
                     biased;
                     () = self.alarm.notified() => {}
@@ -144,49 +127,14 @@ impl Junction {
                 None => self.alarm.notified().await,
             }
         }
-        name.map(|name| relay.resumable.0.lock().remove(&name));
-    }
-
-    /// Answers a guard's `Resume`.
-    pub fn resume(relay: &Relay, port: &Arc<Port>, now: Instant, frame: Frame<'_>) {
-        let Some((back, _place)) = port.accept(relay, frame.circuit) else { return };
-        let name = resume::name_in(frame.body).filter(|_| port.lane.is_lockstep());
-        let this = name.and_then(|name| relay.resumable.0.lock().get(name)?.upgrade());
-        let Some(this) = this else { return back.close(End::Broken) };
-        this.with(now, |state, _| match state.anchor.handle_ticket(frame.body) {
-            Ok(Resumed::Moved) => {
-                state.back.replace(back).inspect(|old| old.close(End::Broken));
-                (state.running, state.catch_up) = (None, None);
-                port.insert(frame.circuit, Passage::Leg(this.clone()));
-            }
-            Ok(Resumed::Asked(proof)) => {
-                back.send(Kind::Resumed, proof.as_bytes());
-                back.close(End::Broken);
-            }
-            Err(_) => back.close(End::Broken),
-        });
-    }
-
-    /// Queues the cells that are due to go down a leg in lockstep. Returns when to ask again.
-    pub fn fill_leg(&self, now: Instant) -> Instant {
-        self.with(now, |State { anchor, back, running, catch_up, .. }, _| {
-            catch_up.take_if(|(until, _)| *until <= now);
-            let (Some(back), Some((_, meter))) = (back, running) else { return now };
-            while let Some(cell) = anchor.poll_cell() {
-                back.send_cell(now, meter.charge_cell(now, back.port.lane), back.port.lane, cell);
-            }
-            anchor.next_tick().map_or(now, |time| self.clock.instant(time))
-        })
     }
 
     /// Handles a frame from the guard.
-    pub fn forward(&self, relay: &Relay, port: &Arc<Port>, now: Instant, frame: Frame<'_>) {
+    pub fn forward(&self, relay: &Relay, now: Instant, frame: Frame<'_>) {
         self.with(now, |state, time| {
-            // The leg may just have moved, on another thread.
-            if state.back.as_ref().is_some_and(|back| Arc::ptr_eq(&back.port, port)) {
-                let result = state.try_forward(relay, now, time, frame);
-                result.unwrap_or_else(|end| state.end_leg(time, end));
-            }
+            state
+                .try_forward(relay, now, time, frame)
+                .unwrap_or_else(|end| state.end_leg(time, end));
         });
     }
 
@@ -243,14 +191,12 @@ impl Junction {
     /// Runs `change`, and then sends whatever has come of it.
     fn with<T>(&self, now: Instant, change: impl FnOnce(&mut State, Time) -> T) -> T {
         let state = &mut *self.state.lock();
-        state.anchor.tick(self.clock.time(now));
         let result = change(state, self.clock.time(now));
         state.act(now, self.clock.time(now));
         let held = state.anchor.held_bytes();
         state.backlog.set(held);
         if held > 0 && !state.backlog.has_room(held * YIELDS_BY, 1) {
-            state.anchor.shed(self.clock.time(now));
-            state.act(now, self.clock.time(now));
+            state.anchor.shed();
         }
         let is_sooner = |at| state.wakes_at.is_none_or(|wakes_at| at < wakes_at);
         if state.anchor.is_finished() || state.anchor.deadline().is_some_and(is_sooner) {
@@ -268,28 +214,16 @@ impl State {
         time: Time,
         frame: Frame<'_>,
     ) -> Result<(), End> {
-        let back = self.back.as_ref().ok_or(End::Broken)?;
-        let (port, is_lockstep) = (&back.port, back.port.lane.is_lockstep());
+        let port = &self.back.as_ref().ok_or(End::Broken)?.port;
         match (frame.kind, &self.grant) {
             (_, Some(grant)) if grant.is_revoked() => return Err(End::NoRoom),
             (Kind::Note, _) => self.anchor.handle_note(time, frame.body)?,
-            (Kind::Run, _) if self.running.is_none() => {
-                // A leg that has resumed holds a grant that gives way to any other.
-                let has_resumed = self.grant.take().is_some();
-                let grant = relay.reserve(port.lane, port.lane.middle_rate());
-                if grant.is_err() && has_resumed {
-                    self.anchor.abort();
-                }
-                self.grant = Some(grant?);
-                let slot = if is_lockstep { back.open() } else { port.add_running() };
-                self.running = Some((slot, Meter::new(now)));
-                let until = now + opening_time(port.lane);
-                self.catch_up = has_resumed.then(|| (until, port.add_running()));
+            (Kind::Run, None) => {
+                self.grant = Some(relay.reserve(port.lane, port.lane.middle_rate())?);
+                self.running = Some((port.add_running(), Meter::new(now)));
             }
             (Kind::Cell, Some(_)) => self.anchor.handle_cell(time, frame.body)?,
-            (Kind::Close, Some(_)) if frame.body == DRAIN && !is_lockstep => {
-                self.anchor.drain_leg(time)
-            }
+            (Kind::Close, Some(_)) if frame.body == DRAIN => self.anchor.drain_leg(time),
             _ => return Err(End::Broken),
         }
         Ok(())
@@ -299,12 +233,9 @@ impl State {
     fn end_leg(&mut self, time: Time, end: End) {
         let Some(back) = self.back.take() else { return };
         back.close(end);
-        (self.running, self.catch_up) = (None, None);
+        self.running = None;
         self.grant.iter_mut().for_each(Grant::give_way);
-        match end {
-            End::Broken => self.anchor.guard_left(time),
-            End::NoRoom => self.anchor.leg_ended(time),
-        }
+        self.anchor.leg_ended(time);
     }
 
     fn act(&mut self, now: Instant, time: Time) {

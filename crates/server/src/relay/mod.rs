@@ -34,7 +34,7 @@ use shelf_net::{
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    time::{Instant, timeout},
+    time::timeout,
 };
 
 pub use self::errands::Answers;
@@ -43,7 +43,7 @@ use self::{
     bandwidth::{Grant, Priority},
     courier_link::CourierLink,
     entrance::Entrance,
-    junction::{Clock, Resumable},
+    junction::Clock,
     pace::Stretch,
     port::{End, Port},
     relay_link::RelayLink,
@@ -64,9 +64,6 @@ pub struct Relay {
     admission: Admission,
     entrance: Entrance,
     clock: Clock,
-    resumable: Resumable,
-    /// About the longest that a dial has lately taken.
-    dial_time: Mutex<Duration>,
     /// Each lane has links of its own, so that a reader's cell never queues behind a video.
     onward: Mutex<BTreeMap<(ServerId, Lane), Arc<Port>>>,
 }
@@ -77,8 +74,6 @@ impl Relay {
         let admission = Admission::new(&node, registry);
         Arc::new(Self {
             clock: Clock::start(&node.host),
-            resumable: Resumable::default(),
-            dial_time: Mutex::default(),
             node,
             courier,
             admission,
@@ -106,8 +101,7 @@ impl Relay {
                 return;
             };
             let node = relay.node.clone();
-            let resumes = lane.is_lockstep() && relay.house() == Some(House::Middle);
-            if !may_relay(&node.directory.current(), &peer, &node.id, lane, resumes) {
+            if !may_relay(&node.directory.current(), &peer, &node.id, lane) {
                 return;
             }
             hold_from(RELAYS_HOLD_FROM, lane, &mut *stream);
@@ -143,33 +137,20 @@ impl Relay {
     }
 
     /// The link to the next hop, dialled if need be. `None` unless the roster allows it.
-    fn onward(self: &Arc<Self>, next: ServerId, lane: Lane, resumes: bool) -> Option<Arc<Port>> {
+    fn onward(self: &Arc<Self>, next: ServerId, lane: Lane) -> Option<Arc<Port>> {
         let roster = self.node.directory.current();
         let contact = roster.member(&next)?.contact;
         let mut ports = self.onward.lock();
         if let Some(port) = ports.get(&(next, lane)) {
             return Some(port.clone());
         }
-        if !may_relay(&roster, &self.node.id, &next, lane, resumes) {
+        if !may_relay(&roster, &self.node.id, &next, lane) {
             return None;
         }
         let port = Port::new(lane, &self.admission.backlog);
         ports.insert((next, lane), port.clone());
         self.node.host.spawn(Pool::Paced, self.clone().run_onward(contact, port.clone()));
         Some(port)
-    }
-
-    /// It rises faster than it falls, and one lost packet moves it only a little.
-    fn note_dial(&self, took: Duration) {
-        let time = &mut *self.dial_time.lock();
-        let weight = if time.is_zero() {
-            1
-        } else if took > *time {
-            4
-        } else {
-            16
-        };
-        *time = (*time * (weight - 1) + took) / weight;
     }
 
     async fn run_onward(self: Arc<Self>, contact: Contact, port: Arc<Port>) {
@@ -179,9 +160,7 @@ impl Relay {
             hold_from(RELAYS_HOLD_FROM, port.lane, &mut *stream);
             io::Result::Ok(stream)
         };
-        let dialled_at = Instant::now();
         if let Ok(Ok(stream)) = timeout(DIAL_TIMEOUT, dial).await {
-            self.note_dial(dialled_at.elapsed());
             let stretch = match self.house() {
                 Some(House::Guard) => Stretch::Leg,
                 _ => Stretch::Tail,
@@ -200,14 +179,8 @@ impl Relay {
 
 /// Steady lanes keep to a few neighbours, which keeps their links few and full. A visit may go to
 /// any usher or server of the next house, or its path would tell a courier where it came from.
-/// A leg that `resumes` may go to any middle, since that is the neighbour of another guard.
-fn may_relay(roster: &Roster, from: &ServerId, to: &ServerId, lane: Lane, resumes: bool) -> bool {
-    let resumes = resumes && roster.admitted(to).is_some_and(|it| it.house == House::Middle);
-    if lane.is_spare() || resumes {
-        may_visit(roster, from, to)
-    } else {
-        roster.may_relay(from, to)
-    }
+fn may_relay(roster: &Roster, from: &ServerId, to: &ServerId, lane: Lane) -> bool {
+    if lane.is_spare() { may_visit(roster, from, to) } else { roster.may_relay(from, to) }
 }
 
 fn may_visit(roster: &Roster, from: &ServerId, to: &ServerId) -> bool {

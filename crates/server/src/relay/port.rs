@@ -164,7 +164,6 @@ impl Port {
         for (circuit, _, passage) in due {
             let next = match passage {
                 Passage::Tail(junction, tail) => junction.fill_slots(tail, now),
-                Passage::Leg(junction) => Some(junction.fill_leg(now)),
                 _ => None,
             };
             let mut table = self.table.lock();

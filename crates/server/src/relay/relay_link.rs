@@ -108,13 +108,8 @@ impl Endpoint for RelayLink {
                 Some(House::Guard) => Hop::usher(relay, &self.port, frame),
                 _ => Junction::create(relay, &self.port, frame),
             },
-            (Some(relay), _) if frame.kind == Kind::Resume => {
-                Junction::resume(relay, &self.port, now, frame);
-            }
             (Some(_), Some(Passage::Hop(hop))) => hop.forward(now, frame),
-            (Some(relay), Some(Passage::Leg(junction))) => {
-                junction.forward(relay, &self.port, now, frame)
-            }
+            (Some(relay), Some(Passage::Leg(junction))) => junction.forward(relay, now, frame),
             (None, Some(Passage::Tail(junction, tail))) => junction.backward(tail, now, frame),
             (None, Some(Passage::Hop(hop))) => hop.backward(now, frame),
             // It crossed a `Close` on the way.

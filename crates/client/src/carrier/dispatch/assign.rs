@@ -35,15 +35,11 @@ pub fn joins(rate: u64, fastest: u64) -> bool {
 
 impl Dispatcher {
     pub(super) fn assign(&mut self, now: Instant) {
-        let is_hurried = std::mem::take(&mut self.is_hurried);
         if self.queues.is_empty() {
             return;
         }
         let rules = (self.mailbox.is_pace_steady(), self.mailbox.awaits_visit(now));
-        for load in self.circuits.values_mut() {
-            (load.is_pace_steady, load.awaits_visit) = rules;
-            load.now = if load.pipe.lane.is_lockstep() { self.stepped_at } else { now };
-        }
+        self.circuits.values_mut().for_each(|it| (it.is_pace_steady, it.awaits_visit) = rules);
         let mut turns: Vec<Serial> = self.queues.keys().copied().collect();
         let is_by_wait = self.turns - self.last_turn_by_wait >= OVERTAKES_MAX;
         // Among equals, whoever has waited longest goes first, and so a new flow before all others.
@@ -64,15 +60,9 @@ impl Dispatcher {
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
             let before = self.turns;
-            let is_first_order = queue.flow.ordered_at.lock().is_none_or(|at| now < at);
-            let is_prompt = queue.flow.is_fetch() && (is_first_order || is_hurried);
-            self.circuits.values_mut().for_each(|load| load.set_prompt(is_prompt));
-            self.assign_calls(&mut queue);
+            self.assign_calls(&mut queue, now);
             let flows = if queue.flow.is_fetch() { flows } else { flows.min(others as u32 + 1) };
-            self.assign_reads(&mut queue, flows);
-            if self.turns > before {
-                queue.flow.ordered_at.lock().get_or_insert(now + timing::FIRST_ORDER_TIME);
-            }
+            self.assign_reads(&mut queue, flows, now);
             if is_by_wait && queue.flow.is_fetch() && self.turns > before {
                 self.last_turn_by_wait = self.turns;
             }
@@ -87,7 +77,7 @@ impl Dispatcher {
         flow.last_turn.store(self.turns, Relaxed);
     }
 
-    fn assign_calls(&mut self, queue: &mut Queue) {
+    fn assign_calls(&mut self, queue: &mut Queue, now: Instant) {
         let mut index = 0;
         while let Some(part) = queue.calls.get(index) {
             let Some(pending) = live(&mut self.jobs, &self.circuits, part) else {
@@ -105,7 +95,7 @@ impl Dispatcher {
             let drawbacks = |load: &Load| {
                 let serves_feeds = load.pipe.role != CircuitRole::LongLived;
                 // Better to send it again on the next long-lived circuit than to show it to those.
-                let lasts = shuns_feeds && !serves_feeds || load.outlasts(message.len());
+                let lasts = shuns_feeds && !serves_feeds || load.outlasts(message.len(), now);
                 let can_store = load.pipe.can_store && lasts;
                 (nature.stores && !can_store, shuns_feeds && serves_feeds)
             };
@@ -133,7 +123,7 @@ impl Dispatcher {
     }
 
     /// `flows` is how many share the lane.
-    fn assign_reads(&mut self, queue: &mut Queue, flows: u32) {
+    fn assign_reads(&mut self, queue: &mut Queue, flows: u32, now: Instant) {
         let flow = &*queue.flow;
         let ahead = |lane| match flow.idle {
             true => timing::idle_ahead(lane),
@@ -141,21 +131,18 @@ impl Dispatcher {
         };
         let window = |load: &Load| {
             let lane = load.pipe.lane;
-            lane.circuit_bytes_in(Direction::Down, ahead(lane)).max(AHEAD_BYTES_MIN)
-                + load.unplanned_wait()
+            let wait = load.backlog(flow, now) - load.reading(flow);
+            lane.circuit_bytes_in(Direction::Down, ahead(lane)).max(AHEAD_BYTES_MIN) + wait
         };
         let usable =
             || self.circuits.values().filter(|load| load.serves(flow) && !load.is_avoided());
         let fastest = usable().map(Load::rate).max().unwrap_or(0);
         let willing = || usable().filter(|load| joins(load.rate(), fastest));
-        let asked: usize = willing().map(|load| load.backlog(flow)).sum();
+        let asked: usize = willing().map(|load| load.backlog(flow, now)).sum();
         let waiting: usize = queue.reads.iter().map(|part| part.range.len()).sum();
         let rates: u64 = willing().map(Load::rate).sum();
-        let in_lockstep = (willing().all(|load| load.pipe.lane.is_lockstep()))
-            .then(|| even_level(&Vec::from_iter(willing()), flow, waiting));
         let even = |load: &Load| {
-            let share = ((asked + waiting) as u64 * load.rate()).div_ceil(rates.max(load.rate()));
-            in_lockstep.unwrap_or(share as usize)
+            ((asked + waiting) as u64 * load.rate()).div_ceil(rates.max(load.rate())) as usize
         };
 
         let mut index = 0;
@@ -167,24 +154,19 @@ impl Dispatcher {
             let Question::Read { stripes, column, .. } = &pending.job.question else { return };
             let route = &pending.job.route;
             let is_free = *route == Route::Any && part.slow.is_none();
-            let level = |load: &Load| {
-                let level = window(load).min(if is_free { even(load) } else { usize::MAX });
-                level.min(load.last_bytes().unwrap_or(level))
-            };
+            let level =
+                |load: &Load| window(load).min(if is_free { even(load) } else { usize::MAX });
             let has_room = |load: &Load| {
                 let (level, window) = (level(load), window(load));
-                let lane = load.pipe.lane;
-                let horizon = lane.circuit_bytes_in(Direction::Down, lane.horizon() / flows);
-                let third = window.saturating_sub(horizon) / 3;
-                let slice_min = if level == window { part.range.len().min(third) } else { 1 };
+                let slice_min = if level == window { part.range.len().min(window / 3) } else { 1 };
                 load.has_room_for_read()
-                    && (!is_free || flow.is_pinned() || load.has_time_for_read(flow))
+                    && (!is_free || flow.is_pinned() || load.has_time_for_read(flow, now))
                     && (!flow.is_fetch() || load.has_room_for_fetch(flow.bytes_read.load(Relaxed)))
-                    && load.backlog(flow) + slice_min <= level
+                    && load.backlog(flow, now) + slice_min <= level
             };
             let best = eligible(&mut self.circuits, flow, route, part, |_| ())
                 .filter(|load| has_room(load))
-                .min_by_key(|it| (Some(it.pipe.courier()) != part.warm, it.backlog(flow)));
+                .min_by_key(|it| (Some(it.pipe.courier()) != part.warm, it.backlog(flow, now)));
             let Some(load) = best else {
                 if is_free {
                     return;
@@ -195,10 +177,10 @@ impl Dispatcher {
             let (lane, level, window) = (load.pipe.lane, level(load), window(load));
             // Less than this is not worth a slice of its own.
             let sliver = lane.payload_bytes(Direction::Down) / 4;
-            let room = (level - load.backlog(flow)).max(sliver);
+            let room = (level - load.backlog(flow, now)).max(sliver);
             // Two couriers would each fetch the blocks of a cut read, so cut only near the end.
-            let far_from_end = load.last_bytes().is_none()
-                && load.backlog(flow) + part.range.len() + window / 2 <= even(load);
+            let far_from_end =
+                load.backlog(flow, now) + part.range.len() + window / 2 <= even(load);
             let whole = part.range.len() < room + sliver
                 || far_from_end && ahead(lane) == timing::flow_ahead(lane)
                 || flow.is_pinned() && part.range.len() <= 2 * window;
@@ -227,24 +209,6 @@ impl Queue {
             read => SMALL_FETCH_BYTES.min(read + waiting()),
         }
     }
-}
-
-/// The backlog at which `loads` would run dry together, with so many bytes `waiting` shared out.
-fn even_level(loads: &[&Load], flow: &FlowState, waiting: usize) -> usize {
-    let all = loads.iter().map(|load| load.backlog(flow)).sum::<usize>() + waiting;
-    // In lockstep one tail may end, and the next begin, well before or after that.
-    let room = |level: usize| {
-        let room = |it: &&Load| {
-            level.min(it.last_bytes().unwrap_or(level)).saturating_sub(it.backlog(flow))
-        };
-        loads.iter().filter(|load| load.has_time_for_read(flow)).map(room).sum::<usize>()
-    };
-    let mut levels = 0..all;
-    while !levels.is_empty() {
-        let level = levels.start.midpoint(levels.end);
-        levels = if room(level) < waiting { level + 1..levels.end } else { levels.start..level };
-    }
-    levels.end
 }
 
 /// The job of `part`, unless it has ended, been given up, or lost the circuit that it needs.

@@ -33,8 +33,6 @@ const FEW_FLOWS: usize = 3;
 /// A fetch shares a circuit with news for this much. On one circuit, a megabyte takes a minute (P3).
 const BESIDE_NEWS_BYTES: u64 = 256 * 1024;
 const DOUBLINGS_MAX: u32 = 5;
-/// What a prompt read takes at least, on a tail that has just begun.
-const PROMPT_TIME: Duration = Duration::from_millis(350);
 
 pub struct Load {
     pub pipe: Arc<Pipe>,
@@ -42,14 +40,6 @@ pub struct Load {
     pub is_pace_steady: bool,
     /// Whether fetches keep to a visit's circuits.
     pub awaits_visit: bool,
-    /// The time, which in lockstep is that of the last step.
-    pub now: Instant,
-    /// When its first answer can come.
-    flows_at: Instant,
-    /// Whether what it is sent now waits for the horizon.
-    plans: bool,
-    /// Its age when its last cell comes, once that is too soon for plans.
-    last_age: Option<Duration>,
     lane: Lane,
     sent: BTreeMap<MessageId, Sent>,
     sent_count: u64,
@@ -118,8 +108,6 @@ pub struct Sent {
     flow: Serial,
     pub is_idle: bool,
     is_fetch: bool,
-    /// How long it waits at the middle.
-    horizon: Duration,
     is_pinned: bool,
     /// Whether it is a read that a key circuit could answer.
     may_go_fast: bool,
@@ -137,15 +125,10 @@ pub struct Sent {
 }
 
 impl Load {
-    pub fn new(pipe: Arc<Pipe>, stepped_at: Instant) -> Self {
-        let is_standby = pipe.lane.is_lockstep() && pipe.dries_at.is_none();
+    pub fn new(pipe: Arc<Pipe>) -> Self {
         Self {
             is_pace_steady: false,
             awaits_visit: false,
-            now: Instant::now(),
-            flows_at: if is_standby { stepped_at + PROMPT_TIME } else { pipe.flows_at },
-            plans: false,
-            last_age: None,
             lane: pipe.lane,
             pipe,
             sent: BTreeMap::new(),
@@ -183,16 +166,6 @@ impl Load {
         reads.any(|sent| sent.overdue_at.is_some_and(|at| at <= soon))
     }
 
-    /// Notes that its tail begins `now`, and not when it was due.
-    pub fn begin_at_once(&mut self, now: Instant) {
-        self.flows_at = self.flows_at.min(now + PROMPT_TIME);
-    }
-
-    /// Says whether the next errands go to the courier at once, on a lane where they need not.
-    pub fn set_prompt(&mut self, is_prompt: bool) {
-        self.plans = self.lane.is_lockstep() && !is_prompt;
-    }
-
     /// Whether `flow` may use this circuit at all.
     pub fn serves(&self, flow: &FlowState) -> bool {
         let is_in_reach = match (flow.reach, self.pipe.role) {
@@ -203,7 +176,6 @@ impl Load {
             _ => false,
         };
         is_in_reach
-            && !(self.plans && self.last_age.is_some())
             && self.pipe.cargo.get().is_none_or(|cargo| *cargo == flow.cargo())
             && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
     }
@@ -219,33 +191,18 @@ impl Load {
     }
 
     /// The same, and what it could have brought in the time until its first cell.
-    pub fn backlog(&self, flow: &FlowState) -> usize {
-        self.reading(flow) + self.wait()
-    }
-
-    /// The time until its first cell, in bytes.
-    pub fn wait(&self) -> usize {
-        let wait = self.flows_at.saturating_duration_since(self.now);
-        self.lane.circuit_bytes_in(Direction::Down, wait)
-    }
-
-    /// All that it will still bring, once it takes no more plans.
-    pub fn last_bytes(&self) -> Option<usize> {
-        Some(self.lane.circuit_bytes_in(Direction::Down, self.last_age?.saturating_sub(self.age)))
-    }
-
-    /// The part of its wait which a flow's window does not cover anyway.
-    pub fn unplanned_wait(&self) -> usize {
-        self.wait().saturating_sub(self.lane.circuit_bytes_in(Direction::Down, self.lane.horizon()))
+    pub fn backlog(&self, flow: &FlowState, now: Instant) -> usize {
+        let wait = self.pipe.flows_at.saturating_duration_since(now);
+        self.reading(flow) + self.lane.circuit_bytes_in(Direction::Down, wait)
     }
 
     /// Whether one more read would begin to come before its tail ends. Otherwise the holders would
     /// serve it for nothing.
-    pub fn has_time_for_read(&self, flow: &FlowState) -> bool {
-        let left = self.pipe.dries_at.and_then(|at| at.checked_duration_since(self.now));
+    pub fn has_time_for_read(&self, flow: &FlowState, now: Instant) -> bool {
+        let left = self.pipe.dries_at.and_then(|at| at.checked_duration_since(now));
         left.map(|left| left + self.lane.tick() * 2).is_none_or(|left| {
             left > self.lag
-                && self.backlog(flow) < self.lane.circuit_bytes_in(Direction::Down, left)
+                && self.backlog(flow, now) < self.lane.circuit_bytes_in(Direction::Down, left)
         })
     }
 
@@ -289,9 +246,9 @@ impl Load {
     }
 
     /// Whether an upload of `bytes` would be through before the circuit is replaced.
-    pub fn outlasts(&self, bytes: usize) -> bool {
+    pub fn outlasts(&self, bytes: usize, now: Instant) -> bool {
         let cells = (self.queued_bytes + bytes) / self.lane.payload_bytes(Direction::Up);
-        self.now + self.lane.tick() * cells as u32 * 5 / 4 + STORE_TIME < self.pipe.retire_at
+        now + self.lane.tick() * cells as u32 * 5 / 4 + STORE_TIME < self.pipe.retire_at
     }
 
     /// `may_move` is for a read that another courier could answer.
@@ -316,10 +273,8 @@ impl Load {
         if reading > 0 {
             *self.reading[class].entry(flow).or_default() += reading;
         }
-        let horizon = self.lane.horizon() * u32::from(self.plans);
         let sent = Sent {
-            overdue_at: may_move.then_some(self.cover[class] + part.patience + horizon),
-            horizon,
+            overdue_at: may_move.then_some(self.cover[class] + part.patience),
             part: Some(part),
             surplus: 0,
             answer: Vec::new(),
@@ -340,8 +295,7 @@ impl Load {
             received: 0,
         };
         self.sent.insert(id, sent);
-        let sender = if self.plans { &self.pipe.planned } else { &self.pipe.outgoing };
-        sender.lock().push(tag, id, message);
+        self.pipe.outgoing.lock().push(tag, id, message);
     }
 
     /// Counts `bytes` of an answer, and returns what it answers.
@@ -349,8 +303,7 @@ impl Load {
         let sent = self.sent.get_mut(&id)?;
         if sent.received == 0 && sent.asked > 0 && !sent.is_idle {
             // While holders are slow, a block that is cut short costs more than the cover does.
-            let is_starved =
-                self.cover[0] - sent.cover_at > timing::round_trip(self.lane) + sent.horizon;
+            let is_starved = self.cover[0] - sent.cover_at > timing::round_trip(self.lane);
             let block_time = timing::transfer_time(self.lane, Direction::Down, BLOCK_BYTES);
             self.lag = (self.age - sent.sent_at + block_time) * u32::from(is_starved);
         }
@@ -384,7 +337,7 @@ impl Load {
 
     /// Whether a long errand has gone further out since the last call.
     pub fn is_uploading(&mut self) -> bool {
-        let queued = self.pipe.queued_bytes();
+        let queued = self.pipe.outgoing.lock().queued_bytes();
         std::mem::replace(&mut self.queued_bytes, queued) > queued && queued > 0
     }
 
@@ -408,7 +361,7 @@ impl Load {
         let mut moved = Vec::new();
         for sent in self.sent.values_mut() {
             let Some(part) = &sent.part else { continue };
-            let is_stuck = sent.order == self.oldest && held_back > part.patience + sent.horizon;
+            let is_stuck = sent.order == self.oldest && held_back > part.patience;
             let cover = self.cover[usize::from(sent.is_idle)];
             let is_overdue = sent.overdue_at.is_some_and(|at| at <= cover || is_stuck);
             if is_overdue && !are_others_late || is_stalling {
@@ -470,18 +423,12 @@ impl Load {
         self.oldest_for.saturating_sub(self.oldest_excused)
     }
 
-    /// As [`Self::hand_over`], for what was planned. Prompt reads may still go to it.
-    pub fn close_plans(&mut self, cells: u32) -> Vec<Part> {
-        self.last_age = Some(self.age + self.lane.tick() * cells);
-        self.hand_over(cells, true)
-    }
-
     /// Returns all that is wanted but the start of each flow's reads, which `cells` will bring.
-    pub fn hand_over(&mut self, cells: u32, of_plans: bool) -> Vec<Part> {
+    pub fn hand_over(&mut self, cells: u32) -> Vec<Part> {
         // Counting on one byte too many would cost a round trip.
         let per_cell = self.lane.payload_bytes(Direction::Down) - 3 * HEADER_BYTES;
         let share = per_cell * cells as usize / self.flows().max(1);
-        let has_all_left = self.pipe.queued_bytes() == 0;
+        let has_all_left = self.pipe.outgoing.lock().queued_bytes() == 0;
         let mut in_turn: Vec<_> = self.sent.values_mut().collect();
         in_turn.sort_by_key(|sent| (sent.received == 0, sent.order));
         let (mut rooms, mut moved) = (BTreeMap::new(), Vec::new());
@@ -497,9 +444,7 @@ impl Load {
             let will_come = !sent.is_idle && (has_all_left || cells_ago > cells);
             let kept = if will_come { part.range.len().min(*room).min(in_time) } else { 0 };
             *room -= kept;
-            if sent.horizon.is_zero() == of_plans {
-                continue;
-            } else if sent.asked == 0 {
+            if sent.asked == 0 {
                 sent.is_repeated = true;
                 moved.push(part.clone());
             } else if kept == 0 {

@@ -41,11 +41,6 @@ pub struct Dispatcher {
     turns: u64,
     /// The last turn that a fetch got for its wait, and not for being small.
     last_turn_by_wait: u64,
-    /// The time for circuits in lockstep: that of their last step.
-    stepped_at: Instant,
-    /// Whether fetches have just lost a circuit. No guard can cause that in lockstep, so what they
-    /// ask for now need not wait for the horizon.
-    is_hurried: bool,
     /// Flows that wait for a private circuit.
     reserving: VecDeque<(Serial, oneshot::Sender<Serial>)>,
 }
@@ -92,8 +87,6 @@ impl Dispatcher {
             jobs: BTreeMap::new(),
             turns: 0,
             last_turn_by_wait: 0,
-            stepped_at: Instant::now(),
-            is_hurried: false,
             reserving: VecDeque::new(),
         }
     }
@@ -128,34 +121,17 @@ impl Dispatcher {
                     let reads = slower.flat_map(Load::take_fast_reads).collect();
                     self.requeue(reads);
                 }
-                self.is_hurried |= pipe.dries_at.is_none();
-                self.circuits.insert(pipe.serial, Load::new(pipe, self.stepped_at));
-            }
-            Event::Step(time) => self.stepped_at = time,
-            Event::Closing(serial, cells) => {
-                let parts = self.circuits.get_mut(&serial).map(|load| load.close_plans(cells));
-                self.requeue(parts.unwrap_or_default());
+                self.circuits.insert(pipe.serial, Load::new(pipe));
             }
             Event::Draining(serial, cells) => {
                 if let Some(mut load) = self.circuits.remove(&serial) {
-                    let parts = load.hand_over(cells, false);
-                    self.is_hurried |= !parts.is_empty();
-                    self.requeue(parts);
+                    self.requeue(load.hand_over(cells));
                     self.draining.insert(serial, load);
                 }
             }
             Event::Closed(serial) => {
-                let lost = self.circuits.remove(&serial);
-                // If its successor was known, the middle has that begin at once.
-                if let Some(lost) = lost.as_ref().filter(|it| it.last_bytes().is_some()) {
-                    let next =
-                        self.circuits.values_mut().filter(|it| it.pipe.role == lost.pipe.role);
-                    next.for_each(|load| load.begin_at_once(self.stepped_at));
-                }
-                let load = lost.or_else(|| self.draining.remove(&serial));
-                let parts = load.map(|mut load| load.take_all()).unwrap_or_default();
-                self.is_hurried |= !parts.is_empty();
-                self.requeue(parts);
+                let load = self.circuits.remove(&serial).or_else(|| self.draining.remove(&serial));
+                self.requeue(load.map(|mut load| load.take_all()).unwrap_or_default());
             }
             Event::Ask(job) => self.accept(job),
             Event::Reserve(flow, reply) => self.reserving.push_back((flow, reply)),
@@ -271,7 +247,6 @@ impl Dispatcher {
     ) -> Result<(), Refusal> {
         let Some(part) = &mut sent.part else { return Ok(()) };
         let Some(pending) = self.jobs.get_mut(&part.job) else { return Ok(()) };
-        *pending.job.flow.ordered_at.lock() = Some(now);
         if fragment.id & REFUSED != 0 {
             return Err(wire::decode(fragment.bytes).unwrap_or(Refusal::Malformed));
         }

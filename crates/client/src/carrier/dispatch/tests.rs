@@ -10,8 +10,7 @@ use crate::carrier::{
     pipe::Pipe,
 };
 
-/// It has the sizes of `reader`, and no horizon.
-const LANE: Lane = Lane::Walk;
+const LANE: Lane = Lane::Reader;
 const CELL_BYTES: usize = LANE.payload_bytes(Direction::Down);
 
 type Outcome = oneshot::Receiver<Result<Delivered, Failure>>;
@@ -38,7 +37,7 @@ impl Rig {
                     [courier(side); 3],
                     LANE,
                     role,
-                    (Instant::now()..retire_at, Duration::ZERO),
+                    Instant::now()..retire_at,
                     true,
                 )
             });

@@ -6,7 +6,6 @@ mod changes;
 mod outage;
 #[cfg(test)]
 mod tests;
-mod witness;
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -20,7 +19,6 @@ use shelf_net::{
 pub use self::changes::GuardChanges;
 use self::changes::Reason;
 use super::{
-    doubt::Question,
     paths::Guard,
     patience::Patience,
     timing::{
@@ -101,8 +99,6 @@ struct Link {
     /// From when it may be left for that. Set once another link shows that our own line works.
     leave_at: Option<Instant>,
     should_ping: bool,
-    round_trip: Duration,
-    questions: Vec<Arc<Question>>,
     waker: Arc<AtomicWaker>,
 }
 
@@ -223,8 +219,6 @@ impl GuardSet {
                 overdue_since: None,
                 leave_at: None,
                 should_ping: false,
-                round_trip: Duration::ZERO,
-                questions: Vec::new(),
                 waker,
             };
             entry.state = Connection::Linked(link);

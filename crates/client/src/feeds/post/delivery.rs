@@ -248,7 +248,7 @@ impl<'a> Delivery<'a> {
         const AROUND_STEP_BYTES: usize = 220;
         let (lane, vouchers) = (self.client.carrier().lane(), self.vouchers.range(..step.shares()));
         let bytes = wire::encode(&(step, vouchers.collect::<Vec<_>>())).len() + AROUND_STEP_BYTES;
-        timing::errand_trip(lane) + timing::transfer_time(lane, Direction::Up, bytes)
+        timing::round_trip(lane) + timing::transfer_time(lane, Direction::Up, bytes)
     }
 
     fn silence(&self) -> PostError {

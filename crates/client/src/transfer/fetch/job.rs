@@ -145,10 +145,7 @@ impl Job {
 
     /// How many batches to have on their way.
     fn window(&self, bytes_max: u64) -> usize {
-        let (rate, lane) = (self.session.flow.peak_rate(), self.publication.carrier().lane());
-        // Reads leave a horizon sooner, and batches are often only half full.
-        let in_lockstep = lane.down_rate() * (WINDOW_SECONDS + 4 * lane.horizon().as_secs());
-        let bytes = bytes_max.min(in_lockstep.max(rate * WINDOW_SECONDS));
+        let bytes = bytes_max.min(self.session.flow.peak_rate() * WINDOW_SECONDS);
         match bytes as usize / PIECE_BYTES {
             few @ ..4 => few.max(2),
             batches => batches.max(WHOLE_BLOCKS_WINDOW),

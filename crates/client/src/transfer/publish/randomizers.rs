@@ -340,7 +340,7 @@ impl Picker {
     /// failed so. Only the timer brings one (R7). False if a turn has ever gone by without one.
     async fn outwait(&self, blocker: ServerId) -> bool {
         let (carrier, lane) = (&self.session.carrier, self.session.carrier.lane());
-        let turn = lane.turn().end + 4 * timing::errand_trip(lane);
+        let turn = lane.turn().end + 4 * timing::round_trip(lane);
         self.drawn.lock().blockers.insert(blocker);
         let began = Instant::now();
         loop {

@@ -102,7 +102,7 @@ impl Stock {
         let lane = Some(self.carrier.lane()).filter(|lane| lane.is_fast())?;
         let read = self.download.lock().as_ref()?.0.flow.bytes_read();
         let left = (2 * STRIPE_DATA_BYTES as u64).saturating_sub(read);
-        Duration::from_millis(left * 1000 / lane.down_rate()).checked_sub(timing::errand_trip(lane))
+        Duration::from_millis(left * 1000 / lane.down_rate()).checked_sub(timing::round_trip(lane))
     }
 
     /// Hurries the download under way, and makes its outcome the adopter's own.
