@@ -49,7 +49,7 @@ All have 80 ms round trips. The real runs had 60 servers, 7 files, a raid about 
 
 A unit test holds the cost of a visit with no faults within the marks with IPv6 headers and acknowledgements. The simulator's figures are from before that test shortened three steps.
 
-**`pocket` misses both of its marks in raids (B610).** Each new link opens afresh, which adds 0.5 MB to its visit for every change of guard, and the ration does not count that.
+**`pocket` missed both of its marks in raids ([B610](bugs/b610-b702-a-visits-clock-and-budget.md)).** Each new link opens afresh, which adds 0.5 MB to its visit for every change of guard, and the ration does not count that.
 That probably explains most of its 16.3 MB. We did not trace it, nor its wait. A link that takes over could do without the room for headlines.
 
 **`reader` misses two.** A megabyte needs 1.2 s at the top rate, and a launch 0.9 s for link and leg and 2 s for lead and beat. We did not find out how much of the other 0.8 s is the raids, the loaded machine, or TCP on links that were just dialled.

@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     catalog: PathBuf,
     /// Unix times, arrivals a second, and seconds. With N, all ask at once for the catalog's Nth
-    /// megabyte from the end, and otherwise each asks for any, at some time
+    /// megabyte from the end, or with 0 for its headline. Otherwise each asks for any, at some time
     #[arg(long, required = true, value_name = "FROM,UNTIL,RATE,STAY[,N]")]
     wave: Vec<Wave>,
     /// All leave at this Unix time, unless they still wait for their file
@@ -114,6 +114,7 @@ impl Town {
 
         let megabytes = &self.catalog.megabytes;
         let document = match wave.headline {
+            Some(0) => &self.catalog.headline,
             Some(number) => {
                 megabytes.iter().nth_back(number).context("the catalog is too short")?
             }
