@@ -65,7 +65,7 @@ Does a 4-core guard carry 1,100 clients and 112 MB/s, with links to 1,000 ushers
 Twelve servers of 1 Gbit/s and four client machines answer the second question and half of the first. After [`fleet.py up`](rush.md) with `--bandwidth 1Gbit/s`, this has not been run:
 
 ```sh
-python3 scripts/scale.py $FLEET --output results --files 20 --processes 2 --clients reader=25 --headline-size 20MB --calm 60 --rush 600 --after 400 --wave 60,660,6.7,600,0
+python3 scripts/scale.py $FLEET --output results --files 20 --processes 2 --clients reader=25 --headline 20MB --calm 60 --rush 600 --after 400 --wave 60,660,6.7,600,0
 ```
 
 ## What is left

@@ -64,8 +64,8 @@ pub struct Args {
 #[derive(Serialize)]
 pub struct Rush {
     refused: usize,
-    /// What visits had of the spare bandwidth while it was short, in the house with the least.
-    lent_share: Option<f64>,
+    /// What visits had of the spare bandwidth while it was short, by house.
+    lent_share: Option<[f64; 3]>,
     series: Vec<Moment>,
 }
 
@@ -152,11 +152,13 @@ pub async fn rush(setup: &Setup<'_>, net: &Testnet, crowd: &mut Crowd) -> Result
 }
 
 /// From the first step that a guard forced, to the end of the `peak`.
-fn lent_share(series: &[Moment], peak: Duration) -> Option<f64> {
+fn lent_share(series: &[Moment], peak: Duration) -> Option<[f64; 3]> {
     let short = || series.iter().filter(|it| it.steps_for_room > 0 && it.second <= peak.as_secs());
-    let sums = |house| short().fold((0, 0), |(a, b), it| (a + it.spare[house], b + it.lent[house]));
-    let (spare, lent): (u64, u64) = (0..House::ALL.len()).map(sums).min()?;
-    (spare > 0).then(|| lent as f64 / spare as f64)
+    let share = |house: usize| {
+        let (lent, spare) = (short().map(|it| it.lent[house]), short().map(|it| it.spare[house]));
+        lent.sum::<u64>() as f64 / spare.sum::<u64>() as f64
+    };
+    short().next().map(|_| std::array::from_fn(share))
 }
 
 /// A server's house, with its spare and lent bandwidth, its visits' links and its forced steps.
@@ -249,7 +251,7 @@ impl fmt::Display for Rush {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "visitors refused: {}", self.refused)?;
         match self.lent_share {
-            Some(share) => writeln!(f, "spare bandwidth lent: {:.1}%", 100.0 * share),
+            Some(shares) => writeln!(f, "share of spare bandwidth lent, by house: {shares:.3?}"),
             None => writeln!(f, "bandwidth was never short: set --bandwidth"),
         }
     }
