@@ -35,7 +35,19 @@ The figures below had a load of 65 to 120 on 32 cores. The million were 200,000 
 | Visitor, a million, two runs (mark: 5) | **6.6 to 8.3** | **8.4, 8.6** | **15** |
 | Steady, a million | 10.1 to 16.9 | 14.4, 15.0 | 36 |
 
-A visitor waits about as long for a rare name as for common words, so rounds are the likely limit, not bytes: each of the index's four reads first needs the layout's nodes. Reading those with the head was not tried. A phrase must also read its files.
+A visitor waits about as long for a rare name as for common words, so rounds are the likely limit, not bytes: each of the index's four reads first needs the layout's nodes. A phrase must also read its files.
+
+**Nodes ahead.** Each round now says where the next will read, and the client fetches the nodes above that place meanwhile, if they take under 0.3 s of its link. By count that leaves six rounds of nine or ten.
+These are a million different notes, with the fourth hop, in development builds at a load of 55 to 160. The two versions ran in turn, three times each, and each figure is the median of one run's five queries of words.
+
+| Seconds | Before | Nodes ahead |
+|---|---|---|
+| Visitor (mark: 5) | 10.5, 9.9, 10.8 | **8.0, 8.6, 9.1** |
+| Steady | 13.3, 13.0, 14.4 | 11.6, 11.3, 12.1 |
+
+Phrases gained nothing that stands out: 17 to 22 s for a visitor, and 34 to 38 s on the steady lane. **The mark stays missed.** A visitor's round takes over a second here, so five seconds allow about four.
+That needs guides that name their leaves' pieces, and a root inside the head. Every listing would then read the index's root, and the index could no longer be built apart from the layout.
+With `--all`, `the of and kernel` gave the same 59,712 paths as `grep`.
 
 **300 KB.** `the of and` read 603 KB of index. A query whose lists are all long now reads two leaves of each first, and gives up its exact total for that. The bytes were not counted again. The steady lane's times only bound them, at 330 to 550 KB.
 

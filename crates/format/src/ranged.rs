@@ -23,6 +23,15 @@ pub trait Ranged: Send + Sync {
             Ok(parts)
         }
     }
+
+    /// The same, and meanwhile gets ready for a read that will lie somewhere in `next`.
+    fn read_before(
+        &self,
+        ranges: &[Range<u64>],
+        _next: &[Range<u64>],
+    ) -> impl Future<Output = io::Result<Vec<Bytes>>> + Send {
+        self.read_many(ranges)
+    }
 }
 
 impl Ranged for Bytes {

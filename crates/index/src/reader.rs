@@ -74,18 +74,18 @@ impl<R: Ranged> Index<R> {
             guides.push(term.key.clone()..term.keys(Column::Followers).end);
             terms.push(term);
         }
-        let all_paths = path_keys(0..FILES_MAX);
-        if self.table.guide_bytes(&all_paths) <= PATH_GUIDES_BYTES_MAX {
-            guides.push(all_paths);
+        let all_paths = [path_keys(0..FILES_MAX)];
+        if self.table.guide_bytes(&all_paths[0]) <= PATH_GUIDES_BYTES_MAX {
+            guides.extend_from_slice(&all_paths);
         }
         self.table.forget_leaves();
-        self.table.read_guides(&guides).await?;
+        self.table.read_guides(&guides, &guides[..terms.len()]).await?;
         let lists = || terms.iter().map(|term| term.keys(Column::Files));
         let is_all = lists().map(|keys| self.table.leaf_bytes(&keys)).sum::<u64>()
             <= lists_bytes_max
             || lists().any(|keys| self.table.leaves_of(&keys).count() <= 2 * START_LEAVES);
         leaves.extend(lists().map(|keys| (keys, if is_all { ALL } else { START_LEAVES })));
-        self.table.read_leaves(&leaves).await?;
+        self.table.read_leaves(&leaves, &all_paths).await?;
         let mut found = self.having_all(&terms)?;
 
         let worth = FOLLOWERS_BYTES_MAX.min(found.len() as u64 * FILE_COST_BYTES);
@@ -98,7 +98,7 @@ impl<R: Ranged> Index<R> {
         }
         if !leaves.is_empty() {
             drop(found);
-            self.table.read_leaves(&leaves).await?;
+            self.table.read_leaves(&leaves, &[]).await?;
             found = self.having_all(&terms)?;
         }
         found.sort_unstable_by(|one, other| other.1.total_cmp(&one.1).then(one.0.cmp(&other.0)));
@@ -170,7 +170,7 @@ impl<R: Ranged> Index<R> {
     pub async fn paths(&mut self, files: &[u32]) -> Result<Vec<Vec<u8>>> {
         let wanted = Vec::from_iter(files.iter().map(|file| (path_keys(*file..file + 1), ALL)));
         self.table.forget_leaves();
-        self.table.read_leaves(&wanted).await?;
+        self.table.read_leaves(&wanted, &[]).await?;
         let paths = files.iter().zip(&wanted).map(|(file, (keys, _))| {
             let mut group = Vec::new();
             self.table.scan(keys, |_, value| paths::decode(value).map(|it| group = it))?;
@@ -190,7 +190,7 @@ impl<R: Ranged> Index<R> {
             }
             let keys = path_keys(start..start + NUMBERS_STEP);
             self.table.forget_leaves();
-            self.table.read_leaves(&[(keys.clone(), ALL)]).await?;
+            self.table.read_leaves(&[(keys.clone(), ALL)], &[]).await?;
             self.table.scan(&keys, |key, value| {
                 let group = paths::decode(value)?.into_iter().zip(paths::first_file(key)?..);
                 for (path, file) in group.filter(|(path, _)| !path.is_empty()) {

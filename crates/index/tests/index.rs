@@ -265,6 +265,42 @@ fn a_search_waits_three_times_and_reads_little() {
     assert!(reads.len() == 3 && reads.iter().sum::<u64>() < 150_000, "{reads:?}");
 }
 
+/// Notes for each round of reads whether the one before said where it would lie.
+struct Foretold<'a> {
+    bytes: Bytes,
+    next: Mutex<Vec<Range<u64>>>,
+    rounds: &'a Mutex<Vec<bool>>,
+}
+
+impl Ranged for Foretold<'_> {
+    fn size(&self) -> u64 {
+        self.bytes.size()
+    }
+
+    async fn read_at(&self, range: Range<u64>) -> io::Result<Bytes> {
+        Ok(self.read_before(&[range], &[]).await?.remove(0))
+    }
+
+    async fn read_before(
+        &self,
+        ranges: &[Range<u64>],
+        next: &[Range<u64>],
+    ) -> io::Result<Vec<Bytes>> {
+        let told = std::mem::replace(&mut *self.next.lock(), next.into());
+        let is_told =
+            |it: &Range<u64>| told.iter().any(|told| told.start <= it.start && it.end <= told.end);
+        self.rounds.lock().push(ranges.iter().all(is_told));
+        self.bytes.read_many(ranges).await
+    }
+}
+
+#[test]
+fn each_round_of_a_search_says_where_the_next_will_read() {
+    let (bytes, rounds) = (build(&corpus(10_000)), &Mutex::default());
+    candidates(Foretold { bytes, next: Mutex::default(), rounds }, "w1 w3000").unwrap();
+    assert_eq!(*rounds.lock(), [false, true, true]);
+}
+
 #[test]
 fn the_first_files_with_very_common_words_need_only_the_starts_of_their_lists() {
     let mut random = StdRng::seed_from_u64(1);

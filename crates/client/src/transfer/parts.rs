@@ -1,17 +1,18 @@
 //! Reading a publication by its pieces: many ranges at once, a copy, or the base of an edition.
 
-use std::{future::ready, io, ops::Range};
+use std::{future::ready, io, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt,
-    future::try_join_all,
+    future::{join, try_join_all},
     stream::{self, BoxStream},
 };
 use shelf_format::{
     layout::{Base, Part, Piece, UNITS_MARK, Unit},
     ranged::{Ranged, within},
 };
+use shelf_net::time::timeout;
 use tokio::io::AsyncReadExt;
 use tokio_util::io::StreamReader;
 
@@ -19,6 +20,11 @@ use super::{FetchError, Publication};
 
 /// Fewer than a publication keeps nodes for, at two nodes each.
 const RANGES_AT_ONCE: usize = 24;
+/// Nodes that may not be needed get so much of the link's time, and hold a read up for no longer
+/// than their patience.
+const NODES_AHEAD_TIME: Duration = Duration::from_millis(300);
+const NODES_AHEAD_PATIENCE: Duration = Duration::from_secs(3);
+const NODES_AHEAD_MAX: usize = 32;
 /// Those of a terabyte or more, in about 3 GB of memory.
 const BASE_PIECES_MAX: usize = 1 << 25;
 
@@ -72,16 +78,29 @@ impl Publication {
     }
 
     /// Reads the nodes above `ranges` once each, where separate reads would each ask for them.
-    async fn read_nodes_above(&self, ranges: &[Range<u64>]) -> Result<(), FetchError> {
+    /// It stops at a level whose nodes it cannot afford.
+    async fn read_nodes_above(
+        &self,
+        ranges: &[Range<u64>],
+        can_afford: impl Fn(&[Piece]) -> bool,
+    ) -> Result<(), FetchError> {
         let mut pieces = self.head().top().pieces(&(0..u64::MAX));
         while !pieces.is_empty() {
-            let leads_there =
-                |it: &Piece| it.level > 0 && ranges.iter().any(|range| it.overlaps(range));
-            let nodes = pieces.into_iter().filter(leads_there).map(|piece| self.node(piece));
-            let nodes = try_join_all(nodes).await?;
+            pieces.retain(|it| it.level > 0 && ranges.iter().any(|range| it.overlaps(range)));
+            if !can_afford(&pieces) {
+                break;
+            }
+            let nodes = try_join_all(pieces.into_iter().map(|piece| self.node(piece))).await?;
             pieces = nodes.iter().flat_map(|node| node.pieces(&(0..u64::MAX))).collect();
         }
         Ok(())
+    }
+}
+
+impl Slice {
+    /// Where its ranges lie in the publication.
+    fn places(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Range<u64>>> {
+        ranges.iter().map(|it| within(&self.range, it)).collect()
     }
 }
 
@@ -97,11 +116,27 @@ impl Ranged for Slice {
     async fn read_many(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
         let mut parts = Vec::new();
         for ranges in ranges.chunks(RANGES_AT_ONCE) {
-            let whole: io::Result<Vec<_>> =
-                ranges.iter().map(|it| within(&self.range, it)).collect();
-            self.publication.read_nodes_above(&whole?).await.map_err(io::Error::other)?;
+            self.publication
+                .read_nodes_above(&self.places(ranges)?, |_| true)
+                .await
+                .map_err(io::Error::other)?;
             parts.extend(try_join_all(ranges.iter().map(|it| self.read_at(it.clone()))).await?);
         }
         Ok(parts)
+    }
+
+    async fn read_before(
+        &self,
+        ranges: &[Range<u64>],
+        next: &[Range<u64>],
+    ) -> io::Result<Vec<Bytes>> {
+        let (next, rate) = (self.places(next)?, self.publication.carrier().down_rate());
+        let can_afford = |nodes: &[Piece]| {
+            let bytes: usize = nodes.iter().map(|it| it.span.bytes.len()).sum();
+            nodes.len() <= NODES_AHEAD_MAX
+                && bytes as f64 <= rate as f64 * NODES_AHEAD_TIME.as_secs_f64()
+        };
+        let ahead = self.publication.read_nodes_above(&next, can_afford);
+        join(self.read_many(ranges), timeout(NODES_AHEAD_PATIENCE, ahead)).await.0
     }
 }

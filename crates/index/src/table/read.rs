@@ -1,6 +1,6 @@
 //! Finds entries by their keys, and trusts nothing that it reads.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, slice};
 
 use bytes::Bytes;
 use shelf_format::ranged::Ranged;
@@ -14,6 +14,9 @@ const HELD_BYTES_MAX: u64 = 48 << 20;
 const BLOCK_COST_MIN: u64 = 4 << 10;
 /// How many times its length a guide may take in memory.
 const GUIDE_COST: u64 = 16;
+
+/// Guides take about one byte in so many, at most.
+const GUIDES_SHARE: u64 = 512;
 
 /// A block, and a key that is not above its first.
 #[derive(Clone)]
@@ -50,7 +53,13 @@ pub struct Table<R> {
 impl<R: Ranged> Table<R> {
     pub async fn open(source: R) -> Result<Self> {
         let tail_start = source.size().saturating_sub(TAIL_BYTES as u64);
-        let tail = source.read_at(tail_start..source.size()).await?;
+        let tail = {
+            let guides = tail_start - tail_start / GUIDES_SHARE..tail_start;
+            source
+                .read_before(slice::from_ref(&(tail_start..source.size())), &[guides])
+                .await?
+                .remove(0)
+        };
         let (front, length) = match &tail[..] {
             [front @ .., high, low, VERSION] => (front, u16::from_be_bytes([*high, *low])),
             [.., version] if *version > VERSION => return Err(IndexError::Newer),
@@ -83,15 +92,25 @@ impl<R: Ranged> Table<R> {
         covering(&self.guides, |guide| &guide.block, keys)
     }
 
-    /// Reads the guides that cover these keys, all at once.
-    pub async fn read_guides(&mut self, keys: &[Range<Vec<u8>>]) -> Result<()> {
+    /// Where the leaves of the guides that cover these keys lie.
+    fn covered(&self, keys: &[Range<Vec<u8>>]) -> Vec<Range<u64>> {
+        let guides = keys.iter().flat_map(|keys| &self.guides[self.guides_of(keys)]);
+        guides.map(|guide| guide.covered.clone()).collect()
+    }
+
+    /// Reads the guides that cover `keys`, all at once. Leaves for some of `next` will follow.
+    pub async fn read_guides(
+        &mut self,
+        keys: &[Range<Vec<u8>>],
+        next: &[Range<Vec<u8>>],
+    ) -> Result<()> {
         let mut wanted = Vec::from_iter(keys.iter().flat_map(|keys| self.guides_of(keys)));
         wanted.retain(|at| self.guides[*at].leaves.is_empty());
         wanted.sort_unstable();
         wanted.dedup();
         let places = Vec::from_iter(wanted.iter().map(|at| self.guides[*at].block.place.clone()));
         self.guides_cost += cost(&places) * GUIDE_COST;
-        for (at, bytes) in wanted.into_iter().zip(self.read(&places).await?) {
+        for (at, bytes) in wanted.into_iter().zip(self.read(&places, next).await?) {
             let guide = &mut self.guides[at];
             let (mut bytes, mut free) = (&bytes[..], guide.covered.clone());
             let (mut key, mut leaves) = (Vec::new(), Vec::new());
@@ -117,9 +136,14 @@ impl<R: Ranged> Table<R> {
         self.leaves_of(keys).map(Block::bytes).sum()
     }
 
-    /// Reads, all at once, the first so many leaves of each range of keys.
-    pub async fn read_leaves(&mut self, wanted: &[(Range<Vec<u8>>, usize)]) -> Result<()> {
-        self.read_guides(&Vec::from_iter(wanted.iter().map(|it| it.0.clone()))).await?;
+    /// Reads, all at once, the first so many leaves of each range of keys. Some of `next` will follow.
+    pub async fn read_leaves(
+        &mut self,
+        wanted: &[(Range<Vec<u8>>, usize)],
+        next: &[Range<Vec<u8>>],
+    ) -> Result<()> {
+        let keys = Vec::from_iter(wanted.iter().map(|it| it.0.clone()));
+        self.read_guides(&keys, &keys).await?;
         let mut places = BTreeMap::new();
         for (keys, count) in wanted {
             let leaves = self.leaves_of(keys).take(*count);
@@ -128,7 +152,7 @@ impl<R: Ranged> Table<R> {
         places.retain(|start, _| !self.leaves.contains_key(start));
         let places = Vec::from_iter(places.into_values());
         self.leaves_cost += cost(&places);
-        let leaves = self.read(&places).await?;
+        let leaves = self.read(&places, next).await?;
         self.leaves.extend(places.iter().map(|place| place.start).zip(leaves));
         Ok(())
     }
@@ -160,14 +184,17 @@ impl<R: Ranged> Table<R> {
     }
 
     /// `places` are in order.
-    async fn read(&self, places: &[Range<u64>]) -> Result<Vec<Bytes>> {
+    async fn read(&self, places: &[Range<u64>], next: &[Range<Vec<u8>>]) -> Result<Vec<Bytes>> {
         if self.guides_cost.max(self.leaves_cost) > HELD_BYTES_MAX {
             return Err(IndexError::TooCommon);
         }
         let tail_start = self.source.size() - self.tail.len() as u64;
         let (far, near) = places.split_at(places.partition_point(|it| it.start < tail_start));
-        let mut blocks =
-            if far.is_empty() { Vec::new() } else { self.source.read_many(far).await? };
+        let mut blocks = if far.is_empty() {
+            Vec::new()
+        } else {
+            self.source.read_before(far, &self.covered(next)).await?
+        };
         let in_tail = |offset| (offset - tail_start) as usize;
         blocks.extend(near.iter().map(|it| self.tail.slice(in_tail(it.start)..in_tail(it.end))));
         Ok(blocks)
