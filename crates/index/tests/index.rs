@@ -295,10 +295,11 @@ impl Ranged for Foretold<'_> {
 }
 
 #[test]
-fn each_round_of_a_search_says_where_the_next_will_read() {
+fn the_round_for_the_lists_says_where_the_paths_lie() {
     let (bytes, rounds) = (build(&corpus(10_000)), &Mutex::default());
     candidates(Foretold { bytes, next: Mutex::default(), rounds }, "w1 w3000").unwrap();
-    assert_eq!(*rounds.lock(), [false, true, true]);
+    // The guides of so small an index come with its root, so nothing can foretell the lists.
+    assert_eq!(*rounds.lock(), [false, false, true]);
 }
 
 #[test]
