@@ -185,6 +185,16 @@ class Tab:
 
     def resize(self, width: int, height: int) -> None:
         """Sets the page's own size, since a window cannot be as narrow as a phone."""
+        if isinstance(self.driver, webdriver.Chrome):
+            # With BiDi, its driver would keep a copy of every WebSocket frame.
+            size = {
+                "width": width,
+                "height": height,
+                "deviceScaleFactor": 0,
+                "mobile": False,
+            }
+            self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
+            return self.until(f"innerWidth == {width}")
         self.driver.browsing_context.set_viewport(
             context=self.handle, viewport={"width": width, "height": height}
         )
@@ -273,7 +283,6 @@ def kept_port() -> Iterator[int]:
 def chromium(folder: Path, environment: dict[str, str], port: int) -> WebDriver:
     options = webdriver.ChromeOptions()
     options.binary_location = program("chromium", "chromium-browser", "google-chrome")
-    options.enable_bidi = True
     # Its sandbox does not start as root.
     as_root = ["--no-sandbox"] * (os.geteuid() == 0)
     for flag in (*CHROMIUM_FLAGS, *as_root, f"--user-data-dir={folder / 'profile'}"):
