@@ -10,6 +10,7 @@ mod memory;
 mod overflow;
 mod platform;
 pub mod process;
+mod quota;
 mod reach;
 mod read_ahead;
 mod records;
@@ -22,6 +23,7 @@ mod websocket;
 mod windows;
 
 pub use machine::{Machine, Threads, run};
+pub use quota::Quota;
 pub use reach::{Proxy, ProxyKind, Reach};
 pub use records::RecordsAt;
 use shelf_crypto::fill_random;

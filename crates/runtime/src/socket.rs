@@ -3,6 +3,7 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
+    sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -16,6 +17,7 @@ use tokio::{
 };
 
 use super::{
+    quota::{Quota, Tab},
     read_ahead::ReadAhead,
     timing::{gate::Gate, intake::Intake, naps::ShortNaps, window},
 };
@@ -28,12 +30,25 @@ const SLOW_RATE_MAX: u64 = 192 << 10;
 pub struct Traffic {
     pub sent: Counter,
     pub received: Counter,
+    quota: Arc<OnceLock<Arc<Quota>>>,
 }
 
 impl Traffic {
     pub fn register(&self, registry: &mut Registry) {
         registry.register("sent_bytes", "Bytes sent on all connections", self.sent.clone());
         registry.register("received_bytes", "Bytes received", self.received.clone());
+        if let Some(quota) = self.quota() {
+            quota.register(registry);
+        }
+    }
+
+    /// Holds all later connections to `quota`. Only the first call counts.
+    pub fn limit(&self, quota: Quota) {
+        self.quota.get_or_init(|| quota.into());
+    }
+
+    pub(super) fn quota(&self) -> Option<&Arc<Quota>> {
+        self.quota.get()
     }
 }
 
@@ -49,6 +64,8 @@ pub(super) struct Socket {
     /// Set while the system's buffer is full, which could otherwise be filled only once a heartbeat.
     blocked: Option<ShortNaps>,
     ahead: ReadAhead,
+    /// Only under a monthly limit.
+    tab: Option<Box<Tab>>,
     bytes_read: u64,
 }
 
@@ -64,6 +81,7 @@ impl Socket {
         tcp.set_nodelay(true)?;
         // Without it a link still works on a clean path, and `server check` says what to do.
         let _ = super::congestion::use_bbr(&tcp);
+        let tab = traffic.quota().and_then(|quota| Tab::open(quota, &tcp));
         let (tcp, ahead) = (Some(tcp), ReadAhead::default());
         Ok(Self {
             tcp,
@@ -73,6 +91,7 @@ impl Socket {
             held: None,
             blocked: None,
             ahead,
+            tab,
             bytes_read: 0,
         })
     }
@@ -103,25 +122,37 @@ impl Socket {
     }
 }
 
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if let (Some(tab), Some(tcp)) = (&mut self.tab, &self.tcp) {
+            tab.close(tcp);
+        }
+    }
+}
+
 impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (before, Self { tcp, ahead, traffic, held, bytes_read, .. }) =
+        let (before, Self { tcp, ahead, traffic, held, bytes_read, tab, .. }) =
             (buf.filled().len(), &mut *self);
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        if let Some(tab) = tab {
+            ready!(tab.poll_read(cx));
+            tab.audit(tcp);
+        }
         if let Some(held) = held
             && ahead.is_empty()
         {
             ready!(held.intake.poll_take(cx, tcp, ahead))?;
         }
-        ahead.poll_read(Pin::new(tcp), cx, buf).map_ok(|()| {
-            let count = (buf.filled().len() - before) as u64;
-            *bytes_read += count;
-            traffic.received.inc_by(count);
-        })
+        ready!(ahead.poll_read(Pin::new(tcp), cx, buf))?;
+        let count = buf.filled().len() - before;
+        *bytes_read += count as u64;
+        traffic.received.inc_by(count as u64);
+        Poll::Ready(tab.as_mut().map_or(Ok(()), |tab| tab.read(count)))
     }
 }
 
@@ -139,8 +170,12 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { tcp, traffic, held, blocked, .. } = &mut *self;
+        let Self { tcp, traffic, tab, held, blocked, .. } = &mut *self;
         let tcp = tcp.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        if let Some(tab) = tab {
+            ready!(tab.poll_write(cx, bufs.iter().map(|it| it.len()).sum()))?;
+            tab.audit(tcp);
+        }
         let written = match held.as_deref_mut() {
             None => Pin::new(tcp).poll_write_vectored(cx, bufs),
             Some(Held { gate, intake, .. }) => gate.poll_write(cx, bufs, |cx, piece| {
@@ -151,6 +186,7 @@ impl AsyncWrite for Socket {
         *blocked = written.is_pending().then(ShortNaps::new);
         written.map_ok(|written| {
             traffic.sent.inc_by(written as u64);
+            tab.iter_mut().for_each(|tab| tab.wrote(written));
             written
         })
     }
@@ -192,6 +228,7 @@ impl Stream for Socket {
     }
 
     fn begin_batch(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
+        self.tab.iter_mut().for_each(|tab| tab.is_link = true);
         self.hold(tick, interval, bytes)
     }
 }

@@ -225,7 +225,7 @@ impl Testnet {
                 let capacity = node.is_holder().then(|| self.plan.capacity_of(index));
                 let mut settings = volunteer::Settings::new(listen, capacity);
                 settings.network = network;
-                settings.bandwidth = self.plan.bandwidth_of(index);
+                settings.bandwidth = self.plan.bandwidth_of(index).map(volunteer::Bandwidth::Rate);
                 (settings.paced_threads, settings.work_threads) = (Some(1), Some(1));
                 volunteer::Folder::new(folder).create(&settings, identity)
             }

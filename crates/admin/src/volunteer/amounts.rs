@@ -6,7 +6,6 @@ use serde::{Deserialize, Deserializer, de::Error};
 const MBIT: u64 = 125_000;
 /// 800 Gbit/s, the fastest port that is sold.
 const RATE_MAX: u64 = 800_000 * MBIT;
-const MONTH_SECONDS: u64 = 31 * 24 * 3600;
 
 /// A number of bytes, such as `500 GB` or `64MiB`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -19,33 +18,18 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 /// It refuses what looks like a hosting plan's traffic for a month.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
     let rate = parse_stored_rate(text);
-    let (amount, period) = text.split_once('/').unwrap_or((text, ""));
-    let is_monthly = period.trim().to_ascii_lowercase().starts_with("mo");
-    let is_size = period.is_empty() && amount.trim_end().ends_with('B');
-    let is_too_fast = rate.as_ref().is_ok_and(|rate| *rate > RATE_MAX);
-    match parse_size(amount) {
-        Ok(bytes) if is_monthly || is_size || is_too_fast => {
-            let mbit = bytes / MONTH_SECONDS / MBIT;
-            let even = if mbit > 0 {
-                format!(" Spread over a month, that is {mbit} Mbit/s.")
-            } else {
-                String::new()
-            };
-            Err(format!(
-                "{text:?} is not a line's speed.{even} Write what may be sent each second, like \
-                 \"{}Mbit/s\" or \"12MB/s\"",
-                if mbit > 0 { mbit } else { 100 }
-            ))
-        }
-        _ if is_too_fast => {
-            Err(format!("{text:?} is faster than any line. Write it like \"100 Mbit/s\""))
-        }
-        _ => rate,
+    let is_size = text.trim_end().ends_with('B');
+    if rate.as_ref().is_ok_and(|rate| is_size || *rate > RATE_MAX) {
+        return Err(format!(
+            "{text:?} is not a line's speed. Write a speed like \"100Mbit/s\" or \"12MB/s\". As a \
+             bandwidth, write a plan's traffic like \"2TB/month\""
+        ));
     }
+    rate
 }
 
 /// As [`parse_rate`], but a size counts as that much each second, as settings may have it.
-fn parse_stored_rate(text: &str) -> Result<u64, String> {
+pub fn parse_stored_rate(text: &str) -> Result<u64, String> {
     let unclear = || format!("{text:?} is not a clear rate. Write \"100 Mbit/s\" or \"12 MB/s\"");
     let text = text.trim();
     let amount = text.strip_suffix("/s").unwrap_or(text);
@@ -64,7 +48,13 @@ fn parse_stored_rate(text: &str) -> Result<u64, String> {
 
 /// Text that [`parse_size`] reads back exactly.
 pub fn exact_size(bytes: u64) -> String {
-    let units = [("GiB", 1 << 30), ("GB", 1_000_000_000), ("MiB", 1 << 20), ("MB", 1_000_000)];
+    let units = [
+        ("TB", 1_000_000_000_000),
+        ("GiB", 1 << 30),
+        ("GB", 1_000_000_000),
+        ("MiB", 1 << 20),
+        ("MB", 1_000_000),
+    ];
     let (name, unit) =
         units.into_iter().find(|(_, unit)| bytes.is_multiple_of(*unit)).unwrap_or(("B", 1));
     format!("{} {name}", bytes / unit)
@@ -94,14 +84,15 @@ enum Written {
     Text(String),
 }
 
-fn read<'de, D: Deserializer<'de>>(
+pub fn read<'de, D: Deserializer<'de>, T>(
     from: D,
-    parse: fn(&str) -> Result<u64, String>,
-) -> Result<u64, D::Error> {
-    match Written::deserialize(from)? {
-        Written::Number(number) => Ok(number),
-        Written::Text(text) => parse(&text).map_err(D::Error::custom),
-    }
+    parse: fn(&str) -> Result<T, String>,
+) -> Result<T, D::Error> {
+    let text = match Written::deserialize(from)? {
+        Written::Number(number) => number.to_string(),
+        Written::Text(text) => text,
+    };
+    parse(&text).map_err(D::Error::custom)
 }
 
 pub fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(from: D) -> Result<T, D::Error> {
@@ -132,8 +123,8 @@ mod tests {
 
     #[test]
     fn a_months_traffic_is_no_rate() {
-        for text in ["2TB", " 2 TB ", "2TB/month", "2 tb/mo", "2000GB", "2TB/s", "2000000000000"] {
-            assert!(parse_rate(text).is_err_and(|it| it.contains("\"5Mbit/s\"")), "{text}");
+        for text in ["2TB", " 2 TB ", "2000GB", "2TB/s", "2000000000000"] {
+            assert!(parse_rate(text).is_err_and(|it| it.contains("\"2TB/month\"")), "{text}");
         }
         for text in ["12MB", "1 GiB", "16 Tbit/s"] {
             assert!(parse_rate(text).is_err_and(|it| it.contains("Mbit/s")), "{text}");

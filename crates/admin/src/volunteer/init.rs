@@ -25,15 +25,16 @@ pub struct Args {
     /// The IP address and TCP port at which others reach this machine
     #[arg(long, value_name = "IP:PORT")]
     address: SocketAddr,
-    /// All the disk space that the server may use, such as 270GB. It is taken at once. Leave it
+    /// All the disk space that the server may use, such as 500GB. It is taken at once. Leave it
     /// out to run a guard, which holds no blocks
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     capacity: Option<u64>,
     #[command(flatten)]
     introduction: Introduction,
-    /// The most that the server may send, such as 500Mbit/s. Clients that do not fit are refused
-    #[arg(long, value_name = "RATE", value_parser = parse_rate, default_value = "1Gbit/s")]
-    bandwidth: u64,
+    /// The most that the server may send, such as 500Mbit/s. Or a plan's traffic: 20TB/month counts
+    /// both ways, and "20TB/month out" only what is sent
+    #[arg(long, value_name = "RATE", default_value = "1Gbit/s")]
+    bandwidth: super::Bandwidth,
     /// A further limit on what it sends for repair
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     repair_rate: Option<u64>,

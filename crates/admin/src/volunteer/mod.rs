@@ -3,6 +3,7 @@
 mod amounts;
 mod apply;
 mod audit;
+mod bandwidth;
 mod check;
 mod folder;
 mod init;
@@ -26,6 +27,7 @@ use shelf_runtime::{Threads, process};
 
 pub use self::{
     amounts::{exact_rate, parse_rate, parse_size, rough_rate},
+    bandwidth::Bandwidth,
     folder::Folder,
     settings::Settings,
     status::Report,

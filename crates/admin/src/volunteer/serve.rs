@@ -55,6 +55,9 @@ pub fn run(folder: &Folder) -> Result<()> {
     shelf_runtime::run(settings.threads(), |machine| async move {
         let metrics_listener = metrics::listen(settings.metrics).await?;
         let reach = Reach::direct(directory.network().private);
+        if let Some(quota) = settings.bandwidth.and_then(super::Bandwidth::quota) {
+            machine.traffic().limit(quota);
+        }
         let host = machine.server_host(&identity, settings.listen, reach)?;
         let mut registry = Registry::with_prefix(metrics::PREFIX);
         machine.traffic().register(&mut registry);
@@ -161,7 +164,6 @@ async fn drained(
     peers: &Peers,
     host: &Host,
 ) {
-    // A slot that cannot be read is not listed, but it is not free either.
     let is_drained = || {
         store.slots() > 1
             && store.room() == store.slots()

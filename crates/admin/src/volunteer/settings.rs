@@ -13,6 +13,7 @@ use shelf_runtime::Threads;
 use shelf_server::Limits;
 
 use super::{
+    Bandwidth,
     amounts::{self, exact_rate, exact_size},
     records::{STEP_BYTES, notices_bytes, spent_bytes},
 };
@@ -47,9 +48,7 @@ pub struct Settings {
     pub capacity: Option<u64>,
     // No cap by default, since only the volunteer knows the line. Set one on a shared or metered
     // line. What it gains was not measured (journal/uneven-fleet.md).
-    /// Bytes sent each second.
-    #[serde(default, deserialize_with = "amounts::rate")]
-    pub bandwidth: Option<u64>,
+    pub bandwidth: Option<Bandwidth>,
     // No cap by default, since one slows repair: losing a tenth is 800 s of work at the target's.
     // Set one if repair crowds out other traffic (journal/repair.md).
     #[serde(default, deserialize_with = "amounts::rate")]
@@ -73,7 +72,7 @@ pub struct Settings {
 impl Settings {
     pub fn new(listen: SocketAddr, capacity: impl Into<Option<u64>>) -> Self {
         let capacity = capacity.into();
-        let Limits { bandwidth, repair_rate, clients_max, cache_bytes } = Limits::default();
+        let Limits { repair_rate, clients_max, cache_bytes, .. } = Limits::default();
         Self {
             version: VERSION,
             listen,
@@ -81,7 +80,7 @@ impl Settings {
             other_address: None,
             web_address: None,
             capacity,
-            bandwidth,
+            bandwidth: None,
             repair_rate,
             clients_max,
             revoked_bridges: Vec::new(), // Memory is not returned once used, and small servers run by the hundred on one machine.
@@ -102,8 +101,8 @@ impl Settings {
         ensure!(self.allowance() >= CAPACITY_MIN, "the capacity must be at least 1 MiB");
         ensure!(self.listen.port() != 0, "the address to listen on needs a port");
         ensure!(
-            self.bandwidth.is_none_or(|rate| rate >= BANDWIDTH_MIN),
-            "the bandwidth must be at least 1 Mbit/s"
+            self.bandwidth.is_none_or(|it| it.rate() >= BANDWIDTH_MIN),
+            "the bandwidth must be at least 1 Mbit/s, which is 855 GB/month, or 428 GB/month out"
         );
         ensure!(self.repair_rate != Some(0), "the repair rate must be more than 0");
         ensure!(
@@ -133,7 +132,7 @@ impl Settings {
 
     pub fn limits(&self) -> Limits {
         let Self { bandwidth, repair_rate, clients_max, cache_bytes, .. } = *self;
-        Limits { bandwidth, repair_rate, clients_max, cache_bytes }
+        Limits { bandwidth: bandwidth.map(Bandwidth::rate), repair_rate, clients_max, cache_bytes }
     }
 
     pub fn threads(&self) -> Threads {
@@ -150,7 +149,7 @@ impl Settings {
 
     /// The bandwidth to ask the stewards for.
     pub fn offered_bandwidth(&self) -> u64 {
-        self.bandwidth.unwrap_or(BANDWIDTH_USUAL).min(BANDWIDTH_MAX)
+        self.bandwidth.map_or(BANDWIDTH_USUAL, Bandwidth::rate).min(BANDWIDTH_MAX)
     }
 
     /// All the bytes that the server may write.
@@ -226,8 +225,9 @@ impl Settings {
                 "\"https://example.org/lanternshelf\""
             ),
             capacity =
-                optional("capacity", self.capacity.map(|it| quoted(&exact_size(it))), "\"270 GB\""),
-            bandwidth = optional("bandwidth", rate(self.bandwidth), "\"500 Mbit/s\""),
+                optional("capacity", self.capacity.map(|it| quoted(&exact_size(it))), "\"500 GB\""),
+            bandwidth =
+                optional("bandwidth", self.bandwidth.map(|it| quoted(&it)), "\"500 Mbit/s\""),
             repair_rate = optional("repair_rate", rate(self.repair_rate), "\"300 Mbit/s\""),
             clients_max = self.clients_max,
             revoked_bridges = toml::Value::from(self.revoked_bridges.clone()),
@@ -253,7 +253,7 @@ mod tests {
             address: Some("[::1]:7401".parse().unwrap()),
             other_address: Some("127.0.0.1:7401".parse().unwrap()),
             web_address: Some("example.org/a".into()),
-            bandwidth: Some(12_500_000),
+            bandwidth: Some(Bandwidth::Rate(12_500_000)),
             repair_rate: Some(9321),
             blocks: "/mnt/a \"disk\"/b\\locks".into(),
             metrics: Some("127.0.0.1:9740".parse().unwrap()),
@@ -262,7 +262,8 @@ mod tests {
             work_threads: Some(3),
             ..plain.clone()
         };
-        for settings in [plain, full] {
+        let monthly = Settings { bandwidth: Some("855GB/month".parse().unwrap()), ..plain.clone() };
+        for settings in [plain, full, monthly] {
             settings.check().unwrap();
             assert_eq!(toml::from_str::<Settings>(&settings.to_toml()).unwrap(), settings);
         }

@@ -54,9 +54,14 @@ pub struct Report {
 }
 
 impl Report {
+    /// One of its metrics, if that is a whole number.
+    pub fn count(&self, name: &str) -> Option<u64> {
+        self.metrics.get(name)?.as_u64()
+    }
+
     /// What needs the volunteer's attention, apart from the state of the disk.
     pub fn alarms(&self) -> Vec<&'static str> {
-        let is_set = |name| self.metrics.get(name).is_some_and(|it| it.as_u64() == Some(1));
+        let is_set = |name| self.count(name) == Some(1);
         let is_holder = self.status.house.is_some_and(|house| house != House::Guard);
         let alarms = [
             (
@@ -244,8 +249,7 @@ impl fmt::Display for Report {
             )?;
         }
         if let Some(DrainProgress { left, without_room }) = drain {
-            let unreadable =
-                self.metrics.get("holder_unreadable_blocks").and_then(|it| it.as_u64());
+            let unreadable = self.count("holder_unreadable_blocks");
             write!(
                 f,
                 "Upgrade  this guard keeps its blocks until each has three holders: {left} to go"
@@ -264,6 +268,16 @@ impl fmt::Display for Report {
         self.retirement().iter().try_for_each(|line| writeln!(f, "Retiring {line}"))?;
         let (sent, received) = (ByteSize(self.bytes_sent), ByteSize(self.bytes_received));
         writeln!(f, "Traffic  {sent} sent and {received} received since it started")?;
+        let billed = |what| self.count(&format!("billed_{what}_total"));
+        if let [Some(sent), Some(received), Some(ended)] =
+            ["sent_bytes", "received_bytes", "links_ended"].map(billed)
+        {
+            write!(f, "Billed   {} and {}, with headers", ByteSize(sent), ByteSize(received))?;
+            match ended {
+                0 => writeln!(f)?,
+                _ => writeln!(f, ". The month's limit has ended {ended} links")?,
+            }
+        }
         let disk = match disk {
             DiskState::Good => "good",
             DiskState::LosingBlocks => {

@@ -57,6 +57,9 @@ impl Reach {
         own: Credentials,
         traffic: Traffic,
     ) -> io::Result<Box<dyn Stream>> {
+        if let Some(quota) = traffic.quota() {
+            quota.pay_for_dial().await;
+        }
         let outcome = if self.bridges.is_empty() {
             let other =
                 self.directory.as_ref().and_then(|it| it.current().admitted(&to.id)?.other_address);

@@ -46,6 +46,10 @@ pub(crate) mod window {
     pub(crate) fn make_room(_: &TcpStream) {}
     pub(crate) fn open(_: &TcpStream) {}
 
+    pub(crate) fn packets(_: &TcpStream) -> Option<crate::quota::Packets> {
+        None
+    }
+
     pub(crate) fn has_unread_bytes(_: &TcpStream) -> bool {
         false
     }

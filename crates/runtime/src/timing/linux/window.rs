@@ -59,6 +59,15 @@ pub(crate) fn has_unread_bytes(tcp: &TcpStream) -> bool {
     held > 0
 }
 
+pub(crate) fn packets(tcp: &TcpStream) -> Option<crate::quota::Packets> {
+    let info = info(tcp);
+    (info.tcpi_state != 0).then_some(crate::quota::Packets {
+        counts: [info.tcpi_segs_out, info.tcpi_segs_in],
+        resent_bytes: info.tcpi_bytes_retrans,
+        received_bytes: info.tcpi_bytes_received,
+    })
+}
+
 #[allow(unsafe_code, reason = "no crate that we use wraps these options")]
 fn set_option(tcp: &TcpStream, level: c_int, name: c_int, bytes: c_int) {
     let (value, size) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);

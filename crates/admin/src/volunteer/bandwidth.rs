@@ -1,0 +1,103 @@
+//! What a volunteer gives of a line: a speed, or a month's traffic, which is a speed too.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer};
+use shelf_runtime::Quota;
+
+use super::amounts::{self, exact_rate, exact_size, parse_rate, parse_size, parse_stored_rate};
+
+/// The part of a month's traffic that the server plans to send. The rest is for packets' headers.
+const PLANNED_PERCENT: u64 = 80;
+const MONTH_SPELLINGS: [&str; 4] = ["/month", "/mo", "permonth", "amonth"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bandwidth {
+    /// Bytes sent each second, without packets' headers.
+    Rate(u64),
+    /// Bytes sent and received in any 31 days.
+    Monthly(u64),
+    /// Bytes sent in any 31 days.
+    MonthlyOut(u64),
+}
+
+impl Bandwidth {
+    /// The bytes a second that the server shares out, and that the stewards count on.
+    pub fn rate(self) -> u64 {
+        let planned = |monthly| Quota::rate(monthly) * PLANNED_PERCENT / 100;
+        match self {
+            Self::Rate(rate) => rate,
+            Self::Monthly(bytes) => planned(bytes / 2),
+            Self::MonthlyOut(bytes) => planned(bytes),
+        }
+    }
+
+    pub(super) fn quota(self) -> Option<Quota> {
+        match self {
+            Self::Rate(_) => None,
+            Self::Monthly(bytes) => Some(Quota::monthly([bytes / 2; 2])),
+            Self::MonthlyOut(bytes) => Some(Quota::monthly([bytes, u64::MAX])),
+        }
+    }
+
+    fn parse(text: &str, parse_rate: fn(&str) -> Result<u64, String>) -> Result<Self, String> {
+        let joined: String = text.split_whitespace().collect();
+        let lower = joined.to_ascii_lowercase();
+        let (period, kind): (_, fn(u64) -> Self) = match lower.strip_suffix("out") {
+            Some(rest) => (rest, Self::MonthlyOut),
+            None => (&*lower, Self::Monthly),
+        };
+        let Some(amount) = MONTH_SPELLINGS.iter().find_map(|it| period.strip_suffix(it)) else {
+            return parse_rate(text).map(Self::Rate);
+        };
+        // "Tb" may mean bits, and the wrong guess would send eight times the limit.
+        let bytes = parse_size(amount).ok().filter(|_| joined[..amount.len()].ends_with('B'));
+        bytes
+            .map(kind)
+            .ok_or(format!("{text:?} is not a clear amount. Write it like \"20TB/month\""))
+    }
+}
+
+impl FromStr for Bandwidth {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Self::parse(text, parse_rate)
+    }
+}
+
+impl<'de> Deserialize<'de> for Bandwidth {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        amounts::read(from, |text| Self::parse(text, parse_stored_rate))
+    }
+}
+
+impl fmt::Display for Bandwidth {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Rate(rate) => f.write_str(&exact_rate(rate)),
+            Self::Monthly(bytes) => write!(f, "{}/month", exact_size(bytes)),
+            Self::MonthlyOut(bytes) => write!(f, "{}/month out", exact_size(bytes)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Bandwidth::*, *};
+
+    #[test]
+    fn a_months_traffic_is_read_as_people_write_it_and_never_guessed() {
+        const BYTES: u64 = 2_000_000_000_000;
+        for text in ["2TB/month", " 2 TB / Month", "2\u{a0}TB/mo", "2000 GB per month"] {
+            assert_eq!(text.parse(), Ok(Monthly(BYTES)), "{text}");
+        }
+        for it in [Monthly(BYTES + 1), MonthlyOut(BYTES), Rate(125_000)] {
+            assert_eq!(it.to_string().parse(), Ok(it));
+        }
+        for text in ["2Tb/month", "2/month", "2,5TB/month", "2TB/week", "2TB out", "/month"] {
+            assert!(text.parse::<Bandwidth>().is_err(), "{text}");
+        }
+        assert_eq!([Monthly(2 * BYTES).rate(), MonthlyOut(BYTES).rate()], [584_795; 2]);
+    }
+}
