@@ -1,68 +1,87 @@
-//! Measures how long a server with many blocks takes to start, and the memory of its index.
+//! Measures a holder with a full disk: its start after a kill, its memory, and a search for lost blocks.
 //!
-//! `cargo build --release && cargo run --release --example restart -- DIR BLOCKS [--sparse]`
+//! `cargo build --release && cargo run --release --example restart -- DIR 500GB 11000000 --sparse`
+
+#[allow(dead_code, reason = "`full_disk` uses the rest")]
+#[path = "full_disk/disk.rs"]
+mod disk;
 
 use std::{
-    collections::BTreeMap,
     fs::{self, File},
     io,
     net::TcpListener,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::Command,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use clap::Parser;
+use rand::{SeedableRng, rngs::StdRng};
 use rustix::fs::{Advice, fadvise};
 use shelf_admin::volunteer::{Folder, Settings};
-use shelf_format::{COLUMNS, Pass, Stripe};
+use shelf_format::{COLUMNS, Pass};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
-    roster::{Network, NetworkFile},
+    placement::HOLDER_HOUSES,
+    roster::{self, Member, Network},
 };
-use shelf_runtime::Threads;
-use shelf_store::{Disk, FileDisk, SLOT_BYTES, Store, StoreKey, disk_bytes_for};
+use shelf_runtime::{Threads, random};
+use shelf_store::{Disk, FileDisk, Store, StoreKey, slots_in};
+
+use self::disk::{FREE, MadeUpDisk, stripe};
 
 const PAGE_BYTES: usize = 4096;
-const STRIPES_PER_PUT: usize = 5;
+/// Enough for a fleet to keep spare copies.
+const OTHER_HOLDERS: u8 = 29;
+const STARTS: usize = 5;
+const PATIENCE: Duration = Duration::from_secs(600);
 
 #[derive(Parser)]
 struct Args {
     /// A new folder, removed afterwards
     dir: PathBuf,
+    capacity: ByteSize,
     blocks: usize,
-    /// Write the header and table but not the slots, which a start does not read
+    /// Leave the blocks out of the file, since a start reads none. The server's scrub drops a few
     #[arg(long)]
     sparse: bool,
+    /// Also store so many spare copies, and wait in the last start until the server has found them
+    #[arg(long, default_value_t = 0)]
+    spares: usize,
 }
 
-/// Drops the writes of noise, keeps a slot only until it is read back, and never flushes.
-struct Sparse(FileDisk, Mutex<BTreeMap<u64, Vec<u8>>>);
+/// A file whose holes read as a made-up disk.
+struct Hollow {
+    file: FileDisk,
+    made_up: MadeUpDisk,
+    reads: AtomicUsize,
+    keeps_only_labels: AtomicBool,
+}
 
-impl Disk for Sparse {
+impl Disk for Hollow {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        let Some(slot) = self.1.lock().unwrap().remove(&offset) else {
-            return self.0.read_at(offset, bytes);
-        };
-        bytes.copy_from_slice(&slot[..bytes.len()]);
-        Ok(())
+        self.reads.fetch_add(1, Relaxed);
+        self.file.read_device(offset, bytes)?;
+        if bytes[..32] == [0; 32] { self.made_up.read_at(offset, bytes) } else { Ok(()) }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if bytes.len() == SLOT_BYTES {
-            self.1.lock().unwrap().insert(offset, bytes.to_vec());
-        }
-        if bytes.len() == PAGE_BYTES { self.0.write_at(offset, bytes) } else { Ok(()) }
+        let kept = if self.keeps_only_labels.load(Relaxed) { PAGE_BYTES } else { bytes.len() };
+        self.file.write_at(offset, &bytes[..kept])
     }
 
     fn sync(&self) -> io::Result<()> {
-        Ok(())
+        self.file.sync()
     }
 
     fn len(&self) -> u64 {
-        self.0.len()
+        self.file.len()
     }
 }
 
@@ -75,76 +94,121 @@ fn main() -> Result<()> {
 }
 
 fn measure(args: &Args) -> Result<()> {
-    let (folder, identity) = (Folder::new(&args.dir), Identity::from_seed(shelf_runtime::random()));
+    let (folder, identity) = (Folder::new(&args.dir), Identity::from_seed(random()));
     let mut settings = Settings::new(TcpListener::bind("127.0.0.1:0")?.local_addr()?, 1 << 20);
     folder.create(&settings, &identity)?;
-    // The network's one steward never answers.
-    let steward = TcpListener::bind("127.0.0.1:0")?;
-    let id = ServerId::of(&Identity::from_seed(shelf_runtime::random()));
-    let network = Network::new(
-        vec![Contact { id, address: steward.local_addr()? }],
-        Duration::from_secs(300),
-        true,
-    );
-    fs::write(folder.network_path(), NetworkFile::bare(network).to_toml())?;
+    let _others = join_silent_network(&folder, &identity, &settings)?;
 
     settings.blocks = "large".into();
-    settings.capacity = Some(disk_bytes_for(args.blocks) + (64 << 20));
+    settings.capacity = Some(args.capacity.0);
     folder.save_settings(&settings)?;
     let path = args.dir.join(&settings.blocks);
-    let disk = FileDisk::create(&path, settings.store_bytes())?;
-    let disk: Arc<dyn Disk> =
-        if args.sparse { Arc::new(Sparse(disk, Mutex::default())) } else { Arc::new(disk) };
-    fill(disk, &identity, args.blocks)?;
-
-    let program = std::env::current_exe()?.with_file_name("../lanternshelf");
-    for _ in 0..5 {
+    fill_and_search(args, &path, slots_in(settings.store_bytes()), &identity)?;
+    for start in 1..=STARTS {
         let file = File::open(&path)?;
         file.sync_all()?;
         fadvise(&file, 0, None, Advice::DontNeed)?;
-        let start = Instant::now();
-        let mut server =
-            Command::new(&program).args(["server", "run", "--dir"]).arg(&args.dir).spawn()?;
-        let report = shelf_runtime::run(Threads::ONE, async |machine| {
-            loop {
-                match folder.status(&machine).await {
-                    Err(_) if start.elapsed().as_secs() < 60 => {
-                        tokio::time::sleep(Duration::from_millis(2)).await;
-                    }
-                    report => return report,
-                }
-            }
-        });
-        let took = start.elapsed();
-        let status = fs::read_to_string(format!("/proc/{}/status", server.id()));
-        server.kill().and_then(|()| server.wait())?;
-        ensure!(report?.status.blocks == args.blocks, "blocks are missing");
-        let status = status?;
-        let memory =
-            status.lines().filter(|line| line.starts_with("VmRSS") || line.starts_with("VmHWM"));
-        let memory: Vec<_> = memory.flat_map(str::split_whitespace).collect();
-        println!("serving after {took:.3?}  {}", memory.join(" "));
+        start_and_kill(args, &folder, if start == STARTS { args.spares } else { 0 })?;
     }
     Ok(())
 }
 
-fn fill(disk: Arc<dyn Disk>, identity: &Identity, blocks: usize) -> Result<()> {
-    let start = Instant::now();
-    let store = Store::create(disk, &StoreKey::derive(identity), shelf_runtime::random())?;
-    println!("made {} slots of {SLOT_BYTES} bytes in {:.1?}", store.slots(), start.elapsed());
-    let pass = Pass::from_seed(shelf_runtime::random());
-    let mut putting = Duration::ZERO;
-    while store.len() < blocks {
-        let mut group = Vec::new();
-        for stripe in (0..STRIPES_PER_PUT).map(|_| Stripe::padded(&[], &shelf_runtime::random())) {
-            let stamp = pass.stamp(&stripe.name());
-            group.extend((0..COLUMNS as u8).map(|column| stripe.block(column, stamp)));
-        }
-        group.truncate(blocks - store.len());
-        let start = Instant::now();
-        store.put(&group)?;
-        putting += start.elapsed();
+/// Makes it a holder in a network where nobody else answers. Gives the others' ports.
+fn join_silent_network(
+    folder: &Folder,
+    identity: &Identity,
+    settings: &Settings,
+) -> Result<Vec<TcpListener>> {
+    let mut contacts = vec![Contact { id: ServerId::of(identity), address: settings.listen }];
+    let (key, mut ports) = (|number| Identity::from_seed([number; 32]), Vec::new());
+    for number in 0..=OTHER_HOLDERS {
+        let port = TcpListener::bind("127.0.0.1:0")?;
+        contacts.push(Contact { id: ServerId::of(&key(number)), address: port.local_addr()? });
+        ports.push(port);
     }
-    println!("stored {:.0} blocks a second", blocks as f64 / putting.as_secs_f64());
+    let network = Network::new(Vec::from_iter(contacts.pop()), Duration::from_secs(300), true);
+    let houses = contacts.into_iter().zip(HOLDER_HOUSES.into_iter().cycle());
+    let members = Vec::from_iter(houses.map(|(it, house)| Member::new(it, house, random())));
+    let (pass, now) = (Pass::from_seed(random()).key(), std::time::UNIX_EPOCH.elapsed()?);
+    let file = roster::found(network, [&key(OTHER_HOLDERS)], &members, pass, now)?;
+    fs::write(folder.network_path(), file.to_toml())?;
+    Ok(ports)
+}
+
+/// Makes a store as version 0.5 would, and gives it hints.
+fn fill_and_search(args: &Args, path: &Path, slots: usize, identity: &Identity) -> Result<()> {
+    ensure!(args.blocks + args.spares < slots, "there are only {slots} slots");
+    let names = in_parallel(args.blocks.div_ceil(COLUMNS), |it| stripe(it as u32).name());
+    let stamp = Pass::from_seed(random()).stamp(&names[0]);
+    let mut blocks = Vec::from_iter(0..args.blocks as u32);
+    blocks.resize(slots, FREE);
+    let made_up =
+        MadeUpDisk::new(identity, stamp, names, blocks, 0, &mut StdRng::from_seed(random()));
+    let file = FileDisk::create(path, made_up.len())?;
+    made_up.copy_to(&file, !args.sparse)?;
+    file.expect_random_access();
+    let disk = Arc::new(Hollow { file, made_up, reads: 0.into(), keeps_only_labels: false.into() });
+    let after_a_start = |what: &str, work: &dyn Fn(&Store) -> usize| -> Result<()> {
+        let store = Store::open(disk.clone(), &StoreKey::derive(identity), random())?;
+        let (start, before) = (Instant::now(), disk.reads.load(Relaxed));
+        let (count, reads) = (work(&store), disk.reads.load(Relaxed) - before);
+        println!("{count} {what}: {reads} reads, {:.2?}", start.elapsed());
+        Ok(disk.sync()?)
+    };
+    println!("{} blocks in {slots} slots", args.blocks);
+    after_a_start("pages of hints made, on all cores", &|store| {
+        in_parallel(store.hint_pages(), |page| store.mend_hints(page)).len()
+    })?;
+    after_a_start("blocks found in a thousandth of the ring", &|store| {
+        let step = |slot| store.search_next_columns(slot, |it| it < u64::MAX / 1000);
+        std::iter::successors(Some(step(0)), |last| last.1.map(step)).map(|it| it.0.len()).sum()
+    })?;
+    disk.keeps_only_labels.store(args.sparse, Relaxed);
+    after_a_start("spare copies stored", &|store| {
+        in_parallel(args.spares.div_ceil(COLUMNS), |number| {
+            let stripe = stripe(u32::MAX - number as u32);
+            (0..COLUMNS as u8).try_for_each(|it| store.put_spare(&stripe.block(it, stamp)))
+        });
+        store.spare_len()
+    })
+}
+
+fn start_and_kill(args: &Args, folder: &Folder, spares: usize) -> Result<()> {
+    let (program, start) =
+        (std::env::current_exe()?.with_file_name("../lanternshelf"), Instant::now());
+    let mut server =
+        Command::new(program).args(["server", "run", "--dir"]).arg(&args.dir).spawn()?;
+    let outcome = shelf_runtime::run(Threads::ONE, async |machine| {
+        let mut first = None;
+        loop {
+            if let Ok(report) = folder.status(&machine).await {
+                let first = *first.get_or_insert((start.elapsed(), report.status.blocks));
+                if report.count("spare_copies") >= Some(spares as u64) {
+                    return Ok(first);
+                }
+            }
+            ensure!(
+                start.elapsed() < PATIENCE && server.try_wait()?.is_none(),
+                "it does not serve"
+            );
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    });
+    let status = fs::read_to_string(format!("/proc/{}/status", server.id()));
+    server.kill().and_then(|()| server.wait())?;
+    let ((took, blocks), status) = (outcome?, status?);
+    ensure!(args.sparse || blocks == args.blocks, "blocks are missing");
+    let memory = status.lines().filter(|it| it.starts_with("VmRSS") || it.starts_with("VmHWM"));
+    let memory = Vec::from_iter(memory.flat_map(str::split_whitespace)).join(" ");
+    println!("serving {blocks} blocks after {took:.3?}. With {spares} spare copies: {memory}");
     Ok(())
+}
+
+fn in_parallel<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let (share, work) = (count.div_ceil(Threads::cores()).max(1), &work);
+    std::thread::scope(|scope| {
+        let part = |from| scope.spawn(move || Vec::from_iter((from..count).take(share).map(work)));
+        let parts = Vec::from_iter((0..count).step_by(share).map(part));
+        parts.into_iter().flat_map(|it| it.join().expect("the work does not panic")).collect()
+    })
 }

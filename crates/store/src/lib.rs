@@ -6,6 +6,7 @@ mod disk;
 mod header;
 mod index;
 mod layout;
+mod order;
 mod page;
 mod records;
 mod resize;
@@ -16,8 +17,8 @@ mod table;
 mod watched;
 
 pub use disk::{Disk, FileDisk};
-pub use index::Summary;
 pub use layout::{SLOT_BYTES, disk_bytes_for, slots_in};
+pub use order::Summary;
 pub use page::StoreKey;
 pub use records::{RECORD_BYTES_MAX, RecordId, Records, RecordsHealth};
 pub use resize::{Resized, resize, resized_slots, slots_on, write_noise};

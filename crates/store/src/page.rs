@@ -26,6 +26,15 @@ impl StoreKey {
         Self(Zeroizing::new(blake3::derive_key("lanternshelf 6 spare key", &*self.0)))
     }
 
+    /// The key for the hints of slots with these `entries`. So outdated hints are mere noise.
+    pub(crate) fn for_hints(&self, entries: &[u64]) -> Self {
+        let entries = Vec::from_iter(entries.iter().map(|entry| entry.to_le_bytes()));
+        let mut hasher = blake3::Hasher::new_derive_key("lanternshelf 6 hint key");
+        Self(Zeroizing::new(
+            hasher.update(&*self.0).update(entries.as_flattened()).finalize().into(),
+        ))
+    }
+
     /// Seals `content`, padded with zeros, for the place `offset` and no other.
     pub(crate) fn seal(&self, offset: u64, content: &[u8], rng: &mut StdRng) -> [u8; PAGE_BYTES] {
         let mut page = [0; PAGE_BYTES];

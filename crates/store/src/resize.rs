@@ -10,13 +10,12 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use crate::{
     Disk, SLOT_BYTES, StoreError, StoreKey,
     disk::{Device, lost_write},
-    layout::{Layout, SLOTS_PER_PAGE},
+    layout::{Layout, PAGES_PER_SLOT, SLOTS_PER_PAGE},
     page::PAGE_BYTES,
     slot::Volume,
     table::{FREE, UNKNOWN},
 };
 
-const PAGES_PER_SLOT: usize = SLOT_BYTES / PAGE_BYTES;
 const FILL_BYTES: u64 = 1 << 20;
 
 /// How many slots the store on this disk has.

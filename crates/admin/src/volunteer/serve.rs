@@ -164,11 +164,8 @@ async fn drained(
     peers: &Peers,
     host: &Host,
 ) {
-    let is_drained = || {
-        store.slots() > 1
-            && store.room() == store.slots()
-            && server.status().house == Some(House::Guard)
-    };
+    let is_drained =
+        || store.slots() > 1 && store.is_unused() && server.status().house == Some(House::Guard);
     loop {
         while !is_drained() {
             sleep(STORE_CHECK_INTERVAL).await;

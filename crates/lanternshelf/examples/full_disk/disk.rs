@@ -15,7 +15,7 @@ use shelf_store::{Disk, SLOT_BYTES, disk_bytes_for};
 
 const PAGE: usize = 4096;
 const SLOTS_PER_PAGE: usize = 508;
-const FREE: u32 = u32::MAX;
+pub const FREE: u32 = u32::MAX;
 
 pub struct MadeUpDisk {
     key: [u8; 32],
@@ -63,8 +63,8 @@ impl MadeUpDisk {
         Self { key, stamp, names, by_name, slots, operations: 0.into(), own_nanos: 0.into() }
     }
 
-    /// Writes all that it would make up to a real disk of the same size.
-    pub fn copy_to(&self, real: &dyn Disk) -> io::Result<()> {
+    /// Writes all that it would make up to a real disk of the same size, or all but the slots.
+    pub fn copy_to(&self, real: &dyn Disk, with_slots: bool) -> io::Result<()> {
         let (last, threads) = (self.len() as usize - PAGE, std::thread::available_parallelism()?);
         let first = last - self.slots.len() * SLOT_BYTES;
         let copy = |offset: usize, len| {
@@ -73,7 +73,7 @@ impl MadeUpDisk {
             real.write_at(offset as u64, &bytes)
         };
         let copy_slots = |start| {
-            let mut slots = (start..self.slots.len()).step_by(threads.get());
+            let mut slots = (start..self.slots.len()).step_by(threads.get()).filter(|_| with_slots);
             slots.try_for_each(|slot| copy(first + slot * SLOT_BYTES, SLOT_BYTES))
         };
         std::thread::scope(|scope| {

@@ -146,7 +146,7 @@ fn serve(me: u8, args: &Args, names: &[StripeName]) -> Result<()> {
         Some(path) => {
             if !is_restart {
                 fs::remove_file(path)?;
-                disk.copy_to(&FileDisk::create(path, disk.len())?)?;
+                disk.copy_to(&FileDisk::create(path, disk.len())?, true)?;
             }
             keep_uncached(fs::File::open(path)?);
             Arc::new(FileDisk::open(path)?)

@@ -60,6 +60,19 @@ fn sealing_time(grace: Duration) -> Duration {
     grace + 2 * ANSWER_WITHIN
 }
 
+/// Reads the store's hints, and makes those that are missing, in half of the disk's time.
+async fn mend_hints(holder: std::sync::Weak<Holder>) {
+    for page in 0.. {
+        let Some(holder) = holder.upgrade().filter(|it| page < it.store.hint_pages()) else {
+            return;
+        };
+        let (store, began) = (holder.store.clone(), Instant::now());
+        holder.node.host.blocking(move || store.mend_hints(page)).await;
+        drop(holder);
+        tokio::time::sleep(began.elapsed().min(Duration::from_secs(60))).await;
+    }
+}
+
 /// How much of the disk a write may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Space {
@@ -132,6 +145,9 @@ impl Holder {
         }
         holder.take_stock();
         holder.node.host.spawn(Pool::Work, commit::run(Arc::downgrade(&holder), queue));
+        if holder.store.hint_pages() > 0 {
+            holder.node.host.spawn(Pool::Work, mend_hints(Arc::downgrade(&holder)));
+        }
         holder.node.host.spawn(Pool::Work, watchdog::run(Arc::downgrade(&holder), rng));
         holder
     }

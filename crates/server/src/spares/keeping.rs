@@ -74,6 +74,7 @@ impl Spares {
                 self.keeping.had_copies.get_or_init(|| true);
                 self.keeping.ledger.lock().adopt(self.seconds(), position);
             }
+            self.metrics.copies.set(self.store.spare_len() as i64);
             sleep(began.elapsed().min(ROUND)).await;
         }
         self.keeping.had_copies.get_or_init(|| false);

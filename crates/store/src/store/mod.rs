@@ -1,5 +1,6 @@
 //! Puts blocks in random slots, durably, and finds them again.
 
+mod hints;
 mod spare;
 
 use std::{
@@ -16,11 +17,13 @@ use parking_lot::{Mutex, RwLock};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use shelf_format::{BlockAddress, CheckedBlock};
 
+use self::hints::{HintPage, hint_of};
 use crate::{
     Disk, StoreError, StoreKey,
     disk::{Device, lost_write},
-    index::{Index, Summary},
+    index::{Index, free_slots},
     layout::{Layout, slots_in},
+    order::Summary,
     resize::write_noise,
     slot::Volume,
     table::{FREE, UNKNOWN, page_of},
@@ -30,9 +33,6 @@ use crate::{
 /// Past this, damage goes unreported; the blocks still show as missing to their co-holders.
 const DAMAGE_REPORTS_MAX: usize = 4096;
 const WRITE_REPORTS_MAX: usize = 16_384;
-/// Slots that one call of [`Store::search_next_columns`] looks at, and labels that it reads.
-const SEARCH_SLOTS_MAX: usize = 65_536;
-const SEARCH_READS_MAX: usize = 256;
 
 /// One server's blocks, on a disk that looks like noise.
 pub struct Store {
@@ -42,14 +42,12 @@ pub struct Store {
     layout: Layout,
     /// Never held across disk work, so lookups do not wait for a flush.
     index: RwLock<Index>,
-    /// The spare copies. Their slots are free in `index`.
-    spares: RwLock<Index>,
     /// Held for the whole of every change. Taken before `index`.
     writer: Mutex<Writer>,
     damage: Mutex<Vec<u64>>,
     written: Mutex<Vec<u64>>,
-    /// By slot, the top half of the next column's position. 0 until the slot is written or read.
-    next_columns: Vec<AtomicU32>,
+    /// By slot, or 0 while it is not known.
+    hints: Vec<AtomicU32>,
     unread: AtomicUsize,
     is_given_up: AtomicBool,
 }
@@ -59,6 +57,7 @@ struct Writer {
     /// The entry and number of each slot that the disk would not read. It is in the table, and
     /// is not listed.
     unreadable: BTreeSet<(u64, u32)>,
+    hint_pages: Vec<HintPage>,
     rng: StdRng,
 }
 
@@ -86,23 +85,26 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>, key: &StoreKey, seed: [u8; 32]) -> Result<Self, StoreError> {
         let layout = Layout::read(&*disk, key)?;
         let table = Volume { disk: &*disk, key, layout }.read_table()?;
-        let free = (0..).zip(&table.entries).filter(|(_, entry)| **entry == FREE);
-        let free = free.map(|(slot, _)| slot).collect();
         let unknown = table.entries.iter().copied().zip(0..).filter(|it| it.0 == UNKNOWN);
-        let writer = Writer { free, unreadable: unknown.collect(), rng: StdRng::from_seed(seed) };
+        let writer = Writer {
+            free: free_slots(&table.entries).collect(),
+            unreadable: unknown.collect(),
+            hint_pages: vec![HintPage::Unread; layout.hint_pages()],
+            rng: StdRng::from_seed(seed),
+        };
+        let index = Index::new(table.entries);
         let store = Self {
-            unread: (layout.slots - writer.free.len() - writer.unreadable.len()).into(),
+            unread: index.len().into(),
             disk: Watched::new(disk),
             key: key.clone(),
             spare_key: key.for_spare_copies(),
-            spares: RwLock::new(Index::new(vec![FREE; layout.slots])),
             layout,
-            index: RwLock::new(Index::new(table.entries)),
+            index: RwLock::new(index),
             writer: Mutex::new(writer),
             damage: Mutex::default(),
             written: Mutex::default(),
             is_given_up: AtomicBool::new(false),
-            next_columns: (0..layout.slots).map(|_| AtomicU32::new(0)).collect(),
+            hints: (0..layout.slots).map(|_| AtomicU32::new(0)).collect(),
         };
         // This also flushes what a killed process left in the cache, before it earns a receipt.
         // A disk that refuses still serves, and refuses the next `put` too.
@@ -129,22 +131,8 @@ impl Store {
         if new.is_empty() {
             return Ok(());
         }
-        let placed: Vec<_> =
-            new.into_iter().map(|block| (self.take_slot(&mut writer), block)).collect();
-        let outcome = self.write_blocks(&mut writer, &placed);
-        let mut index = self.index.write();
-        for &(slot, block) in &placed {
-            self.next_columns[slot as usize].store(next_column_prefix(&block.address), Relaxed);
-            if outcome.is_ok() {
-                index.list(slot);
-            } else {
-                index.set_entry(slot, FREE);
-                writer.free.push(slot);
-            }
-        }
-        drop(index);
-        outcome?;
-        let positions = placed.iter().map(|(_, block)| block.address.position());
+        self.place(&mut writer, &new)?;
+        let positions = new.iter().map(|block| block.address.position());
         let mut written = self.written.lock();
         let room = WRITE_REPORTS_MAX - written.len();
         written.extend(positions.clone().take(room));
@@ -242,7 +230,7 @@ impl Store {
     /// How many used slots are not listed: those that could not be read, and any that are changing.
     pub fn unlisted(&self) -> usize {
         let index = self.index.read();
-        self.slots().saturating_sub(index.free() + index.len())
+        index.used() - index.len()
     }
 
     /// Reads the headers from the device, and mends a damaged one. Fails if neither can be read.
@@ -286,9 +274,10 @@ impl Store {
             self.volume().write_table_page(page, &[], &mut writer.rng)?;
         }
         self.disk.sync()?;
-        writer.free = (0..self.slots() as u32).collect();
+        let entries = vec![FREE; self.slots()];
+        writer.free = free_slots(&entries).collect();
         writer.unreadable.clear();
-        *self.index.write() = Index::new(vec![FREE; self.slots()]);
+        *self.index.write() = Index::new(entries);
         Ok(())
     }
 
@@ -296,48 +285,12 @@ impl Store {
     /// `free` has succeeded the store has no room.
     pub fn give_up<E>(&self, free: impl FnOnce() -> Result<(), E>) -> Option<Result<(), E>> {
         let mut writer = self.writer.lock();
-        (writer.free.len() == self.slots()).then(|| {
+        self.is_unused().then(|| {
             free()?;
             writer.free.clear();
             self.is_given_up.store(true, Relaxed);
             Ok(())
         })
-    }
-
-    /// One step of a search for the blocks whose next column lies where `wanted` says.
-    ///
-    /// `wanted` sees only the top 32 bits of a position. The disk is read for a match, and for a slot
-    /// not used since the store was opened. Also returns the slot to go on from, unless all are done.
-    pub fn search_next_columns(
-        &self,
-        from_slot: usize,
-        wanted: impl Fn(u64) -> bool,
-    ) -> (Vec<BlockAddress>, Option<usize>) {
-        let slots = from_slot.min(self.slots())..self.slots().min(from_slot + SEARCH_SLOTS_MAX);
-        let entries = self.index.read().entries()[slots.clone()].to_vec();
-        let matches = |prefix: u32| wanted(u64::from(prefix) << 32);
-        let (mut found, mut reads) = (Vec::new(), 0);
-        for (slot, position) in slots.clone().zip(entries).filter(|(_, entry)| *entry != FREE) {
-            let prefix = self.next_columns[slot].load(Relaxed);
-            if prefix != 0 && !matches(prefix) {
-                continue;
-            }
-            if reads == SEARCH_READS_MAX {
-                return (found, Some(slot));
-            }
-            reads += 1;
-            let address = self.volume().read_address(slot as u32).ok();
-            if let Some(address) = address.filter(|address| address.position() == position) {
-                self.note_next_column(slot as u32, &address);
-                found.extend(matches(next_column_prefix(&address)).then_some(address));
-            }
-        }
-        (found, (slots.end < self.slots()).then_some(slots.end))
-    }
-
-    /// How many blocks have not been read since the store was opened. A search must read their labels.
-    pub fn unread(&self) -> usize {
-        self.unread.load(Relaxed)
     }
 
     /// Whether the index lists this block. Only [`Self::get`] proves that it is intact.
@@ -406,12 +359,17 @@ impl Store {
         self.len() == 0
     }
 
+    /// Whether no slot has a block, not even one that cannot be read.
+    pub fn is_unused(&self) -> bool {
+        self.index.read().used() == 0
+    }
+
     /// How many more blocks fit.
     pub fn room(&self) -> usize {
         if self.is_given_up.load(Relaxed) { 0 } else { self.index.read().free() }
     }
 
-    /// How many blocks fit in all.
+    /// How many slots it has. In a large store, one in 9,144 is for hints.
     pub fn slots(&self) -> usize {
         self.layout.slots
     }
@@ -455,6 +413,10 @@ impl Store {
             });
             match read {
                 Ok(Some(block)) if wanted(&block) => return Ok(Some(block)),
+                // It has just been moved.
+                Ok(None) if self.layout.is_for_hints(slot) => {
+                    return self.find(disk, position, wanted);
+                }
                 Ok(_) => {}
                 Err(error) => outcome = Err(error),
             }
@@ -467,16 +429,8 @@ impl Store {
         if block.address.position() != position {
             return Err(StoreError::Damaged);
         }
-        self.note_next_column(slot, &block.address);
+        self.note_hint(slot as usize, hint_of(&block.address));
         Ok(block)
-    }
-
-    /// Fills in what is not known yet. A reader must not undo a put that has just reused the slot.
-    fn note_next_column(&self, slot: u32, address: &BlockAddress) {
-        let unknown = |prefix| (prefix == 0).then(|| next_column_prefix(address));
-        if self.next_columns[slot as usize].fetch_update(Relaxed, Relaxed, unknown).is_ok() {
-            let _ = self.unread.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
-        }
     }
 
     /// Reads a listed slot from the device, and unlists it if that fails, so that repair replaces it.
@@ -516,6 +470,22 @@ impl Store {
         }
     }
 
+    /// Gives each block a free slot, of which there must be enough, and lists all or none.
+    fn place(&self, writer: &mut Writer, blocks: &[&CheckedBlock]) -> io::Result<()> {
+        let placed = Vec::from_iter(blocks.iter().map(|block| (self.take_slot(writer), *block)));
+        let outcome = self.write_blocks(writer, &placed);
+        let mut index = self.index.write();
+        for (slot, _) in placed {
+            if outcome.is_ok() {
+                index.list(slot);
+            } else {
+                index.set_entry(slot, FREE);
+                writer.free.push(slot);
+            }
+        }
+        outcome
+    }
+
     fn write_blocks(&self, writer: &mut Writer, placed: &[(u32, &CheckedBlock)]) -> io::Result<()> {
         for (slot, block) in placed {
             self.volume().write_block(*slot, block, &mut writer.rng)?;
@@ -532,6 +502,8 @@ impl Store {
             }
         }
         for (slot, block) in placed {
+            self.load_hints(writer, *slot as usize);
+            self.hints[*slot as usize].store(hint_of(&block.address), Relaxed);
             self.index.write().set_entry(*slot, block.address.position());
         }
         self.save_table(writer, placed.iter().map(|(slot, _)| page_of(*slot)))
@@ -542,10 +514,20 @@ impl Store {
         if slots.is_empty() {
             return Ok(());
         }
-        slots.iter().for_each(|slot| self.index.write().set_entry(*slot, FREE));
-        writer.free.extend(slots);
+        for &slot in slots {
+            self.load_hints(writer, slot as usize);
+            self.index.write().set_entry(slot, FREE);
+        }
+        writer.free.extend(slots.iter().filter(|slot| !self.layout.is_for_hints(**slot)));
         self.save_table(writer, slots.iter().copied().map(page_of))?;
-        slots.iter().try_for_each(|slot| self.volume().erase(*slot, &mut writer.rng))
+        for &slot in slots {
+            self.volume().erase(slot, &mut writer.rng)?;
+            if self.layout.is_for_hints(slot) {
+                // That has erased their first page.
+                self.save_hints(writer, slot as usize);
+            }
+        }
+        Ok(())
     }
 
     fn save_table(
@@ -554,9 +536,10 @@ impl Store {
         pages: impl IntoIterator<Item = usize>,
     ) -> io::Result<()> {
         let (volume, pages) = (self.volume(), BTreeSet::from_iter(pages));
-        let entries = |page| self.index.read().entries()[volume.slots_of(page)].to_vec();
+        let entries = |page| self.index.read().entries(volume.slots_of(page));
         for &page in &pages {
             volume.write_table_page(page, &entries(page), &mut writer.rng)?;
+            self.save_hints(writer, volume.slots_of(page).start);
         }
         self.disk.sync()?;
         for page in pages {
@@ -566,10 +549,6 @@ impl Store {
         }
         Ok(())
     }
-}
-
-fn next_column_prefix(address: &BlockAddress) -> u32 {
-    (address.next_column().position() >> 32) as u32
 }
 
 impl Writer {

@@ -24,11 +24,11 @@ impl Store {
         if writer.free.is_empty() {
             return Err(StoreError::Full);
         }
-        let drawn = writer.draw_free(&self.spares.read());
+        let drawn = writer.draw_free(&self.index.read());
         let slot = writer.free[drawn];
-        self.forget_spare(slot);
+        self.index.write().forget_spare(slot);
         self.spare_volume().write_block(slot, block, &mut writer.rng)?;
-        self.list_spare(slot, position);
+        self.index.write().list_spare(slot, position);
         Ok(())
     }
 
@@ -38,7 +38,7 @@ impl Store {
         let slot = self.spare_slot(position)?;
         let block = self.spare_volume().read_block(slot).ok();
         block.filter(|it| it.address.position() == position).or_else(|| {
-            self.forget_spare(slot);
+            self.index.write().forget_spare(slot);
             None
         })
     }
@@ -47,7 +47,7 @@ impl Store {
     pub fn remove_spare(&self, position: u64) {
         let mut writer = self.writer.lock();
         let Some(slot) = self.spare_slot(position) else { return };
-        self.forget_spare(slot);
+        self.index.write().forget_spare(slot);
         // A store that has given up its disk has no free slot.
         if !writer.free.is_empty() {
             let _ = self.volume().erase(slot, &mut writer.rng);
@@ -57,13 +57,14 @@ impl Store {
     /// Lists the spare copy that an earlier run left in `slot`, if any, and gives its position.
     pub fn recover_spare(&self, slot: u32) -> Option<u64> {
         let is_vacant = || {
-            [&self.index, &self.spares].iter().all(|it| it.read().entries()[slot as usize] == FREE)
+            let index = self.index.read();
+            index.entry(slot) == FREE && !index.is_spare(slot) && !self.layout.is_for_hints(slot)
         };
         let volume = Volume { disk: &Device(&self.disk), ..self.spare_volume() };
         let position = is_vacant().then(|| volume.read_address(slot))?.ok()?.position();
         let _unchanging = self.writer.lock();
         (is_vacant() && !self.has_spare(position)).then(|| {
-            self.list_spare(slot, position);
+            self.index.write().list_spare(slot, position);
             position
         })
     }
@@ -75,19 +76,19 @@ impl Store {
 
     /// At most `limit` positions of spare copies from the start of `range`, sorted.
     pub fn spare_positions(&self, range: impl RangeBounds<u64>, limit: usize) -> Vec<u64> {
-        self.spares.read().range(range).map(|(position, _)| position).take(limit).collect()
+        self.index.read().spares(range).map(|(position, _)| position).take(limit).collect()
     }
 
     /// How many spare copies it lists.
     pub fn spare_len(&self) -> usize {
-        self.spares.read().len()
+        self.index.read().spare_len()
     }
 
     /// Takes a free slot for a block, from a spare copy if need be.
     pub(super) fn take_slot(&self, writer: &mut Writer) -> u32 {
-        let drawn = writer.draw_free(&self.spares.read());
+        let drawn = writer.draw_free(&self.index.read());
         let slot = writer.free.swap_remove(drawn);
-        self.forget_spare(slot);
+        self.index.write().forget_spare(slot);
         slot
     }
 
@@ -96,29 +97,16 @@ impl Store {
     }
 
     fn spare_slot(&self, position: u64) -> Option<u32> {
-        self.spares.read().range(position..=position).next().map(|(_, slot)| slot)
-    }
-
-    fn list_spare(&self, slot: u32, position: u64) {
-        let mut spares = self.spares.write();
-        spares.set_entry(slot, position);
-        spares.list(slot);
-    }
-
-    fn forget_spare(&self, slot: u32) {
-        let mut spares = self.spares.write();
-        if spares.unlist(slot) {
-            spares.set_entry(slot, FREE);
-        }
+        self.index.read().spares(position..=position).next().map(|(_, slot)| slot)
     }
 }
 
 impl Writer {
     /// The place in `free` of any slot with no spare copy. Each has an equal chance, so that a
     /// block's slot says nothing of when it came.
-    fn draw_free(&mut self, spares: &Index) -> usize {
+    fn draw_free(&mut self, index: &Index) -> usize {
         let mut draws = std::iter::repeat_with(|| self.rng.random_range(0..self.free.len()));
-        let is_empty = |at: &usize| spares.entries()[self.free[*at] as usize] == FREE;
+        let is_empty = |at: &usize| !index.is_spare(self.free[*at]);
         draws.by_ref().take(DRAWS_MAX).find(is_empty).or_else(|| draws.next()).expect("endless")
     }
 }

@@ -1,5 +1,7 @@
 //! Reads a store with nothing but `docs/reference/storage.md`, which pins the format.
 
+mod hints;
+
 use std::{fs, sync::Arc};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -11,17 +13,21 @@ const SLOTS: usize = 510;
 const FIRST_SLOT: usize = 3 * 4096;
 const LEN: usize = FIRST_SLOT + SLOTS * 36_864 + 4096;
 
-fn decrypt(key: &[u8], text_and_tag: &[u8]) -> Vec<u8> {
+fn decrypt(key: &[u8], text_and_tag: &[u8]) -> Option<Vec<u8>> {
     let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).unwrap());
     let nonce = Nonce::assume_unique_for_key([0; 12]);
-    key.open_in_place(nonce, Aad::empty(), &mut text_and_tag.to_vec()).unwrap().to_vec()
+    Some(key.open_in_place(nonce, Aad::empty(), &mut text_and_tag.to_vec()).ok()?.to_vec())
+}
+
+fn open_page(key: &[u8; 32], offset: usize, page: &[u8]) -> Option<Vec<u8>> {
+    let (salt, rest) = page.split_at(16);
+    let input = [&(offset as u64).to_le_bytes(), salt].concat();
+    decrypt(blake3::keyed_hash(key, &input).as_bytes(), rest)
 }
 
 fn sealed_page(image: &[u8], offset: usize) -> Vec<u8> {
-    let (salt, rest) = image[offset..][..4096].split_at(16);
     let store_key = blake3::derive_key("lanternshelf store key", &SEED);
-    let input = [&(offset as u64).to_le_bytes(), salt].concat();
-    decrypt(blake3::keyed_hash(&store_key, &input).as_bytes(), rest)
+    open_page(&store_key, offset, &image[offset..][..4096]).unwrap()
 }
 
 #[test]
@@ -54,7 +60,7 @@ fn the_disk_holds_what_the_specification_says_and_nothing_more() {
     let fields = [&name[..], &[5], proof, &pass, signature.as_flattened(), data_key, data_tag];
     assert_eq!(label, padded(&fields.concat()));
     let data = [&image[offset + 4096..][..32_768], data_tag].concat();
-    assert_eq!(decrypt(data_key, &data), block.data);
+    assert_eq!(decrypt(data_key, &data).unwrap(), block.data);
 }
 
 #[test]
