@@ -1,12 +1,19 @@
 //! Publishing through couriers whose own bandwidth is the narrowest part.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use shelf_format::{COLUMNS, STRIPE_DATA_BYTES};
-use shelf_net::{lane::Lane, roster::House};
-use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
-use tokio::time::{Instant, sleep};
+use shelf_net::{
+    errand::{ANSWER_WITHIN, Errand, Refusal},
+    lane::Lane,
+    roster::House,
+};
+use shelf_sim::{
+    Cluster, ClusterSpec, World,
+    cluster::{Lie, SimClient},
+};
+use tokio::time::{Instant, sleep, timeout};
 
 const MB: usize = 1_000_000;
 
@@ -101,4 +108,29 @@ fn slow_couriers_alone_only_slow_a_publish() {
             assert!(cluster.client(Lane::Reader).await.fetch_bytes(&key).await.unwrap() == content);
         });
     }
+}
+
+/// B771. After a large loss each seal has much to move, and all share the holders' time.
+#[test]
+fn a_publish_ends_although_the_holders_manage_only_one_seal_a_second() {
+    World::run(1, async |world| {
+        let cluster =
+            Cluster::start(&world, ClusterSpec { seed_stripes: 16, ..Default::default() });
+        let holders = Arc::new(tokio::sync::Mutex::new(()));
+        let slowly: Lie = Arc::new(move |courier, errand| {
+            let holders = holders.clone();
+            let answer = async move {
+                for _ in 0..if matches!(errand, Errand::Seal { .. }) { 100 } else { 0 } {
+                    let _turn = holders.lock().await;
+                    sleep(Duration::from_millis(10)).await;
+                }
+                courier.answer(errand).await
+            };
+            timeout(ANSWER_WITHIN, answer).map(|it| it.unwrap_or(Err(Refusal::Unreachable))).boxed()
+        });
+        cluster.servers.iter().for_each(|it| it.set_courier_lie(Some(slowly.clone())));
+        let content = world.random_bytes(4_000_000);
+        let key = cluster.publish(&content).await.unwrap();
+        assert_eq!(cluster.fetch(&key).await.unwrap(), content);
+    });
 }

@@ -22,6 +22,7 @@ mod source;
 mod staging;
 mod stock;
 mod tickets;
+mod window;
 mod work;
 
 use std::{collections::BTreeSet, io, sync::Arc};

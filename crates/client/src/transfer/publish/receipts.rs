@@ -24,6 +24,7 @@ use super::{
     PublishError,
     payer::Payer,
     shipping::{Shipped, Shipper},
+    window::Window,
 };
 use crate::carrier::{Carrier, Delivered, Failure, Route};
 use crate::transfer::{
@@ -125,7 +126,14 @@ impl Upload {
         };
         let stored = &stored;
         let send = |payment: Payment, tries| async move {
-            let mut collector = Collector { session, tries, checking, name, stage: Stage::Staged };
+            let mut collector = Collector {
+                session,
+                tries,
+                checking,
+                name,
+                stage: Stage::Staged,
+                window: &Window::new(1),
+            };
             let assemble = |nonce, recipe| Errand::Assemble {
                 name,
                 payment: payment.clone(),
@@ -183,11 +191,12 @@ pub(super) async fn seal_all(
     names.dedup();
     names.shuffle(&mut session.host().rng());
     let checking = &Checking::new(&session.carrier);
+    let window = &Window::new(names.len().min(SEALS_AT_ONCE));
     let sealed = |name| {
         payer.permitted(session, move |key| {
             let seal = move |nonce| Errand::seal(name, nonce, &key);
             let tries = session.tries_to_seal();
-            Collector { session, tries, checking, name, stage: Stage::Sealed }
+            Collector { session, tries, checking, name, stage: Stage::Sealed, window }
                 .collect(seal, || ready(Ok(())))
         })
     };
@@ -213,6 +222,7 @@ struct Collector<'a> {
     checking: &'a Checking,
     name: StripeName,
     stage: Stage,
+    window: &'a Window,
 }
 
 impl Collector<'_> {
@@ -239,7 +249,8 @@ impl Collector<'_> {
         after_full: impl Fn() -> F,
     ) -> Result<(Nonce, Result<Delivered, Failure>), Trouble> {
         let nonce = self.session.host().random();
-        let outcome = self.session.call(&errand(nonce), &self.tries.route()).await?;
+        let (errand, route) = (errand(nonce), self.tries.route());
+        let outcome = self.window.run(self.session.call(&errand, &route)).await?;
         if matches!(outcome, Err(Failure::Refused { refusal: Refusal::Full, .. })) {
             after_full().await?;
         }
