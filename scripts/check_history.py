@@ -38,6 +38,9 @@ def parse() -> argparse.Namespace:
     it.add_argument("--faults", nargs="+", choices=VERBS, default=list(VERBS))
     it.add_argument("--raids", type=int, default=5)
     it.add_argument("--lanes", nargs="+", default=LANES, help="one for each reader")
+    it.add_argument(
+        "--no-twins", action="store_true", help="leave out R7, which takes ten minutes"
+    )
     it = command("ambush", "record and judge faults aimed at a new file's holders")
     it.add_argument("--servers", type=int, default=60)
     it = command("crowd", "record and judge ten times more clients than fit")
@@ -95,8 +98,8 @@ def main() -> None:
         sys.exit(f"{args.record} exists. Name a new file for the record")
     match args.command:
         case "raids":
-            faults = args.faults, args.raids
-            cases.raids(recorder, args.servers, args.capacity, *faults, args.lanes)
+            plan = args.servers, args.capacity, args.faults, args.raids, args.lanes
+            cases.raids(recorder, *plan, has_twins=not args.no_twins)
         case "ambush":
             cases.ambush(recorder, args.servers, LANES)
         case "crowd":

@@ -7,11 +7,11 @@ import random
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from itertools import product
 from pathlib import Path
 
-from testnet import CommandError, Network, in_parallel, network, run
+from testnet import Network, in_parallel, network, run
 
 from history import evidence, stalls
 from history.ambush import AMBUSHES, Ambusher
@@ -79,13 +79,10 @@ def issue_passes(net: Network) -> None:
         run("testnet", "pass", "--dir", net.dir, *terms)
 
     (net.dir / "passes").mkdir()
-    # At a network's first pass all holders take their seats. If that fills the machine,
-    # the last steward does not answer in time.
-    with suppress(CommandError):
-        issue("unused", 1)
-    await_idle_processors()
     for name, stripes in PASSES.items():
         issue(name, stripes)
+    # At a network's first pass all holders take their seats.
+    await_idle_processors()
 
 
 def raids(
@@ -95,11 +92,15 @@ def raids(
     kinds: list[str],
     count: int,
     lanes: list[str],
+    *,
+    has_twins: bool,
 ) -> None:
     """Raids under load, then a blackout as a key is returned, then a loss with no reader."""
-    with stage(record, list(PROMISES), servers, "--capacity", capacity) as (net, load):
+    promises = [name for name in PROMISES if has_twins or name != "R7"]
+    with stage(record, promises, servers, "--capacity", capacity) as (net, load):
         issue_passes(net)
-        nodes, mix = TestNodes(net.dir, servers), Mix(load, lanes, rest_seconds=3)
+        nodes = TestNodes(net.dir, servers)
+        mix = Mix(load, lanes, rest_seconds=3, has_twins=has_twins)
         nemesis = Nemesis(record, nodes)
         nemesis.back_up()
         with mix.running():

@@ -48,10 +48,10 @@ class Twins:
     def await_end(self) -> None:
         time.sleep(max(0, self.ends_at - time.time()))
 
-    def job(self, _: threading.Event) -> None:
+    def job(self, stop: threading.Event) -> None:
         work = (job for _, busy in self.pairs for job in self.work(busy))
         with running(*work, *map(self.watcher, self.clients)):
-            self.await_end()
+            stop.wait(self.ends_at - time.time())
         in_parallel(self.load.leave, self.clients)
 
     def watcher(self, client: Client) -> Job:

@@ -10,12 +10,15 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use shelf_admin::steward::{Folder, Remote, write_pass};
 use shelf_format::Pass;
-use shelf_net::token::{Issuer, Period};
+use shelf_net::{
+    roster::Directory,
+    token::{Issuer, Period},
+};
 use shelf_server::steward::{SetGrants, grant_of_bytes};
 
 use super::Testnet;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
 
 impl Testnet {
@@ -37,7 +40,10 @@ impl Testnet {
         let deadline = Instant::now() + PATIENCE;
         for remote in &remotes {
             let period = Period::at(SystemTime::UNIX_EPOCH.elapsed()?);
-            while Issuer::all(&remote.directory()?.current(), period).len() < remotes.len() {
+            // Then all holders take their seats, which fills the machine of a large network.
+            let has_keys =
+                |it: Directory| Issuer::all(&it.current(), period).len() >= remotes.len();
+            while !remote.directory().is_ok_and(has_keys) {
                 ensure!(Instant::now() < deadline, "the stewards made no keys. Check their logs");
                 sleep(POLL);
             }
