@@ -51,8 +51,8 @@ from testnet import (
 )
 
 MB = 1_000_000
-# 270 GB at 300 Mbit/s.
-SECONDS_FOR_ONE_DISK = 7200
+# 11 million blocks, with a quarter of 1 Gbit/s.
+SECONDS_FOR_ONE_DISK = 11_500
 P4_SECONDS = 30 * 60
 GRACE_SECONDS = 20
 PROMPT_SECONDS = 15

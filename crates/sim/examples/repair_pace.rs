@@ -18,8 +18,8 @@ use shelf_sim::{
 };
 use tokio::time::sleep;
 
-/// A holder may move its own data in two hours.
-const SECONDS_FOR_ONE_DISK: usize = 7200;
+/// How long a full-size holder takes to send its 11 million blocks, with a quarter of 1 Gbit/s.
+const SECONDS_FOR_ONE_DISK: usize = 11_500;
 const STEP: Duration = Duration::from_secs(10);
 
 fn main() {
