@@ -7,6 +7,7 @@ use shelf_net::{
     host::Pool,
     identity::ServerId,
     placement::{self, HOLDER_HOUSES, Placement},
+    ring::DEPTH,
     roster::{Member, Roster},
 };
 use tokio::time::Instant;
@@ -44,17 +45,18 @@ impl Repair {
             let ring = new.ring().of_admitted();
             for id in absent {
                 // Some have been gone for weeks, and as fallbacks they would put every block at risk.
-                let loss = Loss { allowed: Vec::new(), ..Loss::new(now, &ring, &id) };
+                let loss = Loss::new(now, &placement::segments_of(&ring, &id), &[]);
                 losses.insert(id, Arc::new(loss));
                 lost.push(id);
             }
         }
         let left = changed_holders(&old, &new).map(|member| (member.id(), &old));
         for (id, roster) in left.chain(wiped.into_iter().map(|id| (id, &new))) {
-            let loss = Loss::new(now, roster.ring(), &id);
-            note(&loss.held);
-            note(&loss.allowed);
-            losses.insert(id, Arc::new(loss));
+            let ring = roster.ring();
+            let (held, allowed) = (placement::segments_of(ring, &id), ring.arcs(&id, DEPTH));
+            note(&held);
+            note(&allowed);
+            losses.insert(id, Arc::new(Loss::new(now, &held, &allowed)));
             lost.push(id);
         }
         for member in changed_holders(&new, &old) {

@@ -6,11 +6,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use rangemap::RangeInclusiveSet;
-use shelf_net::{
-    identity::ServerId,
-    placement::{self, COPIES},
-    ring::{DEPTH, Ring},
-};
+use shelf_net::{identity::ServerId, placement::COPIES};
 use tokio::time::Instant;
 
 /// Losses further apart than this are repaired one by one, and cannot add up to a lost block.
@@ -24,13 +20,16 @@ pub type Ranges = RangeInclusiveSet<u64>;
 /// The latest loss of each server.
 pub type Losses = BTreeMap<ServerId, Arc<Loss>>;
 
-/// A server that left the roster, or lost blocks.
+/// The first and last of a run of positions' top halves, which are all that a search sees.
+type Span = [u32; 2];
+
+/// A server that left the roster, or lost blocks. An hour of raids leaves a thousand of these.
 pub struct Loss {
     pub at: Instant,
     /// Where it was a rightful holder.
-    pub held: Vec<RangeInclusive<u64>>,
+    held: Box<[Span]>,
     /// Where it was a candidate, and may have held a copy for another.
-    pub allowed: Vec<RangeInclusive<u64>>,
+    allowed: Box<[Span]>,
 }
 
 /// Where new losses, with earlier ones, may have taken every copy.
@@ -61,9 +60,8 @@ pub struct SearchStep {
 }
 
 impl Loss {
-    /// The loss of `id`, which `ring` still has.
-    pub fn new(at: Instant, ring: &Ring, id: &ServerId) -> Self {
-        Self { at, held: placement::segments_of(ring, id), allowed: ring.arcs(id, DEPTH) }
+    pub fn new(at: Instant, held: &[RangeInclusive<u64>], allowed: &[RangeInclusive<u64>]) -> Self {
+        Self { at, held: spans(held), allowed: spans(allowed) }
     }
 }
 
@@ -71,7 +69,7 @@ impl Risk {
     /// What the `new` ones among `losses` put at risk, for a store with this many blocks, of which
     /// a search would have to read `unread` in any case.
     pub fn of(losses: &Losses, new: &[ServerId], blocks: usize, unread: usize) -> Self {
-        let overlap = |part: fn(&Loss) -> &[RangeInclusive<u64>]| {
+        let overlap = |part: fn(&Loss) -> &[Span]| {
             overlap(losses.iter().map(|(id, loss)| (part(loss), new.contains(id))))
         };
         let (likely, mut possible) = (overlap(|it| &it.held), overlap(|it| &it.allowed));
@@ -125,22 +123,29 @@ impl Searches {
     }
 }
 
+fn spans(ranges: &[RangeInclusive<u64>]) -> Box<[Span]> {
+    let span = |range: RangeInclusive<u64>| {
+        let (first, last) = (range.start().div_ceil(1 << 32), range.end() >> 32);
+        (first <= last).then_some([first as u32, last as u32])
+    };
+    Ranges::from_iter(ranges.iter().cloned()).into_iter().filter_map(span).collect()
+}
+
 fn share_of_ring(ranges: &Ranges) -> f64 {
     ranges.iter().map(|it| (it.end() - it.start()) as f64 / u64::MAX as f64).sum()
 }
 
 /// The positions that three of the lists cover, one of them new. No list overlaps itself.
-fn overlap<'a>(lists: impl Iterator<Item = (&'a [RangeInclusive<u64>], bool)>) -> Ranges {
+fn overlap<'a>(lists: impl Iterator<Item = (&'a [Span], bool)>) -> Ranges {
     // An edge is a position, whether a range ends there, and whether that range is new.
     let mut edges = Vec::new();
     for (ranges, is_new) in lists {
-        edges.extend(
-            ranges.iter().flat_map(|it| [(*it.start(), false, is_new), (*it.end(), true, is_new)]),
-        );
+        edges.extend(ranges.iter().flat_map(|it| [(it[0], false, is_new), (it[1], true, is_new)]));
     }
     edges.sort_unstable();
     let (mut all, mut new, mut start, mut overlap) = (0, 0, None, Ranges::new());
-    for (position, is_end, is_new) in edges {
+    for (top_half, is_end, is_new) in edges {
+        let position = u64::from(top_half) << 32;
         let step = if is_end { -1 } else { 1 };
         (all, new) = (all + step, new + step * i32::from(is_new));
         if all >= COPIES as i32 && new > 0 {
@@ -155,6 +160,7 @@ fn overlap<'a>(lists: impl Iterator<Item = (&'a [RangeInclusive<u64>], bool)>) -
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
+    use shelf_net::{placement, ring::DEPTH};
 
     use super::*;
 
@@ -162,12 +168,14 @@ mod tests {
     fn the_overlap_agrees_with_counting_at_every_position() {
         let mut rng = StdRng::seed_from_u64(3);
         for _ in 0..200 {
-            let mut range =
-                |from: u64| from + rng.random_range(0..10)..=from + rng.random_range(9..20);
+            let mut range = |from: u64| {
+                (from + rng.random_range(0..10)) << 31..=(from + rng.random_range(9..20)) << 31
+            };
             let lists =
                 [false, false, false, true, true].map(|new| ([0, 20, 40].map(&mut range), new));
-            let overlap = overlap(lists.iter().map(|(ranges, is_new)| (&ranges[..], *is_new)));
-            for position in 0..61 {
+            let spans = lists.each_ref().map(|(ranges, is_new)| (spans(ranges), *is_new));
+            let overlap = overlap(spans.iter().map(|(ranges, is_new)| (&ranges[..], *is_new)));
+            for position in (0..31).map(|it| it << 32) {
                 let covering =
                     lists.iter().filter(|it| it.0.iter().any(|it| it.contains(&position)));
                 let expected = covering.clone().count() >= 3 && covering.clone().any(|it| it.1);
@@ -191,7 +199,10 @@ mod tests {
             );
             losses.retain(|_, loss| now < loss.at + LOSSES_KEPT_FOR);
             if roster.member(&lost).is_some_and(|it| placement::HOLDER_HOUSES.contains(&it.house)) {
-                losses.insert(lost, Arc::new(Loss::new(now, roster.ring(), &lost)));
+                let ring = roster.ring();
+                let (held, allowed) =
+                    (placement::segments_of(ring, &lost), ring.arcs(&lost, DEPTH));
+                losses.insert(lost, Arc::new(Loss::new(now, &held, &allowed)));
                 let risk = Risk::of(&losses, &[lost], 10_000_000, 0);
                 share += share_of_ring(&risk.likely) + share_of_ring(&risk.possible);
                 likely_searches += usize::from(!risk.likely.is_empty());

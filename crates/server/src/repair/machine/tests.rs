@@ -110,7 +110,7 @@ fn a_peer_that_keeps_reporting_losses_is_heard_twice_in_a_grace_period() {
         (0..100).for_each(|_| rig.handle(Event::PeerWiped(id(2))));
         let Some((wait, Job::Review(review))) = rig.next() else { panic!("no review") };
         assert_eq!((wait, &review.wiped[..]), (least + GATHER, &[id(2)][..]));
-        let losses = [(id(2), Arc::new(Loss::new(rig.1, review.new.ring(), &id(2))))].into();
+        let losses = [(id(2), Arc::new(Loss::new(rig.1, &[], &[])))].into();
         rig.handle(Event::Reviewed { changed: Ranges::new(), losses, risk: Risk::default() });
     }
 }
