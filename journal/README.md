@@ -50,6 +50,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [fair-guards](fair-guards.md): Share a full guard between addresses.
 - [uneven-fleet](uneven-fleet.md): Spread clients and reads by bandwidth, with room for a failure.
 - [small-files](small-files.md): Close and flush small files as carefully as fetched ones.
+- [full-disks](full-disks.md): A holder of 11 million blocks: hints for lost blocks (B770), its start, and repair's floor.
+- [monthly-limit](monthly-limit.md): A month's traffic as the bandwidth, with no date and no file.
 - [large-store](large-store.md): A real store of 545,000 blocks, through a loss and a crash.
 - [crowds](crowds.md): Admit a crowd that arrives at once.
 - [cost-per-reader](cost-per-reader.md): Cut what an idle reader costs.

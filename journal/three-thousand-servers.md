@@ -53,3 +53,24 @@ With the script mended, `growth.py admit 3000` on one machine with 32 cores, alt
 | All its writes | | 246 to 589 MB |
 
 So the 308 s of 0.5 were not reproduced, and there is no ratio. Whether the servers had the whole roster by then was not checked.
+
+## Under load and raids
+
+Release builds on a calm machine of 32 cores and 128 GiB, with `--capacity 6MiB` in memory. It had no nftables, so no server was cut off. **The history check has not finished with 3,000 servers.**
+
+| | Share of the cores | Sockets | Memory |
+|---|---|---|---|
+| After `testnet up`, which took 26 s | 8% | 240,000 | 40 GB |
+| At the first pass, for 10 s | 83% | 580,000 | 56 GB |
+| From 20 to 60 s after a tenth is killed | 34 to 67% | 520,000, then 260,000 | 57 GB |
+
+Every block had three copies when it was counted, 80 s after that kill. There were 16,000 threads, of the 32,768 that Linux allowed.
+
+1. **`testnet pass` failed,** since one call to a steward got no answer while all holders took their seats. It now waits.
+2. **An error in a raid stayed hidden for ten minutes,** until the twins' visit was over. They now stop with the rest, and `--no-twins` leaves them out.
+3. **Five raids did not end in 760 s,** with 26 cores busy on average, and the record was lost. The likely cause is memory. The kill above added about 8 MB to each holder, which remembers every lost server's ranges for an hour.
+   Five raids and the last loss would then need about 90 GB. The ranges are now merged and cut to the 32 bits that a search sees, which by calculation is a seventh.
+
+Each wiped holder also tells all 2,000 others, so one raid brings over 100,000 handshakes. That is nothing to a real fleet.
+
+With `--no-twins`, on a busy machine, 300 servers kept every promise through two raids (1,203 fetches), and 600 through three (1,352).

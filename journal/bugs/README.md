@@ -350,3 +350,4 @@ One file for each: who found it, its cause, the fix and its cost.
 - [b511-proxy-and-quota](b511-proxy-and-quota.md): B510, B511: two settings that were misread in silence.
 - [b514-seed-on-slow-servers](b514-seed-on-slow-servers.md): B514: `steward seed` failed on slow servers, with a wrong cause.
 - [b610-b702-a-visits-clock-and-budget](b610-b702-a-visits-clock-and-budget.md): B610, B702: a visit counts time asleep, and the bytes of dropped connections.
+- [b771-too-many-seals](b771-too-many-seals.md): B771: too many seals at once, and none ended.
