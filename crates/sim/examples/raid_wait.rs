@@ -3,14 +3,22 @@
 //!
 //! `cargo run --release -p shelf-sim --example raid_wait -- --round-trip-ms 80 --loss-percent 0.5`
 
-use std::{cell::RefCell, collections::BTreeMap, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use clap::Parser;
 use futures::future::join_all;
 use rand::{Rng, distr::weighted::WeightedIndex};
 use shelf_client::carrier::Carrier;
 use shelf_format::FileKey;
-use shelf_net::{identity::ServerId, lane::Lane};
+use shelf_net::{host::Purpose, identity::ServerId, lane::Lane};
 use shelf_sim::{Cluster, ClusterSpec, Conditions, World};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -23,6 +31,7 @@ const CALM: Duration = Duration::from_secs(40);
 const RAID_WINDOW: Duration = Duration::from_secs(10);
 /// A fetch that starts later than this after the raid counts as `later`, whatever was hit.
 const AFTERMATH: Duration = Duration::from_secs(2);
+const TLS_BYTES: usize = 22;
 const LOOK: Duration = Duration::from_millis(20);
 
 #[derive(Parser)]
@@ -74,6 +83,8 @@ struct Outcome {
     /// Before the raid, when nothing has failed. A timer replaces two circuits a minute.
     guard_changes: usize,
     circuit_changes: usize,
+    /// Bytes a second that all servers sent on links.
+    link_rate: f64,
 }
 
 struct Raid {
@@ -121,6 +132,11 @@ fn report(outcomes: &[Outcome], args: &Args) {
     println!(
         "with no raid, a reader changes {guards:.2} guards and {circuits:.1} circuits an hour"
     );
+    let sent = outcomes.iter().map(|it| it.link_rate).sum::<f64>() / 1000.0;
+    println!(
+        "servers send {:.1} KB a reader-second",
+        sent / (outcomes.len() * args.clients) as f64
+    );
     for Fetch { seed, hit, size, began, added, left } in near.iter().rev().take(args.slowest) {
         println!("{added:.2} s: seed {seed}, {hit}, {size} bytes at {began:.2}, left at {left:.2}");
     }
@@ -148,12 +164,22 @@ fn run(seed: u64, args: &Args) -> Outcome {
         let mut killed: Vec<_> = victims.iter().map(|it| it.id()).collect();
         let frozen = killed.split_off(killed.len() / 2);
         let raid = Raid { at: Instant::now() + WARM_UP + CALM, killed, frozen };
+        let outcome = RefCell::<Outcome>::default();
         let strike = async {
+            sleep_until(raid.at - CALM / 2).await;
+            let sent = Arc::new(AtomicUsize::new(0));
+            let count = sent.clone();
+            let tap = world.tap(move |packet| match packet.purpose {
+                Some(Purpose::ClientLink) if packet.from_dialler => {}
+                Some(Purpose::Calls) | None => {}
+                _ => _ = count.fetch_add(packet.bytes.len() + TLS_BYTES, Relaxed),
+            });
             sleep_until(raid.at).await;
+            drop(tap);
+            outcome.borrow_mut().link_rate = sent.load(Relaxed) as f64 / (CALM / 2).as_secs_f64();
             raid.killed.iter().for_each(|id| cluster.server(id).kill());
             raid.frozen.iter().for_each(|id| cluster.server(id).machine.pause());
         };
-        let outcome = RefCell::default();
         let readers =
             (0..args.clients).map(|_| read(seed, args, &cluster, &files, &raid, &outcome));
         tokio::join!(join_all(readers), strike);
