@@ -35,6 +35,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [tests-changed-by-visits](tests-changed-by-visits.md): The tests that visits, raids and leaks made weaker, and why.
 - [legs-and-tails](legs-and-tails.md): Cut the circuit at the middle, and let the middle keep time (B111, B516).
 - [legs-and-tails-held-back](legs-and-tails-held-back.md): Why the first legs and tails failed their tests (B600 to B602).
+- [lockstep](lockstep.md): A middle that keeps time both ways hides a guard's marks, but costs too much, and lets a middle signal to a watcher.
 - [tails-in-a-crowd](tails-in-a-crowd.md): Dial any courier cold, hide first tails on quiet links, and keep standbys in place of `Span` (B603, B604).
 - [bridges](bridges.md): A bridge is a secret path on a real website, to one guard (B521 to B523).
 - [congestion](congestion.md): Use BBR on every socket.
