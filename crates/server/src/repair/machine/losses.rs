@@ -137,10 +137,17 @@ fn share_of_ring(ranges: &Ranges) -> f64 {
 
 /// The positions that three of the lists cover, one of them new. No list overlaps itself.
 fn overlap<'a>(lists: impl Iterator<Item = (&'a [Span], bool)>) -> Ranges {
-    // An edge is a position, whether a range ends there, and whether that range is new.
+    // One more loss must not have all the hour's spans sorted again, so far ones are left out.
+    let (lists, mut has_new) = (Vec::from_iter(lists), vec![false; 1 << 16]);
+    let sectors = |span: &Span| (span[0] >> 16) as usize..=(span[1] >> 16) as usize;
+    for span in lists.iter().filter(|(_, is_new)| *is_new).flat_map(|it| it.0) {
+        has_new[sectors(span)].fill(true);
+    }
+    // An edge is a position, whether a span ends there, and whether that span is new.
     let mut edges = Vec::new();
-    for (ranges, is_new) in lists {
-        edges.extend(ranges.iter().flat_map(|it| [(it[0], false, is_new), (it[1], true, is_new)]));
+    for (spans, is_new) in lists {
+        let near = spans.iter().filter(|it| has_new[sectors(it)].contains(&true));
+        edges.extend(near.flat_map(|it| [(it[0], false, is_new), (it[1], true, is_new)]));
     }
     edges.sort_unstable();
     let (mut all, mut new, mut start, mut overlap) = (0, 0, None, Ranges::new());
@@ -167,15 +174,16 @@ mod tests {
     #[test]
     fn the_overlap_agrees_with_counting_at_every_position() {
         let mut rng = StdRng::seed_from_u64(3);
-        for _ in 0..200 {
+        for shift in [31, 46, 57].repeat(70) {
             let mut range = |from: u64| {
-                (from + rng.random_range(0..10)) << 31..=(from + rng.random_range(9..20)) << 31
+                (from + rng.random_range(0..10)) << shift
+                    ..=(from + rng.random_range(9..20)) << shift
             };
             let lists =
                 [false, false, false, true, true].map(|new| ([0, 20, 40].map(&mut range), new));
             let spans = lists.each_ref().map(|(ranges, is_new)| (spans(ranges), *is_new));
             let overlap = overlap(spans.iter().map(|(ranges, is_new)| (&ranges[..], *is_new)));
-            for position in (0..31).map(|it| it << 32) {
+            for position in (0..61).map(|it| it << shift.max(32)) {
                 let covering =
                     lists.iter().filter(|it| it.0.iter().any(|it| it.contains(&position)));
                 let expected = covering.clone().count() >= 3 && covering.clone().any(|it| it.1);
