@@ -38,6 +38,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [lockstep](lockstep.md): A middle that keeps time both ways hides a guard's marks, but costs too much, and lets a middle signal to a watcher.
 - [tails-in-a-crowd](tails-in-a-crowd.md): Dial any courier cold, hide first tails on quiet links, and keep standbys in place of `Span` (B603, B604).
 - [bridges](bridges.md): A bridge is a secret path on a real website, to one guard (B521 to B523).
+- [browser-client](browser-client.md): The same client as WebAssembly, and what a locked screen did to its guards (B710).
 - [congestion](congestion.md): Use BBR on every socket.
 - [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.

@@ -24,7 +24,7 @@ from testnet import Network
 class TabRun(record.Run):
     watches_relays = False
     # A press of Cancel takes a while.
-    shorter_file_bytes = record.FILE_BYTES
+    shorter_file_bytes = 16 << 20
 
     def join(self, net: Path, client: record.Client) -> None:
         if client.publishes:
@@ -63,7 +63,8 @@ class TabRun(record.Run):
         self.tab.click("#save")
         self.tab.shows(NEWEST)
         yield
-        if not 0 < progress(self.tab) < record.FILE_BYTES:
+        is_saving = self.tab.sees(f"{NEWEST} [aria-label^=Pause]")
+        if not is_saving or progress(self.tab) >= self.shorter_file_bytes:
             sys.exit("the tab was not busy throughout, so this run is void")
         self.tab.click(f"{NEWEST} [aria-label^=Cancel]")
         wait_for(self.has_cancelled)

@@ -10,7 +10,7 @@ mkdir -p "$folder"
 for run in sprint-calm{,,,} reader-calm{,} sprint-{leaky,faint}; do
     first=$((started % groups * 4))
     taskset --cpu-list "$first-$((first + 3))" "$here/record_tab.py" "$folder/$run-$$-$started.json" \
-        --setting "${run#*-}" --seconds "$seconds" --capacity 128MiB --clients "${run%-*}" \
+        --setting "${run#*-}" --seconds "$seconds" --capacity 64MiB --clients "${run%-*}" \
         --activities fetch &
     if ((++started % groups == 0)); then wait; fi
 done
