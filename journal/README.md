@@ -40,6 +40,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [bridges](bridges.md): A bridge is a secret path on a real website, to one guard (B521 to B523).
 - [browser-client](browser-client.md): The same client as WebAssembly, and what a locked screen did to its guards (B710).
 - [congestion](congestion.md): Use BBR on every socket.
+- [fourth-hop](fourth-hop.md): Put an usher between a visitor's guard and its middle (B740, B742).
+- [visits-waits](visits-waits.md): Where a visit's waits go, and why no errand orders a whole range (B741).
 - [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.
 - [full-root](full-root.md): Fill the root stack, and let the first feed circuits live longer.

@@ -351,3 +351,4 @@ One file for each: who found it, its cause, the fix and its cost.
 - [b514-seed-on-slow-servers](b514-seed-on-slow-servers.md): B514: `steward seed` failed on slow servers, with a wrong cause.
 - [b610-b702-a-visits-clock-and-budget](b610-b702-a-visits-clock-and-budget.md): B610, B702: a visit counts time asleep, and the bytes of dropped connections.
 - [b771-too-many-seals](b771-too-many-seals.md): B771: too many seals at once, and none ended.
+- [b704-late-index-and-shared-tails](b704-late-index-and-shared-tails.md): B704, B705: a late index, and a tail with a feed and a key.
