@@ -12,6 +12,7 @@ use crate::{
 /// started, and the longest that a start waits for.
 pub const BEAT: Duration = Duration::from_secs(2);
 
+const REST: Duration = Duration::from_millis(150);
 /// Up to this size, filler cells are cheap.
 const SMALL_CELL_BYTES: usize = 512;
 const SMALL_SLOT_MAX: Duration = Duration::from_millis(250);
@@ -80,6 +81,13 @@ impl Shape {
     pub(crate) fn life(&self, beats: u16, age: Duration) -> Duration {
         let most = (2 * age).clamp(self.life_max[0], self.life_max[1]);
         BEAT * u32::from(beats).min((most.as_millis() / BEAT.as_millis()) as u32).max(1)
+    }
+
+    /// The pause after an empty cell, on a leg of `age` whose first tail has not opened. A fast
+    /// visit's guard fills that room with headlines. Only visits' standbys linger.
+    pub(crate) fn rest_at(&self, age: Duration) -> Duration {
+        let rests = !self.linger_max.is_zero() && self.tick * 3 <= REST && age < self.lead() + BEAT;
+        REST * u32::from(rests)
     }
 
     pub(crate) fn longer_of(&self, span: Duration, ticks: u32) -> Duration {

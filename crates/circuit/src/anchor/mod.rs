@@ -115,7 +115,9 @@ impl Anchor {
         }
         let &mut [a0, a1, to, ref body @ ..] = leg.layer.up.open(cell)? else { return Err(Broken) };
         let is_first = leg.running.is_none();
-        let (_, window) = leg.running.get_or_insert_with(|| (now, Window::new(shape)));
+        let (since, window) = leg.running.get_or_insert_with(|| (now, Window::new(shape)));
+        let rest = shape.rest_at(now.saturating_sub(*since));
+        let has_rested = leg.downlink.has_cell(now.saturating_sub(rest), &shape);
         window.receive(u16::from_le_bytes([a0, a1]), now)?;
         if is_first {
             leg.orders.iter_mut().for_each(|(_, since)| *since = now);
@@ -134,7 +136,7 @@ impl Anchor {
             }
         }
         self.advance(now);
-        self.send_down(now, true);
+        self.send_down(now, has_rested || self.tails.iter().any(|tail| tail.stage >= Stage::Open));
         let leg = self.leg.as_mut().ok_or(Broken)?;
         let standing = leg.downlink.take_standing(now, &shape).min(u8::MAX.into()) as u8;
         let running = self.tails.iter_mut().find(|tail| tail.stage == Stage::Running);
