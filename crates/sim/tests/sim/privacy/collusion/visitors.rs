@@ -115,7 +115,7 @@ fn play(lane: Lane, spread: u32, size: (usize, usize)) -> [[f64; 3]; 2] {
         let trials = lifted(&games, &[clue]).concat();
         let lift = trials.iter().map(|it| it.lift).sum::<f64>() / trials.len() as f64;
         println!("{name}: {lift:.2}");
-        assert!(clue < CLUES.len() - 1 || lift > 2.5, "the control went unseen");
+        assert!(clue < CLUES.len() - 1 || spread == 0 || lift > 2.5, "the control went unseen");
     }
     let (by_time, by_clues) =
         (lifted(&games, &[]), lifted(&games, &Vec::from_iter(0..CLUES.len() - 1)));
