@@ -33,6 +33,7 @@ The odds of each clue are learnt in three worlds and used in the fourth. The oth
 | Usher, the same | 1.1 to 1.3% | 0.04 to 0.16% | 1.1% |
 | Usher, `reader`, 512 visits, all at 80 ms | 1.0% | 0.05% | 1.1% |
 | The same, 20 to 140 ms | 1.8% | 0.11% | 1.1% |
+| The same, once [a new leg rests](visits-waits.md) | 1.0% | 0.06% | 1.1% |
 | Planted: the guard is told the middle | 86% | 22% | 1.5% |
 
 The tenth's score is calculated from the others and from the couriers that real megabytes used. It takes a guard with the middle to be certain, which alone is 1%.
@@ -48,7 +49,7 @@ So the usher holds notes to steps of 400 ms, which costs a start 0.16 s at 80 ms
 | A gap in its cells when the courier answers | 1.4 |
 | A gap when the courier's cells begin | 1.1 |
 
-A middle that ticked downwards on visits' lanes, from a random start, should close the last three. Paths that differ more, or lost packets, may take the score at launch past 2%. No game has spies that act on a visit.
+With that rest, and relays' slower ticks, the last three are 1.35, 1.07 and 1.05. A middle that ticked downwards on visits' lanes, from a random start, should close them. Paths that differ more, or lost packets, may take the score at launch past 2%. No game has spies that act on a visit.
 
 ## The price
 
