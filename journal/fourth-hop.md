@@ -64,7 +64,7 @@ With that rest, and relays' slower ticks, the last three are 1.35, 1.07 and 1.05
 | Later code, with relays' slower ticks: three hops | 1.83 | 1.88 / 4.04 | 6.1 | 4.02 |
 | The same, with all of the above | 2.08 | 2.15 / 4.94 | 9.8 | 4.92 |
 
-**The median pays 0.27 s, within the 0.5 s that was allowed. The p99 pays 0.9 s, which is not.** A megabyte takes two round trips, each 0.12 s longer.
+**The median pays 0.27 s, within the 0.5 s that was allowed. The p99 pays 0.9 s, which is not. Nor is the median on real processes, 0.64 s,** in one run of debug builds at a load of 100. A megabyte takes two round trips, each 0.12 s longer.
 A new link takes 0.9 s more to build, and the p99 is a change of guard. We kept the hop, since hiding goes before speed. [The waits](visits-waits.md) has what would win that back.
 
 ## What failed
