@@ -34,6 +34,8 @@ The `restart` example, release build, on a calm virtual machine of 32 cores. It 
 
 By calculation, sharing the table with the spare copies saves 95 MB, and sorting the ring in eighths saves 154 MB at the peak of a start.
 
+A spare copy takes 43 bytes, from starts of a debug build with 120,000 and 600,000. So the 2.45 million that fit beside those blocks bring it to about 350 MB, or 370 with what else grew in those runs.
+
 A full repair queue and a courier's cache of 256 MiB come on top, and were not measured here.
 
 ## Left

@@ -39,3 +39,10 @@ Six files were raided at once in a fleet of 3,000 that was 40% full, with 150 sp
 
 So B680 is mended only in part, and the cause of the rest is not known. Sheltering a found block with six servers and not four, of which three were the raider's, did not help.
 The second wave's failure is not diagnosed either. The run with a full fleet was stopped before its first result.
+
+## A second look, with 900 servers
+
+The same six raids together left the same two over a minute: the second wave (B685), and 2 MB with busy spies (B680). Each by itself came in 21 and 35 s, on one seed. So both need the other raids' losses too, which pass a tenth.
+
+A trace of the second shows where the time goes. A visitor's read is dropped after about 4 s, and asked again of another courier. The first courier then starts from nothing, and its search began 17 s after the read, against 6 s with frozen holders.
+Even a sheltered block takes 3 s, as each read first insists with the busy holder. Asking the fallbacks before taking the one detour changed little (44 s against 52 for nine busy columns), and was not kept. Both stay open.

@@ -32,6 +32,9 @@ No socket can refuse bytes that are on their way. The test now reads 4 KiB, as r
 | The server's own count, of the firewall's | | 102 to 103% |
 | Fetches, all exact | 1,778 | 108 |
 
-There the planned rate was the bound, and no link was ended. The allowance itself is the bound only in the tests of `runtime/src/quota.rs`, where greedy sockets get 97 to 100% of a month.
+There the planned rate was the bound, and no link was ended. In the tests of `runtime/src/quota.rs`, greedy sockets get 97 to 100% of a month.
+
+In another run only two holders had a limit, of 1 TB, and a `newsroom` client published six files of 8 MB. All were saved and exact, in 6 to 15 s each.
+What those two received ran 0.5 to 6 MB ahead of their share, since a socket's buffer fills before it is read. So the smallest margin covers about 900 kills a month at such a moment.
 
 **Left (B772).** A holder does not refuse blocks for lack of allowance, and a small plan with a large disk is only advised against. Whoever sends a server six hours of its traffic can keep it quiet, unless it counts only what is sent.

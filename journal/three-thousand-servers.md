@@ -70,7 +70,8 @@ Every block had three copies when it was counted, 80 s after that kill. There we
 2. **An error in a raid stayed hidden for ten minutes,** until the twins' visit was over. They now stop with the rest, and `--no-twins` leaves them out.
 3. **Five raids did not end in 760 s,** with 26 cores busy on average, and the record was lost. The likely cause is memory. The kill above added about 8 MB to each holder, which remembers every lost server's ranges for an hour.
    Five raids and the last loss would then need about 90 GB. The ranges are now merged and cut to the 32 bits that a search sees, which by calculation is a seventh.
+   Each wiped holder's report also had every other sort all those ranges again. Now only those near the new loss are sorted.
 
 Each wiped holder also tells all 2,000 others, so one raid brings over 100,000 handshakes. That is nothing to a real fleet.
 
-With `--no-twins`, on a busy machine, 300 servers kept every promise through two raids (1,203 fetches), and 600 through three (1,352).
+With `--no-twins`, on a busy machine, 300 servers kept every promise through two raids (1,203 fetches), and 600 through five (2,614).
