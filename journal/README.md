@@ -106,6 +106,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [pdf-text](pdf-text.md): Read a PDF's text once, for the check and the viewer.
 - [zips-as-folders](zips-as-folders.md): one member of a zip, by ranges.
 - [the-page-by-paths](the-page-by-paths.md): B518, B519, B520, B670: folders, links and documents in the page.
+- [the-page-in-a-browser](the-page-in-a-browser.md): B720, B721: one set of handlers for the local page and the site, its size, and saving.
 
 ## Stewards
 

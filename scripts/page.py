@@ -177,7 +177,7 @@ def time_all(arguments: argparse.Namespace) -> None:
 
 def save_large(arguments: argparse.Namespace) -> None:
     with (
-        network(12, "--capacity", f"{arguments.megabytes * 2 // 3 + 64}MiB") as net,
+        network(12, "--capacity", f"{arguments.megabytes + 64}MiB") as net,
         desks(
             net, net.client("archive").home, arguments.browser or "chromium"
         ) as new_desk,

@@ -33,7 +33,11 @@ onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pac
   try {
     await startLoader({ module_or_path: loader });
     await wasm.default({ module_or_path: unpack(new Uint8Array(code)) });
-    pacer.onmessage = ({ data: { news, id, value } }) => wasm[news](id, value);
+    pacer.onmessage = ({ data: { news, id, value } }) => {
+      wasm[news](id, value);
+      // The module has its own copy, so this one need not wait for the garbage collector.
+      (value?.buffer ?? value)?.transfer?.(0);
+    };
     serve(page, wasm);
     postMessage({});
   } catch (error) {

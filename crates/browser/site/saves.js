@@ -77,6 +77,8 @@ export class Save {
       if (this.#filled === 0) await pass(this.#batch.slice());
     }
     this.view.done = this.view.moved = Math.min(this.view.size, this.view.done + bytes.length);
+    // Frees it now. Garbage would pile up to tens of megabytes first.
+    bytes.buffer.transfer?.(0);
     if (this.view.phase === "paused") await this.#standStill({});
   }
 
