@@ -59,6 +59,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [large-store](large-store.md): A real store of 545,000 blocks, through a loss and a crash.
 - [crowds](crowds.md): Admit a crowd that arrives at once.
 - [cost-per-reader](cost-per-reader.md): Cut what an idle reader costs.
+- [relay-cpu](relay-cpu.md): The floor under a relay's processor time, and how near it came.
 - [read-cost](read-cost.md): Cut what a busy reader costs.
 
 ## Privacy
