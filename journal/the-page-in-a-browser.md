@@ -44,8 +44,9 @@ The real site saved 1 GB exactly on `newsroom`, with a load near 90 on 32 cores.
 | Chromium | 301 | 235 | 122 |
 | Firefox | 392 | 302 | 110 |
 | Firefox, with received buffers freed at once | 367 | 251 | 294, on a busier machine |
+| Chromium, the same, with a load of 230 | 313 | 671 | 328 |
 
-Peaks vary: a save of 20 MB in Chromium, with its profile in memory, showed 373 MB. An earlier run in Firefox stopped with "nothing has come for 60 s" while the machine was overloaded.
+So the mark is not met reliably, and we have not found what the high peaks hold. A save of 20 MB in Chromium, with its profile in memory, showed 373 MB. An earlier run in Firefox stopped with "nothing has come for 60 s" while the machine was overloaded.
 The very first showed 7.4 GB. That was the test driver: with BiDi on, its memory grows with the link's traffic.
 
 ## Asking about a metered line
