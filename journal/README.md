@@ -41,6 +41,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [browser-client](browser-client.md): The same client as WebAssembly, and what a locked screen did to its guards (B710).
 - [congestion](congestion.md): Use BBR on every socket.
 - [fourth-hop](fourth-hop.md): Put an usher between a visitor's guard and its middle (B740, B742).
+- [usher-checked-from-outside](usher-checked-from-outside.md): Warm guards and lost packets take the usher past its marks (B800 to B803).
 - [visits-waits](visits-waits.md): Where a visit's waits go, and why no errand orders a whole range (B741).
 - [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.

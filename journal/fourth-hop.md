@@ -37,7 +37,7 @@ The odds of each clue are learnt in three worlds and used in the fourth. The oth
 | Planted: the guard is told the middle | 86% | 22% | 1.5% |
 
 The tenth's score is calculated from the others and from the couriers that real megabytes used. It takes a guard with the middle to be certain, which alone is 1%.
-So against a tenth the hop gains little. Its worth is that two volunteers are no longer enough, unless one is the middle.
+[Later games](usher-checked-from-outside.md) miss both marks. Against a tenth the hop gains little. Its worth is that two volunteers are no longer enough, unless one is the middle.
 
 **The model missed distance.** An usher dials the middle, so the guard's wait is three of their round trips, to the millisecond. By itself that makes the true reader 6.4 times likelier, which is near all that 64 middles can show.
 So the usher holds notes to steps of 400 ms, which costs a start 0.16 s at 80 ms. The bare wait stays in the game as a second planted leak.

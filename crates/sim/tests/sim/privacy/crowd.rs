@@ -46,16 +46,18 @@ pub struct Trial {
     /// The guard, middle and courier of that read, and the world's time then.
     pub path: [ServerId; 3],
     pub read_at: Duration,
+    pub quit_at: Duration,
     /// How many times likelier the spies' other clues make the true reader than a stranger.
     pub lift: f64,
 }
 
-/// Each of `seats` visits so many times.
+/// Each of `seats` visits so many times, and quits `stay` after it has its file.
 pub async fn visits(
     cluster: &Cluster,
     conditions: Conditions,
     lane: Lane,
     (seats, times): (usize, usize),
+    stay: Duration,
 ) -> Vec<Trial> {
     let (world, mut keys) = (&cluster.world, Vec::new());
     let reporter = cluster.client(Lane::Desk).await;
@@ -99,9 +101,14 @@ pub async fn visits(
         let tail = tails.values().rfind(|(began, it)| it[2] == courier && *began <= at);
         let &(began, path) = tail.expect("a steady tail's middle would name the guard");
         let seen = (at - started).as_secs_f64();
-        let (client, read_at) = (client.machine.id(), world.elapsed() - at.elapsed());
+        let read_at = world.elapsed() - at.elapsed();
         let is_early = at - began < EARLY;
-        Trial { is_pasted, asked, seen, is_early, client, path, read_at, lift: 1.0 }
+        if !stay.is_zero() {
+            sleep(stay).await;
+            client.machine.kill();
+        }
+        let (client, quit_at) = (client.machine.id(), world.elapsed());
+        Trial { is_pasted, asked, seen, is_early, client, path, read_at, quit_at, lift: 1.0 }
     };
     let seat = async |key| {
         let mut trials = Vec::new();
@@ -173,7 +180,8 @@ fn play(lane: Lane, size: (usize, usize)) {
     let worlds = crate::in_parallel(1..5, |seed| {
         World::run(*seed, async |world| {
             let conditions = Conditions { delay: 36 * MS, ..Conditions::default() };
-            visits(&Cluster::start(&world, ClusterSpec::default()), conditions, lane, size).await
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            visits(&cluster, conditions, lane, size, Duration::ZERO).await
         })
     });
     // With no circuits at all, and a second's doubt about when a client started.

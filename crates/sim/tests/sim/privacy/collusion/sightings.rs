@@ -21,6 +21,8 @@ use crate::privacy::{contains, crowd::Trial};
 /// Every frame on the links of visits, but for what guards send their clients.
 pub struct Log {
     frames: Arc<Mutex<Vec<Seen>>>,
+    /// When each client first reached each of its guards, the warm ones too.
+    dials: Arc<Mutex<BTreeMap<[MachineId; 2], f64>>>,
     _tap: Tap,
 }
 
@@ -34,6 +36,8 @@ struct Seen {
     kind: Kind,
     /// When it was sent, in seconds.
     at: f64,
+    /// Whether its sender's TCP had to send it again.
+    is_lost: bool,
     /// A cell's is left out.
     body: Vec<u8>,
 }
@@ -45,6 +49,12 @@ pub struct Sighting {
     pub names_middle: bool,
     pub guard: [Vec<f64>; CLUES.len()],
     pub courier: [f64; CLUES.len()],
+    /// When the courier sent cells that were lost on the way, from its tail's beat.
+    pub lost: Vec<f64>,
+    /// When the guard got cells in a bunch, and when they paused.
+    pub jolts: [Vec<f64>; 2],
+    /// How much later than a warm guard the middle saw the visitor come, and go.
+    pub middle_lags: [f64; 2],
 }
 
 /// The last is the control: what the first would be if an usher passed notes on at once.
@@ -60,12 +70,18 @@ pub const CLUES: [&str; 6] = [
 impl Log {
     pub fn start(world: &World) -> Self {
         let (frames, mut links) = (Arc::<Mutex<Vec<_>>>::default(), BTreeMap::new());
-        let log = frames.clone();
+        let dials = Arc::new(Mutex::new(BTreeMap::new()));
+        let (log, dialled) = (frames.clone(), dials.clone());
         let tap = world.tap(move |packet| {
             let is_up = packet.from_dialler;
             match packet.purpose {
                 Some(Purpose::RelayLink) => {}
-                Some(Purpose::ClientLink) if is_up => {}
+                Some(Purpose::ClientLink) if is_up => {
+                    dialled
+                        .lock()
+                        .entry([packet.from, packet.to])
+                        .or_insert(packet.at.as_secs_f64());
+                }
                 _ => return,
             }
             let Some(link) = links.get_mut(&packet.connection) else {
@@ -86,6 +102,7 @@ impl Log {
                     lane: *lane,
                     kind,
                     at: packet.at.as_secs_f64(),
+                    is_lost: !packet.delay.is_zero(),
                     body: if kind == Kind::Cell { Vec::new() } else { body.to_vec() },
                 });
             };
@@ -100,7 +117,7 @@ impl Log {
                 note(frame.kind, frame.circuit, frame.body);
             }
         });
-        Self { frames, _tap: tap }
+        Self { frames, dials, _tap: tap }
     }
 
     pub fn sighting(&self, cluster: &Cluster, trial: &Trial) -> Sighting {
@@ -157,8 +174,37 @@ impl Log {
         let asked = times(&onward, leg.circuit, Kind::Note, true)[0];
         let replies = between([next, middle]).into_iter().filter(|it| it.kind == Kind::Created);
         let own_wait = replies.map(|it| it.at - asked).find(|it| *it > 0.0);
+        let sent = to_courier.iter().filter(|it| it.circuit == tail.unwrap().circuit && !it.is_up);
+        let lost = sent.filter(|it| it.kind == Kind::Cell && it.is_lost);
+        let jolts = [0.0..0.6, 1.3..f64::MAX].map(|ticks| {
+            let of_leg = |(it, _): &(&Seen, _)| {
+                let cells = times(&onward, it.circuit, Kind::Cell, false);
+                let fits = |it: &&[f64]| {
+                    ticks.contains(&((it[1] - it[0]) / leg.lane.tick().as_secs_f64()))
+                };
+                Vec::from_iter(cells.windows(2).filter(fits).map(|it| it[0] - beat - far(next)))
+            };
+            running.iter().flat_map(of_leg).filter(|at| *at > 0.2).collect()
+        });
+
+        let to_middle = between([next, middle]);
+        let ran = times(&onward, leg.circuit, Kind::Run, true)[0];
+        let own = to_middle.iter().find(|it| it.kind == Kind::Run && it.at >= ran);
+        let at_middle = |kind| {
+            let all = own.map(|it| times(&to_middle, it.circuit, kind, true));
+            all.and_then(|it| it.last().copied()).unwrap_or(f64::NAN)
+        };
+        let dials = self.dials.lock();
+        let warm = dials.iter().find(|([from, to], _)| *from == trial.client && *to != guard);
+        let came = warm.map_or(f64::NAN, |it| *it.1);
         Sighting {
             names_middle,
+            lost: lost.map(|it| it.at + behind).collect(),
+            jolts,
+            middle_lags: [
+                at_middle(Kind::Create) - came,
+                at_middle(Kind::Close) - trial.quit_at.as_secs_f64(),
+            ],
             guard: [
                 wait(&[&running[..], &spare].concat(), Kind::Note, <[_]>::first),
                 wait(&running, Kind::Cell, <[_]>::first),

@@ -3,7 +3,7 @@
 //! All that they see comes from real visits. The other visitors are a model, as in [`crowd`]. A score
 //! is the mean probability that the spies give to the true reader.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::Rng;
@@ -22,17 +22,23 @@ const SPIES: f64 = 0.1;
 /// Two times that are this near, in seconds, count as alike.
 const NEAR: f64 = 0.012;
 
-type Games = Vec<Vec<(Trial, Sighting)>>;
+pub type Games = Vec<Vec<(Trial, Sighting)>>;
 
 /// Round trips take 80 ms on average, and up to `spread` ms more or less.
-fn visits(lane: Lane, spread: u32, size: (usize, usize)) -> Games {
+pub fn visits(
+    lane: Lane,
+    (spread, loss): (u32, f64),
+    size: (usize, usize),
+    stay: Duration,
+) -> Games {
     crate::in_parallel(1..5, |seed| {
         World::run(*seed, async |world| {
             let spec = ClusterSpec { servers: 48, slots: 60, ..ClusterSpec::default() };
+            let _losses = (loss > 0.0).then(|| world.lose_packets(80 * MS, loss));
             let (cluster, log) = (Cluster::start(&world, spec), Log::start(&world));
             let (delay, spread, jitter) = (MS * (40 - spread / 2), MS * spread, 6 * MS);
             let conditions = Conditions { delay, spread, jitter, ..Conditions::default() };
-            let trials = crowd::visits(&cluster, conditions, lane, size).await;
+            let trials = crowd::visits(&cluster, conditions, lane, size, stay).await;
             trials.into_iter().map(|trial| (trial, log.sighting(&cluster, &trial))).collect()
         })
     })
@@ -110,7 +116,7 @@ fn any_spy(servers: usize) -> f64 {
 /// Returns, at the target's crowd and then for the control, the scores of a guard with a courier, at
 /// launch and for a pasted key, and that of a spying tenth. The control tells the guard the middle.
 fn play(lane: Lane, spread: u32, size: (usize, usize)) -> [[f64; 3]; 2] {
-    let (games, courier) = (visits(lane, spread, size), spying_courier());
+    let (games, courier) = (visits(lane, (spread, 0.0), size, Duration::ZERO), spying_courier());
     for (clue, name) in CLUES.iter().enumerate() {
         let trials = lifted(&games, &[clue]).concat();
         let lift = trials.iter().map(|it| it.lift).sum::<f64>() / trials.len() as f64;
@@ -133,6 +139,7 @@ fn play(lane: Lane, spread: u32, size: (usize, usize)) -> [[f64; 3]; 2] {
             ([false, true].map(score), crowd::scores(&by_time, clients * STARTS, 0.0)[1]);
         // Some spy holds a block, and so knows the time and the couriers. Only a guard knows a
         // client. With the middle it is taken to be certain, and an usher tells it the middle.
+        // What a warm guard adds with the middle has its own game, below.
         let tenth = |pair: f64| {
             let pair = SPIES * told[1] + (1.0 - SPIES) * pair;
             let guard = SPIES + (1.0 - SPIES) * (courier * pair + (1.0 - courier) * unaided);
@@ -163,4 +170,26 @@ fn a_guard_and_a_courier_that_only_listen_do_not_name_a_visitor() {
 #[ignore = "a full-size measurement"]
 fn many_visits_at_the_top_rate() {
     [0, 60].map(|spread| play(Lane::Reader, spread, (8, 16))).into_iter().for_each(check);
+}
+
+/// A warm guard knows a client's address, and when it came and went. So does the middle, but for
+/// the address. Rivals stay for three minutes on average.
+#[test]
+fn a_warm_guard_and_the_middle_name_a_visitor_who_quits() {
+    let games = visits(Lane::Pocket, (60, 0.0), (6, 3), SECOND);
+    let lags = Vec::from_iter(games.iter().flatten().map(|it| it.1.middle_lags));
+    let seen = Vec::from_iter(lags.iter().filter(|it| !(it[0] + it[1]).is_nan()));
+    let share = seen.len() as f64 / lags.len() as f64;
+    let [came, went] = [0, 1].map(|end| {
+        let all = || seen.iter().map(|it| it[end]);
+        all().fold(f64::MIN, f64::max) - all().fold(f64::MAX, f64::min)
+    });
+    println!("{share:.2} seen to come within {came:.2} s, and to go within {went:.2} s");
+    for (clients, _) in NETWORKS {
+        let score = |rivals: f64| share * -(-rivals).exp_m1() / rivals;
+        let [stays, quits] = [1.0, went / 180.0].map(|it| score(clients * STARTS * came * it));
+        let tenth = (1.0 - SPIES) * any_spy(shelf_net::lane::WARM_LINKS) * SPIES * quits;
+        println!("{clients}: {quits:.3}, or {stays:.3} if it stays. A tenth gains {tenth:.4}");
+        assert!(quits > 0.8, "the threat model says too much (B801)");
+    }
 }
