@@ -28,7 +28,7 @@ VISITS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 5, 2, 24 * 3600
 # A client rounds a visit's cost up by less than this share of a whole one.
 ROUNDING = 0.1
 # What readers are told that a fast start adds, both ways, less the packets' headers.
-COST_BYTES = {"reader": 236e6, "pocket": 11e6}
+COST_BYTES = {"reader": 233e6, "pocket": 11e6}
 # All the payload of the steady lane's cells.
 UP_RATES = {"reader": 2240, "desk": 525_040}
 
