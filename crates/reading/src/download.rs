@@ -107,7 +107,7 @@ impl Download {
         });
         let (publication, end) = (self.browser.publication().clone(), ends.max().unwrap_or(0));
         let mut published = Cursor::new(Content::Published(publication, 0..end));
-        let (written, mut taken) = (Written::default(), HashSet::new());
+        let (written, mut taken) = (Written::default(), folders_among(&entries));
         let mut zip = ZipArchiveWriter::new(&written);
         for (path, packed) in entries {
             let (cursor, mut range) = match packed {
@@ -210,6 +210,12 @@ fn legal_path(path: &[u8]) -> String {
     Vec::from_iter(path.split('/').filter(|name| !name.is_empty()).map(legal_on_windows)).join("/")
 }
 
+/// A file with one of these paths would keep that folder from being unpacked.
+fn folders_among(entries: &[(Vec<u8>, Packed)]) -> HashSet<String> {
+    let folders = entries.iter().filter(|(_, packed)| matches!(packed, Packed::Folder));
+    folders.map(|(path, _)| legal_path(path).to_lowercase()).collect()
+}
+
 /// No file may replace another, even on a disk that ignores case.
 fn free_path(path: &str, taken: &mut HashSet<String>) -> String {
     let (folder, name) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
@@ -229,5 +235,14 @@ mod tests {
         let published = [&b"a/..\\x.txt"[..], b"a/..:x.txt", b"A/.._X.txt", b"/c:/\xff"];
         let paths = published.map(|path| free_path(&legal_path(path), &mut taken));
         assert_eq!(paths, ["a/.._x.txt", "a/.._x (2).txt", "A/.._X (3).txt", "c_/\u{fffd}"]);
+    }
+
+    #[test]
+    fn no_file_takes_a_folders_path() {
+        let mut taken = folders_among(&["Notes", "q?"].map(|path| (path.into(), Packed::Folder)));
+        assert_eq!(
+            ["notes", "q_"].map(|path| free_path(path, &mut taken)),
+            ["notes (3)", "q_ (4)"]
+        );
     }
 }
