@@ -31,6 +31,10 @@ fn http_proxy() -> (String, Arc<Mutex<Vec<String>>>) {
 fn tunnel(mut client: &TcpStream, targets: &Mutex<Vec<String>>) -> io::Result<()> {
     let lines = BufReader::new(client).lines().map_while(Result::ok);
     let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+    // As Tinyproxy answers "ada:tiny".
+    if head.iter().any(|it| it == "Proxy-Authorization: Basic YWRhOnRpbnk=") {
+        return client.write_all(b"HTTP/1.0 401 Unauthorized\r\n\r\n");
+    }
     if !head.iter().any(|it| it == "Proxy-Authorization: Basic YWRhOmh1c2g=") {
         return client.write_all(b"HTTP/1.1 407 Who?\r\n\r\n");
     }
@@ -144,6 +148,8 @@ fn a_proxys_own_refusal_is_reported_and_its_password_goes_to_no_other() {
         (net.newcomer("home"), format!("--http-proxy {proxy} --proxy-login login"));
     client.write("login", "ada:hash");
     assert!(!client.start(&flags).fails_with(&["refuses the user name"]).contains("hash"));
+    client.write("login", "ada:tiny");
+    client.start(&flags).fails_with(&["refuses the user name"]);
     client.write("login", "ada:hush");
     client.start(&flags).ok();
     assert!(!client.status().to_string().contains("hush"));

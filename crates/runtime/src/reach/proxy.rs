@@ -86,7 +86,8 @@ impl Proxy {
         };
         match status {
             200..300 => Ok(tcp),
-            407 => Err(self.refuses_login()),
+            // Tinyproxy answers a wrong password with 401.
+            401 | 407 => Err(self.refuses_login()),
             403 | 405 => Err(self.passing(format!(
                 "forbids the connection (HTTP {status}). If it allows only port 443, use bridges"
             ))),
