@@ -40,11 +40,23 @@ class Site(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", port), partial(Request, directory=folder))
         self.folder = folder
         self.requests: list[str] = []
+        # Pages that answer the next request for their path.
+        self.once: dict[str, bytes] = {}
         self.url = f"http://127.0.0.1:{self.server_port}"
 
 
 class Request(SimpleHTTPRequestHandler):
     server: Site
+
+    def do_GET(self) -> None:
+        page = self.server.once.pop(self.path, None)
+        if page is None:
+            return super().do_GET()
+        self.send_response(200)
+        self.send_header("Content-Type", "text/html; charset=utf-8")
+        self.send_header("Content-Length", str(len(page)))
+        self.end_headers()
+        self.wfile.write(page)
 
     def log_message(self, format: str, *args: object) -> None:
         self.server.requests.append(self.requestline)

@@ -12,7 +12,7 @@ from selenium.webdriver.common.keys import Keys
 
 from . import articles, documents, folders, leaks, reading, stories, styles
 from .article_samples import hostile
-from .browser import NARROW, WIDE, query, wait_for
+from .browser import NARROW, WIDE, Tab, query, wait_for
 from .desk import MEGABYTE, NEWEST, Case, Desk, Suite
 from .samples import page_saying, pdf, pdf_bomb, png, write_noise
 from .visitor import Visitor
@@ -190,12 +190,16 @@ def the_page_can_load_nothing_from_elsewhere(desk: Visitor) -> None:
         assert not other.heard
 
 
-@at_site
-def it_asks_once_whether_the_line_is_metered(desk: Visitor) -> None:
-    tab = desk.tab
+def erase(tab: Tab) -> None:
     tab.click("#erase")
     tab.click("#question-yes")
     tab.shows("#locked", "erased")
+
+
+@at_site
+def it_asks_once_whether_the_line_is_metered(desk: Visitor) -> None:
+    tab = desk.tab
+    erase(tab)
     desk.visit(f"{desk.origin}/{linked(desk, 'note.md', b'# Quay 4')}")
     articles.reads(tab, "h1", "Quay 4")
     for choice in ("#metered", "#unmetered"):
@@ -254,6 +258,40 @@ def pasted_bridges_are_used_at_once_and_remembered(desk: Visitor) -> None:
 
 
 @at_site
+def bridges_reach_a_tab_that_was_open_before(desk: Visitor) -> None:
+    """The second tab is on a cellular line, so it has not started when it is given them."""
+    first, page = desk.tab, (desk.site.folder / "index.html").read_bytes()
+    cellular = (
+        b"Object.defineProperty(navigator, 'connection', {value: {type: 'cellular'}})"
+    )
+    desk.site.once["/cellular"] = page.replace(
+        b"<head>", b"<head><script>%b</script>" % cellular, 1
+    )
+    erase(first)
+    desk.tidy()
+    assert not desk.call("state")["bridged"]
+    desk.tab = Tab(first.driver, f"{desk.origin}/cellular")
+    try:
+        desk.tab.shows("#welcome", "Nothing connects until you answer")
+        paste_bridges(desk)
+    finally:
+        first.driver.close()
+        desk.tab = first
+        first.activate()
+    first.shows("#bridged")
+    desk.await_all_parts()
+
+
+@at_site
+def an_error_page_in_the_cache_does_not_last(desk: Visitor) -> None:
+    part = desk.tab.value(f"{query('[data-resource^=pacer]')}.dataset.path")
+    desk.site.once[f"/{part}"] = b"Back soon"
+    fetched = f"fetch({part!r}, {{cache: 'reload'}}).then((it) => it.text())"
+    assert desk.tab.value(fetched) == "Back soon"
+    desk.tidy()
+
+
+@at_site
 def the_single_file_reads_and_saves_from_the_disk(desk: Visitor) -> None:
     tab, source = desk.tab, b"# From the disk"
     page = desk.write(
@@ -261,6 +299,10 @@ def the_single_file_reads_and_saves_from_the_disk(desk: Visitor) -> None:
     )
     desk.visit(page.as_uri() + linked(desk, "note.md", source))
     tab.shows("#welcome", "Nothing connects until you answer")
+    tab.value(f"{query('#bridge-lines')}.value = 'lanternshelf-bridge-1:aaaa'")
+    tab.click("#unmetered")
+    tab.shows("#welcome-error", "cut short")
+    tab.value(f"{query('#bridge-lines')}.value = ''")
     paste_bridges(desk)
     assert tab.text("#connection") == "Not connected"
     tab.click("#sealing summary")
@@ -322,6 +364,8 @@ SUITES = [
         [
             no_fetched_file_runs_with_the_sites_origin,
             a_folder_is_saved_as_a_zip_whose_paths_stay_inside,
+            an_error_page_in_the_cache_does_not_last,
+            bridges_reach_a_tab_that_was_open_before,
         ],
         is_at_site=True,
     ),

@@ -3,9 +3,9 @@
 
 export async function resource(name) {
   const { dataset, textContent } = document.querySelector(`script[data-resource="${name}"]`);
-  const reply = dataset.path
-    ? await fetch(dataset.path, { integrity: dataset.hash, cache: "force-cache" })
-    : new Response(fromBase64(textContent));
+  const get = (cache) => fetch(dataset.path, { integrity: dataset.hash, cache });
+  // The cache may hold an error page, which it would give for good.
+  const reply = dataset.path ? await get("force-cache").catch(() => get("reload")) : new Response(fromBase64(textContent));
   return new Response(reply.body.pipeThrough(new DecompressionStream("gzip")));
 }
 

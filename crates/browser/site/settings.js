@@ -1,5 +1,7 @@
 // The reader's lane and bridges: asking for them, remembering them, and starting the client with them.
 
+import { lock } from "../../web/assets/api.js";
+import { usePastedBridges } from "../../web/assets/bridges.js";
 import { bytes } from "../../web/assets/format.js";
 import { reopenItem } from "../../web/assets/item.js";
 import { lookUpText } from "../../web/assets/lookup.js";
@@ -15,6 +17,9 @@ const RECORD = "settings 1";
 const LANES = { metered: "pocket", unmetered: "reader" };
 const WHY = "Data flows while this page is open, whether you read or not. That hides you.";
 
+/** A message says only that bridges have been stored. */
+const otherTabs = new BroadcastChannel("bridges");
+
 let settings = { lane: LANES.unmetered, steady: false, bridges: "", isAnswered: false };
 let isRunning = false;
 let onStarted;
@@ -25,13 +30,17 @@ export const hasUnfinishedSaves = () => state?.transfers.some(({ phase }) => pha
 /** Ends once the client has started. */
 export async function beginReading() {
   const started = new Promise((resolve) => (onStarted = resolve));
+  await (lastChange = restore());
+  return started;
+}
+
+async function restore() {
   settings = { ...settings, ...(await recall(RECORD)) };
   showCosts(await call("lanes"));
   // A file from the disk has shown nobody anything yet, and its reader may need bridges.
   const mustAsk = isFromDisk || navigator.connection?.saveData || navigator.connection?.type === "cellular";
   if (settings.isAnswered || !mustAsk) await attempt("welcome-error", () => start(settings));
   show();
-  return started;
 }
 
 function showCosts(lanes) {
@@ -67,13 +76,13 @@ async function start({ lane, steady, bridges }) {
 }
 
 /** Changes take turns, or two clients could run. */
-function change(changes) {
-  const next = () => apply(changes);
+function change(changes, { isStored = false } = {}) {
+  const next = () => apply(changes, isStored);
   return (lastChange = lastChange.then(next, next));
 }
 
-/** Only settings with which the client has started are remembered. If it does not, nothing is connected. */
-async function apply(changes) {
+/** If the client fails to start, nothing is remembered and nothing is connected. */
+async function apply(changes, isStored) {
   const wanted = { ...settings, ...changes };
   const differs = ["lane", "steady", "bridges"].some((name) => wanted[name] !== settings[name]);
   try {
@@ -85,7 +94,7 @@ async function apply(changes) {
     settings = wanted;
     // Another tab may have been given bridges since this one started.
     const bridges = changes.bridges ?? (settings.bridges || (await recall(RECORD))?.bridges || "");
-    if (isRunning) await remember(RECORD, { ...settings, bridges });
+    if (!isStored) await remember(RECORD, { ...settings, bridges });
   } catch (error) {
     // Whoever asked for bridges must not be connected without them by their next press.
     if (!isRunning) settings.bridges = wanted.bridges;
@@ -99,7 +108,22 @@ async function apply(changes) {
 answerHere("bridges", async ({ text }) => {
   const lines = await call("bridge-lines", { text });
   await change({ bridges: lines.join("\n") });
+  otherTabs.postMessage(null);
   return lines.length;
 });
-for (const [id, lane] of Object.entries(LANES)) byId(id).onclick = () => attempt("welcome-error", () => change({ lane, isAnswered: true }));
+
+/** The other tab tells its reader that they connect only through bridges, so this one must not go on directly. */
+otherTabs.onmessage = async () => {
+  const bridges = (await recall(RECORD))?.bridges;
+  if (!bridges || settings.bridges || !onStarted || !byId("page")) return;
+  const stop = () => call("hang-up").then(() => lock("you set bridges in another tab, so this one has stopped, and so have its saves. Load the page again to use them"));
+  await (hasUnfinishedSaves() ? stop() : change({ bridges }, { isStored: true }).catch(stop));
+};
+
+async function answer(lane) {
+  await usePastedBridges();
+  await change({ lane, isAnswered: true });
+}
+
+for (const [id, lane] of Object.entries(LANES)) byId(id).onclick = () => attempt("welcome-error", () => answer(lane));
 byId("change-lane").onclick = () => attempt("lane-error", () => change({ lane: byId("lane-choice").value, steady: !byId("visit-choice").checked, isAnswered: true }));

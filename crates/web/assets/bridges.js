@@ -21,6 +21,9 @@ async function change(text) {
   byId("no-bridges").hidden = count === 0;
 }
 
+/** Lines that are still in the box, even damaged ones, show that the reader wants no direct connection. */
+export const usePastedBridges = () => box.value.trim() && change(box.value);
+
 const showUse = onChange((bridged) => (byId("bridged").hidden = byId("no-bridges").hidden = !bridged));
 
 onState(({ bridged }) => showUse(bridged));
