@@ -109,6 +109,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [zips-as-folders](zips-as-folders.md): one member of a zip, by ranges.
 - [the-page-by-paths](the-page-by-paths.md): B518, B519, B520, B670: folders, links and documents in the page.
 - [the-page-in-a-browser](the-page-in-a-browser.md): B720, B721: one set of handlers for the local page and the site, its size, and saving.
+- [trying-the-site](trying-the-site.md): B810 to B819: ways in which a reader with bridges still connected directly, and other finds.
 
 ## Stewards
 
