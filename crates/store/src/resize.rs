@@ -149,6 +149,15 @@ fn move_blocks(
         return Err(StoreError::Full);
     }
     old.layout.write(old.disk, old.key, rng)?;
+    // Hints that were left behind would tell the blocks of today from later ones (R14).
+    for page in 0..old.layout.hint_pages() {
+        if before[old.layout.hint_slot(page) as usize] == FREE {
+            let at = old.layout.hint_offset(page);
+            write_noise(at..at + PAGE_BYTES as u64, rng.random(), |at, it| {
+                old.disk.write_at(at, it)
+            })?;
+        }
+    }
     let mut moved = Vec::new();
     for (from, to) in vacated.iter().zip(free.partial_shuffle(rng, vacated.len()).0) {
         match old.read_block(*from) {

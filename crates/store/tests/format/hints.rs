@@ -171,6 +171,19 @@ fn a_store_without_hints_gets_them_and_never_shows_which_blocks_are_newer() {
     assert_eq!(by_slot(&disk).len(), blocks.len());
 }
 
+/// B820. With the key, an old page would confirm a guess at which blocks came after the resize.
+#[test]
+fn a_resize_leaves_no_old_page_of_hints() {
+    let (disk, blocks) = (Arc::<Sparse>::default(), blocks(0..4));
+    Store::create(disk.clone(), &key(), [1; 32]).unwrap().put(&blocks).unwrap();
+    assert_eq!(pages_that_open(&disk), 9);
+    let old = Vec::from_iter((19..28).map(|it| disk.0.lock().pages[&(it * PAGE as u64)].clone()));
+    resize(&*disk, &key(), SLOTS, [2; 32]).unwrap();
+    mend(&open(&disk));
+    assert_eq!(disk.0.lock().pages.values().filter(|it| old.contains(it)).count(), 0);
+    assert_eq!(wasted_reads(&disk, &blocks), 1);
+}
+
 #[test]
 fn a_power_cut_while_hints_are_made_or_changed_loses_no_block_and_misleads_no_search() {
     let (blocks, mut rng) = (blocks(0..1), StdRng::seed_from_u64(1));
