@@ -85,7 +85,8 @@ pub(super) async fn upgrade(
     is_wanted: impl Fn(&str) -> bool + Unpin,
 ) -> io::Result<(WebSocket<Socket>, Source)> {
     let (from, to) = (tcp.peer_addr()?.ip(), tcp.local_addr()?.ip());
-    let (stream, forwarded_for) = WebSocket::accept(Socket::new(tcp, traffic)?, is_wanted).await?;
+    let (stream, forwarded_for) =
+        WebSocket::accept(Socket::relayed(tcp, traffic)?, is_wanted).await?;
     Ok((stream, forwarded_for.filter(|_| is_this_machine(from, to)).unwrap_or(from).into()))
 }
 

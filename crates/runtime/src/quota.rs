@@ -116,7 +116,7 @@ impl Tab {
         (near != far).then(|| Box::new(Self::new(quota.clone())))
     }
 
-    fn new(quota: Arc<Quota>) -> Self {
+    pub fn new(quota: Arc<Quota>) -> Self {
         Self {
             quota,
             is_link: false,
@@ -305,5 +305,22 @@ mod tests {
         assert!(began.elapsed().as_secs_f64() * quota.rates[SENT] as f64 >= 2000.0);
         assert!(quota.billed[SENT].get() >= 2000 + 20 * HEADER_BYTES + ENDS_BYTES);
         assert!(quota.billed[RECEIVED].get() >= 5000 + ENDS_BYTES);
+    }
+
+    /// B821.
+    #[tokio::test]
+    async fn readers_behind_this_machines_web_server_are_billed() {
+        use tokio::net::TcpListener;
+
+        use crate::{Traffic, door::upgrade, socket::Socket, websocket::WebSocket};
+
+        let (traffic, url) = (Traffic::default(), "ws://a.example/".parse().unwrap());
+        traffic.limit(Quota::monthly([100 * LIMIT; 2]));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let site = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let site = WebSocket::open(&url, Socket::new(site, Traffic::default()).unwrap());
+        let guard = upgrade(listener.accept().await.unwrap().0, traffic.clone(), |_| true);
+        let _open = tokio::try_join!(site, guard).unwrap();
+        assert!(traffic.quota().unwrap().billed.iter().all(|it| it.get() > 100));
     }
 }

@@ -96,6 +96,13 @@ impl Socket {
         })
     }
 
+    /// One that is billed even within this machine, since a web server passes its bytes on.
+    pub(super) fn relayed(tcp: TcpStream, traffic: Traffic) -> io::Result<Self> {
+        let mut socket = Self::new(tcp, traffic)?;
+        socket.tab = socket.traffic.quota().map(|quota| Tab::new(quota.clone()).into());
+        Ok(socket)
+    }
+
     fn hold(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
         let tcp = self.tcp.as_ref().ok_or(io::ErrorKind::NotConnected)?;
         if bytes < self.held_from_bytes {
