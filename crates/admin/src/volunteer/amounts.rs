@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, de::Error};
 const MBIT: u64 = 125_000;
 /// 800 Gbit/s, the fastest port that is sold.
 const RATE_MAX: u64 = 800_000 * MBIT;
+const PLAN_HINT: &str = "As a bandwidth, write a plan's traffic like \"2TB/month\"";
 
 /// A number of bytes, such as `500 GB` or `64MiB`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -17,20 +18,30 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 ///
 /// It refuses what looks like a hosting plan's traffic for a month.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
-    let rate = parse_stored_rate(text);
-    let is_size = text.trim_end().ends_with('B');
-    if rate.as_ref().is_ok_and(|rate| is_size || *rate > RATE_MAX) {
+    let rate = parse_any_rate(text);
+    if rate.as_ref().is_ok_and(|rate| is_size(text) || *rate > RATE_MAX) {
         return Err(format!(
-            "{text:?} is not a line's speed. Write a speed like \"100Mbit/s\" or \"12MB/s\". As a \
-             bandwidth, write a plan's traffic like \"2TB/month\""
+            "{text:?} is not a line's speed. Write a speed like \"100Mbit/s\" or \"12MB/s\". \
+             {PLAN_HINT}"
         ));
     }
     rate
 }
 
-/// As [`parse_rate`], but a size counts as that much each second, as settings may have it.
+/// As [`parse_rate`], but settings may have any speed, or a size that a line can send in a second.
 pub fn parse_stored_rate(text: &str) -> Result<u64, String> {
-    let unclear = || format!("{text:?} is not a clear rate. Write \"100 Mbit/s\" or \"12 MB/s\"");
+    let rate = parse_any_rate(text)?;
+    if is_size(text) && rate >= RATE_MAX { parse_rate(text) } else { Ok(rate) }
+}
+
+fn is_size(text: &str) -> bool {
+    text.trim_end().ends_with('B')
+}
+
+fn parse_any_rate(text: &str) -> Result<u64, String> {
+    let unclear = || {
+        format!("{text:?} is not a clear rate. Write \"100 Mbit/s\" or \"12 MB/s\". {PLAN_HINT}")
+    };
     let text = text.trim();
     let amount = text.strip_suffix("/s").unwrap_or(text);
     let lower = amount.to_ascii_lowercase();

@@ -100,4 +100,15 @@ mod tests {
         }
         assert_eq!([Monthly(2 * BYTES).rate(), MonthlyOut(BYTES).rate()], [584_795; 2]);
     }
+
+    /// B822.
+    #[test]
+    fn settings_never_take_a_plans_traffic_for_each_second() {
+        let read = |text: &str| toml::Value::from(text).try_into::<Bandwidth>();
+        for text in ["2 TB", "500GB "] {
+            assert!(read(text).is_err_and(|it| it.message().contains("2TB/month")), "{text}");
+        }
+        assert_eq!(read("12 MB"), Ok(Rate(12_000_000)));
+        assert_eq!(read("16000000 Mbit/s"), Ok(Rate(2_000_000_000_000)));
+    }
 }
