@@ -12,15 +12,17 @@ static BACKSLASHES: LazyLock<Regex> = LazyLock::new(|| {
         r#"(?:\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F]|\\u[[:xdigit:]]{2})[[:xdigit:]]{2}|\\["\\/bfnrt]"#,
     )
 });
+/// Calendars and vCards also fold each long line, wherever it is full.
+static FOLDS: LazyLock<Regex> =
+    LazyLock::new(|| pattern(&format!(r"\r?\n[ \t]|{}", BACKSLASHES.as_str())));
 /// HTML inside XML is escaped twice.
 static REFERENCES: LazyLock<Regex> = LazyLock::new(|| pattern("&(?:amp;)*(#?[[:alnum:]]+;)"));
 static BACKSLASHED_START: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
-        r#"\A(?:[\[{][\[{[:space:]]*"|(?:--[[:space:]]+)+(?:MySQL|MariaDB|phpMyAdmin|PostgreSQL) )"#,
+        r#"\A(?:[\[{][\[{[:space:]]*"|/\*M?![0-9]{5}|(?:--[[:space:]]+)+(?:MySQL|MariaDB|phpMyAdmin|PostgreSQL) )"#,
     )
 });
-const BACKSLASHED_ENDINGS: [&str; 7] =
-    ["json", "jsonl", "ndjson", "js", "properties", "ics", "vcf"];
+const BACKSLASHED_ENDINGS: [&str; 5] = ["json", "jsonl", "ndjson", "js", "properties"];
 
 fn pattern(text: &str) -> Regex {
     Regex::new(text).expect("it is tested")
@@ -39,6 +41,7 @@ pub fn has_encoded_part(text: &str) -> bool {
 /// Takes text in pieces.
 pub struct Unescaper {
     escapes: Option<&'static Regex>,
+    is_folded: bool,
     /// The end of the last piece, which may be the start of an escape.
     waiting: String,
 }
@@ -47,20 +50,22 @@ impl Unescaper {
     /// For the file with this name and start. In plain text, `C:\new` must stay as it is.
     pub fn of(name: &str, start: &str) -> Self {
         let ending = name.rsplit_once('.').unwrap_or_default().1.to_ascii_lowercase();
-        let start = start.trim_start();
-        let escapes =
-            if BACKSLASHED_ENDINGS.contains(&&*ending) || BACKSLASHED_START.is_match(start) {
-                Some(&*BACKSLASHES)
-            } else {
-                start.starts_with('<').then(|| &*REFERENCES)
-            };
-        Self { escapes, waiting: String::new() }
+        let (start, is_folded) = (start.trim_start(), matches!(&*ending, "ics" | "vcf"));
+        let escapes = if is_folded {
+            Some(&*FOLDS)
+        } else if BACKSLASHED_ENDINGS.contains(&&*ending) || BACKSLASHED_START.is_match(start) {
+            Some(&*BACKSLASHES)
+        } else {
+            start.starts_with('<').then(|| &*REFERENCES)
+        };
+        Self { escapes, is_folded, waiting: String::new() }
     }
 
     /// The text that this piece completes.
     pub fn push(&mut self, piece: &str) -> String {
         let may_be_escape = |it: char| {
             self.escapes.is_some() && (it.is_ascii_alphanumeric() || "\\&#;".contains(it))
+                || self.is_folded && "\r\n".contains(it)
         };
         let (whole, rest) = piece.split_at(piece.trim_end_matches(may_be_escape).len());
         self.waiting += whole;
@@ -74,6 +79,7 @@ impl Unescaper {
         let Some(escapes) = self.escapes else { return text };
         let decode = |found: &Captures| match found.get(1) {
             Some(reference) => markup::text_of(&format!("<pre>&{}", reference.as_str())),
+            None if found[0].trim().is_empty() => String::new(),
             // Only half of a pair can fail.
             None => serde_json::from_str(&format!("\"{}\"", &found[0])).unwrap_or(" ".into()),
         };

@@ -284,6 +284,8 @@ fn escapes_are_undone_where_the_format_has_them_and_wherever_the_text_is_cut() {
         ),
         ("chat.log", r#"{"to":"Jos\u00E9"}"#, r#"{"to":"José"}"#),
         ("a.sql", r"-- MySQL dump 'one\ttwo'", "-- MySQL dump 'one\ttwo'"),
+        ("b.sql", r"/*M!999999\- */ 'one\ntwo'", "/*M!999999\\- */ 'one\ntwo'"),
+        ("a.ics", "NOTE:Liech\r\n tenstein\\nbank\r\nEND:", "NOTE:Liechtenstein\nbank\r\nEND:"),
         (
             "a.kml",
             "<a b='M&#252;ller'>Jos&amp;eacute; R&amp;D&#xA;?a&copy=1",
