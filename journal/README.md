@@ -32,6 +32,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [tick](tick.md): A reader's tick is 100 ms.
 - [pocket](pocket.md): The slow lane has a 625 ms tick.
 - [circuits](circuits.md): The handshake, and how paths are chosen.
+- [tests-changed-by-the-rush](tests-changed-by-the-rush.md): The tests that the browser, the usher and the rush changed, with a verdict on each.
 - [tests-changed-by-visits](tests-changed-by-visits.md): The tests that visits, raids and leaks made weaker, and why.
 - [legs-and-tails](legs-and-tails.md): Cut the circuit at the middle, and let the middle keep time (B111, B516).
 - [legs-and-tails-held-back](legs-and-tails-held-back.md): Why the first legs and tails failed their tests (B600 to B602).
