@@ -27,11 +27,13 @@ A bare size of 100 GB or more is refused. `12 MB`, and the `16000000 Mbit/s` tha
 | A changed limit | `server check` warns until the stewards have approved it |
 | 22 spellings of an amount | None was misread |
 | 16 ways to leave a key in an edition | All were refused |
+| `scripts/upgrade.py` from the release of 0.5, once | No promise was broken |
+| 53 reproductions of old bugs in storage, feeds and operation | 50 passed, one of them at a second try. Two no longer reach their starting state, and one needs 0.4 |
 
 ## Left
 
 B823, B825 and B826 are in the [known issues](../../docs/known-issues.md). B823 is from reading the code.
 
-B825 began with a run of B365's reproduction, in which all 576 copies came back but no file could be fetched. It kept no reason, and five more runs passed.
+B825 began with a run of B365's reproduction, in which all 576 copies came back but no file could be fetched. It kept no reason, and eight more runs passed.
 Its last step kills two of four middles and starts a reader. That step alone took up to 67 s under the same overload, beside at most 17 s on 0.5. As the load fell, it took 4 s against 2.
 So the failure was probably the fetch's limit of 60 s. That is not proved.
