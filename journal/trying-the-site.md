@@ -16,13 +16,16 @@ Three of the faults have one cause. The client keeps to its bridges, but the pag
 | B815 | A folder with the file `q?` and the folder `q_` gave a zip that would not unpack. `x` beside `X/` clashes too where case is ignored | Folders' paths are taken first |
 | B816 | Of two runs of `scripts/site` at once, one read the parsers' module while the other rewrote it, and reported success for a site with an empty module | Runs take turns. There is no test |
 | B817 | Tinyproxy answers a wrong password with 401, not 407. The client said "could not connect" for a minute | Both mean a refused login |
+| B818 | A reader who went to another address with a file open was pulled back to the site, in both browsers. Leaving closes the file, and closing it took a step back in the history | A page that has been left does not move the history |
 
-B818 and B819 are [open](../docs/known-issues.md). Sealing the single file's bridges under its passphrase needs a new stored record, and the passphrase before the bridges are known.
+The cause of B813, and B819, are [open](../docs/known-issues.md). Sealing the single file's bridges under its passphrase needs a new stored record, and the passphrase before the bridges are known.
 
 ## What held
 
 - Served from a subfolder, the web server heard the same eight requests from both browsers, and none while files were read, searched and saved. A listener that a hostile page and mail named heard nothing.
 - Saves were exact, an empty file and seven odd names included. A tab that was closed in mid-save left no download. A key that came by link was in Chromium's history, icons, sessions and usage database, and in Firefox's history and icons.
 - A save of 24 MiB was exact after a hidden tab, a freeze of 70 s, three killed guards and three frozen ones. It moved again 5.5 s after the freeze, on the same guards. After the kills that took 27 s in Chromium and 4 s in Firefox, once each, at a load of about 200 on 32 cores. The 27 s was not explained.
+- A cold build in another folder, with another time zone and locale, gave the same bytes for every file of the site.
+- With two bridges, a fetch of 1 MiB took 3 to 4 s when one was frozen or killed. With both dead, `strace` showed connections to nothing else.
 - The program fetched through Caddy, nginx, both kinds of proxy with passwords, and a bridge behind a proxy that allows only port 443.
 - From a namespace with only IPv6 it reached a bridge through TAYGA, with the prefix from a hosts file. Guards on loopback were reached through a stand-in translator.

@@ -190,6 +190,14 @@ def the_page_can_load_nothing_from_elsewhere(desk: Visitor) -> None:
         assert not other.heard
 
 
+def leaving_with_a_file_open_does_not_come_back(desk: Desk) -> None:
+    desk.look_up(desk.publish(desk.write("note.bin", b"one")))
+    desk.tab.until("history.state?.depth == 1")
+    desk.tab.value("void (history.go = () => troubles.push('it went back'))")
+    desk.tab.value("dispatchEvent(new Event('pagehide'))")
+    assert not desk.tab.sees("#item")
+
+
 def erase(tab: Tab) -> None:
     tab.click("#erase")
     tab.click("#question-yes")
@@ -364,6 +372,7 @@ SUITES = [
         [
             no_fetched_file_runs_with_the_sites_origin,
             a_folder_is_saved_as_a_zip_whose_paths_stay_inside,
+            leaving_with_a_file_open_does_not_come_back,
             an_error_page_in_the_cache_does_not_last,
             bridges_reach_a_tab_that_was_open_before,
         ],

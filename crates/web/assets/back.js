@@ -10,6 +10,8 @@ let ahead = [];
 let isTrimming = false;
 /** Whether the page is catching up with the history. */
 let isFollowing = false;
+/** Whether the reader has gone to another page, from which a step back would pull them here again. */
+let isAway = false;
 
 const pageDepth = () => levels.reduce((sum, { depth }) => sum + depth(), 0);
 const historyDepth = () => history.state?.depth ?? 0;
@@ -25,7 +27,7 @@ export function addLevel(depth, leave) {
 
 /** Gives the history one entry for each step. */
 export function syncHistory() {
-  if (isTrimming || isFollowing || !byId("page")) return;
+  if (isTrimming || isFollowing || isAway || !byId("page")) return;
   const depth = pageDepth();
   if (depth !== historyDepth()) ahead = [];
   for (let next = historyDepth() + 1; next <= depth; next++) history.pushState({ depth: next }, "");
@@ -64,5 +66,7 @@ for (const element of [byId("item"), ...document.querySelectorAll("[role=tabpane
 // The list puts itself back where it was, and the browser need not store that place.
 history.scrollRestoration = "manual";
 addEventListener("popstate", onPopState);
+addEventListener("pagehide", () => (isAway = true));
+addEventListener("pageshow", () => (isAway = false));
 addEventListener("keydown", onEscape);
 addEventListener("locked", () => (ahead = []));
