@@ -10,10 +10,11 @@ import argparse
 import os
 import shutil
 import tempfile
+import threading
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -119,25 +120,29 @@ def check(arguments: argparse.Namespace) -> None:
         if not cases:
             return 0
         own = network(12, "--capacity", "24MiB")
-        with (
-            own if suite.has_own_network else nullcontext(net) as used,
-            desks(used, publisher, name) as new_desk,
-        ):
-            desk = new_desk(
-                suite.lane, suite.can_be_cut, suite.starts_fast, suite.is_at_site
-            )
+        with ExitStack() as cleanup:
+            with starts_at_once:
+                used = cleanup.enter_context(own) if suite.has_own_network else net
+                new_desk = cleanup.enter_context(desks(used, publisher, name))
+                desk = new_desk(
+                    suite.lane, suite.can_be_cut, suite.starts_fast, suite.is_at_site
+                )
             return [run_case(case, desk) for case in cases].count(False)
 
     names = [arguments.browser] if arguments.browser else BROWSERS
+    # Dozens of browsers that start together starve the servers.
+    starts_at_once = threading.Semaphore(max(len(os.sched_getaffinity(0)) // 4, 1))
     # A client in a browser keeps its beat less well on a crowded machine, so these take turns.
+    # So do the suites with their own stewards, since one that misses a probe counts as absent.
     rounds = [
         [
             (name, it)
             for it in SUITES
             for name in names
-            if it.is_at_site == (place == "site")
+            if it.is_at_site == (place == "site") and it.has_own_network == is_apart
         ]
         for place in ([arguments.at] if arguments.at else PLACES)
+        for is_apart in (False, True)
     ]
     with (
         network(12, "--capacity", "448MiB", "--bridges", 3) as net,

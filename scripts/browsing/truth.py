@@ -161,7 +161,7 @@ def a_fourth_browser_download_is_refused_in_words(desk: Desk) -> None:
 def requests_that_wait_for_the_network_hold_up_no_other(desk: Desk) -> None:
     tab, key = desk.tab, desk.publish(desk.write("late.txt", b"text"))
     with desk.cut_off():
-        tab.value(f"""import("/api.js").then(({{call}}) => {{
+        tab.value(f"""import("/http.js").then(({{call}}) => {{
           window.names = [];
           const open = () => call("open", {{key: "{key}"}}, {{signal: new AbortController().signal}});
           for (let count = 0; count < 8; count++) open().then((it) => it.name, String).then((it) => names.push(it));

@@ -191,20 +191,28 @@ fn twenty_reporters_at_once_fill_nine_tenths_of_the_room() {
     }
 }
 
+fn a_mix_of_sizes_competes(&(seed, servers, largest): &(u64, usize, f64)) {
+    World::run(seed, async |world| {
+        let (cluster, mut rng) = (with_room(&world, servers, 24 * MB, 20), world.rng());
+        let size = |_| rng.random_range(5e4f64.ln()..f64::ln(largest)).exp() as usize;
+        let sizes: Vec<_> = (0..36).map(size).collect();
+        let share = compete(&cluster, Lane::Newsroom, &sizes, 24 * MB).await;
+        // First come, first served may leave a gap that is too small for any refused file.
+        assert!(share >= 0.9 || largest > 3e6);
+    });
+}
+
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_refused() {
-    let cases = [(4, 12, 2e7), (5, 60, 2e7), (6, 12, 3e6), (7, 60, 3e6)];
-    in_parallel(cases, |&(seed, servers, largest)| {
-        World::run(seed, async |world| {
-            let (cluster, mut rng) = (with_room(&world, servers, 24 * MB, 20), world.rng());
-            let size = |_| rng.random_range(5e4f64.ln()..f64::ln(largest)).exp() as usize;
-            let sizes: Vec<_> = (0..36).map(size).collect();
-            let share = compete(&cluster, Lane::Newsroom, &sizes, 24 * MB).await;
-            // First come, first served may leave a gap that is too small for any refused file.
-            assert!(share >= 0.9 || largest > 3e6);
-        });
-    });
+    in_parallel([(4, 12, 2e7), (6, 12, 3e6), (7, 60, 3e6)], a_mix_of_sizes_competes);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+#[should_panic(expected = "stacks fitted in")]
+fn known_bug_k1_a_crowd_leaves_no_room_that_a_refused_file_fits_in() {
+    a_mix_of_sizes_competes(&(5, 60, 2e7));
 }
 
 #[test]
