@@ -59,6 +59,44 @@ In all runs, 40% of the visitors ask at launch, and the rest after a random paus
 
 These rows are from before the first four fixes above, and have no usher. **The report's tail got worse in this small, overloaded slice.** Our reading is that lending too much spread the shortage over everyone, and that it now falls on the clients of the unluckiest guards.
 
+With those fixes and the usher, one run each, at the target's density:
+
+| Seconds | Report: p50 / p99 | Summary: p50; from the launch | Lent: guards, middles, couriers | Steady added wait p99: calm, rush |
+|---|---|---|---|---|
+| Mark | 300, or 400 | 5 | 90% | 1.2 times |
+| The same simulated slice | 257 / **510** | 3.9; 6.5 | **86**, 66, 55% | 0.84, 0.85 |
+| `rush --visitors 400 --servers 12 --victims 0,1,2`, which loses 11% | 253 / **499** | 4.0; 6.9 | **88**, 66, 56% | 0.85, 0.81 |
+| Real processes (`4bade4f7`), with no added delay | 249 / **468** | 3.2; 5.7 | **84**, 64, 53% | 0.59, 0.49 |
+
+```sh
+lanternshelf bench --mode rush --servers 30 --bandwidth 6.25MB --spread 4 --visitors 500 --clients 25 --files 6 --size-min 14KB --size-max 200KB --patience 7m --calm 45s --json
+```
+
+That machine had a load of 12 to 60 from other work. None of the 493 visitors was refused, and every byte was right. One still waited when the run ended.
+
+| Second of that run | 36 | 168 | 300 | 432 | 498 | 597 | 729 | 894 |
+|---|---|---|---|---|---|---|---|---|
+| Visitors who wait | 41 | 118 | 166 | 182 | 205 | 240 | 163 | 17 |
+| Visits' links | 41 | 152 | 244 | 312 | 273 | 272 | 255 | 248 |
+| Guards' spare room lent, % | 70 | 83 | 89 | 91 | 88 | 94 | 84 | 81 |
+
+**Two marks are missed.**
+
+- **The report's p99.** We did not trace single fetches. After the raid, simulated visits had only four fifths of their tails, and guards had fewer links than the roofline allows. Visits that end early at unlucky guards are the other likely cause.
+- **The lent share.** It is about 90% from the fifth minute. Before that, the room that is kept for 20 s of newcomers is a large part of the whole. It counts bookings, not bytes.
+
+**Runs that failed.**
+
+- A debug build behind `wide_area`, at a load of over 100, failed 603 of 605 reports and 3% of the steady fetches. Its servers did not answer status calls within 3 s, so they probably lacked processor time. **Lending counts only bandwidth,** and would not notice that.
+- With 12 servers, losing one guard of four left 45 of 185 reports unfinished six minutes after the peak.
+- Ports of 400 Mbit/s, with 3,200 visitors and 1,000 steady readers behind `wide_area`, kept 32 cores 82% busy at the peak. That run was cut off before it reported.
+- 0.5 was not run.
+
+## Projection
+
+Each server's load follows from visitors for each byte of port, which the slices keep at the target's value. The real one is a 2,000th of the target. Its median is within 2% of the roofline's 244 s, so we project about 250 s for 2 million.
+For the p99 the roofline gives 280 s, and we measured 468. A guard's count of clients varies by 14% in the slice and 3% at the target, so the truth should lie between. That is not shown.
+
 ## For separate machines
 
 Does a 4-core guard carry 1,100 clients and 112 MB/s, with links to 1,000 ushers and middles? And do steady readers keep their waits when a real port is 90% full? Loopback has no port, and a slice has only ten neighbours.
