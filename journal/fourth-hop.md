@@ -74,3 +74,17 @@ A new link takes 0.9 s more to build, and the p99 is a change of guard. We kept 
 - **`pocket` ran at half its rate (B742).** Its round trip passed the 0.8 s after which holders count as slow, so a tail took no read in its last 4.6 s. We had blamed the handover, until we printed every read.
 - **Three failures left a visit with no path,** and its fetch took 40 s. A path now has two relays, so a raid takes a fifth of them.
 - **The cure for that lost the link.** With eighteen paths that all failed, the client asked its guard too often. It now paces new legs.
+
+## The price on real processes, again
+
+These are release builds with 30 visitors for 75 s, at 80 ms and with raids, on 32 cores of their own. Each run has 119 to 164 fetches of 1 MiB, and none failed.
+
+| Seconds | Runs | Median | p99 | From the launch, median |
+|---|---|---|---|---|
+| Three hops, and relays with no heartbeat | 3, and 3 that timed out | 2.35 to 2.44 | 4.3 to 6.7 | 4.8 to 5.2 |
+| Three hops | 6 | 2.50 to 2.60 | 4.1 to 6.9 | 5.1 to 5.4 |
+| Four hops | 3 | 3.14 to 3.32 | 7.1 to 7.6 | 6.1 to 6.5 |
+
+**So the usher seems to cost 0.7 s, where 0.5 is allowed.** The rows did not alternate. We meant them to, but a copied build folder gave both sides the same program.
+The last row's three ran at once, on a host that kept its processors waiting for 1,715 s beside 2,800 s of work, so it may overstate the price. It agrees with the earlier 0.64 s.
+The heartbeat costs 0.07 to 0.23 s. The usher must win back about 0.2 s in runs that do alternate, or be taken out.
