@@ -111,6 +111,6 @@ In the `full` case the slowest refusal now takes 28.9 s (two runs), down from 42
 
 ## The test in version 0.3
 
-A guard hears nothing about blocks. With a pass and a client of its own it can still pick randomizers, and so sees new stripes at each [release](../docs/reference/calls.md#calls-to-a-holder). In the test it holds
+A guard hears nothing about blocks. With a pass and a client of its own it can still pick randomizers, and so sees new stripes at each [release](../docs/reference/calls.md#errands). In the test it holds
 one `desk` client's uplink in a rhythm, and tries to tell that client's 100 KB publishes from another's. It scores every call that reaches it, polls every holder, and picks four times a second.
 It is trained on labelled publishes, which a real guard lacks. In the control, a stripe is offered as soon as it is sealed.
