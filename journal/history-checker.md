@@ -303,3 +303,23 @@ scripts/check_history.py spared load.jsonl
 # On the others. Then `note` each fault of a whole machine, and `read`, `recall` and `judge`.
 scripts/check_history.py strike part-N.jsonl net --servers 1000 --at FIRST --spare GUARD...
 ```
+
+## The results of 0.4 and 0.5, side by side
+
+The virtual machines had 6 cores for 60 servers, and 32 for 1,000. The twenty, of 4 cores, were up to 150 ms apart with 0.2% loss,
+and also cut off, slowed and left without power.
+
+| | `ambush` | Full network | 1,000 servers | The same, again | 1,000 on twenty machines |
+|---|---|---|---|---|---|
+| Keys, all with 3 copies | 85 | 62 | 106 | 109 | 211 |
+| Fetches and opened stories, all exact | 1,491 | 4,449 | 3,654 | 3,544 | 7,275 |
+| Steady added wait with servers down: p99 / worst | 2 / 3 s | 2 / 2 s | 8 / 9 s | 7 / 12 s | 4 / 5 s |
+| Three copies again within | 27 s | 26 s | 49 s | 56 s | 53 s |
+| Tokens lost with up to a tenth down | 0 of 128 | 0 of 88 | 0 of 263 | 0 of 213 | 0 of 560 |
+| Idle and busy twins differ by | | 0.03% | 14% | 0.05% | 0.05% |
+| Promises broken | None | None | **P6, R7** | None | None |
+
+These runs were of 0.4. `crowd`, `returns` and 10,000 simulated scenarios kept every promise. In the failed run, the test had slowed one client's guard (P6), which is now excused.
+The twins' guard was starved, and only the busy twin stepped down (R7). That guard now has priority, and `scripts/starved_twins.py` judges starved guards over many pairs.
+
+On 0.5, one run of `raids` with 60 servers kept every promise, over 70 keys and 5,459 fetches. Two of 10,000 new scenarios broke a promise: one publish failed (B451), and one fetch took 61 s (B452).
