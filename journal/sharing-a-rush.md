@@ -111,3 +111,5 @@ python3 scripts/scale.py $FLEET --output results --files 20 --processes 2 --clie
 - A visit that has ended does not return when there is room.
 - Guards learn of lost servers only from the roster. If one house loses more than the others, newcomers meanwhile wait for room there.
 - A guard with room for a few visits keeps none free after a quiet period, so a newcomer may start a step below older visitors.
+
+A slice of 30 such servers with 10,000 visitors in the peak needs about 200 cores. It would show whether the slow tail is the luck of small guards, or stays at the target's 1,100 clients for each.

@@ -104,15 +104,15 @@ def commands(
     return [[*readers, "--fetch", times.calm, times.end], visitors] * args.processes
 
 
-def waves(args: argparse.Namespace, times: Schedule) -> list[list[float]]:
+def waves(args: argparse.Namespace, times: Schedule) -> list[list[Any]]:
     """Each `--wave`, with Unix times."""
-    given = [[float(number) for number in it.split(",")] for it in args.wave]
     return [
-        [times.calm + start, times.calm + end, *rest] for start, end, *rest in given
+        [times.calm + float(start), times.calm + float(end), float(rate), *rest]
+        for start, end, rate, *rest in (it.split(",") for it in args.wave)
     ]
 
 
-def machine_counters() -> Json:
+def machine_counters(port: str) -> Json:
     """The whole machine's, so that the system's work and the test network's show too."""
     ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
     hertz, idle, stolen = os.sysconf("SC_CLK_TCK"), ticks[3] + ticks[4], ticks[7]
@@ -125,6 +125,10 @@ def machine_counters() -> Json:
     return {
         "cpu_s": (sum(ticks) - idle - stolen) / hertz,
         "stolen_s": stolen / hertz,
+        "port_bytes": sum(
+            int(it.read_text())
+            for it in Path("/sys/class/net").glob(f"{port}/statistics/tx_bytes")
+        ),
         "segments_sent": int(tcp["OutSegs"]),
         "segments_resent": int(tcp["RetransSegs"]),
     }
@@ -142,7 +146,9 @@ def server_counters(server: Server) -> Json:
     }
 
 
-def meter(machine: Machine, parts: list[int], times: Schedule) -> dict[str, list[Json]]:
+def meter(
+    machine: Machine, parts: list[int], times: Schedule, port: str
+) -> dict[str, list[Json]]:
     """Readings of the machine and of each process on it, on one grid for all machines."""
     servers = {f"{it.house} {it.number}": it for it in machine.servers()}
     pids = {name: pid_of(machine.home(it)) for name, it in servers.items()}
@@ -153,7 +159,7 @@ def meter(machine: Machine, parts: list[int], times: Schedule) -> dict[str, list
     for at in range(times.join, times.end, METER_SECONDS):
         time.sleep(max(0, at - time.time()))
         readings["machine"].append(
-            {"at": at, "time": time.time(), **machine_counters()}
+            {"at": at, "time": time.time(), **machine_counters(port)}
         )
         for name, pid in pids.items():
             # A process that has failed or ended gives no more readings.
@@ -169,13 +175,15 @@ def condense(logs: list[Path]) -> Json:
     waits: defaultdict[str, list[tuple[int, int, int]]] = defaultdict(list)
     failures: defaultdict[str, list[tuple[int, int, str]]] = defaultdict(list)
     followers: Counter[int] = Counter()
-    censuses, posts = defaultdict(list), []
+    censuses, posts, visitors = defaultdict(list), [], []
     for log in logs:
         for line in map(json.loads, log.read_text().splitlines()):
             if "follows" in line:
                 followers.update(line["follows"])
             elif "edition" in line:
                 posts.append(line)
+            elif "came" in line:
+                visitors.append(line)
             elif "online" in line:
                 censuses[log.stem].append(line)
             elif line["failure"]:
@@ -188,6 +196,7 @@ def condense(logs: list[Path]) -> Json:
         "failures": failures,
         "followers": followers,
         "posts": posts,
+        "visitors": visitors,
         "censuses": censuses,
     }
 
@@ -223,6 +232,7 @@ def main() -> None:
         metavar="FROM,UNTIL,RATE,STAY[,N]",
         help="as for `bench visitors`, but in seconds from the calm and for all machines together",
     )
+    parser.add_argument("--port", default="e*", help="the interface whose bytes count")
     parser.add_argument("--no-raid", action="store_true")
     # 2 million readers make 50,000 fetches an hour, so each rests 40 hours.
     seconds = {"rest": 144_000, "join": 120, "calm": 90, "rush": 600, "after": 280}
@@ -242,7 +252,7 @@ def main() -> None:
         raid = (
             None if args.no_raid else pool.submit(fail_tenth, machine, times.raid, True)
         )
-        readings = meter(machine, [it.pid for it in parts], times)
+        readings = meter(machine, [it.pid for it in parts], times, args.port)
         victims = raid.result() if raid else {}
         exits = [it.wait() for it in parts]
     standing = [it for it in machine.servers() if it not in victims]

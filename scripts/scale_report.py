@@ -142,6 +142,7 @@ def show_usage(machines: list[Json]) -> None:
         "stolen": ("stolen_s", 1),
         "k segments/s": ("segments_sent", 1e-3),
         "resent": ("segments_resent", 1e-3),
+        "port Mbit/s": ("port_bytes", 8e-6),
         "Mbit/s out": ("sent_bytes", 8e-6),
         "in": ("received_bytes", 8e-6),
     }

@@ -7,12 +7,18 @@ use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 use clap::Parser;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
-use shelf_net::{fast_start::LENGTH, lane::Lane, roster::House};
+use shelf_net::{
+    fast_start::LENGTH,
+    lane::{CIRCUITS_PER_LINK, Lane},
+    roster::House,
+};
 use shelf_sim::{Cluster, ClusterSpec, Conditions, World, cluster::SimClient};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// What a house sends each second for one visitor of the peak, at the target.
 const BYTES_PER_VISITOR: f64 = 125_000.0;
+/// A visitor who waits longer has its story printed.
+const SLOW: Duration = Duration::from_secs(280);
 const CALM: Duration = Duration::from_secs(200);
 
 #[derive(Parser)]
@@ -81,11 +87,26 @@ async fn rush(cluster: &Cluster, args: &Args) {
         let client = cluster.visitor(world.machine(None), Lane::Reader, None, rng.random());
         online.borrow_mut().insert(index, client.clone());
         let pause = Duration::from_secs_f64(-20.0 * (1.0 - rng.random::<f64>()).log2());
-        sleep(pause * is_pasted.into()).await;
+        let pause = pause * is_pasted.into();
         let names =
             [["summary, at launch", "report, at launch"], ["summary, pasted", "report, pasted"]];
-        for (file, name) in ["summary", "report"].into_iter().enumerate() {
-            fetch(&client, file, f64::INFINITY, &[name, names[usize::from(is_pasted)][file]]).await;
+        let read = async {
+            sleep(pause).await;
+            for (file, name) in ["summary", "report"].into_iter().enumerate() {
+                fetch(&client, file, f64::INFINITY, &[name, names[usize::from(is_pasted)][file]])
+                    .await;
+            }
+        };
+        let mut story = Vec::new();
+        tokio::select! {
+            biased;
+            () = read => {}
+            () = follow(cluster, &client, &mut story) => {}
+        }
+        if start.elapsed() - pause > SLOW {
+            let [came, asked, waited] =
+                [start - began, pause, start.elapsed() - pause].map(|it| it.as_secs());
+            println!("slow: {waited} s, came at {came}, asked after {asked}: {story:?}");
         }
         tokio::spawn(async move {
             sleep_until(start + LENGTH).await;
@@ -115,6 +136,22 @@ async fn rush(cluster: &Cluster, args: &Args) {
     }
 }
 
+/// A visitor's guard and step, for how many seconds it had them, and for how many it lacked a tail.
+type Chapter = ((Option<usize>, Option<Lane>), u32, u32);
+
+async fn follow(cluster: &Cluster, client: &SimClient, story: &mut Vec<Chapter>) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let carrier = client.carrier();
+        let guard = carrier.paths().first().map(|path| path[0]);
+        let guard = cluster.servers.iter().position(|it| Some(it.member.id()) == guard);
+        let state = (guard, carrier.fast_start().map(|it| it.lane));
+        let (_, seconds, lacking) = story.pop_if(|it| it.0 == state).unwrap_or_default();
+        let lacks = state.1.is_some() && carrier.fast_circuits().len() < CIRCUITS_PER_LINK;
+        story.push((state, seconds + 1, lacking + u32::from(lacks)));
+    }
+}
+
 /// Prints what is lent through the peak, and the visits and their tails on each step.
 async fn watch(cluster: &Cluster, began: Instant, online: &RefCell<BTreeMap<usize, SimClient>>) {
     let mut sums = [[0.0; 2]; 3];
@@ -123,9 +160,8 @@ async fn watch(cluster: &Cluster, began: Instant, online: &RefCell<BTreeMap<usiz
         let servers = |house| cluster.running().filter(move |it| it.member.house == house);
         let sum = |house, name| servers(house).map(|it| it.metric(name)).sum::<f64>();
         let now = House::ALL.map(|house| {
-            let budget: u64 =
-                servers(house).filter_map(|it| it.limits.lock().lane_budget(house)).sum();
-            [sum(house, "fast_start_rate_bytes"), budget as f64 - sum(house, "lane_rate_bytes")]
+            let spare = sum(house, "lane_budget_bytes") - sum(house, "lane_rate_bytes");
+            [sum(house, "fast_start_rate_bytes"), spare]
         });
         if sum(House::Guard, "fast_starts_shortened") > 0.0 {
             sums.as_flattened_mut().iter_mut().zip(now.as_flattened()).for_each(|(a, b)| *a += b);

@@ -51,6 +51,8 @@ pub enum Priority {
 /// One server's books. Rates are bytes sent each second.
 #[derive(Clone, Default)]
 pub struct Bandwidth {
+    /// The most that may be allotted and lent, or 0 if there is no limit.
+    pub budget: Gauge,
     pub allotted: Gauge,
     /// Counts the grants that lanes gave up for slower ones.
     pub revocations: Counter,
@@ -173,7 +175,9 @@ impl Bandwidth {
         let generation = node.directory.generation();
         let cached = &mut self.books.lock().limits;
         cached.take_if(|(seen, _)| *seen != generation);
-        cached.get_or_insert_with(|| (generation, RateLimits::of(node))).1
+        let (_, limits) = cached.get_or_insert_with(|| (generation, RateLimits::of(node)));
+        self.budget.set(limits.total.try_into().unwrap_or(0));
+        *limits
     }
 
     fn grant_within(

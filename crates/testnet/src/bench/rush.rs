@@ -19,7 +19,6 @@ use serde::Serialize;
 use shelf_admin::volunteer::Folder;
 use shelf_client::Client;
 use shelf_net::roster::House;
-use shelf_server::Limits;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{
@@ -32,7 +31,7 @@ use super::{
 };
 use crate::{Node, Testnet};
 
-const SUMMARY_BYTES: u64 = 200_000;
+pub const SUMMARY_BYTES: u64 = 200_000;
 /// The others paste the key later, half of them within this many seconds.
 const AT_LAUNCH_SHARE: f64 = 0.4;
 const PASTED_AFTER: f64 = 20.0;
@@ -151,6 +150,22 @@ pub async fn rush(setup: &Setup<'_>, net: &Testnet, crowd: &mut Crowd) -> Result
     Ok((found, Rush { refused: town.refused.load(Relaxed), lent_share, series }))
 }
 
+/// How long after its launch a visitor asks.
+pub fn pause(rng: &mut impl Rng) -> Duration {
+    let pause = Duration::from_secs_f64(-PASTED_AFTER * (1.0 - rng.random::<f64>()).log2());
+    pause * u32::from(!rng.random_bool(AT_LAUNCH_SHARE))
+}
+
+/// Whether a client that has just started gets no visit.
+pub async fn is_refused(client: &Client) -> bool {
+    let granted = async {
+        while client.carrier().fast_start().is_none() {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(REFUSED_AFTER, granted).await.is_err()
+}
+
 /// From the first step that a guard forced, to the end of the `peak`.
 fn lent_share(series: &[Moment], peak: Duration) -> Option<[f64; 3]> {
     let short = || series.iter().filter(|it| it.steps_for_room > 0 && it.second <= peak.as_secs());
@@ -165,15 +180,16 @@ fn lent_share(series: &[Moment], peak: Duration) -> Option<[f64; 3]> {
 async fn look(setup: &Setup<'_>, net: &Testnet, node: Node) -> Option<(House, [u64; 4])> {
     let folder = Folder::new(net.folder(node));
     let metrics = timeout(LOOK_EVERY, folder.status(setup.machine)).await.ok()?.ok()?.metrics;
-    let names =
-        ["lane_rate_bytes", "fast_start_rate_bytes", "fast_links", "fast_starts_shortened_total"];
-    let [steady, lent, links, steps] = names.map(|it| metrics.get(it)?.as_u64());
+    let names = [
+        "lane_budget_bytes",
+        "lane_rate_bytes",
+        "fast_start_rate_bytes",
+        "fast_links",
+        "fast_starts_shortened_total",
+    ];
+    let [budget, steady, lent, links, steps] = names.map(|it| metrics.get(it)?.as_u64());
     let house = House::ALL[node.index() % House::ALL.len()];
-    let limits = Limits { bandwidth: net.plan.bandwidth_of(node.index()), ..Limits::default() };
-    Some((
-        house,
-        [limits.lane_budget(house).unwrap_or(0).saturating_sub(steady?), lent?, links?, steps?],
-    ))
+    Some((house, [budget?.saturating_sub(steady?), lent?, links?, steps?]))
 }
 
 impl Moment {
@@ -200,8 +216,7 @@ impl Town {
             let (town, mut stop, counts) = (self.clone(), crowd.stop_signal(), next < ebbs_at);
             let (client, leaves_at) =
                 (entrance.visit(setup.machine, args.lane), next + args.duration);
-            let pause = Duration::from_secs_f64(-PASTED_AFTER * (1.0 - rng.random::<f64>()).log2());
-            let pause = pause * u32::from(!rng.random_bool(AT_LAUNCH_SHARE));
+            let pause = pause(&mut rng);
             self.waiting.fetch_add(counts.into(), Relaxed);
             crowd.spawn(async move {
                 if counts {
@@ -237,12 +252,7 @@ impl Town {
     }
 
     async fn see_granted(&self, client: &Client) -> Result<()> {
-        let granted = async {
-            while client.carrier().fast_start().is_none() {
-                sleep(Duration::from_millis(200)).await;
-            }
-        };
-        self.refused.fetch_add(timeout(REFUSED_AFTER, granted).await.is_err().into(), Relaxed);
+        self.refused.fetch_add(is_refused(client).await.into(), Relaxed);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ use shelf_sdk::Entrance;
 use crate::bench::{
     document::Document,
     run::{log_sizes, publish as publish_all},
+    rush::SUMMARY_BYTES,
 };
 
 const MEGABYTES: usize = 12;
@@ -42,6 +43,7 @@ pub struct Catalog {
     pub files: Vec<Document>,
     /// Nobody reads it before the rush.
     pub headline: Document,
+    pub summary: Document,
     /// For visitors. Only a rush asks for one of the second half.
     pub megabytes: Vec<Document>,
     feed_seeds: Vec<[u8; 32]>,
@@ -66,11 +68,13 @@ pub async fn publish(machine: Machine, args: Args) -> Result<()> {
     let entrance = Entrance::read(&args.network, &args.pass)?;
     let mut sizes = log_sizes(ByteSize::kb(10), ByteSize::mb(1), args.files);
     sizes.extend([ByteSize::mb(1).0; MEGABYTES]);
-    sizes.push(args.headline_size.0);
+    sizes.extend([SUMMARY_BYTES, args.headline_size.0]);
     let mut files = publish_all(&machine, &entrance, &sizes).await?.to_vec();
     let headline = files.pop().expect("the headline was published last");
+    let summary = files.pop().expect("and the summary before it");
     let megabytes = files.split_off(args.files);
     let feed_seeds = (0..args.feeds).map(|_| shelf_runtime::random()).collect();
-    let catalog = serde_json::to_string(&Catalog { files, headline, megabytes, feed_seeds })?;
+    let catalog =
+        serde_json::to_string(&Catalog { files, headline, summary, megabytes, feed_seeds })?;
     files::write_secret(&args.output, catalog)
 }

@@ -1,9 +1,10 @@
-//! One process of visitors: new clients that start fast, ask for a megabyte, and leave.
+//! One process of visitors: new clients that start fast, ask for a file, and leave.
 
-use std::{path::PathBuf, str::FromStr, sync::Arc};
+use std::{path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::index};
+use serde::Serialize;
 use shelf_client::{
     Client, Feeds,
     carrier::{self, FastRecord},
@@ -12,18 +13,19 @@ use shelf_client::{
 use shelf_format::feed::Address;
 use shelf_net::{
     host::Host,
-    lane::Lane,
+    lane::{CIRCUITS_PER_LINK, Lane},
     roster::{Directory, NetworkFile},
 };
 use shelf_runtime::{Machine, Reach, files};
 use shelf_sdk::Entrance;
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     catalog::Catalog,
-    events::{Activity, gap, now, record, sleep_until},
+    events::{Activity, gap, now, print, record, sleep_until},
     readers::weight,
 };
+use crate::bench::rush;
 
 const LANE: Lane = Lane::Reader;
 const FOLLOWS: usize = 10;
@@ -45,7 +47,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     catalog: PathBuf,
     /// Unix times, arrivals a second, and seconds. With N, all ask at once for the catalog's Nth
-    /// megabyte from the end, or with 0 for its headline. Otherwise each asks for any, at some time
+    /// megabyte from the end, or with 0 for its headline. With `report` they read the summary and
+    /// the headline, as in `--mode rush`. Otherwise each asks for any, at some time
     #[arg(long, required = true, value_name = "FROM,UNTIL,RATE,STAY[,N]")]
     wave: Vec<Wave>,
     /// All leave at this Unix time, unless they still wait for their file
@@ -60,6 +63,29 @@ struct Wave {
     rate: f64,
     stay: f64,
     headline: Option<usize>,
+    reads_report: bool,
+}
+
+/// What became of one who came for the report. Times are seconds.
+#[derive(Serialize)]
+struct Outcome {
+    came: f64,
+    pause: f64,
+    is_refused: bool,
+    /// For the summary and the report. `None` is a failure.
+    waits: Vec<Option<f64>>,
+    #[serde(flatten)]
+    troubles: Troubles,
+}
+
+/// What held a visitor up, from its launch until it had the report.
+#[derive(Default, Serialize)]
+struct Troubles {
+    without_visit: u32,
+    lacking_tails: u32,
+    guard_changes: u32,
+    /// The longest that this process was late.
+    lag: f64,
 }
 
 struct Town {
@@ -109,6 +135,11 @@ impl Town {
         let feeds = Feeds::start(&client, feeds::Settings::for_lane(LANE));
         let follows = index::sample_weighted(&mut rng, self.addresses.len(), weight, FOLLOWS)?;
         follows.iter().try_for_each(|rank| feeds.follow(&self.addresses[rank]))?;
+        if wave.reads_report {
+            print(&self.read_report(&client, start, rush::pause(&mut rng)).await?);
+            sleep_until(self.end.min(start + wave.stay)).await;
+            return Ok(());
+        }
         let joined = Entrance::ready(&client).await;
         record(Activity::Arrival, LANE, 0, start, joined.err().map(|error| error.to_string()));
 
@@ -140,16 +171,59 @@ impl Town {
         sleep_until(self.end.min(start + wave.stay)).await;
         Ok(())
     }
+
+    async fn read_report(&self, client: &Client, came: f64, pause: Duration) -> Result<Outcome> {
+        let (mut waits, mut troubles) = (Vec::new(), Troubles::default());
+        let read = async {
+            sleep(pause).await;
+            for document in [&self.catalog.summary, &self.catalog.headline] {
+                let asked = now();
+                let outcome = document.fetch(client).await?.inspect_err(|it| eprintln!("{it}"));
+                waits.push(outcome.ok().map(|()| now() - asked));
+            }
+            anyhow::Ok(())
+        };
+        let (read, is_refused) = tokio::select! {
+            biased;
+            ended = async { tokio::join!(read, rush::is_refused(client)) } => ended,
+            () = troubles.count(client) => unreachable!("it counts for ever"),
+        };
+        read.map(|()| Outcome { came, pause: pause.as_secs_f64(), is_refused, waits, troubles })
+    }
+}
+
+impl Troubles {
+    async fn count(&mut self, client: &Client) {
+        let (carrier, mut last) = (client.carrier(), None);
+        loop {
+            let due = now() + 1.0;
+            sleep_until(due).await;
+            self.lag = self.lag.max(now() - due);
+            match carrier.fast_start() {
+                None => self.without_visit += 1,
+                Some(_) => {
+                    self.lacking_tails +=
+                        u32::from(carrier.fast_circuits().len() < CIRCUITS_PER_LINK)
+                }
+            }
+            if let Some([guard, ..]) = carrier.paths().first() {
+                self.guard_changes +=
+                    u32::from(last.replace(*guard).is_some_and(|it| it != *guard));
+            }
+        }
+    }
 }
 
 impl FromStr for Wave {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        let (reads_report, text) = (text.ends_with(",report"), text.trim_end_matches(",report"));
         let numbers = text.split(',').map(str::parse).collect::<Result<Vec<f64>, _>>()?;
         let (&[from, until, rate, stay], rest) =
             numbers.split_first_chunk().context("too few numbers")?;
         anyhow::ensure!(rate > 0.0 && rest.len() <= 1, "write FROM,UNTIL,RATE,STAY[,N]");
-        Ok(Self { from, until, rate, stay, headline: rest.first().map(|number| *number as usize) })
+        let headline = rest.first().map(|number| *number as usize);
+        Ok(Self { from, until, rate, stay, headline, reads_report })
     }
 }
