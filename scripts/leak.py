@@ -29,6 +29,7 @@ from urllib.request import ProxyHandler, Request, build_opener
 from history.record import STRIPE_BYTES
 from history.timeline import COLUMNS, COPIES
 from publishing import MB, at_once, capacity_for, peak_mb
+from subcommands import Subcommands
 from testnet import PROGRAM, Client, Network, Usage, network, run
 
 NOTE_CHARS = 520
@@ -207,24 +208,16 @@ def search(args: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    commands = parser.add_subparsers(required=True)
-
-    def command(case: Callable[[argparse.Namespace], None]) -> argparse.ArgumentParser:
-        it = commands.add_parser(case.__name__, help=case.__doc__)
-        it.set_defaults(case=case)
-        return it
-
-    command(check).add_argument("documents", type=Path)
-    command(upload).add_argument("--megabytes", type=int, default=4096)
-    it = command(notes)
+    commands = Subcommands(__doc__)
+    commands.add(check).add_argument("documents", type=Path)
+    commands.add(upload).add_argument("--megabytes", type=int, default=4096)
+    it = commands.add(notes)
     it.add_argument("documents", type=Path)
     it.add_argument("--files", type=int, default=1_000_000, help="10,000 or more")
     it.add_argument("--page", action="store_true", help="only publish, from the page")
     it.add_argument("--editions", action="store_true", help="in place of searches")
-    command(search).add_argument("folder", type=Path)
-    args = parser.parse_args()
-    args.case(args)
+    commands.add(search).add_argument("folder", type=Path)
+    commands.run()
 
 
 if __name__ == "__main__":

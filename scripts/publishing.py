@@ -22,6 +22,7 @@ from typing import TypeVar
 from history import evidence
 from history.record import STRIPE_BYTES
 from history.timeline import COLUMNS, COPIES, SEED_STRIPES
+from subcommands import Subcommands
 from testnet import Client, CommandError, Document, Network, in_parallel, network, run
 
 MB = 1_000_000
@@ -218,30 +219,22 @@ def zeros(args: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    commands = parser.add_subparsers(required=True)
-
-    def command(case: Callable[[argparse.Namespace], None]) -> argparse.ArgumentParser:
-        it = commands.add_parser(case.__name__, help=case.__doc__)
-        it.set_defaults(case=case)
-        return it
-
-    command(room)
-    it = command(crowd)
+    commands = Subcommands(__doc__)
+    commands.add(room)
+    it = commands.add(crowd)
     it.add_argument("--reporters", type=int, default=60)
     it.add_argument("--lane", default="newsroom")
-    it = command(throttled)
+    it = commands.add(throttled)
     it.add_argument("--reporters", type=int, default=16)
     it.add_argument("--lane", default="desk")
     it.add_argument("--megabytes", type=int, default=4)
     it.add_argument("--mbit", type=int, default=50, help="each courier's bandwidth")
-    it = command(reuse)
+    it = commands.add(reuse)
     it.add_argument("--servers", type=int, default=60)
     it.add_argument("--minutes", type=float, default=20)
     it.add_argument("--every", type=float, default=2, help="mean seconds between files")
-    command(zeros).add_argument("--gigabytes", type=int, default=4)
-    args = parser.parse_args()
-    args.case(args)
+    commands.add(zeros).add_argument("--gigabytes", type=int, default=4)
+    commands.run()
 
 
 if __name__ == "__main__":
