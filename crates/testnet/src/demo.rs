@@ -11,11 +11,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use rand::{RngCore, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use shelf_client::status::Status;
 use shelf_runtime::{Machine, Threads, process};
 use tokio::{io::AsyncWriteExt, process::Command};
 
 use crate::{Options, Scratch, Testnet, until_interrupted};
+
+const MEMO_BYTES: u64 = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,27 +39,36 @@ async fn demo(machine: Machine, args: Args) -> Result<()> {
     let original = args.file.map_or_else(std::env::current_exe, std::path::absolute)?;
     let (size, hash) = digest(&original)?;
     let scratch = Scratch::new()?;
+    let at = |name| scratch.0.path().join(name);
     let clock = Instant::now();
     // A closed pipe must not keep the demo from cleaning up.
     let say =
         |what: String| _ = writeln!(stdout(), "[{:5.1} s] {what}", clock.elapsed().as_secs_f64());
 
-    let capacity = Some(Options::capacity_for(args.servers, [size]));
+    let capacity = Some(Options::capacity_for(args.servers, [size, MEMO_BYTES]));
     let options = Options { servers: Some(args.servers), capacity, ..Options::default() };
     let net = scratch.up(&machine, &options).await?;
     say(format!("Started {} servers and {} stewards.", net.plan.servers, net.plan.stewards));
 
-    let reporter = Home::start(scratch.0.path().join("reporter"), &net, true).await?;
+    let mut rng = StdRng::from_seed(shelf_runtime::random());
+    let (memo, mut noise) = (at("memo"), vec![0; MEMO_BYTES as usize]);
+    rng.fill_bytes(&mut noise);
+    std::fs::write(&memo, noise)?;
+
+    let pass = net.pass_path();
+    let flags = ["--lane=newsroom".as_ref(), "--pass".as_ref(), pass.as_ref()];
+    let reporter = Home::start(at("reporter"), &net, &flags).await?;
+    let memo_key = reporter.run(&["publish", "--yes"], &[memo.as_ref()], "").await?;
     let key = reporter.run(&["publish", "--yes"], &[original.as_ref()], "").await?;
     drop(reporter);
     say(format!(
-        "A reporter published {} ({}) and left. Its key:",
+        "A reporter published a memo ({}) and {} ({}), and left. The memo's key:",
+        ByteSize(MEMO_BYTES),
         original.display(),
         ByteSize(size)
     ));
-    say(key.trim().into());
+    say(memo_key.trim().into());
 
-    let mut rng = StdRng::from_seed(shelf_runtime::random());
     let victims = net.plan.server_nodes().choose_multiple(&mut rng, args.servers / 10);
     net.kill(&victims)?;
     say(format!(
@@ -64,13 +76,21 @@ async fn demo(machine: Machine, args: Args) -> Result<()> {
         victims.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
     ));
 
-    let reader = Home::start(scratch.0.path().join("reader"), &net, false).await?;
-    let copy = scratch.0.path().join("copy");
-    reader.run(&["fetch", "--output"], &[copy.as_ref()], &key).await?;
-    say("A reader on another client fetched it through a guard, a middle and a courier.".into());
+    let reader = Home::start(at("reader"), &net, &[]).await?;
+    say("A reader started a client with the default settings.".into());
+    let (asked, memo_copy, copy) = (Instant::now(), at("memo-copy"), at("copy"));
+    reader.run(&["fetch", "--output"], &[memo_copy.as_ref()], &memo_key).await?;
+    say(format!("The reader fetched the memo in {:.1} s.", asked.elapsed().as_secs_f64()));
+    say(reader.describe_visit().await?);
+    drop(reader);
 
-    ensure!(digest(&copy)? == (size, hash), "the copy differs from the original");
-    say("The copy is identical to the original.".into());
+    let editor = Home::start(at("editor"), &net, &["--lane=newsroom".as_ref()]).await?;
+    editor.run(&["fetch", "--output"], &[copy.as_ref()], &key).await?;
+    say("An editor on the `newsroom` lane fetched the other file.".into());
+
+    let are_exact = digest(&memo_copy)? == digest(&memo)? && digest(&copy)? == (size, hash);
+    ensure!(are_exact, "a copy differs from its original");
+    say("Both copies are identical to the originals.".into());
     Ok(())
 }
 
@@ -86,15 +106,25 @@ fn digest(path: &Path) -> Result<(u64, blake3::Hash)> {
 struct Home(PathBuf);
 
 impl Home {
-    async fn start(path: PathBuf, net: &Testnet, publishes: bool) -> Result<Self> {
-        let (network, pass) = (net.network_path(), net.pass_path());
-        let mut rest = vec![network.as_os_str()];
-        if publishes {
-            rest.extend([OsStr::new("--pass"), pass.as_ref()]);
-        }
-        let home = Self(path);
-        home.run(&["client", "start", "--lane", "newsroom", "--network"], &rest, "").await?;
+    async fn start(path: PathBuf, net: &Testnet, flags: &[&OsStr]) -> Result<Self> {
+        let (home, network) = (Self(path), net.network_path());
+        let rest = [&[network.as_os_str()], flags].concat();
+        // The network is on this computer, so a proxy in the environment has nothing to hide.
+        home.run(&["client", "start", "--no-proxy", "--network"], &rest, "").await?;
         Ok(home)
+    }
+
+    async fn describe_visit(&self) -> Result<String> {
+        let status: Status =
+            serde_json::from_str(&self.run(&["client", "status", "--json"], &[], "").await?)?;
+        let [now, steady] = [status.down_bytes_per_second, status.lane.down_rate()].map(ByteSize);
+        Ok(match status.fast_seconds_left.div_ceil(60) {
+            0 => format!("It has no visit at present, so it gets its lane's {steady}/s."),
+            minutes => format!(
+                "It is in a visit: its link carries {now}/s whether it reads or not, and steps \
+                 down to {steady}/s within {minutes} minutes."
+            ),
+        })
     }
 
     /// Runs a command against this client, and returns what it printed.

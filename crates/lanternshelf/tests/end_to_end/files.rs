@@ -34,8 +34,10 @@ fn boundary_sizes_outlive_their_publisher_and_a_restart_of_the_network() {
 #[test]
 fn the_demo_passes() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../LICENSE");
-    let story = program("demo --servers 12").arg(file).ok();
-    assert!(story.contains("Killed server") && story.contains("identical"), "{story}");
+    let story = program("demo --servers 12").arg(file).env("HTTPS_PROXY", "127.0.0.1:1").ok();
+    for words in ["Killed server", "in a visit", "identical"] {
+        assert!(story.contains(words), "{story}");
+    }
 }
 
 /// The demo publishes the program unless it is given a file.
