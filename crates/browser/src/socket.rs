@@ -157,13 +157,7 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
-    }
+    shelf_net::writes_are_vectored!();
 
     fn poll_write_vectored(
         self: Pin<&mut Self>,
@@ -183,10 +177,6 @@ impl AsyncWrite for Socket {
             send(self.id, bytes, (self.leaves_at - Instant::now()).as_secs_f64() * 1e3);
             Poll::Ready(Ok(count))
         })
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -164,13 +164,7 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
-    }
+    shelf_net::writes_are_vectored!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
@@ -196,10 +190,6 @@ impl AsyncWrite for Socket {
             tab.iter_mut().for_each(|tab| tab.wrote(written));
             written
         })
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

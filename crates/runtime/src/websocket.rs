@@ -105,13 +105,7 @@ impl<S: Stream> AsyncRead for WebSocket<S> {
 }
 
 impl<S: Stream> AsyncWrite for WebSocket<S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
-    }
+    shelf_net::writes_are_vectored!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
@@ -126,10 +120,6 @@ impl<S: Stream> AsyncWrite for WebSocket<S> {
         }
         self.messages.start_send_unpin(Message::Binary(message.freeze())).map_err(as_io)?;
         Poll::Ready(Ok(count))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

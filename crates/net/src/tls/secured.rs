@@ -42,6 +42,24 @@ macro_rules! pass_down {
     };
 }
 
+/// The methods of [`AsyncWrite`] that follow from `poll_write_vectored`.
+#[macro_export]
+macro_rules! writes_are_vectored {
+    () => {
+        fn poll_write(
+            self: Pin<&mut Self>,
+            cx: &mut Context<'_>,
+            buf: &[u8],
+        ) -> Poll<io::Result<usize>> {
+            self.poll_write_vectored(cx, &[IoSlice::new(buf)])
+        }
+
+        fn is_write_vectored(&self) -> bool {
+            true
+        }
+    };
+}
+
 /// A finished TLS connection. Each write becomes records at once, so their sizes follow from its.
 pub struct Secured<S>(pub TlsStream<S>);
 
