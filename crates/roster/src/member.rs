@@ -126,11 +126,6 @@ impl Member {
         self.zone.is_some() && self.zone == other.zone || self.id() == other.id()
     }
 
-    /// Whether the two servers would put one operator in two houses.
-    pub fn is_rival_of(&self, other: &Self) -> bool {
-        self.operator == other.operator && self.house != other.house && self.id() != other.id()
-    }
-
     /// Whether the two differ at most in what can change in place: addresses, sizes and zone.
     pub fn is_same_admission(&self, other: &Self) -> bool {
         let fixed = |it: &Self| (it.id(), it.house, it.operator, it.salt);
