@@ -6,6 +6,7 @@
 
 mod page;
 mod platform;
+mod record;
 mod socket;
 mod start;
 mod storage;

@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::RemoteHandle};
-use serde::{Deserialize, Serialize};
 use shelf_client::{
     Client,
     carrier::{Carrier, FastRecord, Settings},
@@ -12,7 +11,6 @@ use shelf_crypto::PASSPHRASE_CHARS_MIN;
 use shelf_net::{
     bridge::Line,
     host::Host,
-    identity::ServerId,
     lane::Lane,
     obstacle::Obstacles,
     roster::{BadNetwork, House, NetworkFile},
@@ -21,10 +19,12 @@ use shelf_net::{
 use wasm_bindgen::prelude::*;
 use zeroize::Zeroizing;
 
-use crate::{platform::Browser, storage::Storage};
+use crate::{
+    platform::Browser,
+    record::{KEPT, Kept, ROSTER},
+    storage::Storage,
+};
 
-const KEPT: &str = "guards";
-const ROSTER: &str = "roster";
 /// Timers drive all saving, so that it shows no demand. A tab gets no warning before it is closed.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ROSTER_INTERVAL: Duration = Duration::from_secs(60);
@@ -65,13 +65,6 @@ pub enum StartError {
     WrongPassphrase,
     #[error("what this browser has kept is damaged. Clear this page's data to get new guards")]
     Damaged,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Kept {
-    secret: Zeroizing<[u8; 32]>,
-    guards: Vec<ServerId>,
-    visits: FastRecord,
 }
 
 pub async fn start(choices: Choices) -> Result<Running, StartError> {

@@ -5,15 +5,13 @@
 //! nothing, unless it is given a passphrase to seal it under.
 
 use serde::{Serialize, de::DeserializeOwned};
-use shelf_crypto::{Gcm, Nonce, random, stretch};
-use shelf_net::wire;
+use shelf_crypto::{Gcm, random, stretch};
 use wasm_bindgen::prelude::*;
-use zeroize::Zeroizing;
 
-use crate::StartError;
-
-/// It is part of every name, so that a later version can read this one's and leave it whole.
-const VERSION: u8 = 1;
+use crate::{
+    StartError,
+    record::{self, SALT, Unreadable},
+};
 
 #[wasm_bindgen(js_namespace = lantern)]
 extern "C" {
@@ -25,29 +23,28 @@ extern "C" {
 }
 
 pub(crate) struct Storage {
-    prefix: String,
+    network: Vec<u8>,
     seal: Option<Gcm>,
 }
 
 impl Storage {
     pub(crate) async fn open(network: &[u8], passphrase: Option<&str>) -> Result<Self, StartError> {
-        let kind = if passphrase.is_some() { "sealed" } else { "open" };
-        let prefix = format!("client {VERSION} {} {kind}", &blake3::hash(network).to_hex()[..16]);
-        let Some(passphrase) = passphrase else { return Ok(Self { prefix, seal: None }) };
+        let network = network.to_vec();
+        let Some(passphrase) = passphrase else { return Ok(Self { network, seal: None }) };
         if passphrase.chars().count() < shelf_crypto::PASSPHRASE_CHARS_MIN {
             return Err(StartError::ShortPassphrase);
         }
-        let name = format!("{prefix} salt");
+        let name = record::full_name(&network, true, SALT);
         replace(&name, true, Vec::new(), random::<16>().into()).await;
         let key = stretch(passphrase, &recall(&name, true).await.to_vec());
-        Ok(Self { prefix, seal: Some(Gcm::new(&*key.map_err(|_| StartError::Damaged)?)) })
+        Ok(Self { network, seal: Some(Gcm::new(&*key.map_err(|_| StartError::Damaged)?)) })
     }
 
     pub(crate) async fn get<T: DeserializeOwned>(
         &self,
         name: &str,
     ) -> Result<Option<T>, StartError> {
-        let name = format!("{} {name}", self.prefix);
+        let name = self.full_name(name);
         self.decode(&name, &recall(&name, self.seal.is_some()).await.to_vec())
     }
 
@@ -57,23 +54,19 @@ impl Storage {
         name: &str,
         change: impl Fn(Option<T>) -> T,
     ) -> Result<T, StartError> {
-        let (name, is_sealed) = (format!("{} {name}", self.prefix), self.seal.is_some());
+        let (name, is_sealed) = (self.full_name(name), self.seal.is_some());
         loop {
             let old = recall(&name, is_sealed).await.to_vec();
             let new = change(self.decode(&name, &old)?);
-            if replace(&name, is_sealed, old, self.encode(&name, &new)).await.is_truthy() {
+            let bytes = record::encode(self.seal.as_ref(), &name, &new);
+            if replace(&name, is_sealed, old, bytes).await.is_truthy() {
                 return Ok(new);
             }
         }
     }
 
-    fn encode(&self, name: &str, value: &impl Serialize) -> Vec<u8> {
-        let (mut bytes, nonce): (_, Nonce) = (wire::encode(value), random());
-        if let Some(seal) = &self.seal {
-            seal.seal(nonce, name.as_bytes(), &mut bytes);
-            bytes.extend(nonce);
-        }
-        bytes
+    fn full_name(&self, name: &str) -> String {
+        record::full_name(&self.network, self.seal.is_some(), name)
     }
 
     fn decode<T: DeserializeOwned>(
@@ -81,15 +74,9 @@ impl Storage {
         name: &str,
         stored: &[u8],
     ) -> Result<Option<T>, StartError> {
-        let mut bytes = Zeroizing::new(stored.to_vec());
-        let text = match &self.seal {
-            _ if stored.is_empty() => return Ok(None),
-            Some(seal) => {
-                let (sealed, nonce) = bytes.split_last_chunk_mut().ok_or(StartError::Damaged)?;
-                seal.open(*nonce, name.as_bytes(), sealed).ok_or(StartError::WrongPassphrase)?
-            }
-            None => stored,
-        };
-        wire::decode(text).map(Some).map_err(|_| StartError::Damaged)
+        record::decode(self.seal.as_ref(), name, stored).map_err(|cause| match cause {
+            Unreadable::Damaged => StartError::Damaged,
+            Unreadable::WrongPassphrase => StartError::WrongPassphrase,
+        })
     }
 }

@@ -329,7 +329,7 @@ impl State for Contents {
 #[cfg(test)]
 mod tests {
     use shelf_format::Pass;
-    use shelf_net::wire;
+    use shelf_net::{token::slot::Slot, wire};
 
     use super::*;
 
@@ -393,6 +393,25 @@ mod tests {
             (Record::Purpose((3, 9), Tag([7; 16])), &[&[7, 3, 9], &[7; 16]]),
             (Record::Down(vec![steward]), &[&[8, 1], &[2; 32]]),
             (Record::Blinded((3, 9), key, vec![5].into()), &[&[9, 3, 9], &[1; 8], &[1, 5]]),
+        ];
+        for (record, bytes) in pinned {
+            assert_eq!(wire::encode(&record), bytes.concat());
+        }
+    }
+
+    #[test]
+    fn the_records_that_version_0_6_added_keep_their_bytes() {
+        let (steward, key) = (wire::decode(&[2; 32]).unwrap(), wire::decode(&[1; 8]).unwrap());
+        let slot = Slot { places: 4..9, tag: [5; 8], pieces: vec![(key, vec![[6; 16]])] };
+        let claim = Claim { slot, votes: vec![(steward, wire::decode(&[7; 64]).unwrap())] };
+        let pass = Pass::rationed([1; 32]).key();
+        let pinned: [(Record, &[&[u8]]); 3] = [
+            (
+                Record::Claim(3, claim),
+                &[&[13, 3, 4, 9], &[5; 8], &[1], &[1; 8], &[1], &[6; 16], &[1], &[2; 32], &[7; 64]],
+            ),
+            (Record::Dropped(3), &[&[14, 3]]),
+            (Record::Seed(pass, PERIOD, [8; 32].into()), &[&[15], &pass.0.0, &[188, 5], &[8; 32]]),
         ];
         for (record, bytes) in pinned {
             assert_eq!(wire::encode(&record), bytes.concat());

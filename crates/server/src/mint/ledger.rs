@@ -47,7 +47,7 @@ pub struct Ledger {
     pub(super) counts: Option<Counts>,
 }
 
-/// One change to the ledger.
+/// One change to the ledger. `Owed` to `Claimed` are only read: versions before 0.6 wrote them.
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     Grant(PassKey, Grant),
@@ -165,5 +165,32 @@ impl State for Ledger {
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
         let counts = drawn.chain(served).chain(self.old_through.map(Record::OldThrough));
         grants.chain(doubt).chain(keys).chain(counts).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_format::Pass;
+    use shelf_net::wire;
+
+    use super::*;
+
+    #[test]
+    fn the_records_that_version_0_6_added_keep_their_bytes() {
+        let (period, pass) = (Period(7), Pass::rationed([1; 32]).key());
+        let stored = [&[4, 9][..], &[5; 8], &[6; 16]].concat();
+        let mark: Mark = wire::decode(&stored).unwrap();
+        assert_eq!((mark.start, mark.end, mark.tag), (4, 9, [5; 8]));
+        let slot = |standing| Record::Slot(period, pass, mark, standing);
+        let pinned: [(Record, &[&[u8]]); 5] = [
+            (slot(Standing::Copied), &[&[11, 7], &pass.0.0, &stored, &[0]]),
+            (slot(Standing::Voted), &[&[11, 7], &pass.0.0, &stored, &[1]]),
+            (slot(Standing::Won), &[&[11, 7], &pass.0.0, &stored, &[2]]),
+            (Record::Served(period, wire::decode(&[2; 32]).unwrap()), &[&[12, 7], &[2; 32]]),
+            (Record::OldThrough(period), &[&[13, 7]]),
+        ];
+        for (record, bytes) in pinned {
+            assert_eq!(wire::encode(&record), bytes.concat());
+        }
     }
 }

@@ -303,7 +303,7 @@ fn load(file: &dyn Checkpoint, mut fresh: [u8; RECORD_BYTES]) -> io::Result<Vec<
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::Likeness, *};
 
     #[test]
     fn a_checkpoint_of_version_2_or_3_counts_its_paid_stacks_and_all_once_saved() {
@@ -316,6 +316,22 @@ mod tests {
             file.extend(note("lanternshelf 4 saved tag", &header));
             assert_eq!(Records::in_file(&file).earlier(Reuse::ALL).credit(&mut 0), 2);
         }
+    }
+
+    #[test]
+    fn a_checkpoint_of_version_4_knows_the_content_that_it_has_sent() {
+        let record = |start: &[u8]| [start, &[0; 141][start.len()..]].concat();
+        let [content, name] = ["abc", "memo"].map(|it| *blake3::hash(it.as_bytes()).as_bytes());
+        let tag = blake3::derive_key("lanternshelf 6 sent tag", &[1; 16]);
+        let root = [&tag[..16], &[0, 0, 0, 0, 0, 0, 0, 3], &content, &name, &[2]].concat();
+        let file = [record(&[4]), record(&root), record(&[1; 16])].concat();
+        let reuse = |content: &str, name| {
+            let mut likeness = Likeness::to_checkpoint(&file, name);
+            likeness.push(content.as_bytes());
+            likeness.reuse(3)
+        };
+        assert_eq!(reuse("abc", "memo"), Reuse::ALL);
+        assert_eq!([reuse("abd", "memo"), reuse("abc", "other")], [Reuse::Nothing; 2]);
     }
 
     #[test]
