@@ -89,7 +89,7 @@ A raid costs more than it did (6.4 KB with five stewards), since a list names a 
 
 ## What got worse
 
-- **The code is not smaller,** which was the aim and the study's estimate (500 new lines for 1,403). Without tests, the roster, the steward and its commands had 8,771 lines and have 9,364.
+- **The code is not smaller,** which was the aim and the first design's estimate (500 new lines for 1,403). Without tests, the roster, the steward and its commands had 8,771 lines and have 9,364.
   The marks and the copying went, but a list was also its own storage, transport and backup. Votes need all three, and 280 lines read the old lists.
 - A decision is in force only once a majority run at the same time. Lists added up without that.
 - Servers no longer hold votes that wait, so those are lost if every steward is restored at once.

@@ -12,7 +12,7 @@ Refusing also needed its own machinery: to stop sending refused blocks, to judge
 | Keep the hour on disk | It shows a time, and a loss outside the hour still loses files |
 | Take only whole stripes | Anyone can encode noise, and a real stripe can lack columns |
 
-## Where the build left the study
+## Where the build left the first design
 
 These were found by reasoning, except where a test is named.
 

@@ -6,15 +6,15 @@ It also saw when the client quit, since the guard's `Close` went straight throug
 **Decision.** A **leg** goes to the middle and lasts. **Tails** go from there to couriers, one after another. The middle sends each handshake a second before a beat of 2 s, starts and ends the tail on beats, and fills every slot that the client leaves empty.
 The logic is three state machines in `crates/circuit`. The [protocol](../docs/reference/protocol.md#circuits) has the rules.
 
-## Where it departs from the study
+## Where it departs from the first design
 
-The study's figures are from its model, and the reasons here are by calculation unless they give a measurement.
+The first design's figures are from its model, and the reasons here are by calculation unless they give a measurement.
 
-| The study | Built | Why |
+| The first design | Built | Why |
 |---|---|---|
 | One leg with two tails | Two legs with one tail each | Without `Resume`, one middle's death would take both tails. Two legs can share a middle, so a leg needs no channels |
 | A beat of 16 s on `reader`, 128 s on `pocket`, and every tail one beat long | A beat of 2 s on every lane, and lives of a random number of beats | A `pocket` start would have taken up to 192 s, and `client start` has 60. The price: a tail's first beat narrows a steady visitor's crowd by up to its life in beats, about 7 |
-| A beat of 4 s and a lead of 2 s for visits | 2 s and 1 s, with tails of 4 s | The posterior at launch goes as 1 ÷ beat, so 2 s is the shortest within twice the study's table |
+| A beat of 4 s and a lead of 2 s for visits | 2 s and 1 s, with tails of 4 s | The posterior at launch goes as 1 ÷ beat, so 2 s is the shortest within twice the first design's table |
 | A control field in every cell | Notes take whole cells, every other one | The cells stay within 7 bytes of their old size |
 | The tick as the nonce | The courier tries the next count, and ignores what does not open | The client need not know which slot its cell will get |
 | The middle ticks both ways | It ticks going up, and passes cells down as they come | A courier sees only what goes up. Ticking down is for lockstep, and costs half a tick |

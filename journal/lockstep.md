@@ -48,7 +48,7 @@ Fetches that lost both circuits or their guard are 6% of all, and 44% of the slo
 - **The client takes both legs' cells in step,** 25 ms apart at least. So the dispatcher gets the same events in the same order, and needed only its clock replaced.
 - **A late leg's middle is asked through a warm guard.** If it answers, the active guard is left, and both legs resume with a ticket and repeat their cells. If not, a spare takes over.
 
-The study's `Span`, `Double` and idle mesh were not needed. Standbys could not go: without them a dead courier costs over 3 s. In all it added 1,940 lines, and replaced nothing, since other lanes kept the old way.
+The first design's `Span`, `Double` and idle mesh were not needed. Standbys could not go: without them a dead courier costs over 3 s. In all it added 1,940 lines, and replaced nothing, since other lanes kept the old way.
 `pocket` has no room in its month for the second part. `desk` would need tail cells of two sizes, and an opening to catch up in. Neither was tried.
 
 ## What each change gave

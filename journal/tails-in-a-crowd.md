@@ -4,7 +4,7 @@
 
 ## No mesh
 
-The study kept a link from every middle to every courier. With 1,000 couriers, five lanes and a keep-alive each 200 ms, that is 25,000 wake-ups a second.
+The first design kept a link from every middle to every courier. With 1,000 couriers, five lanes and a keep-alive each 200 ms, that is 25,000 wake-ups a second.
 A full middle begins about 100 tails a second, so dialling for each is far cheaper. Both figures are calculated.
 
 The dial goes with the handshake, a second before the beat. An earlier one would show when the order came. It takes three round trips, so it fits up to about 330 ms, and a later tail waits for the next beat.
@@ -33,7 +33,7 @@ A visit keeps a standby at the middle that its fetches use. Its handshake dated 
 
 ## Who asked
 
-`privacy::crowd`, 1,024 visits at the top rate. The limit is twice the study's figure.
+`privacy::crowd`, 1,024 visits at the top rate. The limit is twice the first design's figure.
 
 | Mean posterior, % | 2 million | 100,000 | 5,000 |
 |---|---|---|---|
@@ -42,11 +42,11 @@ A visit keeps a standby at the middle that its fetches use. Its handshake dated 
 | Floor, at launch / pasted | 0.54 / 0.014 | 9.9 / 0.30 | 71 / 6.7 |
 | Planted: 16 neighbours | 45 / 3.0 | 62 / 5.4 | 88 / 19 |
 
-The floor agrees with the study's, which was computed another way. The game has no faults and no steps, and its spies use only the first read's time and the middle.
+The floor agrees with the first design's, which was computed another way. The game has no faults and no steps, and its spies use only the first read's time and the middle.
 
 ## `Span` and `Double` were not built
 
-The study ordered a whole range of two couriers, so that one could fail unanswered. That serves lockstep, where the client may not react. Until then it gains little: a visit's uplink already asks four times faster than answers come, and a standby takes over in half a second.
+The first design ordered a whole range of two couriers, so that one could fail unanswered. That serves lockstep, where the client may not react. Until then it gains little: a visit's uplink already asks four times faster than answers come, and a standby takes over in half a second.
 It would also double what holders send.
 
 | 1 MiB at 80 ms, plain wait in seconds | Fetches | Median | p99 |

@@ -71,7 +71,7 @@ Warning: courier/reads `ten_times_the_readers_...` depends on the random stream.
 ## Allowance
 
 ### Loosened
-- seats `tokens_stay_spent_when_those_who_went_{in_waves,one_by_one}_return_as_their_witnesses_go` -> `tokens_count_as_spent_once_their_witnesses_rejoin_...`. Same faults. While all 7 who know are dead, a token pays again: the study's stated weakening, and the price of K44. One token asserts that limit; the other 15 (before: 1) must be Spent on all 12 after the return.
+- seats `tokens_stay_spent_when_those_who_went_{in_waves,one_by_one}_return_as_their_witnesses_go` -> `tokens_count_as_spent_once_their_witnesses_rejoin_...`. Same faults. While all 7 who know are dead, a token pays again: the first design's stated weakening, and the price of K44. One token asserts that limit; the other 15 (before: 1) must be Spent on all 12 after the return.
 - slots `a_home_that_is_lost_with_one_signature_...` -> `..._with_one_vote_...`. Signatures now follow a majority's votes, so a home lost after that loses its slot (which the design allows).
 - absences `tokens_stand_out_as_soon_as_the_steward_..._is_back` -> `..._as_soon_as_other_reporters_show_the_signature_...`, and `a_publish_that_has_begun_to_pay_waits_...` (the steward restarts ten minutes earlier). Tokens now stand out when the roster ends the steward's absence, which is when other reporters begin to show its signature.
 

@@ -4,7 +4,7 @@ All figures have 80 ms round trips and raids on a tenth of the servers.
 
 ## A failed courier
 
-The study orders a whole range from both couriers, and has the middle double one tail's rate when the other stops. That needs a new errand, a new frame, and twice the room booked for each tail.
+The first design orders a whole range from both couriers, and has the middle double one tail's rate when the other stops. That needs a new errand, a new frame, and twice the room booked for each tail.
 We kept what there was: the client asks the other tail, and a standby takes over. It had two faults (B741). With no standby it waited 3 s for a silent courier. And it closed a sound leg for a spare at another middle, which could not run beside the first.
 
 | `raid_wait --visit`, with an usher, seconds | Median | p99 | Share of the slowest 1% |

@@ -17,7 +17,7 @@ What is left is shown by `known_bug_b56_…` and `known_bug_k49_…`, beside the
 
 ## Second fix: only what is on the disk is called kept
 
-The issue's rule is that a kill loses only what was not yet called kept. The page said "Follows and stories are kept" of all of them, also of one that had just come, did not fit, or could not be saved.
+The rule is that a kill loses only what was not yet called kept. The page said "Follows and stories are kept" of all of them, also of one that had just come, did not fit, or could not be saved.
 
 **Fix.** The client notes which entries and stories each save has flushed. `Service::is_kept`, `kept` in `stories` and the page's "Kept" come from that, and the page's heading claims no more. Saves keep their timer (R21).
 The page's Stop now saves first, and asks again if that fails. Before, it said "stopped" and the failure was only in the log.
