@@ -1,17 +1,19 @@
 //! `publish`. This process reads the source, so pipes and the user's own permissions just work.
 
+mod cost;
+mod upload;
+
 use std::{
     ffi::OsString,
     fs::File,
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
-    thread,
+    sync::Arc,
     time::Instant,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use shelf_client::{Cost, Draft, Kind, PublishError, Reuse};
+use shelf_client::{Cost, PublishError, Reuse};
 use shelf_format::{
     FileKey, STRIPE_DATA_BYTES,
     layout::NAME_BYTES_MAX,
@@ -23,21 +25,25 @@ use shelf_runtime::{
     terminal::{is_discarded, stderr_file, stdout_file},
 };
 use shelf_sdk::{
-    Allowance, Status,
+    Allowance,
     home::Home,
-    source::{Choice, Excludes, HeldPipe, Source, SourceError, Steps},
+    source::{Choice, Excludes, Source, SourceError, Steps},
 };
 use shelf_summary as summary;
 use zeroize::Zeroizing;
 
+use self::{
+    cost::{caution, cost_if_running, cost_of, tokens_max, write_cost},
+    upload::{Upload, hold, publish},
+};
 use super::{
-    bar::{Bar, StepsBar},
+    bar::StepsBar,
     keys,
     terminal::{self, Terminal},
 };
 use crate::{
     commands::HomeArg,
-    control::{self, Connection, Reply, Request, UNEXPECTED, Uploader},
+    control::{self, Connection, Reply, Request, UNEXPECTED},
 };
 
 const SUMMARY_LINES_MAX: usize = 20;
@@ -197,76 +203,6 @@ fn stopped(
     shelf_sdk::Error::of_source(cause, cost.map_or(0, |cost| cost.paid))
 }
 
-/// A source, and all that it gave if it is a pipe that must be paid for.
-struct Upload {
-    source: Source,
-    held: Option<HeldPipe>,
-    base: Option<FileKey>,
-}
-
-/// Reads a pipe to its end, so that nothing is spent on one that fails or does not fit.
-fn hold(home: &Home, source: &Source, allowance: &Allowance) -> Result<HeldPipe, SourceError> {
-    let stripes_max = tokens_max(allowance).map_or(usize::MAX, |tokens| tokens as usize);
-    HeldPipe::fill(home.path(), &source.name, stripes_max, |keep| {
-        summary::read_refusing_packed_secrets(source, home, keep)
-    })
-}
-
-/// The most that the pass could pay. Before the first draw, that is not known.
-fn tokens_max(allowance: &Allowance) -> Option<u32> {
-    Some(allowance.balance.allowance.max(allowance.balance.left())).filter(|it| *it > 0)
-}
-
-/// Asks the running client. `None` for a pipe, or if its pass has no limit.
-fn cost_of(home: &Home, source: &Source, reuse: Reuse, began: Instant) -> Result<Option<Cost>> {
-    let Some(stripes) = source.stripes()? else { return Ok(None) };
-    let request = Request::Cost { stripes, ticket: source.ticket(), reuse, age: began.elapsed() };
-    let Reply::Cost(cost) = Connection::open(home, &request)?.finish(drop)? else {
-        bail!(UNEXPECTED)
-    };
-    Ok(cost)
-}
-
-/// A dry run needs no client. Without one, it cannot say what is left.
-fn cost_if_running(home: &Home, source: &Source) -> Result<Option<Cost>> {
-    match control::status(home) {
-        Ok(status) if status.allowance.is_some() => {
-            cost_of(home, source, source.resume_in(home)?, Instant::now())
-        }
-        Ok(status) if status.has_pass => Ok(None),
-        status => {
-            if let Some(error) = status.err().filter(|_| home.running().is_some()) {
-                eprintln!("warning: {error}");
-            }
-            Ok(source.stripes()?.map(Cost::without_client))
-        }
-    }
-}
-
-/// The warning that [`write_cost`] gives, if any. A pipe may use all that is left.
-fn caution(cost: Option<&Cost>, status: &Status) -> Option<String> {
-    let balance = status.allowance.as_ref()?.balance;
-    cost.map_or_else(|| balance.caution(balance.left()), |cost| cost.caution.clone())
-}
-
-fn write_cost(
-    cost: Option<&Cost>,
-    status: Option<&Status>,
-    out: &mut impl Write,
-) -> io::Result<()> {
-    match (cost, status.and_then(|status| status.allowance.as_ref())) {
-        (Some(cost), _) => writeln!(out, "{cost}"),
-        (None, Some(allowance)) => {
-            writeln!(out, "Cost: not known until the pipe ends. Of the allowance, {allowance}.")?;
-            status
-                .and_then(|status| caution(None, status))
-                .iter()
-                .try_for_each(|caution| writeln!(out, "Take care: if all is used, {caution}."))
-        }
-        (None, None) => Ok(()),
-    }
-}
-
 fn read_base(path: &Path) -> Result<FileKey> {
     keys::read_file(path).with_context(|| format!("cannot use --base {}", printable_path(path)))
 }
@@ -341,75 +277,4 @@ fn print_key(key: &str) -> Result<()> {
             "the file is published, but its key could not be written: {error}. The key is\n{key}"
         )
     })
-}
-
-/// Sends the source to the running client, as often as it asks, and waits for the key.
-fn publish(
-    home: &Home,
-    upload: &Arc<Upload>,
-    draft: Draft,
-    stand_out: bool,
-) -> Result<Zeroizing<String>> {
-    let Draft { name, kind, ticket, reuse, due_max, stored_bytes_min, .. } = draft;
-    let request = Request::Publish {
-        name,
-        folder: kind == Kind::Folder,
-        ticket,
-        reuse,
-        due_max,
-        stored_bytes_min,
-        stand_out,
-        base: upload.base.as_ref().map(FileKey::expose_text),
-    };
-    let mut connection = Connection::open(home, &request)?;
-    let bar = Bar::new("Publishing", upload.source.size());
-    let ((report, source_error), (_running, running)) = (mpsc::channel(), mpsc::channel());
-    let uploader = connection.uploader();
-    let fail = move |error| {
-        let _ = report.send(error);
-        uploader.abort();
-    };
-    let (watched, on_change) = (upload.clone(), fail.clone());
-    thread::spawn(move || watched.source.wait_for_change(&running).map(on_change));
-    loop {
-        send(home.clone(), upload.clone(), connection.uploader(), fail.clone());
-        let reply = connection.next(|step| bar.show(step));
-        if let Ok(error) = source_error.try_recv() {
-            return Err(error.into());
-        }
-        match reply? {
-            Reply::Published(key) => {
-                drop(bar);
-                let _bar = StepsBar::start(upload.source.steps());
-                upload.source.ensure_unchanged()?;
-                return Ok(key);
-            }
-            Reply::SendAgain => {}
-            _ => bail!(UNEXPECTED),
-        }
-    }
-}
-
-/// Sends the whole source on a thread that is never joined, since a pipe may stay silent after
-/// the client has refused.
-fn send(
-    home: Home,
-    upload: Arc<Upload>,
-    uploader: Uploader,
-    fail: impl FnOnce(SourceError) + Send + 'static,
-) {
-    thread::spawn(move || {
-        let end = |()| uploader.send(Vec::new()).map_err(SourceError::Cancelled);
-        // A failure to send is the client's to explain.
-        let send = |chunk| uploader.send(chunk);
-        let read = match &upload.held {
-            Some(held) => held.read_chunks(send),
-            None => summary::read_refusing_packed_secrets(&upload.source, &home, send),
-        };
-        if let Err(error) = read.and_then(end)
-            && !matches!(error, SourceError::Cancelled(_))
-        {
-            fail(error);
-        }
-    });
 }
