@@ -124,10 +124,6 @@ impl Server {
         &self.parts.courier
     }
 
-    pub fn metrics(&self) -> &Registry {
-        &self.parts.registry
-    }
-
     /// The metrics as OpenMetrics text.
     pub fn metrics_text(&self) -> String {
         self.parts.metrics_text()

@@ -218,11 +218,6 @@ impl Manifest {
         self.content_bytes
     }
 
-    /// About the memory that it takes.
-    pub fn memory_bytes(&self) -> usize {
-        self.names.len() + size_of_val(&self.entries[..])
-    }
-
     /// Where an entry's bytes lie in the publication. Empty for a subfolder.
     pub fn range(&self, entry: &Entry) -> Range<u64> {
         let start = self.start + entry.start;

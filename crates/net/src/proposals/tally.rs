@@ -1,7 +1,5 @@
 //! Servers' signed votes on a proposal, and what they add up to.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use shelf_format::{
     feed::{CLOSINGS_MAX, HEADS_MAX, Notice, Rank, parents},
@@ -142,14 +140,6 @@ impl Tally {
         let needs_sample = outcome == Outcome::Agreed && proposal.step.notice().is_some();
         (!needs_sample || self.count_role(VoterRole::Sample, proposal, roster)? == outcome)
             .then_some(outcome)
-    }
-
-    /// The servers that have agreed, in either role.
-    pub fn signers(&self, proposal: &Proposal, roster: &Roster) -> Vec<ServerId> {
-        let votes = [VoterRole::Seat, VoterRole::Sample]
-            .map(|role| self.genuine(role, &proposal.voters(role, roster), proposal));
-        let agreed = votes.iter().flatten().filter(|(_, outcome)| *outcome == Outcome::Agreed);
-        Vec::from_iter(BTreeSet::from_iter(agreed.map(|(voter, _)| voter.id())))
     }
 
     fn genuine(

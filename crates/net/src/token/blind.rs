@@ -101,11 +101,6 @@ impl PublicKey {
 }
 
 impl Blinded {
-    /// How many tokens it holds.
-    pub fn count(&self) -> u32 {
-        self.tokens.len() as u32
-    }
-
     /// What the steward is asked to sign.
     pub fn messages(&self) -> Vec<Bytes> {
         self.tokens.iter().map(|(_, it)| Bytes::copy_from_slice(&it.blind_message)).collect()

@@ -249,11 +249,6 @@ impl Steward {
         &self.shared.desk
     }
 
-    /// Its part in rationed passes.
-    pub fn mint(&self) -> &Mint {
-        &self.shared.mint
-    }
-
     /// How the steward is doing.
     pub async fn report(&self) -> Report {
         self.shared.report().await
