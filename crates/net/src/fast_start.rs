@@ -13,6 +13,8 @@ pub const LENGTH: Duration = Duration::from_secs(600);
 /// Visits step down together, on multiples of this. A fetch that spans a step shows when that
 /// was, and so dates its reader's start only to within this.
 pub const MARK: Duration = Duration::from_secs(20);
+/// When a visitor dials its warm guards, by the timetable. Its middle has seen it go by then.
+pub const WARM_FROM: Duration = Duration::from_secs(640);
 /// A day's visits may cost as much as this many whole ones.
 pub const WHOLE_VISITS_A_DAY: u64 = 5;
 

@@ -57,7 +57,7 @@ impl Couriers {
         } else {
             self.lists = paths.iter().map(list).collect();
         }
-        self.too_near = paths::too_near(&roster, guard);
+        self.too_near = paths::too_near(&roster, guard, House::Courier);
         self.records.retain(|id, _| roster.admitted(id).is_some());
     }
 

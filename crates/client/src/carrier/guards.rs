@@ -55,17 +55,26 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
             *shared.step.lock() = lane;
             shared.guards.lock().change_lane(lane, now);
         }
-        let (dials, is_settled) = {
+        let is_visiting = shared.is_visiting(woke_at, now);
+        let (dials, is_settled, was_alone) = {
             let mut guards = shared.guards.lock();
-            (guards.dial(now), guards.is_settled())
+            guards.is_visiting = is_visiting;
+            (guards.dial(now), guards.is_settled(now), guards.keeps_alone(now))
         };
         links.extend(dials.into_iter().map(|guard| keep(&shared, guard)));
         let waking =
             poll_fn(|_| if shared.woke_at() == woke_at { Poll::Pending } else { Poll::Ready(()) });
+        // The links are polled just before, so this sees at once what they have found.
+        let trouble =
+            poll_fn(|_| match was_alone && !shared.guards.lock().keeps_alone(Instant::now()) {
+                true => Poll::Ready(()),
+                false => Poll::Pending,
+            });
         tokio::select! {
             biased;
             () = waking => {}
             Some(()) = links.next() => {}
+            () = trouble => {}
             () = sleep(REVIEW_INTERVAL[usize::from(is_settled)]) => {}
         }
     }

@@ -20,8 +20,8 @@ pub const COURIERS_PER_PATH: usize = 6;
 const GUARDS: usize = 8;
 /// All that a guard can steer a visit to, by refusing the others.
 const MIDDLES_PER_VISIT: usize = 3;
-/// A guard's zone is avoided only if the couriers elsewhere are so many, and have this share of the
-/// weight. Otherwise a few servers in a zone of their own would see every fetch.
+/// A guard's zone is avoided only if the couriers or ushers elsewhere are so many, and have this share
+/// of the weight. Otherwise a few servers in a zone of their own would see every fetch.
 const ELSEWHERE_MIN: usize = 4;
 const ELSEWHERE_SHARE_MIN: f64 = 1.0 / 3.0;
 const DAY: u64 = 24 * 60 * 60;
@@ -120,9 +120,9 @@ fn span_zones(
     }
 }
 
-/// The couriers to avoid behind `guard`, since one provider would see both ends of the path.
-pub fn too_near(roster: &Roster, guard: &Guard) -> BTreeSet<ServerId> {
-    let (guard, house) = (roster.admitted(&guard.contact.id), roster.admitted_in(House::Courier));
+/// The couriers or ushers to avoid behind `guard`, since one provider would see what both do.
+pub fn too_near(roster: &Roster, guard: &Guard, house: House) -> BTreeSet<ServerId> {
+    let (guard, house) = (roster.admitted(&guard.contact.id), roster.admitted_in(house));
     let (near, far): (Vec<Member>, _) =
         house.iter().partition(|it| guard.is_some_and(|guard| guard.shares_zone(it)));
     let weights = Weights::of(house);
@@ -145,7 +145,7 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
     let ranked =
         |draw: &[u8], weights, from: &ServerId| ranked(secret, roster, draw, weights, from);
     let (middles, too_near) =
-        (ranked(&draw, &weights[0], &guard.contact.id), too_near(roster, guard));
+        (ranked(&draw, &weights[0], &guard.contact.id), too_near(roster, guard, House::Courier));
     let mut paths: Vec<Path> = Vec::new();
     for middle in middles.iter().map(Member::id).cycle().take(PATHS_PER_GUARD) {
         let draw = [&draw[..], middle.as_bytes()].concat();
@@ -166,15 +166,11 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
 /// running legs and a spare. Their couriers only tell the paths apart, since each tail's is drawn anew.
 pub fn of_visit(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
     let draw = [b"visit", &path_draw(guard, day)[..]].concat();
-    let [mut ushers, middles] = [House::Guard, House::Middle].map(|house| {
+    let [guards, middles] = [House::Guard, House::Middle].map(|house| {
         let ranked = race(secret, &draw, roster, house).into_iter();
         Vec::from_iter(ranked.filter(|it| roster.member(&it.id()).is_some()))
     });
-    // An usher hides nothing from its own operator. A network with one guard has none at all.
-    let operator = roster.admitted(&guard.contact.id).map(|it| it.operator);
-    ushers.retain(|it| it.id() != guard.contact.id);
-    ushers.sort_by_key(|it| Some(it.operator) == operator);
-    ushers.truncate(MIDDLES_PER_VISIT);
+    let ushers = ushers(guards, roster, guard);
     let (couriers, mut paths) = (roster.admitted_in(House::Courier), Vec::new());
     // The second round gives each middle another's usher, or three failures could leave no path.
     for round in 0..ushers.len().clamp(1, 2) {
@@ -191,6 +187,23 @@ pub fn of_visit(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> 
     paths.into_iter().map(|(_, path)| path).collect()
 }
 
+/// The best of `ranked` to stand behind `guard`. An usher hides nothing from its own operator or
+/// provider. A network with one guard has none at all.
+fn ushers(mut ranked: Vec<Member>, roster: &Roster, guard: &Guard) -> Vec<Member> {
+    let operator = roster.admitted(&guard.contact.id).map(|it| it.operator);
+    let too_near = too_near(roster, guard, House::Guard);
+    ranked.retain(|it| it.id() != guard.contact.id);
+    let drawbacks = |it: &Member| (Some(it.operator) == operator, too_near.contains(&it.id()));
+    ranked.sort_by_key(drawbacks);
+    // One zone's loss should not take them all. As with guards, the last must rank well by itself.
+    ranked.truncate(2 * GUARDS);
+    if let [first, second, others @ ..] = &mut ranked[..] {
+        others.sort_by_key(|it| (drawbacks(it), it.shares_zone(first) && it.shares_zone(second)));
+    }
+    ranked.truncate(MIDDLES_PER_VISIT);
+    ranked
+}
+
 /// The only couriers that tails on `path` will go to on `day`, in order.
 pub fn couriers(
     secret: &[u8; 32],
@@ -203,7 +216,7 @@ pub fn couriers(
     let weights = Weights::of(roster.admitted_in(House::Courier));
     let others =
         ranked(secret, roster, &draw, &weights, &path.middle).into_iter().map(|it| it.id());
-    let (mut others, too_near) = (Vec::from_iter(others), too_near(roster, guard));
+    let (mut others, too_near) = (Vec::from_iter(others), too_near(roster, guard, House::Courier));
     others.retain(|id| *id != path.courier);
     others.sort_by_key(|id| too_near.contains(id));
     // One of those stays on the list, for the day that every other zone is down.

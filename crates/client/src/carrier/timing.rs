@@ -113,6 +113,8 @@ pub fn throughput_period(lane: Lane) -> Duration {
 
 /// Generous, because a SOCKS5 proxy may have to build a circuit of its own first.
 pub const DIAL_TIMEOUT: Duration = tenths(MEMORY, 5);
+/// What a dial takes at most on a line that works: TCP, TLS and the guard's word.
+pub const DIAL_TIME: Duration = tenths(LINK_ROUND_TRIP, 30);
 /// How long a dial holds up the guards after it in the list.
 pub const DIAL_HEAD_START: Duration = tenths(LINK_ROUND_TRIP, 100);
 /// The wait before a lost guard is dialled again. It doubles with each failure, three times.
@@ -135,6 +137,8 @@ pub const RETURN_AFTER: Duration = tenths(MEMORY, 20);
 /// A guard that had no room, or could not carry the lane, gets no place back for this long, since
 /// each try interrupts the lane.
 pub const RETURN_AFTER_REFUSAL: Duration = tenths(MEMORY, 600);
+/// For this long after a guard could not carry the lane, a visitor keeps others ready.
+pub const UNFIT_FOR: Duration = tenths(MEMORY, 20);
 /// For this long after its last cell, a client counts as one whose guard has failed.
 pub const SERVED_FOR: Duration = tenths(MEMORY, 40);
 /// For this long after a refusal, the client puts a lack of circuits down to full servers.

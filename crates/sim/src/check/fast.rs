@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_net::{
-    fast_start::{LENGTH, steps},
+    fast_start::{LENGTH, WARM_FROM, steps},
     lane::{Direction, Lane},
     link::schedule::{Beat, Mode, opening_time},
 };
@@ -79,6 +79,14 @@ impl Watch {
         let is_allowed = steps(client_lane).any(|step| step.lane == lane);
         (!is_next_step)
             .then(|| (is_allowed.then_some(Excuse::GuardChange), format!("opened as {lane}")))
+    }
+
+    /// Whether `client` is due to open its warm links `at` that time, after a visit.
+    pub fn warms_up(&self, client: MachineId, at: Duration) -> bool {
+        self.links.values().filter(|link| link.client == client).any(|link| {
+            let late = link.origin.and_then(|origin| (at + SHIFT).checked_sub(origin + WARM_FROM));
+            late.is_some_and(|it| it < 2 * DIAL_TIME)
+        })
     }
 
     /// The links that ended before their step, while their client ran on.

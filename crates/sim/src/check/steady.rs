@@ -113,6 +113,7 @@ impl Watch {
                 self.excuses.iter().filter(|(who, ..)| who.is_none_or(|id| id == it.client));
             it.needs.is_some_and(|needs| {
                 own.any(|(_, excuse, time)| *excuse >= needs && time.contains(&it.at))
+                    || needs == Excuse::GuardChange && self.fast.warms_up(it.client, it.at)
             })
         };
         let early_ends = self.fast.early_ends();

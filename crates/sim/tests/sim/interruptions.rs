@@ -77,6 +77,24 @@ fn a_pause_of_the_clients_own_line_changes_no_guard_and_causes_no_burst() {
     }
 }
 
+/// It has no warm link to ping, and dials other guards instead.
+#[test]
+fn nor_does_it_change_a_visitors_guard() {
+    World::run(1, async |world| {
+        let cluster = start(&world, 80);
+        let tries =
+            [500, 700, 1500, 3000].repeat(2).into_iter().enumerate().map(async |(index, ms)| {
+                let lane = if index < 4 { Lane::Reader } else { Lane::Pocket };
+                let client = cluster.visitor(world.machine(None), lane, None, [index as u8; 32]);
+                sleep(8 * SECOND).await;
+                let _hold = hold_line(&world, &client, Duration::from_millis(ms));
+                sleep(6 * SECOND).await;
+                assert_eq!(client.carrier().guard_changes(), Default::default(), "{lane}, {ms} ms");
+            });
+        join_all(tries).await;
+    });
+}
+
 /// A phone freezes the page, may drop its sockets, and may take a while to find its network again.
 #[test]
 fn b710_a_locked_screen_changes_no_guard_and_costs_a_fetch_only_seconds() {

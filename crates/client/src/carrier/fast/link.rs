@@ -29,6 +29,16 @@ use crate::carrier::{
 const BUILD_INTERVAL: Duration = Duration::from_millis(600);
 const BUILDS_AHEAD: u32 = 10;
 
+/// What a visit knows of the ushers behind a link's guard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ushers {
+    Expected,
+    /// The client's own guard has reached none, and this is another.
+    Sought,
+    /// Nor have the others, so the link stays whatever comes.
+    Awaited,
+}
+
 pub struct FastLink {
     shared: Arc<Shared>,
     lane: Lane,
@@ -46,11 +56,20 @@ pub struct FastLink {
     takes_over_until: Instant,
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
+    ushers: Ushers,
+    /// For how long, in the guard's batches, new legs have had no answer and no other leg a cell.
+    unanswered_for: Option<Duration>,
 }
 
 impl FastLink {
     /// It `takes_over` if the link to another guard has just been lost.
-    pub fn new(shared: Arc<Shared>, guard: Guard, lane: Lane, takes_over: bool) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        guard: Guard,
+        lane: Lane,
+        takes_over: bool,
+        ushers: Ushers,
+    ) -> Self {
         let (now, mut legs) = (Instant::now(), Legs::new(shared.clone(), guard, lane));
         if takes_over {
             legs.hurry(now);
@@ -68,6 +87,8 @@ impl FastLink {
             overtaken_at: None,
             takes_over_until: now + LINE_PAUSE * u32::from(takes_over),
             unjudged_bytes: 0,
+            ushers,
+            unanswered_for: None,
         }
     }
 
@@ -85,6 +106,7 @@ impl FastLink {
             let best = due.min_by_key(|it| (!self.legs.may_run(&it.path), it.failures));
             let Some(path) = best.map(|slot| slot.path) else { return };
             self.legs.build(path, &mut self.outbox);
+            self.unanswered_for = self.unanswered_for.or(path.usher.map(|_| Duration::ZERO));
             self.builds_at = self.builds_at.max(now) + BUILD_INTERVAL;
         }
     }
@@ -123,9 +145,16 @@ impl FastLink {
 
     /// Whether no leg brings cells, and as many paths as it tries at once have failed.
     fn lacks_paths(&self) -> bool {
+        let failed = self.legs.slots.iter().filter(|slot| slot.failures > 0).count();
         self.legs.count(Circuit::is_serving) == 0
-            && self.legs.slots.iter().filter(|slot| slot.failures > 0).count()
-                >= self.legs.slots.iter().count().min(PATHS_PER_GUARD)
+            && (self.ushers != Ushers::Expected
+                || failed >= self.legs.slots.iter().count().min(PATHS_PER_GUARD))
+    }
+
+    /// Whether to look for ushers behind another guard. No middle or courier can cause that (R8).
+    pub fn lacks_ushers(&self) -> bool {
+        self.ushers != Ushers::Awaited
+            && self.unanswered_for > Some(self.lane.shape().round_trip_max())
     }
 
     /// Ages the legs by the guard's batches that have come, so that none is blamed for the
@@ -138,6 +167,7 @@ impl FastLink {
         }
         self.unjudged_bytes %= beat.bytes;
         let (time, longest) = (beat.tick * batches as u32, self.lane.shape().round_trip_max());
+        self.unanswered_for.iter_mut().for_each(|it| *it += time);
         self.patience.observe(self.legs.age(time, &self.outbox), now);
         let round_trip = self.legs.circuits.values().filter_map(Circuit::round_trip).min();
         let patience = self.patience.limit(round_trip.unwrap_or(longest));
@@ -160,7 +190,7 @@ impl Endpoint for FastLink {
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         self.line.tick();
-        if self.line.is_too_slow() {
+        if self.line.is_too_slow() || self.lacks_ushers() {
             return Err(LinkError::Unused);
         }
         if silence >= DEAD_AFTER {
@@ -186,6 +216,10 @@ impl Endpoint for FastLink {
         }
         if (frame.kind, frame.circuit) == (Kind::Close, NO_CIRCUIT) {
             return Err(LinkError::Refused);
+        }
+        // A server that has no room has answered too.
+        if frame.kind != Kind::Stalled && (frame.kind != Kind::Close || frame.flag()) {
+            self.unanswered_for = None;
         }
         if self.legs.handle_frame(frame, &mut self.outbox, now) {
             self.shared.await_visit(self.lane);

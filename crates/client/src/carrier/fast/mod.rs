@@ -13,7 +13,7 @@ use std::{io, sync::Arc, time::Duration};
 use futures::task::AtomicWaker;
 use shelf_net::{
     entry,
-    fast_start::{MARK, Step, bytes_max, opening_bytes, steady_bytes, steps},
+    fast_start::{MARK, Step, WARM_FROM, bytes_max, opening_bytes, steady_bytes, steps},
     host::Purpose,
     lane::{Direction, Lane},
     link::{
@@ -24,7 +24,10 @@ use shelf_net::{
 };
 
 pub use self::record::FastRecord;
-use self::{cost::Cost, link::FastLink};
+use self::{
+    cost::Cost,
+    link::{FastLink, Ushers},
+};
 use super::{
     Carrier, Shared,
     dispatch::joins,
@@ -36,6 +39,11 @@ use super::{
 const BREAKS_MAX: u32 = 3;
 /// A running client begins another visit after so many grace periods without a link.
 const ABSENCE_GRACES: u32 = 2;
+
+/// A visit tries so many other guards if its own reaches no usher.
+const DETOURS_MAX: usize = 2;
+/// Stewards sign hourly, so a guard that brings only older lists may be withholding the news.
+const LISTS_AGE_MAX: Duration = Duration::from_secs(3 * 3600);
 
 /// A visit that a guard has granted, and that is running now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +67,8 @@ pub struct FastState {
     /// Whether the relays behind the running link take none of its circuits.
     lacks_paths: bool,
     crowd: Option<u64>,
+    /// The mark after the latest visit's first, or its start until a guard has answered.
+    marked_at: Option<Instant>,
 }
 
 /// One visit, over all the guards that it meets.
@@ -71,6 +81,12 @@ struct Visit<'a> {
     began: Instant,
     /// That of its latest link.
     guard: Option<Guard>,
+}
+
+/// Why a link ended without breaking.
+enum End {
+    StepDown,
+    NoUsher,
 }
 
 /// Goes on while the machine sleeps, which timers do not.
@@ -166,7 +182,7 @@ impl<'a> Visit<'a> {
     fn begin(shared: &'a Arc<Shared>, date: Duration) -> Option<Self> {
         let mut state = shared.fast.lock();
         state.record.filter(|it| it.allows_visit(date))?;
-        state.latest = Some((date, Cost::default()));
+        (state.latest, state.marked_at) = (Some((date, Cost::default())), Some(Instant::now()));
         let lane = steps(shared.lane).next().map(|step| step.lane);
         Some(Self { shared, lane, origin: None, began: Instant::now(), guard: None })
     }
@@ -230,10 +246,18 @@ impl<'a> Visit<'a> {
 
     /// Keeps a link to `guard`, until that refuses or the visit is over.
     async fn run_with(&mut self, guard: Guard) {
-        let mut breaks = 0;
+        let mut detours = self.shared.guards.lock().others(&guard).into_iter().take(DETOURS_MAX);
+        let (mut breaks, mut via, mut ushers) = (0, guard, Ushers::Expected);
         while let Some(step) = self.step().filter(|_| breaks < BREAKS_MAX) {
-            match self.link(guard, step.lane).await {
-                Ok(()) => {}
+            let end = self.link(via, step.lane, ushers).await;
+            match end.or_else(|error| if via == guard { Err(error) } else { Ok(End::NoUsher) }) {
+                Ok(End::StepDown) => {}
+                // Each guard has other ushers. The steady circuits have none.
+                Ok(End::NoUsher) => {
+                    (via, ushers) =
+                        detours.next().map_or((guard, Ushers::Awaited), |it| (it, Ushers::Sought));
+                    self.shared.await_visit(step.lane);
+                }
                 Err(LinkError::Refused) => break,
                 Err(_) => {
                     breaks += 1;
@@ -252,23 +276,26 @@ impl<'a> Visit<'a> {
 
     /// Runs one link, until it is time for a lower step. That is a new link, which also drops what
     /// the old one had queued on the line.
-    async fn link(&mut self, guard: Guard, asked: Lane) -> Result<(), LinkError> {
+    async fn link(&mut self, guard: Guard, asked: Lane, ushers: Ushers) -> Result<End, LinkError> {
         let shared = self.shared;
         let dial = async {
             let mut stream = shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
             entry::visit(&mut *stream, asked).await.map(|welcome| (stream, welcome))
         };
-        let (mut stream, welcome) =
-            timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
+        let patience = if ushers == Ushers::Sought { VISIT_GAP_MAX / 2 } else { DIAL_TIMEOUT };
+        let (mut stream, welcome) = timeout(patience, dial).await.map_err(io::Error::from)??;
         let (lane, now) = (welcome.lane, Instant::now());
-        self.origin.get_or_insert(Stopwatch::start(shared, welcome.since_mark));
+        self.origin.get_or_insert_with(|| {
+            shared.fast.lock().marked_at = Some(now + MARK.saturating_sub(welcome.since_mark));
+            Stopwatch::start(shared, welcome.since_mark)
+        });
         let end_of = |step: Option<Step>| step.map_or(Duration::ZERO, |it| it.until);
         let ends_at = now + end_of(steps(shared.lane).next_back()).saturating_sub(self.age());
         self.lane = Some(lane);
         {
             let mut state = shared.fast.lock();
             state.set_running(Some(FastStart { lane, began: self.began, ends_at }));
-            (state.lacks_paths, state.crowd) = (false, Some(welcome.crowd));
+            (state.lacks_paths, state.crowd) = (ushers != Ushers::Expected, Some(welcome.crowd));
         }
         stream.hold_batches(0);
         stream.expect_rate(lane.link_rate(Direction::Down));
@@ -276,7 +303,7 @@ impl<'a> Visit<'a> {
         let takes_over = self.guard.replace(guard).is_some_and(|last| last != guard)
             && shared.guards.lock().was_served_within(VISIT_GAP_MAX, now);
         let (mut end, waker) =
-            (FastLink::new(shared.clone(), guard, lane, takes_over), AtomicWaker::new());
+            (FastLink::new(shared.clone(), guard, lane, takes_over, ushers), AtomicWaker::new());
         let until = end_of(steps(shared.lane).find(|step| step.lane == lane));
         let error = tokio::select! {
             biased;
@@ -286,11 +313,12 @@ impl<'a> Visit<'a> {
         self.lane = match error {
             // The step is over, or the guard needs the room, or the line is too slow.
             None | Some(LinkError::Refused) => lane.lower(),
+            Some(LinkError::Unused) if end.lacks_ushers() => return Ok(End::NoUsher),
             Some(LinkError::Unused) => end.lane_that_fits(),
             Some(error) => return Err(error),
         };
         shared.await_visit(self.lane.unwrap_or(shared.lane));
-        Ok(())
+        Ok(End::StepDown)
     }
 }
 
@@ -322,6 +350,14 @@ impl Stopwatch {
 }
 
 impl Shared {
+    /// Whether a visit may be on, or about to begin. It ends on a mark, which does not date its start.
+    pub(super) fn is_visiting(&self, woke_at: Instant, now: Instant) -> bool {
+        let are_lists_old = self.host.unix_time() > self.directory.signed_at() + LISTS_AGE_MAX;
+        let (state, length) = (self.fast.lock(), if are_lists_old { 4 * MARK } else { WARM_FROM });
+        state.record.is_some() && now < woke_at + VISIT_GAP_MAX
+            || state.marked_at.is_some_and(|at| now + MARK < at + length)
+    }
+
     /// Charges a visit for a batch of any of the client's links, if that is opening or the first.
     pub(super) fn count_batch(&self, lane: Lane, schedule: &Schedule, is_first: bool) {
         if (is_first || schedule.is_opening())

@@ -2,6 +2,7 @@
 //!
 //! Its inputs are the links' health and the clock. Nothing here knows about demand (R7).
 
+mod alone;
 mod changes;
 mod outage;
 #[cfg(test)]
@@ -22,8 +23,8 @@ use super::{
     paths::Guard,
     patience::Patience,
     timing::{
-        self, BUSY_FOR, DIAL_HEAD_START, FIRST_CIRCUITS_TIME, LINE_PAUSE, NO_CIRCUIT_TIMEOUT,
-        REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR,
+        self, BUSY_FOR, DIAL_HEAD_START, DIAL_TIME, FIRST_CIRCUITS_TIME, LINE_PAUSE,
+        NO_CIRCUIT_TIMEOUT, REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR,
     },
 };
 
@@ -39,6 +40,8 @@ pub struct GuardSet {
     refusers: BTreeSet<ServerId>,
     /// Until then a fast link may be crowding our own line, so no guard is left for its silence.
     pub crowded_until: Option<Instant>,
+    /// Whether to keep no warm links while the active ones work.
+    pub is_visiting: bool,
     /// When a cell last came.
     served_at: Option<Instant>,
     /// Whether all guards have been given another turn since then.
@@ -93,6 +96,8 @@ struct Link {
     /// Whether it has had its circuits since it got its role.
     has_been_sound: bool,
     opened_at: Instant,
+    /// From when its guard's first answer is timed. A slow dial counts as a slow answer.
+    asked_at: Instant,
     heard: Option<Instant>,
     /// Since when its next batch has been overdue.
     overdue_since: Option<Instant>,
@@ -132,6 +137,7 @@ impl GuardSet {
             first_refused_at: None,
             refusers: BTreeSet::new(),
             crowded_until: None,
+            is_visiting: false,
             served_at: None,
             has_started_over: false,
             woke_at: None,
@@ -166,6 +172,9 @@ impl GuardSet {
     pub fn dial(&mut self, now: Instant) -> Vec<Guard> {
         let (mut hopeful, mut sound, mut dials) = (0, 0, Vec::new());
         let wanted = self.active_wanted + WARM_LINKS;
+        if self.keeps_alone(now) {
+            return self.dial_alone(now);
+        }
         let actives = || self.links(LinkRole::Active).map(|(_, link)| link);
         let is_in_need = actives().filter(|link| link.is_sound()).count() < self.active_wanted;
         // A warm link can take minutes over a circuit, and builds them all in seconds once it is
@@ -207,6 +216,10 @@ impl GuardSet {
         }
         if let Some(entry) = self.entry(guard) {
             let (role, health) = (LinkRole::Warm, LinkHealth::default());
+            let asked_at = match entry.state {
+                Connection::Dialling { since } => now.min(since + DIAL_TIME),
+                _ => now,
+            };
             let link = Link {
                 role,
                 is_failover: false,
@@ -215,6 +228,7 @@ impl GuardSet {
                 calm_since: now,
                 has_been_sound: false,
                 opened_at: now,
+                asked_at,
                 heard: None,
                 overdue_since: None,
                 leave_at: None,
@@ -234,9 +248,18 @@ impl GuardSet {
         if self.role(guard) == LinkRole::Active {
             self.changes.count(if loss == Loss::Full { Reason::Full } else { Reason::Closed });
         }
+        let is_visiting = self.is_visiting;
         if let Some(entry) = self.entry(guard) {
+            let role = entry.link().map(|link| link.role).filter(|_| is_visiting);
+            if role == Some(LinkRole::Unneeded) {
+                // We hung up, and may need it again at any moment.
+                entry.state = Connection::Down { retry_at: now };
+                return;
+            }
             let delay = (REDIAL_AFTER * (1 << entry.failures.min(3))).mul_f64(1.0 + spread);
-            entry.state = Connection::Down { retry_at: now + delay };
+            // A visitor has to dial anyway, and only the connection may have been dropped.
+            let waits = (role, loss, entry.failures) != (Some(LinkRole::Active), Loss::Other, 0);
+            entry.state = Connection::Down { retry_at: now + delay * waits.into() };
             entry.failures += 1;
             entry.last_loss = Some((loss, now));
         }
@@ -250,10 +273,10 @@ impl GuardSet {
         if link.role != LinkRole::Warm {
             return;
         }
-        let opened_at = link.opened_at;
+        let asked_at = link.asked_at;
         for active in self.links_mut(LinkRole::Active).filter(|link| link.leave_at.is_none()) {
             if let Some(pinged_at) = active.overdue_since {
-                active.leave_at = Some(now + timing::catch_up_time(now - pinged_at.max(opened_at)));
+                active.leave_at = Some(now + timing::catch_up_time(now - pinged_at.max(asked_at)));
                 active.waker.wake();
             }
         }
@@ -359,9 +382,10 @@ impl GuardSet {
     }
 
     /// Whether every link that is wanted is there and sound.
-    pub fn is_settled(&self) -> bool {
+    pub fn is_settled(&self, now: Instant) -> bool {
         let links = || self.entries.iter().filter_map(Entry::link);
-        let wanted = (self.active_wanted + WARM_LINKS).min(self.entries.len());
+        let warm = if self.keeps_alone(now) { 0 } else { WARM_LINKS };
+        let wanted = (self.active_wanted + warm).min(self.entries.len());
         links().count() == wanted && links().all(Link::is_sound)
     }
 
@@ -397,7 +421,8 @@ impl GuardSet {
     /// Starts afresh on `lane` with the same guards, once every link has been dropped.
     pub fn change_lane(&mut self, lane: Lane, now: Instant) {
         let guards = self.entries.iter().map(|entry| entry.guard).collect();
-        *self = Self { changes: self.changes, ..Self::new(lane, now) };
+        *self =
+            Self { changes: self.changes, is_visiting: self.is_visiting, ..Self::new(lane, now) };
         self.set_guards(guards, now);
     }
 

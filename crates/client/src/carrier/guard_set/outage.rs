@@ -1,6 +1,9 @@
 //! What the guards' failures say when all of them fail.
 
-use shelf_net::{lane::Lane, time::Instant};
+use shelf_net::{
+    lane::{Lane, WARM_LINKS},
+    time::Instant,
+};
 
 use super::{Connection, Entry, GuardSet, Link, Loss};
 use crate::carrier::{Outage, paths::Guard};
@@ -32,6 +35,13 @@ impl GuardSet {
                 .is_some_and(|(loss, at)| loss != Loss::Full && at > moment)
     }
 
+    /// The guards other than `guard`: first those that have not failed, and the best of those.
+    pub fn others(&self, guard: &Guard) -> Vec<Guard> {
+        let mut others = Vec::from_iter(self.entries.iter().filter(|it| it.guard != *guard));
+        others.sort_by_key(|it| it.failures > 0);
+        others.into_iter().map(|it| it.guard).collect()
+    }
+
     /// Starts afresh after a sleep, once every link has been dropped.
     pub fn wake(&mut self, lane: Lane, now: Instant) {
         self.change_lane(lane, now);
@@ -44,10 +54,13 @@ impl GuardSet {
         let is_cut_off = |it: &Entry| {
             it.failures > 0 && matches!(it.last_loss, Some((Loss::Other | Loss::Gone, _)))
         };
+        // A visitor had only one link to lose, so it may not have come to the end of its list.
+        let better = self.entries.iter().take_while(|it| it.guard != *guard);
+        let is_late = self.is_visiting && better.filter(|it| is_cut_off(it)).count() > WARM_LINKS;
         let starts_over = !self.has_started_over
             && self.entries.iter().all(|it| it.link().is_none())
             && self.entries.first().is_some_and(is_cut_off)
-            && self.entries[1..].iter().any(|it| it.guard == *guard && is_cut_off(it));
+            && self.entries[1..].iter().any(|it| it.guard == *guard && (is_late || is_cut_off(it)));
         self.has_started_over |= starts_over;
         for entry in self.entries.iter_mut().filter(|it| starts_over && is_cut_off(it)) {
             entry.failures = 0;

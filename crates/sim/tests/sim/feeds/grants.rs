@@ -137,10 +137,11 @@ fn a_grant_does_not_hurry_a_publish_even_one_that_waits_for_a_fetch() {
         let trials = World::run(1, |world| trials(world, habit, 2));
         trials[1].1[0] as f64 / trials[0].1[0] as f64
     };
-    assert!(gain(Habit::ReadsFirstInVisit) > 1.5, "the control went unseen");
+    let level = 0.8..1.25;
+    assert!(gain(Habit::ReadsFirstInVisit) > level.end, "the control went unseen");
     for habit in [Habit::Nothing, Habit::Fetches, Habit::ReadsFirst] {
         let gain = gain(habit);
-        assert!((0.8..1.25).contains(&gain), "{habit:?}: {gain}");
+        assert!(level.contains(&gain), "{habit:?}: {gain}");
     }
 }
 

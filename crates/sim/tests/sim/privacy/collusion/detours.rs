@@ -19,6 +19,7 @@ enum Case {
     KilledUsher,
     FrozenMiddle,
     NoUshers,
+    FrozenUshers,
     Pass,
 }
 
@@ -56,6 +57,7 @@ fn steady_fetches(seed: u64, case: Case) -> [usize; 2] {
             Case::KilledUsher => usher(&all[0]).kill(),
             Case::FrozenMiddle => cluster.server(&all[0].middle).machine.pause(),
             Case::NoUshers => all.iter().for_each(|it| usher(it).machine.kill()),
+            Case::FrozenUshers => all.iter().for_each(|it| usher(it).machine.pause()),
         }
         let (until, mut counts) = (Instant::now() + 20 * SECOND, [0; 2]);
         while Instant::now() < until {
@@ -76,15 +78,32 @@ fn steady_fetches(seed: u64, case: Case) -> [usize; 2] {
 }
 
 #[test]
-fn no_single_failure_takes_a_visitors_reads_round_the_usher() {
+fn b802_neither_one_failure_nor_that_of_all_ushers_takes_a_visitors_reads_round_the_usher() {
     use Case::*;
-    let cases = [Calm, FrozenGuard, FrozenUsher, KilledUsher, FrozenMiddle, NoUshers, Pass];
+    let cases =
+        [Calm, FrozenGuard, FrozenUsher, KilledUsher, FrozenMiddle, NoUshers, FrozenUshers, Pass];
     let strays = cases.map(|case| {
         let counts = crate::in_parallel(1..4, |seed| steady_fetches(*seed, case));
         println!("{case:?}: {counts:?}");
         counts.iter().any(|it| it[0] > 0)
     });
-    assert_eq!(strays, cases.map(|it| [NoUshers, Pass].contains(&it)));
+    assert_eq!(strays, cases.map(|it| it == Pass));
+}
+
+#[test]
+fn b803_ushers_avoid_their_guards_zone_and_do_not_all_share_another() {
+    World::run(1, async |world| {
+        let spec = ClusterSpec { servers: 54, zones: Some(3), ..ClusterSpec::default() };
+        let roster = Cluster::start(&world, spec).servers[0].directory().current();
+        let zone = |id| roster.member(&id).unwrap().zone;
+        for secret in (0..=u8::MAX).map(|it| [it; 32]) {
+            let guard = paths::guards(&secret, &roster, Lane::Reader)[0];
+            let all = paths::of_visit(&secret, &roster, &guard, 0);
+            let zones = Vec::from_iter(all.iter().map(|it| zone(it.usher.unwrap())));
+            assert!(!zones.contains(&zone(guard.contact.id)));
+            assert!(zones.iter().any(|it| *it != zones[0]));
+        }
+    });
 }
 
 /// The guard lets visits reach only one of the ten other guards.

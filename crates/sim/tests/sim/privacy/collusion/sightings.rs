@@ -53,7 +53,9 @@ pub struct Sighting {
     pub lost: Vec<f64>,
     /// When the guard got cells in a bunch, and when they paused.
     pub jolts: [Vec<f64>; 2],
-    /// How much later than a warm guard the middle saw the visitor come, and go.
+    /// Whether the visitor has dialled any other guard.
+    pub has_other_guard: bool,
+    /// How much later than its guard the middle saw the visitor come, and go.
     pub middle_lags: [f64; 2],
 }
 
@@ -195,9 +197,9 @@ impl Log {
             all.and_then(|it| it.last().copied()).unwrap_or(f64::NAN)
         };
         let dials = self.dials.lock();
-        let warm = dials.iter().find(|([from, to], _)| *from == trial.client && *to != guard);
-        let came = warm.map_or(f64::NAN, |it| *it.1);
+        let came = dials[&[trial.client, guard]];
         Sighting {
+            has_other_guard: dials.keys().any(|[from, to]| *from == trial.client && *to != guard),
             names_middle,
             lost: lost.map(|it| it.at + behind).collect(),
             jolts,

@@ -139,11 +139,10 @@ fn play(lane: Lane, spread: u32, size: (usize, usize)) -> [[f64; 3]; 2] {
             ([false, true].map(score), crowd::scores(&by_time, clients * STARTS, 0.0)[1]);
         // Some spy holds a block, and so knows the time and the couriers. Only a guard knows a
         // client. With the middle it is taken to be certain, and an usher tells it the middle.
-        // What a warm guard adds with the middle has its own game, below.
+        // A visitor has no warm guards, which the last game here checks.
         let tenth = |pair: f64| {
             let pair = SPIES * told[1] + (1.0 - SPIES) * pair;
-            let guard = SPIES + (1.0 - SPIES) * (courier * pair + (1.0 - courier) * unaided);
-            SPIES * guard + (1.0 - SPIES) * any_spy(shelf_net::lane::WARM_LINKS) * unaided
+            SPIES * (SPIES + (1.0 - SPIES) * (courier * pair + (1.0 - courier) * unaided))
         };
         let scores = [real, told].map(|[launch, pasted]| [launch, pasted, tenth(pasted)]);
         println!(
@@ -172,24 +171,26 @@ fn many_visits_at_the_top_rate() {
     [0, 60].map(|spread| play(Lane::Reader, spread, (8, 16))).into_iter().for_each(check);
 }
 
-/// A warm guard knows a client's address, and when it came and went. So does the middle, but for
-/// the address. Rivals stay for three minutes on average.
+/// Any guard that a client dials knows its address, and when it came and went. So does the middle,
+/// but for the address. Rivals stay for three minutes on average. In the control, every visitor
+/// dials its warm guards with its first.
 #[test]
-fn a_warm_guard_and_the_middle_name_a_visitor_who_quits() {
+fn b801_no_other_guard_helps_the_middle_to_name_a_visitor_who_quits() {
     let games = visits(Lane::Pocket, (60, 0.0), (6, 3), SECOND);
-    let lags = Vec::from_iter(games.iter().flatten().map(|it| it.1.middle_lags));
-    let seen = Vec::from_iter(lags.iter().filter(|it| !(it[0] + it[1]).is_nan()));
-    let share = seen.len() as f64 / lags.len() as f64;
+    let all = Vec::from_iter(games.iter().flatten().map(|it| &it.1));
+    let seen = Vec::from_iter(all.iter().filter(|it| !it.middle_lags.iter().any(|it| it.is_nan())));
+    let shares = [seen.iter().filter(|it| it.has_other_guard).count(), seen.len()]
+        .map(|count| count as f64 / all.len() as f64);
     let [came, went] = [0, 1].map(|end| {
-        let all = || seen.iter().map(|it| it[end]);
+        let all = || seen.iter().map(|it| it.middle_lags[end]);
         all().fold(f64::MIN, f64::max) - all().fold(f64::MAX, f64::min)
     });
-    println!("{share:.2} seen to come within {came:.2} s, and to go within {went:.2} s");
+    println!("{shares:.2?} seen to come within {came:.2} s, and to go within {went:.2} s");
     for (clients, _) in NETWORKS {
-        let score = |rivals: f64| share * -(-rivals).exp_m1() / rivals;
-        let [stays, quits] = [1.0, went / 180.0].map(|it| score(clients * STARTS * came * it));
-        let tenth = (1.0 - SPIES) * any_spy(shelf_net::lane::WARM_LINKS) * SPIES * quits;
-        println!("{clients}: {quits:.3}, or {stays:.3} if it stays. A tenth gains {tenth:.4}");
-        assert!(quits > 0.8, "the threat model says too much (B801)");
+        let rivals = clients * STARTS * came * went / 180.0;
+        let [real, control] = shares.map(|share| share * -(-rivals).exp_m1() / rivals);
+        println!("{clients}: {real:.3}, control {control:.3}");
+        assert!(real < 0.02, "{real}");
+        assert!(control > 0.6, "the control went unseen");
     }
 }

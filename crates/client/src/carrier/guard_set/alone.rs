@@ -1,0 +1,45 @@
+//! A visitor keeps no warm links unless its guard is in trouble.
+//!
+//! A visit's middle sees it begin and end. A warm guard would see the same two moments, and have
+//! the client's address.
+
+use shelf_net::time::Instant;
+
+use super::{Connection, Entry, GuardSet, LinkRole};
+use crate::carrier::{paths::Guard, timing::UNFIT_FOR};
+
+impl GuardSet {
+    /// Whether it should have no links but the active ones.
+    pub fn keeps_alone(&self, now: Instant) -> bool {
+        let is_well = |entry: &Entry| match &entry.state {
+            Connection::Linked(link) if link.role == LinkRole::Active => {
+                link.is_sound() && entry.unfit.is_none_or(|(_, at)| now - at >= UNFIT_FOR)
+            }
+            _ => true,
+        };
+        let is_starting = |entry: &Entry| match entry.state {
+            Connection::Dialling { .. } if !entry.has_head_start(now) => false,
+            _ => entry.last_loss.is_none(),
+        };
+        self.is_visiting
+            && self.entries.iter().all(is_well)
+            && (self.links(LinkRole::Active).count() >= self.active_wanted
+                || self.entries.iter().all(is_starting))
+    }
+
+    /// Lets the warm links go, or dials the best guards for the places that are free.
+    pub(super) fn dial_alone(&mut self, now: Instant) -> Vec<Guard> {
+        self.assign_roles(now);
+        let free = self.active_wanted.saturating_sub(self.links(LinkRole::Active).count());
+        if free == 0 {
+            self.links_mut(LinkRole::Warm).for_each(|it| it.set_role(LinkRole::Unneeded, now));
+        }
+        let is_active = |it: &Entry| it.link().is_some_and(|link| link.role == LinkRole::Active);
+        let best = self.entries.iter_mut().filter(|it| !is_active(it)).take(free);
+        let dial = |entry: &mut Entry| {
+            entry.state = Connection::Dialling { since: now };
+            entry.guard
+        };
+        best.filter(|it| matches!(it.state, Connection::Down { .. })).map(dial).collect()
+    }
+}
