@@ -63,6 +63,8 @@ struct Tail {
     is_built: bool,
     /// From when errands go to it.
     pipe: Option<PipeEnd>,
+    /// Cells that its successor has brought since its own last.
+    overtaken_by: u32,
 }
 
 struct Running {
@@ -364,7 +366,10 @@ impl Circuit {
         let beats = self.shared.host.rng().random_range(beats(life.start)..=beats(life.end));
         let (tail, note) = self.leg.order(courier.0, start, beats);
         let life = BEAT * beats.into();
-        self.tails.insert(tail, Tail { courier, life, start, is_built: false, pipe: None });
+        self.tails.insert(
+            tail,
+            Tail { courier, life, start, is_built: false, pipe: None, overtaken_by: 0 },
+        );
         note.iter().for_each(|note| outbox.push_by_kind(Kind::Note, self.id, &[note]));
         self.pulse.ordered(self.running.is_some());
     }
@@ -403,6 +408,16 @@ impl Circuit {
         if let Some(running) = &mut self.running {
             running.is_cut |= running.current.take_if(|(current, _)| *current == id).is_some();
         }
+    }
+
+    /// Notes a cell of `id`. An ending tail whose last cells stay away would hold their reads for seconds.
+    fn give_up_overtaken(&mut self, id: TailId) {
+        let (lane, is_current) = (self.lane, self.current_id() == Some(id));
+        self.tails.retain(|other, tail| {
+            let is_behind = is_current && *other != id && tail.pipe.is_some();
+            tail.overtaken_by = if is_behind { tail.overtaken_by + 1 } else { 0 };
+            !is_behind || tail.overtaken_by <= lane.ticks_in(timing::patience(lane).start).max(2)
+        });
     }
 
     /// Whether it is a relief whose time is up.
@@ -547,6 +562,7 @@ impl Circuit {
             Event::Cell { tail, fragments, after_gap } => {
                 let pipe = self.tails.get_mut(&tail).and_then(|tail| tail.pipe.as_mut());
                 pipe.into_iter().for_each(|pipe| pipe.deliver(fragments, after_gap));
+                self.give_up_overtaken(tail);
                 if self.current_id() == Some(tail) {
                     self.pulse.tail_served();
                     (self.losses_in_a_row, self.last_loss) = (0, None);

@@ -248,6 +248,32 @@ fn a_fetch_wins_back_what_a_frozen_guard_cost_it() {
 }
 
 #[test]
+fn b841_a_courier_that_freezes_as_its_tail_ends_costs_no_more_than_at_other_times() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let cluster = start(&world, 2);
+            let content = world.random_bytes(60_000);
+            let key = cluster.publish(&content).await.unwrap();
+            let client = cluster.client(Lane::Reader).await;
+            let (courier, began) = (client.carrier().couriers()[0], Instant::now());
+            let freeze = async {
+                while client.carrier().couriers().contains(&courier) {
+                    sleep(SECOND / 100).await;
+                }
+                cluster.server(&courier).machine.pause();
+            };
+            let fetch = async {
+                while began.elapsed() < Lane::Reader.turn().end + SECOND {
+                    let added = added_wait(&client, &key, &content).await;
+                    assert!(added < SECOND * 5 / 4, "seed {seed}: {added:?}");
+                }
+            };
+            tokio::join!(fetch, freeze);
+        });
+    }
+}
+
+#[test]
 fn a_guard_ends_a_link_that_keeps_its_third_circuit() {
     World::run(1, async |world| {
         let cluster = start(&world, 2);
