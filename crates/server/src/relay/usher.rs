@@ -11,6 +11,8 @@ use super::{Relay, bandwidth::Grant, port::End};
 /// A note goes back a multiple of this after the one that it answers, or the guard could time how far
 /// away the middle is. One covers a dial and a handshake at a round trip of 130 ms.
 const NOTE_STEP: Duration = Duration::from_millis(400);
+/// The same once the middle has answered. A standby takes one more round trip, and more wake-ups.
+const LATER_NOTE_STEP: Duration = Duration::from_millis(480);
 
 pub struct Ushering {
     pub relay: Arc<Relay>,
@@ -20,6 +22,7 @@ pub struct Ushering {
     pub asked_at: Instant,
     /// Those that wait to go back.
     pub notes: Vec<Vec<u8>>,
+    step: Duration,
     loan: Option<Grant>,
 }
 
@@ -33,6 +36,7 @@ impl Ushering {
                 keys: Some(keys),
                 asked_at: Instant::now(),
                 notes: Vec::new(),
+                step: NOTE_STEP,
                 loan: None,
             },
             reply,
@@ -51,7 +55,8 @@ impl Ushering {
     }
 
     /// When a note that has come down by `now` goes on.
-    pub fn note_due(&self, now: Instant) -> Instant {
-        self.asked_at + NOTE_STEP * ((now - self.asked_at).div_duration_f64(NOTE_STEP) as u32 + 1)
+    pub fn note_due(&mut self, now: Instant) -> Instant {
+        let step = std::mem::replace(&mut self.step, LATER_NOTE_STEP);
+        self.asked_at + step * ((now - self.asked_at).div_duration_f64(step) as u32 + 1)
     }
 }

@@ -22,7 +22,7 @@ use crate::carrier::{
     paths::{Guard, PATHS_PER_GUARD},
     patience::Patience,
     pipe::CircuitRole,
-    timing::{DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER},
+    timing::{DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER, STANDBYS_WITHIN},
 };
 
 /// The pace of new legs, and how many may get ahead of it. A guard ends a link that asks for more.
@@ -85,7 +85,7 @@ impl FastLink {
             line: LineMonitor::new(lane),
             patience: Patience::new(lane, now),
             overtaken_at: None,
-            takes_over_until: now + LINE_PAUSE * u32::from(takes_over),
+            takes_over_until: now + STANDBYS_WITHIN * u32::from(takes_over),
             unjudged_bytes: 0,
             ushers,
             unanswered_for: None,

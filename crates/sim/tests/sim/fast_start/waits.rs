@@ -36,6 +36,28 @@ fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
     });
 }
 
+/// A wait for the beat would differ by up to 2 s with the moment of the failure.
+#[test]
+fn b842_on_a_long_path_too_standbys_take_over_from_a_dead_guard() {
+    let gaps = crate::in_parallel(0..4, |quarter| {
+        World::run(7, async |world| {
+            let cluster = start(&world);
+            world.set_conditions(Conditions { delay: seconds(0.05), ..Conditions::default() });
+            let client = visit(&cluster, Lane::Reader).await;
+            sleep(BEAT + BEAT * *quarter / 4).await;
+            let tails = || client.carrier().fast_circuits();
+            let (guard, began) = (tails()[0].path()[0], Instant::now());
+            cluster.server(&guard).kill();
+            while tails().iter().filter(|it| it.path()[0] != guard).count() < 2 {
+                sleep(seconds(0.02)).await;
+            }
+            began.elapsed()
+        })
+    });
+    println!("{gaps:?}");
+    assert!(gaps.iter().all(|it| *it < seconds(3.3)), "{gaps:?}");
+}
+
 #[test]
 fn a_fetch_that_began_on_the_steady_lane_moves_over_and_outlasts_a_fast_liar() {
     World::run(2, async |world| {
