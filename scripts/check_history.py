@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records a real network under faults, and judges the record. docs/how-it-works/reliability.md explains it.
+"""Records a real network under faults, and judges the record. history/README.md explains it.
 
 Needs `cargo build --release --bins --example evidence`. LANTERNSHELF and EVIDENCE name other
 builds. Networks and clients live under TMPDIR. Exits with 1 if a promise is broken.
@@ -12,14 +12,14 @@ import signal
 import sys
 from pathlib import Path
 
-from history import cases, evidence, machines, record, stalls
+from history import cases, evidence, machines, plants, record, stalls
 from history.judge import judge
 from history.nemesis import VERBS, names
 from history.nodes import Nodes
 from history.record import Recorder
 
 LANES = ["pocket"] + ["reader"] * 5 + ["desk"] * 3 + ["newsroom"]
-CASES = ("raids", "ambush", "crowd", "returns")
+CASES = ("raids", "ambush", "siege", "crowd", "returns")
 BREACHES_SHOWN = 8
 
 
@@ -32,6 +32,13 @@ def parse() -> argparse.Namespace:
         it.add_argument("record", type=Path)
         return it
 
+    def browsers(it: argparse.ArgumentParser) -> None:
+        meaning = "also read at the site. Run the check through .ci/browsers"
+        choices = ["chromium", "firefox"]
+        it.add_argument(
+            "--browsers", nargs="+", choices=choices, default=[], help=meaning
+        )
+
     it = command("raids", "record and judge a test network under faults")
     it.add_argument("--servers", type=int, default=300)
     it.add_argument("--capacity", default="16MiB")
@@ -41,6 +48,11 @@ def parse() -> argparse.Namespace:
     it.add_argument(
         "--no-twins", action="store_true", help="leave out R7, which takes ten minutes"
     )
+    browsers(it)
+    it = command("siege", "record and judge growth, aimed raids and the loss of a zone")
+    it.add_argument("--servers", type=int, default=90)
+    it.add_argument("--zones", type=int, default=3, help="under 5 adds 15 minutes")
+    browsers(it)
     it = command("ambush", "record and judge faults aimed at a new file's holders")
     it.add_argument("--servers", type=int, default=60)
     it = command("crowd", "record and judge ten times more clients than fit")
@@ -48,6 +60,7 @@ def parse() -> argparse.Namespace:
     command("returns", "record and judge homes that come back again and again")
     it = command("judge", "judge one record, or several machines' together")
     it.add_argument("more", nargs="*", type=Path)
+    command("plant", "doctor a real record, to see that the judge catches each error")
 
     it = commands.add_parser("start", help="start this machine's servers and stewards")
     it.add_argument("network", type=Path, help="a folder made by `evidence found`")
@@ -99,9 +112,13 @@ def main() -> None:
     match args.command:
         case "raids":
             plan = args.servers, args.capacity, args.faults, args.raids, args.lanes
-            cases.raids(recorder, *plan, has_twins=not args.no_twins)
+            cases.raids(recorder, *plan, args.browsers, has_twins=not args.no_twins)
         case "ambush":
             cases.ambush(recorder, args.servers, LANES)
+        case "siege":
+            cases.siege(recorder, args.servers, args.zones, LANES, args.browsers)
+        case "plant":
+            sys.exit(not plants.are_caught(args.record))
         case "crowd":
             cases.crowd(recorder, args.clients_max)
         case "returns":

@@ -15,12 +15,13 @@ from testnet import Network, in_parallel, network, run
 
 from history import evidence, stalls
 from history.ambush import AMBUSHES, Ambusher
-from history.judge import HEALING_SECONDS_MAX, PROMISES, repaired
-from history.load import PASSES, Load, pass_path, running
+from history.judge import HEALING_SECONDS_MAX, SIEGE_ONLY, all_but, repaired
+from history.load import PASSES, Job, Load, pass_path, running
 from history.mix import Mix
 from history.nemesis import STEWARDS, Nemesis
 from history.nodes import TestNodes
 from history.record import GRACE_SECONDS, STRIPE_BYTES, Recorder, read
+from history.siege import Siege
 from history.tap import Tap
 from history.timeline import Timeline
 from history.visits import Visitor
@@ -28,6 +29,7 @@ from history.visits import Visitor
 CALM_SECONDS = 6
 SETTLING_SECONDS_MAX, QUIET_SECONDS, RUNNABLE_MAX = 240, 6, 100
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
+SIEGE_CAPACITY, SIEGE_REST_SECONDS, SIEGE_BYTES = "48MiB", 30, 20_000_000
 RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 6, 4
 # Before each visit.
 RETURNS_AWAY_SECONDS = [0, 1, 7.5, 16, *[1] * 9]
@@ -40,14 +42,21 @@ def stage(
     servers: int,
     *options: object,
     grace: int = GRACE_SECONDS,
+    zones: int = 0,
 ) -> Iterator[tuple[Network, Load]]:
+    options += ("--zones", zones) * bool(zones)
     with (
         stalls.watched(record),
         network(servers, *options, "--grace", f"{grace}s") as net,
     ):
         shape = {"servers": servers, "slots": net.metrics([1])[0]["holder_slots"]}
         record.note(
-            "plan", **shape, grace=grace, promises=promises, load=os.getloadavg()
+            "plan",
+            **shape,
+            grace=grace,
+            zones=zones,
+            promises=promises,
+            load=os.getloadavg(),
         )
         load = Load(record, net.dir, net.folder)
         net.cleanup.callback(load.dismiss)
@@ -85,6 +94,15 @@ def issue_passes(net: Network) -> None:
     await_idle_processors()
 
 
+def tabs(net: Network, load: Load, browsers: list[str]) -> list[Job]:
+    if not browsers:
+        return []
+    # Only this needs Selenium.
+    from history.tabs import reader
+
+    return [reader(net, load, it) for it in browsers]
+
+
 def raids(
     record: Recorder,
     servers: int,
@@ -92,15 +110,20 @@ def raids(
     kinds: list[str],
     count: int,
     lanes: list[str],
+    browsers: list[str],
     *,
     has_twins: bool,
 ) -> None:
     """Raids under load, then a blackout as a key is returned, then a loss with no reader."""
-    promises = [name for name in PROMISES if has_twins or name != "R7"]
+    promises = all_but(*SIEGE_ONLY, *["R7"] * (not has_twins))
     with stage(record, promises, servers, "--capacity", capacity) as (net, load):
-        issue_passes(net)
         nodes = TestNodes(net.dir, servers)
+        if "fill" in kinds:
+            nodes.give_disks(net.cleanup)
+        issue_passes(net)
+        readers = tabs(net, load, browsers)
         mix = Mix(load, lanes, rest_seconds=3, has_twins=has_twins)
+        mix.jobs += readers
         nemesis = Nemesis(record, nodes)
         nemesis.back_up()
         with mix.running():
@@ -138,7 +161,7 @@ def await_repair(record: Recorder, net: Network) -> None:
 
 def ambush(record: Recorder, servers: int, lanes: list[str]) -> None:
     """Faults under load, each aimed at a new file's holders just after its key."""
-    promises = [name for name in PROMISES if name != "R7"]
+    promises = all_but(*SIEGE_ONLY, "R7")
     with stage(record, promises, servers, "--capacity", "96MiB") as (net, load):
         issue_passes(net)
         mix = Mix(load, lanes, rest_seconds=3, has_twins=False)
@@ -148,6 +171,36 @@ def ambush(record: Recorder, servers: int, lanes: list[str]) -> None:
                 ambusher.spring(fault)
         evidence.note_stripes(record, net.dir, load.documents)
         await_repair(record, net)
+        mix.feeds.catch_up()
+
+
+def siege(
+    record: Recorder, servers: int, zones: int, lanes: list[str], browsers: list[str]
+) -> None:
+    """Under load, stewards are restored, the fleet grows, two raids are aimed and a zone is lost."""
+    options = "--capacity", SIEGE_CAPACITY
+    with stage(record, all_but("R7"), servers, *options, zones=zones) as (net, load):
+        issue_passes(net)
+        readers = tabs(net, load, browsers)
+        mix = Mix(load, lanes, rest_seconds=10, has_twins=False)
+        mix.jobs += readers
+        fleet = Siege(net, load, zones)
+        with mix.running():
+            for index in STEWARDS:
+                fleet.restore_steward(index)
+            fleet.add_servers(servers // 5, SIEGE_CAPACITY)
+            for stripe, kind in enumerate(["freeze", "kill"]):
+                fleet.aim(kind, stripe)
+                time.sleep(SIEGE_REST_SECONDS)
+            fleet.add_steward()
+            time.sleep(SIEGE_REST_SECONDS)
+            evidence.read_disks(record, net.dir, "before the zone is lost")
+            frozen = fleet.lose_zone()
+            load.publish(mix.authors[0], SIEGE_BYTES)
+            time.sleep(4 * SIEGE_REST_SECONDS)
+        evidence.note_stripes(record, net.dir, load.documents)
+        await_repair(record, net)
+        fleet.nodes.act("kill", "servers", frozen)
         mix.feeds.catch_up()
 
 

@@ -78,6 +78,7 @@ def seize(record: Recorder, network: Path) -> None:
         record.note("steward", steward=folder.name, log=text)
     for folder, status in zip(folders, in_parallel(status_of, folders), strict=True):
         log = folder / "server.log"
+        text = log.read_text(errors="replace") if log.exists() else ""
         record.note(
             "seizure",
             server=folder.name,
@@ -86,7 +87,8 @@ def seize(record: Recorder, network: Path) -> None:
             status=status,
             files=file_sizes(folder),
             capacity=capacity(folder),
-            log=log.read_text(errors="replace") if log.exists() else "",
+            # An alarm names the server's own files, and a long path would look like a secret.
+            log=text.replace(str(folder), "."),
             store=stores.get(folder.name),
         )
 

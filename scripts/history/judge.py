@@ -7,7 +7,14 @@ import re
 from collections.abc import Callable, Iterable
 from itertools import pairwise
 
-from history import judge_fast, judge_feeds, judge_guards, judge_links, judge_passes
+from history import (
+    judge_fast,
+    judge_feeds,
+    judge_folders,
+    judge_guards,
+    judge_links,
+    judge_passes,
+)
 from history.record import MARKER, Event
 from history.timeline import (
     COLUMNS,
@@ -17,6 +24,7 @@ from history.timeline import (
     Timeline,
     house_of,
     stacks,
+    zone_of,
 )
 from history.verdict import Verdict, describe, spread
 
@@ -29,6 +37,7 @@ SERVER_FILES = {
     "blocks",
     "identity.key",
     "lock",
+    "network.toml",
     "notices",
     "pid",
     "roster.toml",
@@ -90,7 +99,7 @@ def exact(run: Timeline) -> Verdict:
 
 
 def timely(run: Timeline) -> Verdict:
-    """P3: with at most a tenth at fault, transfers succeed and fetches end in time."""
+    """P3: with at most a tenth or one zone at fault, transfers succeed and fetches end in time."""
     verdict = Verdict()
     covered = [it for it in run.events["fetch"] if run.is_covered(it)]
     for fetch in covered:
@@ -110,7 +119,9 @@ def timely(run: Timeline) -> Verdict:
     onsets = [it["start"] for it in run.events["fault"] if it["servers"]]
     # A twin's fetches share its lane, so their waits would say little.
     twins = {it["busy"] for it in run.events["twins"]}
-    steady = [it for it in covered if it["client"] not in run.fast]
+    steady = [
+        it for it in covered if it["client"] not in run.fast and "is_tab" not in it
+    ]
     groups = {
         "steady": steady,
         "with servers down": list(filter(run.most_down, steady)),
@@ -120,6 +131,8 @@ def timely(run: Timeline) -> Verdict:
         "with default settings": [
             it for it in covered if it["client"] in run.fast - twins
         ],
+        "in a browser": [it for it in covered if "is_tab" in it],
+        "with a zone lost": list(filter(run.meets_over_a_tenth, covered)),
     }
     for name, fetches in groups.items():
         if waits := list(map(run.added_wait, fetches)):
@@ -171,6 +184,46 @@ def bare(run: Timeline) -> Verdict:
     return verdict
 
 
+def scattered(run: Timeline) -> Verdict:
+    """R16: in the end no block has all its copies in one house, or in one zone."""
+    verdict, zones = Verdict(), run.plan.get("zones")
+    for reading in run.readings[-1:]:
+        for block in run.saved_blocks(reading.start):
+            holders = reading.holders[block] - run.lost.keys()
+            is_apart = len(set(map(house_of, holders))) > 1 and (
+                not zones or len({zone_of(it, zones) for it in holders}) > 1
+            )
+            verdict.require(is_apart, f"a block is only on {sorted(holders)}")
+    verdict.figures.append(f"{verdict.checked} blocks")
+    return verdict
+
+
+def unhidden(run: Timeline) -> Verdict:
+    """AIMED: a newcomer gets a file in time while the holders of nine of its columns are taken."""
+    verdict = Verdict()
+    for raid in run.events["aimed"]:
+        fetches = [
+            it
+            for it in run.events["fetch"]
+            if it["key"] == raid["key"] and raid["start"] <= it["start"] <= raid["end"]
+        ]
+        waits = [run.added_wait(it) + run.lane_seconds(it) for it in fetches]
+        figure = f"{raid['taken']} taken: {max(waits, default=math.inf):.1f} s"
+        verdict.require(waits and max(waits) <= FETCH_SECONDS_MAX, figure)
+        verdict.figures.append(figure)
+    return verdict
+
+
+def tended(run: Timeline) -> Verdict:
+    """CHORES: a restored steward, and a new server or steward, soon say that all is well."""
+    verdict = Verdict()
+    for chore in run.events["chore"]:
+        verdict.require(chore["error"] is None, describe(chore))
+    if waits := [it["end"] - it["start"] for it in run.events["chore"]]:
+        verdict.figures.append(f"{len(waits)} restored or added (s: {spread(waits)})")
+    return verdict
+
+
 def secrets_of(run: Timeline) -> set[str]:
     """What would name a key, file, stripe or client, in lower case."""
     secrets = {MARKER, *(key[-16:].lower() for key in run.saved)}
@@ -205,10 +258,12 @@ def noise(run: Timeline) -> Verdict:
 
 
 def discreet(run: Timeline) -> Verdict:
-    """R15: nor do a steward's log, a server's status or a command's error."""
+    """R15: nor do a steward's or the site's log, a server's status or a command's error."""
     verdict, secrets = Verdict(), secrets_of(run)
-    places = {"steward": "log", "seizure": "status"}
-    places |= dict.fromkeys(["join", "publish", "post", "fetch", "open"], "error")
+    places = {"steward": "log", "site": "log", "seizure": "status"}
+    places |= dict.fromkeys(
+        ["join", "publish", "post", "fetch", "open", "ask"], "error"
+    )
     for kind, name in places.items():
         for text in {it[name].lower() for it in run.events[kind] if it[name]}:
             if kind in ("publish", "post"):
@@ -264,6 +319,8 @@ def kept(run: Timeline) -> Verdict:
         is_alive = seizure["status"] or seizure["server"] in run.lost
         has_failed = not is_alive or "panicked" in seizure["log"]
         verdict.require(not has_failed, f"server {seizure['server']} failed by itself")
+    for it in run.events["steward"]:
+        verdict.require("panicked" not in it["log"], f"steward {it['steward']} failed")
     refused = [it for it in run.events["join"] if it["error"] is not None]
     for join in refused:
         is_fair = not join["has_room"] and "busy" in join["error"]
@@ -306,13 +363,22 @@ PROMISES: dict[str, Callable[[Timeline], Verdict]] = {
     "R8": judge_guards.guarded,
     "R10": bare,
     "R15": discreet,
+    "R16": scattered,
     "R18": judge_feeds.faithful,
     "R19": judge_feeds.delivered,
     "R21": forgetful,
     "R22": judge_passes.rationed,
     "R23": judge_fast.rare,
     "R24": judge_passes.thrifty,
+    "FOLDERS": judge_folders.truthful,
+    "AIMED": unhidden,
+    "CHORES": tended,
 }
+SIEGE_ONLY = {"AIMED", "CHORES"}
+
+
+def all_but(*names: str) -> list[str]:
+    return [it for it in PROMISES if it not in names]
 
 
 def judge(events: Iterable[Event]) -> dict[str, Verdict]:

@@ -176,6 +176,16 @@ def fast_seconds(run: Timeline, join: Event) -> list[Second]:
     return list(dict.fromkeys(second for pair in fast for second in pair))
 
 
+def was_fast_at_first(run: Timeline, join: Event) -> bool:
+    """A client may leave before a second look."""
+    return any(
+        counts[1]
+        > FAST_BYTES[join["lane"]] * (look["end"] - join["start"] + EDGE_SECONDS)
+        for look in run.looks[join["client"]][:1]
+        for counts in look["links"].values()
+    )
+
+
 def fast_bytes(run: Timeline, join: Event) -> int:
     """All that each link ever carried, if it was fast for two seconds in a row."""
     looks, limit = run.looks[join["client"]], FAST_BYTES[join["lane"]]
@@ -243,7 +253,8 @@ def judge_home(run: Timeline, joins: list[Event], verdict: Verdict) -> int:
         verdict.require(is_cheap, f"a visit took {cost} B: {describe(join)}")
         is_sure = spent[day] <= (VISITS_A_DAY - 1 - count * ROUNDING) * whole
         if begins and is_sure and run.is_calm(join["end"]):
-            verdict.require(fast, f"no visit was given: {describe(join)}")
+            is_given = fast or was_fast_at_first(run, join)
+            verdict.require(is_given, f"no visit was given: {describe(join)}")
         spent[day] += cost
         count += bool(fast)
     return count

@@ -51,7 +51,7 @@ def steady(run: Timeline) -> Verdict:
     samples = {
         name: it for name, it in run.looks.items() if it and name not in run.fast
     }
-    for transfer in run.events["fetch"] + run.writes:
+    for transfer in run.events["fetch"] + run.events["ask"] + run.writes:
         transfers[transfer["client"]].append(transfer)
     gaps = []
     all_steps: dict[str, list[int]] = defaultdict(list)
@@ -156,13 +156,18 @@ def judge_openings(
     for client, series in samples.items():
         calm = 0
         for old, new in pairwise(series):
-            opened = len(new["links"].keys() - old["links"].keys())
+            opened = new["links"].keys() - old["links"].keys()
             is_busy = any(
                 it["start"] < new["end"] and old["start"] < it["end"]
                 for it in transfers[client]
             )
-            looks[new["start"]].append((is_busy, opened))
-            calm += opened * is_busy * run.is_calm(new["start"])
+            looks[new["start"]].append((is_busy, len(opened)))
+            if opened and is_busy and run.is_calm(new["start"]):
+                # A frozen guard's kernel takes each new try.
+                down = run.down_at(new["start"])
+                calm += sum(
+                    run.addresses.get(it.split()[1]) not in down for it in opened
+                )
         if calm > CALM_OPENINGS_MAX:
             verdict.require(False, f"{client} opened {calm} links during transfers")
     # A fault opens links and lengthens transfers, so compare clients within the same second.

@@ -128,7 +128,7 @@ def thrifty(run: Timeline) -> Verdict:
 def judge_tries(run: Timeline, tries: list[Event], verdict: Verdict) -> Loss:
     """All tries at one file or post cost what one does."""
     first = tries[0]
-    price, is_wide = stacks(first), not all(map(run.is_covered, tries))
+    price, is_wide = stacks(first), any(map(run.meets_over_a_tenth, tries))
     slack = math.ceil(LOST_SHARE_MAX * price) * any(map(run.most_down, tries))
     if first["kind"] == "post":
         # A new feed costs one more.

@@ -45,6 +45,7 @@ PASSES = {
     "post2": 128,
     "small": 12,
     "crashing": 256,
+    "folders": 128,
 }
 SECRET_PREFIXES = [MARKER.encode(), b"shelf1", b"shelffeed1"]
 
@@ -105,6 +106,14 @@ def new_content(size: int) -> bytes:
     return b"".join(pages)[:size]
 
 
+def content_of(path: Path) -> bytes:
+    """A file's bytes, or all of a folder's names and files in one string."""
+    if path.is_file():
+        return path.read_bytes()
+    parts = ((it.name.encode(), content_of(it)) for it in sorted(path.iterdir()))
+    return b"".join(b"%s/%d/%s" % (name, len(it), it) for name, it in parts)
+
+
 @contextmanager
 def running(*jobs: Job) -> Iterator[None]:
     """Runs each job in a thread until the block ends. A job's error is raised then."""
@@ -163,9 +172,9 @@ class Client:
         while self.inodes():
             time.sleep(0.05)
 
-    def quote(self, path: Path) -> int:
+    def quote(self, *source: object) -> int:
         """The stripes that the reporter is told that a file will still cost."""
-        words = ["publish", "--home", self.home, "--dry-run", "--json", path]
+        words = ["publish", "--home", self.home, "--dry-run", "--json", *source]
         cost = json.loads(run(*words)).get("cost")
         return int(cost["bytes"] // STRIPE_BYTES) if cost else 0
 
@@ -183,6 +192,7 @@ class Load:
         self.record, self.network, self.folder = record, network, folder
         self.clients: list[Client] = []
         self.documents: list[Document] = []
+        self.folder_keys: set[str] = set()
 
     def new_home(self, lane: str) -> Path:
         return Path(tempfile.mkdtemp(dir=self.folder, prefix=lane))
@@ -268,24 +278,45 @@ class Load:
         in_parallel(self.leave, list(self.clients))
 
     def publish(
-        self, client: Client, size: int | None = None, victim: Victim = None
+        self,
+        client: Client,
+        size: int | None = None,
+        victim: Victim = None,
+        *,
+        is_listed: bool = True,
     ) -> Document | None:
-        """A new file. If the first try is killed or fails, a second publishes the same file."""
+        """A new file. Readers choose among those that are listed."""
         exponent = random.uniform(math.log(SIZE_MIN), math.log(SIZE_MAX[client.lane]))
         path = self.folder / f"{MARKER}-{os.urandom(8).hex()}"
         path.write_bytes(new_content(size or round(math.exp(exponent))))
-        with client.writing:
-            document = self.try_publish(client, path, victim)
-            document = document or self.try_publish(client, path, None)
+        document = self.publish_path(client, path, victim, is_listed=is_listed)
         path.unlink()
         return document
 
-    def try_publish(
-        self, client: Client, path: Path, victim: Victim
+    def publish_path(
+        self,
+        client: Client,
+        path: Path,
+        victim: Victim,
+        *options: object,
+        is_listed: bool = True,
     ) -> Document | None:
-        data, left = path.read_bytes(), client.stripes_left()
-        quoted, start = client.quote(path), time.time()
-        command = launch("publish", "--home", client.home, "--yes", path)
+        """If the first try is killed or fails, a second publishes the same."""
+        with client.writing:
+            document = self.try_publish(client, path, victim, *options)
+            document = document or self.try_publish(client, path, None, *options)
+        if document and path.is_dir():
+            self.folder_keys.add(document.key)
+        if document and is_listed:
+            self.documents.append(document)
+        return document
+
+    def try_publish(
+        self, client: Client, path: Path, victim: Victim, *options: object
+    ) -> Document | None:
+        data, left = content_of(path), client.stripes_left()
+        quoted, start = client.quote(path, *options), time.time()
+        command = launch("publish", "--home", client.home, "--yes", path, *options)
         is_interrupted = bool(victim) and await_bad_moment(command, client, left)
         if is_interrupted and victim == "client":
             self.crash(client)
@@ -311,18 +342,14 @@ class Load:
             charged=left - client.stripes_left(),
             is_interrupted=is_interrupted,
         )
-        if key is None:
-            return None
-        document = Document(key, len(data), sha256)
-        self.documents.append(document)
-        return document
+        return Document(key, len(data), sha256) if key else None
 
     def fetch(self, client: Client, document: Document, kind: str = "fetch") -> None:
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:
             path, start = Path(folder) / "copy", time.time()
             words = ["fetch", "--home", client.home, "--output", path]
             _, error = attempt(*words, stdin=document.key)
-            got = path.read_bytes() if path.exists() else None
+            got = content_of(path) if path.exists() else None
         self.record.note(
             kind,
             start,

@@ -12,7 +12,7 @@ from testnet import Document, in_parallel, run
 
 from history import evidence, nodes
 from history.feeds import Feeds
-from history.judge import PROMISES
+from history.judge import SIEGE_ONLY, all_but
 from history.load import PASSES, Load, pass_path
 from history.mix import Mix
 from history.nemesis import RAIDS, VERBS, Nemesis
@@ -53,7 +53,9 @@ def clients(record: Recorder, network: Path) -> Iterator[Load]:
 def load(
     record: Recorder, network: Path, servers: int, until: int, lanes: list[str]
 ) -> None:
-    record.note("plan", servers=servers, grace=GRACE_SECONDS, promises=list(PROMISES))
+    record.note(
+        "plan", servers=servers, grace=GRACE_SECONDS, promises=all_but(*SIEGE_ONLY)
+    )
     files = ["--network", network / "network.toml", "--pass", network / "publish.pass"]
     run("steward", "seed", "--count", SEED_STRIPES, *files)
     with clients(record, network) as load, Mix(load, lanes, rest_seconds=1).running():
@@ -74,9 +76,9 @@ def recall(record: Recorder, network: Path) -> None:
 def strike(
     record: Recorder, here: nodes.Nodes, at: int, raids: int, spared: set[int]
 ) -> None:
-    """Every fault but cuts, which are for whoever runs the network between the machines."""
+    """Every fault but cuts and full disks, which are for whoever runs the machines."""
     nemesis = Nemesis(record, here, seed=at)
-    kinds = [it for it in VERBS if not it.startswith("cut")]
+    kinds = [it for it in VERBS if not it.startswith(("cut", "fill"))]
     for raid in range(raids):
         time.sleep(max(0, at - time.time()))
         if raid == 0:

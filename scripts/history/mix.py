@@ -1,4 +1,4 @@
-"""The whole load: readers, reporters, feeds, and visitors, and a thief who has a reporter's pass."""
+"""The whole load: readers, reporters, folders, feeds and visitors, and a thief who has a reporter's pass."""
 
 from __future__ import annotations
 
@@ -10,6 +10,7 @@ from functools import partial
 from testnet import in_parallel
 
 from history.feeds import Feeds
+from history.folders import Folders
 from history.load import (
     PASSES,
     SIZE_MIN,
@@ -40,7 +41,8 @@ class Mix:
         has_twins: bool = True,
     ) -> None:
         self.load, self.tap, self.feeds = load, Tap(load), Feeds(load)
-        names = ["newsroom", "desk", "small", "crashing", "post0", "post1", "post2"]
+        names = ["newsroom", "desk", "small", "crashing", "folders"]
+        names += ["post0", "post1", "post2"]
         with running(self.stock):
             reporters = in_parallel(self.join_reporter, names)
         self.authors, self.victim = reporters[:2], reporters[2]
@@ -48,13 +50,17 @@ class Mix:
         self.stolen = load.folder / "stolen"
         copy_home(self.victim.home, self.stolen)
         fast = in_parallel(partial(load.must_join, is_fast=True), FAST_READERS)
+        folders = Folders(load)
+        searchers = [load.must_join("reader", is_fast=it) for it in (False, True)]
         self.jobs: list[Job] = [
+            folders.publisher(reporters[4]),
+            *map(folders.reader, searchers),
             *map(load.reader, fast),
             *(partial(Visitor(load, it).read_news, self.feeds) for it in VISITORS),
             load.crasher(reporters[3], CRASH_REST_SECONDS),
             *map(load.reader, in_parallel(load.must_join, lanes)),
             *(load.publisher(it, rest_seconds) for it in self.authors),
-            *self.feeds.posters(reporters[4:]),
+            *self.feeds.posters(reporters[5:]),
             self.overspend,
         ]
         self.followers = self.feeds.followers()

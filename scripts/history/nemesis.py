@@ -14,7 +14,7 @@ from history import evidence
 from history.nodes import Nodes
 from history.record import Event, Recorder
 
-# The verbs of `testnet fault` that start and end each fault.
+# The verbs of `Nodes.act` that start and end each fault.
 VERBS = {
     "kill": ("kill", "restart"),
     "freeze": ("pause", "resume"),
@@ -24,11 +24,20 @@ VERBS = {
     "cut-out": ("--direction=out cut", "heal"),
     "wipe": ("kill", "restart"),
     "rollback": ("kill", "restart"),
+    "fill": ("fill", "drain"),
 }
 STEWARDS = [0, 1, 2]
 # The one house that is hit, the stewards at fault, and the seconds. The grace period is 20.
 RAIDS = [(None, 3, 12), (None, 1, 35), (0, 2, 12), (1, 0, 35), (2, 1, 35)]
-CHANGING_FILES = ["blocks", "notices", "roster.toml", "spent"]
+# Stewards are told never to put an old `passes.ledger` back.
+CHANGING_FILES = [
+    "blocks",
+    "notices",
+    "roster.toml",
+    "spent",
+    "decisions",
+    "records.json",
+]
 
 
 class Nemesis:

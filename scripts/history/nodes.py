@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import ipaddress
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import time
 import tomllib
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from testnet import PROGRAM, in_parallel, run
 # A slowed process runs for a twentieth of the time, which is too often to pass for dead.
 STOPPED_SECONDS, RUNNING_SECONDS = 0.95, 0.05
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
+FILLER, SPARE_BYTES = "filler", 32 << 20
 START_TRIES, START_POLL_SECONDS = 600, 0.1
 
 
@@ -75,8 +77,30 @@ class TestNodes(Nodes):
     """All of a network that `testnet up` made."""
 
     def act(self, verb: str, role: str, indexes: list[int]) -> None:
-        flags = ["--stewards"] * (role == "stewards")
-        run("testnet", "fault", "--dir", self.dir, *flags, *verb.split(), *indexes)
+        fillers = [self.folder(role, it) / FILLER for it in indexes]
+        if verb == "fill":
+            in_parallel(fill, fillers)
+        elif verb == "drain":
+            in_parallel(Path.unlink, fillers)
+        else:
+            flags = ["--stewards"] * (role == "stewards")
+            run("testnet", "fault", "--dir", self.dir, *flags, *verb.split(), *indexes)
+
+    def give_disks(self, cleanup: ExitStack) -> None:
+        """Moves each node to a file system of its own, which can then be filled."""
+        run("testnet", "down", "--dir", self.dir)
+        for folder in [*self.dir.glob("servers/*"), *self.dir.glob("stewards/*")]:
+            old = folder.rename(self.dir / "moving")
+            folder.mkdir()
+            size = sum(it.stat().st_size for it in old.iterdir()) + SPARE_BYTES
+            subprocess.check_call(
+                ["mount", "-ttmpfs", f"-osize={size}", "none", folder]
+            )
+            cleanup.callback(subprocess.check_call, ["umount", "--lazy", folder])
+            shutil.copytree(old, folder, dirs_exist_ok=True)
+            shutil.rmtree(old)
+        cleanup.callback(run, "testnet", "down", "--dir", self.dir)
+        run("testnet", "up", "--dir", self.dir)
 
     def index_at(self, address: str) -> int:
         first = tomllib.loads((self.dir / "testnet.toml").read_text())["first"]
@@ -97,6 +121,11 @@ def start(folder: Path) -> None:
             return
         time.sleep(START_POLL_SECONDS)
     raise RuntimeError(f"{folder} did not start")
+
+
+def fill(filler: Path) -> None:
+    with suppress(OSError):
+        filler.write_bytes(bytes(2 * SPARE_BYTES))
 
 
 def wipe(folder: Path) -> None:

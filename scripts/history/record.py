@@ -1,29 +1,34 @@
 """A record is JSON lines. Each event has a `kind`, and a `start` and `end` in Unix seconds.
 
 kind      other fields
-plan      servers, slots, grace, promises: the size of the fleet and of each disk, and what the run is meant to test
+plan      servers, slots, grace, zones, promises: the size of the fleet and of each disk, and what the run is meant to test
 join      client, lane, error, has_room, is_fast: it has --no-steady, owner: the same for all visits of one home
 twins     lane, idle, busy, until: two clients that started together, and are watched until then
 draw      client, pass, granted, left: its allowance in stripes, and is_thief if another home has the pass
 publish   client, name, size, sha256, key, error, quoted and charged: stripes of allowance, is_interrupted
+folder    key, texts: of each file in it
+ask       client, key, what: list, search or only, terms, output: for only, the file's SHA-256, error
 post      client, feed, title, key, number, error, charged: by all its tries
 follow    client, lane, feeds
 stories   client, entries: feed, number, title, key, edition, ready and forked, newest first. Noted when they change
 open      like fetch, of a story that was listed as ready
 offline   client, entries, sockets: what its home showed afterwards with --offline, and its count of connections
 leave     client, left: its allowance, leaks: the files of its home that hold a text, name, key or address
-fetch     client, lane, key, error, sha256: of the output, or null if there is none
+fetch     client, lane, key, error, sha256: of the output, or null if there is none, is_tab: only in a browser
 links     client, lane, links: bytes sent, bytes received and packets out of order on each connection, dials: other sockets' peers
 changes   client, counts: how often it says that it has left a guard, for each reason
 machine   name, idle: the share of its processors, late: the longest that a sleeper overslept, dropped: packets
 fault     what, servers, stewards: they are at fault from `start`
 mend      servers, stewards: they are sound from `end`
 ambush    name, key: a fault aimed at this file's holders is in force from `end`
+aimed     key, taken: so many of this file's public holders were down meanwhile
+chore     client: what was restored or added, error: of its status in the end
 erased    disks: what servers held just before a wipe or a rollback
 reading   round, disks: each server's mask of columns for each stripe
 stripes   key, stripes
 seizure   server, address, machine, files: their sizes, capacity, log, status: null if it is down, store: what a search found
 steward   steward, log
+site      log: what browsers asked its web server for
 memory    servers: each one's process id and peak resident bytes
 """
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import hashlib
+import json
 import unittest
 from collections.abc import Callable
 from typing import Any
@@ -99,6 +101,29 @@ def feed() -> Record:
     }
 
 
+def found(*paths: str, **fields: Any) -> str:
+    claims = {"total": len(paths), "not_indexed": 0, "unchecked": []} | fields
+    return json.dumps({"results": [{"path": it} for it in paths]} | claims)
+
+
+def folder() -> Record:
+    def ask(
+        what: str, terms: list[str], output: str, error: str | None = None
+    ) -> Event:
+        fields = {"what": what, "terms": terms, "output": output, "error": error}
+        return event("ask", 10, 11, client="s", key=KEY, **fields)
+
+    texts = {"a.txt": "red fox", "b.zip/c.txt": "fox red"}
+    return {
+        "folder": event("folder", 2, 2, key=KEY, texts=texts),
+        "names": ask("list", [], "7\ta.txt\n99\tb.zip\n"),
+        "words": ask("search", ["red", "fox"], found(*texts)),
+        "phrase": ask("search", ["red fox"], found("a.txt")),
+        "one file": ask("only", ["a.txt"], hashlib.sha256(b"red fox").hexdigest()),
+        "no file": ask("only", ["d.txt"], "", "the folder has no such file"),
+    }
+
+
 def passes() -> Record:
     """The file, the feed and its pages leave one stripe of six. A thief is refused it."""
     draw = {"pass": "a", "granted": 6, "left": 6}
@@ -167,6 +192,7 @@ def sound() -> Record:
         links(lambda _: (3400, 35000))
         | feed()
         | passes()
+        | folder()
         | twins(fast_for(600))
         | {
             "plan": event(
@@ -176,6 +202,8 @@ def sound() -> Record:
             "publish": publish(1, key=KEY, error=None, charged=2),
             "first": reading("first", 3, "124"),
             "fetch": fetch(20, 40.5),
+            "aimed": event("aimed", 19, 41, key=KEY, taken=1),
+            "chore": event("chore", 45, 46, client="added steward", error=None),
             "refusal": event("join", 30, 31, **refusal),
             "memory after": event("memory", 50, 50, servers={"0": [7, 20 << 20]}),
             "outage": event("fault", 100, 100, servers=["4", "5"]),
@@ -397,6 +425,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
     "P3": {
         "a late fetch": changed("fetch", end=80.5),
         "a failure with a tenth down": changed("outage", servers=["4"]),
+        "a failure with one zone down": changed("plan", zones=3),
         "a failure after the outage": changed("mend", end=100.5),
         "full, with room": refused("the network is full", 400),
         "another error that says full": refused("the local disk is full", 270),
@@ -449,6 +478,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "memory grows": changed("memory after", servers={"0": [7, 99 << 20]}),
         "a server has ended": changed("seizure", status=None),
         "a server has panicked": changed("seizure", log="thread panicked at"),
+        "a steward has panicked": changed("steward", log="thread panicked at"),
         "a server restarts": changed("memory after", servers={"0": [8, 20 << 20]}),
     },
     "R7": {
@@ -486,6 +516,10 @@ DOCTORED: dict[str, dict[str, Record]] = {
         ),
         "a stripe in a status": changed("seizure", status=STRIPE),
         "a file's name in an error": changed("failed fetch", error=f"no {MARKER}-1"),
+    },
+    "R16": {
+        "one house has every copy": sound() | {"last": reading("last", 350, "258")},
+        "one zone has every copy": changed("plan", zones=1),
     },
     "R18": {
         "a forged entry": listing(entry(3), entry(2), entry(1)),
@@ -562,6 +596,26 @@ DOCTORED: dict[str, dict[str, Record]] = {
         | {"short": publish(5, name="big", error=NO_ALLOWANCE, charged=1)},
         "a token goes between writes": leaving_with(0),
     },
+    "FOLDERS": {
+        "a list lacks a file": changed("names", output="99\tb.zip\n"),
+        "a list has a wrong size": changed("names", output="8\ta.txt\n"),
+        "a search misses a file": changed("words", output=found("a.txt")),
+        "a phrase matches backwards": changed(
+            "phrase", output=found("a.txt", "b.zip/c.txt")
+        ),
+        "a total is wrong": changed("phrase", output=found("a.txt", total=2)),
+        "a file has other bytes": changed("one file", output="e"),
+        "a file is denied": changed("no file", terms=["a.txt"]),
+        "a removed file comes": changed("one file", terms=["d.txt"]),
+        "a search fails": changed("words", output="", error="no answer"),
+        "a search is late": changed("words", end=71),
+    },
+    "AIMED": {
+        "the file is hidden": changed("aimed", start=100, end=170),
+        "the file is late": changed("fetch", end=80.5),
+        "nobody could ask": changed("aimed", end=19.5),
+    },
+    "CHORES": {"it never catches up": changed("chore", error="catching up")},
 }
 
 
@@ -585,6 +639,18 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_fault_may_meet_half_of_a_few_moments(self) -> None:
         self.assertEqual(broken(one_client_with_extra_link(range(525, 532))), [])
+
+    def test_only_a_guard_that_is_down_may_be_tried_again_and_again(self) -> None:
+        for server, expected in [("6", []), ("9", ["P6"])]:
+            record = extra_link(lambda at: at % 4 == 0)
+            record["frozen"] = event("fault", 410, 410, servers=[server])
+            record["thawed"] = event("mend", 700, 700, servers=[server])
+            self.assertEqual(broken(record), expected)
+
+    def test_one_look_can_show_a_visit(self) -> None:
+        for received, expected in [(FAST_RATE, []), (35000, ["R23"])]:
+            record = sound() | visit("brief", 2000, 1, fast_for(1, received))
+            self.assertEqual(broken(record), expected)
 
     def test_a_full_network_may_say_so(self) -> None:
         self.assertEqual(broken(refused("the network is full", 270)), [])

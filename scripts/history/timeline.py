@@ -38,6 +38,10 @@ def house_of(server: str) -> int:
     return int(server) % len(HOUSES)
 
 
+def zone_of(server: str, zones: int) -> int:
+    return int(server) // len(HOUSES) % zones
+
+
 def stacks(write: Event) -> int:
     """The new stripes of a post's page, or of a file that does not compress, with its index."""
     size: int = write.get("size", 0)
@@ -152,15 +156,31 @@ class Timeline:
             default=0,
         )
 
+    def meets_over_a_tenth(self, event: Event) -> bool:
+        return bool(self.most_down(event) * 10 > self.plan["servers"])
+
+    @cached_property
+    def disasters(self) -> list[tuple[float, float]]:
+        """The spans with over a tenth of the servers at fault, unless all are in one zone."""
+        zones = self.plan.get("zones")
+        return [
+            (start, end)
+            for start, end, count in self.spells
+            if count * 10 > self.plan["servers"]
+            if not zones or len({zone_of(it, zones) for it in self.down_at(start)}) > 1
+        ]
+
     def is_covered(self, event: Event) -> bool:
-        """Whether at most a tenth of the servers were at fault all through it."""
-        return bool(self.most_down(event) * 10 <= self.plan["servers"])
+        """Whether it met no disaster, so that service was promised all through it."""
+        return not any(
+            start <= event["end"] and event["start"] < end
+            for start, end in self.disasters
+        )
 
     def covered_since(self, start: float, seconds: float) -> float:
-        """The first time from `start` that begins so many seconds with at most a tenth at fault."""
-        for first, last, count in self.spells:
-            is_met = first < start + seconds and start < last
-            if is_met and count * 10 > self.plan["servers"]:
+        """The first time from `start` that begins so many seconds with no disaster."""
+        for first, last in self.disasters:
+            if first < start + seconds and start < last:
                 start = last
         return start
 
