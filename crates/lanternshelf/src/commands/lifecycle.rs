@@ -92,7 +92,10 @@ fn show(status: &Status, json: bool) -> Result<()> {
     match (status.fast_seconds_left, status.visit_seconds_left) {
         _ if status.steady => writeln!(out, "Fast visit:  off")?,
         (0, 0) => writeln!(out, "Fast visit:  not now")?,
-        (0, seconds) => writeln!(out, "Fast visit:  up to {seconds} s more, only as cover")?,
+        (0, seconds) => {
+            writeln!(out, "Fast visit:  up to {seconds} s more, only as cover")?;
+            writeln!(out, "             Fetches take the steady lane, which hides less")?;
+        }
         (seconds, _) => writeln!(out, "Fast visit:  up to {seconds} s more")?,
     }
     writeln!(out, "Proxy:       {}", status.proxy().unwrap_or("none"))?;

@@ -301,6 +301,7 @@ impl<'a> Visit<'a> {
         stream.expect_rate(lane.link_rate(Direction::Down));
         // A first tail that began off the beat would date the start.
         let takes_over = self.guard.replace(guard).is_some_and(|last| last != guard)
+            && ushers == Ushers::Expected
             && shared.guards.lock().was_served_within(VISIT_GAP_MAX, now);
         let (mut end, waker) =
             (FastLink::new(shared.clone(), guard, lane, takes_over, ushers), AtomicWaker::new());
