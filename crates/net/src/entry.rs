@@ -56,9 +56,14 @@ pub async fn enter(host: &Host, stream: &mut dyn Stream, lane: Lane) -> Result<(
     if stream.read_u8().await? == 0 { Ok(()) } else { Err(LinkError::Refused) }
 }
 
-/// The client's side of a visit's link.
-pub async fn visit(stream: &mut dyn Stream, asked: Lane) -> Result<Welcome, LinkError> {
-    send(stream, &[asked as u8]).await?;
+/// The client's side of a visit's link. It gives the visit's `age` in whole marks, which the
+/// timetable would show that guard anyway.
+pub async fn visit(
+    stream: &mut dyn Stream,
+    asked: Lane,
+    age: Duration,
+) -> Result<Welcome, LinkError> {
+    send(stream, &[asked as u8, age.div_duration_f32(MARK) as u8]).await?;
     let answer = stream.read_u8().await.ok();
     let lane = asked.and_below().find(|it| Some(*it as u8) == answer).ok_or(LinkError::Refused)?;
     let since_mark = MARK.min(MARK_UNIT * stream.read_u8().await?.into());

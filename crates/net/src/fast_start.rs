@@ -47,6 +47,11 @@ pub fn since_mark(unix_time: Duration) -> Duration {
     Duration::from_millis(((unix_time + MARK_LEAD).as_millis() % MARK.as_millis()) as u64)
 }
 
+/// How many marks there have been.
+pub fn marks(unix_time: Duration) -> u64 {
+    (unix_time + MARK_LEAD).as_secs() / MARK.as_secs()
+}
+
 /// The most that a visit adds to the count of a metered line, both ways. That includes what any of
 /// the client's links sends meanwhile in order to open.
 pub fn bytes_max(lane: Lane) -> u64 {

@@ -121,9 +121,15 @@ impl Bandwidth {
         self.grant_within(self.limits(node), lane, rate, priority)
     }
 
-    /// Lends a visit's link `asked`, or a step below it.
-    pub fn lend_to(&self, node: &Node, source: Source, asked: Lane) -> Option<(Lane, Grant)> {
-        let (lane, loan) = self.spare.lend_link(self.room_for_links(node), source, asked)?;
+    /// Lends a visit's link `asked`, or a step below it. The visit `began` after that mark.
+    pub fn lend_to(
+        &self,
+        node: &Node,
+        source: Source,
+        asked: Lane,
+        began: u64,
+    ) -> Option<(Lane, Grant)> {
+        let (lane, loan) = self.spare.lend_link(self.room_for_links(node), source, asked, began)?;
         self.spare.take_back(self.left_of(self.limits(node).total));
         Some((lane, Grant::Lent(loan)))
     }

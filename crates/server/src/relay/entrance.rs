@@ -121,9 +121,12 @@ impl Relay {
         asked: Lane,
     ) -> io::Result<()> {
         let (Self { admission, node, .. }, sources) = (&**self, &self.entrance.sources);
+        let age = read_first_byte(&mut stream).await?;
+        let began = fast_start::marks(node.host.unix_time()).saturating_sub(age.into());
         let weight = |lane| self.weight(lane, Mode::Active);
         let fits = asked.and_below().find(|lane| sources.can_lend(source, weight(*lane)));
-        let Some((lane, loan)) = fits.and_then(|it| admission.bandwidth.lend_to(node, source, it))
+        let Some((lane, loan)) =
+            fits.and_then(|it| admission.bandwidth.lend_to(node, source, it, began))
         else {
             return entry::decide(&mut *stream, false).await;
         };

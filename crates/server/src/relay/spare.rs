@@ -75,6 +75,8 @@ enum Use {
 struct Link {
     lane: Lane,
     source: Source,
+    /// The mark that its visit counts from. Each step is a new link, so a link's age would not do.
+    began: u64,
     /// Whether it has asked for a first step since the last mark.
     is_new: bool,
 }
@@ -130,7 +132,13 @@ impl Spare {
 
     /// Lends a link the step that the others are on, or `asked` if that is lower. It is refused only
     /// if there is no room for even one link.
-    pub fn lend_link(&self, room: Room, source: Source, asked: Lane) -> Option<(Lane, Loan)> {
+    pub fn lend_link(
+        &self,
+        room: Room,
+        source: Source,
+        asked: Lane,
+        began: u64,
+    ) -> Option<(Lane, Loan)> {
         let books = &mut *self.books.lock();
         let last = asked.and_below().last().filter(|it| rate(*it) <= room.most)?;
         let (greedy, plan, held) = (books.greedy(room), books.plan(), books.links_rate());
@@ -151,7 +159,7 @@ impl Spare {
         }
         let loan = self.lend(books, Use::Link, rate(lane));
         let is_new = Lane::SPARE.iter().all(|it| it.lower() != Some(asked));
-        books.links.insert(loan.key.1, Link { lane, source, is_new });
+        books.links.insert(loan.key.1, Link { lane, source, began, is_new });
         Some((lane, loan))
     }
 
@@ -168,11 +176,13 @@ impl Spare {
         let doubtful = newcomers.saturating_sub(books.plan().map_or(0, |it| it.newcomers)) as u64;
         let first_step =
             |lane| Lane::SPARE.into_iter().rfind(|it| it.and_below().any(|it| it == lane));
-        let expected =
-            expected.filter_map(|it| Some(((false, u64::MAX), first_step(it.lane)?, it.source)));
+        let expected = expected
+            .filter_map(|it| Some(((false, u64::MAX, u64::MAX), first_step(it.lane)?, it.source)));
         // Those who have only just come do not give way to equals who may never.
-        let links =
-            books.links.iter().map(|(serial, it)| ((it.is_new, *serial), it.lane, it.source));
+        let links = books
+            .links
+            .iter()
+            .map(|(serial, it)| ((it.is_new, it.began, *serial), it.lane, it.source));
         let mut line = BinaryHeap::from_iter(
             links
                 .chain(expected)
@@ -181,7 +191,7 @@ impl Spare {
         let total = line.iter().map(|(.., lane)| rate(*lane)).sum();
         let mut plan = Plan { made_at: Instant::now(), newcomers, rate: total, bar: None };
         while plan.rate > room.planned
-            && let Some((greed, age @ Reverse((_, serial)), lane)) = line.pop()
+            && let Some((greed, age @ Reverse((.., serial)), lane)) = line.pop()
         {
             if lane.lower().is_none() && plan.rate <= room.planned + doubtful * rate(lane) {
                 plan.rate = room.planned;
@@ -251,8 +261,10 @@ impl Books {
 
     /// The next to give way.
     fn first_link(&self, greedy: &BTreeSet<Source>) -> Option<Key> {
-        let first =
-            self.links.iter().min_by_key(|(_, it)| Reverse(greed(greedy, it.source, it.lane)));
+        let first = self
+            .links
+            .iter()
+            .min_by_key(|(_, it)| (Reverse(greed(greedy, it.source, it.lane)), it.began));
         first.map(|(serial, _)| (Use::Link, *serial))
     }
 
@@ -317,7 +329,7 @@ mod tests {
 
         fn enter(&self, asked: Lane, address: u32) -> (u32, (Lane, Loan)) {
             let source = IpAddr::from(Ipv4Addr::from_bits(address)).into();
-            (address, self.spare.lend_link(self.room, source, asked).expect("nobody is refused"))
+            (address, self.spare.lend_link(self.room, source, asked, 0).expect("nobody is refused"))
         }
 
         fn arrive(&mut self, address: u32) {
@@ -379,6 +391,20 @@ mod tests {
         guard.room.links = 11;
         guard.arrive(2);
         assert!(guard.visits[8].1.1.is_revoked() && guard.lanes().len() == 11);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_oldest_visit_ends_first_though_its_link_is_the_newest() {
+        let Guard { spare, room, .. } = Guard::with_room_for(&[Walk; 4]);
+        let lend = |began| {
+            let source = IpAddr::from(Ipv4Addr::from_bits(began)).into();
+            spare.lend_link(room, source, Walk, began.into()).unwrap().1
+        };
+        let loans = [8, 9, 3, 2].map(lend);
+        spare.pass_mark(Room { planned: 3 * rate(Walk), ..room });
+        assert_eq!(loans.each_ref().map(Loan::is_revoked), [false, false, false, true]);
+        spare.take_back(2 * rate(Walk));
+        assert_eq!(loans.each_ref().map(Loan::is_revoked), [false, false, true, true]);
     }
 
     #[tokio::test]

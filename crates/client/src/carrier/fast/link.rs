@@ -19,7 +19,7 @@ use crate::carrier::{
     broadcast::BroadcastIntake,
     circuit::Circuit,
     legs::Legs,
-    paths::{Guard, PATHS_PER_GUARD},
+    paths::{Guard, PATHS_PER_GUARD, Path},
     patience::Patience,
     pipe::CircuitRole,
     timing::{DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER, STANDBYS_WITHIN},
@@ -97,14 +97,30 @@ impl FastLink {
         self.line.lane_that_fits()
     }
 
+    /// The best path that has no leg, and may have one by `now`.
+    fn next_path(&self, now: Instant) -> Option<Path> {
+        let is_free = |path| self.legs.count(|it| it.path == path) == 0;
+        let due = self.legs.slots.iter().filter(|it| it.retry_at <= now && is_free(it.path));
+        due.min_by_key(|it| (!self.legs.may_run(&it.path), it.failures)).map(|slot| slot.path)
+    }
+
+    /// A spare at another middle that has the place of a lone running leg's partner.
+    fn spare_in_the_way(&self, now: Instant) -> Option<Path> {
+        let legs = &self.legs;
+        let is_blocked = legs.circuits.len() >= PATHS_PER_GUARD
+            && legs.count(|it| legs.may_run(&it.path)) < CIRCUITS_PER_LINK
+            && self.next_path(now).is_some_and(|it| legs.may_run(&it));
+        legs.circuits.values().map(|it| it.path).rfind(|it| is_blocked && !legs.may_run(it))
+    }
+
     fn build_legs(&mut self, now: Instant) {
+        if let Some(path) = self.spare_in_the_way(now) {
+            self.legs.close_where(&mut self.outbox, now, false, |it| it.path == path);
+        }
         while self.legs.circuits.len() < PATHS_PER_GUARD
             && self.builds_at <= now + BUILD_INTERVAL * BUILDS_AHEAD
         {
-            let is_free = |path| self.legs.count(|it| it.path == path) == 0;
-            let due = self.legs.slots.iter().filter(|it| it.retry_at <= now && is_free(it.path));
-            let best = due.min_by_key(|it| (!self.legs.may_run(&it.path), it.failures));
-            let Some(path) = best.map(|slot| slot.path) else { return };
+            let Some(path) = self.next_path(now) else { return };
             self.legs.build(path, &mut self.outbox);
             self.unanswered_for = self.unanswered_for.or(path.usher.map(|_| Duration::ZERO));
             self.builds_at = self.builds_at.max(now) + BUILD_INTERVAL;

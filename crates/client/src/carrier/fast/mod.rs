@@ -280,7 +280,7 @@ impl<'a> Visit<'a> {
         let shared = self.shared;
         let dial = async {
             let mut stream = shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
-            entry::visit(&mut *stream, asked).await.map(|welcome| (stream, welcome))
+            entry::visit(&mut *stream, asked, self.age()).await.map(|welcome| (stream, welcome))
         };
         let patience = if ushers == Ushers::Sought { VISIT_GAP_MAX / 2 } else { DIAL_TIMEOUT };
         let (mut stream, welcome) = timeout(patience, dial).await.map_err(io::Error::from)??;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use futures::future::join_all;
 use shelf_client::{
     Client,
-    carrier::{FastRecord, Settings},
+    carrier::{FastRecord, Settings, paths},
 };
 use shelf_net::{
     fast_start::{MARK, since_mark},
@@ -102,6 +102,41 @@ fn a_crowd_of_visitors_shares_the_room_and_all_of_their_links_carry_the_fetch() 
 }
 
 #[test]
+fn a_visit_that_found_room_for_one_leg_gets_its_second_once_there_is_more() {
+    World::run(6, async |world| {
+        // Each middle has room for three legs, and the first guard lends to both visitors.
+        let port = |index| {
+            Some(match index {
+                0 => 20_000_000,
+                _ if index % 3 == 1 => 2_500_000,
+                _ => 5_000_000,
+            })
+        };
+        let cluster = Cluster::start_uneven(
+            &world,
+            ClusterSpec { servers: 9, ..ClusterSpec::default() },
+            port,
+        );
+        let (roster, widest) =
+            (cluster.servers[0].directory().current(), cluster.servers[0].member.id());
+        let is_wide = |it: &_| paths::guards(it, &roster, Lane::Reader)[0].contact.id == widest;
+        let secret = (0..).map(|it| [it; 32]).find(is_wide).unwrap();
+        sleep(until_mark(&cluster)).await;
+        let first = cluster.visitor(world.machine(None), Lane::Reader, None, secret);
+        sleep(seconds(5.0)).await;
+        let second = cluster.visitor(world.machine(None), Lane::Reader, None, secret);
+        sleep(seconds(12.0)).await;
+        assert_eq!([&first, &second].map(|it| it.carrier().fast_circuits().len()), [2, 1]);
+        first.machine.kill();
+        sleep(seconds(20.0)).await;
+        assert_eq!(
+            (step(&second), second.carrier().fast_circuits().len()),
+            (Some(Lane::Sprint), 2)
+        );
+    });
+}
+
+#[test]
 fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_fast_start() {
     World::run(2, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
@@ -110,7 +145,9 @@ fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_fast_
         let count = asked.clone();
         // A guard of 0.3 does this to a first byte that names no lane.
         let _old = world.tap(move |packet| {
-            if packet.purpose == Some(Purpose::ClientLink) && packet.bytes == [Lane::Sprint as u8] {
+            if packet.purpose == Some(Purpose::ClientLink)
+                && packet.bytes == [Lane::Sprint as u8, 0]
+            {
                 packet.reset = true;
                 *count.lock().unwrap() += 1;
             }
