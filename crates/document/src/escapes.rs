@@ -7,7 +7,7 @@ use regex::{Captures, Regex};
 use crate::markup;
 
 /// A character may take a pair of escapes.
-static BACKSLASHES: LazyLock<Regex> = LazyLock::new(|| {
+pub static BACKSLASHES: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
         r#"(?:\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F]|\\u[[:xdigit:]]{2})[[:xdigit:]]{2}|\\["\\/bfnrt]"#,
     )
@@ -16,15 +16,10 @@ static BACKSLASHES: LazyLock<Regex> = LazyLock::new(|| {
 static FOLDS: LazyLock<Regex> =
     LazyLock::new(|| pattern(&format!(r"\r?\n[ \t]|{}", BACKSLASHES.as_str())));
 /// HTML inside XML is escaped twice.
-static REFERENCES: LazyLock<Regex> = LazyLock::new(|| pattern("&(?:amp;)*(#?[[:alnum:]]+;)"));
-static BACKSLASHED_START: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(
-        r#"\A(?:[\[{][\[{[:space:]]*"|/\*M?![0-9]{5}|(?:--[[:space:]]+)+(?:MySQL|MariaDB|phpMyAdmin|PostgreSQL) )"#,
-    )
-});
+pub static REFERENCES: LazyLock<Regex> = LazyLock::new(|| pattern("&(?:amp;)*(#?[[:alnum:]]+;)"));
 const BACKSLASHED_ENDINGS: [&str; 5] = ["json", "jsonl", "ndjson", "js", "properties"];
 
-fn pattern(text: &str) -> Regex {
+pub fn pattern(text: &str) -> Regex {
     Regex::new(text).expect("it is tested")
 }
 
@@ -50,10 +45,12 @@ impl Unescaper {
     /// For the file with this name and start. In plain text, `C:\new` must stay as it is.
     pub fn of(name: &str, start: &str) -> Self {
         let ending = name.rsplit_once('.').unwrap_or_default().1.to_ascii_lowercase();
-        let (start, is_folded) = (start.trim_start(), matches!(&*ending, "ics" | "vcf"));
+        let start = start.trim_start();
+        // An invitation in a mail has no name.
+        let is_folded = matches!(&*ending, "ics" | "vcf") || start.starts_with("BEGIN:VCA");
         let escapes = if is_folded {
             Some(&*FOLDS)
-        } else if BACKSLASHED_ENDINGS.contains(&&*ending) || BACKSLASHED_START.is_match(start) {
+        } else if BACKSLASHED_ENDINGS.contains(&&*ending) {
             Some(&*BACKSLASHES)
         } else {
             start.starts_with('<').then(|| &*REFERENCES)
@@ -77,12 +74,16 @@ impl Unescaper {
     pub fn finish(&mut self) -> String {
         let text = std::mem::take(&mut self.waiting);
         let Some(escapes) = self.escapes else { return text };
-        let decode = |found: &Captures| match found.get(1) {
-            Some(reference) => markup::text_of(&format!("<pre>&{}", reference.as_str())),
-            None if found[0].trim().is_empty() => String::new(),
-            // Only half of a pair can fail.
-            None => serde_json::from_str(&format!("\"{}\"", &found[0])).unwrap_or(" ".into()),
-        };
         escapes.replace_all(&text, decode).into()
+    }
+}
+
+/// What one match of these patterns stands for.
+pub fn decode(found: &Captures) -> String {
+    match found.get(1) {
+        Some(reference) => markup::text_of(&format!("<pre>&{}", reference.as_str())),
+        None if found[0].trim().is_empty() => String::new(),
+        // Only half of a pair can fail.
+        None => serde_json::from_str(&format!("\"{}\"", &found[0])).unwrap_or(" ".into()),
     }
 }

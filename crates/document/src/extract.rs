@@ -15,7 +15,9 @@ use crate::{
     kind::START_BYTES,
     mail::{Mail, messages},
     markup::Stripper,
-    office, read_whole, tables,
+    office, read_whole,
+    rereading::Rereader,
+    tables,
     wrapping::{Unwrapper, page_text},
 };
 
@@ -63,12 +65,23 @@ struct Place<'a> {
 }
 
 impl Extraction<'_> {
-    pub fn run(mut self, name: &str, mut file: impl Read + Seek) {
-        let read = match is_zip_name(name) {
-            true => self.zip(Place::default(), &mut file),
-            false => self.file(name, Place::default(), &mut file),
+    pub fn run(self, name: &str, mut file: impl Read + Seek) {
+        let (mut rereader, out) = (Rereader::default(), self.tell);
+        let tell = &mut |told| match told {
+            Extracted::Text(text) => rereader.push(&text, &mut |it| tell_text(it, out)),
+            Extracted::Missing => out(told),
+            Extracted::Inner(_) => {
+                rereader.finish(&mut |it| tell_text(it, out));
+                out(told);
+            }
         };
-        self.note(read.is_ok());
+        let mut walk = Extraction { tell, ..self };
+        let read = match is_zip_name(name) {
+            true => walk.zip(Place::default(), &mut file),
+            false => walk.file(name, Place::default(), &mut file),
+        };
+        walk.note(read.is_ok());
+        rereader.finish(&mut |it| tell_text(it, out));
     }
 
     fn file(&mut self, name: &str, place: Place, file: &mut dyn Read) -> Result {
@@ -141,10 +154,12 @@ impl Extraction<'_> {
         let mail = Mail::parse(bytes)?;
         let attachments = Vec::from_iter(mail.attachments());
         let mut texts = Vec::from_iter(mail.headers().into_iter().map(|(_, value)| value));
-        texts.extend([mail.unwrapped_body(), mail.other_body()]);
+        let body = mail.unwrapped_body();
+        let is_coded = has_encoded_part(&body);
+        texts.extend([body, mail.other_body()]);
         texts.extend(attachments.iter().map(|(name, _)| name.clone()));
         self.text(&texts.join("\n"));
-        self.note(!mail.is_damaged());
+        self.note(!mail.is_damaged() && !is_coded);
         attachments.iter().try_for_each(|(name, bytes)| self.attachment(place, name, bytes))
     }
 
@@ -214,18 +229,22 @@ impl Extraction<'_> {
         Ok(())
     }
 
-    fn text(&mut self, mut text: &str) {
-        while !text.is_empty() {
-            let (piece, rest) = text.split_at(text.floor_char_boundary(TEXT_CHUNK_BYTES));
-            (self.tell)(Extracted::Text(piece.into()));
-            text = rest;
-        }
+    fn text(&mut self, text: &str) {
+        tell_text(text, self.tell);
     }
 
     fn note(&mut self, is_whole: bool) {
         if !is_whole {
             (self.tell)(Extracted::Missing);
         }
+    }
+}
+
+fn tell_text(mut text: &str, tell: &mut dyn FnMut(Extracted)) {
+    while !text.is_empty() {
+        let (piece, rest) = text.split_at(text.floor_char_boundary(TEXT_CHUNK_BYTES));
+        tell(Extracted::Text(piece.into()));
+        text = rest;
     }
 }
 

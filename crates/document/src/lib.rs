@@ -10,6 +10,7 @@ mod kind;
 mod mail;
 mod markup;
 mod office;
+mod rereading;
 mod revisions;
 mod show;
 mod tables;

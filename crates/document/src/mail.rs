@@ -13,6 +13,7 @@ use crate::{Error, Result, markup, wrapping::unwrapped};
 
 const NAME_BYTES_MAX: usize = 200;
 const SUBJECT_CHARS_MAX: usize = 45;
+const DATE: &str = r"(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun),? +\w+ +\w+,? [\d ]*\d:\d\d";
 const HEADERS: [HeaderName; 8] = {
     use HeaderName::*;
     [From, Sender, ReplyTo, To, Cc, Bcc, Date, Subject]
@@ -58,6 +59,12 @@ impl<'a> Mail<'a> {
                 };
                 shown.push((name.as_str().into(), value));
             }
+        }
+        // These lines may be the middle of a body, which a mailbox took for a new message.
+        let head = self.0.raw_message.get(..self.0.root_part().offset_body as usize);
+        if let Some(head) = head.filter(|it| it.starts_with(b"From ") && !is_envelope(it, &self.0))
+        {
+            shown.push(("Starts".into(), String::from_utf8_lossy(head).trim().into()));
         }
         shown
     }
@@ -151,36 +158,52 @@ pub fn messages(
     });
     let mut lines =
         lines.skip_while(|it| it.as_ref().is_ok_and(|it| it.trim_ascii().is_empty())).peekable();
-    if lines.next().transpose()?.is_some_and(|first| !first.starts_with(b"From ")) {
+    let mut next_start = lines.next().transpose()?;
+    if next_start.as_ref().is_some_and(|first| !first.starts_with(b"From ")) {
         return Err(Error::Damaged);
     }
     Ok((1..).map_while(move |number| {
-        lines.peek()?;
-        let mut bytes = Vec::new();
+        let (start, mut bytes) = (next_start.take()?, Vec::new());
         while let Some(line) = lines.next() {
             let Ok(line) = line else { return Some(Err(Error::Damaged)) };
             if starts_message(
                 &line,
                 lines.peek().and_then(|it| it.as_deref().ok()).unwrap_or_default(),
             ) {
+                next_start = Some(line);
                 break;
             }
             let quotes = line.iter().take_while(|byte| **byte == b'>').count();
             bytes.extend(&line[usize::from(quotes > 0 && line[quotes..].starts_with(b"From "))..]);
         }
-        let name = message_name(MessageParser::default().parse_headers(&bytes).as_ref(), number);
+        let head = MessageParser::default().parse_headers(&bytes);
+        let name = message_name(head.as_ref(), number);
+        if !head.is_some_and(|head| is_envelope(&start, &head)) {
+            bytes.splice(..0, start);
+        }
         Some(Ok((name, bytes)))
     }))
 }
 
-/// Not every program quotes a body's `From `, so a date or a mail's header must follow it.
+/// Not every program quotes a body's `From `, so a header must follow it: a mail's, or any after a date.
 fn starts_message(line: &[u8], next: &[u8]) -> bool {
     static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
-        let date = r" (?:Mon|Tue|Wed|Thu|Fri|Sat|Sun),? +\w+ +\w+ .*\d:\d\d";
         let known = r"from|to|date|subject|received|return-path|delivered-to|message-id|mime-version|x-[\w-]+";
-        Regex::new(&format!(r"(?-u)\A.*(?:{date}|\n(?i:{known}):)")).expect("it is tested")
+        Regex::new(&format!(r"(?-u)\A.*(?: {DATE}.*\n[\w-]+|\n(?i:{known})):"))
+            .expect("it is tested")
     });
     line.starts_with(b"From ") && SIGNS.is_match(&[line, next].concat())
+}
+
+/// Whether the first line of `start` is just what a program puts before a mail, and nobody's words.
+fn is_envelope(start: &[u8], mail: &Message) -> bool {
+    static SHAPE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(&format!(
+            r"(?-u)\AFrom \S* +{DATE}[\d:]*(?: +(?:[+-]?\d{{4}}|[A-Z]{{3,4}}))*\r?\n"
+        ))
+        .expect("it is tested")
+    });
+    mail.from().and_then(|it| it.first()?.address()).is_some() && SHAPE.is_match(start)
 }
 
 /// Whether a part names a charset other than UTF-8 or ASCII, which mail programs claim of any file.

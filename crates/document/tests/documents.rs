@@ -1,7 +1,7 @@
 //! What is shown of each kind of file, and the text that is searched.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{Cursor, Write},
     ops::ControlFlow,
 };
@@ -206,8 +206,13 @@ fn word_is_text_and_sheets_are_tables() {
 #[test]
 fn files_inside_files_have_paths_and_those_that_cannot_be_read_say_so() {
     let inner = zip(&[("b/c.docx", &docx()), ("scan.png", b"\x89PNG\0"), ("bad.pdf", b"%PDF-")]);
-    let mailbox =
-        [b"From a\n", &mail(&[])[..], b"\nFrom b\n", &mail(&[("a.zip", &inner)])].concat();
+    let mailbox = [
+        b"From a\n",
+        &mail(&[])[..],
+        b"\nFrom b Fri Mar  1 09:00 2024\n",
+        &mail(&[("a.zip", &inner)]),
+    ]
+    .concat();
     let outer = zip(&[("Inbox", &mailbox)]);
     let all = texts("all.zip", &outer);
     assert!(all["Inbox/1 Fees.eml"].0.contains("Zürich"));
@@ -279,19 +284,16 @@ fn escapes_are_undone_where_the_format_has_them_and_wherever_the_text_is_cut() {
     for (name, written, meant) in [
         (
             "a.json",
-            r#"[1,"Dear\nM\u00fcller \ud842\udfb7\ud842\u0041 C:\\new"]"#,
-            "[1,\"Dear\nMüller 𠮷 A C:\\new\"]",
+            r#"[1,"Dear\nM\u00fcller \ud842\udfb7\ud842\u0041 C:\\old"]"#,
+            "[1,\"Dear\nMüller 𠮷 A C:\\old\"]",
         ),
-        ("chat.log", r#"{"to":"Jos\u00E9"}"#, r#"{"to":"José"}"#),
-        ("a.sql", r"-- MySQL dump 'one\ttwo'", "-- MySQL dump 'one\ttwo'"),
-        ("b.sql", r"/*M!999999\- */ 'one\ntwo'", "/*M!999999\\- */ 'one\ntwo'"),
+        ("invite", "BEGIN:VCALENDAR\nA:Liech\n tenstein", "BEGIN:VCALENDAR\nA:Liechtenstein"),
         ("a.ics", "NOTE:Liech\r\n tenstein\\nbank\r\nEND:", "NOTE:Liechtenstein\nbank\r\nEND:"),
         (
             "a.kml",
             "<a b='M&#252;ller'>Jos&amp;eacute; R&amp;D&#xA;?a&copy=1",
             "<a b='Müller'>José R&D\n?a&copy=1",
         ),
-        ("a.txt", r"C:\new &amp;", r"C:\new &amp;"),
     ] {
         assert_eq!(texts(name, written.as_bytes())[""], (meant.into(), true));
         for cut in 0..written.len() {
@@ -300,6 +302,44 @@ fn escapes_are_undone_where_the_format_has_them_and_wherever_the_text_is_cut() {
             assert!(text == [meant, meant].join(&gap), "{name} at {cut}");
         }
     }
+}
+
+#[test]
+fn escapes_in_any_other_text_are_read_both_ways() {
+    for (written, meant) in [
+        (r#"1,"{""to"":""Dear\nM\u00fcller""}""#, "Dear\nMüller"),
+        (r#"{"a":"{\"b\":\"Dear\\nM\\u00fcller\"}"}"#, "Dear\nMüller"),
+        (r#"{"a":"\u003cp\u003eM\u0026uuml;ller"}"#, "<p>Müller"),
+        (r#"said "C:\\n\u00fcrnberg""#, r"C:\nürnberg"),
+        (r"INSERT INTO a VALUES ('one\ttwo');", "one\ttwo"),
+        (r"-- MySQL dump 'one\ntwo'", "one\ntwo"),
+        (r"GET /Herr%20M%C3%BCller", "Herr Müller"),
+        (r"M\xc3\xbcller M\xfcller M\303\274ller", "Müller Müller Müller"),
+    ] {
+        let word = docx_of(&format!("<w:p><w:r><w:t>{written}</w:t></w:r></w:p>"));
+        let mail = format!("To: a\n\n{written}");
+        let plain = ["a.csv", "a.log", "a.sql", "a.html"].map(|name| (name, written.as_bytes()));
+        let files = [&plain[..], &[("a.docx", &word), ("a.eml", mail.as_bytes())]].concat();
+        let all = texts("a.zip", &zip(&files));
+        for (name, _) in files {
+            let (text, is_whole) = &all[name];
+            assert!(text.contains(written) && text.contains(meant) && *is_whole, "{name}: {text}");
+        }
+        assert!(texts("a.json", written.as_bytes())[""].0.contains(meant), "{written}");
+    }
+    assert_eq!(texts("a.txt", br"C:\old R&D; 5%")[""].0, r"C:\old R&D; 5%");
+}
+
+#[test]
+fn a_long_text_that_is_read_both_ways_has_no_phrase_cut() {
+    let row = |number, name| format!("{number} {name} {} ", number + 1);
+    let written = String::from_iter((0..150_000).map(|it| format!(r"{it} M\u00fcller ")));
+    let text = texts("a.log", written.as_bytes()).remove("").unwrap().0;
+    let words = Vec::from_iter(text.split_whitespace());
+    let phrases = BTreeSet::from_iter(words.windows(3).map(|it| it.join(" ") + " "));
+    let names = [r"M\u00fcller", "Müller"];
+    assert!((0..149_999).all(|it| names.iter().all(|name| phrases.contains(&row(it, name)))));
+    assert!(words.iter().all(|word| names.contains(word) || word.parse::<u32>().is_ok()));
 }
 
 #[test]
@@ -350,8 +390,28 @@ fn a_bodys_line_that_starts_with_from_stays_in_its_message() {
 }
 
 #[test]
+fn no_word_is_lost_where_a_bodys_line_looks_like_the_start_of_a_message() {
+    let first = "From a@b Fri Mar  1 09:00:00 +0000 2024\nFrom: a@b\nSubject: One\n\nHello\n\n";
+    for lines in [
+        "From Quill on Mon, 4 March 2024 at 10:00\nwe heard\n",
+        "From Quill Mon Mar  4 10:00:00 2024\nwe heard\n",
+        "From Quill Mon Mar  4 10:00:00 2024\n",
+        "From Quill Mon Mar  4 10:00:00 2024\nTo: all\n",
+        "From the desk of Quill\nTo: the board\nPlace: Vaduz\nburn this\n\nsoon\n",
+        "From the desk of Quill\nTo: the board\nburn this",
+    ] {
+        let all = texts("a.mbox", [first, lines].concat().as_bytes());
+        let is_found = |line| all.values().any(|(text, _)| text.contains(line));
+        assert!(lines.lines().all(is_found), "{all:?}");
+    }
+    let saved = Parser::unconfined().attachment("a.mbox", first.as_bytes(), "1 One.eml").unwrap();
+    assert!(saved.starts_with(b"From: a@b"));
+}
+
+#[test]
 fn a_text_with_a_mails_encoded_parts_is_not_called_fully_indexed() {
     assert!(!texts("saved.txt", &mail(&[]))[""].1);
+    assert!(!texts("a.eml", &[b"To: a\n\nShe wrote:\n", &mail(&[])[..]].concat())[""].1);
     assert!(!texts("a.vcf", b"N;ENCODING=QUOTED-PRINTABLE:M=C3=BCller")[""].1);
     assert!(texts("saved.txt", b"To: a\nContent-Transfer-Encoding: 8bit\n\nplain")[""].1);
 }
