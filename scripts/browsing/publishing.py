@@ -71,6 +71,19 @@ def a_new_edition_leaves_out_what_is_excluded(desk: Desk) -> None:
     assert desk.call("top", item=item)["isIndexed"] is False
 
 
+def a_folder_holds_a_key_only_where_that_is_allowed(desk: Desk) -> None:
+    tab, key = desk.tab, desk.publish(desk.write("sequel/memo.txt", b"one").parent)
+    tab.click("#publish-tab")
+    desk.pick("#choose", desk.write("sequel/see.txt", key.encode()).parent)
+    tab.shows("#publish-error", "see.txt holds a key")
+    tab.click("#options summary")
+    tab.fill("#allow-keys-in", "see.txt")
+    tab.fill("#base", key)
+    desk.review(desk.files / "sequel")
+    tab.shows("#summary", "Files with keys: 1")
+    desk.confirm()
+
+
 def publishes_of_one_name_can_be_told_apart(desk: Desk) -> None:
     tab = desk.tab
     for size, day in enumerate(("Monday", "Tuesday", "Friday"), 1):
@@ -135,6 +148,7 @@ SUITES = [
             a_summary_shows_every_detail_and_file_then_a_key,
             a_file_edited_after_its_summary_gets_a_new_one,
             a_new_edition_leaves_out_what_is_excluded,
+            a_folder_holds_a_key_only_where_that_is_allowed,
             publishes_of_one_name_can_be_told_apart,
             a_double_click_in_the_picker_opens_only_the_folder,
             a_reporter_sees_what_is_left_of_the_allowance,

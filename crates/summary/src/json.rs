@@ -11,7 +11,7 @@ use shelf_format::printable::{printable, printable_path};
 use shelf_net::lane::Lane;
 use shelf_sdk::{Cost, source::Source};
 
-use super::{Tally, publish_time, with_reports};
+use super::{Tally, names_with_keys, publish_time, with_reports};
 use shelf_inspect::{Coverage, Detail, Report, Unread};
 
 const VERSION: u32 = 1;
@@ -52,6 +52,7 @@ pub fn write_json(
         |entry| json!({"name": printable_path(&entry.path), "reason": entry.reason.to_string()}),
     );
     object.serialize_entry("skipped", &skipped.collect::<Vec<_>>())?;
+    object.serialize_entry("with_keys", &Vec::from_iter(names_with_keys(source)))?;
 
     let files =
         Files { source, tally: RefCell::new(Tally::new(0)), plain_max, unlisted: Cell::new(0) };

@@ -53,6 +53,13 @@ pub fn summarise(
         }
     }
     list_skipped(source, lines_max, out)?;
+    if source.files_with_keys().next().is_some() {
+        writeln!(
+            out,
+            "Readers can open the keys in these. Make sure that none is an earlier edition's:"
+        )?;
+        List::of(names_with_keys(source), lines_max).write(out)?;
+    }
     describe_index(source, out)?;
     match source.size() {
         Some(size) => {
@@ -72,6 +79,10 @@ pub fn summarise(
         }
     }
     writeln!(out, "Publishing cannot be undone. Whoever has the key can read all this, names too.")
+}
+
+fn names_with_keys(source: &Source) -> impl Iterator<Item = String> {
+    source.files_with_keys().map(|it| printable_path(it.strip_prefix(source.path()).unwrap_or(&it)))
 }
 
 /// What readers will be able to search, once the index is built.

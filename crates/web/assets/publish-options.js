@@ -20,5 +20,5 @@ export function showOptions(options = {}) {
   keyed.value = options.allowKeysIn?.join("\n") ?? "";
   index.checked = !options.noIndex;
   base.value = options.base ?? "";
-  byId("options").open = hidden.checked || !index.checked || Boolean(excludes.value || base.value);
+  byId("options").open = hidden.checked || !index.checked || Boolean(excludes.value || base.value || keyed.value);
 }

@@ -39,7 +39,7 @@ export function longList(title, values, describe, className = "") {
 export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, text);
 
 /** The summary's paragraphs and lists. */
-export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, kinds, files, unlisted } }, { lane }) {
+export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, with_keys, kinds, files, unlisted } }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
@@ -54,6 +54,8 @@ export function describe({ id, counts, idleExcludes, base, summary: { name, byte
     cost && make("p", {}, costLine(cost)),
     kinds.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),
     ...detailLists(kinds, files),
+    with_keys.length > 0 && make("p", { className: "caution" }, "Readers can open the keys in these files. Make sure that none is an earlier edition's."),
+    list("Files with keys", with_keys, (path) => foreign(path)),
     list("Files only partly checked", covered("partial"), withGaps),
     list("Files not checked", covered("not_checked", "unreadable"), withGaps),
     unlisted > 0 && make("p", {}, `More files not checked, too many to list: ${number(unlisted)}`),

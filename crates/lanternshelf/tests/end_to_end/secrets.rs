@@ -75,7 +75,7 @@ fn a_secret_is_refused_at_any_offset_wrapped_or_packed_in_a_file_or_a_pipe() {
 }
 
 #[test]
-fn an_edition_is_refused_with_an_older_key_anywhere_in_it_unless_that_file_is_allowed() {
+fn a_folder_is_refused_with_an_older_key_anywhere_in_it_unless_that_file_is_allowed() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");
     client.write("leak/memo", "names a source");
@@ -98,13 +98,33 @@ fn an_edition_is_refused_with_an_older_key_anywhere_in_it_unless_that_file_is_al
     client.write(first.trim(), "");
     for name in names.into_iter().chain(["page.html", "unquoted", first.trim()]) {
         client.write(&format!("leak/{name}"), client.read(name));
-        client.run("publish --yes --base second.key leak").fails_with(&[name, "holds a key"]);
+        for flags in ["--base second.key", "--no-index", ""] {
+            client.run(&format!("publish --yes leak {flags}")).fails_with(&[name, "holds a key"]);
+        }
         std::fs::remove_file(client.at(&format!("leak/{name}"))).unwrap();
     }
     client.shell("cp zip wrapped leak").ok();
     let allowing = "publish --yes --base second.key leak --allow-keys-in wrapped";
     client.run(allowing).fails_with(&["zip", "holds a key"]);
     client.run(allowing).flag("--allow-keys-in", "zip").ok();
+    client.run("publish --dry-run leak --allow-keys-in wrapped --allow-keys-in zip").ok();
+}
+
+#[test]
+fn an_article_may_link_to_a_story_unless_it_is_a_new_edition() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("story/memo", "names a source");
+    let first = client.publish("story");
+    client.write("first.key", &first);
+    client.write("story/notes.md", format!("Published as {first}"));
+    client.run("publish --dry-run story/notes.md").ok();
+    client.run("publish --dry-run story").fails_with(&["notes.md", "holds a key"]);
+    client.write("story/notes.md", format!("See [part one]({})", first.trim()));
+    assert!(client.run("publish --dry-run story").ok().contains("earlier edition's:\n  notes.md"));
+    client.write("story/index.md", format!("Part one: {first}"));
+    client.publish("story");
+    client.run("publish --yes --base first.key story").fails_with(&["index.md", "holds a key"]);
 }
 
 #[test]

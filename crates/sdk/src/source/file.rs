@@ -22,6 +22,7 @@ pub(super) struct Snapshot {
     identity: u64,
     /// Whether `identity` lasts only until the disk is mounted again.
     pub(super) is_renumbered: bool,
+    pub(super) holds_key: bool,
     created: Option<NonZeroU64>,
     hash: blake3::Hash,
 }
@@ -46,9 +47,17 @@ pub(super) fn is_gone(error: &io::Error) -> bool {
 impl Snapshot {
     /// Reads the whole file, so that whatever is wrong with it shows before anything is sent.
     pub(super) fn take(path: &Path) -> Result<Self, SourceError> {
+        // One search finds both secrets and file keys, and a second tells which it was.
+        match Self::take_with(path, false) {
+            Err(SourceError::Secret(_)) => Self::take_with(path, true),
+            taken => taken,
+        }
+    }
+
+    fn take_with(path: &Path, holds_key: bool) -> Result<Self, SourceError> {
         let file = open_regular(path).map_err(unreadable(path))?;
         let found = file.metadata().map_err(unreadable(path))?;
-        let (mut hasher, mut search) = (blake3::Hasher::new(), Search::default());
+        let (mut hasher, mut search) = (blake3::Hasher::new(), Search::new(!holds_key));
         // One byte more than expected shows a growing file, without chasing its end.
         let mut file = file.take(found.len() + 1);
         let mut buffer = vec![0; (found.len() + 1).min(CHUNK_BYTES as u64) as usize];
@@ -74,6 +83,7 @@ impl Snapshot {
             modified,
             identity,
             is_renumbered,
+            holds_key,
             created,
             hash: hasher.finalize(),
         })

@@ -10,7 +10,10 @@ use std::{
 use shelf_document::{Extracted, Parser};
 use shelf_index::{Builder, Counts, Scratch};
 
-use super::{Source, SourceError, file::Snapshot, open_surveyed, sealed::SealedFile, unreadable};
+use super::{
+    Source, SourceError, file::Snapshot, keys::TextSearch, open_surveyed, sealed::SealedFile,
+    unreadable,
+};
 use crate::home::Home;
 
 const MEMORY_BYTES: usize = 64 << 20;
@@ -48,9 +51,18 @@ impl Source {
     /// Indexes a folder's text. A quote or a publish does this by itself, unless it has been done.
     /// Mail, PDFs and Office files need [`serve_if_worker`](crate::serve_if_worker).
     pub fn build_index(&self, home: &Home) -> Result<(), SourceError> {
-        if self.folder().is_none() || self.index.get().is_some() {
+        if self.folder().is_none() || self.is_text_searched.get().is_some() {
             return Ok(());
         }
+        match self.index.get() {
+            Some(_) => self.refuse_keys_in_text()?,
+            None => self.index_files(home)?,
+        }
+        self.is_text_searched.get_or_init(|| ());
+        Ok(())
+    }
+
+    fn index_files(&self, home: &Home) -> Result<(), SourceError> {
         // A dry run may have no home yet.
         let folder = Some(home.path()).filter(|it| it.is_dir());
         let folder = folder.map_or_else(std::env::temp_dir, PathBuf::from);
@@ -89,7 +101,9 @@ impl Source {
         let outer = Vec::from_iter(names.map(|name| name.as_encoded_bytes())).join(&b'/');
         let file = open_surveyed(path).map_err(unreadable(path))?;
         let (mut text, mut kept) = (builder.file(outer.clone()), Ok(()));
+        let mut keys = TextSearch::of(path);
         let extracted = parser.extract(&String::from_utf8_lossy(&outer), &file, &mut |told| {
+            keys.take(&told);
             match told {
                 Extracted::Text(piece) => kept = text.push(&piece),
                 Extracted::Missing => text.lacks_text(),
@@ -105,6 +119,7 @@ impl Source {
             return Err(SourceError::Changed(path.into()));
         }
         extracted.map_err(unreadable(path))?;
+        keys.finish(self, path)?;
         Ok(kept.and_then(|()| text.finish()))
     }
 }

@@ -65,6 +65,8 @@ pub struct Source {
     pub(crate) quoted: Mutex<Option<u32>>,
     /// Set once its containers have been searched for secrets.
     pub(crate) is_searched: OnceLock<()>,
+    /// Set once its documents' text has been searched for file keys.
+    is_text_searched: OnceLock<()>,
 }
 
 enum Content {
@@ -118,11 +120,12 @@ impl Source {
             Content::File(Snapshot::take(&real)?)
         };
         let name = path.file_name().or(real.file_name()).map(OsStr::to_string_lossy);
-        Ok(Self {
+        let source = Self {
             name: name.map_or(pipe.name, Into::into),
             steps: steps.clone(),
             ..Self::untitled(real.clone(), content)
-        })
+        };
+        source.refuse_plain_keys().map(|()| source)
     }
 
     /// What `program` prints. It runs when the source is read, and its failure fails the publish.
@@ -149,6 +152,7 @@ impl Source {
             earlier_ticket: OnceLock::new(),
             quoted: Mutex::default(),
             is_searched: OnceLock::new(),
+            is_text_searched: OnceLock::new(),
         }
     }
 

@@ -41,10 +41,10 @@ impl Source {
                 })
             };
             let mut sought = secrets;
-            sought.file_keys = self.bars_keys_in(path);
+            sought.file_keys = self.folder().is_some();
             match packs(sought) {
                 Ok(true) if sought.file_keys && matches!(packs(secrets), Ok(false)) => {
-                    Err(SourceError::HoldsKey(path.into()))
+                    self.refuse_key_in(path)
                 }
                 packs => judge(path, packs),
             }

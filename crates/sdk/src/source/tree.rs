@@ -20,19 +20,20 @@ impl Source {
     /// Makes the folder a new edition of the one with `key`, which pays only for what differs.
     /// [`Publication::base`](shelf_client::Publication::base) gives `base`, and
     /// [`Browser::index_numbers`](shelf_browse::Browser::index_numbers) gives `numbers`.
-    /// It refuses a folder that holds a file key, which might open all that was removed.
+    /// Not even an article may then hold a file key, which might open all that was removed.
     pub fn set_base(
         &mut self,
         key: &FileKey,
         base: Base,
         numbers: Numbers,
     ) -> Result<(), SourceError> {
-        self.refuse_file_keys()?;
+        self.folder().ok_or(SourceError::NoEditions)?;
+        self.is_text_searched.take();
         self.is_searched.take();
         self.metered.take();
         let id = blake3::hash(key.expose_text().as_bytes());
         self.edition = Some(Edition { id, base: Arc::new(base), numbers: Arc::new(numbers) });
-        Ok(())
+        self.refuse_plain_keys().inspect_err(|_| self.edition = None)
     }
 
     pub(crate) fn base(&self) -> Option<Arc<Base>> {

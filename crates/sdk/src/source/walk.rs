@@ -62,7 +62,7 @@ pub struct Choice {
     /// The files that the caller writes to, each by its [`place_of`]. They are left out.
     pub outputs: Vec<(u64, u64)>,
     pub excludes: Excludes,
-    /// The files of a new edition whose keys are known to be of other stories.
+    /// The files whose keys are known to be of other stories.
     pub may_hold_keys: Excludes,
     /// A source that is sure to take more is refused from a sample, before all of it is read.
     pub stored_bytes_max: Option<u64>,

@@ -90,8 +90,8 @@ pub struct Args {
     base: Option<PathBuf>,
     // None by default, since an earlier edition's key opens what was removed. Name a file that
     // links to another story (journal/keys-in-editions.md).
-    /// With --base, let the files that fit this pattern hold other stories' keys
-    #[arg(long, value_name = "GLOB", requires = "base")]
+    /// Let a folder's files that fit this pattern hold other stories' keys
+    #[arg(long, value_name = "GLOB", conflicts_with = "exec")]
     allow_keys_in: Vec<String>,
     /// Also show the key as a QR code, on standard error
     #[arg(long)]
