@@ -1,18 +1,27 @@
 //! Connections through a SOCKS5 or HTTP proxy. Names go to the proxy, and are not looked up here.
 
-use std::{fmt, io, sync::LazyLock};
+use std::{
+    fmt, io,
+    sync::{
+        LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use data_encoding::BASE64;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
 };
 use tokio_socks::{Error as SocksError, tcp::Socks5Stream};
+use tokio_util::io::InspectReader;
 use zeroize::Zeroizing;
 
 use super::Obstacle;
 
 const ANSWER_BYTES_MAX: usize = 16 << 10;
+const SOCKS5_PATIENCE: Duration = Duration::from_secs(3);
 const HEADERS_MAX: usize = 100;
 
 /// A proxy that carries every connection.
@@ -37,12 +46,42 @@ impl Proxy {
         let tcp = TcpStream::connect(self.address.as_str()).await;
         let tcp = tcp.map_err(|error| self.passing(format!("cannot be reached: {error}")))?;
         match self.kind {
-            ProxyKind::Socks5 => self.ask_socks5(tcp, target).await,
+            ProxyKind::Socks5 => {
+                let has_answered = AtomicBool::new(false);
+                let heard = InspectReader::new(tcp, |_| has_answered.store(true, Relaxed));
+                tokio::select! {
+                    biased;
+                    tunnel = self.ask_socks5(heard, target) => tunnel.map(InspectReader::into_inner),
+                    Ok(true) = self.is_only_http(&has_answered) => {
+                        Err(self.lasting("does not speak SOCKS5. It answers as an HTTP proxy"))
+                    }
+                }
+            }
             ProxyKind::Http => self.ask_http(tcp, target).await,
         }
     }
 
-    async fn ask_socks5(&self, tcp: TcpStream, target: &str) -> io::Result<TcpStream> {
+    /// An HTTP proxy meets SOCKS5's greeting with silence, since it waits for the end of a line.
+    async fn is_only_http(&self, has_answered: &AtomicBool) -> io::Result<bool> {
+        let stays_silent = async || {
+            tokio::time::sleep(SOCKS5_PATIENCE).await;
+            !has_answered.load(Relaxed)
+        };
+        if !stays_silent().await {
+            return Ok(false);
+        }
+        let (mut tcp, mut start) = (TcpStream::connect(self.address.as_str()).await?, [0; 5]);
+        tcp.write_all(b"OPTIONS * HTTP/1.0\r\n\r\n").await?;
+        tcp.read_exact(&mut start).await?;
+        // Some speak both, and one may just have been stalled.
+        Ok(start == *b"HTTP/" && stays_silent().await)
+    }
+
+    async fn ask_socks5<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        tcp: S,
+        target: &str,
+    ) -> io::Result<S> {
         let name = isolating_name(target);
         let login = self.login.as_ref().and_then(|it| it.split_once(':'));
         let (user, password) = login.unwrap_or((&name, &name));
@@ -117,4 +156,32 @@ impl Proxy {
 fn isolating_name(target: &str) -> String {
     static KEY: LazyLock<[u8; 32]> = LazyLock::new(crate::random);
     blake3::keyed_hash(&KEY, target.as_bytes()).to_hex()[..32].to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncBufReadExt, BufReader},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_http_proxy_that_is_taken_for_socks5_is_named() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            while let Ok((mut tcp, _)) = listener.accept().await {
+                tokio::spawn(async move {
+                    BufReader::new(&mut tcp).read_until(b'\n', &mut Vec::new()).await?;
+                    tcp.write_all(b"HTTP/1.0 400 Bad Request\r\n\r\n").await
+                });
+            }
+        });
+        let proxy = Proxy { kind: ProxyKind::Socks5, address, login: None };
+        let tunnel = tokio::time::timeout(Duration::from_secs(120), proxy.connect("127.0.0.1:1"));
+        let error = tunnel.await.unwrap().unwrap_err();
+        assert!(Obstacle::of(&error).is_some_and(|it| it.is_lasting && it.text.contains("HTTP")));
+    }
 }
