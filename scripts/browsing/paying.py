@@ -106,6 +106,7 @@ def an_old_key_takes_nothing_of_a_later_publish_with_it(desk: Desk) -> None:
     desk.start("#confirm")
     desk.reach(MEGABYTE)
     desk.steer("Pause")
+    wait_for(lambda: not rows()[2]["resumable"], "the replaced checkpoint is disowned")
     copy_key(2)
     desk.review(draft)
     assert "An earlier try has paid" in tab.text("#summary")

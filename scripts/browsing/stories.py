@@ -101,6 +101,7 @@ def stories_arrive_with_their_source_and_corrections(desk: Desk) -> None:
     tab.shows("#follow")
     tab.press(Keys.ENTER)
     await_ready(desk, 1)
+    assert "at most 22 " in tab.text(row("Four ships"))
     tab.click("#timeline [aria-label='Open Four ships']")
     tab.shows("#viewer pre", "four ships")
     assert "it has arrived" in tab.text("#item") and not tab.sees("#timeline")

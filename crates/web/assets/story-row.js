@@ -76,7 +76,8 @@ export function storyRow({ title }, onClose) {
     const time = make("time", { title: moment(story.edition) }, when);
     const source = story.showsFeed && make("span", {}, foreign(story.feed, "source"), story.hasLookalike && " ", story.hasLookalike && fingerprint(story.fingerprint));
     const mark = (story.isNew || story.isRead) && make("span", { className: story.isNew ? "fresh" : "" }, story.isNew ? "New" : "Read");
-    const parts = [mark, source || `No. ${story.number}`, time, bytes(story.size), correctionNote(story), make("span", { className: story.ready ? "ready" : "" }, readiness), story.kept && "Kept"];
+    // An entry does not say whether it is a folder, whose size counts its list and its index.
+    const parts = [mark, source || `No. ${story.number}`, time, `at most ${bytes(story.size)}`, correctionNote(story), make("span", { className: story.ready ? "ready" : "" }, readiness), story.kept && "Kept"];
     facts.replaceChildren(...parts.filter(Boolean).flatMap((part, index) => (index > 0 ? [" · ", part] : [part])));
   });
   const showCautions = onChange(() => {

@@ -30,6 +30,7 @@ pub struct Stopping {
 }
 
 pub async fn state(site: Shared) -> Json<Value> {
+    site.transfers.disown_replaced(&site.service).await;
     let transfers = site.transfers.show();
     let step = site.steps.lock().now();
     let (kept, story_bytes, on_disk) = match site.service.keeping() {

@@ -4,7 +4,11 @@
 
 mod transfer;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::Json;
 use parking_lot::Mutex;
@@ -24,10 +28,14 @@ use super::{
 };
 
 const TRANSFERS_MAX: usize = 100;
+const CHECK_EVERY: Duration = Duration::from_secs(2);
 
-/// Oldest first.
 #[derive(Default)]
-pub struct Transfers(Mutex<Vec<Transfer>>);
+pub struct Transfers {
+    /// Oldest first.
+    list: Mutex<Vec<Transfer>>,
+    checked_at: Mutex<Option<Instant>>,
+}
 
 #[derive(Deserialize)]
 pub struct Steering {
@@ -51,13 +59,13 @@ enum Action {
 impl Transfers {
     /// The list for a tab, which nobody may be looking at.
     pub fn show(&self) -> Vec<Value> {
-        self.0.lock().iter().map(Transfer::view).collect()
+        self.list.lock().iter().map(Transfer::view).collect()
     }
 
     /// Removes the checkpoints of the publishes that gave `key`, which is safe elsewhere now.
     async fn release(&self, key: &FileKey, service: &Service) -> Result<(), Refusal> {
         let tickets = || -> Vec<_> {
-            let list = self.0.lock();
+            let list = self.list.lock();
             list.iter()
                 .filter(|it| it.key() == Some(key))
                 .filter_map(Transfer::checkpoint)
@@ -78,30 +86,53 @@ impl Transfers {
 
     /// Parts finished publishes from `ticket`, if the checkpoint under it is no longer theirs.
     async fn disown_if_gone(&self, ticket: Ticket, service: &Service) {
+        let finished = self.finished_checkpoints();
         let Ok(now) = service.client().checkpoint_id(ticket).await else { return };
-        for transfer in self.0.lock().iter_mut() {
+        for transfer in self.list.lock().iter_mut() {
             if let Phase::Published { checkpoint, .. } = &mut transfer.phase {
-                checkpoint.take_if(|(its, id)| *its == ticket && Some(*id) != now);
+                // One that has finished meanwhile is newer than what was read.
+                checkpoint
+                    .take_if(|it| finished.contains(it) && it.0 == ticket && Some(it.1) != now);
             }
+        }
+    }
+
+    fn finished_checkpoints(&self) -> Vec<(Ticket, [u8; 32])> {
+        let of = |transfer: &Transfer| match transfer.phase {
+            Phase::Published { checkpoint, .. } => checkpoint,
+            _ => None,
+        };
+        self.list.lock().iter().filter_map(of).collect()
+    }
+
+    /// A later publish of a changed source replaces its checkpoint, be it the page's or a command's.
+    pub async fn disown_replaced(&self, service: &Service) {
+        let now = Instant::now();
+        if self.checked_at.lock().is_some_and(|last| now < last + CHECK_EVERY) {
+            return;
+        }
+        *self.checked_at.lock() = Some(now);
+        for (ticket, _) in self.finished_checkpoints() {
+            self.disown_if_gone(ticket, service).await;
         }
     }
 
     /// The checkpoints that listed publishes can use.
     pub fn checkpoints(&self) -> Vec<Ticket> {
-        self.0.lock().iter().filter_map(Transfer::checkpoint).collect()
+        self.list.lock().iter().filter_map(Transfer::checkpoint).collect()
     }
 
     /// How far the listed save of all of this publication has got, once it knows.
     pub fn bytes_arrived(&self, key: &FileKey) -> Option<u64> {
         let is_whole = |save: &Save| save.key == *key && save.to.only.is_none();
-        let list = self.0.lock();
+        let list = self.list.lock();
         let same = list.iter().find(|it| it.unfinished_save().is_some_and(is_whole));
         same.map(Transfer::done).filter(|done| *done > 0)
     }
 
     /// Lists and starts a job, and returns its id.
     pub fn add(&self, site: &Arc<Site>, job: Job, size: Size) -> Result<String, Refusal> {
-        let (ticket, mut list) = (job.ticket(), self.0.lock());
+        let (ticket, mut list) = (job.ticket(), self.list.lock());
         // The new row goes on from a stopped one of the same source, which would then pay again.
         list.retain(|it| !(it.is_stopped() && ticket.is_some() && it.job.ticket() == ticket));
         if list.len() >= TRANSFERS_MAX {
@@ -118,7 +149,7 @@ impl Transfers {
 
     /// Pauses everything, unless a publish has a key that is not among those `seen`.
     pub fn halt(&self, seen: &[String]) -> bool {
-        let mut list = self.0.lock();
+        let mut list = self.list.lock();
         if list
             .iter()
             .any(|it| matches!(it.phase, Phase::Published { .. }) && !seen.contains(&it.id))
@@ -132,17 +163,17 @@ impl Transfers {
     /// Where the listed saves keep their pieces.
     pub fn partial_paths(&self, service: &Service) -> Vec<PathBuf> {
         let path = |save: &Save| service.partial_path(&save.key, &save.to).ok();
-        self.0.lock().iter().filter_map(Transfer::unfinished_save).filter_map(path).collect()
+        self.list.lock().iter().filter_map(Transfer::unfinished_save).filter_map(path).collect()
     }
 
     fn with<T>(&self, id: &str, change: impl FnOnce(&mut Transfer) -> T) -> Result<T, Refusal> {
-        let mut list = self.0.lock();
+        let mut list = self.list.lock();
         list.iter_mut().find(|it| it.id == id).map(change).ok_or_else(not_listed)
     }
 
     /// Removes a transfer if it is as the user saw it. One may finish while they are being asked.
     fn take(&self, id: &str, is_finished: bool) -> Result<Transfer, Refusal> {
-        let mut list = self.0.lock();
+        let mut list = self.list.lock();
         let index = list.iter().position(|it| it.id == id).ok_or_else(not_listed)?;
         if list[index].is_finished() != is_finished {
             return Err(Refusal::new("it finished before it could be cancelled"));
@@ -166,7 +197,7 @@ pub async fn save(site: Shared, Json(choice): Json<Choice>) -> Answer<()> {
     };
     let is_same = |save: &Save| save.key == item.key && save.to.only == only;
     let same = {
-        let list = site.transfers.0.lock();
+        let list = site.transfers.list.lock();
         list.iter().find(|it| it.unfinished_save().is_some_and(is_same)).map(|it| it.id.clone())
     };
     if let Some(id) = same {
@@ -240,7 +271,7 @@ async fn resume(site: &Arc<Site>, id: &str, is_asked_anew: bool) -> Result<(), R
 async fn free_path(site: &Site, name: String, owner: Option<&str>) -> Result<PathBuf, Refusal> {
     let folder = site.save_folder.lock().clone();
     let taken: Vec<_> = {
-        let list = site.transfers.0.lock();
+        let list = site.transfers.list.lock();
         let others = list.iter().filter(|it| Some(it.id.as_str()) != owner);
         others.filter_map(Transfer::unfinished_save).map(|save| save.to.path.clone()).collect()
     };
