@@ -30,7 +30,7 @@ from bridges import (
 )
 from browsing.browser import CHROMIUM_FLAGS, NARROW, Tab, browser, query, wait_for
 from browsing.desk import NEWEST
-from browsing.visitor import build_site
+from browsing.visitor import build_site, open_held
 from testnet import Client, Document, Network, in_parallel, network
 
 SAVED = "handed to your browser"
@@ -49,10 +49,12 @@ STORED = """new Promise((resolve) => {
     values.onsuccess = () => resolve(Object.fromEntries(names.result.map(entry)));
   };
 })"""
-# Presses Save as soon as it is there. A driver would take from the browser's one core.
+# Opens the link as a large crowd would let it, and presses Save as soon as that is there.
+# A driver would take from the browser's one core.
 STOPWATCH = f"""window.times = new Promise((resolve) => {{
   let shown;
   new MutationObserver(() => {{
+    if ({query("#held")}?.hidden === false) {query("#open-held")}.click();
     const save = {query("#save")};
     if (!shown && save?.checkVisibility()) (shown = performance.now()), save.click();
     if ({query(NEWEST)}?.textContent.includes("{SAVED}")) resolve([shown, performance.now()]);
@@ -152,6 +154,7 @@ class Checks:
         def visit(spent: bytes) -> bytes:
             """The record has the secret and the guards, and ends with the day and its cost."""
             self.load(tab, f"{self.url}#{self.small.key}")
+            open_held(tab)
             tab.click("#save")
             await_download(folder, self.small)
             demand(self.linked(), f"{folder.name} saves a file over wss://")
@@ -189,6 +192,7 @@ class Checks:
 
     def locked(self, tab: Tab, folder: Path) -> None:
         self.load(tab, f"{self.url}#{self.large.key}")
+        open_held(tab)
         tab.click("#save")
         wait_for(lambda: progress(tab), "the save begins")
         with frozen(tab):

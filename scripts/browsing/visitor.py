@@ -86,6 +86,12 @@ def site_of(net: Network) -> Path:
         return folder if (folder / "index.html").exists() else build_site(net)
 
 
+def open_held(tab: Tab) -> None:
+    """Spares a link its wait. That may end by itself first, so no pointer aims at the button."""
+    tab.until(f"!{query('#held')}.hidden || !{query('#item')}.hidden")
+    tab.value(f"{query('#open-held')}.click()")
+
+
 class Visitor(Desk):
     """The local page's cases run here too, unless they publish or need the client's home."""
 

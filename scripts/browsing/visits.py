@@ -15,7 +15,23 @@ from .article_samples import hostile
 from .browser import NARROW, WIDE, Tab, query, wait_for
 from .desk import MEGABYTE, NEWEST, Case, Desk, Suite
 from .samples import page_saying, pdf, pdf_bomb, png, write_noise
-from .visitor import Visitor
+from .visitor import Visitor, open_held
+
+# The page's own clock stands still, so that no wait ends. `isCrowded` plays a large network.
+STILL_CLOCK_AND_CROWD = """
+performance.now = () => 0;
+window.calls = [];
+const [post, {set}] = [MessagePort.prototype.postMessage, Object.getOwnPropertyDescriptor(MessagePort.prototype, "onmessage")];
+MessagePort.prototype.postMessage = function (...message) {
+  calls.push(message[0]?.name);
+  post.apply(this, message);
+};
+Object.defineProperty(MessagePort.prototype, "onmessage", {set(listen) {
+  set.call(this, listen && ((event) => {
+    if (window.isCrowded && event.data?.reply?.lanes) event.data.reply.launchIsHidden = true;
+    listen(event);
+  }));
+}});"""
 
 
 def at_site(case: Callable[[Visitor], None]) -> Case:
@@ -33,16 +49,21 @@ def linked(desk: Visitor, name: str, content: bytes) -> str:
     return f"#{desk.keys.pop()}"
 
 
+def spooled() -> tuple[str, bytes]:
+    """A mark, and a file with it that is so large that the browser spools it to its disk."""
+    mark = os.urandom(16).hex()
+    return mark, b"".join(mark.encode() + os.urandom(100_000) for _ in range(120))
+
+
 def is_in_profile(desk: Visitor, text: str) -> bool:
     return subprocess.call(["grep", "-rqsF", text, desk.profile]) == 0
 
 
 @at_site
 def a_link_shows_its_file_and_save_leaves_no_other_copy(desk: Visitor) -> None:
-    tab, mark = desk.tab, os.urandom(16).hex()
-    # So large that the browser spools it to its disk.
-    content = b"".join(mark.encode() + os.urandom(100_000) for _ in range(120))
+    tab, (mark, content) = desk.tab, spooled()
     desk.visit(f"{desk.origin}/index.html{linked(desk, 'report.bin', content)}")
+    open_held(tab)
     tab.shows("#item-name", "report.bin")
     assert not any("shelf1" in it for it in desk.site.requests)
     desk.await_all_parts()
@@ -56,6 +77,27 @@ def a_link_shows_its_file_and_save_leaves_no_other_copy(desk: Visitor) -> None:
     tab.value(f"location.hash = {linked(desk, 'second.txt', b'two')!r}")
     tab.shows("#item-name", "second.txt")
     assert "report.bin" in tab.text(NEWEST)
+
+
+@at_site
+def a_link_waits_after_each_start_until_the_crowd_hides_it(desk: Visitor) -> None:
+    tab, page = desk.tab, (desk.site.folder / "index.html").read_bytes()
+    script = f"<head><script>{STILL_CLOCK_AND_CROWD}</script>"
+    desk.site.once["/still"] = page.replace(b"<head>", script.encode(), 1)
+    desk.visit(f"{desk.origin}/still{linked(desk, 'tip.bin', b'one')}")
+    for lane in ("reader", "desk"):
+        tab.shows("#held")
+        tab.shows("#warnings", "request at launch")
+        assert "open" not in tab.value("calls")
+        tab.value("window.isCrowded = true")
+        tab.shows("#item-name", "tip.bin")
+        tab.value("(window.isCrowded = false, calls.length = 0)")
+        desk.choose(lane, starts_fast=True)
+    tab.shows("#held")
+    tab.check_fit()
+    tab.click("#open-held")
+    tab.shows("#item-name", "tip.bin")
+    desk.await_all_parts()
 
 
 @at_site
@@ -209,6 +251,7 @@ def it_asks_once_whether_the_line_is_metered(desk: Visitor) -> None:
     tab = desk.tab
     erase(tab)
     desk.visit(f"{desk.origin}/{linked(desk, 'note.md', b'# Quay 4')}")
+    open_held(tab)
     articles.reads(tab, "h1", "Quay 4")
     for choice in ("#metered", "#unmetered"):
         tab.shows(choice, "MB an hour")
@@ -220,6 +263,7 @@ def it_asks_once_whether_the_line_is_metered(desk: Visitor) -> None:
     tab.click("#metered")
     tab.shows("#lane", "pocket")
     tab.until(f"!{query('#before')} && {query('#welcome')}.hidden")
+    open_held(tab)
     articles.reads(tab, "h1", "Quay 4")
     tab.resize(*WIDE)
     desk.tidy()
@@ -320,10 +364,25 @@ def the_single_file_reads_and_saves_from_the_disk(desk: Visitor) -> None:
     tab.check_accessibility()
     tab.fill("#seal", stories.PASSPHRASE)
     tab.press(Keys.TAB, Keys.TAB, Keys.ENTER)
+    open_held(tab)
     articles.reads(tab, "h1", "From the disk")
     assert tab.sees("#bridged") and not tab.sees("#trust-line")
     desk.save()
     assert (desk.downloads / "note.md").read_bytes() == source
+
+    mark, content = spooled()
+    desk.look_up(desk.publish(desk.write("long.bin", content)))
+    desk.save()
+    wait_for(lambda: not is_in_profile(desk, mark), "the browser's copy is gone")
+
+    desk.visit(page.as_uri())
+    tab.click("#unmetered")
+    tab.shows("#question", "without your passphrase")
+    tab.click("#question-no")
+    assert tab.text("#connection") == "Not connected"
+    tab.fill("#seal", stories.PASSPHRASE)
+    tab.click("#unmetered")
+    tab.shows("#bridged")
 
 
 @at_site
@@ -382,6 +441,7 @@ SUITES = [
         "desk",
         [
             a_link_shows_its_file_and_save_leaves_no_other_copy,
+            a_link_waits_after_each_start_until_the_crowd_hides_it,
             pasted_bridges_are_used_at_once_and_remembered,
             it_asks_once_whether_the_line_is_metered,
             the_single_file_reads_and_saves_from_the_disk,

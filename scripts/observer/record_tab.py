@@ -16,7 +16,7 @@ sys.path.append(str(Path(__file__).resolve().parent.parent))
 import record
 from browsing.browser import Tab, browser, wait_for
 from browsing.desk import NEWEST
-from browsing.visitor import build_site, serving
+from browsing.visitor import build_site, open_held, serving
 from tab import go_steady, held_to, progress
 from testnet import Network
 
@@ -49,6 +49,7 @@ class TabRun(record.Run):
         self.tab.driver.execute_cdp_cmd("Storage.clearDataForOrigin", everything)
         client.started_at = time.time()
         self.tab.go(self.link)
+        open_held(self.tab)
         self.tab.shows("#item-name")
         if client.lane != record.FAST_START:
             go_steady(self.tab, client.lane)

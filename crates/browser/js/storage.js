@@ -27,6 +27,13 @@ export async function replaceBytes(name, isSealed, old, bytes) {
   return isOld(await access(name, isSealed, (value) => (isOld(value) ? bytes : undefined)));
 }
 
+// Whether anything is kept under a passphrase.
+export async function hasSealed() {
+  let names;
+  await transact((store) => (names = store.getAllKeys())).catch(() => (names = null));
+  return Boolean(names?.result.some((name) => String(name).endsWith(" sealed guards")));
+}
+
 // Erases everything, a lost passphrase's records too. Stop the client first.
 export async function forget() {
   memory.clear();

@@ -6,7 +6,9 @@ import saverSource from "./saver.js" with { type: "text" };
 
 /** By then the browser's download has a hold of its own on the file. */
 const HANDOVER_MS = 10_000;
+const [NUDGE_BYTES, NUDGE_MS, NUDGES_MAX] = [128 << 20, 500, 40];
 
+const collected = new FinalizationRegistry((watch) => (watch.isCollected = true));
 const addressOf = (source) => URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
 const saverAddress = addressOf(saverSource);
 
@@ -45,11 +47,22 @@ function startSaver({ name }, line, leash) {
     make("a", { href, download: name }).click();
     leash.onmessage = null;
     leash.postMessage("done");
-    setTimeout(release, HANDOVER_MS, href, worker);
+    setTimeout(release, HANDOVER_MS, href, worker, isFromDisk && watched(data));
   };
 }
 
-function release(href, worker) {
+function watched(blob) {
+  const watch = { isCollected: false };
+  collected.register(blob, watch);
+  return watch;
+}
+
+/** A blob's file lasts until the blob is collected. Buffers that are never touched bring that on, and cost no memory. */
+async function release(href, worker, blob) {
   URL.revokeObjectURL(href);
   worker.terminate();
+  for (let tries = 0; blob && !blob.isCollected && tries < NUDGES_MAX; tries++) {
+    blob.nudge = new ArrayBuffer(NUDGE_BYTES);
+    await new Promise((resolve) => setTimeout(resolve, NUDGE_MS));
+  }
 }

@@ -10,6 +10,7 @@ import { onState, poll, state } from "../../web/assets/state.js";
 import { byId, onChange, setText } from "../../web/assets/view.js";
 import { NoWebAssembly } from "../js/launch.js";
 import { forget } from "../js/storage.js";
+import { hold, takeHeld } from "./holding.js";
 import { beginReading, hasUnfinishedSaves } from "./settings.js";
 import * as transport from "./transport.js";
 
@@ -17,8 +18,11 @@ const NO_WEB_ASSEMBLY = `This reader needs WebAssembly, which this browser lacks
 Update the browser, or use another. Tor Browser allows it only at the Standard level, and Lockdown Mode only for sites that you exempt.
 If you need those protections, keep them, and install the Lanternshelf program on a computer instead.`;
 
-function openAddress() {
-  if (location.hash.length > 1 && state && byId("page")) lookUpText(location.hash.slice(1));
+function openAddress(isAtStart) {
+  const text = location.hash.slice(1);
+  if (!text || !state || !byId("page")) return;
+  if (takeHeld() || isAtStart) hold(() => lookUpText(text));
+  else lookUpText(text);
 }
 
 async function stop(reason) {
@@ -35,7 +39,7 @@ async function main() {
   byId("starting").hidden = true;
   await beginReading();
   transport.supplyParsers();
-  const once = onChange(() => queueMicrotask(openAddress));
+  const once = onChange(() => queueMicrotask(() => openAddress(true)));
   onState(() => once(true));
   await poll();
 }
@@ -52,7 +56,7 @@ byId("erase").onclick = async () => {
 };
 byId("to-trust").onclick = () => byId("trust-title").focus();
 // Loading the page again would begin a new visit, which would show when a link was opened.
-addEventListener("hashchange", openAddress);
+addEventListener("hashchange", () => openAddress(false));
 addEventListener("beforeunload", (event) => byId("page") && hasUnfinishedSaves() && event.preventDefault());
 
 main().catch((error) => {

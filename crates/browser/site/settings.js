@@ -3,24 +3,27 @@
 import { lock } from "../../web/assets/api.js";
 import { usePastedBridges } from "../../web/assets/bridges.js";
 import { bytes } from "../../web/assets/format.js";
-import { reopenItem } from "../../web/assets/item.js";
+import { takeItem } from "../../web/assets/item.js";
 import { lookUpText } from "../../web/assets/lookup.js";
 import { ask } from "../../web/assets/question.js";
 import { hourlyBytes } from "../../web/assets/reader.js";
 import { refresh, state } from "../../web/assets/state.js";
 import { attempt, byId, make, setText } from "../../web/assets/view.js";
-import { recall, remember } from "../js/storage.js";
+import { hasSealed, recall, remember } from "../js/storage.js";
+import { hold, takeHeld } from "./holding.js";
 import { isFromDisk } from "./parts.js";
 import { answerHere, call } from "./transport.js";
 
 const RECORD = "settings 1";
 const LANES = { metered: "pocket", unmetered: "reader" };
 const WHY = "Data flows while this page is open, whether you read or not. That hides you.";
+const UNSEALED = "It keeps your guards and any bridges. Without it, whoever watches your connection will see you connect to Lanternshelf's public servers.";
 
 /** A message says only that bridges have been stored. */
 const otherTabs = new BroadcastChannel("bridges");
 
-let settings = { lane: LANES.unmetered, steady: false, bridges: "", isAnswered: false };
+/** Bridges that are null are those that the passphrase keeps, if any. */
+let settings = { lane: LANES.unmetered, steady: false, bridges: isFromDisk ? null : "", isAnswered: false };
 let isRunning = false;
 let onStarted;
 let lastChange = Promise.resolve();
@@ -37,6 +40,7 @@ export async function beginReading() {
 async function restore() {
   settings = { ...settings, ...(await recall(RECORD)) };
   showCosts(await call("lanes"));
+  byId("sealing").open = isFromDisk && (await hasSealed());
   // A file from the disk has shown nobody anything yet, and its reader may need bridges.
   const mustAsk = isFromDisk || navigator.connection?.saveData || navigator.connection?.type === "cellular";
   if (settings.isAnswered || !mustAsk) await attempt("welcome-error", () => start(settings));
@@ -72,7 +76,9 @@ async function start({ lane, steady, bridges }) {
   isRunning = true;
   onStarted();
   refresh();
-  if (!reopenItem() && byId("key").value) lookUpText(byId("key").value);
+  const text = byId("key").value;
+  const open = takeHeld() || takeItem() || (text && (() => lookUpText(text)));
+  if (open) hold(open);
 }
 
 /** Changes take turns, or two clients could run. */
@@ -122,6 +128,8 @@ otherTabs.onmessage = async () => {
 
 async function answer(lane) {
   await usePastedBridges();
+  const skipsKept = !isRunning && settings.bridges === null && !byId("seal").value && (await hasSealed());
+  if (skipsKept && !(await ask("Connect without your passphrase?", { yes: "Connect directly", no: "Enter it" }, UNSEALED))) return byId("seal").focus();
   await change({ lane, isAnswered: true });
 }
 

@@ -80,15 +80,15 @@ impl Reader {
     pub async fn start(
         lane: String,
         steady: bool,
-        bridges: String,
+        bridges: Option<String>,
         passphrase: Option<String>,
         follows: String,
     ) -> Result<Reader, JsError> {
         let (lane, passphrase) = (lane.parse()?, passphrase.map(Into::into));
-        let bridges =
-            overview::bridges_in(&bridges).map_err(|error| JsError::new(&format!("{error:#}")))?;
-        let bridged = !bridges.is_empty();
+        let bridges = bridges.as_deref().map(overview::bridges_in).transpose();
+        let bridges = bridges.map_err(|error| JsError::new(&format!("{error:#}")))?;
         let _running = crate::start(Choices { lane, steady, bridges, passphrase }).await?;
+        let bridged = _running.is_bridged;
         let (client, obstacles) = (_running.client.clone(), _running.obstacles.clone());
         let feeds = Feeds::start(&client, feeds::Settings::for_lane(lane));
         feeds.set_memory_bytes(STORY_BYTES_MAX);

@@ -12,6 +12,8 @@ const VERSION: u8 = 1;
 pub const KEPT: &str = "guards";
 /// The text of a network file.
 pub const ROSTER: &str = "roster";
+/// Their lines as a text, kept only under a passphrase.
+pub const BRIDGES: &str = "bridges";
 /// What the passphrase is stretched with, as plain bytes.
 pub const SALT: &str = "salt";
 

@@ -21,10 +21,12 @@ use zeroize::Zeroizing;
 
 use crate::{
     platform::Browser,
-    record::{KEPT, Kept, ROSTER},
+    record::{BRIDGES, KEPT, Kept, ROSTER},
     storage::Storage,
 };
 
+/// So the record's length does not show other local files whether it has any.
+const BRIDGES_CHARS_MIN: usize = 8192;
 /// Timers drive all saving, so that it shows no demand. A tab gets no warning before it is closed.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ROSTER_INTERVAL: Duration = Duration::from_secs(60);
@@ -39,7 +41,8 @@ pub struct Choices {
     pub lane: Lane,
     /// Whether to do without a visit's fast start.
     pub steady: bool,
-    pub bridges: Vec<Line>,
+    /// With `None`, those that the passphrase keeps.
+    pub bridges: Option<Vec<Line>>,
     /// Seals what is kept. Without one, a page that was opened from the disk keeps nothing.
     pub passphrase: Option<Zeroizing<String>>,
 }
@@ -48,6 +51,7 @@ pub struct Choices {
 pub struct Running {
     pub client: Client,
     pub obstacles: Obstacles,
+    pub is_bridged: bool,
     _saving: RemoteHandle<()>,
 }
 
@@ -76,6 +80,13 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
     if let Some(saved) = storage.get::<String>(ROSTER).await? {
         file = file.merged_with(NetworkFile::parse(&saved).map_err(|_| StartError::Damaged)?);
     }
+    let is_chosen = bridges.is_some();
+    let bridges = match (bridges, storage.get::<String>(BRIDGES).await?) {
+        (None, Some(kept)) if !kept.trim().is_empty() => {
+            Line::find_all(&kept).map_err(|_| StartError::Damaged)?
+        }
+        (chosen, _) => chosen.unwrap_or_default(),
+    };
     let (directory, obstacles) = (file.directory(), Obstacles::default());
     let (roster, bridged) = (directory.current(), Vec::from_iter(bridges.iter().map(Line::guard)));
     let mut guards = roster.admitted_in(House::Guard).iter().map(|guard| guard.id());
@@ -85,6 +96,11 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
         }
         false => guards.find(|id| bridged.contains(id)).ok_or(StartError::ForeignBridges)?,
     };
+    if passphrase.is_some() {
+        let lines = String::from_iter(bridges.iter().map(|line| format!("{line}\n")));
+        let padded = || format!("{lines:BRIDGES_CHARS_MIN$}");
+        storage.update(BRIDGES, |kept| kept.filter(|_| !is_chosen).unwrap_or_else(padded)).await?;
+    }
     // Bridges bring their own guards.
     let owns_guards = bridged.is_empty();
     let settings = Settings {
@@ -99,7 +115,7 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
     let (saving, _saving) =
         keep_saved(storage, client.carrier().clone(), kept, owns_guards).remote_handle();
     wasm_bindgen_futures::spawn_local(saving);
-    Ok(Running { client, obstacles, _saving })
+    Ok(Running { client, obstacles, is_bridged: !owns_guards, _saving })
 }
 
 impl Kept {

@@ -35,6 +35,7 @@ impl Room {
             "staysOffline": status.offline,
             "state": status.state,
             "warnings": status.warnings(),
+            "launchIsHidden": status.fast_seconds_left > 0 && !status.launch_stands_out,
             "lane": lane(status.lane),
             "fastStart": (!status.steady && !status.offline).then(|| json!({
                 "bytes": fast_start::bytes_max(status.lane),

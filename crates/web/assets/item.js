@@ -102,17 +102,18 @@ const ACTIONS = {
 };
 
 /** Opens another publication in the place of this one. */
-function replaceItem(key, copies) {
-  const { into, onClose } = item;
+function replaceItem(key, copies, { into, onClose } = item) {
   const errorId = into.querySelector(".error").id;
   announce("Looking…");
   return attempt(errorId, () => openItem(key, { into, onClose, copies }));
 }
 
-/** For a client that has started anew. False if nothing is open. */
-export function reopenItem() {
+/** For a client that has started anew. Closes what is open, if anything, and gives a way to open it again. */
+export function takeItem() {
+  const open = item;
   left = null;
-  return Boolean(item && replaceItem(item.key, item.copies));
+  hideItem();
+  return open && (() => replaceItem(open.key, open.copies, open));
 }
 
 const showPosts = onChange((stories) => {
