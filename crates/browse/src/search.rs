@@ -2,6 +2,7 @@
 
 use futures::future::join_all;
 use shelf_client::{Kind, Slice};
+use shelf_format::{folder::Item, ranged::Ranged};
 use shelf_index::Index;
 pub use shelf_index::{IndexError, Numbers, Query, QueryError, Snippet};
 
@@ -16,6 +17,9 @@ const SNIPPET_FILE_BYTES_MAX: u64 = 1_000_000;
 const STEP_MAX: usize = 500;
 /// How many files one step reads to make sure of a phrase.
 const CHECKS_AT_ONCE: usize = 10;
+/// With more likely files, a phrase is checked in the order of their paths, in which neighbours
+/// share their reads.
+const RANKED_CHECKS_MAX: usize = 500;
 /// A search stops at so many, since a forged index could name millions.
 const UNCHECKED_MAX: usize = 1000;
 
@@ -61,7 +65,8 @@ impl Browser {
     pub async fn search(&self, words: &str) -> Result<Search, SearchError> {
         let query = words.parse()?;
         let mut index = self.index().await?;
-        let (candidates, are_all) = index.first_candidates(&query).await?;
+        let (mut candidates, are_all) = index.first_candidates(&query).await?;
+        order_for_checks(&query, &mut candidates);
         let (browser, unchecked) = (self.clone(), Vec::new());
         Ok(Search { browser, index, query, candidates, are_all, done: 0, hits: 0, unchecked })
     }
@@ -92,6 +97,24 @@ impl Browser {
         }
         let tree = self.tree().await?;
         Ok(Index::open(tree.index().ok_or(SearchError::NoIndex)?).await?)
+    }
+
+    /// Fetches the small files among `paths` together. One by one, each would fetch the same nodes.
+    async fn read_ahead(&self, paths: &[Vec<u8>]) -> Result<(), SearchError> {
+        let paths = Vec::from_iter(paths.iter().map(Vec::as_slice));
+        let found = self.tree().await?.found_among(&paths).await.map_err(BrowseError::from)?;
+        let small = found.into_iter().filter_map(|entry| match entry.item {
+            Item::File(range) if range.end - range.start <= SNIPPET_FILE_BYTES_MAX => {
+                self.0.files.get(&entry.path).is_none().then_some((entry.path, range))
+            }
+            _ => None,
+        });
+        let (paths, ranges): (Vec<_>, Vec<_>) = small.unzip();
+        let files = self.publication().slice(0..u64::MAX).read_many(&ranges).await;
+        for (path, bytes) in paths.iter().zip(files.map_err(IndexError::from)?) {
+            self.0.files.get_or(path, async { Ok::<_, BrowseError>(bytes) }).await?;
+        }
+        Ok(())
     }
 
     async fn judge(
@@ -135,6 +158,12 @@ impl Browser {
     }
 }
 
+fn order_for_checks(query: &Query, candidates: &mut [u32]) {
+    if !query.is_settled_by_index() && candidates.len() > RANKED_CHECKS_MAX {
+        candidates.sort_unstable();
+    }
+}
+
 impl Search {
     pub fn query(&self) -> &Query {
         &self.query
@@ -173,7 +202,8 @@ impl Search {
         }
         if !self.are_all && self.done == self.candidates.len() {
             let last = self.candidates.iter().max().copied();
-            let all = self.index.candidates(&self.query).await?;
+            let mut all = self.index.candidates(&self.query).await?;
+            order_for_checks(&self.query, &mut all);
             self.candidates.extend(all.into_iter().filter(|file| Some(*file) > last));
             self.are_all = true;
         }
@@ -186,6 +216,7 @@ impl Search {
             self.hits = self.done;
             return Ok(paths.into_iter().map(|path| Hit { path, snippet: None }).collect());
         }
+        self.browser.read_ahead(&paths).await?;
         // Small files are read side by side, and large ones in turn.
         let judge = |path, bytes_max| self.browser.judge(&self.query, path, bytes_max);
         let first = Vec::from_iter(paths.iter().map(|path| judge(path, SNIPPET_FILE_BYTES_MAX)));

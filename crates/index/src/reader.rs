@@ -169,7 +169,7 @@ impl<R: Ranged> Index<R> {
     /// The paths of these files. They cannot lead out of a folder, but are a stranger's bytes.
     pub async fn paths(&mut self, files: &[u32]) -> Result<Vec<Vec<u8>>> {
         let wanted = Vec::from_iter(files.iter().map(|file| (path_keys(*file..file + 1), ALL)));
-        self.table.forget_leaves();
+        self.table.forget_many_leaves();
         self.table.read_leaves(&wanted, &[]).await?;
         let paths = files.iter().zip(&wanted).map(|(file, (keys, _))| {
             let mut group = Vec::new();

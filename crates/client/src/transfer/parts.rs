@@ -1,6 +1,6 @@
 //! Reading a publication by its pieces: many ranges at once, a copy, or the base of an edition.
 
-use std::{future::ready, io, ops::Range, time::Duration};
+use std::{future::ready, io, ops::Range, slice, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -78,22 +78,45 @@ impl Publication {
     }
 
     /// Reads the nodes above `ranges` once each, where separate reads would each ask for them.
-    /// It stops at a level whose nodes it cannot afford.
+    /// It gives the pieces that they lie in, but stops at a level whose nodes it cannot afford.
     async fn read_nodes_above(
         &self,
         ranges: &[Range<u64>],
         can_afford: impl Fn(&[Piece]) -> bool,
-    ) -> Result<(), FetchError> {
-        let mut pieces = self.head().top().pieces(&(0..u64::MAX));
+    ) -> Result<Vec<Piece>, FetchError> {
+        let (mut pieces, mut lowest) = (self.head().top().pieces(&(0..u64::MAX)), Vec::new());
         while !pieces.is_empty() {
-            pieces.retain(|it| it.level > 0 && ranges.iter().any(|range| it.overlaps(range)));
+            pieces.retain(|it| ranges.iter().any(|range| it.overlaps(range)));
+            lowest.extend(pieces.extract_if(.., |it| it.level == 0));
             if !can_afford(&pieces) {
                 break;
             }
             let nodes = try_join_all(pieces.into_iter().map(|piece| self.node(piece))).await?;
             pieces = nodes.iter().flat_map(|node| node.pieces(&(0..u64::MAX))).collect();
         }
-        Ok(())
+        Ok(lowest)
+    }
+
+    /// Reads `ranges` at once, and each piece only once.
+    async fn read_together(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, FetchError> {
+        let pieces = self.read_nodes_above(ranges, |_| true).await?;
+        let mut runs = ranges.to_vec();
+        runs.sort_unstable_by_key(|run| run.start);
+        runs.dedup_by(|next, run| {
+            let is_shared = |it: &Piece| it.overlaps(run) && it.overlaps(next);
+            let joins = next.start <= run.end || pieces.iter().any(is_shared);
+            if joins {
+                run.end = run.end.max(next.end);
+            }
+            joins
+        });
+        let read = try_join_all(runs.iter().map(|run| self.read_bytes(run.clone()))).await?;
+        let part = |range: &Range<u64>| {
+            let at = runs.partition_point(|run| run.start <= range.start) - 1;
+            let [start, end] = [range.start, range.end].map(|it| (it - runs[at].start) as usize);
+            Bytes::copy_from_slice(&read[at][start..end])
+        };
+        Ok(ranges.iter().map(part).collect())
     }
 }
 
@@ -116,11 +139,8 @@ impl Ranged for Slice {
     async fn read_many(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
         let mut parts = Vec::new();
         for ranges in ranges.chunks(RANGES_AT_ONCE) {
-            self.publication
-                .read_nodes_above(&self.places(ranges)?, |_| true)
-                .await
-                .map_err(io::Error::other)?;
-            parts.extend(try_join_all(ranges.iter().map(|it| self.read_at(it.clone()))).await?);
+            let read = self.publication.read_together(&self.places(ranges)?).await;
+            parts.extend(read.map_err(io::Error::other)?);
         }
         Ok(parts)
     }
@@ -136,7 +156,12 @@ impl Ranged for Slice {
             nodes.len() <= NODES_AHEAD_MAX
                 && bytes as f64 <= rate as f64 * NODES_AHEAD_TIME.as_secs_f64()
         };
-        let ahead = self.publication.read_nodes_above(&next, can_afford);
+        // The higher nodes are few, and each later read would wait for one of them.
+        let are_high = |nodes: &[Piece]| nodes.iter().all(|it| it.level > 1) && can_afford(nodes);
+        let ahead = join(
+            self.publication.read_nodes_above(&next, can_afford),
+            self.publication.read_nodes_above(slice::from_ref(&self.range), are_high),
+        );
         join(self.read_many(ranges), timeout(NODES_AHEAD_PATIENCE, ahead)).await.0
     }
 }

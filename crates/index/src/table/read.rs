@@ -10,6 +10,7 @@ use crate::{Counts, IndexError, Result, ensure, take, take_after};
 
 /// What one search may read and hold.
 const HELD_BYTES_MAX: u64 = 48 << 20;
+const KEPT_BYTES_MAX: u64 = 1 << 20;
 /// What a block counts for at least, so that tiny ones cannot cause endless reads.
 const BLOCK_COST_MIN: u64 = 4 << 10;
 /// How many times its length a guide may take in memory.
@@ -155,6 +156,13 @@ impl<R: Ranged> Table<R> {
         let leaves = self.read(&places, next).await?;
         self.leaves.extend(places.iter().map(|place| place.start).zip(leaves));
         Ok(())
+    }
+
+    /// Keeps a few, since the next results' paths often lie in the same leaves.
+    pub fn forget_many_leaves(&mut self) {
+        if self.leaves_cost > KEPT_BYTES_MAX {
+            self.forget_leaves();
+        }
     }
 
     pub fn forget_leaves(&mut self) {

@@ -61,3 +61,18 @@ fn words_and_phrases_are_found_in_each_edition_that_has_them() {
     let bare = home.run("publish --yes --no-index leak").ok();
     assert_eq!(search(home, &bare, &["ann"]).0, 2);
 }
+
+#[test]
+fn a_phrase_of_many_files_is_checked_in_the_order_of_their_paths() {
+    let net = Net::shared();
+    let home = &net.publisher("--lane newsroom");
+    let mut expected = String::new();
+    for number in 0..900 {
+        // The index cannot tell these apart, and ranks them by their repeats.
+        let text = if number % 3 == 0 { "pay in kind, in cash. " } else { "pay in cash. " };
+        home.write(&format!("notes/{number:03}.txt"), text.repeat(1 + number % 7));
+        expected.extend((number % 3 > 0 && number < 45).then(|| format!("{number:03}.txt\n")));
+    }
+    let words = ["--no-snippets", "--limit", "30", "\"pay in cash\""];
+    assert_eq!(search(home, &home.publish("notes"), &words), (0, expected));
+}

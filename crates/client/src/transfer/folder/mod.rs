@@ -207,7 +207,7 @@ impl Folder {
     }
 
     /// Those of `paths` that exist.
-    async fn found_among(&self, paths: &[&[u8]]) -> Result<Vec<Listed>, FetchError> {
+    pub async fn found_among(&self, paths: &[&[u8]]) -> Result<Vec<Listed>, FetchError> {
         let keys = Vec::from_iter(paths.iter().map(|it| split(it)).map(|it| key_of(it.0, it.1)));
         match &self.0.list {
             List::Tree(tree) => tree.find(&self.0.content, &keys).await,
