@@ -27,6 +27,16 @@ const MARKUP: [&str; 16] = [
     "\\n",
 ];
 
+/// For each small letter or digit, whether some markup has it second.
+const IS_SECOND: [bool; 256] = {
+    let (mut table, mut index) = ([false; 256], 0);
+    while index < MARKUP.len() {
+        table[MARKUP[index].as_bytes()[1] as usize] = true;
+        index += 1;
+    }
+    table
+};
+
 /// The longest markup, which is longer than any character too.
 const AHEAD_BYTES: usize = 9;
 
@@ -106,7 +116,9 @@ fn keep_letters(text: &[u8], is_last: bool, letters: &mut Vec<u8>) -> usize {
                 let here = text.get(at..at + markup.len());
                 here.is_some_and(|here| here.eq_ignore_ascii_case(markup.as_bytes()))
             };
-            at += MARKUP.iter().find(is_here).map_or(1, |markup| markup.len());
+            let may_be = text.get(at + 1).is_some_and(|it| IS_SECOND[usize::from(*it | 0x20)]);
+            let markup = if may_be { MARKUP.iter().find(is_here) } else { None };
+            at += markup.map_or(1, |markup| markup.len());
         } else {
             for letter in stands_for(&text[at..]).into_iter().flatten() {
                 letters.push(0);

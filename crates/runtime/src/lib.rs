@@ -23,6 +23,7 @@ mod websocket;
 mod windows;
 
 pub use machine::{Machine, Threads, run};
+pub use memory::trim as trim_memory;
 pub use quota::Quota;
 pub use reach::{Proxy, ProxyKind, Reach};
 pub use records::RecordsAt;

@@ -28,9 +28,10 @@ pub(super) async fn trim_when_quiet(traffic: Traffic) {
     }
 }
 
+/// Gives back what has been freed.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[allow(unsafe_code, reason = "declares one C function, which takes no pointers")]
-fn trim() {
+pub fn trim() {
     unsafe extern "C" {
         safe fn malloc_trim(keep_bytes: usize) -> std::ffi::c_int;
     }
@@ -38,4 +39,4 @@ fn trim() {
 }
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
-fn trim() {}
+pub fn trim() {}

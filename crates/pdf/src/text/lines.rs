@@ -115,7 +115,10 @@ fn in_reading_order<'a>(slots: &[Option<&'a Letter>]) -> Vec<Option<&'a Letter>>
 }
 
 fn is_right_to_left(text: &str) -> bool {
-    text.chars().any(|character| matches!(bidi_class(character), BidiClass::R | BidiClass::AL))
+    !text.is_ascii()
+        && text
+            .chars()
+            .any(|character| matches!(bidi_class(character), BidiClass::R | BidiClass::AL))
 }
 
 /// A vowel sign of Hebrew or Arabic.

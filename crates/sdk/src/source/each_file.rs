@@ -1,14 +1,14 @@
 //! A pass over a source's files in which each thread keeps a confined worker.
 
 use std::{
-    path::{Path, PathBuf},
+    path::Path,
     sync::mpsc::sync_channel,
     thread::{self, available_parallelism},
 };
 
 use parking_lot::Mutex;
 
-use super::{Source, file::Snapshot};
+use super::{Source, SourceError, file::Snapshot};
 
 /// Each worker may take 1 GiB.
 const THREADS_MAX: usize = 32;
@@ -25,59 +25,67 @@ impl Source {
         work: impl Fn(&mut S, &Path) -> R + Sync,
         consume: impl FnOnce(&mut dyn Iterator<Item = R>) -> T,
     ) -> T {
-        self.on_these(self.with_content(), doing, |state, path, _| work(state, path), consume)
-    }
-
-    /// The same with the long files first, so that no thread is left alone with one at the end.
-    pub(super) fn on_each_snapshot<S: Default, R: Send, T>(
-        &self,
-        doing: &'static str,
-        work: impl Fn(&mut S, &Path, &Snapshot) -> R + Sync,
-        consume: impl FnOnce(&mut dyn Iterator<Item = R>) -> T,
-    ) -> T {
-        let files =
-            |are_long| self.with_content().filter(move |it| (it.1.size > LONG_BYTES) == are_long);
-        self.on_these(files(true).chain(files(false)), doing, work, consume)
-    }
-
-    fn on_these<'a, S: Default, R: Send, T>(
-        &self,
-        files: impl Iterator<Item = (PathBuf, &'a Snapshot)> + Clone + Send,
-        doing: &'static str,
-        work: impl Fn(&mut S, &Path, &Snapshot) -> R + Sync,
-        consume: impl FnOnce(&mut dyn Iterator<Item = R>) -> T,
-    ) -> T {
         let count = self.with_content().count();
         self.steps.begin(doing, Some(count as u64));
-        let work = |state: &mut S, path: &Path, file| {
-            let result = work(state, path, file);
+        let work = |state: &mut S, path: &Path| {
+            let result = work(state, path);
             self.steps.advance();
             result
         };
         let (order, in_order) = sync_channel(FILES_AHEAD);
-        let jobs = Mutex::new(files.clone().map_while(|job| {
+        let jobs = Mutex::new(self.files().map_while(|job| {
             let (answer, result) = sync_channel(1);
             order.send(result).ok().map(|()| (job, answer))
         }));
         let run = || {
             let (mut state, next) = (S::default(), || jobs.lock().next());
-            for ((path, file), answer) in std::iter::from_fn(next) {
-                let _ = answer.send(work(&mut state, &path, file));
+            for (path, answer) in std::iter::from_fn(next) {
+                let _ = answer.send(work(&mut state, &path));
             }
         };
         thread::scope(|scope| {
-            let wanted = available_parallelism().map_or(1, usize::from).min(THREADS_MAX).min(count);
             let spawn = |_: &_| thread::Builder::new().spawn_scoped(scope, run).is_ok();
-            if (0..wanted).take_while(spawn).count() == 0 {
+            if (0..threads_for(count)).take_while(spawn).count() == 0 {
                 let mut state = S::default();
-                let alone = |(path, file): (PathBuf, _)| work(&mut state, &path, file);
-                return consume(&mut files.map(alone));
+                return consume(&mut self.files().map(|path| work(&mut state, &path)));
             }
             // No file may be passed over, since it could hold a secret.
             let results = in_order.into_iter().take(count);
             consume(&mut results.map(|result| result.recv().expect("no thread panics")))
         })
     }
+
+    /// Does `work` on each file until one fails. Long files go first, and no thread waits for another.
+    pub(super) fn try_each_file<S: Default>(
+        &self,
+        doing: &'static str,
+        work: impl Fn(&mut S, &Path, &Snapshot) -> Result<(), SourceError> + Sync,
+    ) -> Result<(), SourceError> {
+        let count = self.with_content().count();
+        self.steps.begin(doing, Some(count as u64));
+        let files =
+            |are_long| self.with_content().filter(move |it| (it.1.size > LONG_BYTES) == are_long);
+        let jobs = Mutex::new(Some(files(true).chain(files(false)).enumerate()));
+        let run = || {
+            let mut state = S::default();
+            std::iter::from_fn(|| jobs.lock().as_mut()?.next()).find_map(|(place, (path, file))| {
+                let failure = work(&mut state, &path, file).err();
+                self.steps.advance();
+                failure.inspect(|_| *jobs.lock() = None).map(|error| (place, error))
+            })
+        };
+        thread::scope(|scope| {
+            let spawn = |_| thread::Builder::new().spawn_scoped(scope, run).ok();
+            let others = Vec::from_iter((1..threads_for(count)).map_while(spawn));
+            let others = others.into_iter().flat_map(|it| it.join().expect("no thread panics"));
+            let first = run().into_iter().chain(others).min_by_key(|(place, _)| *place);
+            first.map_or(Ok(()), |(_, error)| Err(error))
+        })
+    }
+}
+
+fn threads_for(files: usize) -> usize {
+    available_parallelism().map_or(1, usize::from).min(THREADS_MAX).min(files)
 }
 
 #[cfg(test)]
@@ -95,5 +103,11 @@ mod tests {
         assert_eq!(source.steps.now().done, count as u64);
         source.on_each_file("", name, |names| names.next()).unwrap();
         assert!(source.steps.now().done < count as u64);
+
+        source.try_each_file("", |(), _, _| Ok(())).unwrap();
+        assert_eq!(source.steps.now().done, count as u64);
+        let failure = source.try_each_file("", |(), path, _| Err(SourceError::Secret(path.into())));
+        assert!(matches!(failure, Err(SourceError::Secret(path)) if path.ends_with("0")));
+        assert!(source.steps.now().done <= THREADS_MAX as u64);
     }
 }

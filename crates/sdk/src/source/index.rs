@@ -58,6 +58,8 @@ impl Source {
             Some(_) => self.refuse_keys_in_text()?,
             None => self.index_files(home)?,
         }
+        // Each thread's heap would keep its share of the sorter through the whole upload.
+        shelf_runtime::trim_memory();
         self.is_text_searched.get_or_init(|| ());
         Ok(())
     }
@@ -69,11 +71,9 @@ impl Source {
         let failed = |cause| SourceError::CannotIndex { folder: folder.clone(), cause };
         let scratch = SealedFile::create(&folder).map_err(failed)?;
         let builder = Builder::new(&scratch, MEMORY_BYTES);
-        self.on_each_snapshot(
-            "Indexing",
-            |parser, path, file| self.index_file(&builder, parser, path, file)?.map_err(failed),
-            |results| results.collect::<Result<(), _>>(),
-        )?;
+        self.try_each_file("Indexing", |parser, path, file| {
+            self.index_file(&builder, parser, path, file)?.map_err(failed)
+        })?;
 
         self.steps.begin("Sorting the index", None);
         let file = SealedFile::create(&folder).map_err(failed)?;

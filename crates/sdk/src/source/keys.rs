@@ -52,7 +52,7 @@ impl Source {
             }
             search.finish(self, path)
         };
-        self.on_each_snapshot("Looking for old keys", search, |all| all.collect())
+        self.try_each_file("Looking for old keys", search)
     }
 
     /// Fails unless the file at `path`, in which a key was found, may hold one.

@@ -49,7 +49,7 @@ impl Source {
                 packs => judge(path, packs),
             }
         };
-        self.on_each_file("Looking for secrets", search, |all| all.collect::<Result<(), _>>())?;
+        self.try_each_file("Looking for secrets", |state, path, _| search(state, path))?;
         self.is_searched.get_or_init(|| ());
         Ok(())
     }
