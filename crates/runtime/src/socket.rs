@@ -17,6 +17,7 @@ use tokio::{
 };
 
 use super::{
+    congestion::Renewal,
     quota::{Quota, Tab},
     read_ahead::ReadAhead,
     timing::{gate::Gate, intake::Intake, naps::ShortNaps, window},
@@ -56,6 +57,7 @@ pub(super) struct Socket {
     /// Empty only after a failed move.
     tcp: Option<TcpStream>,
     traffic: Traffic,
+    bbr: Option<Renewal>,
     /// Batches of this size or more are held. That costs wake-ups, so most links hold none.
     held_from_bytes: usize,
     /// Whether so much arrives that it needs a fast link's window, however little is sent.
@@ -80,12 +82,13 @@ impl Socket {
         // A batch must leave on its tick, not when the last one is acknowledged.
         tcp.set_nodelay(true)?;
         // Without it a link still works on a clean path, and `server check` says what to do.
-        let _ = super::congestion::use_bbr(&tcp);
+        let bbr = Renewal::start(&tcp);
         let tab = traffic.quota().and_then(|quota| Tab::open(quota, &tcp));
         let (tcp, ahead) = (Some(tcp), ReadAhead::default());
         Ok(Self {
             tcp,
             traffic,
+            bbr,
             held_from_bytes: usize::MAX,
             receives_fast: false,
             held: None,
@@ -226,6 +229,9 @@ impl Stream for Socket {
 
     fn begin_batch(&mut self, tick: Instant, interval: Duration, bytes: usize) -> io::Result<()> {
         self.tab.iter_mut().for_each(|tab| tab.is_link = true);
+        if let Some((bbr, tcp)) = self.bbr.as_mut().zip(self.tcp.as_ref()) {
+            bbr.tick(tcp, tick);
+        }
         self.hold(tick, interval, bytes)
     }
 }

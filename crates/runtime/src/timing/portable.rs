@@ -54,6 +54,10 @@ pub(crate) mod window {
         false
     }
 
+    pub(crate) fn has_unsent_bytes(_: &TcpStream) -> bool {
+        false
+    }
+
     pub(crate) fn while_open<T>(
         tcp: &mut TcpStream,
         _: bool,

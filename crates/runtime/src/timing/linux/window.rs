@@ -59,6 +59,10 @@ pub(crate) fn has_unread_bytes(tcp: &TcpStream) -> bool {
     held > 0
 }
 
+pub(crate) fn has_unsent_bytes(tcp: &TcpStream) -> bool {
+    info(tcp).tcpi_notsent_bytes > 0
+}
+
 pub(crate) fn packets(tcp: &TcpStream) -> Option<crate::quota::Packets> {
     let info = info(tcp);
     (info.tcpi_state != 0).then_some(crate::quota::Packets {
