@@ -43,6 +43,17 @@ impl Sender {
         self.flows.entry(flow).or_default().push_back((id, message));
     }
 
+    /// Queues an answer ahead of those to its flow's later errands, which were only ready sooner.
+    /// A fetch asks first for what it needs first, such as the head that names the rest.
+    pub fn push_answer(&mut self, flow: FlowTag, id: MessageId, answer: Bytes) {
+        self.queued_bytes += answer.len();
+        let answers = self.flows.entry(flow).or_default();
+        // Ids count up, and wrap.
+        let is_earlier =
+            |(other, _): &(MessageId, _)| id.wrapping_sub(*other) % REFUSED < REFUSED / 2;
+        answers.insert(answers.iter().rposition(is_earlier).map_or(0, |it| it + 1), (id, answer));
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes
     }
@@ -134,6 +145,15 @@ mod tests {
             let expected = [(3, b"memo".to_vec()), (4, vec![]), (2, large), (1, b"idle".to_vec())];
             assert_eq!(drain(&mut sender, size), expected);
         }
+    }
+
+    #[test]
+    fn an_answer_overtakes_those_to_later_errands_even_where_ids_wrap() {
+        let (mut sender, asked) = (Sender::default(), [REFUSED - 2, REFUSED - 1, 1 | REFUSED, 2]);
+        for ready in [3, 1, 2, 0] {
+            sender.push_answer(1, asked[ready], Bytes::from_static(b"block"));
+        }
+        assert!(drain(&mut sender, 7).into_iter().map(|(id, _)| id).eq(asked));
     }
 
     #[test]

@@ -249,7 +249,7 @@ impl Worker {
             Ok(bytes) => (ticket.id, bytes),
             Err(refusal) => (ticket.id | REFUSED, Bytes::from(wire::encode(&refusal))),
         };
-        self.answers.lock().push(ticket.flow, id, bytes);
+        self.answers.lock().push_answer(ticket.flow, id, bytes);
     }
 }
 
