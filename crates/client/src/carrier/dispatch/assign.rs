@@ -132,7 +132,8 @@ impl Dispatcher {
         let window = |load: &Load| {
             let lane = load.pipe.lane;
             let wait = load.backlog(flow, now) - load.reading(flow);
-            lane.circuit_bytes_in(Direction::Down, ahead(lane)).max(AHEAD_BYTES_MIN) + wait
+            let ahead = ahead(lane) / if load.awaits_partner(now) { 3 } else { 1 };
+            lane.circuit_bytes_in(Direction::Down, ahead).max(AHEAD_BYTES_MIN) + wait
         };
         let usable =
             || self.circuits.values().filter(|load| load.serves(flow) && !load.is_avoided());

@@ -41,6 +41,7 @@ pub struct Load {
     /// Whether fetches keep to a visit's circuits.
     pub awaits_visit: bool,
     lane: Lane,
+    opened_at: Instant,
     sent: BTreeMap<MessageId, Sent>,
     sent_count: u64,
     message_bytes: usize,
@@ -131,6 +132,7 @@ impl Load {
             awaits_visit: false,
             lane: pipe.lane,
             pipe,
+            opened_at: Instant::now(),
             sent: BTreeMap::new(),
             sent_count: 0,
             message_bytes: 0,
@@ -178,6 +180,13 @@ impl Load {
         is_in_reach
             && self.pipe.cargo.get().is_none_or(|cargo| *cargo == flow.cargo())
             && self.pipe.owner.get().is_none_or(|owner| *owner == flow.serial)
+    }
+
+    /// Whether it is a fast visit's, and so new that the other leg's tail may be about to open too.
+    pub fn awaits_partner(&self, now: Instant) -> bool {
+        self.pipe.role == CircuitRole::Keys
+            && self.lane.is_fast()
+            && now < self.opened_at + timing::LINK_ROUND_TRIP
     }
 
     /// That of its lane.
@@ -442,7 +451,9 @@ impl Load {
                 _ => usize::MAX,
             };
             let will_come = !sent.is_idle && (has_all_left || cells_ago > cells);
-            let kept = if will_come { part.range.len().min(*room).min(in_time) } else { 0 };
+            // Reads that were sent together share those cells.
+            *room = in_time.min(*room);
+            let kept = if will_come { part.range.len().min(*room) } else { 0 };
             *room -= kept;
             if sent.asked == 0 {
                 sent.is_repeated = true;

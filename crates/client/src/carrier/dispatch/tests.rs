@@ -261,6 +261,34 @@ fn a_retired_circuit_keeps_only_what_its_last_cells_can_bring() {
 }
 
 #[test]
+fn b831_reads_that_were_sent_just_before_a_handover_share_the_cells_that_are_left() {
+    let mut rig = Rig::new();
+    let _outcomes = [0, 1, 2, 3].map(|_| rig.read(0..3000, Route::Avoid(vec![courier(1)])));
+    assert_eq!(rig.asked(0).len(), 4);
+    (0..3).for_each(|_| rig.cell(0, Vec::new()));
+    rig.handle(Event::Draining(rig.pipes[0].serial, 9));
+    let moved: usize = rig.asked(1).iter().map(|(_, range)| range.len()).sum();
+    assert_eq!(moved, 12_000 - 2 * (CELL_BYTES - 3 * mux::HEADER_BYTES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn b832_a_visits_first_tail_leaves_half_of_a_stack_for_the_second() {
+    let mut rig = Rig::new();
+    let (mailbox, now) = (rig.dispatcher.mailbox.clone(), Instant::now());
+    let span = now..now + Duration::from_secs(4);
+    mailbox.await_visit(Some(span.end));
+    rig.flow = FlowState::new(mailbox.serial(), false, Reach::Fastest);
+    let _outcomes = [(); 15].map(|()| rig.read(0..32_768, Route::Any));
+    for side in [0, 1] {
+        let (hops, role) = ([courier(side as u8); 3], CircuitRole::Keys);
+        rig.pipes[side] = Pipe::new(mailbox.serial(), hops, Lane::Sprint, role, span.clone(), true);
+        rig.handle(Event::Opened(rig.pipes[side].clone()));
+    }
+    let bytes = |side| rig.asked(side).iter().map(|(_, range)| range.len()).sum::<usize>();
+    assert!(bytes(0) <= 8 * 32_768 && bytes(1) >= 6 * 32_768);
+}
+
+#[test]
 fn a_call_is_asked_again_at_a_handover_and_the_first_whole_answer_counts() {
     for first in [0, 1] {
         let (mut rig, (reply, mut outcome)) = (Rig::new(), oneshot::channel());
