@@ -217,24 +217,25 @@ def link_features(
 
 
 def relay_links(
-    links: list[Link], first_address: int, house: int, lane: str
+    links: list[Link], first_address: int, houses: tuple[int, int], lane: str
 ) -> list[Link]:
-    """The links that carry `lane` from a server of `house` to one of the next."""
+    """The links that carry `lane` from a server of one house to a server of the other."""
+    # Handshakes are larger than a reader's cells, but do not last. Nor do a visit's tails.
+    least = 3 if lane == "sprint" else 10
 
     def carries(link: Link) -> bool:
         down = ~link.up & (link.size > 0)
         seconds = np.bincount((link.at[down] - link.at[0]) // 10**9, link.size[down])
-        # Handshakes are larger than a reader's cells, but do not last.
         return bool(
-            len(seconds) > 10 and 0.7 < np.sort(seconds)[-10] / CIRCUIT_RATE[lane] < 5
+            len(seconds) > least
+            and 0.7 < np.sort(seconds)[-least] / CIRCUIT_RATE[lane] < 5
         )
 
     return [
         link
         for link in links
         if 0 <= link.dialler - first_address < 256
-        and (link.dialler - first_address) % 3 == house
-        and link.listener % 3 == house + 1
+        and ((link.dialler - first_address) % 3, link.listener % 3) == houses
         and link.is_paced()
         and carries(link)
     ]

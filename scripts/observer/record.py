@@ -381,8 +381,11 @@ class Run:
                 self.watches_relays
                 and sum(other.lane in alike for other in clients) == 1
             ):
-                for house, name in enumerate(["guard to middle", "middle to courier"]):
-                    views[name] = features.relay_links(links, first, house, client.lane)
+                hops = {"guard to middle": (0, 1), "middle to courier": (1, 2)}
+                if client.lane == FAST_START:
+                    hops["guard to usher"] = (0, 0)
+                for name, hop in hops.items():
+                    views[name] = features.relay_links(links, first, hop, client.lane)
             views |= {
                 f"{name}, blurred": [link.blurred() for link in seen]
                 for name, seen in views.items()
