@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, Shared, try_join_all},
+    stream::FuturesUnordered,
 };
-use shelf_format::{Span, StripeName, stack};
+use shelf_format::{BLOCK_BYTES, FileKey, STRIPE_DATA_BYTES, Span, StripeName, stack};
 use shelf_net::identity::ServerId;
 
 use super::{
@@ -19,9 +20,12 @@ use crate::carrier::{Delivered, Route};
 /// Reads that were sent before it was known what lies in them.
 pub(super) struct ReadAhead {
     span: Span,
-    columns: Vec<Shared<BoxFuture<'static, Option<Delivered>>>>,
+    /// Each one's column, and how many of its bytes it brings.
+    reads: Vec<(u8, u32, SharedRead)>,
     _room: HeldMemory,
 }
+
+type SharedRead = Shared<BoxFuture<'static, Option<Delivered>>>;
 
 /// Call [`next`](Self::next) until the bytes are right, then [`accept`](Self::accept).
 pub(super) struct Reading<'a> {
@@ -40,26 +44,34 @@ pub(super) struct Reading<'a> {
 
 /// Liars in further wrong answers go unnoticed, which keeps the list bounded.
 const REJECTED_MAX: usize = 64;
+/// A head is asked for twice only if that adds no more than one byte in this many.
+const RACED_HEAD_ONE_IN: u32 = 32;
 
 impl ReadAhead {
-    /// Queues all of `span`, which starts at the beginning of its stack.
-    pub(super) async fn start(session: &Session, span: Span, room: HeldMemory) -> Self {
-        let stack = span.stack;
-        let mut columns = Vec::new();
-        for (column, range) in stack::columns(span.bytes.clone()) {
-            let flow = session.flow.clone();
+    /// Queues all that the file has in its root stack.
+    pub(super) async fn start(session: &Session, key: &FileKey, room: HeldMemory) -> Self {
+        let (span, head, mut reads) = (key.root_span(), key.head_span().bytes, Vec::new());
+        // Only the head names the rest, so a fast lane asks for it twice. Alone, it fits one cell.
+        let races = session.flow.peak_rate() > STRIPE_DATA_BYTES as u64
+            && span.bytes.len() > 4 * BLOCK_BYTES
+            && head.end * RACED_HEAD_ONE_IN <= span.bytes.end;
+        let head = races.then_some((0, head));
+        for (column, range) in head.into_iter().chain(stack::columns(span.bytes.clone())) {
+            let (flow, stack, end) = (session.flow.clone(), span.stack, range.end);
             let read =
                 async move { flow.read(stack.stripes(), column, range, Route::Any).await.ok() };
             let read = read.boxed().shared();
             // The first poll puts it in the carrier's queue.
             let _ = futures::poll!(read.clone());
-            columns.push(read);
+            reads.push((column, end, read));
         }
-        Self { span, columns, _room: room }
+        Self { span, reads, _room: room }
     }
 
     async fn part(&self, column: u8, range: Range<u32>) -> Option<Delivered> {
-        let Delivered { bytes, couriers } = self.columns.get(usize::from(column))?.clone().await?;
+        let reads = self.reads.iter().filter(|(own, end, _)| *own == column && range.end <= *end);
+        let mut reads = FuturesUnordered::from_iter(reads.map(|(.., read)| read.clone()));
+        let Delivered { bytes, couriers } = reads.next().await??;
         let part = bytes.get(range.start as usize..range.end as usize)?;
         Some(Delivered { bytes: bytes.slice_ref(part), couriers })
     }

@@ -132,18 +132,20 @@ impl Dispatcher {
         let window = |load: &Load| {
             let lane = load.pipe.lane;
             let wait = load.backlog(flow, now) - load.reading(flow);
-            let ahead = ahead(lane) / if load.awaits_partner(now) { 3 } else { 1 };
+            let ahead = if load.awaits_partner(now) { ahead(lane) * 3 / 8 } else { ahead(lane) };
             lane.circuit_bytes_in(Direction::Down, ahead).max(AHEAD_BYTES_MIN) + wait
         };
         let usable =
             || self.circuits.values().filter(|load| load.serves(flow) && !load.is_avoided());
         let fastest = usable().map(Load::rate).max().unwrap_or(0);
         let willing = || usable().filter(|load| joins(load.rate(), fastest));
-        let asked: usize = willing().map(|load| load.backlog(flow, now)).sum();
+        let asked: usize =
+            willing().map(|it| it.backlog(flow, now) - it.under_way(flow, now)).sum();
         let waiting: usize = queue.reads.iter().map(|part| part.range.len()).sum();
         let rates: u64 = willing().map(Load::rate).sum();
         let even = |load: &Load| {
             ((asked + waiting) as u64 * load.rate()).div_ceil(rates.max(load.rate())) as usize
+                + load.under_way(flow, now)
         };
 
         let mut index = 0;
@@ -167,7 +169,12 @@ impl Dispatcher {
             };
             let best = eligible(&mut self.circuits, flow, route, part, |_| ())
                 .filter(|load| has_room(load))
-                .min_by_key(|it| (Some(it.pipe.courier()) != part.warm, it.backlog(flow, now)));
+                .min_by_key(|it| {
+                    (
+                        Some(it.pipe.courier()) != part.warm,
+                        it.backlog(flow, now) - it.under_way(flow, now),
+                    )
+                });
             let Some(load) = best else {
                 if is_free {
                     return;

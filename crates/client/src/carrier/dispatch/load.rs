@@ -42,6 +42,8 @@ pub struct Load {
     pub awaits_visit: bool,
     lane: Lane,
     opened_at: Instant,
+    /// From then on, a new read would find no other in its way at the courier.
+    free_at: Instant,
     sent: BTreeMap<MessageId, Sent>,
     sent_count: u64,
     message_bytes: usize,
@@ -133,6 +135,7 @@ impl Load {
             lane: pipe.lane,
             pipe,
             opened_at: Instant::now(),
+            free_at: Instant::now(),
             sent: BTreeMap::new(),
             sent_count: 0,
             message_bytes: 0,
@@ -186,7 +189,7 @@ impl Load {
     pub fn awaits_partner(&self, now: Instant) -> bool {
         self.pipe.role == CircuitRole::Keys
             && self.lane.is_fast()
-            && now < self.opened_at + timing::LINK_ROUND_TRIP
+            && now < self.opened_at + timing::LINK_ROUND_TRIP * 2
     }
 
     /// That of its lane.
@@ -203,6 +206,14 @@ impl Load {
     pub fn backlog(&self, flow: &FlowState, now: Instant) -> usize {
         let wait = self.pipe.flows_at.saturating_duration_since(now);
         self.reading(flow) + self.lane.circuit_bytes_in(Direction::Down, wait)
+    }
+
+    /// The part of that which will have left the courier before a new read gets there. It counts
+    /// only in a visit, whose round trip holds a third of a megabyte.
+    pub fn under_way(&self, flow: &FlowState, now: Instant) -> usize {
+        let wait = self.free_at.saturating_duration_since(now);
+        let waiting = self.lane.circuit_bytes_in(Direction::Down, wait);
+        if self.lane.is_spare() { self.backlog(flow, now).saturating_sub(waiting) } else { 0 }
     }
 
     /// Whether one more read would begin to come before its tail ends. Otherwise the holders would
@@ -281,6 +292,8 @@ impl Load {
         self.queued_bytes += message_bytes;
         if reading > 0 {
             *self.reading[class].entry(flow).or_default() += reading;
+            self.free_at = self.free_at.max(Instant::now())
+                + timing::transfer_time(self.lane, Direction::Down, reading);
         }
         let sent = Sent {
             overdue_at: may_move.then_some(self.cover[class] + part.patience),

@@ -182,7 +182,7 @@ impl Publication {
         let root = key.root_span();
         let is_new = !sink.resumes() && origin.prefetched.iter().all(|held| held.is_empty());
         let ahead = match memory.spare_room(root.bytes.end) {
-            Some(room) if is_new => Some(ReadAhead::start(&session, root, room).await),
+            Some(room) if is_new => Some(ReadAhead::start(&session, key, room).await),
             _ => None,
         };
         let this = Self::read_head(&session, origin, key, ahead.as_ref()).await?;
