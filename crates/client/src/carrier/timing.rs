@@ -229,9 +229,9 @@ pub const STORE_TIME: Duration = tenths(LINK_ROUND_TRIP, 35);
 /// How often the flows that wait in line are told that the line moves.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How far ahead one flow asks: a round trip over three hops and a slow holder.
+/// How far ahead one flow asks: a round trip and a slow holder. It asks again when a third has come.
 pub fn flow_ahead(lane: Lane) -> Duration {
-    lane.longer_of(LINK_ROUND_TRIP * 10, 8)
+    lane.longer_of(LINK_ROUND_TRIP * 10, 8).max(round_trip(lane) * 3 / 2)
 }
 
 /// The same for all flows together.
