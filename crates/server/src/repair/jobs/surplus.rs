@@ -18,7 +18,7 @@ use shelf_net::{
 use tokio::time::Instant;
 
 use crate::repair::{
-    Repair,
+    CALL_TIMEOUT, Repair,
     calls::{PROOFS_MAX, Possession, Prove, Which, proof},
     each,
     machine::{Event, Ranges, Surplus},
@@ -67,7 +67,13 @@ impl Repair {
             let mut gone: Vec<_> =
                 proofs.into_iter().filter(|it| it.1 == COPIES).map(|it| it.0).collect();
             gone.retain(|it| self.holder.kept_for_key_until(it.position()).is_none());
-            let gone = self.work(move |repair| repair.store.remove_all(&gone).map(|()| gone)).await;
+            let answered_at = Instant::now();
+            let remove = move |repair: &Self| {
+                // A disk that hangs, or a long job, can keep this waiting for any time.
+                let gone = if answered_at.elapsed() <= CALL_TIMEOUT { gone } else { Vec::new() };
+                repair.store.remove_all(&gone).map(|()| gone)
+            };
+            let gone = self.work(remove).await;
             self.machine.lock().leaving.clear();
             let Ok(gone) = gone else { break };
             self.metrics.surplus_removed.inc_by(gone.len() as u64);

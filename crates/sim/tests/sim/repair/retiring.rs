@@ -321,3 +321,31 @@ fn a_server_retires_although_the_others_have_only_their_reserve() {
         assert_eq!((waiting(&cluster.servers[1]), short_of_copies(&cluster)), (0, 0));
     });
 }
+
+/// B591.
+#[test]
+fn a_copy_does_not_go_on_proofs_that_grew_old_while_its_disk_hung() {
+    World::run(1, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let retiring = &cluster.servers[1];
+        let from = retiring.machine.id();
+        let is_question = move |it: &Packet| it.from == from && it.calls::<Prove>().count() > 0;
+        let _tap = world.tap(move |it| it.delay = SECOND / 2 * u32::from(is_question(it)));
+        let questions = world.record(is_question);
+        retiring.with(|server| server.retire());
+        let block = loop {
+            sleep(SECOND / 10).await;
+            if let Some(packet) = questions.take().first() {
+                break packet.calls::<Prove>().next().unwrap().addresses[0];
+            }
+        };
+        retiring.machine.set_disk_hung(true);
+        sleep(2 * SECOND).await;
+        let keepers = holders(&cluster, &block).into_iter().filter(|it| it.id() != retiring.id());
+        keepers.for_each(|it| it.machine.kill());
+        sleep(5 * SECOND).await;
+        retiring.machine.set_disk_hung(false);
+        sleep(SECOND / 10).await;
+        assert!(retiring.store().contains(&block));
+    });
+}
