@@ -13,6 +13,36 @@ pub(super) fn setting(name: &str, usual: usize) -> usize {
     std::env::var(name).map_or(usual, |it| it.parse().expect("a number"))
 }
 
+/// A holder that finds a gap in its first sweep tells all others that it has lost blocks. In a fleet
+/// that was planted full at its start, nearly every holder would.
+pub(super) async fn end_first_sweeps() {
+    sleep(MOMENT).await;
+}
+
+/// Every stripe of a full fleet is read in turn. Prints the spare copies that are left, by age.
+#[test]
+#[ignore = "a measurement"]
+fn a_full_fleet_keeps_spare_copies_of_the_stripes_that_were_read_last() {
+    World::run(1, async |world| {
+        let slots = setting("RAID_SLOTS", 1000);
+        let plan = ClusterSpec { slots, seed_stripes: 0, ..spec(setting("RAID_SERVERS", 90)) };
+        let cluster = Cluster::start(&world, plan);
+        end_first_sweeps().await;
+        let stripes = fill(&cluster, 80);
+        let step = stripes.len().div_ceil(50);
+        for read in stripes.rchunks(step) {
+            want(&cluster, read).await;
+        }
+        let copies = Vec::from_iter(stripes.iter().map(|it| spare_copies(&cluster, *it)));
+        for (part, copies) in copies.chunks(step).enumerate().take(20) {
+            let (mean, least) = (copies.iter().sum::<usize>() / step, copies.iter().min().unwrap());
+            let (last, all) = ((part + 1) * step, stripes.len());
+            println!("to the last {last} of {all} stripes: mean {mean}, least {least}");
+        }
+        assert!(copies[..stripes.len() / 10].iter().all(|it| *it > 2 * COLUMNS));
+    });
+}
+
 /// A tenth of the fleet goes. Half of it is random holders, who count as having given no copies.
 /// The rest is the public holders of a stripe of each file, and then whoever supplies their blocks.
 #[test]
@@ -30,6 +60,7 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
             &world,
             ClusterSpec { slots: setting("RAID_SLOTS", 20), seed_stripes: 0, ..spec(servers) },
         );
+        end_first_sweeps().await;
         let full = setting("RAID_FULL", 40);
         let mut planted = fill(&cluster, full.min(PUBLISHING_MAX));
         want(&cluster, &planted).await;

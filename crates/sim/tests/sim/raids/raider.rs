@@ -206,6 +206,9 @@ fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
         let is_tapped = raids.iter().any(|it| it.0 == Plan::Wiretap);
         plan.grace = if is_tapped { MINUTE } else { plan.grace };
         let cluster = Cluster::start(&world, plan);
+        if scene.percent_full > QUICK.percent_full {
+            full_size::end_first_sweeps().await;
+        }
         // Disks this small fill unevenly, so a fuller fleet would refuse the files.
         let older = fill(&cluster, scene.percent_full.min(40));
         want(&cluster, &older).await;
@@ -302,6 +305,7 @@ fn the_raids_that_spare_copies_do_not_outlast() {
 }
 
 /// Each file may cost a tenth of 3,000 servers. `RAID_SERVERS` and `RAID_FULL` change the fleet.
+/// Together the raids take more than a tenth. The bits of `RAID_PLANS` choose some of them.
 #[test]
 #[ignore = "a full-size measurement"]
 fn the_raider_at_full_size() {
@@ -315,6 +319,9 @@ fn the_raider_at_full_size() {
         (Plan::Running(Manner::Busy, FATAL), 100_000),
         (Plan::Running(Manner::Denying, FATAL), 400_000),
     ];
+    let chosen = full_size::setting("RAID_PLANS", usize::MAX);
+    let raids =
+        Vec::from_iter((0..).zip(raids).filter(|it| chosen >> it.0 & 1 == 1).map(|it| it.1));
     let came = run(Scene { servers, percent_full, budget: 300, waves: 2, ..QUICK }, &raids);
-    assert_eq!(came, [true; 6]);
+    assert!(!came.contains(&false), "{came:?}");
 }
