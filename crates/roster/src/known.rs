@@ -7,8 +7,8 @@ use std::{
 };
 
 use crate::{
-    Amendment, BadUpdate, Delta, List, Mark, Network, Shelf, SignedList, Snapshot, Table, Update,
-    Versions, legacy, update::News,
+    Amendment, BadUpdate, Delta, List, Mark, Network, Shelf, SignedList, Snapshot, Table, Tag,
+    Update, Versions, legacy, update::News,
 };
 
 /// How many versions of each list are kept, to make differences from.
@@ -89,6 +89,15 @@ impl Known {
         };
         let old = self.old_lists().filter(is_awaited).map(|it| Arc::new(it.view()));
         self.lists().map(|it| it.list.clone()).chain(old).collect()
+    }
+
+    /// Those whom a majority of the stewards list as silent.
+    pub fn missed(&self) -> BTreeSet<Tag> {
+        let mut votes =
+            Vec::from_iter(self.views().iter().flat_map(|it| it.silent.iter().copied()));
+        votes.sort();
+        let agreed = votes.chunk_by(Tag::eq).filter(|it| it.len() >= self.network.majority());
+        agreed.map(|it| it[0]).collect()
     }
 
     /// What to ask for updates with.

@@ -12,3 +12,8 @@ const TIME_MAX: Duration = Duration::from_secs(30);
 pub fn window(roster: &Roster) -> Duration {
     (TIME_PER_SERVER * roster.len().saturating_sub(100) as u32).min(TIME_MAX)
 }
+
+/// How long a server lets news pile up, where the work for much is about that for little.
+pub fn gathering(roster: &Roster) -> Duration {
+    window(roster) / 3
+}

@@ -40,10 +40,8 @@ pub struct Roster {
 impl Roster {
     /// The ring of a house that is as in `last` is not laid out again.
     pub(super) fn of(known: &Known, last: Option<&Self>) -> Self {
-        let (network, table, lists) = (known.network(), known.table().clone(), known.views());
-        let is_missed = |id: &ServerId| {
-            lists.iter().filter(|it| it.silent.contains(&Tag::of(id))).count() >= network.majority()
-        };
+        let (network, table, missed) = (known.network(), known.table().clone(), known.missed());
+        let is_missed = |id: &ServerId| missed.contains(&Tag::of(id));
         let (mut admitted, mut present) = ([const { Vec::new() }; 3], [const { Vec::new() }; 3]);
         let (mut passes, mut token_keys) = (BTreeMap::new(), Vec::new());
         for row in table.rows() {

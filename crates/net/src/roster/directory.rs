@@ -265,7 +265,12 @@ impl Directory {
             }
             return outcome;
         }
-        let roster = Some(Roster::of(&known, Some(&last.roster))).filter(|it| *it != *last.roster);
+        // Most lists change no majority, and making a large roster takes milliseconds.
+        let is_same = Arc::ptr_eq(known.network(), last.known.network())
+            && Arc::ptr_eq(known.table(), last.known.table())
+            && known.missed() == last.known.missed();
+        let roster = (!is_same).then(|| Roster::of(&known, Some(&last.roster)));
+        let roster = roster.filter(|it| *it != *last.roster);
         let changes = u64::from(roster.is_some());
         *shared.state.write() = State::new(known, roster.map_or(last.roster.clone(), Arc::new));
         shared.generation.fetch_add(changes, Ordering::AcqRel);

@@ -123,12 +123,14 @@ impl Searches {
     }
 }
 
+/// `ranges` are sorted, and do not overlap.
 fn spans(ranges: &[RangeInclusive<u64>]) -> Box<[Span]> {
     let span = |range: RangeInclusive<u64>| {
         let (first, last) = (range.start().div_ceil(1 << 32), range.end() >> 32);
         (first <= last).then_some([first as u32, last as u32])
     };
-    Ranges::from_iter(ranges.iter().cloned()).into_iter().filter_map(span).collect()
+    let runs = ranges.chunk_by(|last, next| last.end() + 1 == *next.start());
+    runs.filter_map(|run| span(*run[0].start()..=*run[run.len() - 1].end())).collect()
 }
 
 fn share_of_ring(ranges: &Ranges) -> f64 {

@@ -155,7 +155,7 @@ impl Machine {
                 let due =
                     self.losses.get(&peer).map_or(now, |loss| now.max(loss.at + self.grace / 2));
                 self.wiped.entry(peer).or_insert(due);
-                self.timers.request(Duty::Review, due + GATHER);
+                self.timers.request(Duty::Review, due + GATHER + stagger::gathering(&self.roster));
             }
             Event::Check(ranges) => self.check(ranges, now),
             Event::Saved(position) => {
@@ -186,7 +186,9 @@ impl Machine {
                 self.check(changed, now);
                 self.searches.add(now, risk);
                 self.timers.request(Duty::Search, now + GATHER);
-                self.timers.finish(Duty::Review, self.wiped.values().min().copied());
+                let gathering = stagger::gathering(&self.roster);
+                self.timers
+                    .finish(Duty::Review, self.wiped.values().min().map(|it| *it + gathering));
             }
             Event::Surveyed(surveyed) => self.surveyed(now, surveyed),
             Event::RemovedSurplus(ranges) => {

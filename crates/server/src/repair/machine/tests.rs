@@ -116,6 +116,24 @@ fn a_peer_that_keeps_reporting_losses_is_heard_twice_in_a_grace_period() {
 }
 
 #[test]
+fn a_large_fleet_reviews_a_raids_wiped_disks_together() {
+    let (mut rig, mut reviews) = (Rig::started(), Vec::new());
+    rig.0.roster = roster(0..1200);
+    for step in 0..200 {
+        if step < 100 {
+            rig.handle(Event::PeerWiped(id(step)));
+        }
+        rig.1 += SECOND / 4;
+        while let Some(job) = rig.0.poll(rig.1) {
+            let Job::Review(Review { wiped, losses, .. }) = job else { continue };
+            reviews.push(wiped.len());
+            rig.handle(Event::Reviewed { changed: Ranges::new(), losses, risk: Risk::default() });
+        }
+    }
+    assert_eq!((reviews.len(), reviews.iter().sum()), (3, 100));
+}
+
+#[test]
 fn while_guards_drain_third_copies_stay_out_of_the_reserve_and_gaps_are_no_news() {
     for are_draining in [true, false] {
         let mut rig = Rig::started();

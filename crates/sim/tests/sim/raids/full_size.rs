@@ -63,23 +63,28 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
         end_first_sweeps().await;
         let full = setting("RAID_FULL", 40);
         let mut planted = fill(&cluster, full.min(PUBLISHING_MAX));
-        want(&cluster, &planted).await;
+        if full <= PUBLISHING_MAX {
+            want(&cluster, &planted).await;
+        }
         let files =
             join_all([10_000, 400_000, 2_000_000].map(|it| File::publish(&cluster, it))).await;
         let waits = async || join_all(files.iter().map(|it| it.wait(&cluster))).await;
+        let copies = || {
+            Vec::from_iter(files.iter().map(|it| it.root().map(|it| spare_copies(&cluster, it))))
+        };
         if full > PUBLISHING_MAX {
             // Other stripes push the files' copies out, and then a dozen people read them.
             planted.extend(fill(&cluster, full));
-            sleep(cluster.plan.grace).await;
             want(&cluster, &planted).await;
+            // Holders renew a copy once in a grace period, and no real fleet turns over in one.
+            sleep(cluster.plan.grace).await;
+            say(format!("spare copies before the readers {:?}", copies()));
             join_all((0..12).map(|_| waits())).await;
             sleep(MOMENT).await;
         }
         let free: usize = working(&cluster).map(|it| it.store().room()).sum();
         say(format!("{} spare copies in {free} free slots", cluster.metric("spare_copies")));
-        let copies =
-            Vec::from_iter(files.iter().map(|it| it.root().map(|it| spare_copies(&cluster, it))));
-        say(format!("spare copies {copies:?}, waits {:.1?}", waits().await));
+        say(format!("spare copies {:?}, waits {:.1?}", copies(), waits().await));
 
         let spies =
             working(&cluster).map(SimServer::id).choose_multiple(&mut world.rng(), servers / 20);
