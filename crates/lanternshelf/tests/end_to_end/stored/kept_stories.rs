@@ -1,4 +1,4 @@
-//! The formats that came with version 0.4: kept stories, spent tokens and the switch-over.
+//! The formats that came with version 0.4: kept stories and spent tokens.
 //! Version 0.5 added records to several of them.
 //!
 //! Tokens lapse with their period. So unit tests also pin the bytes of their records.
@@ -26,13 +26,13 @@ fn the_home_that_version_0_4_stored_gives_its_story_offline() {
 
 #[test]
 fn the_network_that_version_0_4_stored_remembers_what_was_spent() {
-    assert_opens_online(&archive("0.4"));
+    assert_opens_online(&archive("0.4"), |_| {});
 }
 
 #[test]
 fn what_version_0_5_stored_opens_offline_and_online() {
     assert_opens_offline(&archive("0.5"));
-    assert_opens_online(&archive("0.5"));
+    assert_opens_online(&archive("0.5"), |_| {});
 }
 
 /// No server runs, so nothing here can have come from one.
@@ -62,13 +62,14 @@ pub fn assert_opens_offline(archive: &Path) {
     assert!(follows.as_array().unwrap().iter().any(|it| it["address"] == added.trim()));
 }
 
-pub fn assert_opens_online(archive: &Path) {
+pub fn assert_opens_online(archive: &Path, check_more: impl FnOnce(&Net)) {
     newsroom::assert_opens(archive, |net| {
         let renews_at = stored_json(net, "allowance.json")["renews_at"].as_u64().unwrap();
         let spent = spent_counts(net);
         if SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() < renews_at {
             assert_eq!(spent, stored_json(net, "spent.json"));
         }
+        check_more(net);
     });
 }
 

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io::Write,
+    io::{Cursor, Write},
     path::Path,
     sync::Arc,
 };
@@ -16,9 +16,10 @@ use shelf_testnet::{Node, Testnet};
 use zip::{ZipWriter, write::SimpleFileOptions};
 
 use super::{
-    kept_stories::{SERVERS, assert_opens_offline, assert_opens_online, holders, spent_counts},
+    kept_stories::{SERVERS, holders, spent_counts},
+    leak::{self, EDITIONS, WITH_HINTS, WITH_SPARE, ZIP, ZIPPED, ZONES},
     newsroom::{FEED_NAME, PASSPHRASE, STORY, TITLES, ready_titles, steward},
-    stewards_file,
+    open_store, stewards_file,
 };
 use crate::support::{Home, Net, contents, eventually, program};
 
@@ -30,7 +31,9 @@ const PAGE_BYTES: u64 = 4096;
 #[test]
 #[ignore = "makes an archive for a new release"]
 fn a_network_is_stored_in_the_target_folder() {
-    let net = Net::up(&format!("--servers {SERVERS} --capacity 8MiB --grace 20s"));
+    let net = Net::up(&format!(
+        "--servers {SERVERS} --capacity 8MiB --grace 20s --zones {ZONES} --bridges 1"
+    ));
     net.fault("kill", 0..SERVERS);
     net.fault("wipe", 0..SERVERS);
     net.fault("restart", 0..SERVERS);
@@ -38,6 +41,15 @@ fn a_network_is_stored_in_the_target_folder() {
     seed.flag("--pass", net.dir().join("publish.pass")).ok();
     replace_a_steward(&net);
     program("server apply --capacity 7MiB").flag("--dir", net.server(1)).ok();
+
+    publish_a_leak(&net);
+    let bridged = net.newcomer("bridged");
+    bridged
+        .start("--lane desk --no-front-page")
+        .flag("--bridges", net.dir().join("bridges.txt"))
+        .ok();
+    bridged.run("client stop").ok();
+    fs::rename(&bridged.path, net.dir().join("bridged")).unwrap();
 
     let (reporter, pass) = (net.newcomer("home"), net.fresh_path());
     net.testnet("pass --allowance 4MiB").flag("--output", &pass).ok();
@@ -56,6 +68,7 @@ fn a_network_is_stored_in_the_target_folder() {
     let has_saved = |server| net.server(server).join("roster.toml").exists();
     eventually("the servers save the roster", || (0..SERVERS).all(has_saved));
     net.testnet("down").ok();
+    grow_until_it_has_hints(&net, WITH_HINTS);
     holders().for_each(|it| thin(&net, it));
 
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("stored.zip");
@@ -68,8 +81,7 @@ fn a_network_is_stored_in_the_target_folder() {
         }
     }
     archive.finish().unwrap();
-    assert_opens_offline(&path);
-    assert_opens_online(&path);
+    leak::assert_opens(&path);
     println!("stored in {}", path.display());
 }
 
@@ -85,7 +97,7 @@ fn replace_a_steward(net: &Net) {
     for voter in 0..2 {
         steward(net, voter, &format!("change replace {old} {card}")).ok();
     }
-    // The command fails while the newcomer lacks the reporters' passes, and prints all the same.
+    // The command fails while the newcomer catches up, and prints all the same.
     let status = || steward(net, 2, "status --json").output().stdout;
     eventually("it takes office", || {
         serde_json::from_slice(&status()).is_ok_and(|it: serde_json::Value| it["caught_up"] == true)
@@ -110,6 +122,36 @@ fn run_a_feed(net: &Net, reporter: &Home) {
     reporter.run("keep --size 64KiB").input(PASSPHRASE).ok();
 }
 
+/// Two editions of one folder, of which the second builds on the first.
+fn publish_a_leak(net: &Net) {
+    let (reporter, mut base) = (net.publisher("--lane desk"), None);
+    for edition in EDITIONS {
+        for (path, text) in leak::originals(edition) {
+            reporter.write(&format!("{edition}/{path}"), text);
+        }
+        let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+        zip.start_file(ZIPPED.0, SimpleFileOptions::default()).unwrap();
+        zip.write_all(ZIPPED.1.as_bytes()).unwrap();
+        reporter.write(&format!("{edition}/{ZIP}"), zip.finish().unwrap().into_inner());
+
+        let mut publish = reporter.run("publish --yes").arg(edition);
+        if let Some(key) = &base {
+            publish = publish.flag("--base", key);
+        }
+        fs::write(base.insert(net.dir().join(format!("{edition}.txt"))), publish.ok()).unwrap();
+    }
+}
+
+fn grow_until_it_has_hints(net: &Net, server: usize) {
+    let path = net.server(server).join("server.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    let old = settings.lines().find(|line| line.starts_with("capacity")).unwrap();
+    fs::write(&path, settings.replace(old, "capacity = \"200MiB\"")).unwrap();
+    program("server resize").flag("--dir", net.server(server)).ok();
+    let store = open_store(net, server);
+    (0..store.hint_pages()).for_each(|page| store.mend_hints(page));
+}
+
 /// Leaves the client stopped, with a follow in `kept-changes`.
 fn follow_while_locked(net: &Net, reporter: &Home) {
     let create = program("feed create --name Added").flag("--output", net.dir().join("added.feed"));
@@ -126,22 +168,30 @@ fn thin(net: &Net, server: usize) {
     let (identity, roster) =
         (folder.identity().unwrap(), stewards_file(net, 0).directory().current());
     let is_kept = |address: &BlockAddress| {
-        let keeper = placement::holders(roster.ring(), address.position())[0];
+        let first = placement::holders(roster.ring(), address.position())[0];
         let is_odd_data = address.column % 2 == 1 && address.column < 16;
-        keeper.id() == ServerId::of(&identity) && !is_odd_data
+        first.id() == ServerId::of(&identity) && !is_odd_data
     };
     let disk = Arc::new(FileDisk::open(&net.server(server).join("blocks")).unwrap());
     let key = StoreKey::derive(&identity);
     let store = Store::open(disk.clone(), &key, shelf_runtime::random()).unwrap();
-    let mut kept = BTreeSet::new();
+    let hint_slot = (store.hint_pages() > 0).then_some(0);
+    let (mut kept, mut last) = (BTreeSet::from_iter(hint_slot), None);
     let survey = folder.scan(|slot, block| match is_kept(&block.address) {
-        true => _ = kept.insert(u64::from(slot)),
+        true => {
+            kept.insert(u64::from(slot));
+            last = Some(block.clone());
+        }
         false => store.remove(&block.address).unwrap(),
     });
     let slots = survey.unwrap().slots as u64;
     let first_slot = disk.len() - PAGE_BYTES - slots * SLOT_BYTES as u64;
     for slot in (0..slots).filter(|slot| !kept.contains(slot)) {
         disk.write_at(first_slot + slot * SLOT_BYTES as u64, &[0; SLOT_BYTES]).unwrap();
+    }
+    // So small a fleet gives none by itself.
+    if server == WITH_SPARE {
+        store.put_spare(&last.unwrap()).unwrap();
     }
     ["notices", "spent"]
         .iter()

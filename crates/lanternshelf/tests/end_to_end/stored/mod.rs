@@ -4,6 +4,7 @@
 //! needs added. Never change or remove one: when a format changes, add another.
 
 mod kept_stories;
+mod leak;
 mod making;
 mod newsroom;
 
@@ -107,8 +108,7 @@ fn the_check_before_an_upgrade_says_how_much_room_to_add() {
     let (folder, roster) =
         (Folder::new(net.server(1)), stewards_file(&net, 0).directory().current());
     let identity = folder.identity().unwrap();
-    let disk = Arc::new(FileDisk::open(&net.server(1).join("blocks")).unwrap());
-    let store = Store::open(disk, &StoreKey::derive(&identity), [1; 32]).unwrap();
+    let store = open_store(&net, 1);
     let stripes = (0..).map(|filler| Stripe::padded(&[], &[filler; 32]));
     let mut blocks = stripes.flat_map(|stripe| {
         let stamp = Pass::from_seed([1; 32]).stamp(&stripe.name());
@@ -138,6 +138,12 @@ fn unpack<'a>(archive: &Path, net: &'a Net) -> Home<'a> {
     let client = net.newcomer("home");
     fs::rename(net.dir().join("home"), &client.path).unwrap();
     client
+}
+
+fn open_store(net: &Net, server: usize) -> Store {
+    let key = StoreKey::derive(&Folder::new(net.server(server)).identity().unwrap());
+    let disk = Arc::new(FileDisk::open(&net.server(server).join("blocks")).unwrap());
+    Store::open(disk, &key, shelf_runtime::random()).unwrap()
 }
 
 fn write_originals(client: &Home) {

@@ -426,6 +426,7 @@ fn each_version_of_a_checkpoint_finds_a_stack_by_a_pinned_tag() {
             (1, "8d9e6a9aa7a713266620a6df43250800"),
             (2, "6ddbcc0d3ea46edc91913143e1d86076"),
             (3, "a1e21e506f6868c4cb8587270e84e2a0"),
+            (4, "974a0880a4e3aa76e10e372e65029909"),
         ] {
             let file = Arc::new(File::default());
             file.0.lock().extend([version; 141]);
