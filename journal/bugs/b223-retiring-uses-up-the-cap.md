@@ -27,4 +27,4 @@ So a receiver must not promise a move that it cannot make. One whose disk refuse
 
 **Tests.** `repair::capped::a_loss_heals_under_the_cap_while_others_retire_into_the_reserve`, which failed before, and `repair::retiring::a_server_retires_although_the_others_have_only_their_reserve`.
 
-**Left.** Offers from and to holders that still run 0.4 are urgent, which no change here can alter. Test: `repair::capped::known_bug_b223_the_blocks_of_a_holder_that_retires_on_version_0_4_give_way_to_missing_ones`.
+**Left.** Offers from and to holders that still run 0.4 are urgent, which no change here can alter. That ended with 0.6, which talks to no older version.

@@ -143,8 +143,7 @@ fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_fast_
         let document = Document::publish(&cluster, 100_000).await;
         let asked = Arc::new(Mutex::new(0));
         let count = asked.clone();
-        // A guard of 0.3 does this to a first byte that names no lane.
-        let _old = world.tap(move |packet| {
+        let _hanging_up = world.tap(move |packet| {
             if packet.purpose == Some(Purpose::ClientLink)
                 && packet.bytes == [Lane::Sprint as u8, 0]
             {

@@ -132,7 +132,7 @@ fn a_loss_heals_under_the_cap_while_others_retire_into_the_reserve() {
 }
 
 /// One holder retires. Returns the needs with which its co-holders offer its blocks to another.
-fn needs_of_hand_overs(is_on_0_4: bool) -> Vec<Need> {
+fn needs_of_hand_overs() -> Vec<Need> {
     World::run(3, async |world| {
         let cluster = settled(&world, ClusterSpec::default()).await;
         let (all, needs) = (all_holders(&cluster), Arc::new(Mutex::new(Vec::new())));
@@ -153,11 +153,9 @@ fn needs_of_hand_overs(is_on_0_4: bool) -> Vec<Need> {
                     needs.lock().extend(offers.iter().map(|it| it.1));
                     ready(vec![true; offers.len()])
                 });
-                if !is_on_0_4 {
-                    router.route::<Retiring>(move |_, it| {
-                        ready(Some(it.0.iter().map(|at| held.contains(at)).collect()))
-                    });
-                }
+                router.route::<Retiring>(move |_, it| {
+                    ready(Some(it.0.iter().map(|at| held.contains(at)).collect()))
+                });
             });
         }
         // This has the others survey its part of the ring.
@@ -173,11 +171,8 @@ fn needs_of_hand_overs(is_on_0_4: bool) -> Vec<Need> {
 }
 
 #[test]
-#[should_panic(expected = "B223:")]
-fn known_bug_b223_the_blocks_of_a_holder_that_retires_on_version_0_4_give_way_to_missing_ones() {
-    let are_moves = |needs: Vec<Need>| needs.iter().all(|it| *it == Need::Move);
-    assert!(are_moves(needs_of_hand_overs(false)));
-    assert!(are_moves(needs_of_hand_overs(true)), "B223: hand-overs are as urgent as a loss");
+fn the_blocks_of_a_holder_that_retires_give_way_to_missing_ones() {
+    assert!(needs_of_hand_overs().iter().all(|it| *it == Need::Move));
 }
 
 /// A decode takes 16 blocks of its server's cap, while the copies that it has promised wait.
