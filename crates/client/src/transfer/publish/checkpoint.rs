@@ -320,7 +320,7 @@ mod tests {
 
     #[test]
     fn a_checkpoint_of_version_4_knows_the_content_that_it_has_sent() {
-        let record = |start: &[u8]| [start, &[0; 141][start.len()..]].concat();
+        let record = |start: &[u8]| [start, &[9; 141][start.len()..]].concat();
         let [content, name] = ["abc", "memo"].map(|it| *blake3::hash(it.as_bytes()).as_bytes());
         let tag = blake3::derive_key("lanternshelf 6 sent tag", &[1; 16]);
         let root = [&tag[..16], &[0, 0, 0, 0, 0, 0, 0, 3], &content, &name, &[2]].concat();
