@@ -210,11 +210,16 @@ fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
             full_size::end_first_sweeps().await;
         }
         // Disks this small fill unevenly, so a fuller fleet would refuse the files.
-        let older = fill(&cluster, scene.percent_full.min(40));
+        let mut older = fill(&cluster, scene.percent_full.min(40));
         want(&cluster, &older).await;
         let mut raider = Raider::new(&cluster, scene.budget);
         let files = join_all(raids.iter().map(|it| File::publish(&cluster, it.1))).await;
         if scene.percent_full > 40 {
+            // The files' randomizers are among them, and are as lately published.
+            for file in &files {
+                let own = cluster.client(Lane::Desk).await.stripes(&file.key).await.unwrap();
+                older.retain(|it| !own.contains(it));
+            }
             // Planting goes round the keepers, who would let the older copies go first.
             let older =
                 BTreeSet::from_iter(older.into_iter().flat_map(addresses).map(|it| it.position()));
