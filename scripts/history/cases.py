@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import os
 import random
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import product
 from pathlib import Path
 
@@ -19,7 +21,7 @@ from history.judge import HEALING_SECONDS_MAX, SIEGE_ONLY, all_but, repaired
 from history.load import PASSES, Job, Load, pass_path, running
 from history.mix import Mix
 from history.nemesis import STEWARDS, Nemesis
-from history.nodes import TestNodes
+from history.nodes import TestNodes, favour
 from history.record import GRACE_SECONDS, STRIPE_BYTES, Recorder, read
 from history.siege import Siege
 from history.tap import Tap
@@ -27,6 +29,8 @@ from history.timeline import Timeline
 from history.visits import Visitor
 
 CALM_SECONDS = 6
+# A raid on more servers than this fills a machine of 32 cores.
+EASY_SERVERS_MAX = 1000
 SETTLING_SECONDS_MAX, QUIET_SECONDS, RUNNABLE_MAX = 240, 6, 100
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
 SIEGE_CAPACITY, SIEGE_REST_SECONDS, SIEGE_BYTES = "48MiB", 30, 20_000_000
@@ -77,6 +81,15 @@ def await_idle_processors() -> None:
             return
 
 
+def favour_all_but_servers(nodes: TestNodes, load: Load, stop: threading.Event) -> None:
+    """A steward, a client and this script would each get only one server's share of the machine."""
+    stewards = [partial(nodes.pid, "stewards", it) for it in STEWARDS]
+    while not stop.wait(1):
+        for pid in [os.getpid, *stewards, *(it.pid for it in list(load.clients))]:
+            with suppress(OSError, RuntimeError, ValueError):
+                favour(pid())
+
+
 def issue_passes(net: Network) -> None:
     def issue(name: str, stripes: int) -> None:
         terms = [
@@ -118,6 +131,9 @@ def raids(
     promises = all_but(*SIEGE_ONLY, *["R7"] * (not has_twins))
     with stage(record, promises, servers, "--capacity", capacity) as (net, load):
         nodes = TestNodes(net.dir, servers)
+        if servers > EASY_SERVERS_MAX:
+            job = partial(favour_all_but_servers, nodes, load)
+            net.cleanup.enter_context(running(job))
         if "fill" in kinds:
             nodes.give_disks(net.cleanup)
         issue_passes(net)

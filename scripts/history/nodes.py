@@ -47,11 +47,7 @@ class Nodes:
         return pid
 
     def favour(self, index: int) -> None:
-        """Lets a server go first on a full machine. Linux shares processors between sessions."""
-        pid = self.pid("servers", index)
-        if os.getsid(pid) != pid:
-            raise RuntimeError(f"server {index} has no session of its own")
-        Path(f"/proc/{pid}/autogroup").write_text("-20")
+        favour(self.pid("servers", index))
 
     def stutter(self, pids: list[int], seconds: float) -> None:
         until = time.monotonic() + seconds
@@ -106,6 +102,13 @@ class TestNodes(Nodes):
         first = tomllib.loads((self.dir / "testnet.toml").read_text())["first"]
         this, zero = (ipaddress.ip_address(it.split(":")[0]) for it in [address, first])
         return int(this) - int(zero)
+
+
+def favour(pid: int) -> None:
+    """Lets a process go first on a full machine. Linux shares processors between sessions."""
+    if os.getsid(pid) != pid:
+        raise RuntimeError(f"process {pid} has no session of its own")
+    Path(f"/proc/{pid}/autogroup").write_text("-20")
 
 
 def start(folder: Path) -> None:
