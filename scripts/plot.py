@@ -1,79 +1,120 @@
-"""Draws the tail of the added wait in a large run as SVG: `plot.py FILE... > waits.svg`.
-
-The files are from `scale.py`.
-"""
+#!/usr/bin/env python3
+"""Draws the plots in docs/how-it-works/plots/ from the CSV files beside them."""
 
 from __future__ import annotations
 
+import csv
 import html
 import math
-import sys
+from dataclasses import dataclass
+from pathlib import Path
 
-from scale_report import read, waits_by_phase
-
-WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 680, 320, 70, 660, 20, 275
-SECONDS_MAX, SECONDS_STEP, DECADES = 30, 5, 3
-CURVES = (
-    ("headline reader 2 rush", "reader, before the raid", "#0072b2"),
-    ("headline reader 3 raid", "reader, through it", "#d55e00"),
-    ("headline pocket 2 rush", "pocket, before the raid", "#009e73"),
-    ("headline pocket 3 raid", "pocket, through it", "#cc79a7"),
-)
+FOLDER = Path(__file__).resolve().parent.parent / "docs/how-it-works/plots"
+WIDTH, LEFT, RIGHT, ABOVE, BELOW, ROW = 680, 60, 650, 34, 28, 17
+COLOURS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7")
 
 
-def x_of(seconds: float) -> float:
-    return LEFT + (RIGHT - LEFT) * min(max(seconds, 0), SECONDS_MAX) / SECONDS_MAX
+@dataclass(frozen=True)
+class Axis:
+    ticks: dict[float, str]
+    is_log: bool = False
+
+    @staticmethod
+    def reaching(most: float, unit: str = "") -> Axis:
+        steps = (it * 10**power for power in range(9) for it in (1, 2, 5))
+        step = next(it for it in steps if most / it <= 6)
+        ticks = range(0, math.ceil(most) + step, step)
+        return Axis({it: f"{it}{unit}" for it in ticks})
+
+    def place(self, value: float, start: float, end: float) -> float:
+        scale = math.log if self.is_log else float
+        low, here, high = map(scale, (min(self.ticks), value, max(self.ticks)))
+        return start + (end - start) * (here - low) / (high - low)
 
 
-def y_of(share: float) -> float:
-    return TOP + (BOTTOM - TOP) * min(-math.log10(share), DECADES) / DECADES
+Curve = list[tuple[float, float]]
 
 
-def line(points: list[tuple[float, float]], colour: str, width: int) -> str:
-    distinct = dict.fromkeys(f"{x:.0f},{y:.0f}" for x, y in points)
-    style = f'fill="none" stroke="{colour}" stroke-width="{width}"'
-    return f'<polyline points="{" ".join(distinct)}" {style}/>'
+def read(name: str) -> dict[str, Curve]:
+    """Each column against the first. An empty cell was not measured."""
+    with (FOLDER / f"{name}.csv").open() as file:
+        heads, *rows = csv.reader(file)
+    return {
+        heads[at]: [(float(row[0]), float(row[at])) for row in rows if row[at]]
+        for at in range(1, len(heads))
+    }
 
 
-def text(x: float, y: float, words: str, anchor: str, colour: str = "#333") -> str:
-    style = f'text-anchor="{anchor}" fill="{colour}"'
+def line(points: Curve, colour: str, style: str = "") -> str:
+    path = " ".join(f"{x:.0f},{y:.0f}" for x, y in points)
+    return f'<polyline points="{path}" fill="none" stroke="{colour}" {style}/>'
+
+
+def text(x: float, y: float, words: str, anchor: str = "start") -> str:
+    style = f'text-anchor="{anchor}" fill="#222"'
     return f'<text x="{x:.0f}" y="{y:.0f}" {style}>{html.escape(words)}</text>'
 
 
-def main() -> None:
-    parts = [f'<rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>']
-    for second in range(0, SECONDS_MAX + 1, SECONDS_STEP):
-        x = x_of(second)
-        parts += (
-            line([(x, TOP), (x, BOTTOM)], "#ddd", 1),
-            text(x, BOTTOM + 18, f"{second} s", "middle"),
-        )
-    for share in (10**-decade for decade in range(DECADES + 1)):
-        y = y_of(share)
-        parts += (
-            line([(LEFT, y), (RIGHT, y)], "#ddd", 1),
-            text(LEFT - 8, y + 4, f"{share * 100:g}%", "end"),
-        )
-    parts.append(
-        text(
-            WIDTH / 2, HEIGHT - 8, "Share of fetches with a longer added wait", "middle"
-        )
-    )
-    phases = waits_by_phase(read(sys.argv[1:]))
-    for row, (name, label, colour) in enumerate(CURVES):
-        waits = phases[name]
-        tail = [
-            (x_of(it), y_of(1 - rank / len(waits))) for rank, it in enumerate(waits)
-        ]
-        parts += (
-            line(tail, colour, 2),
-            text(RIGHT - 8, TOP + 20 + 18 * row, label, "end", colour),
-        )
-    frame = f'viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13"'
-    print(
-        f'<svg xmlns="http://www.w3.org/2000/svg" {frame}>', *parts, "</svg>", sep="\n"
-    )
+class Picture:
+    def __init__(self) -> None:
+        self.height = 0
+        self.parts = ['<rect width="100%" height="100%" fill="white"/>']
+
+    def add(
+        self, title: str, curves: dict[str, Curve], across: Axis, up: Axis, height: int
+    ) -> None:
+        top = self.height + ABOVE
+        bottom, self.height = top + height, top + height + BELOW
+        self.parts.append(text(LEFT, top - 12, title))
+        for value, label in across.ticks.items():
+            x = across.place(value, LEFT, RIGHT)
+            self.parts.append(line([(x, top), (x, bottom)], "#e4e4e4"))
+            self.parts.append(text(x, bottom + ROW, label, "middle"))
+        for value, label in up.ticks.items():
+            y = up.place(value, bottom, top)
+            self.parts.append(line([(LEFT, y), (RIGHT, y)], "#e4e4e4"))
+            self.parts.append(text(LEFT - 8, y + 4, label, "end"))
+        for row, (label, curve) in reversed(list(enumerate(curves.items()))):
+            style = 'stroke-width="2"' + ' stroke-dasharray="6 4"' * (row % 2)
+            points = [
+                (across.place(x, LEFT, RIGHT), up.place(y, bottom, top))
+                for x, y in curve
+            ]
+            self.parts.append(line(points, COLOURS[row], style))
+            if len(curves) > 1:
+                y = top + ROW * (row + 0.7)
+                sample = [(LEFT + 10.0, y), (LEFT + 36.0, y)]
+                self.parts.append(line(sample, COLOURS[row], style))
+                self.parts.append(text(LEFT + 42, y + 4, label))
+
+    def save(self, name: str) -> None:
+        frame = f'viewBox="0 0 {WIDTH} {self.height}" width="{WIDTH}"'
+        font = 'font-family="sans-serif" font-size="13"'
+        head = f'<svg xmlns="http://www.w3.org/2000/svg" {frame} {font}>'
+        (FOLDER / f"{name}.svg").write_text("\n".join([head, *self.parts, "</svg>\n"]))
+
+
+def sizes() -> None:
+    picture = Picture()
+    labels = {1e4: "10 KB", 1e5: "100 KB", 1e6: "1 MB", 1e7: "10 MB", 3e7: "30 MB"}
+    up = Axis({it: f"{it} s" for it in (0.3, 1, 3, 10, 30, 100, 400)}, is_log=True)
+    title = "Median wait by file size, with 80 ms round trips and raids"
+    picture.add(title, read("sizes"), Axis(labels, is_log=True), up, 270)
+    picture.save("sizes")
+
+
+def rush() -> None:
+    picture, curves = Picture(), read("rush")
+    across = Axis.reaching(curves["waiting"][-1][0], " min")
+    for title, names, room in (
+        ("Visitors who do not have the report yet", ["waiting"], 1),
+        ("The guards' bandwidth for visits, in MB/s", ["lent", "spare"], 1.3),
+    ):
+        up = Axis.reaching(room * max(y for it in names for _, y in curves[it]))
+        picture.add(title, {it: curves[it] for it in names}, across, up, 150)
+    picture.save("rush")
 
 
 if __name__ == "__main__":
-    main()
+    sizes()
+    rush()

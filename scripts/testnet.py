@@ -7,6 +7,7 @@ import json
 import os
 import random
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -22,7 +23,9 @@ PROGRAM = os.environ.get(
     "LANTERNSHELF",
     str(Path(__file__).resolve().parent.parent / "target/release/lanternshelf"),
 )
+EXAMPLES = Path(PROGRAM).parent / "examples"
 BLOCK_BYTES = 32 * 1024
+STORY_PATIENCE_S = 400
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -104,6 +107,25 @@ class Client:
             is_exact = hashlib.sha256(path.read_bytes()).hexdigest() == document.sha256
             return "exact" if is_exact else "wrong"
 
+    def post_to_new_feed(self, size: int) -> str:
+        """Gives the address of a feed with one story."""
+        file = self.home.parent / f"{os.urandom(8).hex()}.feed"
+        address = run("feed", "create", "--output", file, "--name", file.stem)
+        post = ["feed", "post", "--feed", file, "--title", "News"]
+        self.run(*post, stdin=self.publish(size).key)
+        return address.strip()
+
+    def await_stories(self, feeds: list[str], part: str = "title") -> None:
+        """Follows feeds of one story each, until all have their "title" or are "ready"."""
+        self.run("follow", stdin="\n".join(feeds))
+        end = time.monotonic() + STORY_PATIENCE_S
+        while time.monotonic() < end:
+            stories = json.loads(self.run("stories", "--json"))
+            if sum(bool(it[part]) for it in stories) == len(feeds):
+                return
+            time.sleep(0.1)
+        raise CommandError("the stories never came")
+
     def count_healthy(self, documents: Iterable[Document]) -> int:
         keys = "\n".join(document.key for document in documents)
         lines = self.run("check", "--json", stdin=keys).splitlines()
@@ -141,6 +163,18 @@ class Network:
         run("client", "start", "--home", home, *options, *flags)
         return Client(home)
 
+    @contextmanager
+    def reader(self, *flags: str) -> Iterator[Client]:
+        """A new home with no pass."""
+        client = Client(Path(tempfile.mkdtemp(dir=self.folder, prefix="reader")))
+        try:
+            client.run(
+                "client", "start", "--network", self.dir / "network.toml", *flags
+            )
+            yield client
+        finally:
+            client.run("client", "stop")
+
     def fill(self, sizes: Iterable[int]) -> None:
         client = self.client("newsroom")
         self.documents += in_parallel(client.publish, sizes)
@@ -149,6 +183,15 @@ class Network:
     def restart_all(self, *options: object) -> None:
         run("testnet", "down", "--dir", self.dir)
         run("testnet", "up", "--dir", self.dir, *options)
+
+    def continue_far(self, command: str, plan: object) -> None:
+        """Stops, and runs this script's `command` on the folder at 80 ms, with `plan` as input."""
+        run("testnet", "down", "--dir", self.dir)
+        sys.stdout.flush()
+        words = [EXAMPLES / "wide_area", "--", sys.executable, sys.argv[0], command]
+        subprocess.run(
+            [*map(str, words), self.folder], input=json.dumps(plan).encode(), check=True
+        )
 
     def fault(self, verb: str, indexes: Iterable[int]) -> None:
         indexes = list(indexes)
@@ -206,6 +249,16 @@ def network(servers: int, *options: object) -> Iterator[Network]:
         net = Network(folder, servers, cleanup)
         run("testnet", "up", "--dir", net.dir, "--servers", servers, *options)
         cleanup.callback(run, "testnet", "down", "--dir", net.dir)
+        yield net
+
+
+@contextmanager
+def continued(folder: Path) -> Iterator[Network]:
+    """Brings back the network that `continue_far` has stopped."""
+    with ExitStack() as cleanup:
+        net = Network(folder, len(os.listdir(folder / "net/servers")), cleanup)
+        cleanup.callback(run, "testnet", "down", "--dir", net.dir)
+        run("testnet", "up", "--dir", net.dir)
         yield net
 
 

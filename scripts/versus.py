@@ -1,7 +1,8 @@
 """Our side of the comparison with Tor and Tahoe-LAFS, and the large transfers. Prints JSON lines.
 
 Times are of the whole command. The bytes are checked afterwards. With `--gigabyte` it only
-publishes 1 GB on `newsroom`, which needs 30 GB in TMPDIR.
+publishes 1 GB on `newsroom`, which needs 30 GB in TMPDIR. With `--visitors` it times only
+clients on a visit.
 """
 
 from __future__ import annotations
@@ -99,10 +100,11 @@ def frozen(net: Network, victims: list[int], after: float = 0) -> Iterator[None]
 
 
 def busiest(net: Network, house: int) -> int:
-    """The relay of a house that carries the most of the only client's lane."""
+    """The relay of a house that sends the most for the only client."""
     members = range(house, net.size, len(HOUSES))
-    rates = [it["lane_rate_bytes"] for it in net.metrics(members)]
-    return members[rates.index(max(rates))]
+    before = {it: net.usage(it).sent for it in members}
+    time.sleep(1)
+    return max(members, key=lambda it: net.usage(it).sent - before[it])
 
 
 def with_relay_frozen(
@@ -132,6 +134,32 @@ def idle_memory(net: Network, name: str) -> None:
     time.sleep(3 * SETTLE_SECONDS)
     sizes = [net.usage(it).memory / 1e6 for it in range(net.size)]
     report(name, [min(sizes), statistics.median(sizes), max(sizes)])
+
+
+def visitors() -> None:
+    @contextmanager
+    def visit() -> Iterator[Client]:
+        with net.reader("--no-steady") as client:
+            time.sleep(SETTLE_SECONDS)
+            yield client
+
+    def past_frozen(document: Document, house: int, after: float) -> float:
+        with visit() as client, frozen(net, [busiest(net, house)], after):
+            return timed_fetch(client, document)
+
+    with network(SERVERS, "--capacity", "80MiB", "--grace", "5m") as net:
+        seed(net, 400)
+        net.fill([10**4, 10**6, 10**8])
+        memo, filing, film = net.documents
+        with visit() as client:
+            report("visit_10kb_s", [timed_fetch(client, memo) for _ in range(RUNS)])
+            report("visit_1mb_s", [timed_fetch(client, filing) for _ in range(RUNS)])
+        with visit() as client:
+            report("visit_100mb_s", [timed_fetch(client, film)])
+        report("visit_100mb_middle_frozen_s", [past_frozen(film, 1, after=5)])
+        for house, name in enumerate(HOUSES):
+            times = [past_frozen(memo, house, after=0) for _ in range(3)]
+            report(f"visit_10kb_{name}_frozen_s", times)
 
 
 def main() -> None:
@@ -165,4 +193,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    gigabyte() if sys.argv[1:] == ["--gigabyte"] else main()
+    {"": main, "--gigabyte": gigabyte, "--visitors": visitors}[" ".join(sys.argv[1:])]()
