@@ -139,6 +139,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [baseline](baseline.md): The first measurements.
 - [measurements-0.2](measurements-0.2.md): The figures of 0.2.
 - [measurements-0.3](measurements-0.3.md): The figures of 0.3.
+- [measurements-0.4](measurements-0.4.md): The figures of 0.4.
+- [measurements-0.6](measurements-0.6.md): Every run behind the figures of 0.6, beside 0.5, Tor and Tahoe-LAFS.
 - [scenarios-that-post](scenarios-that-post.md): Scenarios that post, pay and decide.
 
 ## Bugs

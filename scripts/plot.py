@@ -104,14 +104,21 @@ def sizes() -> None:
 
 
 def rush() -> None:
-    picture, curves = Picture(), read("rush")
-    across = Axis.reaching(curves["waiting"][-1][0], " min")
-    for title, names, room in (
-        ("Visitors who do not have the report yet", ["waiting"], 1),
-        ("The guards' bandwidth for visits, in MB/s", ["lent", "spare"], 1.3),
+    """The file is the table that `scale_rush.py` prints."""
+    picture, columns = Picture(), read("rush")
+    across = Axis.reaching(columns["visits"][-1][0] / 60, " min")
+    waits = {"median": "report_p50", "p99": "report_p99"}
+    for title, names, factor, unit in (
+        ("Visits under way", {"": "visits"}, 1, ""),
+        ("Guards' spare bandwidth that is lent", {"": "guard_lent"}, 100, "%"),
+        ("The wait for the report, by time of arrival", waits, 1, " s"),
     ):
-        up = Axis.reaching(room * max(y for it in names for _, y in curves[it]))
-        picture.add(title, {it: curves[it] for it in names}, across, up, 150)
+        curves = {
+            label: [(second / 60, it * factor) for second, it in columns[name]]
+            for label, name in names.items()
+        }
+        most = max(y for curve in curves.values() for _, y in curve)
+        picture.add(title, curves, across, Axis.reaching(most, unit), 110)
     picture.save("rush")
 
 
