@@ -266,7 +266,8 @@ def read(folder: Path) -> None:
 
     with continued(folder) as net:
         cases = [(it, size) for it in INTERFACES for size in keys]
-        at_once(lambda case: [visit(*case) for _ in range(runs)], cases)
+        for _ in range(runs):
+            at_once(lambda case: visit(*case), cases)
     report()
 
 
