@@ -1,6 +1,6 @@
 //! A search of a published folder's text.
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use shelf_client::{Kind, Slice};
 use shelf_format::{folder::Item, ranged::Ranged};
 use shelf_index::Index;
@@ -81,6 +81,21 @@ impl Browser {
             Verdict::Matches(snippet) => Some(snippet),
             Verdict::DoesNotMatch | Verdict::Unknown => None,
         })
+    }
+
+    /// As [`Self::snippet`] for several files. Ten take about the time of one.
+    pub async fn snippets(
+        &self,
+        query: &Query,
+        paths: &[Vec<u8>],
+    ) -> Result<Vec<Option<Snippet>>, SearchError> {
+        let mut snippets = Vec::new();
+        for paths in paths.chunks(CHECKS_AT_ONCE) {
+            self.read_ahead(paths).await?;
+            let each = Vec::from_iter(paths.iter().map(|path| self.snippet(query, path)));
+            snippets.extend(try_join_all(each).await?);
+        }
+        Ok(snippets)
     }
 
     /// What a new edition's index keeps of this one's, if it has one.

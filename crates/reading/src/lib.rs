@@ -101,7 +101,7 @@ impl Room {
             "top" => self.run(body, listing::top),
             "locate" => self.run(body, listing::locate),
             "search" => self.run(body, search::results),
-            "snippet" => self.run(body, search::snippet),
+            "snippets" => self.run(body, search::snippets),
             "front" => self.run(body, article::front),
             "article" => self.run(body, article::article),
             "article-file" => self.run(body, article::used_file),

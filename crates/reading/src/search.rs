@@ -32,17 +32,26 @@ pub struct Wanted {
     from: usize,
 }
 
+#[derive(Deserialize)]
+pub struct Lacking {
+    item: String,
+    entries: Vec<usize>,
+    words: String,
+}
+
 /// One step of a search, which may find nothing before the last.
 pub async fn results(room: Arc<Room>, wanted: Wanted) -> Answer {
     let item = room.shelf.find(&wanted.choice.item)?;
     step(&item, wanted.words, wanted.from).await.map_err(|error| room.refusal(error))
 }
 
-pub async fn snippet(room: Arc<Room>, wanted: Wanted) -> Answer {
-    let (item, path) = room.chosen(&wanted.choice)?;
-    let query: Query = wanted.words.parse().map_err(|error| room.refusal(error))?;
-    let snippet = item.browser.snippet(&query, &path).await.map_err(|error| room.refusal(error))?;
-    Ok(json!(snippet.as_ref().and_then(parts)))
+pub async fn snippets(room: Arc<Room>, lacking: Lacking) -> Answer {
+    let item = room.shelf.find(&lacking.item)?;
+    let paths = lacking.entries.iter().map(|entry| item.entries.path(Some(*entry)));
+    let paths = paths.collect::<Result<Vec<_>, _>>()?;
+    let query: Query = lacking.words.parse().map_err(|error| room.refusal(error))?;
+    let found = item.browser.snippets(&query, &paths).await.map_err(|error| room.refusal(error))?;
+    Ok(json!(Vec::from_iter(found.iter().map(|snippet| snippet.as_ref().and_then(parts)))))
 }
 
 async fn step(item: &Item, words: String, from: usize) -> anyhow::Result<Value> {

@@ -3,9 +3,13 @@
 import { call } from "./api.js";
 import { counted, number } from "./format.js";
 import { make } from "./view.js";
+import { lineRate } from "./waits.js";
 
 /** More would leave the browser no connection for a file. */
-const SNIPPETS_AT_ONCE = 2;
+const CALLS_AT_ONCE = 2;
+/** One call asks for as many as the line brings in about a second, if each takes these bytes. */
+const SNIPPET_BYTES = 64_000;
+const SNIPPETS_MAX = 5;
 const UNCHECKED = "(It has all the words, but could not be read for the phrase.)";
 
 /** Gives the rows of the next step of a search, which may be none. `row(file, below)` makes one. */
@@ -34,12 +38,16 @@ function showSnippet({ file, line }, [before, match, after]) {
 /** Fetches the snippets that `listing` still lacks, in order. */
 export function fillSnippets({ item }, { words, lacking = new Set() }, signal) {
   const queue = [...lacking];
+  const count = Math.min(SNIPPETS_MAX, Math.ceil(lineRate() / SNIPPET_BYTES));
   const work = async () => {
-    for (let wanted; !signal.aborted && (wanted = queue.shift()); ) {
-      const snippet = await call("snippet", { item, entry: wanted.file.entry, words }, { signal }).catch(() => undefined);
-      if (snippet !== undefined) lacking.delete(wanted);
-      if (snippet) showSnippet(wanted, snippet);
+    while (!signal.aborted && queue.length > 0) {
+      const wanted = queue.splice(0, count);
+      const snippets = await call("snippets", { item, entries: wanted.map(({ file }) => file.entry), words }, { signal }).catch(() => []);
+      for (const [index, snippet] of snippets.entries()) {
+        lacking.delete(wanted[index]);
+        if (snippet) showSnippet(wanted[index], snippet);
+      }
     }
   };
-  for (let count = 0; count < SNIPPETS_AT_ONCE; count++) work();
+  for (let calls = 0; calls < CALLS_AT_ONCE; calls++) work();
 }
