@@ -13,6 +13,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [keys-in-editions](keys-in-editions.md): An edition may hold no file key at all (B691).
 - [silent-misses](silent-misses.md): Escaped, deleted and wrapped words (B697 to B699, B780).
 - [large-leaks](large-leaks.md): The marks for a million files, and why some stay missed.
+- [counting-a-search](counting-a-search.md): the rounds and bytes of a search of a million files, and passes that waited in order.
 - [slot-store](slot-store.md): Keep blocks in one noise-filled file of random slots.
 - [placement](placement.md): Where a block's third copy goes.
 - [ring-points](ring-points.md): Scale ring points by the network's usual capacity.

@@ -21,3 +21,16 @@
 
 - **B698.** A mailbox's `From ` starts a message only before a date or a mail's header. The library splits at every one, so its iterator is gone. A zip's long name is shortened on saving, as any name that a disk refuses.
 - **B699.** New paths took new numbers, which changed every list that named them. They now take the free numbers in order, and a renamed folder's files get their own back. Renaming a ninth of 6,000 files changes under 6 of more than 50 blocks. Another added or removed file can shift them all (B784).
+
+## Escapes anywhere (B826)
+
+A name or a start cannot tell JSON in a table's cell, a log, a mail or other JSON.
+
+| Option | What is wrong with it |
+|---|---|
+| More names and starts | Each review found another |
+| Count a file with an escape as not fully indexed | Every `C:\temp` would count, and the words would stay lost |
+| **Keep the text, and let each passage with an escape follow once more, decoded, four layers deep** | `C:\table` also matches "able" |
+
+The guess from a file's start is gone. A mailbox now splits only before a header. Where the `From ` line is not exactly a program's, or no sender follows, it stays in the message, and all of that head is searched and shown.
+B782 stays: the library marks no boundary between a `.doc`'s deleted and inserted runs, and the file is counted.

@@ -54,4 +54,15 @@ The very first showed 7.4 GB. That was the test driver: with BiDi on, its memory
 A question before the start costs every first visit a tap, and a start before the answer costs a metered reader about 1 MB a second. So it starts at once, unless the browser reports a cellular line or a data saver. A screenshot showed an article scrolling the question away, so it now sticks to the top.
 The single file always waits, since its reader has shown the line nothing yet and may need bridges. Starting only when the address has a key would show who has one.
 
-A link still asks for its file at launch, when a small crowd cannot hide that (B720).
+## A link at launch (B720)
+
+A link asked for its file at once, even where that names the reader. So did each restart for a new lane or bridges, which we had not noticed.
+A question would be answered within seconds, which hides little. So unless a visit's guard reports 65,536 clients, the page waits a random 5 to 60 s of connected time, with a button that ends the wait.
+By the crowd's model that is about as good as a pasted key. No game was played with it. On a smaller network, a link misses its 8 s by design.
+
+## What the single file keeps (B813, B721)
+
+Bridges are one more sealed record, padded so that its length does not show them. If anything is sealed, an answer without the passphrase asks before it connects directly.
+A private window at the site cannot be told from a first visit, and still connects at once.
+
+The page's blob of a save lasts until it is collected. Large untouched buffers now bring that on. A killed Chromium still leaves its copy: encrypting the spool would not help, since the download needs a plain one.

@@ -18,7 +18,7 @@ Three of the faults have one cause. The client keeps to its bridges, but the pag
 | B817 | Tinyproxy answers a wrong password with 401, not 407. The client said "could not connect" for a minute | Both mean a refused login |
 | B818 | A reader who went to another address with a file open was pulled back to the site, in both browsers. Leaving closes the file, and closing it took a step back in the history | A page that has been left does not move the history |
 
-The cause of B813, and B819, are [open](../docs/known-issues.md). Sealing the single file's bridges under its passphrase needs a new stored record, and the passphrase before the bridges are known.
+The single file now [keeps its bridges](the-page-in-a-browser.md). An HTTP proxy that is given as SOCKS5 stays silent (B819). A shorter time-out would also end a slow proxy's dial, so after 3 s a second connection asks it in HTTP.
 
 ## What held
 
