@@ -59,7 +59,9 @@ def fetch(
             tab.fill("#key", document.key)
         wait_for(
             lambda: (
-                tab.value(ERRORS)
+                # A link would wait for a crowd.
+                tab.value(f"{query('#open-held')}.click()")
+                or tab.value(ERRORS)
                 or (tab.sees("#save") and not tab.value(f"{query('#key')}.value"))
             )
         )
