@@ -113,3 +113,4 @@ python3 scripts/scale.py $FLEET --output results --files 20 --processes 2 --clie
 - A guard with room for a few visits keeps none free after a quiet period, so a newcomer may start a step below older visitors.
 
 A slice of 30 such servers with 10,000 visitors in the peak needs about 200 cores. It would show whether the slow tail is the luck of small guards, or stays at the target's 1,100 clients for each.
+A first such run had a p99 of 268 s, but its visitors still kept warm links, and its raid took only 7% of the guards' bandwidth. Does that hold when a full tenth goes silent, and 500 visitors must dial other guards at once?

@@ -287,8 +287,7 @@ def up(machine: Machine, args: argparse.Namespace) -> None:
 
 
 def fail_tenth(machine: Machine, at: int, houses: bool = False) -> dict[Server, bool]:
-    """Every machine draws the same tenth of the fleet, or of each house, and at that time kills
-    or freezes its own part of it. Returns whether each of those is frozen."""
+    """Every machine draws the same tenth of the fleet, or of each house, to `fail`."""
     groups = [[it for it in machine.fleet if it.house == name] for name in HOUSES]
     draw = random.Random(at)
     victims = [
@@ -296,6 +295,11 @@ def fail_tenth(machine: Machine, at: int, houses: bool = False) -> dict[Server, 
         for group in (groups if houses else [machine.fleet])
         for victim in draw.sample(group, round(len(group) / 10))
     ]
+    return fail(machine, at, victims)
+
+
+def fail(machine: Machine, at: int, victims: list[Server]) -> dict[Server, bool]:
+    """At that time, kills or freezes this machine's victims. Returns whether each is frozen."""
     mine = {
         victim: turn % 2 == 1
         for turn, victim in enumerate(victims)

@@ -23,7 +23,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from fleet import METRICS_PORT, Machine, Server, fail_tenth, pid_of
+from fleet import METRICS_PORT, Machine, Server, fail, fail_tenth, pid_of
 from testnet import PROGRAM, Usage, run
 
 METER_SECONDS = 10
@@ -110,6 +110,11 @@ def waves(args: argparse.Namespace, times: Schedule) -> list[list[Any]]:
         [times.calm + float(start), times.calm + float(end), float(rate), *rest]
         for start, end, rate, *rest in (it.split(",") for it in args.wave)
     ]
+
+
+def strike(machine: Machine, at: int, numbers: list[int]) -> dict[Server, bool]:
+    chosen = [machine.fleet[it] for it in numbers]
+    return fail(machine, at, chosen) if chosen else fail_tenth(machine, at, True)
 
 
 def machine_counters(port: str) -> Json:
@@ -233,6 +238,13 @@ def main() -> None:
         help="as for `bench visitors`, but in seconds from the calm and for all machines together",
     )
     parser.add_argument("--port", default="e*", help="the interface whose bytes count")
+    parser.add_argument(
+        "--victims",
+        type=int,
+        nargs="+",
+        default=[],
+        help="the servers that fail, of which every other is frozen; by default a tenth of each house",
+    )
     parser.add_argument("--no-raid", action="store_true")
     # 2 million readers make 50,000 fetches an hour, so each rests 40 hours.
     seconds = {"rest": 144_000, "join": 120, "calm": 90, "rush": 600, "after": 280}
@@ -250,7 +262,9 @@ def main() -> None:
                 command = [PROGRAM, "bench", *map(str, words)]
                 parts.append(subprocess.Popen(command, stdout=log))
         raid = (
-            None if args.no_raid else pool.submit(fail_tenth, machine, times.raid, True)
+            None
+            if args.no_raid
+            else pool.submit(strike, machine, times.raid, args.victims)
         )
         readings = meter(machine, [it.pid for it in parts], times, args.port)
         victims = raid.result() if raid else {}
