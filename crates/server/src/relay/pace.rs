@@ -26,8 +26,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// Rates have this many significant bits, so on a busy link one circuit more or less rarely shows.
 const STEP_BITS: u32 = 7;
 /// Room beyond the running circuits, so that queues drain: four hundredths of each, up to this many.
-/// A busier link gets enough from its rate falling late.
-const SLACK_HUNDREDTHS_MAX: usize = 50;
+/// A busier link has two for each, as a client's link has.
+const SLACK_HUNDREDTHS: usize = 50;
 /// A `pocket` link has room for this many more circuits than it runs, if the server's bandwidth
 /// allows. Without them, a cell could wait most of the lane's long tick at each hop.
 const POCKET_SPARE_CIRCUITS: usize = 6;
@@ -176,8 +176,8 @@ impl Pace {
 
     fn room_in(&self, interval: Duration) -> usize {
         let circuits = self.circuits();
-        let hundredths = (circuits * 100 + (circuits * 4).min(SLACK_HUNDREDTHS_MAX))
-            .max((circuits + self.spare_circuits) * 100);
+        let slack = SLACK_HUNDREDTHS.clamp(2 * circuits, 4 * circuits);
+        let hundredths = (circuits * 100 + slack).max((circuits + self.spare_circuits) * 100);
         let step = 1 << (usize::BITS - hundredths.leading_zeros()).saturating_sub(STEP_BITS);
         let per_period = hundredths.next_multiple_of(step) * self.frame_bytes / 100;
         let share = per_period as u128 * interval.as_micros();
@@ -237,7 +237,7 @@ mod tests {
                 let offered = pace.cell_room() as f64 / pace.interval().as_secs_f64();
                 let needed = (running * pace.frame_bytes) as f64 / lane.tick().as_secs_f64();
                 let most = 1.06 * (running + pace.spare_circuits) as f64 / running as f64;
-                assert!((1.0..most).contains(&(offered / needed)), "{lane} with {running}");
+                assert!((1.019..most).contains(&(offered / needed)), "{lane} with {running}");
             }
         }
     }
