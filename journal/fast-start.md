@@ -75,7 +75,7 @@ It would also change the last loads of a file, so that a checkpoint from 0.3 wou
 
 ## The first figures
 
-`scripts/first_minutes.py --servers 30` behind `wide_area`, alternately on a quiet 32-core machine. Medians of five readers in each of three runs, in seconds.
+Version 0.5's `scripts/first_minutes.py --servers 30` behind `wide_area`, alternately on a quiet 32-core machine. Medians of five readers in each of three runs, in seconds.
 
 | | `7c3ef2f` | `beb33dd` |
 |---|---|---|

@@ -62,7 +62,7 @@ A shift of 2 s would cost a returning reader with many feeds 0.8 s, by calculati
 
 ## Against 0.3
 
-`scripts/first_minutes.py --servers 30` behind `wide_area`, alternately on a quiet 32-core machine. Medians of five readers in each of three runs, and the worst of all, in seconds.
+Version 0.5's `scripts/first_minutes.py --servers 30` behind `wide_area`, alternately on a quiet 32-core machine. Medians of five readers in each of three runs, and the worst of all, in seconds.
 
 | | `7c3ef2f` | `c41742b` |
 |---|---|---|

@@ -471,7 +471,7 @@ Theft and linking are measured in the simulator: `cargo test -p shelf-sim passes
 | Which of ten reporters paid? The spies have every disk, draw and token, and 0.5 is a guess | 0.504 ± 0.034 | 1.000 if stamps stay on blocks |
 | Did two stripes have one payer? | 0.498 to 0.506, ± 0.009 | 1.000 |
 
-`scripts/passes.py` times publishes on 30 real servers with 3 stewards. These are medians of five, on an overloaded 32-core virtual machine.
+Version 0.5's `scripts/passes.py` times publishes on 30 real servers with 3 stewards. These are medians of five, on an overloaded 32-core virtual machine.
 
 | Lane, size | Unlimited pass | Tokens |
 |---|---|---|

@@ -77,7 +77,7 @@ saw it. The control gives each reporter a pass whose stamp stays on the blocks. 
 | The same, by which stewards signed | 0.498 ± 0.009 | |
 | The same, by slots on the disks | 0.506 ± 0.009 | |
 
-**Speed**, on real processes: `scripts/passes.py`, with 30 servers and 3 stewards on a shared 32-core virtual machine whose load average was about 80. Each figure is the median and range of five
+**Speed**, on real processes: 0.5's `scripts/passes.py`, with 30 servers and 3 stewards on a shared 32-core virtual machine whose load average was about 80. Each figure is the median and range of five
 publishes of new files, taken in turns.
 
 | Lane, size | Unlimited pass | Tokens | |
