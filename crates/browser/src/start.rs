@@ -39,7 +39,7 @@ extern "C" {
 
 pub struct Choices {
     pub lane: Lane,
-    /// Whether to do without a visit's fast start.
+    /// Whether to do without a visit.
     pub steady: bool,
     /// With `None`, those that the passphrase keeps.
     pub bridges: Option<Vec<Line>>,

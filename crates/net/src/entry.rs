@@ -6,10 +6,10 @@ use std::{io, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
-    fast_start::MARK,
     host::{Host, Stream, is_other_version},
     lane::Lane,
     link::LinkError,
+    visit::MARK,
 };
 
 /// The hardest puzzle that a guard sets and a client solves: about half a second of one core.

@@ -6,7 +6,6 @@ pub mod broadcast;
 pub mod copy_counts;
 pub mod entry;
 pub mod errand;
-pub mod fast_start;
 pub mod host;
 pub mod lane;
 pub mod link;
@@ -27,6 +26,7 @@ pub mod source;
 pub mod time;
 pub mod tls;
 pub mod token;
+pub mod visit;
 pub mod wander;
 
 pub use shelf_roster::{identity, wire};

@@ -258,7 +258,7 @@ mod tests {
     }
 
     #[test]
-    fn a_ranking_starts_with_the_seats_and_its_shortcut_leaves_out_no_keeper() {
+    fn a_ranking_starts_with_the_seats_and_its_shortcut_leaves_out_no_replica() {
         for operators in [3, 13, 30, 200] {
             let holder = |n: u8| {
                 let id = ServerId::of(&Identity::from_seed([n; 32]));

@@ -2,16 +2,16 @@
 
 use anyhow::Context;
 use serde_json::{Value, json};
-use shelf_net::{bridge::Line, fast_start, lane::Lane};
+use shelf_net::{bridge::Line, lane::Lane, visit};
 
 use crate::Room;
 
 /// A lane's speed, and what it and a whole visit on it add to a metered line's count.
 pub fn lane(lane: Lane) -> Value {
-    let visit_rate = fast_start::steps(lane).next().map(|step| step.lane.down_rate());
+    let visit_rate = visit::steps(lane).next().map(|step| step.lane.down_rate());
     json!({
         "name": lane, "rate": lane.down_rate(), "monthlyBytes": lane.monthly_bytes(),
-        "visitRate": visit_rate, "visitBytes": fast_start::bytes_max(lane),
+        "visitRate": visit_rate, "visitBytes": visit::bytes_max(lane),
     })
 }
 
@@ -38,7 +38,7 @@ impl Room {
             "launchIsHidden": status.fast_seconds_left > 0 && !status.launch_stands_out,
             "lane": lane(status.lane),
             "fastStart": (!status.steady && !status.offline).then(|| json!({
-                "bytes": fast_start::bytes_max(status.lane),
+                "bytes": visit::bytes_max(status.lane),
                 "secondsLeft": status.fast_seconds_left,
                 "rate": status.down_bytes_per_second,
                 "steps": Vec::from_iter(steps.iter().map(|(rate, ends_in)| [*rate, ends_in.as_secs()])),

@@ -78,8 +78,8 @@ pub async fn page(room: Arc<Room>, wanted: Wanted) -> Answer {
         wanted.thorough || item.publication().has_arrived() || matches!(content, Content::Held(_));
     let request =
         Request { file_bytes: file.size(), page: index, width: wanted.width, is_thorough };
-    if let Some(fast) = room.owner.client().carrier().fast_start_for_fetches() {
-        let ends = ends_of(file.size(), fast.lane.down_rate());
+    if let Some(visit) = room.owner.client().carrier().visit_for_fetches() {
+        let ends = ends_of(file.size(), visit.lane.down_rate());
         file.pieces(ends, &room.drawing.progress).await.map_err(|error| room.refusal(error))?;
     }
     let page = draw(&room, &file, request).await?;
@@ -204,7 +204,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_fast_start_guesses_and_only_inside_the_file() {
+    fn only_a_visit_guesses_and_only_inside_the_file() {
         assert_eq!(ends_of(8 * PIECE + 1, 6 * PIECE), [0, 1, 7, 8].into());
         assert_eq!(ends_of(10, 27 * PIECE), [0].into());
         assert!(ends_of(9 * PIECE, PIECE / 2).is_empty());

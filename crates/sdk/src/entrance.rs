@@ -50,7 +50,7 @@ impl Entrance {
         Self::ready(&client).await.map(|()| client)
     }
 
-    /// A new client that asks for a fast start. It is not ready yet.
+    /// A new client that asks for a visit. It is not ready yet.
     pub fn visit(&self, machine: &Machine, lane: Lane) -> Client {
         self.start(machine, lane, Some(FastRecord::default()))
     }

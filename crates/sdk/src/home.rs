@@ -321,7 +321,7 @@ impl Home {
         self.write_toml(SETTINGS, settings).or_else(|error| is_saved().then_some(()).ok_or(error))
     }
 
-    /// Version 0.4 had fast starts unasked, and recorded visits for them. A home that has never
+    /// Version 0.4 had visits unasked, and recorded them. A home that has never
     /// chosen them needs no such record.
     pub(crate) fn forget_unchosen_visits(&self) {
         #[derive(Deserialize)]

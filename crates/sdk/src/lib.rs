@@ -38,7 +38,7 @@ pub use shelf_format::FileKey;
 pub use shelf_format::feed::{Address, FeedSecret};
 pub use shelf_runtime::{Machine, files::read_network};
 
-use shelf_net::{fast_start, lane::Lane};
+use shelf_net::{lane::Lane, visit};
 
 /// What a client sends and receives in 30 days, before TCP and IP add their headers.
 pub fn monthly_bytes(lane: Lane) -> u64 {
@@ -47,5 +47,5 @@ pub fn monthly_bytes(lane: Lane) -> u64 {
 
 /// The most that a visit on `lane` adds to a metered line's count.
 pub fn fast_start_bytes(lane: Lane) -> u64 {
-    fast_start::bytes_max(lane)
+    visit::bytes_max(lane)
 }

@@ -15,7 +15,7 @@ use zeroize::Zeroizing;
 use crate::{
     Error, Status, checkpoint, guard_list,
     home::{Claim, Home, HomeError, Settings},
-    keeping::Keeper,
+    keeping::Vault,
 };
 
 /// A large roster takes megabytes to save, and changes all day.
@@ -28,7 +28,7 @@ const REFRESH_WAIT: Duration = Duration::from_secs(150);
 pub struct Service {
     client: Client,
     feeds: Feeds,
-    pub(crate) keeper: Arc<Keeper>,
+    pub(crate) vault: Arc<Vault>,
     home: Home,
     settings: Settings,
     reach: Reach,
@@ -88,11 +88,11 @@ impl Service {
         let ahead = feeds::Settings::for_lane(settings.lane);
         let feeds =
             Feeds::start(&client, feeds::Settings { front_page: settings.front_page, ..ahead });
-        let (keeper, (settled_at, stop)) = (Keeper::new(claim, &feeds), Default::default());
+        let (vault, (settled_at, stop)) = (Vault::new(claim, &feeds), Default::default());
         Ok(Arc::new(Self {
             client,
             feeds,
-            keeper,
+            vault,
             home,
             settings,
             reach,

@@ -22,8 +22,8 @@ use crate::{
     gossip,
     greetings::{GREETING_TIMEOUT, greet_all},
     relay::Relay,
+    strangers::Strangers,
     throttle::Throttle,
-    visitors::Visitors,
 };
 
 /// Both connections of each server in the target fleet, with room to spare.
@@ -65,7 +65,7 @@ pub struct Door {
     call_places: Semaphore,
     /// Stewards skip the queue for bandwidth, but not the limit.
     steward_throttle: Throttle,
-    visitors: Visitors,
+    strangers: Strangers,
     /// No bridge is let in until this is known.
     pub revoked_bridges: OnceLock<Vec<BridgeId>>,
 }
@@ -81,7 +81,7 @@ impl Door {
         let steward_throttle = Throttle::new(node.limits.call_budget());
         let call_places = Semaphore::new(CALL_CONNECTIONS_MAX);
         Arc::new(Self {
-            visitors: gossip::visitors(&node.directory),
+            strangers: gossip::strangers(&node.directory),
             node,
             fitness,
             relay,
@@ -131,7 +131,7 @@ impl Door {
         }
     }
 
-    /// Serves a steward or a server for as long as it is one, and anyone else as a visitor.
+    /// Serves a steward or a server for as long as it is one, and anyone else as a stranger.
     async fn serve_calls(self: Arc<Self>, stream: Box<dyn Stream>, peer: ServerId) {
         let Node { host, directory, throttle, .. } = &*self.node;
         // A steward that could not get through would drop this server from the roster.
@@ -150,7 +150,7 @@ impl Door {
                     generation = directory.changed(generation).await;
                 }
             };
-            return self.visitors.serve_until(host, throttle.stream(stream), peer, admitted);
+            return self.strangers.serve_until(host, throttle.stream(stream), peer, admitted);
         }
         let Ok(_place) = self.call_places.try_acquire() else { return };
         let serve = self.router.clone().serve(host.clone(), throttle.stream(stream), peer);

@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{node::Node, steward::AskRequest, visitors::Visitors};
+use crate::{node::Node, steward::AskRequest, strangers::Strangers};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const PERIOD_MAX: Duration = Duration::from_secs(60);
@@ -28,7 +28,7 @@ const NEWS_DELAY: Duration = Duration::from_millis(250);
 /// Servers that an outsider asks for the chain. A year-old file still names some that run.
 const INFORMANTS: usize = 24;
 /// What a server sends to all outsiders together. The chain is a few kilobytes.
-const VISITOR_RATE: u64 = 16 << 10;
+const STRANGER_RATE: u64 = 16 << 10;
 /// Outsiders that a steward calls back at once. Each may send it whole lists.
 const CALL_BACKS_MAX: usize = 2;
 
@@ -123,7 +123,7 @@ pub(crate) fn routes(
 
 /// Answers anyone's [`Ask`] with the chain, and with the roster too if the caller `needs_roster`.
 /// Anyone may ask for the version.
-pub(crate) fn visitor_route(
+pub(crate) fn stranger_route(
     directory: &Directory,
     router: &mut Router,
     needs_roster: fn(&Directory, ServerId) -> bool,
@@ -167,16 +167,16 @@ pub(crate) fn call_back_route(
 
 /// A server swaps only the chain with outsiders, so that an old network file leads to today's
 /// stewards.
-pub(crate) fn visitors(directory: &Directory) -> Visitors {
+pub(crate) fn strangers(directory: &Directory) -> Strangers {
     let mut router = Router::new();
-    visitor_route(directory, &mut router, |_, _| false);
+    stranger_route(directory, &mut router, |_, _| false);
     let directory = directory.clone();
     router.route::<TellAmendment>(move |_, TellAmendment { after, amendment }| {
         // It is signed, so it does not matter who hands it over.
         let directory = directory.clone();
         async move { directory.extend_chain(after, vec![amendment]).is_ok() }
     });
-    Visitors::new(router, VISITOR_RATE)
+    Strangers::new(router, STRANGER_RATE)
 }
 
 /// Brings the directory of a node that may be outside the roster up to date, and returns the

@@ -24,10 +24,10 @@ pub mod spares;
 pub mod spread;
 mod stagger;
 pub mod steward;
+mod strangers;
 mod throttle;
 pub mod usage;
 pub mod version;
-mod visitors;
 pub mod witness;
 
 pub use control::Status;

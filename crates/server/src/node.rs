@@ -62,7 +62,7 @@ pub(crate) type ReadRequest = Arc<dyn Fn() -> Option<crate::steward::Request> + 
 #[derive(Clone, Default)]
 pub(crate) struct LaneRates {
     pub allotted: Gauge,
-    /// To fast starts.
+    /// To visits.
     pub lent: Gauge,
     /// What links between relays send beyond what their circuits were granted. It may be negative.
     pub padding: Gauge,

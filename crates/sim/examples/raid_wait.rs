@@ -265,7 +265,7 @@ async fn read(
 fn paths_of(carrier: &Carrier) -> Vec<[ServerId; 3]> {
     match carrier.is_steady() {
         true => carrier.paths(),
-        false => carrier.fast_circuits().iter().map(|it| it.path()).collect(),
+        false => carrier.visit_circuits().iter().map(|it| it.path()).collect(),
     }
 }
 

@@ -8,9 +8,9 @@ use clap::Parser;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::Rng;
 use shelf_net::{
-    fast_start::LENGTH,
     lane::{CIRCUITS_PER_LINK, Lane},
     roster::House,
+    visit::LENGTH,
 };
 use shelf_sim::{Cluster, ClusterSpec, Conditions, World, cluster::SimClient};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -145,9 +145,9 @@ async fn follow(cluster: &Cluster, client: &SimClient, story: &mut Vec<Chapter>)
         let carrier = client.carrier();
         let guard = carrier.paths().first().map(|path| path[0]);
         let guard = cluster.servers.iter().position(|it| Some(it.member.id()) == guard);
-        let state = (guard, carrier.fast_start().map(|it| it.lane));
+        let state = (guard, carrier.visit().map(|it| it.lane));
         let (_, seconds, lacking) = story.pop_if(|it| it.0 == state).unwrap_or_default();
-        let lacks = state.1.is_some() && carrier.fast_circuits().len() < CIRCUITS_PER_LINK;
+        let lacks = state.1.is_some() && carrier.visit_circuits().len() < CIRCUITS_PER_LINK;
         story.push((state, seconds + 1, lacking + u32::from(lacks)));
     }
 }
@@ -169,10 +169,10 @@ async fn watch(cluster: &Cluster, began: Instant, online: &RefCell<BTreeMap<usiz
         if second % 33 == 0 {
             let mut steps = BTreeMap::<_, [usize; 2]>::new();
             for client in online.borrow().values() {
-                if let Some(visit) = client.carrier().fast_start() {
+                if let Some(visit) = client.carrier().visit() {
                     let [links, tails] = steps.entry(visit.lane).or_default();
                     (*links, *tails) =
-                        (*links + 1, *tails + client.carrier().fast_circuits().len());
+                        (*links + 1, *tails + client.carrier().visit_circuits().len());
                 }
             }
             let refusals = House::ALL.map(|house| sum(house, "relay_refusals"));

@@ -137,8 +137,8 @@ impl CircuitHandle {
         self.pipe.lane
     }
 
-    /// Whether it runs on a fast start's link.
-    pub fn is_of_fast_start(&self) -> bool {
+    /// Whether it runs on a visit's link.
+    pub fn is_of_visit(&self) -> bool {
         !matches!(self.pipe.role, CircuitRole::LongLived | CircuitRole::ShortLived)
     }
 
@@ -204,10 +204,10 @@ impl Flow {
     }
 
     /// The couriers of the key circuits that it may use, with distrusted ones last.
-    pub fn fast_couriers(&self) -> Vec<ServerId> {
+    pub fn visit_couriers(&self) -> Vec<ServerId> {
         let may_use =
             self.state.reach == Reach::Fastest && !self.carrier.shared.mailbox.is_pace_steady();
-        let mut circuits = self.carrier.fast_circuits();
+        let mut circuits = self.carrier.visit_circuits();
         circuits.sort_by_key(|it| it.pipe.distrusts());
         circuits.iter().filter(|_| may_use).map(|it| it.courier()).collect()
     }

@@ -1,6 +1,6 @@
 //! Carries errands to couriers and their answers back, inside links that never change with them.
 //!
-//! Two halves meet only in [`pipe`]. The paced half ([`guards`], [`guard_link`], [`fast`],
+//! Two halves meet only in [`pipe`]. The paced half ([`guards`], [`guard_link`], [`visit`],
 //! [`circuit`]) keeps the links and knows nothing of demand. The other ([`dispatch`]) spreads errands over
 //! whatever circuits are running, and cannot touch a link.
 
@@ -8,7 +8,6 @@ mod broadcast;
 mod circuit;
 mod couriers;
 mod dispatch;
-mod fast;
 mod flow;
 mod guard_link;
 mod guard_set;
@@ -25,6 +24,7 @@ mod slots;
 mod status;
 mod throughput;
 pub(crate) mod timing;
+mod visit;
 mod wakefulness;
 mod weights;
 
@@ -47,19 +47,19 @@ pub(crate) use self::weights::Weights;
 use self::{
     broadcast::Heard,
     dispatch::Dispatcher,
-    fast::FastState,
     flow::Reach,
     guard_set::GuardSet,
     pipe::{CircuitRole, Mailbox, Pipes},
     timing::{FULL_RATE_WAIT, READY_POLL},
+    visit::VisitState,
     wakefulness::Wakefulness,
 };
 pub use self::{
-    fast::{FastRecord, FastStart},
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
     guard_set::GuardChanges,
     pipe::SteadyPace,
     status::{Outage, State, Status},
+    visit::{FastRecord, RunningVisit},
 };
 
 /// What a carrier starts with.
@@ -128,8 +128,8 @@ struct Shared {
     wakefulness: Mutex<Wakefulness>,
     heard: Arc<Mutex<Heard>>,
     /// Those of a visit. They are listed apart, so that they affect no steady link (R8).
-    fast_pipes: Pipes,
-    fast: Mutex<FastState>,
+    visit_pipes: Pipes,
+    visit: Mutex<VisitState>,
 }
 
 impl Shared {
@@ -146,7 +146,7 @@ impl Shared {
     fn pipes_for(&self, role: CircuitRole) -> &Pipes {
         match role {
             CircuitRole::LongLived | CircuitRole::ShortLived => &self.pipes,
-            CircuitRole::Relief | CircuitRole::Keys | CircuitRole::Unused => &self.fast_pipes,
+            CircuitRole::Relief | CircuitRole::Keys | CircuitRole::Unused => &self.visit_pipes,
         }
     }
 }
@@ -184,8 +184,8 @@ impl Carrier {
                 host.platform().time_asleep(),
             )),
             heard: Heard::new(),
-            fast_pipes: Pipes::new(),
-            fast: Mutex::new(FastState::new(fast_record)),
+            visit_pipes: Pipes::new(),
+            visit: Mutex::new(VisitState::new(fast_record)),
         });
         let generation = shared.directory.generation();
         guards::renew(&shared, &guards);
@@ -196,7 +196,7 @@ impl Carrier {
         }
         let dispatcher = host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox));
         if fast_record.is_some() && !offline {
-            tasks.push(host.spawn_owned(Pool::Paced, fast::supervise(shared.clone())));
+            tasks.push(host.spawn_owned(Pool::Paced, visit::supervise(shared.clone())));
         }
         Self { shared, _dispatcher: Arc::new(dispatcher), links: Arc::new(Mutex::new(tasks)) }
     }
@@ -285,20 +285,20 @@ impl Carrier {
         self.shared.pipes.all().iter().map(|pipe| pipe.hops).collect()
     }
 
-    /// One transfer's share of the steady lane. A guard cannot hurry it by granting a fast start,
+    /// One transfer's share of the steady lane. A guard cannot hurry it by granting a visit,
     /// so it suits whatever others can see the end of: publishes, posts and draws (R23).
     pub fn flow(&self) -> Flow {
         Flow::new(self.clone(), false, Reach::Steady)
     }
 
     /// For as long as a publish or a post runs. If fetches left the steady lane to it only when
-    /// a fast start is granted, a guard could still hurry it by granting one (R23).
+    /// a visit is granted, a guard could still hurry it by granting one (R23).
     pub fn steady_pace(&self) -> SteadyPace {
         self.shared.mailbox.steady_pace()
     }
 
     /// One fetch's share of the fastest circuits that there are.
-    pub fn fast_flow(&self) -> Flow {
+    pub fn visit_flow(&self) -> Flow {
         Flow::new(self.clone(), false, Reach::Fastest)
     }
 
@@ -319,7 +319,7 @@ impl Carrier {
     }
 
     /// A visit's running circuits. Each lasts a few seconds, and has a courier that is drawn anew.
-    pub fn fast_circuits(&self) -> Vec<CircuitHandle> {
+    pub fn visit_circuits(&self) -> Vec<CircuitHandle> {
         self.circuits(CircuitRole::Keys)
     }
 
@@ -351,7 +351,7 @@ impl Carrier {
     /// Its tail is replaced on a beat, some random time later. The middle sees
     /// that, so nothing that a mere file can cause may lead here.
     pub fn distrust(&self, courier: ServerId) {
-        let pipes = [self.shared.pipes.all(), self.shared.fast_pipes.all()].concat();
+        let pipes = [self.shared.pipes.all(), self.shared.visit_pipes.all()].concat();
         pipes.iter().filter(|pipe| pipe.courier() == courier).for_each(|pipe| pipe.distrust());
     }
 }

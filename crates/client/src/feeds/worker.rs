@@ -22,8 +22,8 @@ use crate::carrier::{Cargo, Carrier, CircuitHandle, Flow, Route};
 
 /// How often to look for new circuits, and for tasks whose time has come.
 const CHECK: Duration = Duration::from_millis(250);
-/// The same during a fast start, whose circuits live for seconds.
-const FAST_CHECK: Duration = Duration::from_millis(40);
+/// The same during a visit, whose circuits live for seconds.
+const VISIT_CHECK: Duration = Duration::from_millis(40);
 /// In the last quarter or so of its life, an unused circuit takes tasks that can wait.
 const LAST_CALL: u32 = 4;
 /// Smaller slices would need more requests than the uplink carries.
@@ -85,15 +85,15 @@ pub(super) async fn supervise(shared: Arc<Shared>) {
             Some(done) = requests.next() => finish(&shared, &mut workers, done),
             _ = directory.changed(generation.unwrap_or_default()) => {}
             _ = changes.changed() => {}
-            () = sleep(if is_fast { FAST_CHECK } else { CHECK }), if !is_idle => {}
+            () = sleep(if is_fast { VISIT_CHECK } else { CHECK }), if !is_idle => {}
         }
     }
 }
 
-/// Has one worker for each running circuit. Says whether some are of a fast start.
+/// Has one worker for each running circuit. Says whether some are of a visit.
 fn renew(workers: &mut Vec<Worker>, carrier: &Carrier) -> bool {
     workers.retain(|worker| worker.handle.is_running());
-    let own = [carrier.short_lived(), carrier.fast_circuits()].concat();
+    let own = [carrier.short_lived(), carrier.visit_circuits()].concat();
     let shared = carrier.long_lived().into_iter().next();
     let own = own.into_iter().map(|handle| (handle, false));
     let shared = shared.into_iter().map(|handle| (handle, true));
@@ -102,7 +102,7 @@ fn renew(workers: &mut Vec<Worker>, carrier: &Carrier) -> bool {
             workers.push(Worker::new(carrier, handle, is_shared));
         }
     }
-    carrier.fast_start().is_some()
+    carrier.visit().is_some()
 }
 
 /// Makes requests until no circuit has both room and a task. Says whether a task ended without one.
@@ -144,7 +144,7 @@ fn assign(
 }
 
 fn has_feed_in_visit(workers: &[Worker]) -> bool {
-    let mut of_visit = workers.iter().filter(|it| it.handle.is_of_fast_start());
+    let mut of_visit = workers.iter().filter(|it| it.handle.is_of_visit());
     of_visit.any(|it| it.feed.is_some() || it.handle.cargo() == Some(Cargo::Feed))
 }
 
@@ -172,7 +172,7 @@ fn choose(
     };
     // A key may be pasted at any moment, and could not share the tail. So a feed gets only the
     // second half of one, unless that would be too little and the visit's other tail is free.
-    let stays_free = worker.handle.is_of_fast_start()
+    let stays_free = worker.handle.is_of_visit()
         && worker.handle.cargo() != Some(Cargo::Feed)
         && worker.life(now) > worker.lane.turn().end / 2
         && (worker.bytes_in(worker.round_trip()) >= ROOMY_BYTES || has_feed_in_visit(all));

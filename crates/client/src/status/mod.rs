@@ -124,7 +124,7 @@ impl Status {
         let operators: BTreeSet<_> = roster.members().map(|member| member.operator).collect();
         let caught_up = link.ready && settled_for > Some(CATCH_UP);
         let [fast_seconds_left, visit_seconds_left] =
-            [carrier.fast_start_for_fetches(), carrier.fast_start()]
+            [carrier.visit_for_fetches(), carrier.visit()]
                 .map(|visit| visit.map_or(0, |it| it.time_left().as_secs_f64().ceil() as u64));
         Self {
             pid: setup.pid,

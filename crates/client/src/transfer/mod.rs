@@ -261,7 +261,7 @@ impl Client {
     }
 
     /// Waits for the randomizers of one stripe, for no longer than an idle lane takes to bring them.
-    /// They go before stories, which a fast start would take off the lane (R23).
+    /// They go before stories, which a visit would take off the lane (R23).
     pub(crate) async fn await_randomizers(&self) {
         let Ok(publisher) = self.publisher() else { return };
         let pair_bytes = 2 * shelf_format::STRIPE_DATA_BYTES as u64;

@@ -146,7 +146,7 @@ impl<'a> Reading<'a> {
         self.rejected.truncate(REJECTED_MAX);
         self.tries.failed(Trouble::Wrong, Vec::new()).await?;
         let suspected = |id: &ServerId| self.latest.iter().any(|part| part.couriers.contains(id));
-        let (fast, steady) = (self.session.flow.fast_couriers(), self.session.carrier.couriers());
+        let (fast, steady) = (self.session.flow.visit_couriers(), self.session.carrier.couriers());
         // One fast liar can spoil more than the steady lane would bring in a long time.
         let chosen = if fast.len() > 1 && self.tries.failures() as usize <= fast.len() {
             fast.iter().copied().min_by_key(suspected)

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use shelf_format::Pass;
-use shelf_net::{fast_start, lane::Lane, roster::NetworkFile};
+use shelf_net::{lane::Lane, roster::NetworkFile, visit};
 use shelf_runtime::{disk::FolderLock, files, process};
 use shelf_sdk::{
     Status,
@@ -240,8 +240,8 @@ fn is_running(home: &Home) -> Result<bool> {
 }
 
 fn explain_visits(lane: Lane, has_pass: bool) {
-    let Some(last) = fast_start::steps(lane).next_back() else { return };
-    let [visit, day] = [1, fast_start::WHOLE_VISITS_A_DAY]
+    let Some(last) = visit::steps(lane).next_back() else { return };
+    let [visit, day] = [1, visit::WHOLE_VISITS_A_DAY]
         .map(|count| ByteSize(count * shelf_sdk::fast_start_bytes(lane)).display().si());
     eprintln!(
         "Each start begins with a fast visit. It uses up to {visit} in {} minutes, whether or not \

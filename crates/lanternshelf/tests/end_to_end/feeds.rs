@@ -43,7 +43,7 @@ pub fn assert_shows_none(folder: &Path, secrets: &[&str]) {
 fn a_followed_story_and_its_correction_arrive_and_open_with_every_server_down() {
     let net = Net::up(FLAGS);
     let (reporter, reader) = (net.publisher("--lane desk"), net.reader("--lane desk --no-steady"));
-    eventually("the fast start is noted", || reader.path.join("saved-visits.toml").exists());
+    eventually("the visit is noted", || reader.path.join("saved-visits.toml").exists());
     let (feed, name) = (reporter.at("feed"), "The Lantern \u{1b}[2J\u{202e}");
     let address = create(&feed, name);
     reader.run("follow").input(format!("> Follow us:\r\n> {}", address.to_uppercase())).ok();

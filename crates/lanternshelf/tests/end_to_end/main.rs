@@ -3,7 +3,6 @@
 mod bridges;
 mod client;
 mod delivery;
-mod fast_start;
 mod faults;
 mod feeds;
 mod files;
@@ -33,6 +32,7 @@ mod stored;
 #[path = "../support/mod.rs"]
 mod support;
 mod testnet;
+mod visits;
 mod volunteer;
 mod zips;
 mod zones;

@@ -105,7 +105,7 @@ pub enum KeepError {
 }
 
 /// The kept files of one running client. All its methods but [`Self::state`] block.
-pub(crate) struct Keeper {
+pub(crate) struct Vault {
     home: Home,
     /// Held here, since a save runs to its end even if the service is dropped.
     _claim: Claim,
@@ -139,24 +139,24 @@ impl Service {
 
     /// As [`follow`](Self::follow), for all of `addresses` or none.
     pub async fn follow_all(&self, addresses: Vec<Address>) -> Result<(), KeepError> {
-        self.with_keeper(move |keeper| keeper.follow(addresses)).await
+        self.with_vault(move |vault| vault.follow(addresses)).await
     }
 
     /// Forgets a feed and its stories. Says whether it was followed. The front page stays
     /// unfollowed after a restart too, as if the settings said so.
     pub async fn unfollow(&self, address: &Address) -> Result<bool, KeepError> {
         let address = address.clone();
-        self.with_keeper(move |keeper| keeper.unfollow(address)).await
+        self.with_vault(move |vault| vault.unfollow(address)).await
     }
 
     /// Whether follows and stories are kept.
     pub fn keeping(&self) -> Keeping {
-        *self.keeper.state.borrow()
+        *self.vault.state.borrow()
     }
 
     /// Whether a story and its entry are on the disk, so that they outlast even a kill.
     pub fn is_kept(&self, story: &Story) -> bool {
-        let on_disk = self.keeper.on_disk.lock();
+        let on_disk = self.vault.on_disk.lock();
         let is_listed = |first| on_disk.entries.contains(&(story.number, story.name_of(first)));
         story.ready
             && story.keys.first().is_some_and(is_listed)
@@ -165,7 +165,7 @@ impl Service {
 
     /// Grows whenever an answer of [`is_kept`](Self::is_kept) may have changed by a save.
     pub fn kept_changes(&self) -> u64 {
-        self.keeper.on_disk.lock().changes
+        self.vault.on_disk.lock().changes
     }
 
     /// Brings back what was kept under `passphrase`, if the home has anything, and keeps all
@@ -177,23 +177,23 @@ impl Service {
     ) -> Result<(), KeepError> {
         // Keyboards differ in how they compose accents.
         let passphrase = Zeroizing::new(passphrase.nfkc().collect::<String>());
-        self.with_keeper(move |keeper| keeper.unlock(&passphrase, story_bytes)).await
+        self.with_vault(move |vault| vault.unlock(&passphrase, story_bytes)).await
     }
 
     /// Deletes the kept follows and stories. Those in memory last until the client stops.
     pub async fn forget_follows(&self) -> Result<(), KeepError> {
-        self.with_keeper(Keeper::forget).await
+        self.with_vault(Vault::forget).await
     }
 
     /// Writes the follows and stories, if they are kept. Call it before stopping.
     pub async fn save_follows(&self) -> Result<(), KeepError> {
-        self.with_keeper(|keeper| keeper.save(&mut keeper.files.lock()).map_err(file_error)?).await
+        self.with_vault(|vault| vault.save(&mut vault.files.lock()).map_err(file_error)?).await
     }
 
     pub(crate) async fn keep_follows_saved(&self) {
-        let (mut state, mut is_failing) = (self.keeper.state.subscribe(), false);
+        let (mut state, mut is_failing) = (self.vault.state.subscribe(), false);
         while state.wait_for(|it| matches!(it, Keeping::Yes { .. })).await.map(drop).is_ok() {
-            tokio::time::sleep(self.with_keeper(Keeper::save_interval).await).await;
+            tokio::time::sleep(self.with_vault(Vault::save_interval).await).await;
             match self.save_follows().await {
                 Err(error) if !is_failing => {
                     log::warn!("{error}");
@@ -205,16 +205,16 @@ impl Service {
     }
 
     /// The work runs to its end even if the caller goes away.
-    async fn with_keeper<T: Send + 'static>(
+    async fn with_vault<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Keeper) -> T + Send + 'static,
+        work: impl FnOnce(&Vault) -> T + Send + 'static,
     ) -> T {
-        let keeper = self.keeper.clone();
-        self.host().blocking(move || work(&keeper)).await
+        let vault = self.vault.clone();
+        self.host().blocking(move || work(&vault)).await
     }
 }
 
-impl Keeper {
+impl Vault {
     pub(crate) fn new(claim: Claim, feeds: &Feeds) -> Arc<Self> {
         let home = &claim.home;
         let state = match home.follows_path().exists() {

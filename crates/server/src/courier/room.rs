@@ -17,9 +17,9 @@ use tokio::time::{sleep, timeout};
 use super::gather::Gatherer;
 use crate::holder::calls::{ReserveRoom, SignedSpare, Spare};
 
-/// How long the first keeper's reservations for others may take to reach the second.
-const KEEPER_LAG: Duration = Duration::from_millis(300);
-const KEEPER_CALL_MAX: Duration = Duration::from_secs(1);
+/// How long the first holder's reservations for others may take to reach the second.
+const HOLDER_LAG: Duration = Duration::from_millis(300);
+const HOLDER_CALL_MAX: Duration = Duration::from_secs(1);
 
 /// The holders' signed word on their room. It shows uploads under way only if room is contested.
 pub async fn measure(gatherer: &Gatherer, nonce: Nonce) -> Result<Vec<SignedSlots>, Refusal> {
@@ -65,20 +65,20 @@ async fn reserve_room(
     call: &ReserveRoom,
 ) -> Result<(), Refusal> {
     let placement = placement::Placement::of(roster.ring(), 0);
-    let keepers = placement.choose(|it| !gatherer.peers.is_suspect(&it.id()));
+    let holders = placement.choose(|it| !gatherer.peers.is_suspect(&it.id()));
     let (mut answers, mut asked) = (Vec::new(), call.clone());
-    for keeper in keepers.iter().take(2) {
+    for holder in holders.iter().take(2) {
         match answers[..] {
             [Ok(())] => asked.room = u32::MAX,
-            [Err(Refusal::Full)] => sleep(KEEPER_LAG).await,
+            [Err(Refusal::Full)] => sleep(HOLDER_LAG).await,
             _ => {}
         }
-        let answer = gatherer.peers.call(&keeper.contact, &asked, KEEPER_CALL_MAX).await;
+        let answer = gatherer.peers.call(&holder.contact, &asked, HOLDER_CALL_MAX).await;
         answers.push(answer.unwrap_or(Err(Refusal::Unreachable)));
     }
     if let [Err(Refusal::Full), Ok(())] = answers[..] {
         asked.room = u32::MAX;
-        let _ = gatherer.peers.call(&keepers[0].contact, &asked, KEEPER_CALL_MAX).await;
+        let _ = gatherer.peers.call(&holders[0].contact, &asked, HOLDER_CALL_MAX).await;
     }
     match answers[..] {
         _ if answers.contains(&Ok(())) => Ok(()),

@@ -1,6 +1,6 @@
-//! Lets fast starts read only as much as the holders can send without a wait (R23).
+//! Lets visits read only as much as the holders can send without a wait (R23).
 //!
-//! The courier holds them back by itself. Telling holders which reads are for a fast start would
+//! The courier holds them back by itself. Telling holders which reads are for a visit would
 //! narrow down who asked.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 const AFTER_LATE: f64 = 0.97;
 const AFTER_PROMPT: f64 = 1.01;
 
-/// The reads of fast starts that run at one courier.
+/// The reads of visits that run at one courier.
 pub struct SpareReads {
     state: Mutex<State>,
     line: tokio::sync::Mutex<()>,

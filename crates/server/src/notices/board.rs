@@ -13,7 +13,7 @@ use super::{
     intake::BOARD_BYTES_MAX,
     records::{self, Index, Loaded},
 };
-use crate::spread::{self, Bucket, Digest, Keepers};
+use crate::spread::{self, Bucket, Digest, Replicas};
 
 /// The notices that other holders get, or those that guards get.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +96,7 @@ impl Board {
     }
 
     pub fn shown_digests(&mut self) -> Vec<Digest> {
-        Keepers::All.buckets().map(|bucket| self.digest(bucket, View::Shown)).collect()
+        Replicas::All.buckets().map(|bucket| self.digest(bucket, View::Shown)).collect()
     }
 
     /// What followers get of each feed, and whether that is a closing.

@@ -16,7 +16,7 @@ use shelf_net::{
 use super::{Notices, PINS_MAX, Stamped, board::View, holding::Held, voting::is_free_closing};
 use crate::{
     expiring::Expiring,
-    spread::{Arrival, Bucket, Digest, Keepers, Set, Spread},
+    spread::{Arrival, Bucket, Digest, Replicas, Set, Spread},
 };
 
 /// Notices that the disk has no room for stay in memory. This is more than the largest file takes,
@@ -62,7 +62,7 @@ impl Words {
 
 impl Set for Notices {
     const KINDS: [u8; 3] = [120, 121, 122];
-    const KEEPERS: Keepers = Keepers::All;
+    const REPLICAS: Replicas = Replicas::All;
     /// A bucket of the fullest board has about 220.
     const ITEMS_MAX: usize = 256;
     const PUSH_INTERVAL: Duration = Duration::from_millis(100);

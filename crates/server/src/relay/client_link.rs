@@ -7,7 +7,6 @@ use std::{
 
 use bytes::Bytes;
 use shelf_net::{
-    fast_start,
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Endpoint, LinkError,
@@ -18,6 +17,7 @@ use shelf_net::{
         prefetch,
         schedule::{Beat, Mode, Schedule, relief_time},
     },
+    visit,
 };
 use tokio::time::Instant;
 
@@ -287,7 +287,7 @@ impl Endpoint for ClientLink {
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         prefetch(&*self.port);
-        let is_over = self.port.lane.is_spare() && now - self.made_at > fast_start::LENGTH;
+        let is_over = self.port.lane.is_spare() && now - self.made_at > visit::LENGTH;
         if self
             .active
             .take_if(|(_, rates)| is_over || rates.iter().any(Grant::is_revoked))

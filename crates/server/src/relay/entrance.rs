@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use shelf_net::{
     entry::{self, PUZZLE_BITS_MAX, Welcome},
-    fast_start,
     host::{Pool, Stream},
     lane::{Direction, Lane},
     link::{
@@ -16,6 +15,7 @@ use shelf_net::{
     },
     roster::House,
     source::Source,
+    visit,
 };
 use tokio::time::{Instant, sleep};
 
@@ -122,7 +122,7 @@ impl Relay {
     ) -> io::Result<()> {
         let (Self { admission, node, .. }, sources) = (&**self, &self.entrance.sources);
         let age = read_first_byte(&mut stream).await?;
-        let began = fast_start::marks(node.host.unix_time()).saturating_sub(age.into());
+        let began = visit::marks(node.host.unix_time()).saturating_sub(age.into());
         let weight = |lane| self.weight(lane, Mode::Active);
         let fits = asked.and_below().find(|lane| sources.can_lend(source, weight(*lane)));
         let Some((lane, loan)) =
@@ -131,7 +131,7 @@ impl Relay {
             return entry::decide(&mut *stream, false).await;
         };
         let (place, displaced) = source.bridge().map(|_| sources.add(source, weight(lane))).unzip();
-        let since_mark = fast_start::since_mark(node.host.unix_time());
+        let since_mark = visit::since_mark(node.host.unix_time());
         entry::welcome(&mut *stream, Welcome { lane, since_mark, crowd: admission.crowd(node) })
             .await?;
         let relay = self.clone();
@@ -152,7 +152,7 @@ impl Relay {
 
     async fn keep_marks(&self) {
         loop {
-            sleep(fast_start::MARK - fast_start::since_mark(self.node.host.unix_time())).await;
+            sleep(visit::MARK - visit::since_mark(self.node.host.unix_time())).await;
             self.admission.bandwidth.pass_mark(&self.node);
         }
     }

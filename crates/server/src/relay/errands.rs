@@ -41,8 +41,8 @@ pub trait Answers: Send + Sync {
     fn answer(&self, errand: Errand) -> BoxFuture<'_, Answer>;
 }
 
-/// A courier as the circuits of a fast start have it: their reads give way to all others.
-struct ForFastStart(Arc<dyn Answers>, Arc<SpareReads>);
+/// A courier as the circuits of a visit have it: their reads give way to all others.
+struct ForVisit(Arc<dyn Answers>, Arc<SpareReads>);
 
 /// The link's side. A circuit that has only carried cover has no task.
 pub struct Errands {
@@ -81,7 +81,7 @@ impl Answers for Courier {
     }
 }
 
-impl Answers for ForFastStart {
+impl Answers for ForVisit {
     fn answer(&self, errand: Errand) -> BoxFuture<'_, Answer> {
         Box::pin(async move {
             let _turn = match errand {
@@ -107,7 +107,7 @@ impl Errands {
                 mpsc::channel(2 * self.lane.ticks_in(self.lane.shape().round_trip_max()) as usize);
             let mut courier = relay.courier.clone();
             if self.lane.is_spare() {
-                courier = Arc::new(ForFastStart(courier, relay.node.spare_reads.clone()));
+                courier = Arc::new(ForVisit(courier, relay.node.spare_reads.clone()));
             }
             let worker = Worker::new(self.lane, courier, self.answers.clone());
             (cells, relay.node.host.spawn_owned(Pool::Work, worker.run(inbox).map(drop)))

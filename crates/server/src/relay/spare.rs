@@ -20,9 +20,9 @@ use prometheus_client::{
     registry::Registry,
 };
 use shelf_net::{
-    fast_start::MARK,
     lane::{Direction, Lane},
     source::Source,
+    visit::MARK,
 };
 use tokio::time::Instant;
 

@@ -79,7 +79,7 @@ pub enum NextAction {
     Short,
     /// These three hold it. If it is moving, an earlier candidate is to replace one of them.
     Kept {
-        keepers: [usize; COPIES],
+        provers: [usize; COPIES],
         is_moving: bool,
     },
 }
@@ -161,7 +161,7 @@ impl Group {
         }
         let says = |it: &usize, said| self.state(*it, block) == Some(State::Said(said));
         let holders = self.holders(block);
-        let Some(&keepers) = holders.first_chunk() else {
+        let Some(&provers) = holders.first_chunk() else {
             // A receiver that hears of every source can pick one that is not busy.
             let awaiting = walk.expected.iter().filter(|it| says(it, Possession::Awaits));
             let covered = self.one_per_operator(holders.iter().chain(&walk.expected).copied());
@@ -181,7 +181,7 @@ impl Group {
         let moves: Vec<_> =
             better.iter().filter(|it| says(it, Possession::Lacks)).copied().collect();
         if moves.is_empty() || self.is_sparing {
-            NextAction::Kept { keepers, is_moving: !better.is_empty() }
+            NextAction::Kept { provers, is_moving: !better.is_empty() }
         } else {
             NextAction::Offer(moves, Need::Move)
         }
@@ -464,7 +464,7 @@ mod tests {
 
     #[test]
     fn each_set_of_answers_has_its_next_step() {
-        let kept = |keepers| Kept { keepers, is_moving: false };
+        let kept = |provers| Kept { provers, is_moving: false };
         for (answers, plan) in [
             ("1holds 2? 3? 4?", Ask(vec![1, 2])),
             ("1holds 2holds 3holds 4?", kept([0, 1, 2])),
@@ -485,7 +485,7 @@ mod tests {
             ("1holds 2holds 3open 1holds", Offer(vec![2], ThirdCopy)),
             ("1holds 2holds 3open 4holds", Offer(vec![2], Move)),
             ("1holds 2holds 3reserve 4holds", kept([0, 1, 3])),
-            ("1holds 2holds 3silent 4holds", Kept { keepers: [0, 1, 3], is_moving: true }),
+            ("1holds 2holds 3silent 4holds", Kept { provers: [0, 1, 3], is_moving: true }),
             ("1holds 2holds 3holds 4holds", kept([0, 1, 2])),
             // One house gets all three copies only while the other takes none.
             ("1holds 2holds 7closed 3open 8open", Offer(vec![4], ThirdCopy)),
@@ -521,7 +521,7 @@ mod tests {
             ("1holds 2accepted 3open", Short),
             ("1holds 2awaits 3open", Offer(vec![1], SecondCopy)),
             ("1holds 2holds 3open", Short),
-            ("1holds 2open 3holds 4holds", Kept { keepers: [0, 2, 3], is_moving: true }),
+            ("1holds 2open 3holds 4holds", Kept { provers: [0, 2, 3], is_moving: true }),
         ] {
             assert_eq!(Group { is_sparing: true, ..group(answers) }.plan(0), plan, "{answers}");
         }

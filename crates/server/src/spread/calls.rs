@@ -1,4 +1,4 @@
-//! The three calls between keepers, and their answers.
+//! The three calls between replicas, and their answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,7 +30,7 @@ pub enum Kept {
     Leaving,
 }
 
-/// Asks for the digests of buckets. Only their keepers get them, so that no one server can time
+/// Asks for the digests of buckets. Only their replicas get them, so that no one server can time
 /// every publish.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -78,7 +78,7 @@ pub(super) fn routes<S: Set>(set: &Arc<S>, router: &mut Router) {
     router.route::<Tell<S>>(move |peer, tell| hear(this.clone(), peer, tell));
     let this = set.clone();
     router.route::<Summary<S>>(move |peer, Summary(mut buckets, _)| {
-        buckets.truncate(S::KEEPERS.buckets().len());
+        buckets.truncate(S::REPLICAS.buckets().len());
         let shared = this.spread().circles.lock().shared_with(&peer);
         let digest = |bucket| shared.binary_search(&bucket).is_ok().then(|| this.digest(bucket));
         ready(Vec::from_iter(buckets.into_iter().map(digest)))

@@ -22,10 +22,10 @@ use tokio::{
 use super::{Bucket, OPERATORS, Set, hand_over::hand_over};
 use crate::stagger;
 
-/// The keepers at the front of a circle, who compare with each other at once. The others compare
+/// The replicas at the front of a circle, who compare with each other at once. The others compare
 /// with the first few.
 const PARTNERS: usize = 12;
-/// A new keeper waits this long for the partners beyond the third, who may know more.
+/// A new replica waits this long for the partners beyond the third, who may know more.
 const PATIENCE: Duration = Duration::from_secs(3);
 const CATCH_UP_MAX: Duration = Duration::from_secs(60);
 /// A raid changes the roster many times.
@@ -33,19 +33,19 @@ const PAUSE_MIN: Duration = Duration::from_millis(100);
 
 /// Who keeps a set.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Keepers {
+pub enum Replicas {
     /// Every present holder keeps all of 256 buckets.
     All,
     /// Each [`Group`] is a bucket, kept by the first so many in its ranking.
     Best(usize),
 }
 
-/// Buckets that have the same keepers: all of them, or one group.
+/// Buckets that have the same replicas: all of them, or one group.
 pub(super) type CircleId = u16;
 
 /// The circles that this server is in.
 pub(super) struct Circles {
-    keepers: Keepers,
+    replicas: Replicas,
     /// The present ones, sorted by id.
     holders: Vec<Member>,
     own: BTreeMap<CircleId, Circle>,
@@ -54,17 +54,17 @@ pub(super) struct Circles {
 
 struct Circle {
     /// Places in `holders`, in the order of the ranking. This server is at `me`.
-    keepers: Vec<usize>,
+    replicas: Vec<usize>,
     me: usize,
     joined: Instant,
-    /// Those that have been keepers ever since a comparison with them.
+    /// Those that have been replicas ever since a comparison with them.
     compared: Vec<usize>,
     /// Whether every partner has been tried.
     has_tried: bool,
     is_caught_up: bool,
 }
 
-impl Keepers {
+impl Replicas {
     pub fn buckets(self) -> Range<Bucket> {
         0..if self == Self::All { 256 } else { GROUPS }
     }
@@ -81,7 +81,7 @@ impl Keepers {
         if self == Self::All { 0 } else { bucket }
     }
 
-    /// Every holder's place, keepers first. Where all keep, each server counts from itself.
+    /// Every holder's place, replicas first. Where all keep, each server counts from itself.
     pub(super) fn ranking(self, holders: &[Member], circle: CircleId, me: &ServerId) -> Vec<usize> {
         match Group::try_from(circle) {
             Ok(group) if self != Self::All => group.ranking(holders, PARTNERS),
@@ -92,7 +92,7 @@ impl Keepers {
         }
     }
 
-    /// The circle's keepers, if `me` is one.
+    /// The circle's replicas, if `me` is one.
     fn with(self, holders: &[Member], circle: CircleId, me: &Member) -> Option<Vec<usize>> {
         let count = match self {
             Self::All => holders.len(),
@@ -125,8 +125,8 @@ pub(super) async fn follow_roster<S: Set>(set: Arc<S>) {
         if set.is_in_use(&roster) {
             let own = spread.circles.lock().update(holders(&roster), &node.id);
             handed.retain(|it| !own.contains(it));
-            // A silent server will be a keeper again.
-            let others = S::KEEPERS.circles().filter(|_| roster.member(&node.id).is_some());
+            // A silent server will be a replica again.
+            let others = S::REPLICAS.circles().filter(|_| roster.member(&node.id).is_some());
             let left = Vec::from_iter(others.filter(|it| !own.contains(it) && handed.insert(*it)));
             if !left.is_empty() {
                 node.host.spawn(Pool::Work, hand_over(set.clone(), left, drop));
@@ -139,8 +139,8 @@ pub(super) async fn follow_roster<S: Set>(set: Arc<S>) {
 }
 
 impl Circles {
-    pub fn new(keepers: Keepers) -> Self {
-        Self { keepers, holders: Vec::new(), own: BTreeMap::new(), changed: Arc::default() }
+    pub fn new(replicas: Replicas) -> Self {
+        Self { replicas, holders: Vec::new(), own: BTreeMap::new(), changed: Arc::default() }
     }
 
     /// Returns the circles that `me` is in.
@@ -149,16 +149,16 @@ impl Circles {
             let (mut old, me) = (std::mem::take(&mut self.own), place(&holders, me));
             let moved = Vec::from_iter(self.holders.iter().map(|it| place(&holders, &it.id())));
             let circle = |id| {
-                let keepers = self.keepers.with(&holders, id, &holders[me?])?;
-                let me = keepers.iter().position(|it| Some(*it) == me)?;
+                let replicas = self.replicas.with(&holders, id, &holders[me?])?;
+                let me = replicas.iter().position(|it| Some(*it) == me)?;
                 let mut circle = old.remove(&id).unwrap_or_else(Circle::new);
                 let stay = circle.compared.iter().filter_map(|it| moved[*it]);
-                circle.compared = stay.filter(|it| keepers.contains(it)).collect();
-                (circle.keepers, circle.me) = (keepers, me);
+                circle.compared = stay.filter(|it| replicas.contains(it)).collect();
+                (circle.replicas, circle.me) = (replicas, me);
                 circle.settle(&holders);
                 Some((id, circle))
             };
-            self.own = self.keepers.circles().filter_map(circle).collect();
+            self.own = self.replicas.circles().filter_map(circle).collect();
             self.holders = holders;
             self.changed.notify_one();
         }
@@ -166,28 +166,29 @@ impl Circles {
     }
 
     pub fn is_caught_up(&mut self, bucket: Bucket) -> bool {
-        let circle = self.own.get_mut(&self.keepers.circle_of(bucket));
+        let circle = self.own.get_mut(&self.replicas.circle_of(bucket));
         circle.is_some_and(|it| it.settle(&self.holders))
     }
 
-    /// The keepers 1, 2, 4 and so on places further. So an item reaches all in few steps and by
+    /// The replicas 1, 2, 4 and so on places further. So an item reaches all in few steps and by
     /// many ways, over connections that stay open.
     pub fn neighbours(&self, bucket: Bucket) -> Vec<Contact> {
-        let Some(Circle { keepers, me, .. }) = self.own.get(&self.keepers.circle_of(bucket)) else {
+        let Some(Circle { replicas, me, .. }) = self.own.get(&self.replicas.circle_of(bucket))
+        else {
             return Vec::new();
         };
-        let steps = (0..usize::BITS).map(|bit| 1 << bit).take_while(|step| *step < keepers.len());
-        steps.map(|step| self.holders[keepers[(me + step) % keepers.len()]].contact).collect()
+        let steps = (0..usize::BITS).map(|bit| 1 << bit).take_while(|step| *step < replicas.len());
+        steps.map(|step| self.holders[replicas[(me + step) % replicas.len()]].contact).collect()
     }
 
     /// The buckets that both keep, ascending.
     pub fn shared_with(&self, peer: &ServerId) -> Vec<Bucket> {
         let Some(peer) = place(&self.holders, peer) else { return Vec::new() };
-        let shared = self.own.iter().filter(|(_, it)| it.keepers.contains(&peer));
-        shared.flat_map(|(id, _)| self.keepers.buckets_of(*id)).collect()
+        let shared = self.own.iter().filter(|(_, it)| it.replicas.contains(&peer));
+        shared.flat_map(|(id, _)| self.replicas.buckets_of(*id)).collect()
     }
 
-    /// Every other keeper of every circle.
+    /// Every other replica of every circle.
     pub fn peers(&self) -> Vec<Member> {
         self.members(self.own.values().flat_map(Circle::others))
     }
@@ -204,7 +205,7 @@ impl Circles {
         let Some(peer) = place(&self.holders, peer) else { return };
         for (id, circle) in &mut self.own {
             let is_whole =
-                self.keepers.buckets_of(*id).all(|it| buckets.binary_search(&it).is_ok());
+                self.replicas.buckets_of(*id).all(|it| buckets.binary_search(&it).is_ok());
             if is_whole && !circle.compared.contains(&peer) {
                 circle.compared.push(peer);
             }
@@ -226,18 +227,18 @@ impl Circles {
 
 impl Circle {
     fn new() -> Self {
-        let (keepers, compared, joined) = (Vec::new(), Vec::new(), Instant::now());
-        Self { keepers, me: 0, joined, compared, has_tried: false, is_caught_up: false }
+        let (replicas, compared, joined) = (Vec::new(), Vec::new(), Instant::now());
+        Self { replicas, me: 0, joined, compared, has_tried: false, is_caught_up: false }
     }
 
     fn others(&self) -> impl Iterator<Item = usize> {
-        self.keepers.iter().copied().filter(|it| *it != self.keepers[self.me])
+        self.replicas.iter().copied().filter(|it| *it != self.replicas[self.me])
     }
 
-    /// The first keepers, and then the first of further operators until there are enough of those.
+    /// The first replicas, and then the first of further operators until there are enough of those.
     fn partners(&self, holders: &[Member]) -> Vec<usize> {
         let first = if self.me < PARTNERS { PARTNERS - 1 } else { OPERATORS };
-        let mut operators = vec![holders[self.keepers[self.me]].operator];
+        let mut operators = vec![holders[self.replicas[self.me]].operator];
         let mut is_needed = |operator: Operator| {
             let is_new = operators.len() <= OPERATORS && !operators.contains(&operator);
             operators.extend(is_new.then_some(operator));
@@ -255,10 +256,10 @@ impl Circle {
             let has_enough = || {
                 let operators = |places: &[usize]| {
                     let others = places.iter().map(|it| holders[*it].operator);
-                    let own = holders[self.keepers[self.me]].operator;
+                    let own = holders[self.replicas[self.me]].operator;
                     BTreeSet::from_iter(others.filter(|it| *it != own)).len().min(OPERATORS)
                 };
-                operators(&self.compared) >= operators(&self.keepers)
+                operators(&self.compared) >= operators(&self.replicas)
             };
             self.is_caught_up =
                 waited >= CATCH_UP_MAX || (self.has_tried || waited >= PATIENCE) && has_enough();
@@ -274,7 +275,7 @@ mod tests {
     use super::*;
 
     /// With how many peers a holder compares at its start, on average.
-    fn partners_among(holders: u16, keepers: Keepers) -> usize {
+    fn partners_among(holders: u16, replicas: Replicas) -> usize {
         const STARTS: usize = 20;
         let holder = |n: u16| {
             let seed = *blake3::hash(&n.to_le_bytes()).as_bytes();
@@ -284,7 +285,7 @@ mod tests {
         let mut holders = Vec::from_iter((0..holders).map(holder));
         holders.sort_by_key(Member::id);
         let start = |me: &Member| {
-            let mut circles = Circles::new(keepers);
+            let mut circles = Circles::new(replicas);
             circles.update(holders.clone(), &me.id());
             circles.new_partners().len()
         };
@@ -302,8 +303,8 @@ mod tests {
     /// Two thirds of a fleet are holders.
     #[test]
     fn a_start_among_3000_servers_takes_no_more_peers_than_among_1000() {
-        for keepers in [Keepers::All, Keepers::Best(24)] {
-            let [small, large] = [667, 2000].map(|it| partners_among(it, keepers));
+        for replicas in [Replicas::All, Replicas::Best(24)] {
+            let [small, large] = [667, 2000].map(|it| partners_among(it, replicas));
             assert!((OPERATORS..=small).contains(&large), "{small} and {large}");
         }
     }

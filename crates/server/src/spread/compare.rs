@@ -1,4 +1,4 @@
-//! Comparing with another keeper. Afterwards each has been offered all that the other had.
+//! Comparing with another replica. Afterwards each has been offered all that the other had.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{
-    Arrival, Bucket, CALL_TIMEOUT, Digest, Keepers, Set,
+    Arrival, Bucket, CALL_TIMEOUT, Digest, Replicas, Set,
     calls::{Page, Pull, Summary, tell},
 };
 
@@ -32,7 +32,7 @@ pub(super) async fn with_partners<S: Set>(set: Arc<S>) {
     let circles = &set.spread().circles;
     let changed = circles.lock().changed.clone();
     // Partners that have the same buckets take turns, or each would send the same items.
-    let turns = Semaphore::new(if S::KEEPERS == Keepers::All { 2 } else { 8 });
+    let turns = Semaphore::new(if S::REPLICAS == Replicas::All { 2 } else { 8 });
     let mut pause = RETRY_MIN;
     loop {
         let (began, partners) = (Instant::now(), circles.lock().new_partners());
@@ -47,7 +47,7 @@ pub(super) async fn with_partners<S: Set>(set: Arc<S>) {
     }
 }
 
-/// Compares with a random keeper about once a grace period, or once a minute.
+/// Compares with a random replica about once a grace period, or once a minute.
 pub(super) async fn now_and_then<S: Set>(set: Arc<S>) {
     let spread = set.spread();
     let mut rng = spread.node.host.rng();

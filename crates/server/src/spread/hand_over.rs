@@ -27,7 +27,7 @@ pub(super) fn at_retirement<S: Set>(set: Arc<S>) -> impl Future<Output = ()> {
     let wait = set.spread().node.retirement.wait_for(S::OWED);
     async move {
         set.spread().node.retirement.begun().await;
-        hand_over(set, S::KEEPERS.circles().collect(), move |left| wait.set(left)).await;
+        hand_over(set, S::REPLICAS.circles().collect(), move |left| wait.set(left)).await;
     }
 }
 
@@ -35,7 +35,7 @@ pub(super) fn at_retirement<S: Set>(set: Arc<S>) -> impl Future<Output = ()> {
 /// Items that arrive later are pushed as usual.
 pub(super) async fn hand_over<S: Set>(set: Arc<S>, circles: Vec<CircleId>, report: impl Fn(usize)) {
     let owed = |circle: &CircleId| -> usize {
-        S::KEEPERS.buckets_of(*circle).map(|it| set.owed(it).len()).sum()
+        S::REPLICAS.buckets_of(*circle).map(|it| set.owed(it).len()).sum()
     };
     let mut left = BTreeMap::from_iter(circles.into_iter().map(|it| (it, Heirs::new())));
     let mut pause = RETRY_MIN;
@@ -53,7 +53,7 @@ pub(super) async fn hand_over<S: Set>(set: Arc<S>, circles: Vec<CircleId>, repor
     }
 }
 
-/// Goes down each circle's ranking, past its keepers if they are leaving too.
+/// Goes down each circle's ranking, past its replicas if they are leaving too.
 async fn try_all<S: Set>(set: &S, left: &mut BTreeMap<CircleId, Heirs>) {
     let node = &set.spread().node;
     let roster = node.directory.current();
@@ -65,7 +65,7 @@ async fn try_all<S: Set>(set: &S, left: &mut BTreeMap<CircleId, Heirs>) {
         let mut shares = BTreeMap::<usize, Vec<CircleId>>::new();
         for (circle, heirs) in left.iter() {
             let mut hoped = heirs.clone();
-            for place in S::KEEPERS.ranking(&holders, *circle, &node.id) {
+            for place in S::REPLICAS.ranking(&holders, *circle, &node.id) {
                 let is_open = holders[place].id() != node.id && !declined.contains_key(&place);
                 if is_open && !is_enough(&hoped) && hoped.insert(holders[place].operator) {
                     shares.entry(place).or_default().push(*circle);
@@ -95,7 +95,7 @@ async fn try_all<S: Set>(set: &S, left: &mut BTreeMap<CircleId, Heirs>) {
 }
 
 async fn give<S: Set>(set: &S, heir: Member, circles: &[CircleId]) -> Kept {
-    let buckets = circles.iter().flat_map(|it| S::KEEPERS.buckets_of(*it));
+    let buckets = circles.iter().flat_map(|it| S::REPLICAS.buckets_of(*it));
     let items = Vec::from_iter(buckets.flat_map(|it| set.owed(it)));
     tell(set, &heir.contact, &items, Arrival::HandedOver).await
 }

@@ -1,8 +1,8 @@
-//! How a [`Set`] that only merges reaches all its keepers. Notices and spent tokens both use it.
+//! How a [`Set`] that only merges reaches all its replicas. Notices and spent tokens both use it.
 //!
-//! - A new item is pushed to a few keepers, who push it on.
-//! - Two keepers [`compare`] digests, and each takes what it lacks. A keeper does so with each new
-//!   partner, so with all of them after a start, and with any other keeper now and then.
+//! - A new item is pushed to a few replicas, who push it on.
+//! - Two replicas [`compare`] digests, and each takes what it lacks. A replica does so with each new
+//!   partner, so with all of them after a start, and with any other replica now and then.
 //! - A server that retires, or has items that it no longer keeps, must [`hand_over`].
 //!
 //! Nothing here is needed for safety beyond that items arrive: a lost call costs only time.
@@ -31,17 +31,17 @@ use self::circles::Circles;
 pub(crate) use self::{calls::page, compare::pull_pages};
 pub use self::{
     calls::{Kept, Page, Pull, Summary, Tell},
-    circles::Keepers,
+    circles::Replicas,
 };
 use crate::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// So many other operators make a starting keeper ready, and free a leaving one.
+/// So many other operators make a starting replica ready, and free a leaving one.
 const OPERATORS: usize = 3;
 /// Calls that wait for a silent server. Past this, comparing makes up for what is not pushed.
 const PUSHES_MAX: usize = 256;
 
-/// A part of a set that is compared as one. See [`Keepers`].
+/// A part of a set that is compared as one. See [`Replicas`].
 pub type Bucket = u16;
 /// The start of a hash of an item, or of a bucket.
 pub type Digest = [u8; 8];
@@ -60,7 +60,7 @@ pub enum Arrival {
 pub trait Set: Sized + Send + Sync + 'static {
     /// The kinds of [`Tell`], [`Summary`] and [`Pull`].
     const KINDS: [u8; 3];
-    const KEEPERS: Keepers;
+    const REPLICAS: Replicas;
     /// In one call.
     const ITEMS_MAX: usize;
     /// Lets items travel together, and bounds the rate of calls.
@@ -104,7 +104,7 @@ pub struct Spread<S: Set> {
     has_unsent: Notify,
 }
 
-/// Answers the other keepers, and starts to push, compare and hand over.
+/// Answers the other replicas, and starts to push, compare and hand over.
 pub fn start<S: Set>(set: &Arc<S>, router: &mut Router) {
     let host = &set.spread().node.host;
     calls::routes(set, router);
@@ -125,7 +125,7 @@ pub(crate) fn digest(value: &impl Serialize) -> Digest {
 
 impl<S: Set> Spread<S> {
     pub fn new(node: Arc<Node>) -> Self {
-        let circles = Mutex::new(Circles::new(S::KEEPERS));
+        let circles = Mutex::new(Circles::new(S::REPLICAS));
         Self { node, circles, unsent: Mutex::default(), has_unsent: Notify::new() }
     }
 

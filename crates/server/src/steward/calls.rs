@@ -17,11 +17,11 @@ use super::{
 use crate::{
     gossip,
     greetings::{GREETING_TIMEOUT, greet_all},
-    visitors::Visitors,
+    strangers::Strangers,
 };
 
 /// What a steward sends to all outsiders together: volunteers who apply, and stewards to be.
-const VISITOR_RATE: u64 = 2 << 20;
+const STRANGER_RATE: u64 = 2 << 20;
 
 /// A revoked server must learn of that, and a proposed steward must catch up. Volunteers get the
 /// roster once they are in it, or their downloads would hold up everyone's applications.
@@ -35,11 +35,11 @@ fn needs_roster(directory: &Directory, outsider: ServerId) -> bool {
 impl Shared {
     pub(super) async fn listen(self: Arc<Self>) {
         let mut public = self.public_router();
-        gossip::visitor_route(&self.directory, &mut public, needs_roster);
+        gossip::stranger_route(&self.directory, &mut public, needs_roster);
         gossip::call_back_route(&self.directory, &self.host, self.id, &mut public);
-        let visitors = Arc::new(Visitors::new(public, VISITOR_RATE));
+        let strangers = Arc::new(Strangers::new(public, STRANGER_RATE));
         let router = Arc::new(self.router());
-        let greet = |accepted| self.clone().serve(accepted, router.clone(), visitors.clone());
+        let greet = |accepted| self.clone().serve(accepted, router.clone(), strangers.clone());
         greet_all(&self.host, greet).await;
     }
 
@@ -47,7 +47,7 @@ impl Shared {
         self: Arc<Self>,
         mut accepted: Accepted,
         router: Arc<Router>,
-        visitors: Arc<Visitors>,
+        strangers: Arc<Strangers>,
     ) {
         let Some(peer) = accepted.peer else { return };
         let Ok(Ok(Purpose::Calls)) = timeout(GREETING_TIMEOUT, accepted.purpose()).await else {
@@ -56,7 +56,7 @@ impl Shared {
         if peer == self.id || self.directory.knows(&peer) {
             self.host.spawn(Pool::Work, router.serve(self.host.clone(), accepted.stream, peer));
         } else {
-            // A steward or courier to be must call again once it is one, or it would stay a visitor.
+            // A steward or courier to be must call again once it is one, or it would stay a stranger.
             let directory = self.directory.clone();
             let joined = async move {
                 let mut generation = directory.generation();
@@ -64,7 +64,7 @@ impl Shared {
                     generation = directory.changed(generation).await;
                 }
             };
-            visitors.serve_until(&self.host, accepted.stream, peer, joined);
+            strangers.serve_until(&self.host, accepted.stream, peer, joined);
         }
     }
 

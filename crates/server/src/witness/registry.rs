@@ -1,4 +1,4 @@
-//! Keeps the table of spent tokens on the disk, and merges it with the other keepers'.
+//! Keeps the table of spent tokens on the disk, and merges it with the other replicas'.
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Node,
-    spread::{self, Arrival, Bucket, Digest, Keepers, Set, Spread},
+    spread::{self, Arrival, Bucket, Digest, Replicas, Set, Spread},
 };
 
 /// A disk that is full or broken leaves at most about this many entries waiting in memory.
@@ -161,7 +161,7 @@ impl SpendRegistry {
 
 impl Set for SpendRegistry {
     const KINDS: [u8; 3] = [160, 161, 162];
-    const KEEPERS: Keepers = Keepers::Best(2 * WITNESSES);
+    const REPLICAS: Replicas = Replicas::Best(2 * WITNESSES);
     const ITEMS_MAX: usize = 4096;
     const PUSH_INTERVAL: Duration = Duration::from_secs(1);
     const OWED: &str = "spent tokens wait for three other operators";

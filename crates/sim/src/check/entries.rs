@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shelf_client::feeds::Story;
 use shelf_format::FileKey;
 
-use super::{Verdict, notices::Keepers};
+use super::{Verdict, notices::Replicas};
 
 /// One feed's posts, by their titles, which all differ, and its closings.
 #[derive(Default)]
@@ -14,14 +14,14 @@ pub struct Ledger {
     /// The titles that every closing so far has stood by, confirmed or not.
     undisputed: Option<BTreeSet<String>>,
     /// Each confirmed closing's last number.
-    closings: Vec<(u64, Keepers)>,
+    closings: Vec<(u64, Replicas)>,
 }
 
 struct Attempt {
     key: FileKey,
     /// The highest number that had been given when this post began.
     after: u64,
-    confirmed: Option<(u64, Keepers)>,
+    confirmed: Option<(u64, Replicas)>,
 }
 
 impl Ledger {
@@ -30,8 +30,8 @@ impl Ledger {
         self.posts.insert(title.to_owned(), attempt);
     }
 
-    pub fn confirm(&mut self, title: &str, number: u64, keepers: Keepers) {
-        self.posts.get_mut(title).expect("the post has begun").confirmed = Some((number, keepers));
+    pub fn confirm(&mut self, title: &str, number: u64, replicas: Replicas) {
+        self.posts.get_mut(title).expect("the post has begun").confirmed = Some((number, replicas));
     }
 
     /// The highest number that a poster has been given.
@@ -50,15 +50,15 @@ impl Ledger {
         undisputed.retain(|title| endorsed.contains(title));
     }
 
-    pub fn confirm_closing(&mut self, number: u64, keepers: Keepers) {
-        self.closings.push((number, keepers));
+    pub fn confirm_closing(&mut self, number: u64, replicas: Replicas) {
+        self.closings.push((number, replicas));
     }
 
     pub fn may_be_closed(&self) -> bool {
         self.undisputed.is_some()
     }
 
-    /// The last number of the strictest confirmed closing that still has a keeper.
+    /// The last number of the strictest confirmed closing that still has a replica.
     pub fn closed_at(&self) -> Option<u64> {
         self.closings.iter().filter(|it| it.1.remain()).map(|it| it.0).min()
     }
@@ -124,9 +124,9 @@ impl Ledger {
         }
     }
 
-    fn confirmed(&self) -> impl Iterator<Item = (&String, u64, &Keepers)> {
+    fn confirmed(&self) -> impl Iterator<Item = (&String, u64, &Replicas)> {
         self.posts.iter().filter_map(|(title, attempt)| {
-            attempt.confirmed.as_ref().map(|(number, keepers)| (title, *number, keepers))
+            attempt.confirmed.as_ref().map(|(number, replicas)| (title, *number, replicas))
         })
     }
 

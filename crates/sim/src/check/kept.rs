@@ -45,7 +45,7 @@ impl Watch {
         asker: MachineId,
     ) -> impl Iterator<Item = (MachineId, Duration)> {
         let questions = (position, asker, MachineId(0))..=(position, asker, MachineId(usize::MAX));
-        self.proofs.range(questions).map(|((.., keeper), at)| (*keeper, *at))
+        self.proofs.range(questions).map(|((.., prover), at)| (*prover, *at))
     }
 
     /// A server whose disk was `harmed` may lose blocks unasked. Its lost copy still counts for a
@@ -56,9 +56,9 @@ impl Watch {
             cluster.servers.iter().map(|server| (server.machine.id(), server.store())).collect();
         let harmed: BTreeSet<_> = harmed.iter().map(|id| cluster.server(id).machine.id()).collect();
         let (now, mut verdict) = (cluster.world.elapsed(), Ok(()));
-        for question @ (position, _, keeper) in self.asked.drain(..) {
-            let held = self.holders.get(&position).is_some_and(|it| it.contains(&keeper));
-            if held || stores.get(&keeper).is_some_and(|store| store.contains_at(position)) {
+        for question @ (position, _, prover) in self.asked.drain(..) {
+            let held = self.holders.get(&position).is_some_and(|it| it.contains(&prover));
+            if held || stores.get(&prover).is_some_and(|store| store.contains_at(position)) {
                 self.proofs.insert(question, now);
             }
         }

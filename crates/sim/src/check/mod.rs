@@ -2,7 +2,6 @@
 
 pub mod entries;
 pub mod exact;
-mod fast;
 pub mod kept;
 pub mod noise;
 pub mod notices;
@@ -13,6 +12,7 @@ pub mod saved;
 pub mod steady;
 pub mod timely;
 pub mod tokens;
+mod visits;
 
 use std::{fmt, time::Duration};
 

@@ -26,15 +26,15 @@ pub struct Watch {
     seen: BTreeMap<Digest, Stamped>,
     /// Each disk at the last look, unless it has been harmed since.
     disks: BTreeMap<ServerId, Vec<Stored>>,
-    confirmed: Vec<(Vec<Notice>, Keepers)>,
+    confirmed: Vec<(Vec<Notice>, Replicas)>,
 }
 
 /// The servers that have had a confirmed notice on disk, and have not been harmed since. That asks
 /// more than F2, which counts only signers, and is fair while a feed has few enough heads.
 #[derive(Clone, Default)]
-pub struct Keepers(Rc<RefCell<BTreeSet<ServerId>>>);
+pub struct Replicas(Rc<RefCell<BTreeSet<ServerId>>>);
 
-impl Keepers {
+impl Replicas {
     pub fn remain(&self) -> bool {
         !self.0.borrow().is_empty()
     }
@@ -45,9 +45,9 @@ impl Watch {
     pub fn look(&mut self, server: &SimServer, held: Vec<Stored>) -> [(Promise, Verdict); 3] {
         let stamped = held.iter().map(|it| Stamped { notice: it.notice.clone(), stamp: it.stamp });
         self.seen.extend(stamped.map(|it| (it.notice.digest(), it)));
-        for (notices, keepers) in self.confirmed.iter().filter(|it| it.1.remain()) {
+        for (notices, replicas) in self.confirmed.iter().filter(|it| it.1.remain()) {
             if notices.iter().any(|notice| includes(&held, notice)) {
-                keepers.0.borrow_mut().insert(server.id());
+                replicas.0.borrow_mut().insert(server.id());
             }
         }
         let before = self.disks.insert(server.id(), held).unwrap_or_default();
@@ -88,31 +88,32 @@ impl Watch {
         &mut self,
         servers: &[SimServer],
         fits: impl Fn(&Notice) -> bool,
-    ) -> (Keepers, Verdict) {
+    ) -> (Replicas, Verdict) {
         let is_signed = |it: &Stored| (it.is_pin || it.notice.closed.is_some()) && fits(&it.notice);
         let has = |it: &&SimServer| self.held_by(&it.id()).iter().any(is_signed);
         let (ids, operators): (BTreeSet<_>, BTreeSet<_>) =
             servers.iter().filter(has).map(|it| (it.id(), it.member.operator)).unzip();
         let notices = self.seen().map(|it| it.notice.clone()).filter(&fits).collect();
-        let keepers = Keepers(Rc::new(ids.into()));
-        self.confirmed.push((notices, keepers.clone()));
+        let replicas = Replicas(Rc::new(ids.into()));
+        self.confirmed.push((notices, replicas.clone()));
         match operators.len() {
-            OPERATORS_MIN.. => (keepers, Ok(())),
-            count => (keepers, Err(format!("confirmed with {count} operators' disks holding it"))),
+            OPERATORS_MIN.. => (replicas, Ok(())),
+            count => (replicas, Err(format!("confirmed with {count} operators' disks holding it"))),
         }
     }
 
     /// Call when a server's disk is wiped or rolled back.
     pub fn harm(&mut self, server: &ServerId) {
         self.disks.remove(server);
-        self.confirmed.iter().for_each(|(_, keepers)| _ = keepers.0.borrow_mut().remove(server));
+        self.confirmed.iter().for_each(|(_, replicas)| _ = replicas.0.borrow_mut().remove(server));
     }
 
     /// Call when a retired server is switched off. If nobody else has one of its notices, that
     /// stays owed, so that F2 shows the loss.
     pub fn retire(&mut self, leaver: &ServerId) {
-        for (_, Keepers(keepers)) in self.confirmed.iter().filter(|it| it.1.0.borrow().len() > 1) {
-            keepers.borrow_mut().remove(leaver);
+        for (_, Replicas(replicas)) in self.confirmed.iter().filter(|it| it.1.0.borrow().len() > 1)
+        {
+            replicas.borrow_mut().remove(leaver);
         }
     }
 

@@ -12,7 +12,7 @@ use shelf_net::{
     link::schedule::{Beat, Mode, opening_time},
 };
 
-use super::{Verdict, fast};
+use super::{Verdict, visits};
 use crate::{Packet, world::MachineId};
 
 #[derive(Default)]
@@ -20,7 +20,7 @@ pub struct Watch {
     lanes: BTreeMap<MachineId, Lane>,
     /// The last write, for each connection and direction.
     last: BTreeMap<(u64, bool), Write>,
-    fast: fast::Watch,
+    visits: visits::Watch,
     breaks: Vec<Break>,
     /// When the links of one client, or of all, may change.
     excuses: Vec<(Option<MachineId>, Excuse, Range<Duration>)>,
@@ -66,7 +66,7 @@ impl Watch {
             false => (packet.to, Direction::Down),
         };
         let Some(&lane) = self.lanes.get(&client) else { return };
-        if self.fast.see(packet, client, lane, &mut self.breaks) {
+        if self.visits.see(packet, client, lane, &mut self.breaks) {
             return;
         }
         let (at, size) = (packet.at + packet.delay, packet.bytes.len());
@@ -113,10 +113,10 @@ impl Watch {
                 self.excuses.iter().filter(|(who, ..)| who.is_none_or(|id| id == it.client));
             it.needs.is_some_and(|needs| {
                 own.any(|(_, excuse, time)| *excuse >= needs && time.contains(&it.at))
-                    || needs == Excuse::GuardChange && self.fast.warms_up(it.client, it.at)
+                    || needs == Excuse::GuardChange && self.visits.warms_up(it.client, it.at)
             })
         };
-        let early_ends = self.fast.early_ends();
+        let early_ends = self.visits.early_ends();
         match self.breaks.iter().chain(&early_ends).find(|it| !is_excused(it)) {
             Some(Break { at, what, .. }) => Err(format!("at {at:.2?} {what}")),
             None => Ok(()),

@@ -67,7 +67,7 @@ impl Cluster {
         SimClient { client: Client::start(host, settings, pass), machine, secret }
     }
 
-    /// As [`Self::start_client`], for a client that asks for a fast start, and that has `secret`.
+    /// As [`Self::start_client`], for a client that asks for a visit, and that has `secret`.
     pub fn visitor(
         &self,
         machine: Machine,

@@ -62,7 +62,7 @@ pub struct Report {
     pub tokens: usize,
     /// Those of the stewards.
     pub decisions: usize,
-    /// Fetches that began during a fast start.
+    /// Fetches that began during a visit.
     pub fast_fetches: usize,
     /// Fetches and publishes that failed while both of the client's couriers lied.
     pub surrounded: usize,

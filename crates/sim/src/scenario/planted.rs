@@ -59,10 +59,10 @@ pub enum Bug {
     SealsInNameOnly,
     /// Every upload is permanent at once.
     KeepsRemains,
-    /// As `LateWhenBusy`, on a fast start's link alone.
-    FastLateWhenBusy,
-    /// A fast start's link ends when any courier reads a block.
-    FastEndsWhenBusy,
+    /// As `LateWhenBusy`, on a visit's link alone.
+    VisitLateWhenBusy,
+    /// A visit's link ends when any courier reads a block.
+    VisitEndsWhenBusy,
     /// One holder's file of notices is erased, again and again.
     ForgetsNotices,
     /// Every disk seems to hold each notice that there has been.
@@ -105,8 +105,8 @@ impl Bug {
         (Self::LateBesideDeadGuard, Promise::P6),
         (Self::SealsInNameOnly, Promise::R17),
         (Self::KeepsRemains, Promise::R17),
-        (Self::FastLateWhenBusy, Promise::P6),
-        (Self::FastEndsWhenBusy, Promise::P6),
+        (Self::VisitLateWhenBusy, Promise::P6),
+        (Self::VisitEndsWhenBusy, Promise::P6),
     ];
 
     /// The bugs of [`Story::LASTING`], each with a story that shows it.
@@ -171,13 +171,13 @@ impl Bug {
             Self::KeepsRemains => cluster
                 .house(House::Courier)
                 .for_each(|it| it.set_courier_lie(Some(seals_each_upload(cluster)))),
-            Self::FastLateWhenBusy => {
-                return Some(on_busy_fast_link(world, |packet| {
+            Self::VisitLateWhenBusy => {
+                return Some(on_busy_visit(world, |packet| {
                     packet.delay = Duration::from_millis(1)
                 }));
             }
-            Self::FastEndsWhenBusy => {
-                return Some(on_busy_fast_link(world, |packet| packet.reset = true));
+            Self::VisitEndsWhenBusy => {
+                return Some(on_busy_visit(world, |packet| packet.reset = true));
             }
             Self::LateWhenBusy | Self::LateBesideDeadGuard => {
                 let busy = AtomicBool::new(false);
@@ -213,12 +213,12 @@ fn is_call<C: Call>(packet: &Packet) -> bool {
     packet.call_kind() == Some(C::KIND)
 }
 
-/// Harms what a client next sends on a fast link, after each read of a block.
-fn on_busy_fast_link(world: &World, harm: fn(&mut Packet)) -> Tap {
+/// Harms what a client next sends on a visit's link, after each read of a block.
+fn on_busy_visit(world: &World, harm: fn(&mut Packet)) -> Tap {
     let (mut links, mut is_busy) = (BTreeSet::new(), false);
     world.tap(move |packet| {
         is_busy |= is_call::<Get>(packet) && !links.is_empty();
-        if packet.fast_start_asked().is_some() {
+        if packet.visit_asked().is_some() {
             links.insert(packet.connection);
         } else if packet.from_dialler && links.contains(&packet.connection) && take(&mut is_busy) {
             harm(packet);

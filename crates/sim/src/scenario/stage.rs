@@ -232,7 +232,7 @@ impl Stage {
         self.watch(self.cluster.client_on(self.cluster.world.machine(None), lane)).await
     }
 
-    /// A client with no pass, which asks for a fast start.
+    /// A client with no pass, which asks for a visit.
     pub async fn visitor(&self, lane: Lane) -> SimClient {
         let world = &self.cluster.world;
         self.watch(self.cluster.visitor(world.machine(None), lane, None, world.rng().random()))
@@ -295,7 +295,7 @@ impl Stage {
 
     pub async fn fetch(&self, client: &SimClient, file: &File, must: Must) {
         let (began, before) = (self.now(), self.surrounded(client));
-        let is_fast = client.carrier().fast_start().is_some();
+        let is_fast = client.carrier().visit().is_some();
         self.notes.borrow_mut().report.fast_fetches += usize::from(is_fast);
         let Ok(mut fetched) = timeout(HANG, client.fetch_bytes(&file.key)).await else {
             let promise = if must == Must::Succeed { Promise::P3 } else { Promise::P2 };

@@ -6,7 +6,7 @@ use futures::future::{join, join_all, join3, join4};
 use rand::{Rng, seq::IndexedRandom};
 use shelf_client::{Draft, Kind, Progress, PublishError};
 use shelf_format::{BLOCK_BYTES, COLUMNS, STRIPE_DATA_BYTES};
-use shelf_net::{fast_start, lane::Lane, roster::House};
+use shelf_net::{lane::Lane, roster::House, visit};
 use shelf_server::{Server, steward::Order};
 use tokio::{
     io::AsyncReadExt,
@@ -28,7 +28,7 @@ const STRIPE_SLOTS: usize = 3 * COLUMNS;
 const FLOOD_STRIPES: usize = 22;
 /// What the `reader` lane is given, which takes it 7 seconds.
 const SMALL_BYTES: usize = 220_000;
-/// What takes `pocket` as long, should it lose its fast start. P3's minute covers no more.
+/// What takes `pocket` as long, should it lose its visit. P3's minute covers no more.
 const POCKET_BYTES: usize = SMALL_BYTES / 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -132,14 +132,14 @@ impl Story {
     }
 }
 
-/// Runs `plot` while a client in its fast start keeps fetching. A few stay until that is over.
+/// Runs `plot` while a client in its visit keeps fetching. A few stay until that is over.
 async fn with_visitor(stage: &Stage, must: Must, plot: impl AsyncFnOnce(&SimClient)) {
     let rng = &mut stage.cluster.world.rng();
-    // The fast start of `reader` costs ten times as much to simulate, and needs a wide line.
+    // The visit of `reader` costs ten times as much to simulate, and needs a wide line.
     let is_reader = stage.has_wide_lines && rng.random_ratio(1, 6);
     let visitor = stage.visitor(if is_reader { Lane::Reader } else { Lane::Pocket }).await;
     let stays = !is_reader && rng.random_ratio(1, 60);
-    let end = Instant::now() + if stays { fast_start::LENGTH + STARTING } else { Duration::ZERO };
+    let end = Instant::now() + if stays { visit::LENGTH + STARTING } else { Duration::ZERO };
     let is_over = Cell::new(false);
     let plot = async {
         plot(&visitor).await;
@@ -176,7 +176,7 @@ async fn churn(stage: &Stage, desk: &SimClient, visitor: &SimClient, kinds: &[Fa
             if rng.random_bool(0.7) {
                 // Most servers carry no client, so chance alone would seldom hit a circuit.
                 let carrier = one_of(rng, &[desk, desk, &reader, &reader, visitor]).carrier();
-                let mut paths = Vec::from_iter(carrier.fast_circuits().iter().map(|it| it.path()));
+                let mut paths = Vec::from_iter(carrier.visit_circuits().iter().map(|it| it.path()));
                 if paths.is_empty() {
                     paths = carrier.paths();
                 }

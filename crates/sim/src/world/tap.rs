@@ -61,7 +61,7 @@ impl Packet {
     }
 
     /// The lane that it asks for, if it opens a visit's link.
-    pub fn fast_start_asked(&self) -> Option<Lane> {
+    pub fn visit_asked(&self) -> Option<Lane> {
         let is_up = self.purpose == Some(Purpose::ClientLink) && self.from_dialler;
         let &[byte, _age] = &self.bytes[..] else { return None };
         Lane::from_byte(byte).filter(|lane| is_up && lane.is_spare())

@@ -117,7 +117,7 @@ fn readers_who_ask_for_more_than_the_ports_carry_all_slow_down_and_then_recover(
 }
 
 #[test]
-fn fast_starts_leave_a_steady_reader_its_lane() {
+fn visits_leave_a_steady_reader_its_lane() {
     World::run(3, async |world| {
         let sizes = [[1_000_000].as_slice(), &[12_000_000; 6]].concat();
         let (cluster, files) = capped(&world, 3_000_000, &sizes).await;

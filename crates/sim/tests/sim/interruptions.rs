@@ -122,7 +122,7 @@ fn b710_a_locked_screen_changes_no_guard_and_costs_a_fetch_only_seconds() {
                 let guards = BTreeSet::from_iter(client.carrier().paths().iter().map(|it| it[0]));
                 assert!(guards == [guard].into(), "another guard after {locked} s and {offline:?}");
                 assert!(wait < 10 * SECOND, "{wait:?} after {locked} s and {offline:?}");
-                assert!(client.carrier().fast_start().is_some());
+                assert!(client.carrier().visit().is_some());
             }
         });
     }

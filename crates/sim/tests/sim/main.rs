@@ -6,7 +6,6 @@ mod capped_holders;
 mod carrier;
 mod cluster;
 mod courier;
-mod fast_start;
 mod feeds;
 mod fuzz;
 mod guard_changes;
@@ -30,6 +29,7 @@ mod succession;
 mod throttled_writes;
 mod transfer;
 mod two_liars;
+mod visits;
 mod world;
 
 /// Runs each case on one of a few threads, and returns the results in order.

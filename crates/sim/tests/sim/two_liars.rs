@@ -28,7 +28,7 @@ fn a_read_reaches_the_third_courier_whichever_it_is() {
             let key = cluster.publish(&"memo".into()).await.unwrap();
             let client = cluster.visitor(world.machine(None), Lane::Pocket, None, [1; 32]);
             sleep(10 * SECOND).await;
-            let fast = || client.carrier().fast_circuits()[0].courier();
+            let fast = || client.carrier().visit_circuits()[0].courier();
             let steady = client.carrier().couriers();
             while steady.contains(&fast()) {
                 sleep(SECOND).await;

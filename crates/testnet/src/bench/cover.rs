@@ -8,7 +8,7 @@ use shelf_runtime::Machine;
 use shelf_sdk::Entrance;
 use tokio::time::sleep;
 
-use super::{Args, meter::Meter, report::FastCost};
+use super::{Args, meter::Meter, report::VisitCost};
 
 /// Visitors arrive evenly over this time, so that their ticks are spread.
 const ARRIVALS: Duration = Duration::from_millis(4973);
@@ -19,7 +19,7 @@ pub async fn cover(
     args: &Args,
     entrance: &Entrance,
     meter: &mut Meter<'_>,
-) -> Result<FastCost> {
+) -> Result<VisitCost> {
     let client_bytes = || machine.traffic().sent.get() + machine.traffic().received.get();
     let (usage, bytes) = (meter.read(), client_bytes());
     let arrive = async |number: usize| {
@@ -29,5 +29,5 @@ pub async fn cover(
     };
     let visitors = try_join_all((0..args.clients).map(arrive)).await?;
     sleep(args.duration).await;
-    Ok(FastCost::of(meter.read().since(usage), client_bytes() - bytes, visitors.len()))
+    Ok(VisitCost::of(meter.read().since(usage), client_bytes() - bytes, visitors.len()))
 }

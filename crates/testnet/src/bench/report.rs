@@ -43,14 +43,14 @@ pub struct Report {
     pub failures: usize,
     pub cost: Option<ResourceUse>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub fast_cost: Option<FastCost>,
+    pub fast_cost: Option<VisitCost>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rush: Option<Rush>,
 }
 
 /// What the servers use for each MB that visitors send and receive.
 #[derive(Serialize)]
-pub struct FastCost {
+pub struct VisitCost {
     cpu_ms_per_mb: f64,
     mb_per_mb: f64,
     /// What a visit sent and received on average, before TCP and IP add their headers.
@@ -164,7 +164,7 @@ impl ResourceUse {
     }
 }
 
-impl FastCost {
+impl VisitCost {
     pub fn of(usage: Usage, client_bytes: u64, visits: usize) -> Self {
         let per_mb = |amount: f64| (amount / (client_bytes as f64 / 1e6) * 100.0).round() / 100.0;
         Self {
@@ -229,7 +229,7 @@ impl fmt::Display for Report {
             let kilobytes = cost.bytes_per_reader_second as f64 / 1e3;
             writeln!(f, "servers sent: {kilobytes:.1} KB per reader-second")?;
         }
-        if let Some(FastCost { cpu_ms_per_mb, mb_per_mb, mb_per_visit }) = &self.fast_cost {
+        if let Some(VisitCost { cpu_ms_per_mb, mb_per_mb, mb_per_visit }) = &self.fast_cost {
             writeln!(f, "a visit sent and received {mb_per_visit} MB")?;
             writeln!(
                 f,

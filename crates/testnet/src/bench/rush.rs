@@ -159,7 +159,7 @@ pub fn pause(rng: &mut impl Rng) -> Duration {
 /// Whether a client that has just started gets no visit.
 pub async fn is_refused(client: &Client) -> bool {
     let granted = async {
-        while client.carrier().fast_start().is_none() {
+        while client.carrier().visit().is_none() {
             sleep(Duration::from_millis(200)).await;
         }
     };

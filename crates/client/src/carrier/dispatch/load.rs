@@ -113,7 +113,7 @@ pub struct Sent {
     is_fetch: bool,
     is_pinned: bool,
     /// Whether it is a read that a key circuit could answer.
-    may_go_fast: bool,
+    may_use_visit: bool,
     message_bytes: usize,
     reading: usize,
     /// The cover at which a read is asked again elsewhere.
@@ -284,7 +284,7 @@ impl Load {
             }
         };
         let (tag, message_bytes, reading) = (message[0], message.len(), part.range.len());
-        let (is_fetch, may_go_fast) = (flow.is_fetch(), may_move && flow.is_fetch());
+        let (is_fetch, may_use_visit) = (flow.is_fetch(), may_move && flow.is_fetch());
         self.fetching += if is_fetch { reading } else { 0 };
         let is_pinned = flow.is_pinned();
         let (class, is_idle, flow) = (usize::from(flow.idle), flow.idle, flow.serial);
@@ -308,7 +308,7 @@ impl Load {
             is_idle,
             is_fetch,
             is_pinned,
-            may_go_fast,
+            may_use_visit,
             message_bytes,
             reading,
             overdue: false,
@@ -486,8 +486,8 @@ impl Load {
     }
 
     /// Returns what is still to come of the reads that a key circuit could answer.
-    pub fn take_fast_reads(&mut self) -> Vec<Part> {
-        let reads = self.sent.values_mut().filter(|sent| sent.may_go_fast);
+    pub fn take_reads_for_visit(&mut self) -> Vec<Part> {
+        let reads = self.sent.values_mut().filter(|sent| sent.may_use_visit);
         reads.filter_map(|sent| sent.part.take()).collect()
     }
 

@@ -118,7 +118,7 @@ impl Dispatcher {
                 if pipe.role == CircuitRole::Keys && !self.mailbox.is_pace_steady() {
                     let is_slower = |load: &&mut Load| !joins(load.rate(), pipe.lane.down_rate());
                     let slower = self.circuits.values_mut().filter(is_slower);
-                    let reads = slower.flat_map(Load::take_fast_reads).collect();
+                    let reads = slower.flat_map(Load::take_reads_for_visit).collect();
                     self.requeue(reads);
                 }
                 self.circuits.insert(pipe.serial, Load::new(pipe));

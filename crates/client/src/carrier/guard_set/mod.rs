@@ -38,7 +38,7 @@ pub struct GuardSet {
     first_refused_at: Option<Instant>,
     /// The guards that refusals have come from since then.
     refusers: BTreeSet<ServerId>,
-    /// Until then a fast link may be crowding our own line, so no guard is left for its silence.
+    /// Until then a visit's link may be crowding our own line, so no guard is left for its silence.
     pub crowded_until: Option<Instant>,
     /// Whether to keep no warm links while the active ones work.
     pub is_visiting: bool,

@@ -222,7 +222,7 @@ impl Publication {
 impl Origin {
     fn session(&self) -> Session {
         let mut session = Session::new(&self.carrier);
-        session.flow = self.background.clone().unwrap_or_else(|| self.carrier.fast_flow());
+        session.flow = self.background.clone().unwrap_or_else(|| self.carrier.visit_flow());
         session
     }
 

@@ -10,7 +10,7 @@ use crate::{
     stripe::STRIPE_DATA_BYTES,
 };
 
-/// The root is given this much where it fits: about a round trip of a fast start. It takes more
+/// The root is given this much where it fits: about a round trip of a visit. It takes more
 /// only to save a stack, because a publish ends with the root's upload.
 const ROOT_BYTES: usize = 15 * PIECE_BYTES;
 

@@ -95,8 +95,8 @@ impl Repair {
         if !stranded.is_empty() {
             self.node.host.spawn(Pool::Work, self.clone().ask_for_help(stranded));
         }
-        for ((keeper, position, blocks), attempt) in twins {
-            if self.audit(keeper, &blocks).await.contains(&false) {
+        for ((prover, position, blocks), attempt) in twins {
+            if self.audit(prover, &blocks).await.contains(&false) {
                 let range = position..=position;
                 surveyed.unsettled.push(Unsettled { range, attempt, is_short: false });
             }
@@ -104,16 +104,16 @@ impl Repair {
         surveyed
     }
 
-    /// Each other keeper of a position that has several blocks here. Its word covers only one.
+    /// Each other prover of a position that has several blocks here. Its word covers only one.
     fn kept_twins(&self, group: &Group) -> Vec<(ServerId, u64, Vec<CheckedBlock>)> {
         let mut kept = Vec::new();
         for (position, blocks) in self.twins_in(&group.range) {
             if let Ok(block) = group.positions.binary_search(&position)
-                && let NextAction::Kept { keepers, .. } = group.plan(block)
+                && let NextAction::Kept { provers, .. } = group.plan(block)
             {
-                let keepers = keepers.map(|it| group.candidates[it].id).into_iter();
-                let others = keepers.filter(|it| *it != self.node.id);
-                kept.extend(others.map(|keeper| (keeper, position, blocks.clone())));
+                let provers = provers.map(|it| group.candidates[it].id).into_iter();
+                let others = provers.filter(|it| *it != self.node.id);
+                kept.extend(others.map(|prover| (prover, position, blocks.clone())));
             }
         }
         kept
@@ -184,7 +184,7 @@ impl Repair {
             attempt.short_since.is_some_and(|at| at.elapsed() >= allowed.max(REPAIR_DEADLINE / 2));
         let mut delay = Delay::Copying;
         for run in group.runs() {
-            let NextAction::Kept { keepers, is_moving } = group.plan(run.start) else {
+            let NextAction::Kept { provers, is_moving } = group.plan(run.start) else {
                 // A copy that is put off is not overdue.
                 is_short |= !group.is_sparing || group.holders(run.start).len() < 2;
                 is_settled = false;
@@ -194,9 +194,9 @@ impl Repair {
                 }
                 continue;
             };
-            let keepers = keepers.map(|keeper| group.candidates[keeper].id);
+            let provers = provers.map(|prover| group.candidates[prover].id);
             is_settled &= !is_moving;
-            if keepers.contains(&self.node.id) {
+            if provers.contains(&self.node.id) {
                 continue;
             }
             let mut positions = group.positions[run].to_vec();
@@ -207,7 +207,7 @@ impl Repair {
             });
             if !positions.is_empty() {
                 is_settled = false;
-                surveyed.surplus.push(Surplus { positions, keepers });
+                surveyed.surplus.push(Surplus { positions, provers });
             }
         }
         if self.holder.is_retiring() {

@@ -24,44 +24,44 @@ use crate::repair::{
     machine::{Event, Ranges, Surplus},
 };
 
-/// If a round of proofs takes longer, the keepers that answered early are asked again.
+/// If a round of proofs takes longer, the provers that answered early are asked again.
 const PROOFS_FRESH_FOR: Duration = Duration::from_secs(1);
 
 impl Repair {
     /// Returns the segments in which copies went.
     pub(super) async fn remove_surplus(self: &Arc<Self>, surplus: Vec<Surplus>) -> Ranges {
-        let copies = surplus.iter().flat_map(|it| it.positions.iter().map(|at| (*at, it.keepers)));
+        let copies = surplus.iter().flat_map(|it| it.positions.iter().map(|at| (*at, it.provers)));
         let mut copies: Vec<_> = copies.collect();
         let (roster, mut emptied) = (self.node.directory.current(), Ranges::new());
         while !copies.is_empty() {
             let batch = copies.split_off(copies.len().saturating_sub(PROOFS_MAX));
             self.machine.lock().leaving.extend(batch.iter().map(|(position, _)| *position));
             let read = move |repair: &Self| -> Vec<_> {
-                let read = |(at, keepers)| Some((repair.store.get_at(at).ok()??, keepers));
+                let read = |(at, provers)| Some((repair.store.get_at(at).ok()??, provers));
                 batch.into_iter().filter_map(read).collect()
             };
             let blocks = self.work(read).await;
-            let mut by_keeper = BTreeMap::<_, Vec<_>>::new();
-            for (block, keepers) in &blocks {
-                keepers.iter().for_each(|it| by_keeper.entry(*it).or_default().push(block.clone()));
+            let mut by_prover = BTreeMap::<_, Vec<_>>::new();
+            for (block, provers) in &blocks {
+                provers.iter().for_each(|it| by_prover.entry(*it).or_default().push(block.clone()));
             }
-            let audit = |(keeper, blocks): (_, Vec<_>)| async move {
-                (keeper, self.audit(keeper, &blocks).await, blocks)
+            let audit = |(prover, blocks): (_, Vec<_>)| async move {
+                (prover, self.audit(prover, &blocks).await, blocks)
             };
             let (mut proofs, mut useless) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
             let (asked_at, mut kept) = (Instant::now(), Vec::new());
-            for (keeper, proven, blocks) in each(by_keeper, audit).await {
+            for (prover, proven, blocks) in each(by_prover, audit).await {
                 let proven = blocks.into_iter().zip(proven).filter(|it| it.1).map(|it| it.0);
-                kept.push((keeper, Vec::from_iter(proven)));
+                kept.push((prover, Vec::from_iter(proven)));
             }
-            // One keeper's timeout is long enough for another to lose its disk.
+            // One prover's timeout is long enough for another to lose its disk.
             if asked_at.elapsed() > PROOFS_FRESH_FOR {
                 let confirm =
-                    |(keeper, blocks)| async move { (keeper, self.listed(keeper, blocks).await) };
+                    |(prover, blocks)| async move { (prover, self.listed(prover, blocks).await) };
                 kept = each(kept, confirm).await;
             }
-            for (keeper, blocks) in kept {
-                useless.extend(blocks.is_empty().then_some(keeper));
+            for (prover, blocks) in kept {
+                useless.extend(blocks.is_empty().then_some(prover));
                 blocks.iter().for_each(|block| *proofs.entry(block.address).or_default() += 1);
             }
             let mut gone: Vec<_> =
@@ -79,7 +79,7 @@ impl Repair {
             self.metrics.surplus_removed.inc_by(gone.len() as u64);
             emptied.extend(gone.iter().map(|it| placement::segment(roster.ring(), it.position())));
             if !useless.is_empty() {
-                copies.retain(|(_, keepers)| keepers.iter().all(|it| !useless.contains(it)));
+                copies.retain(|(_, provers)| provers.iter().all(|it| !useless.contains(it)));
             }
         }
         emptied

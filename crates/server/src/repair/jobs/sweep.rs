@@ -21,9 +21,9 @@ const SAMPLES_PER_PEER: usize = 4;
 /// A co-holder, and the segments of which both it and this server are rightful holders.
 type Shared = (ServerId, Vec<RangeInclusive<u64>>);
 
-/// What a visit to one co-holder showed.
+/// What a comparison with one co-holder showed.
 #[derive(Default)]
-struct Visit {
+struct Comparison {
     differing: Vec<RangeInclusive<u64>>,
     lacks_blocks: bool,
     is_empty: bool,
@@ -34,20 +34,20 @@ impl Repair {
         let (own, is_store_empty) = (sweep.clone(), self.store.is_empty());
         let (next, peers, mut differing) = self.work(move |repair| repair.next_peers(&own)).await;
         let last_peer = next.last().map_or(sweep.after, |(peer, _)| *peer);
-        let visits = each(next, |shared| self.visit(shared, &sweep)).await;
-        let visits: Vec<_> = visits.into_iter().flatten().collect();
-        differing.extend(visits.iter().flat_map(|visit| visit.differing.clone()));
+        let comparisons = each(next, |shared| self.compare_with(shared, &sweep)).await;
+        let comparisons: Vec<_> = comparisons.into_iter().flatten().collect();
+        differing.extend(comparisons.iter().flat_map(|comparison| comparison.differing.clone()));
         Swept {
             last_peer,
             peers,
-            answered: visits.len(),
+            answered: comparisons.len(),
             differing,
             // A full server may only lack what it had no room for, but cannot tell that from a loss.
-            lacks_blocks: visits.iter().any(|it| it.lacks_blocks),
+            lacks_blocks: comparisons.iter().any(|it| it.lacks_blocks),
             is_store_empty,
             is_network_empty: is_store_empty
-                && !visits.is_empty()
-                && visits.iter().all(|it| it.is_empty),
+                && !comparisons.is_empty()
+                && comparisons.iter().all(|it| it.is_empty),
         }
     }
 
@@ -77,15 +77,19 @@ impl Repair {
     }
 
     /// Has both sides survey the segments that differ, and the peer prove a sample of the rest.
-    async fn visit(self: &Arc<Self>, (peer, segments): Shared, sweep: &Sweep) -> Option<Visit> {
-        let (mut visit, mut theirs) = (Visit::default(), Vec::new());
+    async fn compare_with(
+        self: &Arc<Self>,
+        (peer, segments): Shared,
+        sweep: &Sweep,
+    ) -> Option<Comparison> {
+        let (mut comparison, mut theirs) = (Comparison::default(), Vec::new());
         for chunk in segments.chunks(RANGES_MAX) {
             let reply = self
                 .call(peer, &Digest(chunk.to_vec()))
                 .await
                 .filter(|it| it.summaries.len() == chunk.len())?;
             theirs.extend(reply.summaries.into_iter().map(|(summary, _)| summary));
-            visit.is_empty = reply.is_empty;
+            comparison.is_empty = reply.is_empty;
             if reply.room >= Intake::Reserve {
                 self.handle(Event::SawFullServer);
             }
@@ -100,24 +104,24 @@ impl Repair {
             for (segment, theirs) in segments.into_iter().zip(theirs) {
                 let ours = repair.summary(&segment);
                 if ours != theirs {
-                    visit.lacks_blocks |= theirs.count > ours.count
+                    comparison.lacks_blocks |= theirs.count > ours.count
                         && was_ours(segment.start())
                         && was_ours(segment.end());
                     nudges.extend((theirs.count > 0).then_some(*segment.start()));
-                    visit.differing.push(segment.clone());
+                    comparison.differing.push(segment.clone());
                 }
                 shared.extend((ours.count > 0).then_some(segment));
             }
-            (visit, nudges, repair.sample(&shared), shared)
+            (comparison, nudges, repair.sample(&shared), shared)
         };
-        let (mut visit, nudges, sample, shared) = self.work(compare).await;
+        let (mut comparison, nudges, sample, shared) = self.work(compare).await;
         if !nudges.is_empty() {
             self.call(peer, &Nudge(nudges)).await;
         }
         if !sample.is_empty() && self.audit(peer, &sample).await.contains(&false) {
-            visit.differing.extend(shared);
+            comparison.differing.extend(shared);
         }
-        Some(visit)
+        Some(comparison)
     }
 
     /// A few saved blocks from these segments, which the peer cannot foresee.

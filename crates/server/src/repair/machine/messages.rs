@@ -16,7 +16,7 @@ pub enum Job {
     Review(Review),
     /// Count the copies of the blocks in these ranges, and offer those that are missing.
     Survey(Vec<(RangeInclusive<u64>, Attempt)>),
-    /// Remove each copy whose keepers prove that they have the block.
+    /// Remove each copy whose provers show that they have the block.
     RemoveSurplus(Vec<Surplus>),
     /// Pull or decode blocks, and store them.
     Fetch(Fetch),
@@ -121,5 +121,5 @@ pub struct Unsettled {
 /// Copies here that three servers ahead of this one say they have.
 pub struct Surplus {
     pub positions: Vec<u64>,
-    pub keepers: [ServerId; COPIES],
+    pub provers: [ServerId; COPIES],
 }

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::{Bug, Must, Play, Promise, one_of, reporters::Session, within};
 use crate::{
     Cluster,
-    check::{entries::Ledger, notices::Keepers},
+    check::{entries::Ledger, notices::Replicas},
     scenario::stage::HANG,
 };
 
@@ -79,11 +79,11 @@ impl Play<'_> {
             match closed {
                 Ok(Ok(closed)) => {
                     let is_new = |it: &Notice| !known.contains(&it.digest());
-                    let keepers = self.keepers_of(|it| {
+                    let replicas = self.replicas_of(|it| {
                         it.closed.is_some_and(|it| it <= closed.number)
                             && (is_new(it) || it.edition <= closed.edition)
                     });
-                    self.newsroom.ledger.borrow_mut().confirm_closing(closed.number, keepers);
+                    self.newsroom.ledger.borrow_mut().confirm_closing(closed.number, replicas);
                     self.stage.count(|it| it.closings += 1);
                 }
                 _ if must == Must::Try => {}
@@ -166,10 +166,10 @@ impl Play<'_> {
         self.stage.say(format!("post of {title:?}: {posted:?}"));
         match posted {
             Ok(Ok(Posted { number, edition, .. })) => {
-                let keepers =
-                    self.keepers_of(|it| it.edition >= edition && !known.contains(&it.digest()));
+                let replicas =
+                    self.replicas_of(|it| it.edition >= edition && !known.contains(&it.digest()));
                 let number = if self.has_bug(Bug::RepeatsNumbers) { 1 } else { number };
-                ledger.borrow_mut().confirm(&title, number, keepers);
+                ledger.borrow_mut().confirm(&title, number, replicas);
                 self.stage.count(|it| it.posts += 1);
                 if was_closed.is_some() && must == Must::Succeed {
                     self.fail(Promise::Closing, "a closed feed took a post".to_owned());
@@ -196,12 +196,12 @@ impl Play<'_> {
         feeds.close_as(secret, &closing).await
     }
 
-    fn keepers_of(&self, fits: impl Fn(&Notice) -> bool) -> Keepers {
+    fn replicas_of(&self, fits: impl Fn(&Notice) -> bool) -> Replicas {
         self.look_at_notices();
-        let (keepers, verdict) =
+        let (replicas, verdict) =
             self.notices.borrow_mut().confirm(&self.stage.cluster.servers, fits);
         self.stage.judge(Promise::F1, verdict);
-        keepers
+        replicas
     }
 
     /// One holder tells two others of every notice that there has been, in any order.

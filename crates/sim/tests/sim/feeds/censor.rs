@@ -181,7 +181,7 @@ async fn survives(world: World, servers: usize, copies: usize, goes_for_page: bo
         let stripes = stacks.iter().flat_map(|stack| *stack.stripes());
         targets.push(stripes.map(|stripe| holders(&roster, &ids, stripe)).collect());
     }
-    // It loses as many copies as it can, from the first on, and then takes the feed's acceptors.
+    // It loses as many copies as it can, from the first on, and then takes the feed's seats.
     let affordable = (1..=targets.len())
         .rev()
         .map(|count| search(&targets[..count], ids.len(), &mut rng))

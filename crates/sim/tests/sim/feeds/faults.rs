@@ -207,7 +207,7 @@ fn entries_outlive_a_power_cut_of_the_whole_fleet_and_three_losses_of_a_tenth() 
 }
 
 #[test]
-fn taking_every_acceptor_hides_nothing_and_only_delays_the_next_post() {
+fn taking_every_seat_hides_nothing_and_only_delays_the_next_post() {
     World::run(2, async |world| {
         let (cluster, feed) = (start(&world, 75), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -215,8 +215,8 @@ fn taking_every_acceptor_hides_nothing_and_only_delays_the_next_post() {
         reporter.wait_for_edition(reporter.post(&feed, "First", &key).await).await;
         sleep(3 * SECOND).await;
         let roster = reporter.client.carrier().directory().current();
-        for acceptor in &seats(&roster, feed.address().id()).0 {
-            cluster.server(&acceptor.id()).kill();
+        for seat in &seats(&roster, feed.address().id()).0 {
+            cluster.server(&seat.id()).kill();
         }
         assert_newcomer_reads(&cluster, &feed, 1).await;
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
@@ -224,7 +224,7 @@ fn taking_every_acceptor_hides_nothing_and_only_delays_the_next_post() {
 }
 
 #[test]
-fn a_confirmed_post_survives_the_wiping_of_all_its_acceptors_before_its_edition() {
+fn a_confirmed_post_survives_the_wiping_of_all_its_seats_before_its_edition() {
     World::run(3, async |world| {
         let plan =
             ClusterSpec { servers: 150, slots: 300, grace: 120 * SECOND, ..ClusterSpec::default() };
@@ -260,21 +260,20 @@ fn a_confirmed_post_survives_the_wiping_of_all_its_acceptors_before_its_edition(
 }
 
 #[test]
-fn a_post_that_only_its_acceptors_have_is_not_confirmed() {
+fn a_post_that_only_its_seats_have_is_not_confirmed() {
     World::run(4, async |world| {
         let (cluster, feed) = (start(&world, 75), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         let roster = reporter.client.carrier().directory().current();
-        let acceptors = seats(&roster, feed.address().id());
-        let acceptors =
-            Vec::from_iter(acceptors.0.iter().map(|it| cluster.server(&it.id()).machine.id()));
+        let seats = seats(&roster, feed.address().id());
+        let seats = Vec::from_iter(seats.0.iter().map(|it| cluster.server(&it.id()).machine.id()));
         // Nothing that names the feed reaches the others, but for a lone question about its notice.
         let feed_key = wire::encode(&feed.author(b""))[..32].to_vec();
         let _tap = world.tap(move |packet| {
             let named = packet.bytes.windows(32).filter(|it| **it == feed_key).count();
             let allowed = if packet.call_kind() == Some(Attest::KIND) { 2 } else { 0 };
-            if named > allowed && !acceptors.contains(&packet.to) {
+            if named > allowed && !seats.contains(&packet.to) {
                 (packet.reset, packet.bytes) = (true, Vec::new());
             }
         });

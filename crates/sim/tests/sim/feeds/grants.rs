@@ -1,4 +1,4 @@
-//! A guard grants fast starts at random, and looks for the effect on publishes and posts (R23).
+//! A guard grants visits at random, and looks for the effect on publishes and posts (R23).
 //!
 //! Each reporter starts a client, publishes and posts. The guard sees the first release after the
 //! key and the first edition after the post, which are as far apart as on a real network.
@@ -57,7 +57,7 @@ async fn trials_beside(
     let is_granted = Arc::new(AtomicBool::new(false));
     let grants = is_granted.clone();
     let _guard = world.tap(move |packet| {
-        packet.reset = packet.fast_start_asked().is_some() && !grants.load(Relaxed);
+        packet.reset = packet.visit_asked().is_some() && !grants.load(Relaxed);
     });
     let (mut trials, mut size) = (Vec::new(), 0);
     for trial in 0..count {
@@ -67,7 +67,7 @@ async fn trials_beside(
         let client = cluster.visitor(world.machine(None), Lane::Reader, pass, rng.random());
         let reporter = User::of(client, Settings::for_lane(Lane::Reader));
         reporter.client.ready().await;
-        assert_eq!(reporter.client.carrier().fast_start().is_some(), is_granted.load(Relaxed));
+        assert_eq!(reporter.client.carrier().visit().is_some(), is_granted.load(Relaxed));
         match habit {
             Habit::Follows => reporter.follow(&other),
             Habit::ReadsFirst => drop(reporter.client.fetch_bytes(&long).await.unwrap()),

@@ -118,7 +118,7 @@ impl Fleet {
         let (carrier, began) = (user.client.carrier(), Instant::now());
         let (mut labelled, mut titles_after) = (BTreeSet::new(), None);
         while began.elapsed() < LENGTH {
-            let kinds = [carrier.fast_circuits(), carrier.short_lived()];
+            let kinds = [carrier.visit_circuits(), carrier.short_lived()];
             for (kind, handles) in kinds.iter().enumerate() {
                 for handle in handles.iter().filter(|it| labelled.insert(it.serial())) {
                     let ([_, middle, courier], at) =
@@ -271,7 +271,7 @@ fn report(group: Readers, circuits: &[Circuit], couriers: usize) -> (f64, f64) {
 }
 
 #[test]
-fn during_a_fast_start_feeds_keep_off_the_steady_paths_and_without_one_are_linked() {
+fn during_a_visit_feeds_keep_off_the_steady_paths_and_without_one_are_linked() {
     let groups =
         [(1, true), (4, false)].map(|(count, are_fast)| Readers { count, follows: 10, are_fast });
     let seen =

@@ -31,13 +31,13 @@ const STALL: Duration = Duration::from_secs(2);
 enum Spy {
     /// Sees only the editions. In half of them it stalls a client for two seconds in every three.
     Alone,
-    /// Also runs one of the feed's acceptors, and notes when each step of a post arrives there. It
+    /// Also runs one of the feed's seats, and notes when each step of a post arrives there. It
     /// stalls a client in half of all two-second slots.
-    WithAcceptor,
-    /// Has an acceptor too, and knows of the moments. Before half of them it stalls a client for two
+    WithSeat,
+    /// Has a seat too, and knows of the moments. Before half of them it stalls a client for two
     /// seconds in every three, to push its steps on to the next.
     Steering,
-    /// The control: like `WithAcceptor`, but it is told when each step reaches the courier.
+    /// The control: like `WithSeat`, but it is told when each step reaches the courier.
     WithCourier,
 }
 
@@ -60,8 +60,8 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
     let guard = || cluster.server(&reporter.client.carrier().paths()[0][0]).machine.id();
     // A courier's call to itself would pass no tap.
     let seats = seats(&reporter.client.carrier().directory().current(), feed.address().id());
-    let acceptor = seats.0.iter().find(|it| it.house == House::Middle).unwrap();
-    let (spying, acceptor) = (guard(), cluster.server(&acceptor.id()).machine.id());
+    let seat = seats.0.iter().find(|it| it.house == House::Middle).unwrap();
+    let (spying, seat) = (guard(), cluster.server(&seat.id()).machine.id());
     let (suspect, schedule, start) =
         (reporter.client.machine.id(), rng.random::<u64>(), reporter.now() - world.elapsed());
     let editions = Editions::of(&cluster.network.network, feed.address().id());
@@ -78,13 +78,12 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
         let stalled_until = match spy {
             Spy::Alone => coin(schedule, edition_of(time.as_secs())).then(|| cycle + STALL),
             Spy::Steering => coin(schedule, moment_of(time.as_secs())).then(|| cycle + STALL),
-            Spy::WithAcceptor | Spy::WithCourier => (slot % 2
-                == u64::from(coin(schedule, slot / 2)))
-            .then(|| Duration::from_secs((slot + 1) * STALL.as_secs())),
+            Spy::WithSeat | Spy::WithCourier => (slot % 2 == u64::from(coin(schedule, slot / 2)))
+                .then(|| Duration::from_secs((slot + 1) * STALL.as_secs())),
         };
         if is_uplink {
             packet.delay += stalled_until.unwrap_or(time).saturating_sub(time);
-        } else if packet.to == acceptor && packet.call_kind() == Some(Propose::KIND) {
+        } else if packet.to == seat && packet.call_kind() == Some(Propose::KIND) {
             seen.lock().push(time);
         }
     });
@@ -113,7 +112,7 @@ async fn trial(world: World, spy: Spy, period: Duration) -> (f64, bool) {
     let fit = |schedule: u64| match spy {
         Spy::Alone => appeared.iter().filter(|edition| !coin(schedule, **edition)).count(),
         Spy::Steering => times.iter().filter(|moment| !coin(schedule, **moment)).count(),
-        Spy::WithAcceptor | Spy::WithCourier => {
+        Spy::WithSeat | Spy::WithCourier => {
             let slots = times.iter().map(|time| time / STALL.as_secs());
             slots.filter(|slot| slot % 2 != u64::from(coin(schedule, slot / 2))).count()
         }
@@ -132,17 +131,17 @@ fn play(spy: Spy, period: Duration, seeds: std::ops::Range<u64>) -> f64 {
     auc
 }
 
-/// The control, which also checks that the acceptor hears of a post only at the feed's moments.
+/// The control, which also checks that the seat hears of a post only at the feed's moments.
 #[test]
-fn a_guard_finds_the_poster_with_its_courier_and_an_acceptor_learns_only_moments() {
+fn a_guard_finds_the_poster_with_its_courier_and_a_seat_learns_only_moments() {
     assert!(play(Spy::WithCourier, 20 * SECOND, 0..1) > 0.99);
 }
 
 /// A score far below a half would serve the spy as well as one far above.
 #[test]
 #[ignore = "takes minutes"]
-fn a_guard_with_one_of_the_feeds_acceptors_does_not_find_the_poster() {
-    assert!((0.35..=0.65).contains(&play(Spy::WithAcceptor, 300 * SECOND, 0..24)));
+fn a_guard_with_one_of_the_feeds_seats_does_not_find_the_poster() {
+    assert!((0.35..=0.65).contains(&play(Spy::WithSeat, 300 * SECOND, 0..24)));
 }
 
 #[test]
@@ -161,7 +160,7 @@ fn a_guard_alone_gains_nothing_at_a_real_networks_periods() {
 #[test]
 #[ignore = "B311: takes minutes"]
 #[should_panic(expected = "B311:")]
-fn known_bug_b311_nor_does_a_guard_with_an_acceptor_at_a_short_grace_period() {
-    let score = play(Spy::WithAcceptor, 20 * SECOND, 0..48);
+fn known_bug_b311_nor_does_a_guard_with_a_seat_at_a_short_grace_period() {
+    let score = play(Spy::WithSeat, 20 * SECOND, 0..48);
     assert!((0.4..=0.6).contains(&score), "B311: the spy scores {score:.2}");
 }

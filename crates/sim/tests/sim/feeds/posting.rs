@@ -88,15 +88,15 @@ fn a_post_whose_answer_comes_after_its_edition_is_not_posted_twice() {
 }
 
 #[test]
-fn a_step_reaches_the_acceptors_once_although_its_circuit_ends_before_the_moment() {
+fn a_step_reaches_the_seats_once_although_its_circuit_ends_before_the_moment() {
     World::run(9, async |world| {
         let cluster =
             Cluster::start(&world, ClusterSpec { grace: 300 * SECOND, ..ClusterSpec::default() });
         let (reporter, feed) =
             (User::reporter(&cluster, Lane::Reader).await, new_feed(&world, "Lantern"));
         let key = cluster.publish(&world.random_bytes(1000)).await.unwrap();
-        let acceptor = cluster.servers[1].machine.id();
-        let steps = world.record(move |it| it.to == acceptor);
+        let seat = cluster.servers[1].machine.id();
+        let steps = world.record(move |it| it.to == seat);
         let seen = || steps.take().iter().flat_map(|it| it.calls::<Propose>()).count();
         let carrier = reporter.client.carrier();
         let churn = async {

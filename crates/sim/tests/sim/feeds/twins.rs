@@ -7,10 +7,10 @@ use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use shelf_client::feeds::Settings;
 use shelf_net::{
-    fast_start::LENGTH,
     host::Purpose,
     lane::Lane,
     link::frame::{CircuitId, Deframer, Frame, Kind},
+    visit::LENGTH,
 };
 use shelf_sim::{Packet, World};
 use tokio::time::{sleep, timeout};
@@ -60,7 +60,7 @@ impl View {
     fn see(&mut self, packet: &Packet, since: std::time::Duration) {
         *self.bytes.entry((since.as_secs(), packet.from_dialler)).or_default() +=
             packet.bytes.len();
-        if packet.fast_start_asked().is_some() {
+        if packet.visit_asked().is_some() {
             self.fast_links.insert(packet.connection, [0; 2].map(|_| Deframer::new(1 << 20)));
             return;
         }
@@ -144,7 +144,7 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     let _ = timeout(seconds * SECOND, work).await;
     // Stories take only the place of cover, of which the fetches may leave none.
     assert!(twin != Twin::Busy || !user.titles().is_empty());
-    assert_eq!(user.client.carrier().fast_start().is_none(), seconds * SECOND > LENGTH);
+    assert_eq!(user.client.carrier().visit().is_none(), seconds * SECOND > LENGTH);
     let mut view = std::mem::take(&mut *view.lock());
     // The last second is not whole.
     view.bytes.retain(|at, _| at.0 < seconds.into());
@@ -171,7 +171,7 @@ fn compare(seed: u64, lane: Lane, seconds: u32, twin: Twin) -> [bool; 2] {
 }
 
 #[test]
-fn an_idle_and_a_busy_client_look_alike_through_the_end_of_a_fast_start() {
+fn an_idle_and_a_busy_client_look_alike_through_the_end_of_a_visit() {
     for lane in [Lane::Reader, Lane::Pocket] {
         let seconds = LENGTH.as_secs() as u32 + 10;
         assert_eq!(compare(1, lane, seconds, Twin::Busy), [true; 2], "{lane}");

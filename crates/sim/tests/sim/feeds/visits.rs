@@ -91,7 +91,7 @@ impl Newsstand {
         looked_up
     }
 
-    /// Starts a client with a fast start, and does not wait for it.
+    /// Starts a client with a visit, and does not wait for it.
     fn visitor(&self, lane: Lane) -> User {
         let world = &self.cluster.world;
         let client = self.cluster.visitor(world.machine(None), lane, None, world.rng().random());

@@ -86,7 +86,7 @@ pub async fn visits(
         let (started, mut tails) = (Instant::now(), BTreeMap::new());
         let watch = async {
             loop {
-                for tail in client.carrier().fast_circuits() {
+                for tail in client.carrier().visit_circuits() {
                     tails.entry(tail.serial()).or_insert((Instant::now(), tail.path()));
                 }
                 sleep(20 * MS).await;

@@ -141,7 +141,7 @@ async fn stay(cluster: &Cluster, game: Game) -> Vec<Truth> {
     };
     let carrier = client.carrier();
     let running = || match game.visits {
-        true => carrier.fast_circuits(),
+        true => carrier.visit_circuits(),
         false => [carrier.short_lived(), carrier.long_lived()].concat(),
     };
     if game.leak == Leak::BeginsAtOnce {

@@ -43,7 +43,7 @@ async fn watch(
     };
     let (machine, carrier) = (&reader.machine, reader.carrier());
     carrier.ready().await;
-    let path = if is_fast { carrier.fast_circuits()[0].path() } else { carrier.paths()[0] };
+    let path = if is_fast { carrier.visit_circuits()[0].path() } else { carrier.paths()[0] };
     let spy = spy.map(|house| cluster.server(&path[house.index()]));
     let spy = spy.map(|spy| spy.machine.id());
     let _stalls = world.tap(move |packet| {

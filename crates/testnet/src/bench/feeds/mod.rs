@@ -30,7 +30,7 @@ use super::{
     Mode,
     crowd::Record,
     document::Document,
-    report::{Calls, Class, FastCost, Sample},
+    report::{Calls, Class, Sample, VisitCost},
 };
 
 /// It sets the time between editions, and still outlasts most raids.
@@ -79,7 +79,7 @@ pub struct Findings {
     /// Among all its samples, whether a class counts them or not.
     pub failures: usize,
     pub busiest_holder: Option<Calls>,
-    pub fast_cost: Option<FastCost>,
+    pub fast_cost: Option<VisitCost>,
 }
 
 /// A client that listens for notices, as every real one does.

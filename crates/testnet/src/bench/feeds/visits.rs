@@ -25,7 +25,7 @@ use crate::{
         document::Document,
         meter::Meter,
         raid,
-        report::{Class, FastCost, Sample},
+        report::{Class, Sample, VisitCost},
         run::log_sizes,
     },
 };
@@ -124,7 +124,7 @@ pub async fn visits(
     }
     let raids = raid::repeat(net, args.raid, crowd, meter, |_| run.record.now() >= end).await?;
     let count = run.samples.lock().get(&Kind::Start).map_or(1, Vec::len);
-    let fast_cost = Some(FastCost::of(meter.read().since(usage), client_bytes() - bytes, count));
+    let fast_cost = Some(VisitCost::of(meter.read().since(usage), client_bytes() - bytes, count));
     crowd.finish().await?;
 
     let samples = run.samples.lock();
@@ -156,13 +156,13 @@ impl Run {
         let mut feeds = post_to_each(&reporters, &record, secrets).await?;
         let mut kept = feeds.split_off(count / 2);
 
-        let keeper = User::new(entrance.visit(setup.machine, Lane::Reader));
-        keeper.feeds.follow_all(&Vec::from_iter(kept.iter().map(|feed| feed.secret.address())))?;
+        let regular = User::new(entrance.visit(setup.machine, Lane::Reader));
+        regular.feeds.follow_all(&Vec::from_iter(kept.iter().map(|feed| feed.secret.address())))?;
         let has_titles = |feeds: &Feeds| feeds.stories().len() == STORIES_PER_POST * kept.len();
-        let read = keeper.wait(&record, 0, record.now(), has_titles).await;
+        let read = regular.wait(&record, 0, record.now(), has_titles).await;
         ensure!(read.failure.is_none(), "the feeds that were posted cannot be read");
-        let snapshot = keeper.feeds.snapshot();
-        drop(keeper);
+        let snapshot = regular.feeds.snapshot();
+        drop(regular);
         kept.truncate((kept.len() * TENTHS_WITH_NEWS).div_ceil(10));
         let news = kept.into_iter().map(|feed| feed.secret).collect();
         Ok(Self {

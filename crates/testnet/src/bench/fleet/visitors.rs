@@ -199,11 +199,11 @@ impl Troubles {
             let due = now() + 1.0;
             sleep_until(due).await;
             self.lag = self.lag.max(now() - due);
-            match carrier.fast_start() {
+            match carrier.visit() {
                 None => self.without_visit += 1,
                 Some(_) => {
                     self.lacking_tails +=
-                        u32::from(carrier.fast_circuits().len() < CIRCUITS_PER_LINK)
+                        u32::from(carrier.visit_circuits().len() < CIRCUITS_PER_LINK)
                 }
             }
             if let Some([guard, ..]) = carrier.paths().first() {

@@ -64,7 +64,7 @@ fn steady_fetches(seed: u64, case: Case) -> [usize; 2] {
             let mut ushered = BTreeSet::new();
             let watch = async {
                 loop {
-                    ushered.extend(client.carrier().fast_circuits().iter().map(|it| it.path()[2]));
+                    ushered.extend(client.carrier().visit_circuits().iter().map(|it| it.path()[2]));
                     sleep(20 * MS).await;
                 }
             };
@@ -125,7 +125,7 @@ fn a_guard_can_steer_a_visit_only_among_three_ushers() {
         sleep(20 * SECOND).await;
         let (friend, mut steered) = (Some(cluster.servers[3].id()), 0);
         for (secret, client) in &crowd {
-            if client.carrier().fast_circuits().iter().any(|it| it.path()[0] == guard.id()) {
+            if client.carrier().visit_circuits().iter().any(|it| it.path()[0] == guard.id()) {
                 let day = paths::day(secret, client.machine.host().unix_time());
                 let all = paths::of_visit(secret, &roster, &first(secret), day);
                 let ushers = BTreeSet::from_iter(all.iter().map(|it| it.usher));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shelf_net::fast_start::{LENGTH, MARK, WARM_FROM};
+use shelf_net::visit::{LENGTH, MARK, WARM_FROM};
 use shelf_sim::ClusterSpec;
 use tokio::time::{sleep, sleep_until};
 
@@ -34,7 +34,7 @@ fn b801_a_visitor_has_one_guard_at_a_time_until_its_visit_is_over() {
             sleep(seconds(10.0)).await;
             assert_eq!(guards_in(&world, &client, 4 * MARK).await, 1);
             assert_eq!(client.carrier().status().circuits, 2);
-            assert!(client.carrier().fast_start_for_fetches().is_some());
+            assert!(client.carrier().visit_for_fetches().is_some());
         }
         assert_eq!(guards_in(&world, &client, LENGTH - began.elapsed()).await, 1);
         sleep_until(began + WARM_FROM + MARK).await;

@@ -12,22 +12,22 @@ use tokio::time::timeout;
 
 use crate::throttle::Throttle;
 
-/// Past this the oldest visitor goes, so that idle ones cannot shut newcomers out.
-const VISITORS_MAX: usize = 256;
-const VISIT_MAX: Duration = Duration::from_secs(30);
+/// Past this the oldest stranger goes, so that idle ones cannot shut newcomers out.
+const STRANGERS_MAX: usize = 256;
+const STAY_MAX: Duration = Duration::from_secs(30);
 
 /// The calls that anyone may make, and those who are making them.
-pub(crate) struct Visitors {
+pub(crate) struct Strangers {
     router: Arc<Router>,
     throttle: Throttle,
-    visits: Mutex<VecDeque<Task>>,
+    stays: Mutex<VecDeque<Task>>,
 }
 
-impl Visitors {
-    /// All visitors together are sent at most `bytes_per_second`.
+impl Strangers {
+    /// All strangers together are sent at most `bytes_per_second`.
     pub fn new(router: Router, bytes_per_second: u64) -> Self {
         let throttle = Throttle::new(Some(bytes_per_second));
-        Self { router: Arc::new(router.for_strangers()), throttle, visits: Mutex::default() }
+        Self { router: Arc::new(router.for_strangers()), throttle, stays: Mutex::default() }
     }
 
     /// Starts to answer one connection, and closes it when `end` comes.
@@ -39,17 +39,17 @@ impl Visitors {
         end: impl Future<Output = ()> + Send + 'static,
     ) {
         let serving = self.router.clone().serve(host.clone(), self.throttle.stream(stream), peer);
-        let visit = host.spawn_owned(Pool::Work, async {
+        let stay = host.spawn_owned(Pool::Work, async {
             tokio::select! {
                 biased;
                 () = end => {}
-                _ = timeout(VISIT_MAX, serving) => {}
+                _ = timeout(STAY_MAX, serving) => {}
             }
         });
-        let mut visits = self.visits.lock();
-        visits.push_back(visit);
-        if visits.len() > VISITORS_MAX {
-            visits.pop_front();
+        let mut stays = self.stays.lock();
+        stays.push_back(stay);
+        if stays.len() > STRANGERS_MAX {
+            stays.pop_front();
         }
     }
 }

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use shelf_net::fast_start::{LENGTH, MARK, bytes_max, since_mark, steps};
+use shelf_net::visit::{LENGTH, MARK, bytes_max, since_mark, steps};
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
 
@@ -66,7 +66,7 @@ fn b702_a_visit_keeps_to_the_marks_through_short_sleeps() {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let client = visit(&cluster, Lane::Pocket).await;
         let date = || cluster.servers[0].machine.host().unix_time();
-        let due = date() + client.carrier().fast_start().unwrap().time_left();
+        let due = date() + client.carrier().visit().unwrap().time_left();
         for _ in 0..12 {
             client.machine.wake_after(seconds(27.0));
             let stewards = cluster.stewards.iter().map(|it| &it.machine);
@@ -112,12 +112,12 @@ fn a_fetch_at_launch_waits_for_the_visits_tails_even_if_the_steady_ones_come_fir
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let document = Document::publish(&cluster, 1000).await;
         let _late = world.tap(|packet| {
-            if packet.fast_start_asked().is_some() {
+            if packet.visit_asked().is_some() {
                 packet.delay = seconds(3.5);
             }
         });
         let client = cluster.visitor(world.machine(None), Lane::Reader, None, [2; 32]);
         assert!(document.wait(&client).await > seconds(4.0));
-        assert!(!client.carrier().fast_circuits().is_empty());
+        assert!(!client.carrier().visit_circuits().is_empty());
     });
 }

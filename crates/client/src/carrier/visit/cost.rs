@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use shelf_net::{
-    fast_start::{LENGTH, opening_bytes, steady_bytes},
     lane::Lane,
     link::schedule::{Mode, Schedule},
     time::Instant,
+    visit::{LENGTH, opening_bytes, steady_bytes},
 };
 
 /// A generous count for the handshakes of TCP and TLS.

@@ -39,7 +39,7 @@ pub enum Ushers {
     Awaited,
 }
 
-pub struct FastLink {
+pub struct VisitLink {
     shared: Arc<Shared>,
     lane: Lane,
     schedule: Schedule,
@@ -61,7 +61,7 @@ pub struct FastLink {
     unanswered_for: Option<Duration>,
 }
 
-impl FastLink {
+impl VisitLink {
     /// It `takes_over` if the link to another guard has just been lost.
     pub fn new(
         shared: Arc<Shared>,
@@ -191,7 +191,7 @@ impl FastLink {
     }
 }
 
-impl Endpoint for FastLink {
+impl Endpoint for VisitLink {
     fn cell_bytes_max(&self) -> usize {
         self.lane.cell_bytes(Direction::Down, 2)
     }
@@ -216,7 +216,7 @@ impl Endpoint for FastLink {
         self.legs.draw(&mut self.outbox, now);
         self.run_legs(now);
         self.build_legs(now);
-        self.shared.fast.lock().lacks_paths = self.lacks_paths();
+        self.shared.visit.lock().lacks_paths = self.lacks_paths();
         Ok(())
     }
 

@@ -37,7 +37,7 @@ impl Document {
     }
 }
 
-/// A new client that asks for a fast start, once it is ready.
+/// A new client that asks for a visit, once it is ready.
 async fn visit(cluster: &Cluster, lane: Lane) -> SimClient {
     let world = &cluster.world;
     let client = cluster.visitor(world.machine(None), lane, None, world.rng().random());
@@ -46,7 +46,7 @@ async fn visit(cluster: &Cluster, lane: Lane) -> SimClient {
 }
 
 fn step(client: &SimClient) -> Option<Lane> {
-    client.carrier().fast_start().map(|it| it.lane)
+    client.carrier().visit().map(|it| it.lane)
 }
 
 /// Gives every link a round trip of about 80 ms.

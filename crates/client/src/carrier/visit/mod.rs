@@ -13,7 +13,6 @@ use std::{io, sync::Arc, time::Duration};
 use futures::task::AtomicWaker;
 use shelf_net::{
     entry,
-    fast_start::{MARK, Step, WARM_FROM, bytes_max, opening_bytes, steady_bytes, steps},
     host::Purpose,
     lane::{Direction, Lane},
     link::{
@@ -21,12 +20,13 @@ use shelf_net::{
         schedule::{Mode, Schedule, opening_time},
     },
     time::{Instant, sleep, timeout},
+    visit::{MARK, Step, WARM_FROM, bytes_max, opening_bytes, steady_bytes, steps},
 };
 
 pub use self::record::FastRecord;
 use self::{
     cost::Cost,
-    link::{FastLink, Ushers},
+    link::{Ushers, VisitLink},
 };
 use super::{
     Carrier, Shared,
@@ -35,7 +35,7 @@ use super::{
     timing::{DIAL_TIMEOUT, READY_POLL, REDIAL_AFTER, REVIEW_INTERVAL, VISIT_GAP_MAX},
 };
 
-/// A guard whose fast link has broken this often is taken to have refused.
+/// A guard whose visit's link has broken this often is taken to have refused.
 const BREAKS_MAX: u32 = 3;
 /// A running client begins another visit after so many grace periods without a link.
 const ABSENCE_GRACES: u32 = 2;
@@ -47,7 +47,7 @@ const LISTS_AGE_MAX: Duration = Duration::from_secs(3 * 3600);
 
 /// A visit that a guard has granted, and that is running now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FastStart {
+pub struct RunningVisit {
     /// The step that it is on.
     pub lane: Lane,
     /// The same on all of its steps.
@@ -58,12 +58,12 @@ pub struct FastStart {
 
 /// What the rest of the carrier can see of this task.
 #[derive(Default)]
-pub struct FastState {
+pub struct VisitState {
     /// `None` for a steady client.
     record: Option<FastRecord>,
     /// The visit that is on, which `record` does not count yet: its date, and its cost so far.
     latest: Option<(Duration, Cost)>,
-    running: Option<FastStart>,
+    running: Option<RunningVisit>,
     /// Whether the relays behind the running link take none of its circuits.
     lacks_paths: bool,
     crowd: Option<u64>,
@@ -99,40 +99,40 @@ struct Stopwatch {
 
 impl Carrier {
     /// The visit that is running now, if any.
-    pub fn fast_start(&self) -> Option<FastStart> {
-        self.shared.fast.lock().running
+    pub fn visit(&self) -> Option<RunningVisit> {
+        self.shared.visit.lock().running
     }
 
     /// The same, if it makes fetches faster.
-    pub fn fast_start_for_fetches(&self) -> Option<FastStart> {
-        let (steady, state) = (self.lane().down_rate(), self.shared.fast.lock());
+    pub fn visit_for_fetches(&self) -> Option<RunningVisit> {
+        let (steady, state) = (self.lane().down_rate(), self.shared.visit.lock());
         let is_used = !self.shared.publishes && !state.lacks_paths;
         state.running.filter(|it| is_used && it.lane.down_rate() >= steady)
     }
 
     /// What the next start needs in order to know whether it may be fast.
     pub fn fast_record(&self) -> Option<FastRecord> {
-        self.shared.fast.lock().record(self.shared.lane)
+        self.shared.visit.lock().record(self.shared.lane)
     }
 
     /// Whether it never has a visit.
     pub fn is_steady(&self) -> bool {
-        self.shared.fast.lock().record.is_none()
+        self.shared.visit.lock().record.is_none()
     }
 
     /// About how many clients were online, by the word of the latest visit's guard.
     pub fn crowd(&self) -> Option<u64> {
-        self.shared.fast.lock().crowd
+        self.shared.visit.lock().crowd
     }
 
     /// File bytes a second that a fetch can get now.
     pub fn down_rate(&self) -> u64 {
-        self.rate_with(self.fast_start_for_fetches().map(|it| it.lane))
+        self.rate_with(self.visit_for_fetches().map(|it| it.lane))
     }
 
     /// What that will be on each step that the visit has left, and how soon that step ends.
     pub fn rates_ahead(&self) -> Vec<(u64, Duration)> {
-        let Some(visit) = self.fast_start_for_fetches() else { return Vec::new() };
+        let Some(visit) = self.visit_for_fetches() else { return Vec::new() };
         let left = || steps(self.shared.lane).skip_while(|step| step.lane != visit.lane);
         let length = left().last().map_or(Duration::ZERO, |step| step.until);
         let ends_in = |step: Step| visit.time_left().saturating_sub(length - step.until);
@@ -180,7 +180,7 @@ pub async fn supervise(shared: Arc<Shared>) {
 impl<'a> Visit<'a> {
     /// `None` if the day's ration has no room for it.
     fn begin(shared: &'a Arc<Shared>, date: Duration) -> Option<Self> {
-        let mut state = shared.fast.lock();
+        let mut state = shared.visit.lock();
         state.record.filter(|it| it.allows_visit(date))?;
         (state.latest, state.marked_at) = (Some((date, Cost::default())), Some(Instant::now()));
         let lane = steps(shared.lane).next().map(|step| step.lane);
@@ -202,7 +202,7 @@ impl<'a> Visit<'a> {
                 biased;
                 _ = next_guard(shared, Some(guard)) => None,
                 () = self.run_with(guard) => {
-                    shared.fast.lock().set_running(None);
+                    shared.visit.lock().set_running(None);
                     shared.mailbox.await_visit(None);
                     Some(guard)
                 }
@@ -227,7 +227,7 @@ impl<'a> Visit<'a> {
 
     /// Whether its budget covers `lane` until the next mark, and `more` bytes.
     fn can_afford(&self, lane: Lane, more: u64) -> bool {
-        let (age, state) = (self.age(), self.shared.fast.lock());
+        let (age, state) = (self.age(), self.shared.visit.lock());
         let cost = state.latest.as_ref().map_or(0, |(_, cost)| cost.if_ended(age));
         cost + steady_bytes(lane, Mode::Active, next_mark(age) - age) + more
             <= bytes_max(self.shared.lane)
@@ -261,7 +261,7 @@ impl<'a> Visit<'a> {
                 Err(LinkError::Refused) => break,
                 Err(_) => {
                     breaks += 1;
-                    self.shared.fast.lock().set_running(None);
+                    self.shared.visit.lock().set_running(None);
                     sleep(REDIAL_AFTER).await;
                     // If no guard can be reached, this one is not to blame.
                     while self.shared.guards.lock().active().is_none() {
@@ -286,15 +286,15 @@ impl<'a> Visit<'a> {
         let (mut stream, welcome) = timeout(patience, dial).await.map_err(io::Error::from)??;
         let (lane, now) = (welcome.lane, Instant::now());
         self.origin.get_or_insert_with(|| {
-            shared.fast.lock().marked_at = Some(now + MARK.saturating_sub(welcome.since_mark));
+            shared.visit.lock().marked_at = Some(now + MARK.saturating_sub(welcome.since_mark));
             Stopwatch::start(shared, welcome.since_mark)
         });
         let end_of = |step: Option<Step>| step.map_or(Duration::ZERO, |it| it.until);
         let ends_at = now + end_of(steps(shared.lane).next_back()).saturating_sub(self.age());
         self.lane = Some(lane);
         {
-            let mut state = shared.fast.lock();
-            state.set_running(Some(FastStart { lane, began: self.began, ends_at }));
+            let mut state = shared.visit.lock();
+            state.set_running(Some(RunningVisit { lane, began: self.began, ends_at }));
             (state.lacks_paths, state.crowd) = (ushers != Ushers::Expected, Some(welcome.crowd));
         }
         stream.hold_batches(0);
@@ -304,7 +304,7 @@ impl<'a> Visit<'a> {
             && ushers == Ushers::Expected
             && shared.guards.lock().was_served_within(VISIT_GAP_MAX, now);
         let (mut end, waker) =
-            (FastLink::new(shared.clone(), guard, lane, takes_over, ushers), AtomicWaker::new());
+            (VisitLink::new(shared.clone(), guard, lane, takes_over, ushers), AtomicWaker::new());
         let until = end_of(steps(shared.lane).find(|step| step.lane == lane));
         let error = tokio::select! {
             biased;
@@ -354,7 +354,7 @@ impl Shared {
     /// Whether a visit may be on, or about to begin. It ends on a mark, which does not date its start.
     pub(super) fn is_visiting(&self, woke_at: Instant, now: Instant) -> bool {
         let are_lists_old = self.host.unix_time() > self.directory.signed_at() + LISTS_AGE_MAX;
-        let (state, length) = (self.fast.lock(), if are_lists_old { 4 * MARK } else { WARM_FROM });
+        let (state, length) = (self.visit.lock(), if are_lists_old { 4 * MARK } else { WARM_FROM });
         state.record.is_some() && now < woke_at + VISIT_GAP_MAX
             || state.marked_at.is_some_and(|at| now + MARK < at + length)
     }
@@ -362,7 +362,7 @@ impl Shared {
     /// Charges a visit for a batch of any of the client's links, if that is opening or the first.
     pub(super) fn count_batch(&self, lane: Lane, schedule: &Schedule, is_first: bool) {
         if (is_first || schedule.is_opening())
-            && let Some((_, cost)) = &mut self.fast.lock().latest
+            && let Some((_, cost)) = &mut self.visit.lock().latest
         {
             cost.add_batch(lane, schedule, is_first);
         }
@@ -375,14 +375,14 @@ impl Shared {
     }
 }
 
-impl FastStart {
+impl RunningVisit {
     /// How much longer it lasts.
     pub fn time_left(&self) -> Duration {
         self.ends_at.saturating_duration_since(Instant::now())
     }
 }
 
-impl FastState {
+impl VisitState {
     pub fn new(record: Option<FastRecord>) -> Self {
         Self { record, ..Self::default() }
     }
@@ -393,7 +393,7 @@ impl FastState {
         Some(latest.map_or(record, |(date, bytes)| record.with_visit(lane, date, bytes)))
     }
 
-    fn set_running(&mut self, running: Option<FastStart>) {
+    fn set_running(&mut self, running: Option<RunningVisit>) {
         self.running = running;
         self.latest.iter_mut().for_each(|(_, cost)| cost.set_lane(running.map(|it| it.lane)));
     }
@@ -401,7 +401,7 @@ impl FastState {
 
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
-        let state = &mut *self.shared.fast.lock();
+        let state = &mut *self.shared.visit.lock();
         (state.record, state.latest, state.running) = (state.record(self.shared.lane), None, None);
         self.shared.mailbox.await_visit(None);
     }

@@ -1,9 +1,9 @@
-//! What a fast start does to a reader's waits, on the simulator's clock.
+//! What a visit does to a reader's waits, on the simulator's clock.
 
 use std::collections::BTreeMap;
 
 use shelf_circuit::BEAT;
-use shelf_net::{fast_start::LENGTH, roster::House};
+use shelf_net::{roster::House, visit::LENGTH};
 use shelf_server::steward::Order;
 use shelf_sim::{ClusterSpec, scenario::CourierLie};
 use tokio::time::sleep;
@@ -23,7 +23,7 @@ fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
         let client = visit(&cluster, Lane::Reader).await;
         assert!(document.wait(&client).await < seconds(2.3));
         for hop in [2, 1, 0] {
-            let server = cluster.server(&client.carrier().fast_circuits()[0].path()[hop]);
+            let server = cluster.server(&client.carrier().visit_circuits()[0].path()[hop]);
             let freeze = async {
                 sleep(seconds(0.7)).await;
                 server.machine.pause();
@@ -45,7 +45,7 @@ fn b842_on_a_long_path_too_standbys_take_over_from_a_dead_guard() {
             world.set_conditions(Conditions { delay: seconds(0.05), ..Conditions::default() });
             let client = visit(&cluster, Lane::Reader).await;
             sleep(BEAT + BEAT * *quarter / 4).await;
-            let tails = || client.carrier().fast_circuits();
+            let tails = || client.carrier().visit_circuits();
             let (guard, began) = (tails()[0].path()[0], Instant::now());
             cluster.server(&guard).kill();
             while tails().iter().filter(|it| it.path()[0] != guard).count() < 2 {
@@ -67,7 +67,7 @@ fn a_fetch_that_began_on_the_steady_lane_moves_over_and_outlasts_a_fast_liar() {
         let client = cluster.visitor(world.machine(None), Lane::Reader, None, [2; 32]);
         assert!(document.wait(&client).await < seconds(4.0) + BEAT);
         CourierLie::WrongBytes
-            .start(cluster.server(&client.carrier().fast_circuits()[0].courier()));
+            .start(cluster.server(&client.carrier().visit_circuits()[0].courier()));
         let wait = document.wait(&client).await;
         assert!(wait < seconds(5.0), "{wait:?}");
     });
@@ -79,7 +79,7 @@ fn a_transfer_goes_on_across_the_end_and_a_laptop_that_wakes_starts_fast_again()
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let document = Document::publish(&cluster, 200_000).await;
         let client = visit(&cluster, Lane::Pocket).await;
-        let left = client.carrier().fast_start().unwrap().time_left();
+        let left = client.carrier().visit().unwrap().time_left();
         assert!(left > seconds(370.0));
         sleep(left - seconds(10.0)).await;
         // Ten seconds bring 160 KB, and the steady lane would take 49 s over all of it.
@@ -101,7 +101,7 @@ fn a_transfer_goes_on_across_the_end_and_a_laptop_that_wakes_starts_fast_again()
 }
 
 #[test]
-fn no_step_of_the_date_starts_a_fast_start() {
+fn no_step_of_the_date_starts_a_visit() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let client = visit(&cluster, Lane::Pocket).await;
@@ -125,7 +125,7 @@ fn a_slow_line_finds_its_step_within_seconds_and_keeps_its_guard() {
             // Each connection queues by itself for what the steady link leaves of the line.
             let (id, rate, mut free_at) = (machine.id(), bits / 8.0 - 36e3, BTreeMap::new());
             let _line = world.tap(move |packet| {
-                if packet.fast_start_asked().is_some() {
+                if packet.visit_asked().is_some() {
                     free_at.insert(packet.connection, Duration::ZERO);
                 }
                 if let Some(free_at) =
@@ -167,7 +167,7 @@ fn key_circuits_move_to_the_paths_of_a_newer_roster() {
             assert_eq!(cluster.order(Order::Revoke(middle.id())).await, 3);
         }
         sleep(cluster.plan.grace).await;
-        let circuits = client.carrier().fast_circuits();
+        let circuits = client.carrier().visit_circuits();
         let is_new = |id| newcomers.iter().any(|it| it.id() == id);
         assert!(circuits.len() == 2 && circuits.iter().all(|it| is_new(it.path()[1])));
     });

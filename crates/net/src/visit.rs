@@ -1,4 +1,4 @@
-//! A visit's fast start: one more link that a client keeps for its first minutes, in room that the
+//! A visit: one more link that a client keeps for its first minutes, in room that the
 //! fleet has to spare. Its lane follows one timetable for everyone, and never demand (R7).
 
 use std::time::Duration;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{
-    fast_start::{WHOLE_VISITS_A_DAY, bytes_max},
     lane::Lane,
+    visit::{WHOLE_VISITS_A_DAY, bytes_max},
 };
 
 /// Costs are kept in such parts of a whole visit, so that they do not show how long one lasted.

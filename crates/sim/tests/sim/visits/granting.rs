@@ -1,4 +1,4 @@
-//! Fast starts use only room that nobody else wants (R23).
+//! Visits use only room that nobody else wants (R23).
 
 use std::sync::{Arc, Mutex};
 
@@ -8,9 +8,9 @@ use shelf_client::{
     carrier::{FastRecord, Settings, paths},
 };
 use shelf_net::{
-    fast_start::{MARK, since_mark},
     host::Purpose,
     roster::House,
+    visit::{MARK, since_mark},
 };
 use shelf_server::Limits;
 use shelf_sim::ClusterSpec;
@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use super::*;
 
-/// One server in each house, whose middle has room for two fast starts and a little more.
+/// One server in each house, whose middle has room for two visits and a little more.
 fn narrow(world: &World) -> Cluster {
     let limits = Limits { bandwidth: Some(4_000_000), ..Limits::default() };
     let plan = ClusterSpec { servers: 3, seed_stripes: 0, limits, ..ClusterSpec::default() };
@@ -59,7 +59,7 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
 }
 
 #[test]
-fn fast_starts_cost_a_full_network_not_one_steady_reader() {
+fn visits_cost_a_full_network_not_one_steady_reader() {
     let admitted = |are_fast: bool| {
         World::run(7, async |world| {
             let (cluster, mut clients) = (narrow(&world), Vec::new());
@@ -126,18 +126,18 @@ fn a_visit_that_found_room_for_one_leg_gets_its_second_once_there_is_more() {
         sleep(seconds(5.0)).await;
         let second = cluster.visitor(world.machine(None), Lane::Reader, None, secret);
         sleep(seconds(12.0)).await;
-        assert_eq!([&first, &second].map(|it| it.carrier().fast_circuits().len()), [2, 1]);
+        assert_eq!([&first, &second].map(|it| it.carrier().visit_circuits().len()), [2, 1]);
         first.machine.kill();
         sleep(seconds(20.0)).await;
         assert_eq!(
-            (step(&second), second.carrier().fast_circuits().len()),
+            (step(&second), second.carrier().visit_circuits().len()),
             (Some(Lane::Sprint), 2)
         );
     });
 }
 
 #[test]
-fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_fast_start() {
+fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_visit() {
     World::run(2, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let document = Document::publish(&cluster, 100_000).await;
@@ -175,7 +175,7 @@ fn an_address_that_holds_every_fast_link_gives_one_up_to_a_visitor() {
             Client::start(stranger.clone(), settings, None)
         });
         sleep(seconds(2.0)).await;
-        assert_eq!(flood.iter().filter(|it| it.carrier().fast_start().is_some()).count(), 4);
+        assert_eq!(flood.iter().filter(|it| it.carrier().visit().is_some()).count(), 4);
         let visitor = visit(&cluster, Lane::Reader).await;
         assert_eq!(step(&visitor), Some(Lane::Sprint));
         sleep(seconds(1.0)).await;

@@ -19,7 +19,7 @@ fn a_client_runs_the_same_key_circuits_however_the_relays_ticks_fall() {
             for _ in 0..12 {
                 let client = cluster.visitor(world.machine(None), lane, None, [1; 32]);
                 sleep(seconds(world.rng().random_range(7.0..8.0))).await;
-                let circuits = client.carrier().fast_circuits();
+                let circuits = client.carrier().visit_circuits();
                 assert_eq!(circuits.len(), 2);
                 chosen.insert(BTreeSet::from_iter(circuits.iter().map(|it| it.path()[1])));
                 client.machine.kill();
@@ -47,7 +47,7 @@ fn a_visit_keeps_one_middle_and_draws_from_whole_houses_and_guards_and_paths_spa
         };
         for _ in 0..30 {
             for (paths, visitor) in seen.iter_mut().zip(&visitors) {
-                paths.extend(visitor.carrier().fast_circuits().iter().map(|it| it.path()));
+                paths.extend(visitor.carrier().visit_circuits().iter().map(|it| it.path()));
                 assert!(visitor.carrier().paths().iter().all(is_apart));
             }
             sleep(seconds(2.0)).await;

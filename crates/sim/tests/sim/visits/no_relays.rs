@@ -1,4 +1,4 @@
-//! A fast start whose guard grants it, and whose middles refuse its lane.
+//! A visit whose guard grants it, and whose middles refuse its lane.
 
 use std::collections::BTreeSet;
 
@@ -22,9 +22,9 @@ fn a_client_does_not_call_itself_fast_while_no_relay_takes_its_key_circuits() {
         let carrier = client.carrier();
         sleep(seconds(5.0)).await;
         for _ in 0..30 {
-            assert!(step(&client).is_some() && carrier.fast_circuits().is_empty());
+            assert!(step(&client).is_some() && carrier.visit_circuits().is_empty());
             assert_eq!(carrier.down_rate(), Lane::Reader.down_rate());
-            assert_eq!(carrier.fast_start_for_fetches(), None);
+            assert_eq!(carrier.visit_for_fetches(), None);
             sleep(seconds(1.0)).await;
         }
         drop(refusals);

@@ -1,4 +1,4 @@
-//! Tells whether the client's line keeps up with a fast link. The link is always full, so this
+//! Tells whether the client's line keeps up with a visit's link. The link is always full, so this
 //! shows nothing of what it carries.
 
 use std::time::Duration;

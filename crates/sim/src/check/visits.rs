@@ -4,9 +4,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_net::{
-    fast_start::{LENGTH, WARM_FROM, steps},
     lane::{Direction, Lane},
     link::schedule::{Beat, Mode, opening_time},
+    visit::{LENGTH, WARM_FROM, steps},
 };
 
 use super::steady::{Break, Excuse};
@@ -39,7 +39,7 @@ struct Link {
 }
 
 impl Watch {
-    /// Judges a packet of `client`, and says whether it was of a fast link.
+    /// Judges a packet of `client`, and says whether it was of a visit's link.
     pub fn see(
         &mut self,
         packet: &Packet,
@@ -50,7 +50,7 @@ impl Watch {
         if packet.from_dialler {
             self.alive_at.insert(client, packet.at);
         }
-        let fault = match (self.links.get_mut(&packet.connection), packet.fast_start_asked()) {
+        let fault = match (self.links.get_mut(&packet.connection), packet.visit_asked()) {
             (Some(link), _) => link.see(packet),
             (None, Some(asked)) => self.open(packet, lane, asked),
             (None, None) => return false,
