@@ -6,7 +6,7 @@ import os
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -83,9 +83,12 @@ def await_idle_processors() -> None:
 
 def favour_all_but_servers(nodes: TestNodes, load: Load, stop: threading.Event) -> None:
     """A steward, a client and this script would each get only one server's share of the machine."""
-    stewards = [partial(nodes.pid, "stewards", it) for it in STEWARDS]
+    stewards: list[Callable[[], int]] = [
+        partial(nodes.pid, "stewards", it) for it in STEWARDS
+    ]
     while not stop.wait(1):
-        for pid in [os.getpid, *stewards, *(it.pid for it in list(load.clients))]:
+        clients: list[Callable[[], int]] = [it.pid for it in list(load.clients)]
+        for pid in [os.getpid, *stewards, *clients]:
             with suppress(OSError, RuntimeError, ValueError):
                 favour(pid())
 
