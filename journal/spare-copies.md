@@ -54,7 +54,31 @@ A 4 GB file does not fit in the simulator. In a model of one greedy strike on 2,
 | 750 | 0 | 26% | 83% |
 | 900 | 0.1% | 96% | 100% |
 
-The raid on a wholly full fleet (`RAID_FULL=80`) has not been run to its end. By calculation, a full fleet of 800 TB has room for the copies of 24% of its stripes, and reliably keeps the last 19%: 58 million stripes. That is 19 million small files, or at least 10 TB of large ones.
+## A full fleet
+
+With `RAID_FULL=80`, only the repair reserve is free. Each row is one seed, with 3,000 simulated servers, of which 150 are the raider's from the start.
+
+| Files | Raid | Taken | Waits |
+|---|---|---|---|
+| Three that had lost their spare copies, and were then read by twelve people | As above | 225, then 300 | 17 to 21 s, then 17 to 19 s |
+| 10 KB, lately published | [The raider's](independent-raid.md) waves | 194, then 280 | 15, then 33 s |
+| 100 KB, lately published | All three root stripes | 229 | 22 s |
+| Four of 10 KB to 2 MB, lately published | Denials and busy holders, at once | Up to 257 | 11 to 41 s |
+
+Three faults of the tests stood in the way, and the product was not changed for any.
+
+1. They planted blocks during the holders' first sweep. Full holders then report a loss to all others, and reviews took three quarters of the time.
+2. One turned over all spare copies within a grace period, in which holders renew a copy only once. A randomizer was left with none, and its file did not come.
+3. The other removed the copies of the files' own randomizers with those of older stripes. Five of six files did not come.
+
+**How many files that is.** `a_full_fleet_keeps_spare_copies_of_the_stripes_that_were_read_last` reads all 666 stripes of 60 full holders in turn. These are the copies that a stripe has left, of 72:
+
+| Read among the last | 19% | 19 to 21% | 21 to 23% | 23 to 25% | 25 to 27% | Past 32% |
+|---|---|---|---|---|---|---|
+| Mean | 69 | 67 | 60 | 39 | 16 | 0 |
+| Least | 66 | 64 | 47 | 18 | 6 | 0 |
+
+That agrees with the calculation: room for 24%, and the last 19% kept reliably. Projected to 800 TB, it is 58 million stripes. That is 19 million small files, or at least 10 TB of large ones.
 One reader does not count as "read", or disks would show what that reader fetched (R14). It takes three couriers at one holder, so three to seven readers.
 
 ## Costs

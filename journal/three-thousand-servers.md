@@ -56,7 +56,7 @@ So the 308 s of 0.5 were not reproduced, and there is no ratio. Whether the serv
 
 ## Under load and raids
 
-Release builds on a calm machine of 32 cores and 128 GiB, with `--capacity 6MiB` in memory. It had no nftables, so no server was cut off. **The history check has not finished with 3,000 servers.**
+Release builds on a calm machine of 32 cores and 128 GiB, with `--capacity 6MiB` in memory. It had no nftables, so no server was cut off.
 
 | | Share of the cores | Sockets | Memory |
 |---|---|---|---|
@@ -75,3 +75,30 @@ Every block had three copies when it was counted, 80 s after that kill. There we
 Each wiped holder also tells all 2,000 others, so one raid brings over 100,000 handshakes. That is nothing to a real fleet.
 
 With `--no-twins`, on a busy machine, 300 servers kept every promise through two raids (1,203 fetches), and 600 through five (2,614).
+
+## The whole check with 3,000
+
+`check_history.py raids --servers 3000 --capacity 4MiB --no-twins --faults kill freeze slow wipe rollback` ended in 799 s on the same machine, in one run. That is five raids of a tenth, a blackout, and the loss of another tenth.
+**The mark of "every promise kept" is missed: 11 of 18 checks held.** Nothing was lost or wrong. The cores were full for 57% of the time, with up to 3,300 threads waiting, and memory reached 80 GB.
+
+| Check | Outcome |
+|---|---|
+| P1, P2, P5, P7, R10, R15, R16, R21 to R23 | Kept, over 78 keys and 3,823 fetches |
+| P4 | Kept: three copies 73 s after 300 servers were lost |
+| P3 | Broken 29 times. Two fetches failed. The steady added wait was 0.5 s at the median, and 131 s at p99 |
+| P6, R8 | Two `newsroom` clients fell below their lane's rate. They received 14 and 19% less when busy than when idle (B860) |
+| R18 | One post of 16 had no answer after 300 s |
+| R19 | Broken 10 times. Titles reached `pocket` up to 399 s late, as in B890 |
+| R24 | 3 of 140 tokens were lost |
+| Folders | Two searches took 72 and 92 s |
+
+A lack of processors is the likely cause of each, since a server has a hundredth of a core and raids come a minute apart. None was traced, so only more machines can show that. With two raids, 750 servers had kept all 16 checks of that day.
+
+**What is quadratic.** Every holder works out the ranges of every holder that leaves, returns or is wiped. Walking the ring took 17 to 26% of the machine, and is the largest named cost. Every wiped holder also dials all others.
+Handshakes were at least a quarter of a small profile of 450 servers. A raid comes to about 2 s of CPU for each holder, which matters only where they share a machine.
+
+1. **An earlier run was cut at 865 s,** just after the blackout. None of its 3,114 fetches failed, and the slowest took 105 s. Reading the disks took up to 101 s, since the script had one server's share of the cores.
+   Stewards, clients and the script now go first. A reading takes under 9 s, but those pauses had also let the fleet recover between raids, so the later run is the harsher one.
+2. **Reports of wiped disks now gather** for up to 10 s in a large fleet. A hundred in 25 s bring three reviews, where each brought its own.
+3. **A steward's list that changes no majority** no longer has the roster made again. The gain of these two was not measured apart, and the machine still fills.
+4. **A wrong guess:** that gossip's handshakes feed the overload. A rest after each round changed 3,506 calls to 3,488 among 1,000 simulated servers, and was not kept.
