@@ -235,7 +235,8 @@ fn known_bug_k60_nor_do_all_that_the_client_has_a_path_to() {
 #[test]
 fn each_circuit_draws_its_own_couriers_to_pass_picks_on_to() {
     World::run(1, async |world| {
-        let rig = Rig::with_servers(&world, 30, 30, 600);
+        // The client's own six couriers are never drawn. Among four others, fair draws often agree.
+        let rig = Rig::with_servers(&world, 60, 30, 600);
         let baits = rig.cluster.seed_stripes[..2].to_vec();
         rig.meddle(move |_, errand, answer| match errand {
             Errand::Pick { .. } => Ok(wire::encode(&baits).into()),
