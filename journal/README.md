@@ -44,6 +44,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [congestion](congestion.md): Use BBR on every socket.
 - [fourth-hop](fourth-hop.md): Put an usher between a visitor's guard and its middle (B740, B742).
 - [usher-checked-from-outside](usher-checked-from-outside.md): Warm guards and lost packets take the usher past its marks (B800 to B803).
+- [one-guard-in-a-visit](one-guard-in-a-visit.md): Keep a visitor to one guard, and why a pass gets no usher (B801 to B803, B840, B843).
 - [visits-waits](visits-waits.md): Where a visit's waits go, and why no errand orders a whole range (B741).
 - [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.
@@ -53,6 +54,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [leaving-guards](leaving-guards.md): Judge a guard by its failed paths, not by a clock.
 - [interruptions](interruptions.md): A pause or a suspicion costs only its own time.
 - [tail](tail.md): What the slowest 1% of fetches wait for.
+- [failed-guards](failed-guards.md): What the slowest fetches wait for in 0.6 (B841, B842).
 - [hedging](hedging.md): When a courier gives up on a holder.
 - [fair-guards](fair-guards.md): Share a full guard between addresses.
 - [uneven-fleet](uneven-fleet.md): Spread clients and reads by bandwidth, with room for a failure.
