@@ -352,4 +352,5 @@ One file for each: who found it, its cause, the fix and its cost.
 - [b610-b702-a-visits-clock-and-budget](b610-b702-a-visits-clock-and-budget.md): B610, B702: a visit counts time asleep, and the bytes of dropped connections.
 - [b771-too-many-seals](b771-too-many-seals.md): B771: too many seals at once, and none ended.
 - [b704-late-index-and-shared-tails](b704-late-index-and-shared-tails.md): B704, B705: a late index, and a tail with a feed and a key.
+- [b591-old-proofs](b591-old-proofs.md): B591, B823: a surplus copy went on old proofs, and why a grown store still shows its later blocks.
 - [b820-hints-and-bills](b820-hints-and-bills.md): B820 to B826: hints left by a resize, traffic that was not billed, and words that search missed.
