@@ -35,6 +35,8 @@ from testnet import Client, Document, Network, in_parallel, network
 
 SAVED = "handed to your browser"
 LINKED_GUARDS = 3
+# Columns of /proc/net/tcp.
+OWN_ADDRESS, PEER_ADDRESS = 1, 2
 # Longer than a guard waits for a silent client.
 LOCKED_S = 20
 # What any other local file could read.
@@ -130,11 +132,14 @@ class Checks:
         self.ports = list_guards_sites(net)
         self.url = serve_site(net)
 
-    def linked(self) -> set[int]:
-        """The ports of the guards' sites that have a connection open."""
+    def linked(self, column: int = OWN_ADDRESS) -> set[int]:
+        """The ports of the guards' sites that have a connection open.
+
+        Caddy's own sockets are IPv6, so its ports show only as a peer's address.
+        """
         rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
         site = bytes(map(int, reversed(SITE.split(".")))).hex().upper()
-        ends = {row[1] for row in rows if row[3] == "01"}
+        ends = {row[column] for row in rows if row[3] == "01"}
         return {port for port in self.ports if f"{site}:{port:04X}" in ends}
 
     def load(self, tab: Tab, url: str) -> None:
@@ -157,7 +162,7 @@ class Checks:
             open_held(tab)
             tab.click("#save")
             await_download(folder, self.small)
-            demand(self.linked(), f"{folder.name} saves a file over wss://")
+            demand(self.linked(PEER_ADDRESS), f"{folder.name} saves a file over wss://")
             wait_for(lambda: self.stored(tab)["guards"][-1], "a visit is counted")
             wait_for(
                 lambda: self.stored(tab)["guards"][-4:] != spent, "the visit is counted"
