@@ -65,4 +65,4 @@ By the crowd's model that is about as good as a pasted key. No game was played w
 Bridges are one more sealed record, padded so that its length does not show them. If anything is sealed, an answer without the passphrase asks before it connects directly.
 A private window at the site cannot be told from a first visit, and still connects at once.
 
-The page's blob of a save lasts until it is collected. Large untouched buffers now bring that on. A killed Chromium still leaves its copy: encrypting the spool would not help, since the download needs a plain one.
+The page's blob of a save lasts until it is collected. Large untouched buffers are now meant to bring that on. The case passes without them too, so their gain is not shown. A killed Chromium still leaves its copy: encrypting the spool would not help, since the download needs a plain one.
