@@ -46,6 +46,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [usher-checked-from-outside](usher-checked-from-outside.md): Warm guards and lost packets take the usher past its marks (B800 to B803).
 - [one-guard-in-a-visit](one-guard-in-a-visit.md): Keep a visitor to one guard, and why a pass gets no usher (B801 to B803, B840, B843).
 - [visits-waits](visits-waits.md): Where a visit's waits go, and why no errand orders a whole range (B741).
+- [a-visit-traced](a-visit-traced.md): A visit's megabyte hop by hop, and the usher's price (B743, B830 to B833).
 - [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.
 - [full-root](full-root.md): Fill the root stack, and let the first feed circuits live longer.

@@ -87,4 +87,4 @@ These are release builds with 30 visitors for 75 s, at 80 ms and with raids, on 
 
 **So the usher seems to cost 0.7 s, where 0.5 is allowed.** The rows did not alternate. We meant them to, but a copied build folder gave both sides the same program.
 The last row's three ran at once, on a host that kept its processors waiting for 1,715 s beside 2,800 s of work, so it may overstate the price. It agrees with the earlier 0.64 s.
-The heartbeat costs 0.07 to 0.23 s. The usher must win back about 0.2 s in runs that do alternate, or be taken out.
+The heartbeat costs 0.07 to 0.23 s. The usher must win back about 0.2 s in runs that do alternate, or be taken out. [It did](a-visit-traced.md#the-usher-stays).
