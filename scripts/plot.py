@@ -109,7 +109,7 @@ def rush() -> None:
     across = Axis.reaching(columns["visits"][-1][0] / 60, " min")
     waits = {"median": "report_p50", "p99": "report_p99"}
     for title, names, factor, unit in (
-        ("Visits under way", {"": "visits"}, 1, ""),
+        ("At the guards", {"clients": "clients", "visits": "visits"}, 1, ""),
         ("Guards' spare bandwidth that is lent", {"": "guard_lent"}, 100, "%"),
         ("The wait for the report, by time of arrival", waits, 1, " s"),
     ):
