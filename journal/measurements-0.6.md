@@ -5,12 +5,67 @@ Each network had its own namespace. "0.5" is 4fb5aabc with `bench --mode cover` 
 
 ## Method
 
-**0.5 and 0.6 ran at the same time, not in turn.** Six visits of ten minutes in a row did not fit, and equal times also give both the same neighbours on the host.
+**0.5 and 0.6 mostly ran at the same time, not in turn.** Six visits of ten minutes in a row did not fit, and equal times also give both the same neighbours on the host.
 
 **Why `scripts/visitors.py` exists.** 0.5's benchmark has no visit of ten minutes, no default visitor and no wait from the launch, and neither version's varies the size. The script uses only commands, so it times both alike.
 It differs from `bench` in three ways. A fetch includes starting a command. A launch is `client start` and then `fetch`, so the request is made only once the client is ready. And a raid's victims return after 10 s, even if a fetch still waits for them.
 
-<!-- final -->
+## The benchmark
+
+These are of 198a732f. Five networks ran at once, on six or seven cores each, and the machine was 45% busy. **Each has two runs, not three:** the time for all was up before the third ended. No fetch failed.
+
+```sh
+wide_area -- lanternshelf bench --mode visits --files 7 --clients 30 --feeds 2 --follows 1 --grace 30s --duration 125s --client-threads 2
+lanternshelf bench --client-threads 4 --servers 60 --clients 400 --size-min 14KB --size-max 800KB --fetches 1500
+lanternshelf bench --client-threads 4 --mode idle --servers 12 --clients 2000 --duration 20s
+lanternshelf bench --client-threads 4 --mode cover --clients 200 --duration 25s
+```
+
+| Median / p99 / worst (count) | 0.6 | 0.6 | 0.5 | 0.5 |
+|---|---|---|---|---|
+| `visits`: 1 MiB early | 2.25 / 6.08 / 6.71 (254) | 2.27 / 5.57 / 6.89 (277) | 2.20 / 3.66 / 4.68 (306) | 2.25 / 4.32 / 5.18 (302) |
+| From the launch | 5.68 / 10.0 / 10.0 (55) | 5.73 / 8.71 / 8.71 (57) | | |
+| Servers' ms and MB for a MB | 46.5, 4.54 | 46.6, 4.64 | 62.8, 3.14 | 66.2, 3.13 |
+| `raids`: added wait | 0.344 / 0.923 / 3.32 (1,897) | 0.336 / 0.940 / 2.30 (1,878) | 0.262 / 0.906 / 1.71 (1,938) | 0.245 / 0.819 / 1.36 (1,947) |
+| ms and KB for a reader-second | 4.18, 139.4 | 4.10, 141.2 | 4.77, 135.2 | 4.51, 137.1 |
+| `idle`: the same | 0.864, 113.7 | 0.946, 113.6 | 0.880, 110.2 | 0.866, 110.2 |
+| `cover`: ms and MB for a MB | 14.85, 3.71 | 15.30, 3.71 | 23.78, 2.98 | 25.15, 2.97 |
+
+## Whole visits
+
+Three networks of 198a732f ran `scripts/visitors.py --also=--steady`, and three of 0.5 ran it with `--also=--no-steady`. All six shared 28 cores. **That was too many:** in one early minute the machine was 81% busy, at a load of 51. No fetch failed.
+Cells are median / p99, run by run.
+
+| | 0.6 | 0.6, `--steady` | 0.5 | 0.5, `--no-steady` |
+|---|---|---|---|---|
+| 1 MiB, any time (173 to 297 a run) | 16.5 / 37.6; 14.0 / 33.7; 15.5 / 33.6 | 33.4 / 58.8; 33.5 / 53.7; 33.4 / 52.1 | 33.2 / 43.2; 33.5 / 41.3; 33.3 / 43.7 | 32.8 / 34.5; 32.9 / 34.7; 32.9 / 35.0 |
+| Its first two minutes (29 to 58) | **17.2** / 48.1; 4.19 / 30.8; **14.2** / 33.0 | 35.1 / 65.9; 33.8 / 60.5; 34.5 / 52.2 | 34.3 / 44.2; 34.3 / 41.7; 34.4 / 45.7 | 2.71 / 8.66; 4.69 / 24.3; 2.52 / 10.3 |
+| From the launch (28 to 150) | 6.47 / 22.3; 6.56 / 20.5; 6.53 / 33.4 | 37.5 / 55.1; 37.3 / 52.8; 37.4 / 53.6 | 35.6 / 44.0; 36.1 / 43.7; 36.7 / 44.3 | 4.62 / 13.5; 4.63 / 10.0; 4.57 / 19.1 |
+| Titles (77 to 87; 4 by 0.5's default) | 3.87 / 7.92; 3.77 / 7.56; 3.81 / 16.1 | 3.88 / 9.31; 3.98 / 9.84; 3.93 / 12.1 | 131 / 146; 127 / 169; 124 / 133 | 3.95 / 11.4; 3.92 / 9.31; 3.92 / 25.7 |
+| `pocket`, any time (287 to 297) | 13.2 / 25.3; 13.4 / 26.7; 13.7 / 31.7 | 14.4 / 28.8; 14.4 / 34.1; 14.4 / 28.4 | 13.7 / 22.5; 13.7 / 20.2; 13.9 / 21.2 | 13.5 / 20.3; 13.4 / 20.3; 13.3 / 23.4 |
+| Its first two minutes | 4.20; 4.31; 4.98 | 16.3; 14.7; 15.6 | 14.8; 14.4; 14.9 | 4.04; 3.88; 3.85 |
+| 10 KB (4 to 16) | 0.82; 0.83; 0.75 | 1.15; 1.16; 1.03 | 1.04; 1.15; 0.99 | 0.75; 0.78; 0.72 |
+| 30 KB | 0.89; 0.88; 0.86 | 1.70; 1.68; 1.71 | 1.62; 1.67; 1.62 | 0.78; 0.85; 0.71 |
+| 100 KB | 1.00; 0.97; 0.97 | 3.76; 3.90; 3.75 | 3.71; 3.76; 3.74 | 0.94; 0.89; 0.92 |
+| 300 KB | 1.23; 1.19; 1.09 | 10.1; 10.0; 9.96 | 10.2; 10.2; 10.1 | 1.17; 1.12; 1.13 |
+| 1 MB | 2.27; 2.31; 2.17 | 31.6; 32.6; 46.2 | 31.6; 31.5; 31.9 | 2.22; 2.22; 2.24 |
+| 3 MB | 5.11; 4.69; 5.52 | 95.2; 110; 94.7 | 94.0; 99.6; 94.6 | 4.59; 4.51; 4.45 |
+| 10 MB | 12.9; 13.6; 16.2 | 319; 314; 312 | 318; 315; 323 | 12.6; 12.6; 12.6 |
+| 30 MB | 43.0; 40.9; 41.2 | | | 36.2; 36.7; 35.6 |
+
+The plot has the middle one of each three.
+
+**In two runs, 0.6's long visits were slow from their start (B880).** They all began in the first 20 s, with every other client on the machine. The repeated short visits of the same networks took a median of 2.2 to 2.3 s over 1 MB.
+A visit only steps down, so our guess is that an early shortage of processor time cost them their rate for good. We did not trace it. 0.5's suffered far less in the same minutes.
+
+Beside them, one `bench --mode visits --servers 15 --clients 50 --files 2 --feeds 2 --follows 1 --grace 30s --other-feeds 50000 --stay 10s` ran at 80 ms. A recent title took a median of 3.23 s, and 5.63 at worst of 12. A quiet feed's took 8.68, and 14.0 at worst of 13.
+So did `scripts/versus.py --visitors`, with no delay, which gives the manual its visitor. 10 KB took 0.33 to 0.42 s, and with the guard, middle or courier frozen 1.83 to 1.88, 0.71 to 0.79 and 0.22 to 0.44. 1 MB took 1.45 to 1.55. 100 MB took 124, and 121 with a middle frozen.
+
+## Figures from other entries
+
+[The large store](full-disks.md) was recorded in b0374ec4, and [the large leak](large-leaks.md) in e05a792e to aa3f4420. Neither was run again, and nor were the interfaces or the browser below. The browser's first download is from [its own entry](browser-client.md#size).
+The rush's entry has its runs on separate machines, and `docs/how-it-works/plots/rush.csv` has the manual's run over time.
+
 ## Earlier visits
 
 These short runs tried the script, before B830 to B832 were fixed. Cells are median / p99, with the count in brackets.
