@@ -133,6 +133,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [shorter-manual](shorter-manual.md): Say each fact once, and leave timers and postcard fields to the code.
 - [tests-changed-by-merging](tests-changed-by-merging.md): Each test that the redesigns of feeds, repair, the roster and the allowance changed.
 - [history-checker](history-checker.md): Judge the promises from a record.
+- [promise-check-0.6](promise-check-0.6.md): Each promise of 0.6 on real processes, the limits that were missed, and a verdict on changed tests.
 - [news-benchmark](news-benchmark.md): Measure feeds on real processes.
 - [stewards-checked-from-outside](stewards-checked-from-outside.md): What an independent check of the stewards' table found (B575 to B577).
 - [three-thousand-servers](three-thousand-servers.md): What grew with a fleet of 3,000.
