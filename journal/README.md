@@ -140,6 +140,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [thousand-servers](thousand-servers.md): What a raid costs 1,000 servers.
 - [rush](rush.md): Send waves of visitors at a fleet, and step older fast starts down to make room for new ones.
 - [sharing-a-rush](sharing-a-rush.md): Share a rush on the marks, and end the oldest visits first.
+- [a-rush-at-full-density](a-rush-at-full-density.md): Trace the slowest visitors, and run a rush on 30 servers of full size.
 - [large-run](large-run.md): Run 252,000 clients on many machines.
 - [baseline](baseline.md): The first measurements.
 - [measurements-0.2](measurements-0.2.md): The figures of 0.2.

@@ -88,6 +88,8 @@ Those were six runs of 400 s of 002f6adb, at a load of about 100, which may hide
 
 ## A question for separate machines
 
+[A later run](a-rush-at-full-density.md) filled a port, but without a policer or small packets.
+
 Does a 4-core guard fill a real port? Loopback has no driver, and a heartbeat sends 1.4 MB at once at 900 Mbit/s, which a provider's policer may drop. These commands put one guard on each of three machines, and have not been run.
 
 ```sh

@@ -94,6 +94,8 @@ That machine had a load of 12 to 60 from other work. None of the 493 visitors wa
 
 ## Projection
 
+[A later run at the full density](a-rush-at-full-density.md#projection) replaces this, and answers most of the questions below.
+
 Each server's load follows from visitors for each byte of port, which the slices keep at the target's value. The real one is a 2,000th of the target. Its median is within 2% of the roofline's 244 s, so we project about 250 s for 2 million.
 For the p99 the roofline gives 280 s, and we measured 468. A guard's count of clients varies by 14% in the slice and 3% at the target, so the truth should lie between. That is not shown.
 
