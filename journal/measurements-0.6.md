@@ -58,13 +58,24 @@ The plot has the middle one of each three.
 **In two runs, 0.6's long visits were slow from their start (B880).** They all began in the first 20 s, with every other client on the machine. The repeated short visits of the same networks took a median of 2.2 to 2.3 s over 1 MB.
 A visit only steps down, so our guess is that an early shortage of processor time cost them their rate for good. We did not trace it. 0.5's suffered far less in the same minutes.
 
-Beside them, one `bench --mode visits --servers 15 --clients 50 --files 2 --feeds 2 --follows 1 --grace 30s --other-feeds 50000 --stay 10s` ran at 80 ms. A recent title took a median of 3.23 s, and 5.63 at worst of 12. A quiet feed's took 8.68, and 14.0 at worst of 13.
+Two more networks then ran the same program with `--seconds 125`, on 16 cores each, and the machine was 13% busy. Their long visits began at full speed, which fits that guess. **No ten-minute visit on `reader` was timed on a calm machine here.**
+
+| Median / p99 | First | Second |
+|---|---|---|
+| 1 MiB in the first two minutes (57) | 2.32 / 5.83 | 2.22 / 8.72 |
+| From the launch (26) | 6.29 / 10.1 | 6.14 / 9.34 |
+| Titles (18, 19) | 3.84 / 7.73 | 3.78 / 4.81 |
+| `pocket` (59, 60) | 4.19 / 16.2 | 4.11 / 16.0 |
+
+The script raids about every 15 s. With a raid every half minute, `pocket`'s median over ten minutes was [5.7 s](a-visit-traced.md).
+
+Beside the six, one `bench --mode visits --servers 15 --clients 50 --files 2 --feeds 2 --follows 1 --grace 30s --other-feeds 50000 --stay 10s` ran at 80 ms. A recent title took a median of 3.23 s, and 5.63 at worst of 12. A quiet feed's took 8.68, and 14.0 at worst of 13.
 So did `scripts/versus.py --visitors`, with no delay, which gives the manual its visitor. 10 KB took 0.33 to 0.42 s, and with the guard, middle or courier frozen 1.83 to 1.88, 0.71 to 0.79 and 0.22 to 0.44. 1 MB took 1.45 to 1.55. 100 MB took 124, and 121 with a middle frozen.
 
 ## Figures from other entries
 
 [The large store](full-disks.md) was recorded in b0374ec4, and [the large leak](large-leaks.md) in e05a792e to aa3f4420. Neither was run again, and nor were the interfaces or the browser below. The browser's first download is from [its own entry](browser-client.md#size).
-The rush's entry has its runs on separate machines, and `docs/how-it-works/plots/rush.csv` has the manual's run over time.
+[The rush](a-rush-at-full-density.md) ran f2666063's network code, and `docs/how-it-works/plots/rush.csv` has that run over time.
 
 ## Earlier visits
 
@@ -99,7 +110,7 @@ The small folder has 30 files of 1.1 MB, and the large one 4,666 of 174 MB, or 3
 | Follow one feed, until its story has arrived unasked | 2.1 / 2.2 | 27.1 / 38.8 | 20.4 / 29.5 | 33.3 / 47.4 |
 | Thirty feeds | 61.7 / 62.7 | 59.8 / 61.1 | 60.6 / 60.6 | 59.4 / 59.4 |
 
-**The worst gap between interfaces was the page's snippets.** It asked for two at a time, where the SDK's example asks for all ten.
+**The worst gap between interfaces was the page's snippets.** It asked for two at a time, where the SDK's example asks for all ten. Since 01ce7dcd it asks for five in a call, which was not timed here.
 Saving a small file takes the page one round more, since it shows the head before it fetches the rest. One story's spread is no gap: a story that nobody opens is fetched at a random time (R20).
 
 ## In a browser

@@ -83,9 +83,11 @@ class Picture:
             self.parts.append(line(points, COLOURS[row], style))
             if len(curves) > 1:
                 y = top + ROW * (row + 0.7)
-                sample = [(LEFT + 10.0, y), (LEFT + 36.0, y)]
+                # Curves that end early leave room on the right.
+                x = max(points)[0] + 60 if max(points)[0] < WIDTH * 0.7 else LEFT + 10
+                sample = [(x, y), (x + 26, y)]
                 self.parts.append(line(sample, COLOURS[row], style))
-                self.parts.append(text(LEFT + 42, y + 4, label))
+                self.parts.append(text(x + 32, y + 4, label))
 
     def save(self, name: str) -> None:
         frame = f'viewBox="0 0 {WIDTH} {self.height}" width="{WIDTH}"'
