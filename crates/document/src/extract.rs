@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shelf_zip::{Directory, ReaderAt, is_zip_name};
 
 use crate::{
-    Error, Kind, Result,
+    Coverage, Error, Kind, Result,
     charset::decode_stream,
     escapes::{Unescaper, has_encoded_part},
     kind::START_BYTES,
@@ -80,11 +80,11 @@ impl Extraction<'_> {
             true => walk.zip(Place::default(), &mut file),
             false => walk.file(name, Place::default(), &mut file),
         };
-        walk.note(read.is_ok());
+        walk.note(read.unwrap_or(Coverage::Partial));
         rereader.finish(&mut |it| tell_text(it, out));
     }
 
-    fn file(&mut self, name: &str, place: Place, file: &mut dyn Read) -> Result {
+    fn file(&mut self, name: &str, place: Place, file: &mut dyn Read) -> Result<Coverage> {
         if is_zip_name(name) {
             return self.zip(place, &mut Cursor::new(read_whole(file)?));
         }
@@ -95,15 +95,15 @@ impl Extraction<'_> {
             let with_inner = std::mem::replace(&mut self.with_inner, false);
             let read = self.file(name, place, &mut unpacked);
             self.with_inner = with_inner;
-            self.note(unpacked.limit() > 0);
-            return self.spend(allowed - unpacked.limit()).and(read);
+            self.spend(allowed - unpacked.limit())?;
+            return Ok(read? & Coverage::whole_if(unpacked.limit() > 0));
         }
         let mut start = Vec::with_capacity(START_BYTES);
         if file.take(START_BYTES as u64).read_to_end(&mut start)? == 0 {
-            return Ok(());
+            return Ok(Coverage::Whole);
         }
         let file = start.chain(file);
-        let is_whole = match Kind::of_file(name, &start)? {
+        Ok(match Kind::of_file(name, &start)? {
             kind @ (Kind::Text | Kind::Csv) => {
                 let mut unescaper = Unescaper::of(name, &crate::decode(&start).0);
                 let mut unwrapper = Unwrapper::default();
@@ -118,39 +118,38 @@ impl Extraction<'_> {
                     tell(unescaper.push(text));
                 })?;
                 tell(unescaper.finish());
-                !is_garbled && !is_coded
+                Coverage::whole_if(!is_garbled && !is_coded)
             }
             Kind::Html => {
                 let mut stripper = Stripper::new();
                 let is_garbled = decode_stream(&start, file, |it| self.text(&stripper.push(it)))?;
                 self.text(&stripper.finish());
-                !is_garbled && !crate::decode(&start).0.contains('\0')
+                Coverage::whole_if(!is_garbled && !crate::decode(&start).0.contains('\0'))
             }
             _ if self.is_cautious => return Err(Error::NoWorker),
-            Kind::Mail => return self.mail(place, &read_whole(file)?),
+            Kind::Mail => self.mail(place, &read_whole(file)?)?,
             Kind::Mailbox => {
-                return messages(BufReader::with_capacity(64 << 10, file))?.try_for_each(|it| {
+                messages(BufReader::with_capacity(64 << 10, file))?.try_for_each(|it| {
                     it.and_then(|(name, bytes)| self.attachment(place, &name, &bytes))
-                });
+                })?;
+                Coverage::Whole
             }
             Kind::Word => {
                 let office::Text { text, unseen, is_whole } = office::text_of(&read_whole(file)?)?;
                 self.text(&text);
                 self.text(&unseen);
                 // One with no text is likely to hold a scan.
-                is_whole && !text.trim().is_empty()
+                Coverage::whole_if(is_whole && !text.trim().is_empty())
             }
-            Kind::Sheets => return self.sheets(&read_whole(file)?),
-            Kind::Pdf => {
+            Kind::Sheets => self.sheets(&read_whole(file)?)?,
+            Kind::Pdf => Coverage::whole_if(
                 shelf_pdf::read_whole(read_whole(file)?, |page| self.text(&page_text(page)))
-                    .map_err(|_| Error::Damaged)?
-            }
-        };
-        self.note(is_whole);
-        Ok(())
+                    .map_err(|_| Error::Damaged)?,
+            ),
+        })
     }
 
-    fn mail(&mut self, place: Place, bytes: &[u8]) -> Result {
+    fn mail(&mut self, place: Place, bytes: &[u8]) -> Result<Coverage> {
         let mail = Mail::parse(bytes)?;
         let attachments = Vec::from_iter(mail.attachments());
         let mut texts = Vec::from_iter(mail.headers().into_iter().map(|(_, value)| value));
@@ -159,11 +158,14 @@ impl Extraction<'_> {
         texts.extend([body, mail.other_body()]);
         texts.extend(attachments.iter().map(|(name, _)| name.clone()));
         self.text(&texts.join("\n"));
-        self.note(!mail.is_damaged() && !is_coded);
-        attachments.iter().try_for_each(|(name, bytes)| self.attachment(place, name, bytes))
+        // Its own verdict is told before the files inside it.
+        self.note(Coverage::whole_if(!mail.is_damaged() && !is_coded));
+        attachments.iter().try_for_each(|(name, bytes)| self.attachment(place, name, bytes))?;
+        Ok(Coverage::Whole)
     }
 
-    fn sheets(&mut self, bytes: &[u8]) -> Result {
+    fn sheets(&mut self, bytes: &[u8]) -> Result<Coverage> {
+        let mut coverage = Coverage::Whole;
         for (name, sheet) in tables::sheets(bytes)? {
             let mut text = name + "\n";
             for row in sheet.iter().flat_map(tables::Sheet::rows).filter(|row| !row.is_empty()) {
@@ -173,12 +175,12 @@ impl Extraction<'_> {
                 }
             }
             self.text(&text);
-            self.note(sheet.is_some());
+            coverage &= Coverage::whole_if(sheet.is_some());
         }
-        Ok(())
+        Ok(coverage)
     }
 
-    fn zip(&mut self, place: Place, file: &mut dyn ReadSeek) -> Result {
+    fn zip(&mut self, place: Place, file: &mut dyn ReadSeek) -> Result<Coverage> {
         if place.zips == shelf_zip::DEPTH_MAX {
             return Err(Error::TooMuch);
         }
@@ -195,7 +197,7 @@ impl Extraction<'_> {
                 walk.file(member.path(), place, &mut opened.map_err(|_| Error::Damaged)?)
             })?;
         }
-        Ok(())
+        Ok(Coverage::Whole)
     }
 
     fn attachment(&mut self, place: Place, name: &str, mut bytes: &[u8]) -> Result {
@@ -209,7 +211,7 @@ impl Extraction<'_> {
         outer: Place,
         name: &str,
         size: u64,
-        read: impl FnOnce(&mut Self, Place) -> Result,
+        read: impl FnOnce(&mut Self, Place) -> Result<Coverage>,
     ) -> Result {
         let path = &if outer.depth == 0 { name.into() } else { format!("{}/{name}", outer.path) };
         if !self.with_inner {
@@ -218,9 +220,9 @@ impl Extraction<'_> {
         self.spend(FILE_COST)?;
         (self.tell)(Extracted::Inner(path.clone()));
         let place = Place { path, depth: outer.depth + 1, ..outer };
-        let is_read =
-            place.depth <= DEPTH_MAX && self.spend(size).and_then(|()| read(self, place)).is_ok();
-        self.note(is_read);
+        let is_allowed = place.depth <= DEPTH_MAX && self.spend(size).is_ok();
+        let coverage = if is_allowed { read(self, place).ok() } else { None };
+        self.note(coverage.unwrap_or(Coverage::Partial));
         Ok(())
     }
 
@@ -233,8 +235,8 @@ impl Extraction<'_> {
         tell_text(text, self.tell);
     }
 
-    fn note(&mut self, is_whole: bool) {
-        if !is_whole {
+    fn note(&mut self, coverage: Coverage) {
+        if coverage.is_partial() {
             (self.tell)(Extracted::Missing);
         }
     }

@@ -4,6 +4,7 @@
 //! is searched. A [`Parser`] runs them in a confined process.
 
 mod charset;
+mod coverage;
 mod escapes;
 mod extract;
 mod kind;
@@ -18,6 +19,7 @@ mod worker;
 mod wrapping;
 
 pub use charset::decode;
+use coverage::Coverage;
 pub use extract::Extracted;
 pub use kind::{Kind, START_BYTES};
 use serde::{Deserialize, Serialize};
