@@ -135,7 +135,7 @@ pub fn entry(widget: &Dict<'_>, is_drawn: bool) -> Option<Note> {
     Some(Note { label: inherited("T").and_then(text_of).unwrap_or_default(), text })
 }
 
-fn text_of(value: Object<'_>) -> Option<String> {
+pub fn text_of(value: Object<'_>) -> Option<String> {
     let text = match value {
         Object::String(text) => decode_string(&text),
         Object::Stream(text) => decode_string(&text.decoded_data().ok()?),

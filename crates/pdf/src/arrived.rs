@@ -17,10 +17,6 @@ use crate::{
 /// A long document is read in several goes, so that a page can be drawn between them.
 const TIME_MAX: Duration = Duration::from_secs(2);
 const TEXT_BYTES_MAX: usize = 2 << 20;
-/// A scan may bear a stamp or a page number in real text.
-const STAMP_WORDS_MAX: usize = 20;
-/// More glyphs than this in a row with no known character are words, and not ornaments.
-const SYMBOLS_MAX: usize = 8;
 
 /// The text of some pages.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -43,7 +39,7 @@ pub async fn read_from(mut excerpt: Excerpt<'_>, from: u32) -> Texts {
         let mut transcriber = Transcriber::default();
         return collect(from, async |index| {
             let page = pdf.pages().get(index as usize).ok_or(Error::NoSuchPage)?;
-            Ok(text_of(page, &mut transcriber).0)
+            Ok(text_of(page, &mut transcriber))
         })
         .await;
     }
@@ -53,7 +49,7 @@ pub async fn read_from(mut excerpt: Excerpt<'_>, from: u32) -> Texts {
     }
     collect(from, async |index| {
         with_page(&mut excerpt, index, false, |page, _| {
-            Ok(text_of(page, &mut Transcriber::default()).0)
+            Ok(text_of(page, &mut Transcriber::default()))
         })
         .await
     })
@@ -78,27 +74,9 @@ async fn collect(from: u32, mut read: impl AsyncFnMut(u32) -> Result<String, Err
     Texts { pages, next: None }
 }
 
-/// Passes on the text of each page of a whole file, and says whether that is all that it has to
-/// say. A scan's is not. It has no limits either.
-pub fn read_whole(file: Vec<u8>, mut take: impl FnMut(&str)) -> Result<bool, Error> {
-    let pdf = crate::excerpt::load(file)?;
-    let (mut transcriber, mut is_whole, mut has_text) = (Transcriber::default(), true, false);
-    for page in pdf.pages().iter() {
-        let (text, is_page_whole) = text_of(page, &mut transcriber);
-        is_whole &= is_page_whole && !crate::content::is_broken(page);
-        has_text |= !text.is_empty();
-        take(&text);
-    }
-    Ok(is_whole && has_text)
-}
-
-/// A page's words and notes, and whether none seem to be missing.
-fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> (String, bool) {
+/// A page's words and notes.
+fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> String {
     let stale = fields::stale(page, transcriber);
-    let read = transcriber.page(page);
-    let is_scan = read.scan_width.is_some() && read.words.len() <= STAMP_WORDS_MAX;
-    let is_whole = !(is_scan || read.is_cut || read.unknown_run > SYMBOLS_MAX);
-    let text = text::joined(&fields::with_values(read.words, stale));
-    let notes = annotations::notes(page, false).0;
-    (notes.iter().fold(text, |text, note| text + "\n" + &note.text), is_whole)
+    let text = text::joined(&fields::with_values(transcriber.page(page).words, stale));
+    annotations::notes(page, false).0.iter().fold(text, |text, note| text + "\n" + &note.text)
 }

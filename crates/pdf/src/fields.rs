@@ -173,6 +173,7 @@ fn lines(value: &str, area: Rect, angle: f64, size_max: f64) -> Vec<Word> {
         size: size as f32,
         angle: angle as f32,
         undrawn: true,
+        ..Word::default()
     };
     rows.into_iter().enumerate().map(word).collect()
 }

@@ -19,6 +19,7 @@ mod render;
 mod sparse;
 mod strings;
 mod text;
+mod whole;
 mod worker;
 mod xref;
 
@@ -31,10 +32,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     annotations::Note,
-    arrived::{Texts, read_arrived, read_whole},
+    arrived::{Texts, read_arrived},
     render::{WIDTH_MAX, draw},
     strings::decode_string,
     text::{Text, Transcriber, Word},
+    whole::read_whole,
     worker::{WORKER_COMMAND, Worker, serve, work},
 };
 

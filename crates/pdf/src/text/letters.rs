@@ -8,16 +8,17 @@ use std::{
 use hayro::{
     hayro_interpret::{
         BlendMode, ClipPath, Device, DrawMode, DrawProps, Image, ImageDrawProps,
-        InterpreterSettings, SoftMask,
+        InterpreterSettings, Paint, SoftMask,
         font::{FontData, Glyph, GlyphId, GlyphRun, OutlineGlyph},
         hayro_cmap::{BfString, WritingMode},
+        pattern::Pattern,
     },
     hayro_syntax::object::{self, Dict},
-    kurbo::{Affine, BezPath, Point},
+    kurbo::{Affine, BezPath, PathSeg, Point, Rect, Shape as _},
 };
 use unicode_normalization::UnicodeNormalization;
 
-use super::{Text, lines};
+use super::{Text, accents, lines};
 use crate::{blending::Groups, decode_string};
 
 const LETTERS_MAX: usize = 200_000;
@@ -30,6 +31,8 @@ const CLUSTER_GLYPHS_MAX: usize = 8;
 const SPACES_MAX: usize = 3;
 /// In squares of the page's width. A smaller picture is an ornament, and not a scan or a strip of one.
 const SCAN_AREA_MIN: f64 = 0.1;
+/// In widths of the page.
+const LETTER_CURVE_MAX: f64 = 0.02;
 
 /// The characters of one glyph, or of a few that belong together.
 pub struct Letter {
@@ -39,6 +42,9 @@ pub struct Letter {
     pub width: f64,
     pub is_vertical: bool,
     pub is_undrawn: bool,
+    pub is_invisible: bool,
+    /// It has a shape, but the file names no character for it.
+    pub is_unknown: bool,
 }
 
 impl Letter {
@@ -67,6 +73,8 @@ struct Shape {
     is_undefined: bool,
     font: u128,
     id: GlyphId,
+    /// About its own width, if it has as much room on its right as on its left.
+    width: f64,
 }
 
 impl Fonts {
@@ -92,6 +100,7 @@ impl Fonts {
                 is_undefined: glyph.glyph_id() == GlyphId::NOTDEF,
                 font: glyph.identifier().font_key(),
                 id: glyph.glyph_id(),
+                width: 2.0 * glyph.outline().bounding_box().center().x / EM,
             }
         })
     }
@@ -110,6 +119,10 @@ pub struct Letters<'f> {
     lacks_glyphs: bool,
     groups: Groups,
     scan_width: Option<u16>,
+    pictures: Vec<Rect>,
+    /// The small ones' area, and what they span. A scan may come in strips or tiles.
+    tiles: Option<(f64, Rect)>,
+    curves: usize,
 }
 
 impl<'f> Letters<'f> {
@@ -125,6 +138,9 @@ impl<'f> Letters<'f> {
             lacks_glyphs: false,
             groups: Groups::default(),
             scan_width: None,
+            pictures: Vec::new(),
+            tiles: None,
+            curves: 0,
         }
     }
 
@@ -143,18 +159,32 @@ impl<'f> Letters<'f> {
         }
     }
 
+    fn note_picture(&mut self, place: Rect) {
+        if place.area() > SCAN_AREA_MIN {
+            return self.pictures.push(place);
+        }
+        let (area, span) = self.tiles.unwrap_or((0.0, place));
+        self.tiles = Some((area + place.area(), span.union(place)));
+    }
+
     pub fn into_text(mut self) -> Text {
         let runs = self.letters.split(|letter| !letter.text.is_empty());
         let unknown_run = runs.map(<[_]>::len).max().unwrap_or(0);
         let is_cut = self.letters.len() >= LETTERS_MAX;
+        let has_broken_word =
+            self.letters.windows(2).any(|pair| lines::is_broken(&pair[0], &pair[1]));
+        self.pictures.extend(self.tiles.filter(|it| it.0 > 2.0 * SCAN_AREA_MIN).map(|it| it.1));
         self.letters.retain(|letter| !letter.text.is_empty());
-        let words = lines::words(self.letters);
+        let words = lines::words(accents::attached(self.letters));
         Text {
             words,
             lacks_glyphs: self.lacks_glyphs,
             is_misblended: self.groups.is_misdrawn,
             unknown_run,
             is_cut,
+            has_broken_word,
+            pictures: self.pictures,
+            curves: self.curves,
             scan_width: self.scan_width,
         }
     }
@@ -169,6 +199,7 @@ impl<'a> Device<'a> for Letters<'_> {
         {
             return;
         }
+        let has_substitutes = self.fonts.substitutes.lock().is_ok_and(|it| !it.is_empty());
         for glyph in run.glyphs().iter().take(LETTERS_MAX.saturating_sub(self.letters.len())) {
             let text = match glyph.as_unicode() {
                 Some(BfString::Char(character)) => plain(character.encode_utf8(&mut [0; 4])),
@@ -190,10 +221,22 @@ impl<'a> Device<'a> for Letters<'_> {
             self.lacks_glyphs |=
                 is_visible && shape.is_substitute && is_by_number && text.len() > 1;
             self.lacks_glyphs |= is_undrawn || is_visible && self.is_lost(shape, &text);
+            let mut place = self.to_page * props.transform * glyph.transform() * Affine::scale(EM);
+            let width = width.map_or(0.5, |width| f64::from(width) / EM);
+            // The renderer stretches a substitute's glyph to that width, which must not count twice.
+            let [a, b, c, d, ..] = place.as_coeffs();
+            let stretch = (a * a + b * b) / (a * d - b * c).abs();
+            let is_stretched = (width / stretch - shape.width).abs() < (width - shape.width).abs();
+            if has_substitutes && shape.width > 0.0 && is_stretched {
+                place *= Affine::scale_non_uniform(stretch.recip(), 1.0);
+            }
+            let is_private = |it| ('\u{e000}'..='\u{f8ff}').contains(&it);
             self.letters.push(Letter {
+                is_invisible: !is_visible,
+                is_unknown: !shape.is_blank && text.chars().all(is_private),
                 text,
-                place: self.to_page * props.transform * glyph.transform() * Affine::scale(EM),
-                width: width.map_or(0.5, |width| f64::from(width) / EM),
+                place,
+                width,
                 is_vertical: run.writing_mode() == WritingMode::Vertical,
                 is_undrawn,
             });
@@ -221,6 +264,12 @@ impl<'a> Device<'a> for Letters<'_> {
         self.groups.draw(props.blend_mode);
         let pixel = self.to_page * props.transform;
         let pixels = f64::from(image.width()) * f64::from(image.height());
+        self.note_picture(pixel.transform_rect_bbox(Rect::new(
+            0.0,
+            0.0,
+            image.width().into(),
+            image.height().into(),
+        )));
         if pixel.determinant().abs() * pixels > SCAN_AREA_MIN {
             // A pixel need not be square, and its shorter side must show.
             let [a, b, c, d, ..] = pixel.as_coeffs();
@@ -229,8 +278,18 @@ impl<'a> Device<'a> for Letters<'_> {
         }
     }
 
-    fn draw_path(&mut self, _: &BezPath, props: DrawProps<'a>, _: &DrawMode) {
+    fn draw_path(&mut self, path: &BezPath, props: DrawProps<'a>, mode: &DrawMode) {
         self.groups.draw(props.blend_mode);
+        if matches!(mode, DrawMode::Stroke(_)) {
+            return;
+        }
+        let place = self.to_page * props.transform;
+        let is_small = |it: &PathSeg| matches!(it, PathSeg::Cubic(it) if (place * it.p0).distance(place * it.p3) < LETTER_CURVE_MAX);
+        self.curves += path.segments().filter(is_small).count();
+        // What a pattern draws is not read.
+        if matches!(&props.paint, Paint::Pattern(it) if matches!(**it, Pattern::Tiling(_))) {
+            self.note_picture(place.transform_rect_bbox(path.bounding_box()));
+        }
     }
 
     fn push_clip_path(&mut self, _: &ClipPath) {}

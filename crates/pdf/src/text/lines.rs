@@ -1,9 +1,11 @@
 //! From placed letters to words, in the order of reading. Gaps are in units of the font's size.
 
+use std::{collections::HashSet, ptr};
+
 use hayro::kurbo::{Point, Vec2};
 use unicode_bidi::{BidiClass, Level, ParagraphBidiInfo, bidi_class};
 
-use super::{Word, letters::Letter};
+use super::{Seam, Word, letters::Letter};
 
 const LINE_GAP: f64 = 0.6;
 const COLUMN_GAP: f64 = 2.0;
@@ -13,6 +15,10 @@ const WORD_GAP: f64 = 0.15;
 const SPACING_MAX: f64 = 0.35;
 /// An accent is drawn after a step back, but a longer one starts a new word.
 const STEP_BACK_MAX: f64 = 1.5;
+/// A gap that is this much wider than the usual one may be a space.
+const THIN_GAP: f64 = 0.09;
+/// A gap up to this may be the spacing of a heading's letters.
+const WIDE_SPACING: f64 = 0.8;
 
 pub fn words(mut letters: Vec<Letter>) -> Vec<Word> {
     letters.retain(|letter| letter.place.is_finite() && letter.place.determinant() != 0.0);
@@ -26,30 +32,80 @@ pub fn words(mut letters: Vec<Letter>) -> Vec<Word> {
             let middle = |it: &Letter| (inverse * it.place * Point::new(it.width / 2.0, 0.0)).x;
             line = clusters(line, middle);
         }
-        let mut slots = spaced(&line);
+        let spacing = usual_gap(&line);
+        let mut slots = spaced(&line, spacing);
         if is_mixed {
             slots = in_reading_order(&slots);
         }
         let (first, mut before) = (words.len(), None);
+        let after_spaces = line.windows(2).filter(|it| it[0].text.trim().is_empty());
+        let after_spaces = HashSet::<_>::from_iter(after_spaces.map(|it| ptr::from_ref(it[1])));
         for word in slots.split(Option::is_none).filter(|word| !word.is_empty()) {
             let letters: Vec<_> = word.iter().flatten().copied().collect();
             if let Some(last) = words[first..].last_mut() {
                 let gap = before.filter(|_| !is_mixed).map_or(0.0, |it| step(it, letters[0]).x);
                 last.text.push(if gap.abs() > COLUMN_GAP { '\t' } else { ' ' });
+                // Where a line's spaces are drawn, or all its letters stand apart, a gap proves nothing.
+                let widest = match (after_spaces.is_empty(), letters.len()) {
+                    (false, _) => WIDE_SPACING,
+                    (true, 1) => (spacing + WORD_GAP).clamp(2.0 * WORD_GAP, WIDE_SPACING),
+                    (true, _) => WORD_GAP + 0.04,
+                };
+                if gap > 0.0 && gap < widest && !after_spaces.contains(&ptr::from_ref(letters[0])) {
+                    last.seam = Seam::Gap;
+                }
             }
             before = letters.last().copied();
             // Letters that the browser draws, or that stand in a column, are placed one by one.
             let is_alone = |letter: &Letter| {
                 letter.is_vertical || letter.is_undrawn && !is_right_to_left(&letter.text)
             };
-            let parts = letters.chunk_by(|a, b| !is_alone(a) && !is_alone(b));
-            words.extend(parts.map(placed));
+            let seam = |a: &Letter, b: &Letter| match () {
+                () if is_mark_of(a, b) || is_mark_of(b, a) => Seam::Step,
+                () if !is_mixed && !(-0.3..spacing.max(0.0) + THIN_GAP).contains(&step(a, b).x) => {
+                    Seam::Gap
+                }
+                () => Seam::Plain,
+            };
+            let parts = Vec::from_iter(
+                letters.chunk_by(|a, b| !is_alone(a) && !is_alone(b) && seam(a, b) == Seam::Plain),
+            );
+            words.extend(parts.iter().enumerate().map(|(at, part)| {
+                let (last, next) = (part[part.len() - 1], parts.get(at + 1).map(|it| it[0]));
+                let previous = parts[..at].last().and_then(|it| it.last());
+                let is_mark = previous.is_some_and(|it| is_mark_of(it, part[0]))
+                    || next.is_some_and(|it| is_mark_of(it, last));
+                Word {
+                    seam: next.map_or(Seam::Plain, |next| seam(last, next)),
+                    is_mark,
+                    ..placed(part)
+                }
+            }));
         }
         if let Some(last) = words[first..].last_mut() {
             last.text.push('\n');
         }
     }
     words
+}
+
+/// Whether `mark` is raised or lowered beside `letter`.
+fn is_mark_of(letter: &Letter, mark: &Letter) -> bool {
+    let [.., size, _, height] = (letter.place.inverse() * mark.place).as_coeffs();
+    !letter.is_vertical && (size < 0.92 && height.abs() > 0.05 || size < 1.05 && height > 0.2)
+}
+
+/// Whether one of two glyphs in a row is a letter, and the other is an unknown part of its word.
+pub fn is_broken(a: &Letter, b: &Letter) -> bool {
+    let is_known = |it: &Letter| it.text.contains(char::is_alphanumeric);
+    (a.is_unknown && is_known(b) || b.is_unknown && is_known(a)) && step(a, b).hypot() < WORD_GAP
+}
+
+/// The gap that a quarter of a line's gaps are below.
+fn usual_gap(line: &[&Letter]) -> f64 {
+    let mut gaps: Vec<_> = line.windows(2).map(|pair| step(pair[0], pair[1]).x).collect();
+    gaps.sort_by(f64::total_cmp);
+    gaps.get(gaps.len() / 4).copied().unwrap_or(0.0)
 }
 
 /// From the end of `a` to the start of `b`: along the line, and across it.
@@ -72,12 +128,10 @@ fn clusters(mut line: Vec<&Letter>, middle: impl Fn(&Letter) -> f64) -> Vec<&Let
 }
 
 /// The letters, with `None` for each space, whether it was drawn or only left.
-fn spaced<'a>(line: &[&'a Letter]) -> Vec<Option<&'a Letter>> {
-    let mut gaps: Vec<_> = line.windows(2).map(|pair| step(pair[0], pair[1]).x).collect();
-    gaps.sort_by(f64::total_cmp);
+fn spaced<'a>(line: &[&'a Letter], spacing: f64) -> Vec<Option<&'a Letter>> {
     let is_prose =
         line.iter().filter(|letter| letter.text.contains(char::is_alphabetic)).count() > 3;
-    let usual = gaps.get(gaps.len() / 4).filter(|gap| is_prose && **gap < SPACING_MAX);
+    let usual = Some(spacing).filter(|gap| is_prose && *gap < SPACING_MAX);
     let within_word = -STEP_BACK_MAX..=usual.map_or(0.0, |gap| gap.max(0.0)) + WORD_GAP;
     let (mut slots, mut last) = (Vec::new(), None);
     for &letter in line {
@@ -145,5 +199,7 @@ fn placed(letters: &[&Letter]) -> Word {
         size: start.distance(top) as f32,
         angle: (end - start).atan2() as f32,
         undrawn: letters.iter().any(|letter| letter.is_undrawn),
+        is_invisible: letters[0].is_invisible,
+        ..Word::default()
     }
 }

@@ -3,8 +3,10 @@
 //! A PDF only places glyphs. `letters` notes each one's characters, and `lines` puts them in the
 //! order of reading and finds the words.
 
+mod accents;
 mod letters;
 mod lines;
+mod readings;
 
 use std::sync::LazyLock;
 
@@ -22,6 +24,8 @@ use hayro::{
     kurbo::{Affine, Rect},
 };
 use letters::{Fonts, Letters};
+use readings::Seam;
+pub use readings::readings;
 use serde::{Deserialize, Serialize};
 
 /// A document with no layers, so that none is switched off.
@@ -32,7 +36,7 @@ static UNLAYERED: LazyLock<Pdf> = LazyLock::new(|| {
 });
 
 /// A word, and where it stands. Lengths are in widths of the page, from its top left corner.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Word {
     /// Its characters in the order of reading, with the space, tab or line end that follows.
     pub text: String,
@@ -48,6 +52,14 @@ pub struct Word {
     pub angle: f32,
     /// Whether the picture lacks it, since the file does not bring its font.
     pub undrawn: bool,
+    /// As the text under a scan is.
+    #[serde(skip)]
+    pub(crate) is_invisible: bool,
+    /// Whether it is small, and stands above or below a word that it touches.
+    #[serde(skip)]
+    pub(crate) is_mark: bool,
+    #[serde(skip)]
+    pub(crate) seam: Seam,
 }
 
 /// What a page or other content says.
@@ -60,6 +72,12 @@ pub struct Text {
     pub is_misblended: bool,
     /// The most glyphs in a row for which the file names no character.
     pub unknown_run: usize,
+    /// Whether such a glyph is part of a word, as a ligature is.
+    pub(crate) has_broken_word: bool,
+    /// Where its large pictures lie.
+    pub(crate) pictures: Vec<Rect>,
+    /// How many curves its filled shapes have that are no larger than a letter's.
+    pub(crate) curves: usize,
     /// Whether there was more text than is kept.
     pub is_cut: bool,
     /// How many pixels wide the page must be to show every pixel of its large pictures.

@@ -3,6 +3,7 @@
 //! `examples/compare.rs` does the same with real files.
 
 mod doubts;
+mod whole;
 
 use std::{fmt::Write, ops::Range};
 

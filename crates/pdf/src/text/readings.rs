@@ -1,0 +1,56 @@
+//! Where a page leaves it open whether a word ends, a search gets that passage each way.
+
+use super::{Word, joined};
+
+/// How many words a passage has on either side, for the sake of phrases.
+const CONTEXT_WORDS: usize = 12;
+
+/// What may lie between a word and the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Seam {
+    #[default]
+    Plain,
+    /// A gap that may be a narrow space, or a wide spacing of letters.
+    Gap,
+    /// One of the two is small, and is raised or lowered, as in `Orlov¹` and `H₂O`.
+    Step,
+}
+
+pub fn readings(words: &[Word]) -> String {
+    let spelled = |word: &Word, seam, end| match word.seam == seam {
+        true => format!("{}{end}", word.text.trim_end()),
+        false => word.text.clone(),
+    };
+    // A snippet must not make 106 of 10⁶, so the first reading sets them apart.
+    let first = Vec::from_iter(words.iter().map(|it| spelled(it, Seam::Step, " ")));
+    let others: [&dyn Fn(&Word, &str) -> String; 4] = [
+        &|word, _| word.text.clone(),
+        &|word, first| if word.is_mark { " ".into() } else { first.into() },
+        &|word, first| {
+            if word.seam == Seam::Gap { spelled(word, Seam::Gap, "") } else { first.into() }
+        },
+        &|word, first| {
+            if word.seam == Seam::Gap { spelled(word, Seam::Gap, " ") } else { first.into() }
+        },
+    ];
+    if words.iter().all(|it| it.seam == Seam::Plain) {
+        return joined(words);
+    }
+    let mut text = first.concat();
+    for read in others {
+        let other = Vec::from_iter(words.iter().zip(&first).map(|(word, first)| read(word, first)));
+        let mut told = 0;
+        for at in (0..words.len()).filter(|at| other[*at] != first[*at]) {
+            let is_end = |at: &usize| words[*at].seam == Seam::Plain;
+            let start =
+                (told..at.saturating_sub(CONTEXT_WORDS)).rfind(is_end).map_or(told, |it| it + 1);
+            let end = ((at + CONTEXT_WORDS).max(told.saturating_sub(1))..words.len())
+                .find(is_end)
+                .map_or(words.len(), |it| it + 1);
+            text.extend((start > told || told == 0).then_some("\n\n"));
+            text.extend(other[start..end].iter().map(String::as_str));
+            told = end;
+        }
+    }
+    text
+}

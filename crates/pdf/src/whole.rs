@@ -1,0 +1,145 @@
+//! All the text of a file, for a search index, and the proof that it has no other.
+
+use std::collections::HashSet;
+
+use hayro::{
+    hayro_syntax::{
+        Pdf,
+        object::{Array, Dict, Name, Object},
+        page::Page,
+    },
+    kurbo::{Point, Rect},
+};
+
+use crate::{Error, Text, Transcriber, annotations, content, fields, text};
+
+/// A scan may bear a stamp or a page number in real text.
+const STAMP_WORDS_MAX: usize = 20;
+/// Text lies on a background if it is in so many of the picture's eight inner tenths, either way.
+const BANDS_MIN: u32 = 4;
+/// More glyphs than this in a row with no known character are words, and not ornaments.
+const SYMBOLS_MAX: usize = 8;
+/// So many small filled curves may be a few lines of text that was turned into outlines.
+const CURVES_MAX: usize = 2000;
+const NODES_MAX: usize = 200_000;
+/// The annotations that hold nothing but their picture and their strings.
+const PLAIN_NOTES: &str = "Text Link FreeText Line Square Circle Polygon PolyLine Highlight Underline \
+    Squiggly StrikeOut Stamp Caret Ink Popup Widget PrinterMark TrapNet Watermark Redact";
+
+/// Passes on a file's text, page by page, and says whether it is proven to have no more.
+/// Like [`draw`](crate::draw), it has no limits.
+pub fn read_whole(file: Vec<u8>, mut take: impl FnMut(&str)) -> Result<bool, Error> {
+    let pdf = crate::excerpt::load(file)?;
+    let catalog = pdf.xref().get::<Dict<'_>>(pdf.xref().root_id()).unwrap_or_default();
+    let count = catalog.get::<Dict<'_>>("Pages").and_then(|it| it.get::<usize>("Count"));
+    let mut is_whole = count == Some(pdf.pages().len()) && !holds_files(&catalog);
+    let (mut transcriber, mut has_text) = (Transcriber::default(), false);
+    for page in pdf.pages().iter() {
+        let (mut text, is_page_whole) = text_of(page, &mut transcriber);
+        if catalog.contains_key("OCProperties") {
+            let all = transcriber.content(page.page_stream().unwrap_or_default(), page.resources());
+            is_whole &= are_letters_known(&all);
+            text = with_new_lines(&text, &text::readings(&all.words));
+        }
+        is_whole &= is_page_whole && are_parts_known(page) && !content::is_broken(page);
+        has_text |= !text.is_empty();
+        take(&text);
+    }
+    Ok(strings(&pdf, &catalog, &mut take) && is_whole && has_text)
+}
+
+/// A page's words and notes, and whether what it draws has no others.
+fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> (String, bool) {
+    let stale = fields::stale(page, transcriber);
+    let read = transcriber.page(page);
+    let has_outlines = read.curves > CURVES_MAX || read.curves > 0 && read.words.is_empty();
+    let is_whole = are_letters_known(&read)
+        && !has_outlines
+        && read.pictures.iter().all(|it| is_written_on(*it, &read));
+    let text = text::readings(&fields::with_values(read.words, stale));
+    let notes = annotations::notes(page, false).0;
+    (notes.iter().fold(text, |text, note| text + "\n" + &note.text), is_whole)
+}
+
+fn are_letters_known(read: &Text) -> bool {
+    !read.is_cut && !read.has_broken_word && read.unknown_run <= SYMBOLS_MAX
+}
+
+/// Whether a large picture is a scan with its text, or a background.
+fn is_written_on(picture: Rect, read: &Text) -> bool {
+    let places = read.words.iter().map(|it| (it, Point::new(it.x.into(), it.y.into())));
+    let inside = Vec::from_iter(places.filter(|it| picture.contains(it.1)));
+    let bands = |share: &dyn Fn(Point) -> f64| {
+        let used = inside.iter().fold(0_u16, |used, it| used | 1 << (10.0 * share(it.1)) as u8);
+        (used & 0b01_1111_1110).count_ones()
+    };
+    let rows = bands(&|it| (it.y - picture.y0) / picture.height());
+    let columns = bands(&|it| (it.x - picture.x0) / picture.width());
+    inside.iter().filter(|it| it.0.is_invisible).count() > STAMP_WORDS_MAX
+        || inside.len() > STAMP_WORDS_MAX && rows.min(columns) >= BANDS_MIN
+}
+
+/// Attached files, a form in XML, or pages that are kept as templates.
+fn holds_files(catalog: &Dict<'_>) -> bool {
+    let has = |outer, key| catalog.get::<Dict<'_>>(outer).is_some_and(|it| it.contains_key(key));
+    let files = catalog.get::<Dict<'_>>("Names").and_then(|it| it.get::<Dict<'_>>("EmbeddedFiles"));
+    let is_empty = |files: Dict<'_>| {
+        files.get::<Array<'_>>("Names").is_some_and(|it| it.raw_iter().next().is_none())
+    };
+    !files.is_none_or(is_empty)
+        || has("AcroForm", "XFA")
+        || has("Names", "Templates")
+        || catalog.contains_key("AF")
+}
+
+/// Whether all that a page lists is there, and is of a kind that is read.
+fn are_parts_known(page: &Page<'_>) -> bool {
+    let all = |key, is_known: fn(&Object<'_>) -> bool| match page.raw().get::<Object<'_>>(key) {
+        Some(Object::Array(list)) => {
+            list.iter::<Object<'_>>().filter(is_known).count() == list.raw_iter().count()
+        }
+        Some(one) => is_known(&one),
+        None => !page.raw().contains_key(key),
+    };
+    all("Contents", |it| matches!(it, Object::Stream(_)))
+        && all("Annots", |it| {
+            let kind = it.clone().into_dict().and_then(|it| it.get::<Name<'_>>("Subtype"));
+            kind.is_some_and(|kind| PLAIN_NOTES.split(' ').any(|it| it == kind.as_str()))
+        })
+        && !page.raw().contains_key("AF")
+}
+
+/// Passes on the title, the bookmarks, and all fields and comments, whether they are shown or not.
+fn strings(pdf: &Pdf, catalog: &Dict<'_>, take: &mut impl FnMut(&str)) -> bool {
+    let about = pdf.metadata();
+    let about = [&about.title, &about.subject, &about.keywords, &about.author];
+    let mut texts = Vec::from_iter(about.into_iter().flatten().map(|it| crate::decode_string(it)));
+    let mut nodes = Vec::from_iter(
+        ["Outlines", "AcroForm"].iter().filter_map(|it| catalog.get::<Dict<'_>>(*it)),
+    );
+    let lists = pdf.pages().iter().filter_map(|it| it.raw().get::<Array<'_>>("Annots"));
+    lists.for_each(|list| nodes.extend(list.filter_iter::<Dict<'_>>()));
+    let mut seen = HashSet::new();
+    while let Some(node) = nodes.pop().filter(|_| seen.len() < NODES_MAX) {
+        if !seen.insert(node.data().as_ptr()) {
+            continue;
+        }
+        let is_comment = node.get::<Name<'_>>("Subtype").is_some_and(|it| it.as_str() != "Widget");
+        let keys = ["Title", "Contents", "Subj", "TU", "OverlayText"]
+            .into_iter()
+            .chain(is_comment.then_some("T"));
+        texts.extend(keys.filter_map(|key| annotations::text_of(node.get(key)?)));
+        texts.extend(annotations::entry(&node, true).map(|it| it.text));
+        nodes.extend(["First", "Next"].iter().filter_map(|it| node.get::<Dict<'_>>(*it)));
+        let lists = ["Fields", "Kids"].iter().filter_map(|it| node.get::<Array<'_>>(*it));
+        lists.for_each(|list| nodes.extend(list.filter_iter::<Dict<'_>>()));
+    }
+    take(&texts.join("\n\n"));
+    seen.len() < NODES_MAX
+}
+
+fn with_new_lines(text: &str, other: &str) -> String {
+    let known = HashSet::<_>::from_iter(text.lines());
+    Vec::from_iter([text].into_iter().chain(other.lines().filter(|it| !known.contains(it))))
+        .join("\n")
+}
