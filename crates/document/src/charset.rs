@@ -6,7 +6,7 @@ use std::{
     sync::LazyLock,
 };
 
-use encoding_rs::{CoderResult, Encoding, UTF_8};
+use encoding_rs::{CoderResult, Encoding, ISO_2022_JP, UTF_8};
 use regex::bytes::Regex;
 
 use crate::kind::START_BYTES;
@@ -62,6 +62,10 @@ fn declared(bytes: &[u8]) -> &'static Encoding {
     });
     if goes_on_in_utf8(bytes) {
         return UTF_8;
+    }
+    // This one declares itself wherever Japanese begins.
+    if bytes.windows(3).take(START_BYTES).any(|it| matches!(it, b"\x1b$B" | b"\x1b$@")) {
+        return ISO_2022_JP;
     }
     DECLARATION
         .captures_iter(&bytes[..bytes.len().min(DECLARATION_BYTES)])

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 
-use crate::markup;
+use crate::{Coverage, markup};
 
 /// A character may take a pair of escapes.
 pub static BACKSLASHES: LazyLock<Regex> = LazyLock::new(|| {
@@ -23,14 +23,41 @@ pub fn pattern(text: &str) -> Regex {
     Regex::new(text).expect("it is tested")
 }
 
-/// Whether a text, such as a mail that was saved as `.txt`, announces a part that stays encoded.
+/// Whether a text, such as a mail that was saved as `.txt`, has a part that stays encoded.
 pub fn has_encoded_part(text: &str) -> bool {
-    static HEADER: LazyLock<Regex> = LazyLock::new(|| {
-        pattern(
-            r"(?i-u)(?:transfer-encoding: *|;encoding=)(?:base64|quoted-printable)|=\?[\w-]+\?[bq]\?",
-        )
+    static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
+        let signs = [
+            r"(?i:(?:transfer-encoding: *|;encoding=)(?:base64|quoted-printable)|=\?[\w-]+\?[bq]\?)",
+            r"^(?:begin(?:-base64)? [0-7]{3,4} |=ybegin )|converted with BinHex|-----BEGIN PGP MESSAGE",
+            // UTF-16 with no byte order mark, and ISO 2022, pass for UTF-8.
+            r"\x00|\x1b\$",
+            r"^(?:\{\\rtf|%PDF-|%!PS)",
+        ];
+        pattern(&format!("(?m-u){}", signs.join("|")))
     });
-    HEADER.is_match(text)
+    SIGNS.is_match(text)
+}
+
+/// Looks for such a part in a text that comes in pieces.
+#[derive(Default)]
+pub struct Codes {
+    /// The last piece's end, where a sign may start.
+    end: String,
+    are_found: bool,
+}
+
+impl Codes {
+    pub fn push(&mut self, piece: &str) {
+        const SIGN_BYTES_MAX: usize = 100;
+        self.end += piece;
+        self.are_found |= has_encoded_part(&self.end);
+        self.end
+            .drain(..self.end.floor_char_boundary(self.end.len().saturating_sub(SIGN_BYTES_MAX)));
+    }
+
+    pub fn coverage(self) -> Coverage {
+        Coverage::whole_if(!self.are_found)
+    }
 }
 
 /// Takes text in pieces.

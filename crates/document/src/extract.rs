@@ -11,13 +11,13 @@ use shelf_zip::{Directory, ReaderAt, is_zip_name};
 use crate::{
     Coverage, Error, Kind, Result,
     charset::decode_stream,
-    escapes::{Unescaper, has_encoded_part},
+    escapes::{Codes, Unescaper, has_encoded_part},
     kind::START_BYTES,
     mail::{Mail, messages},
     markup::Stripper,
     office, read_whole,
     rereading::Rereader,
-    tables,
+    sheets,
     wrapping::{Unwrapper, page_text},
 };
 
@@ -111,20 +111,22 @@ impl Extraction<'_> {
                 let mut tell = |text: String| {
                     self.text(&if kind == Kind::Csv { text } else { unwrapper.push(&text) });
                 };
-                // UTF-16 with no byte order mark may pass for UTF-8, with a zero after each letter.
-                let mut is_coded = false;
+                let mut codes = Codes::default();
                 let is_garbled = decode_stream(&start, file, |text| {
-                    is_coded |= text.contains('\0') || has_encoded_part(text);
+                    codes.push(text);
                     tell(unescaper.push(text));
                 })?;
                 tell(unescaper.finish());
-                Coverage::whole_if(!is_garbled && !is_coded)
+                Coverage::whole_if(!is_garbled) & codes.coverage()
             }
             Kind::Html => {
-                let mut stripper = Stripper::new();
-                let is_garbled = decode_stream(&start, file, |it| self.text(&stripper.push(it)))?;
+                let (mut stripper, mut codes) = (Stripper::new(false), Codes::default());
+                let is_garbled = decode_stream(&start, file, |text| {
+                    codes.push(text);
+                    self.text(&stripper.push(text));
+                })?;
                 self.text(&stripper.finish());
-                Coverage::whole_if(!is_garbled && !crate::decode(&start).0.contains('\0'))
+                Coverage::whole_if(!is_garbled) & codes.coverage()
             }
             _ if self.is_cautious => return Err(Error::NoWorker),
             Kind::Mail => self.mail(place, &read_whole(file)?)?,
@@ -135,13 +137,11 @@ impl Extraction<'_> {
                 Coverage::Whole
             }
             Kind::Word => {
-                let office::Text { text, unseen, is_whole } = office::text_of(&read_whole(file)?)?;
-                self.text(&text);
-                self.text(&unseen);
-                // One with no text is likely to hold a scan.
-                Coverage::whole_if(is_whole && !text.trim().is_empty())
+                let (draft, coverage) = office::read(&read_whole(file)?, 0)?;
+                self.text(&draft.searched());
+                coverage
             }
-            Kind::Sheets => self.sheets(&read_whole(file)?)?,
+            Kind::Sheets => sheets::search(&read_whole(file)?, 0, &mut |it| self.text(it))?,
             Kind::Pdf => Coverage::whole_if(
                 shelf_pdf::read_whole(read_whole(file)?, |page| self.text(&page_text(page)))
                     .map_err(|_| Error::Damaged)?,
@@ -162,22 +162,6 @@ impl Extraction<'_> {
         self.note(Coverage::whole_if(!mail.is_damaged() && !is_coded));
         attachments.iter().try_for_each(|(name, bytes)| self.attachment(place, name, bytes))?;
         Ok(Coverage::Whole)
-    }
-
-    fn sheets(&mut self, bytes: &[u8]) -> Result<Coverage> {
-        let mut coverage = Coverage::Whole;
-        for (name, sheet) in tables::sheets(bytes)? {
-            let mut text = name + "\n";
-            for row in sheet.iter().flat_map(tables::Sheet::rows).filter(|row| !row.is_empty()) {
-                text.extend([&row.join("\t"), "\n"]);
-                if text.len() > TEXT_CHUNK_BYTES / 2 {
-                    self.text(&std::mem::take(&mut text));
-                }
-            }
-            self.text(&text);
-            coverage &= Coverage::whole_if(sheet.is_some());
-        }
-        Ok(coverage)
     }
 
     fn zip(&mut self, place: Place, file: &mut dyn ReadSeek) -> Result<Coverage> {

@@ -7,12 +7,14 @@ mod charset;
 mod coverage;
 mod escapes;
 mod extract;
+mod flow;
 mod kind;
+mod level;
 mod mail;
 mod markup;
 mod office;
 mod rereading;
-mod revisions;
+mod sheets;
 mod show;
 mod tables;
 mod worker;
@@ -62,12 +64,18 @@ pub struct Attachment {
     pub size: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Table {
     /// A sheet's name. A CSV file has none.
     pub name: String,
-    /// They may differ in length.
+    pub is_hidden: bool,
+    /// From A1 on. They may differ in length.
     pub rows: Vec<Vec<String>>,
+    /// The row, column and other spellings of each cell that a search also finds by those.
+    pub spellings: Vec<(usize, usize, Vec<String>)>,
+    /// The label and text of each comment, text box, header and footer.
+    pub notes: Vec<(String, String)>,
 }
 
 /// Why a file is not shown.

@@ -92,7 +92,7 @@ impl<'a> Mail<'a> {
     ) -> String {
         let texts = ids.filter_map(|id| match &self.0.part(*id)?.body {
             PartType::Text(text) => Some(plain(text.replace("\r\n", "\n"))),
-            PartType::Html(html) => Some(markup::text_of(html)),
+            PartType::Html(html) => Some(markup::shown_text_of(html)),
             _ => None,
         });
         Vec::from_iter(texts).join("\n")

@@ -1,13 +1,17 @@
 //! Reads escapes both ways, where nothing says whether a text has them.
 //!
 //! `Dear\nAnn` may be JSON in a table's cell, and `C:\new` a path. So the text stays as it is, and
-//! each passage with an escape follows once more, decoded.
+//! each passage with an escape follows once more, decoded. So does one with a raised letter, which
+//! is part of the word in `m²`, and a footnote's mark in `Orlov²`.
 
 use std::{ops::Range, sync::LazyLock};
 
 use regex::{Captures, Regex};
 
-use crate::escapes::{BACKSLASHES, REFERENCES, decode, pattern};
+use crate::{
+    escapes::{BACKSLASHES, REFERENCES, decode, pattern},
+    level,
+};
 
 /// Passages wait until so much text has passed.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -17,6 +21,11 @@ const CONTEXT_BYTES: usize = 500;
 const LAYERS_MAX: usize = 4;
 /// A run of bytes, as addresses, web servers' logs and Git spell them.
 const BYTES: &str = r"(?:%[[:xdigit:]]{2})+|(?:\\x[[:xdigit:]]{2})+|(?:\\[0-3][0-7]{2})+";
+/// A character's number, as Rust, Python and JavaScript spell it.
+const NUMBERED: &str = r"\\u\{[[:xdigit:]]{1,6}\}|\\U[[:xdigit:]]{8}|%u[[:xdigit:]]{4}";
+/// A terminal's colours, and the tags that only change how letters look.
+const COLOURS: &str = r"\x1b\[[0-9;]*[mK]";
+const TAGS: &str = r"(?:</?(?:a|b|em|font|i|mark|span|strong|u|wbr)(?: [^<>]*)?>)+";
 
 /// Takes one file's text in pieces.
 #[derive(Default)]
@@ -45,21 +54,48 @@ impl Rereader {
 
     /// Tells the passages that wait, and says whether there were any.
     pub fn finish(&mut self, tell: &mut dyn FnMut(&str)) -> bool {
-        let first = passages(&std::mem::take(&mut self.window));
-        let layers = std::iter::successors(first, |text| passages(text)).take(LAYERS_MAX);
-        layers.inspect(|text| tell(text)).count() > 0
+        let window = std::mem::take(&mut self.window);
+        let layers = std::iter::successors(decoded(&window), |text| decoded(text)).take(LAYERS_MAX);
+        layers.chain(without_marks(&window)).inspect(|text| tell(text)).count() > 0
     }
 }
 
-/// Those that change when one layer of escapes is undone, each after a line break.
-fn passages(text: &str) -> Option<String> {
+/// The passages that change when one layer of escapes is undone.
+fn decoded(text: &str) -> Option<String> {
     static SIGNS: LazyLock<Regex> = LazyLock::new(|| {
-        pattern(&format!(r"\\[nrt]|\\u[[:xdigit:]]{{4}}|&#?[[:alnum:]]+;|{BYTES}"))
+        let letter = r"[[:alnum:][:^ascii:]]";
+        let usual = r"\\[nrtfb]|\\u[[:xdigit:]]{4}|&#?[[:alnum:]]+;";
+        pattern(&format!("{usual}|{BYTES}|{NUMBERED}|{COLOURS}|{letter}{TAGS}{letter}"))
     });
-    static ESCAPES: LazyLock<Regex> =
-        LazyLock::new(|| pattern(&format!("{}|{}|({BYTES})", *BACKSLASHES, *REFERENCES)));
+    static ESCAPES: LazyLock<Regex> = LazyLock::new(|| {
+        let usual = format!("{}|{}", *BACKSLASHES, *REFERENCES);
+        pattern(&format!("{usual}|({BYTES})|({NUMBERED})|({COLOURS}|{TAGS})"))
+    });
+    let undo = |found: &Captures| match (2..=4).find(|group| found.get(*group).is_some()) {
+        Some(2) => decode_bytes(&found[0]),
+        Some(3) => {
+            let number = u32::from_str_radix(found[0][2..].trim_matches(['{', '}']), 16);
+            number.ok().and_then(char::from_u32).unwrap_or(' ').into()
+        }
+        Some(_) => String::new(),
+        None => decode(found),
+    };
+    passages(text, &SIGNS, |passage| ESCAPES.replace_all(passage, undo).into())
+}
+
+/// The passages with raised or lowered letters, which are moved to their ends.
+fn without_marks(text: &str) -> Option<String> {
+    static MARKS: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("[{}]+", level::letters())));
+    passages(text, &MARKS, |passage| {
+        let marks = MARKS.find_iter(passage).map(|it| it.as_str());
+        Vec::from_iter(MARKS.split(passage).chain(marks)).join("…")
+    })
+}
+
+/// The passages around `signs` that `change` changes, each after a line break.
+fn passages(text: &str, signs: &Regex, change: impl Fn(&str) -> String) -> Option<String> {
     let mut places = Vec::<Range<usize>>::new();
-    for sign in SIGNS.find_iter(text) {
+    for sign in signs.find_iter(text) {
         match places.last_mut() {
             Some(last) if sign.start() <= last.end + 2 * CONTEXT_BYTES => last.end = sign.end(),
             _ => places.push(sign.range()),
@@ -69,11 +105,9 @@ fn passages(text: &str) -> Option<String> {
     for Range { start, end } in places {
         let start = gap_before(text, start.saturating_sub(CONTEXT_BYTES));
         let passage = &text[start..gap_after(text, end + CONTEXT_BYTES)];
-        let decoded = ESCAPES.replace_all(passage, |found: &Captures| {
-            found.get(2).map_or_else(|| decode(found), |run| decode_bytes(run.as_str()))
-        });
-        if decoded != passage {
-            all.extend(["\n", &decoded]);
+        let changed = change(passage);
+        if changed != passage {
+            all.extend(["\n", &changed]);
         }
     }
     Some(all).filter(|all| !all.is_empty())

@@ -1,21 +1,28 @@
 //! From a file to what a reader is shown of it.
 
+use std::ops::Range;
+
 use crate::{
     Attachment, Document, Error, Kind, Result, SHOWN_ATTACHMENTS_MAX, SHOWN_BYTES_MAX,
     SHOWN_CELLS_MAX, Shown, Table, decode,
+    escapes::has_encoded_part,
     mail::{Mail, messages},
-    markup, office, tables,
+    markup, office,
+    sheets::{self, Cell, Sink},
+    tables,
 };
+
+const SHEET_NAME_CHARS_MAX: usize = 200;
 
 pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
     let mut room = Room { bytes: SHOWN_BYTES_MAX, cells: SHOWN_CELLS_MAX, is_cut: false };
     let document = match Kind::of_file(name, bytes)? {
         kind @ (Kind::Text | Kind::Html | Kind::Csv) => {
             let (text, is_garbled) = decode(bytes);
-            room.is_cut = is_garbled || text.contains('\0');
+            room.is_cut = is_garbled || has_encoded_part(&text);
             match kind {
-                Kind::Csv => Document::Tables(vec![room.table("", tables::csv_rows(&text))]),
-                Kind::Html => Document::Text(room.text(&markup::text_of(&text))),
+                Kind::Csv => Document::Tables(vec![room.table(tables::csv_rows(name, &text))]),
+                Kind::Html => Document::Text(room.text(&markup::shown_text_of(&text))),
                 _ => Document::Text(room.text(&text)),
             }
         }
@@ -40,19 +47,15 @@ pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
             Document::Mail { headers: Vec::new(), body: String::new(), attachments }
         }
         Kind::Word => {
-            let office::Text { mut text, unseen, is_whole } = office::text_of(bytes)?;
-            if !unseen.is_empty() {
-                text.extend(["\n\n[Passages with their deleted or hidden words]", &unseen]);
-            }
-            room.is_cut = !is_whole;
-            Document::Text(room.text(&text))
+            let (draft, coverage) = office::read(bytes, 0)?;
+            room.is_cut = coverage.is_partial();
+            Document::Text(room.text(&draft.shown()))
         }
         Kind::Sheets => {
-            let tables = tables::sheets(bytes)?.map(|(name, sheet)| {
-                room.is_cut |= sheet.is_none();
-                room.table(&name, sheet.iter().flat_map(tables::Sheet::rows))
-            });
-            Document::Tables(tables.collect())
+            let mut book = Book { tables: Vec::new(), room: &mut room };
+            let (coverage, tables) = (sheets::read(bytes, 0, &mut book)?, book.tables);
+            room.is_cut |= coverage.is_partial();
+            Document::Tables(tables)
         }
         // It is drawn, page by page.
         Kind::Pdf => return Err(Error::UnknownKind),
@@ -72,6 +75,47 @@ pub fn attachment(name: &str, bytes: &[u8], wanted: &str) -> Result<Vec<u8>> {
     found.ok_or(Error::NoSuchAttachment)
 }
 
+struct Book<'a> {
+    tables: Vec<Table>,
+    room: &'a mut Room,
+}
+
+impl Sink for Book<'_> {
+    fn sheet(&mut self, name: &str, is_hidden: bool) {
+        let name = name.chars().take(SHEET_NAME_CHARS_MAX).collect();
+        self.tables.push(Table { name, is_hidden, ..Table::default() });
+    }
+
+    fn cells(&mut self, rows: Range<usize>, columns: Range<usize>, cell: &Cell) {
+        let Some(table) = self.tables.last_mut().filter(|_| !columns.is_empty()) else { return };
+        let bytes = cell.others.iter().chain([&cell.shown]).map(String::len).sum();
+        for (row, column) in rows.flat_map(|row| columns.clone().map(move |column| (row, column))) {
+            let (height, width) = (table.rows.len(), table.rows.get(row).map_or(0, Vec::len));
+            let empty = row.saturating_sub(height).saturating_add(column.saturating_sub(width));
+            if !self.room.take(empty.saturating_add(1), bytes) {
+                return;
+            }
+            table.rows.resize(height.max(row + 1), Vec::new());
+            table.rows[row].resize(width.max(column + 1), String::new());
+            table.rows[row][column].clone_from(&cell.shown);
+            if !cell.others.is_empty() {
+                table.spellings.push((row, column, cell.others.clone()));
+            }
+        }
+    }
+
+    fn note(&mut self, label: &str, text: &Cell) {
+        if let Some(table) = self.tables.last_mut()
+            && !text.shown.trim().is_empty()
+            && self.room.take(1, text.shown.len())
+        {
+            table.notes.push((label.into(), text.shown.clone()));
+        }
+    }
+
+    fn spare(&mut self, _: &str) {}
+}
+
 /// How much more may be shown.
 struct Room {
     bytes: usize,
@@ -87,18 +131,18 @@ impl Room {
         kept.into()
     }
 
-    fn table(&mut self, name: &str, rows: impl Iterator<Item = Vec<String>>) -> Table {
-        let name = self.text(name);
-        let rows = rows.take_while(|row| {
-            let (cells, bytes) = (row.len().max(1), row.iter().map(String::len).sum::<usize>());
-            let fits = cells <= self.cells && bytes <= self.bytes;
-            if fits {
-                (self.cells, self.bytes) = (self.cells - cells, self.bytes - bytes);
-            }
-            self.is_cut |= !fits;
-            fits
-        });
-        Table { name, rows: rows.collect() }
+    /// Takes room for all of this, or for nothing from here on.
+    fn take(&mut self, cells: usize, bytes: usize) -> bool {
+        let left = self.cells.checked_sub(cells).zip(self.bytes.checked_sub(bytes));
+        (self.cells, self.bytes) = left.unwrap_or_default();
+        self.is_cut |= left.is_none();
+        left.is_some()
+    }
+
+    fn table(&mut self, rows: impl Iterator<Item = Vec<String>>) -> Table {
+        let rows =
+            rows.take_while(|row| self.take(row.len().max(1), row.iter().map(String::len).sum()));
+        Table { rows: rows.collect(), ..Table::default() }
     }
 
     fn attachments(

@@ -191,7 +191,7 @@ fn word_is_text_and_sheets_are_tables() {
         zip(&[("content.xml", b"<text:p>Off<text:span>shore</text:span><text:s/>it</text:p>")]);
     assert_eq!(texts("a.odt", &odt)[""].0, "Offshore it");
     assert_eq!(rows("a.xlsx", &xlsx()), [["Ann", "", "0.3", "2024-03-01"]]);
-    assert_eq!(texts("a.xlsx", &xlsx())[""].0, "Fees\nAnn\t\t0.3\t2024-03-01\n");
+    assert_eq!(texts("a.xlsx", &xlsx())[""].0, "Fees\nAnn\t0.3\t2024-03-01\nAnn\t0.3\t3/1/2024\n");
     for csv in [
         "name,sum\nAnn,\"1,5\"\n",
         "\u{feff}name;sum\r\nAnn;1,5\r\n",
@@ -343,15 +343,16 @@ fn a_long_text_that_is_read_both_ways_has_no_phrase_cut() {
 }
 
 #[test]
-fn deleted_and_hidden_words_are_searched_and_are_shown_apart() {
+fn deleted_and_hidden_words_are_searched_and_are_marked_where_they_stand() {
     let file = docx_of(
         "<w:p><w:r><w:t>Pay Sm</w:t></w:r><w:del><w:r><w:delText>ith &amp; Co</w:delText></w:r></w:del>\
          <w:ins><w:r><w:t>yth</w:t></w:r></w:ins></w:p><w:p><w:r><w:t>today</w:t></w:r></w:p>\
          <w:p><w:r><w:t>in:</w:t></w:r><w:r><w:rPr><w:vanish/></w:rPr><w:t>cash</w:t></w:r></w:p>",
     );
-    let (accepted, unseen) = ("Pay Smyth\ntoday\nin:", "\nin:cash\nPay Smith & Co");
+    let (accepted, unseen) =
+        ("Pay Smyth\ntoday\nin:", "\nin:cash\nPay Smith & Co\nPay Sm ith & Co yth\nin: cash");
     assert_eq!(texts("a.docx", &file)[""], ([accepted, unseen].concat(), true));
-    let shown = [accepted, "\n\n[Passages with their deleted or hidden words]", unseen].concat();
+    let shown = "Pay Sm[deleted: ith & Co][inserted: yth]\ntoday\nin:[hidden: cash]".into();
     assert_eq!(show("a.docx", &file).document, Document::Text(shown));
 }
 

@@ -5,11 +5,12 @@ import { whileArriving } from "./arriving.js";
 import { bytes, counted, number } from "./format.js";
 import { arrowKeys } from "./input.js";
 import { pdfReader } from "./pdf.js";
+import { prose } from "./prose.js";
 import { tableReader } from "./tables.js";
 import { button, foreign, make, quiet, setText, verbFor, withMark } from "./view.js";
 
 const ATTACHMENTS_PER_PAGE = 100;
-const CUT = "Some of this file is missing or wrong here: it is damaged, too long, or in an encoding that it does not name. The saved file has it all.";
+const CUT = "Some of this file may be missing here: it is damaged, too long or in an encoding that it does not name, or it has parts that cannot be read, such as scans and inner files. The saved file has it all.";
 const START = "This is only the start.";
 const WORDS_ONLY = "This is the document's text, without its layout and pictures.";
 const OFFICE_NAME = /\.(doc[xm]?|dotx|od[tp]|pptx?)$/i;
@@ -23,12 +24,12 @@ export async function documentReader(file, note, signal, actions) {
   setText(note, [isCut && CUT, isStart && START, OFFICE_NAME.test(file.name) && WORDS_ONLY].filter(Boolean).join(" "));
   if (isCut) note.className = "notice";
   const all = isStart && make("p", {}, make("button", { className: "whole", onclick: () => actions.replace({ ...file, whole: true }) }, `Fetch all ${bytes(file.size)}`));
-  const reader = make("div", { className: OFFICE_NAME.test(file.name) ? "document prose" : "document" }, all, tables ? tableReader(tables, file.sought) : mail ? mailReader(mail, file, actions) : textBox(text, file));
+  const reader = make("div", { className: OFFICE_NAME.test(file.name) ? "document prose" : "document" }, all, tables ? tableReader(tables, file.sought) : mail ? mailReader(mail, file, actions) : textBox(text, file, OFFICE_NAME.test(file.name) ? prose : withMark));
   requestAnimationFrame(() => reader.querySelector("mark")?.scrollIntoView({ block: "nearest", inline: "nearest" }));
   return reader;
 }
 
-const textBox = (text, { sought }) => make("pre", { tabIndex: 0 }, ...withMark(text.replace(/\r\n?/g, "\n"), sought));
+const textBox = (text, { sought }, draw = prose) => make("pre", { tabIndex: 0 }, ...draw(text.replace(/\r\n?/g, "\n"), sought));
 
 /** A mailbox has only attachments, which are its messages. */
 function mailReader({ headers, body, attachments }, file, actions) {

@@ -1,6 +1,7 @@
 // The sheets of a spreadsheet or a CSV file. Each cell is text, and no formula is run.
 
 import { counted, number } from "./format.js";
+import { prose } from "./prose.js";
 import { foreign, make, setText, withMark } from "./view.js";
 
 const [ROWS_PER_PAGE, CELLS_PER_PAGE] = [200, 10_000];
@@ -10,26 +11,37 @@ const NUMBER = /^[-+−]?[\d\s.,]+%?$/;
 export function tableReader(tables, sought) {
   if (tables.length === 0) return make("p", { className: "quiet" }, "It has no sheets.");
   const place = make("div");
-  const soughtRow = ({ rows }) => (sought ? rows.findIndex((row) => row.some((cell) => cell.includes(sought))) : -1);
+  const has = (text) => Boolean(sought) && text.includes(sought);
+  const soughtRow = ({ rows, spellings, notes }) => {
+    const row = rows.findIndex((cells) => cells.some(has));
+    return row >= 0 ? row : (spellings.find(([, , others]) => others.some(has))?.[0] ?? (notes.some(([, text]) => has(text)) ? 0 : -1));
+  };
   const choose = (chosen) => {
     tabs.forEach((tab, index) => (tab.ariaPressed = String(index === chosen)));
     place.replaceChildren(sheet(tables[chosen], Math.max(0, soughtRow(tables[chosen])), sought));
   };
-  const tabs = tables.map(({ name }, index) => make("button", { onclick: () => choose(index) }, foreign(name || `Sheet ${index + 1}`)));
+  const tabs = tables.map(({ name, isHidden }, index) => make("button", { onclick: () => choose(index) }, foreign(name || `Sheet ${index + 1}`), isHidden && " (hidden)"));
   choose(Math.max(0, tables.findIndex((table) => soughtRow(table) >= 0)));
   return make("div", {}, tables.length > 1 && make("p", { className: "sheets actions", role: "group", ariaLabel: "Sheets" }, ...tabs), place);
 }
 
-function sheet({ name, rows }, firstRow, sought) {
+function sheet({ name, rows, spellings, notes }, firstRow, sought) {
   const width = rows.reduce((widest, row) => Math.max(widest, row.length), 0);
-  if (width === 0) return make("p", { className: "quiet" }, "This sheet is empty.");
+  const noted = notes.length > 0 && make("dl", { className: "sheet-notes" });
+  for (const [label, text] of notes) noted.append(make("dt", { className: "quiet" }, label), make("dd", { dir: "auto" }, ...prose(text, sought)));
+  if (width === 0) return noted || make("p", { className: "quiet" }, "This sheet is empty.");
   const perPage = Math.min(ROWS_PER_PAGE, Math.ceil(CELLS_PER_PAGE / width));
   const [body, status] = [make("tbody"), make("span", { className: "quiet", role: "status" })];
   const columns = Array.from({ length: width }, (_, column) => make("th", { scope: "col" }, letters(column)));
   const table = make("table", {}, make("thead", {}, make("tr", {}, make("td"), ...columns)), body);
   const frame = make("div", { className: "cells", tabIndex: 0, role: "region", ariaLabel: name || "The table" }, table);
-  const cell = (text = "") => make("td", { dir: "auto", className: NUMBER.test(text) ? "number" : "" }, make("div", {}, ...withMark(text, sought)));
-  const line = (row, index) => make("tr", {}, make("th", { scope: "row" }, number(start + index + 1)), ...columns.map((_, column) => cell(row[column])));
+  const spelled = new Map(spellings.map(([row, column, others]) => [`${row} ${column}`, others]));
+  const cell = (text = "", others = []) => {
+    const found = sought && !text.includes(sought) && others.find((other) => other.includes(sought));
+    const content = withMark(found ? `${text} (${found})` : text, sought);
+    return make("td", { dir: "auto", className: NUMBER.test(text) ? "number" : "", title: others[0] ?? "" }, make("div", {}, ...content));
+  };
+  const line = (row, index) => make("tr", {}, make("th", { scope: "row" }, number(start + index + 1)), ...columns.map((_, column) => cell(row[column], spelled.get(`${start + index} ${column}`))));
   let start;
   const turnTo = (wanted) => {
     if (wanted < 0 || wanted >= rows.length) return;
@@ -47,7 +59,7 @@ function sheet({ name, rows }, firstRow, sought) {
   };
   const [previous, next] = [turner("Previous", -perPage), turner("Next", perPage)];
   turnTo(firstRow - (firstRow % perPage));
-  return make("div", {}, frame, make("p", { className: "actions" }, previous, next, status));
+  return make("div", {}, frame, make("p", { className: "actions" }, previous, next, status), noted);
 }
 
 /** A to Z, then AA. */

@@ -16,6 +16,9 @@ pub enum Seam {
     Step,
 }
 
+/// Spells a word, given its first spelling.
+type Reading<'a> = &'a dyn Fn(&Word, &str) -> String;
+
 pub fn readings(words: &[Word]) -> String {
     let spelled = |word: &Word, seam, end| match word.seam == seam {
         true => format!("{}{end}", word.text.trim_end()),
@@ -23,7 +26,7 @@ pub fn readings(words: &[Word]) -> String {
     };
     // A snippet must not make 106 of 10⁶, so the first reading sets them apart.
     let first = Vec::from_iter(words.iter().map(|it| spelled(it, Seam::Step, " ")));
-    let others: [&dyn Fn(&Word, &str) -> String; 4] = [
+    let others: [Reading; 4] = [
         &|word, _| word.text.clone(),
         &|word, first| if word.is_mark { " ".into() } else { first.into() },
         &|word, first| {

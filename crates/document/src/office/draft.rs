@@ -1,0 +1,214 @@
+//! What an office file says, from which both the shown text and the searched text are written.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::{
+    flow::{Flow, Gap, Step},
+    level::Level,
+};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Look {
+    pub level: Level,
+    pub is_hidden: bool,
+    pub is_struck: bool,
+    pub is_deleted: bool,
+    pub is_inserted: bool,
+    /// It is only searched: a second copy for older programs, or a program's own data.
+    pub is_spare: bool,
+}
+
+impl Look {
+    pub fn spare() -> Self {
+        Self { is_spare: true, ..Self::default() }
+    }
+
+    fn remark(self) -> &'static str {
+        match self {
+            Self { is_deleted: true, .. } => "[deleted: ",
+            Self { is_hidden: true, .. } => "[hidden: ",
+            Self { is_struck: true, .. } => "[struck out: ",
+            Self { is_inserted: true, .. } => "[inserted: ",
+            _ => "",
+        }
+    }
+}
+
+enum Piece {
+    Text(String, Look),
+    /// Ours, so it is not searched.
+    Mark(String),
+    Gap(Gap),
+    Step(Step),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    Shown,
+    /// What is printed once all changes are accepted.
+    Accepted,
+    WithHidden,
+    /// Before the tracked changes.
+    Original,
+    /// All of it, with a gap at each note and at each end of what is deleted or hidden.
+    Apart,
+}
+
+#[derive(Default)]
+pub struct Draft {
+    body: Vec<Piece>,
+    /// Notes and boxes follow the body, so that they cut no phrase.
+    asides: Vec<Piece>,
+    counts: HashMap<&'static str, usize>,
+}
+
+impl Draft {
+    pub fn text(&mut self, text: &str, look: Look) {
+        if !text.is_empty() {
+            self.body.push(Piece::Text(text.into(), look));
+        }
+    }
+
+    pub fn line(&mut self, text: &str, look: Look) {
+        self.gap(Gap::Line);
+        self.text(text, look);
+        self.gap(Gap::Line);
+    }
+
+    /// Text that is only searched, and is no part of its sentence.
+    pub fn spare(&mut self, text: &str) {
+        self.asides.extend([Piece::Gap(Gap::Line), Piece::Text(text.into(), Look::spare())]);
+    }
+
+    pub fn slide(&mut self, is_hidden: bool) {
+        let mark =
+            format!("[slide {}{}]", self.count("slide"), if is_hidden { ", hidden" } else { "" });
+        self.body.extend([Piece::Gap(Gap::Line), Piece::Mark(mark)]);
+    }
+
+    fn count(&mut self, kind: &'static str) -> usize {
+        *self.counts.entry(kind).and_modify(|it| *it += 1).or_insert(1)
+    }
+
+    pub fn gap(&mut self, gap: Gap) {
+        match self.body.last() {
+            Some(Piece::Gap(last)) if *last >= gap => {}
+            _ if gap == Gap::None => {}
+            _ => self.body.push(Piece::Gap(gap)),
+        }
+    }
+
+    pub fn step(&mut self, step: Step, look: Look) {
+        self.body.push(if look.is_spare { Piece::Gap(Gap::Line) } else { Piece::Step(step) });
+    }
+
+    /// A place to give to [`Self::set_aside`].
+    pub fn place(&self) -> usize {
+        self.body.len()
+    }
+
+    /// Whether text to show was written since `place`.
+    fn shows_text_since(&self, place: usize) -> bool {
+        let shows = |it: &Piece| matches!(it, Piece::Text(text, look) if !look.is_spare && !text.trim().is_empty());
+        self.body[place..].iter().any(shows)
+    }
+
+    /// Moves what was written since `place` to the end, under a numbered label that it gives.
+    pub fn set_aside(&mut self, place: usize, kind: &'static str) -> Option<String> {
+        let label = self.shows_text_since(place).then(|| format!("[{kind} {}]", self.count(kind)));
+        self.asides.push(Piece::Gap(Gap::Line));
+        self.asides.extend(label.clone().map(Piece::Mark));
+        self.asides.push(Piece::Gap(Gap::Space));
+        let moved = self.body.drain(place..).skip_while(|it| matches!(it, Piece::Gap(_)));
+        let is_kept = |it: &Piece| label.is_some() || matches!(it, Piece::Text(..) | Piece::Gap(_));
+        self.asides.extend(moved.filter(is_kept));
+        label
+    }
+
+    /// The same, and the label also stays where the text stood.
+    pub fn make_note(&mut self, place: usize, kind: &'static str) {
+        let label = self.set_aside(place, kind);
+        self.body.extend(label.map(Piece::Mark));
+    }
+
+    /// Adds a document that lies inside this one.
+    pub fn append(&mut self, inner: Self) {
+        self.body.extend(inner.body.into_iter().chain(inner.asides));
+    }
+
+    pub fn shown(&self) -> String {
+        self.write(Reading::Shown)
+    }
+
+    /// The accepted text, and then each paragraph that reads otherwise with its unseen words.
+    pub fn searched(&self) -> String {
+        let accepted = self.write(Reading::Accepted);
+        let is_plain = |piece: &Piece| match piece {
+            Piece::Text(_, look) => *look == Look::default(),
+            other => !matches!(other, Piece::Mark(_)),
+        };
+        if self.pieces().all(is_plain) {
+            return accepted;
+        }
+        let others =
+            [Reading::WithHidden, Reading::Original, Reading::Apart].map(|it| self.write(it));
+        let mut known = HashSet::<_>::from_iter(accepted.lines().chain([""]));
+        let new = others.iter().flat_map(|it| it.lines()).filter(|line| known.insert(line));
+        let new = String::from_iter(new.flat_map(|line| ["\n", line]));
+        accepted + &new
+    }
+
+    fn pieces(&self) -> impl Iterator<Item = &Piece> {
+        self.body.iter().chain(&self.asides)
+    }
+
+    fn write(&self, reading: Reading) -> String {
+        let (mut flow, mut remark) = (Flow::new(reading == Reading::Shown), "");
+        let mut set_remark = |flow: &mut Flow, next| {
+            if next != remark && !flow.is_shown {
+                remark = next;
+                flow.gap(Gap::Apart);
+            } else if next != remark {
+                if !std::mem::replace(&mut remark, next).is_empty() {
+                    flow.close_remark();
+                }
+                flow.write(next);
+            }
+        };
+        for piece in self.pieces() {
+            match piece {
+                Piece::Text(text, look) => match reading {
+                    Reading::Shown | Reading::Accepted if look.is_spare => {}
+                    Reading::Shown | Reading::Apart => {
+                        set_remark(&mut flow, look.remark());
+                        flow.write(&look.level.spell(text));
+                    }
+                    Reading::Accepted if look.is_hidden => {}
+                    Reading::Accepted | Reading::WithHidden if look.is_deleted => {}
+                    // What one person put in and another took out is no part of the words around it.
+                    Reading::Original if look.is_inserted && look.is_deleted => {
+                        flow.write(&format!(" {text} "))
+                    }
+                    Reading::Original if look.is_inserted => {}
+                    Reading::WithHidden if look.level.cannot_spell(text) => flow.write(text),
+                    _ => flow.write(&look.level.spell(text)),
+                },
+                Piece::Mark(mark) if flow.is_shown => flow.write(mark),
+                Piece::Mark(_) if reading == Reading::Apart => flow.gap(Gap::Apart),
+                Piece::Mark(_) => {}
+                Piece::Gap(gap) => {
+                    if *gap == Gap::Line {
+                        set_remark(&mut flow, "");
+                    }
+                    flow.gap(*gap);
+                }
+                Piece::Step(step) => {
+                    set_remark(&mut flow, "");
+                    flow.step(*step);
+                }
+            }
+        }
+        set_remark(&mut flow, "");
+        flow.finish()
+    }
+}

@@ -1,0 +1,71 @@
+//! The numbers before a list's items, which files leave to the program to count.
+
+pub const LEVELS: usize = 10;
+
+/// How one level of a list is numbered.
+#[derive(Clone, Default)]
+pub struct Numbering {
+    /// By Word's name for it, or OpenDocument's.
+    pub digits: String,
+    /// Such as `%1.%2)`, with the numbers of the first two levels.
+    pub pattern: String,
+    pub start: u32,
+}
+
+/// Each level's last number.
+#[derive(Clone, Copy, Default)]
+pub struct Counter([Option<u32>; LEVELS]);
+
+impl Counter {
+    /// The label of the next item at `level`, which is below [`LEVELS`].
+    pub fn next(
+        &mut self,
+        list: &[Numbering; LEVELS],
+        level: usize,
+        restart: Option<u32>,
+    ) -> String {
+        let next = restart.or(self.0[level].map(|last| last.saturating_add(1)));
+        self.0[level..].fill(None);
+        self.0[level] = next;
+        let mut label = list[level].pattern.clone();
+        for (at, numbering) in list.iter().enumerate().take(level + 1).rev() {
+            let number = *self.0[at].get_or_insert(numbering.start);
+            label = label.replace(&format!("%{}", at + 1), &spelled(number, &numbering.digits));
+        }
+        label
+    }
+}
+
+fn spelled(number: u32, digits: &str) -> String {
+    const ROMAN: [(u32, &str); 13] = [
+        (1000, "m"),
+        (900, "cm"),
+        (500, "d"),
+        (400, "cd"),
+        (100, "c"),
+        (90, "xc"),
+        (50, "l"),
+        (40, "xl"),
+        (10, "x"),
+        (9, "ix"),
+        (5, "v"),
+        (4, "iv"),
+        (1, "i"),
+    ];
+    match (digits, number) {
+        ("none" | "bullet" | "", _) => String::new(),
+        ("decimal" | "1", _) => number.to_string(),
+        ("decimalZero", _) => format!("{number:02}"),
+        ("lowerLetter", 1..=260) | ("a", 1..=27) => char::from(b'a' + ((number - 1) % 26) as u8)
+            .to_string()
+            .repeat(number.div_ceil(26) as usize),
+        ("upperLetter", 1..=260) | ("A", 1..=27) => spelled(number, "lowerLetter").to_uppercase(),
+        ("lowerRoman" | "i", 0..4000) => match ROMAN.iter().find(|it| it.0 <= number) {
+            Some((worth, letters)) => format!("{letters}{}", spelled(number - worth, digits)),
+            None => String::new(),
+        },
+        ("upperRoman" | "I", 0..4000) => spelled(number, "i").to_uppercase(),
+        // Its place in the list, where the program would spell that in another way.
+        _ => format!("#{number}"),
+    }
+}

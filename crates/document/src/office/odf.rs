@@ -1,0 +1,323 @@
+//! OpenDocument's XML. Text is kept in any element that is not known to hold codes.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use super::{
+    centimetres,
+    draft::{Draft, Look},
+    lists::{Counter, LEVELS},
+    odf_styles::{OUTLINE, Styles},
+    package::{Package, ending, holds_no_text},
+    xml::{Element, Node},
+};
+use crate::{
+    Coverage, Error, Result,
+    flow::{Gap, Step},
+    level::Level,
+};
+
+/// Their text is a program's name, a count, a range or a date of saving.
+const CODES: [&str; 6] =
+    ["generator", "editing-cycles", "editing-duration", "creation-date", "print-date", "language"];
+/// The attributes that hold someone's words.
+const WORDED: [&str; 8] = [
+    "string-value",
+    "string-value-if-true",
+    "string-value-if-false",
+    "current-value",
+    "value",
+    "label",
+    "title",
+    "author",
+];
+
+pub fn read(package: &mut Package, draft: &mut Draft) -> Result {
+    let (mut styles, shared) = shared_styles(package);
+    let content = package.tree("content.xml");
+    if content.name.is_empty() {
+        return Err(Error::Damaged);
+    }
+    content.children().for_each(|it| styles.learn(it));
+    let mut walk = Walk::new(package, draft, &styles);
+    walk.element(&content, Look::default());
+    for deletion in std::mem::take(&mut walk.deletions).into_values() {
+        walk.content(deletion, Look { is_deleted: true, ..Look::default() });
+    }
+    walk.element(&shared, Look::default());
+    read_rest(package, draft);
+    Ok(())
+}
+
+/// Also their part, since headers and footers lie among them.
+pub fn shared_styles(package: &mut Package) -> (Styles, Element) {
+    let part =
+        if package.has("styles.xml") { package.tree("styles.xml") } else { Element::default() };
+    let mut styles = Styles::default();
+    part.children().for_each(|it| styles.learn(it));
+    (styles, part)
+}
+
+/// Reads every part that is left, such as charts and formulas.
+pub fn read_rest(package: &mut Package, draft: &mut Draft) {
+    for path in package.unread() {
+        if matches!(ending(&path), "xml" | "rdf" | "svg") {
+            let (part, place) = (package.tree(&path), draft.place());
+            Walk::new(package, draft, &Styles::default()).element(&part, Look::spare());
+            draft.set_aside(place, "note");
+        } else {
+            super::embedded(package, draft, &path);
+        }
+    }
+}
+
+pub struct Walk<'a, 'p> {
+    package: &'a mut Package<'p>,
+    draft: &'a mut Draft,
+    styles: &'a Styles,
+    /// By id, the tracked deletions whose place has not come yet.
+    deletions: BTreeMap<&'a str, &'a Element>,
+    insertions: HashSet<&'a str>,
+    /// The changes whose text is being read, and whether each is a deletion.
+    changes: HashMap<&'a str, bool>,
+    is_in_paragraph: bool,
+    /// Of the outermost frame around this place, in cm².
+    area: Option<f64>,
+    /// The style and depth of the list around this place.
+    list: Option<(&'a str, usize)>,
+    counter: Counter,
+    /// Where earlier lists ended, by style and by id.
+    counters: HashMap<&'a str, Counter>,
+    /// What goes before the next paragraph.
+    label: String,
+}
+
+impl<'a, 'p> Walk<'a, 'p> {
+    pub fn new(package: &'a mut Package<'p>, draft: &'a mut Draft, styles: &'a Styles) -> Self {
+        let (deletions, insertions, changes, counter, counters, label) = Default::default();
+        let (is_in_paragraph, area, list) = (false, None, None);
+        Self {
+            package,
+            draft,
+            styles,
+            deletions,
+            insertions,
+            changes,
+            is_in_paragraph,
+            area,
+            list,
+            counter,
+            counters,
+            label,
+        }
+    }
+
+    pub fn element(&mut self, element: &'a Element, look: Look) {
+        let (name, look, outer_area) =
+            (&*element.name, self.styles.look_of(element, look), self.area);
+        let side = |name| centimetres(element.get(name)?);
+        self.area = self.area.or_else(|| Some(side("width")? * side("height")?));
+        for (_, words) in element.attributes.iter().filter(|it| WORDED.contains(&&*it.0)) {
+            self.draft.spare(words);
+        }
+        let id = element.get("change-id").or(element.get("id")).unwrap_or_default();
+        match name {
+            _ if CODES.contains(&name) => {}
+            "date" if !self.is_in_paragraph => {}
+            // A list's number is counted here, and the words of a number's format are in its cell.
+            "number" | "note-citation" => self.draft.spare(&element.text()),
+            _ if name.ends_with("-style")
+                && element.at("text").or(element.at("currency-symbol")).is_some() => {}
+            "binary-data" => self.package.note(Coverage::Partial),
+            "s" => self.draft.text(" ", look),
+            "tab" => self.draft.text("\t", look),
+            "line-break" => self.draft.text("\n", look),
+            "p" | "h" => self.paragraph(element, look),
+            "list" => self.list(element, look),
+            "table" | "table-row" | "table-cell" | "covered-table-cell" => {
+                self.table_part(element, look)
+            }
+            "changed-region" => {
+                for change in element.children() {
+                    match &*change.name {
+                        "deletion" if !self.deletions.contains_key(id) => {
+                            self.deletions.insert(id, change);
+                        }
+                        kind => {
+                            self.insertions.extend((kind == "insertion").then_some(id));
+                            self.aside(change, Look::spare(), "note");
+                        }
+                    }
+                }
+            }
+            "change" | "change-start" => self.change(id, name == "change-start", look),
+            "change-end" => _ = self.changes.remove(id),
+            "change-info" | "desc" => self.aside(element, Look::spare(), "note"),
+            "title" if !self.is_in_paragraph => self.aside(element, Look::spare(), "note"),
+            "note" if element.get("note-class") == Some("endnote") => {
+                self.aside(element, look, "endnote")
+            }
+            "note" => self.aside(element, look, "footnote"),
+            "annotation" => self.aside(element, look, "comment"),
+            "notes" => self.aside(element, look, "speaker's note"),
+            "ruby-text" => self.aside(element, look, "reading"),
+            "master-page" => self.master_page(element),
+            "page" => {
+                self.draft.slide(false);
+                self.content(element, look);
+            }
+            // A drawing is no part of the sentence that it is tied to.
+            _ if self.is_in_paragraph
+                && (name == "frame"
+                    || element.get("anchor-type").is_some()
+                    || element.at("p").is_some()) =>
+            {
+                self.aside(element, look, "text box");
+            }
+            _ => {
+                let picture = element.get("href").filter(|it| {
+                    name.ends_with("image")
+                        && !holds_no_text(&it.trim_start_matches("./").to_lowercase())
+                });
+                if picture.is_some() {
+                    self.package.note_picture(if name.starts_with("list-") {
+                        Some(0.0)
+                    } else {
+                        self.area
+                    });
+                }
+                let gap = if self.is_in_paragraph { Gap::None } else { Gap::Line };
+                self.draft.gap(gap);
+                self.content(element, look);
+                self.draft.gap(gap);
+            }
+        }
+        self.area = outer_area;
+    }
+
+    pub fn content(&mut self, element: &'a Element, look: Look) {
+        for node in &element.nodes {
+            match node {
+                Node::Element(child) => self.element(child, look),
+                Node::Text(text) if self.is_in_paragraph || !text.trim().is_empty() => {
+                    let is_in = |kind| self.changes.values().take(LEVELS).any(|it| *it == kind);
+                    let look = Look {
+                        is_deleted: look.is_deleted || is_in(true),
+                        is_inserted: is_in(false),
+                        ..look
+                    };
+                    self.draft.text(&text.replace(['\n', '\t'], " "), look);
+                }
+                Node::Text(_) => {}
+            }
+        }
+    }
+
+    fn aside(&mut self, element: &'a Element, look: Look, kind: &'static str) {
+        let (place, around) = (self.draft.place(), (self.is_in_paragraph, self.list, self.counter));
+        (self.is_in_paragraph, self.list) = (false, None);
+        self.content(element, Look { level: Level::Line, ..look });
+        (self.is_in_paragraph, self.list, self.counter) = around;
+        self.draft.make_note(place, kind);
+    }
+
+    fn master_page(&mut self, page: &'a Element) {
+        for part in page.children() {
+            let kind = ["header", "footer"].into_iter().find(|it| part.name.starts_with(it));
+            let is_spare = kind.is_none() || part.get("display") == Some("false");
+            // The pictures of a slide's template are its backgrounds.
+            self.area = kind.is_none().then_some(0.0);
+            let place = self.draft.place();
+            self.element(part, Look { is_spare, ..Look::default() });
+            self.draft.set_aside(place, kind.unwrap_or("note"));
+        }
+    }
+
+    fn paragraph(&mut self, paragraph: &'a Element, look: Look) {
+        let is_counted = paragraph.name == "h"
+            && self.list.is_none()
+            && !look.is_deleted
+            && paragraph.get("is-list-header") != Some("true");
+        if let Some(outline) = self.styles.list(OUTLINE).filter(|_| is_counted) {
+            let level = paragraph.number("outline-level").unwrap_or(1).clamp(1, LEVELS) - 1;
+            self.label = self.counters.entry(OUTLINE).or_default().next(
+                outline,
+                level,
+                paragraph.number("start-value"),
+            );
+        }
+        self.draft.gap(Gap::Line);
+        self.draft.text(&std::mem::take(&mut self.label), look);
+        self.draft.gap(Gap::Space);
+        let around = std::mem::replace(&mut self.is_in_paragraph, true);
+        self.content(paragraph, look);
+        self.is_in_paragraph = around;
+        self.draft.gap(Gap::Line);
+    }
+
+    /// A deletion's text lies at the document's start, or between two marks as an insertion's does.
+    fn change(&mut self, id: &'a str, is_start: bool, look: Look) {
+        let deletion = self.deletions.remove(id);
+        if is_start && (deletion.is_some() || self.insertions.contains(id)) {
+            self.changes.insert(id, deletion.is_some());
+        }
+        let (look, mut gap) = (Look { is_deleted: true, ..look }, Gap::None);
+        // A chain of deletions inside each other must not fill the stack.
+        let mut others = std::mem::take(&mut self.deletions);
+        for part in deletion.into_iter().flat_map(Element::children) {
+            if self.is_in_paragraph && matches!(&*part.name, "p" | "h") {
+                self.draft.gap(std::mem::replace(&mut gap, Gap::Line));
+                self.content(part, look);
+            } else {
+                self.element(part, look);
+            }
+        }
+        others.extend(std::mem::take(&mut self.deletions));
+        self.deletions = others;
+    }
+
+    fn list(&mut self, list: &'a Element, look: Look) {
+        let around = self.list;
+        let (style, level) = around
+            .map_or((list.get("style-name").unwrap_or_default(), 0), |(style, level)| {
+                (style, (level + 1).min(LEVELS - 1))
+            });
+        if around.is_none() {
+            let goes_on = (list.get("continue-numbering") == Some("true")).then_some(style);
+            let earlier =
+                list.get("continue-list").or(goes_on).and_then(|it| self.counters.get(it));
+            self.counter = earlier.copied().unwrap_or_default();
+        }
+        self.list = Some((style, level));
+        for item in list.children() {
+            let first = item.children().find(|it| matches!(&*it.name, "p" | "h" | "list"));
+            let is_counted = item.name == "list-item"
+                && !look.is_deleted
+                && first.is_some_and(|it| it.name != "list");
+            if let Some(levels) = self.styles.list(style).filter(|_| is_counted) {
+                self.label = self.counter.next(levels, level, item.number("start-value"));
+            }
+            self.element(item, look);
+        }
+        self.list = around;
+        let names = [Some(style), list.get("id"), list.get("continue-list")];
+        self.counters.extend(names.into_iter().flatten().map(|it| (it, self.counter)));
+    }
+
+    fn table_part(&mut self, part: &'a Element, look: Look) {
+        let step = match &*part.name {
+            "table" => Step::Table,
+            "table-row" => Step::Row,
+            // The cells that a wide or tall one covers are in the file.
+            _ => {
+                Step::Cell { columns: part.number("number-columns-repeated").unwrap_or(1), rows: 1 }
+            }
+        };
+        let around = std::mem::take(&mut self.is_in_paragraph);
+        self.draft.step(step, look);
+        self.content(part, look);
+        self.is_in_paragraph = around;
+        if part.name == "table" {
+            self.draft.step(Step::End, look);
+        }
+    }
+}

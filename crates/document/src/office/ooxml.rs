@@ -1,0 +1,307 @@
+//! The XML of Word, PowerPoint and Excel. Text is kept in any element that is not known to hold codes.
+
+use std::collections::BTreeMap;
+
+use super::{
+    centimetres,
+    draft::{Draft, Look},
+    package::Package,
+    word_styles::Styles,
+    xml::{Element, Node},
+};
+use crate::{
+    flow::{Gap, Step},
+    level::Level,
+};
+
+/// Their text is a measure, a formula, an id or a date of saving.
+const CODES: [&str; 21] = [
+    "posOffset",
+    "align",
+    "pctWidth",
+    "pctHeight",
+    "pctPosHOffset",
+    "pctPosVOffset",
+    "tableStyleId",
+    "attrName",
+    "formatCode",
+    "ClientData",
+    "fldData",
+    "from",
+    "to",
+    "sqref",
+    "formula",
+    "definedName",
+    "created",
+    "modified",
+    "lastPrinted",
+    "revision",
+    "language",
+];
+/// A word runs on through these.
+const INLINE: [&str; 20] = [
+    "r",
+    "t",
+    "delText",
+    "ins",
+    "del",
+    "moveTo",
+    "moveFrom",
+    "hyperlink",
+    "smartTag",
+    "sdt",
+    "sdtContent",
+    "customXml",
+    "fldSimple",
+    "fld",
+    "ruby",
+    "rubyBase",
+    "dir",
+    "bdo",
+    "Choice",
+    "Fallback",
+];
+/// The attributes that hold someone's words, on any element.
+const WORDED: [&str; 14] = [
+    "descr",
+    "title",
+    "alt",
+    "tooltip",
+    "display",
+    "displayText",
+    "displayName",
+    "author",
+    "userName",
+    "prompt",
+    "promptTitle",
+    "error",
+    "errorTitle",
+    "caption",
+];
+/// The font Symbol, from 0x41 and from 0x61.
+const GREEK: [&str; 2] = ["ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ", "αβχδεφγηιϕκλμνοπθρστυϖωξψζ"];
+const UNITS_PER_CM: f64 = 360_000.0;
+
+pub struct Walk<'a, 'p> {
+    pub package: &'a mut Package<'p>,
+    pub draft: &'a mut Draft,
+    pub styles: Styles<'a>,
+    /// By kind and id, the footnotes, endnotes and comments that nothing has referred to yet.
+    pub notes: BTreeMap<(String, String), &'a Element>,
+    /// In cm², of the outermost drawing around this place.
+    pub area: Option<f64>,
+    /// The instruction of the field that is being read.
+    instruction: String,
+}
+
+impl<'a, 'p> Walk<'a, 'p> {
+    pub fn new(package: &'a mut Package<'p>, draft: &'a mut Draft) -> Self {
+        let (styles, notes, instruction) = Default::default();
+        Self { package, draft, styles, notes, area: None, instruction }
+    }
+
+    pub fn element(&mut self, element: &Element, mut look: Look) {
+        let (name, place, outer_area) = (&*element.name, self.draft.place(), self.area);
+        self.area = self.area.or_else(|| area_of(element));
+        self.attributes(element);
+        match name {
+            "del" | "moveFrom" => look.is_deleted = true,
+            "ins" | "moveTo" => look.is_inserted = true,
+            "tr" => look.is_deleted |= element.at("trPr/del").is_some(),
+            "p" | "r" | "fld" => look = self.styles.look_of(element, look),
+            "sup" => look.level = Level::Raised,
+            "sub" => look.level = Level::Lowered,
+            "buBlip" | "numPicBullet" => self.area = Some(0.0),
+            "blip" | "imagedata" | "fill" | "picture"
+                if element.get("embed").or(element.get("id")).is_some() =>
+            {
+                self.package.note_picture(self.area);
+            }
+            _ => {}
+        }
+        match name {
+            _ if CODES.contains(&name) => {}
+            "f" if element.at("num").is_none() => {}
+            "p" => self.paragraph(element, look),
+            // Tab stops.
+            "tabs" | "tabLst" => {}
+            "tab" | "ptab" => self.draft.text("\t", look),
+            "br" | "cr" => self.draft.text("\n", look),
+            "noBreakHyphen" => self.draft.text("-", look),
+            "sym" => self.draft.text(&symbol(element).unwrap_or('□').to_string(), look),
+            "instrText" | "delInstrText" => self.instruction += &element.text(),
+            "fldChar" => self.field(element, look),
+            "tbl" | "tr" | "tc" => self.table_part(element, look),
+            "footnoteReference" => self.note("footnote", element, look),
+            "endnoteReference" => self.note("endnote", element, look),
+            "commentReference" => self.note("comment", element, look),
+            "txbxContent" | "textpath" | "rt" | "rPh" => {
+                self.draft.text(element.get("string").unwrap_or_default(), look);
+                self.content(element, Look { level: Level::Line, ..look });
+                self.draft
+                    .make_note(place, if name.starts_with('r') { "reading" } else { "text box" });
+            }
+            "AlternateContent" => {
+                for (at, choice) in element.children().enumerate() {
+                    let place = self.draft.place();
+                    self.element(choice, Look { is_spare: look.is_spare || at > 0, ..look });
+                    if at > 0 {
+                        self.draft.set_aside(place, "copy");
+                    }
+                }
+            }
+            // The parts of a formula.
+            "num" if element.attributes.is_empty() => self.between("(", element, ")/", look),
+            "den" | "d" if element.children().next().is_some() => {
+                self.between("(", element, ")", look)
+            }
+            "rad" => self.between("√(", element, ")", look),
+            "nary" => self.between(element.value("naryPr/chr").unwrap_or("∫"), element, "", look),
+            "sSup" | "sSub" | "sSubSup" => element.children().for_each(|it| {
+                if it.name == "e" { self.content(it, look) } else { self.element(it, look) }
+            }),
+            "sup" | "sub" => self.content(element, look),
+            _ if INLINE.contains(&name) => self.content(element, look),
+            _ => {
+                let has_text = |it: &Node| matches!(it, Node::Text(it) if !it.trim().is_empty());
+                let is_apart =
+                    matches!(name, "e" | "deg" | "oMath" | "fName" | "lim" | "text" | "is")
+                        || element.nodes.iter().any(has_text);
+                let gap = if is_apart { Gap::Apart } else { Gap::None };
+                self.draft.gap(gap);
+                self.content(element, look);
+                self.draft.gap(gap);
+            }
+        }
+        self.area = outer_area;
+    }
+
+    fn content(&mut self, element: &Element, look: Look) {
+        let keeps_spaces = matches!(&*element.name, "t" | "delText");
+        for node in &element.nodes {
+            match node {
+                Node::Element(child) => self.element(child, look),
+                Node::Text(text) if keeps_spaces || !text.trim().is_empty() => {
+                    self.draft.text(text, look)
+                }
+                Node::Text(_) => {}
+            }
+        }
+    }
+
+    fn between(&mut self, before: &str, element: &Element, after: &str, look: Look) {
+        self.draft.text(before, look);
+        self.content(element, look);
+        self.draft.text(after, look);
+    }
+
+    fn attributes(&mut self, element: &Element) {
+        for (name, value) in element.attributes.iter().filter(|it| !it.1.is_empty()) {
+            let is_worded = matches!(
+                (&*element.name, &**name),
+                ("s" | "n" | "d", "v")
+                    | ("listEntry" | "default" | "sheetName" | "inputCells" | "docVar", "val")
+                    | ("cacheField" | "cmAuthor" | "author" | "scenario", "name" | "comment")
+            );
+            if is_worded || WORDED.contains(&&**name) {
+                self.draft.spare(value);
+            }
+        }
+    }
+
+    fn paragraph(&mut self, paragraph: &Element, look: Look) {
+        self.draft.gap(Gap::Line);
+        let is_gone = paragraph.at("pPr/rPr/del").or(paragraph.at("pPr/rPr/moveFrom")).is_some();
+        if !is_gone
+            && !look.is_spare
+            && let Some(label) = self.styles.label(paragraph)
+        {
+            self.draft.text(&label, look);
+            self.draft.gap(Gap::Space);
+        }
+        self.content(paragraph, look);
+        self.draft.gap(Gap::Line);
+    }
+
+    /// Most fields store what they show. These keep it in their instruction, or in a list.
+    fn field(&mut self, mark: &Element, look: Look) {
+        let instruction = std::mem::take(&mut self.instruction);
+        if let Some((kind, rest)) = instruction.trim().split_once(' ')
+            && matches!(&*kind.to_uppercase(), "EQ" | "MACROBUTTON" | "GOTOBUTTON")
+        {
+            self.draft.text(&format!("{{{rest}}}"), look);
+        }
+        if let Some(list) = mark.at("ffData/ddList") {
+            let chosen = list.at("result").or(list.at("default")).and_then(|it| it.number("val"));
+            let entry = list.all("listEntry").nth(chosen.unwrap_or(0));
+            self.draft.text(entry.and_then(|it| it.get("val")).unwrap_or_default(), look);
+        }
+        if let Some(it) = mark.at("ffData/checkBox") {
+            let state = it.at("checked").or(it.at("default"));
+            let is_ticked = state.is_some_and(|it| !matches!(it.get("val"), Some("0" | "false")));
+            self.draft.text(if is_ticked { "☒" } else { "☐" }, look);
+        }
+        self.content(mark, look);
+    }
+
+    fn table_part(&mut self, part: &Element, look: Look) {
+        // Below a tall cell, and on a slide also beside a wide one, the file has empty cells.
+        let cell = |columns| Step::Cell { columns, rows: 1 };
+        let count = |path| part.at(path).and_then(|it| it.number("val")).filter(|it| *it > 0);
+        let steps = match &*part.name {
+            "tbl" => [Some(Step::Table), None],
+            "tr" => [Some(Step::Row), count("trPr/gridBefore").map(cell)],
+            _ => [Some(cell(count("tcPr/gridSpan").unwrap_or(1))), None],
+        };
+        steps.into_iter().flatten().for_each(|step| self.draft.step(step, look));
+        self.content(part, look);
+        if part.name == "tbl" {
+            self.draft.step(Step::End, look);
+        }
+    }
+
+    fn note(&mut self, kind: &'static str, reference: &Element, look: Look) {
+        let id = reference.get("id").unwrap_or_default();
+        let Some(note) = self.notes.remove(&(kind.into(), id.into())) else { return };
+        // No note has notes of its own, so a chain of them cannot fill the stack.
+        let (place, others) = (self.draft.place(), std::mem::take(&mut self.notes));
+        self.content(note, Look { is_deleted: look.is_deleted, ..Look::default() });
+        self.notes = others;
+        if let Some(author) = note.get("author").filter(|it| !it.is_empty()) {
+            self.draft.line(&format!("({author})"), Look::default());
+        }
+        self.draft.make_note(place, kind);
+    }
+}
+
+fn symbol(element: &Element) -> Option<char> {
+    let code = u32::from_str_radix(element.get("char")?, 16).ok()?;
+    match (element.get("font")?, (code & 0xff) as u8) {
+        ("Symbol", code @ (b'A'..=b'Z' | b'a'..=b'z')) => {
+            GREEK[usize::from(code > b'Z')].chars().nth(usize::from(code % 32 - 1))
+        }
+        ("Symbol", code @ (b'%' | b'('..=b'?')) => Some(code.into()),
+        ("Symbol", code) => b"\xa3\xb0\xb1\xb3\xb4\xb7\xb8\xb9\xbb"
+            .iter()
+            .zip("≤°±≥×•÷≠≈".chars())
+            .find(|it| *it.0 == code)
+            .map(|it| it.1),
+        (font, _) => char::from_u32(code).filter(|_| code < 0xe000 && !font.contains("dings")),
+    }
+}
+
+/// In cm², if `element` is a drawing that gives its size.
+fn area_of(element: &Element) -> Option<f64> {
+    let area = if let Some(style) = element.get("style") {
+        let side =
+            |name| centimetres(style.split(';').find_map(|it| it.trim().strip_prefix(name))?);
+        side("width:")? * side("height:")?
+    } else {
+        let size = ["extent", "ext", "xfrm/ext", "spPr/xfrm/ext", "grpSpPr/xfrm/ext"]
+            .iter()
+            .find_map(|it| element.at(it));
+        let size = size.filter(|_| element.name != "spTree")?;
+        size.number::<f64>("cx")? * size.number::<f64>("cy")? / UNITS_PER_CM.powi(2)
+    };
+    (area > 0.0).then_some(area)
+}

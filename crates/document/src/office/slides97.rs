@@ -1,0 +1,48 @@
+//! The slides of PowerPoint 97 to 2003, as the library gives them.
+
+use office_oxide::ppt::{PptDocument, TextRun, TextType};
+
+use super::draft::{Draft, Look};
+use crate::{
+    flow::{Gap, Step},
+    level::Level,
+};
+
+pub fn write(deck: &PptDocument, draft: &mut Draft) {
+    for slide in &deck.slides {
+        draft.slide(slide.hidden);
+        slide.text_runs.iter().for_each(|it| write_run(it, draft));
+        for table in &slide.tables {
+            draft.step(Step::Table, Look::default());
+            for row in &table.rows {
+                draft.step(Step::Row, Look::default());
+                for cell in row {
+                    draft.step(Step::Cell { columns: 1, rows: 1 }, Look::default());
+                    cell.iter().for_each(|it| write_run(it, draft));
+                }
+            }
+            draft.step(Step::End, Look::default());
+        }
+    }
+}
+
+fn write_run(run: &TextRun, draft: &mut Draft) {
+    let (place, mut letters) =
+        (draft.place(), Vec::from_iter(run.text.chars().map(|it| (it, Level::Line))));
+    for span in &run.char_formats {
+        let level = match span.format.position {
+            Some(1..) => Level::Raised,
+            Some(..=-1) => Level::Lowered,
+            _ => continue,
+        };
+        letters.iter_mut().take(span.end).skip(span.start).for_each(|it| it.1 = level);
+    }
+    draft.gap(Gap::Line);
+    for part in letters.chunk_by(|a, b| a.1 == b.1) {
+        let text = String::from_iter(part.iter().map(|it| it.0)).replace(['\r', '\u{b}'], "\n");
+        draft.text(&text, Look { level: part[0].1, ..Look::default() });
+    }
+    if run.text_type == TextType::Notes {
+        draft.make_note(place, "speaker's note");
+    }
+}

@@ -1,0 +1,111 @@
+//! The lists of Word 97, and the styles that put a paragraph in one.
+
+use std::collections::{HashMap, HashSet};
+
+use super::runs::each_setting;
+use crate::office::{
+    lists::{Counter, LEVELS, Numbering},
+    records::{number, wide_text},
+};
+
+const BASES_MAX: usize = 16;
+
+#[derive(Default)]
+pub struct Lists<'a> {
+    /// Each one's base, and its settings for paragraphs.
+    styles: Vec<Option<(usize, &'a [u8])>>,
+    /// By id. Lists of one kind are counted together.
+    kinds: HashMap<usize, ([Numbering; LEVELS], Counter)>,
+    lists: Vec<List>,
+    begun: HashSet<(usize, usize)>,
+}
+
+struct List {
+    kind: usize,
+    levels: [Numbering; LEVELS],
+    restarts: [Option<u32>; LEVELS],
+}
+
+impl<'a> Lists<'a> {
+    /// `kinds` runs on to the end of its stream, since their levels follow them.
+    pub fn read(styles: &'a [u8], kinds: &[u8], lists: &[u8]) -> Option<Self> {
+        let mut all = Self::default();
+        let (mut rest, head_bytes) =
+            (styles.get(2 + number(styles, 0, 2)?..)?, number(styles, 4, 2)?);
+        while let Some(style) = number(rest, 0, 2).and_then(|length| rest.split_off(..2 + length)) {
+            all.styles.push(paragraph_style(&style[2..], head_bytes));
+        }
+        let (heads, mut rest) = kinds.get(2..)?.split_at_checked(28 * number(kinds, 0, 2)?)?;
+        for head in heads.chunks(28) {
+            let mut levels = <[Numbering; LEVELS]>::default();
+            for it in levels.iter_mut().take(if head[26] & 1 == 0 { 9 } else { 1 }) {
+                *it = level(&mut rest)?;
+            }
+            all.kinds.insert(number(head, 0, 4)?, (levels, Counter::default()));
+        }
+        let (heads, mut rest) = lists.get(4..)?.split_at_checked(16 * number(lists, 0, 2)?)?;
+        for head in heads.chunks(16) {
+            let kind = number(head, 0, 4)?;
+            let mut list = List {
+                kind,
+                levels: all.kinds.entry(kind).or_default().0.clone(),
+                restarts: [None; LEVELS],
+            };
+            rest.split_off(..4)?;
+            for _ in 0..head[12] {
+                let change = rest.split_off(..8)?;
+                let (at, mut start) =
+                    (usize::from(change[4] & 0xf).min(LEVELS - 1), number(change, 0, 4)? as u32);
+                if change[4] & 0x20 != 0 {
+                    list.levels[at] = level(&mut rest)?;
+                    start = list.levels[at].start;
+                }
+                list.restarts[at] = (change[4] & 0x10 != 0).then_some(start);
+            }
+            all.lists.push(list);
+        }
+        Some(all)
+    }
+
+    /// What goes before the next paragraph, from the number of its style and then its settings.
+    pub fn label(&mut self, paragraph: &[u8]) -> Option<String> {
+        let own = (number(paragraph, 0, 2)?, &paragraph[2..]);
+        let setting = |code| {
+            let mut chain =
+                std::iter::successors(Some(own), |it| *self.styles.get(it.0)?).take(BASES_MAX);
+            chain
+                .find_map(|it| each_setting(it.1).find(|it| it.0 == code))
+                .and_then(|it| number(it.1, 0, it.1.len()))
+        };
+        let (id, level) = (setting(0x460b)?.checked_sub(1)?, setting(0x260a).unwrap_or(0));
+        let list = self.lists.get(id)?;
+        let restart = list.restarts.get(level)?.filter(|_| self.begun.insert((id, level)));
+        Some(self.kinds.get_mut(&list.kind)?.1.next(&list.levels, level, restart))
+    }
+}
+
+fn paragraph_style(style: &[u8], head_bytes: usize) -> Option<(usize, &[u8])> {
+    let base = number(style, 2, 2).filter(|it| it & 0xf == 1)? >> 4;
+    let after_name = style.get(head_bytes + 4 + 2 * number(style, head_bytes, 2)?..)?;
+    Some((base, after_name.get(4..2 + number(after_name, 0, 2)?)?))
+}
+
+fn level(rest: &mut &[u8]) -> Option<Numbering> {
+    let head = rest.split_off(..28)?;
+    rest.split_off(..usize::from(head[24]) + usize::from(head[25]))?;
+    let length = number(rest.split_off(..2)?, 0, 2)?;
+    let coded = wide_text(rest.split_off(..2 * length)?);
+    let digits = match head[4] {
+        code @ 0..=4 => {
+            ["decimal", "upperRoman", "lowerRoman", "upperLetter", "lowerLetter"][usize::from(code)]
+        }
+        22 => "decimalZero",
+        23 => "bullet",
+        255 => "none",
+        _ => "other",
+    };
+    let pattern =
+        coded.chars().map(|it| if it < '\t' { format!("%{}", it as u8 + 1) } else { it.into() });
+    let pattern = if digits == "bullet" { "•".into() } else { pattern.collect() };
+    Some(Numbering { digits: digits.into(), pattern, start: number(head, 0, 4)? as u32 })
+}

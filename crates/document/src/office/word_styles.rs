@@ -1,0 +1,97 @@
+//! What a Word file's styles and lists say about the look of its text.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{
+    draft::Look,
+    lists::{Counter, LEVELS, Numbering},
+    xml::Element,
+};
+use crate::level::Level;
+
+/// How many styles may be based on each other.
+const BASES_MAX: usize = 16;
+
+#[derive(Default)]
+pub struct Styles<'a> {
+    styles: HashMap<&'a str, &'a Element>,
+    lists: HashMap<&'a str, &'a Element>,
+    /// Lists of one kind are counted together.
+    kinds: HashMap<&'a str, &'a Element>,
+    counters: HashMap<&'a str, Counter>,
+    begun: HashSet<(&'a str, usize)>,
+}
+
+impl<'a> Styles<'a> {
+    /// Takes in the part with the styles, or that with the lists.
+    pub fn learn(&mut self, part: &'a Element) {
+        let by = |name, id| part.all(name).filter_map(move |it| Some((it.get(id)?, it)));
+        self.styles.extend(by("style", "styleId"));
+        self.lists.extend(by("num", "numId"));
+        self.kinds.extend(by("abstractNum", "abstractNumId"));
+    }
+
+    /// A style, and those that it is based on.
+    fn chain(&self, id: Option<&str>) -> Vec<&'a Element> {
+        let style = |id: Option<&str>| self.styles.get(id?).copied();
+        std::iter::successors(style(id), |it| style(it.value("basedOn"))).take(BASES_MAX).collect()
+    }
+
+    /// The look of a paragraph or a run, inside text that has `look`.
+    pub fn look_of(&self, element: &Element, mut look: Look) -> Look {
+        let styles = self.chain(element.value("rPr/rStyle").or(element.value("pPr/pStyle")));
+        for settings in styles.into_iter().rev().chain([element]).flat_map(|it| it.all("rPr")) {
+            for setting in settings.children() {
+                let value = setting.get("val").unwrap_or_default();
+                let is_on = !matches!(value, "0" | "false" | "off");
+                match &*setting.name {
+                    "vanish" => look.is_hidden = is_on,
+                    "strike" | "dstrike" => {
+                        look.is_struck = is_on || look.is_struck && setting.name == "dstrike"
+                    }
+                    "vertAlign" => look.level = Level::named(value),
+                    _ => {}
+                }
+            }
+            // Slides and drawings say it in attributes.
+            look.is_struck |= settings.get("strike").is_some_and(|it| it != "noStrike");
+            match settings.get("baseline").and_then(|it| it.trim_end_matches('%').parse().ok()) {
+                Some(1_i32..) => look.level = Level::Raised,
+                Some(..=-1) => look.level = Level::Lowered,
+                _ => {}
+            }
+        }
+        look
+    }
+
+    /// The number or bullet before the next paragraph.
+    pub fn label(&mut self, paragraph: &Element) -> Option<String> {
+        let styles = self.chain(paragraph.value("pPr/pStyle"));
+        let setting =
+            |path| [paragraph].into_iter().chain(styles.clone()).find_map(|it| it.value(path));
+        let (&id, &list) = self.lists.get_key_value(setting("pPr/numPr/numId")?)?;
+        let level =
+            setting("pPr/numPr/ilvl").and_then(|it| it.parse().ok()).unwrap_or(0).min(LEVELS - 1);
+        let mut kind = list.value("abstractNumId")?;
+        if let Some(style) = self.kinds.get(kind)?.value("numStyleLink") {
+            kind = self
+                .lists
+                .get(self.styles.get(style)?.value("pPr/numPr/numId")?)?
+                .value("abstractNumId")?;
+        }
+        let mut levels = <[Numbering; LEVELS]>::default();
+        let own = list.all("lvlOverride").filter_map(|it| it.at("lvl"));
+        for it in self.kinds.get(kind)?.all("lvl").chain(own).take(2 * LEVELS) {
+            let digits = it.value("numFmt").unwrap_or("decimal");
+            let pattern =
+                if digits == "bullet" { "•" } else { it.value("lvlText").unwrap_or_default() };
+            let start = it.value("start").and_then(|it| it.parse().ok()).unwrap_or(0);
+            *levels.get_mut(it.number::<usize>("ilvl")?)? =
+                Numbering { digits: digits.into(), pattern: pattern.into(), start };
+        }
+        let changed = list.all("lvlOverride").find(|it| it.number("ilvl") == Some(level));
+        let restart = changed.and_then(|it| it.at("startOverride")?.number("val"));
+        let restart = restart.filter(|_| self.begun.insert((id, level)));
+        Some(self.counters.entry(kind).or_default().next(&levels, level, restart))
+    }
+}

@@ -1,0 +1,172 @@
+//! Spreadsheets: each cell at its address, as it is shown and as it is stored.
+
+mod numbers;
+mod ods;
+mod xls;
+mod xlsb;
+mod xlsx;
+
+use std::ops::Range;
+
+use crate::{
+    Coverage, Result,
+    office::{draft::Draft, odf, package::Package, parts},
+};
+
+/// A row's text is passed on once it is this long.
+const TEXT_BYTES: usize = 128 << 10;
+
+#[derive(Default)]
+pub struct Cell {
+    pub shown: String,
+    /// Its other spellings, from the stored one on. Each is searched.
+    pub others: Vec<String>,
+}
+
+impl Cell {
+    fn of(shown: impl Into<String>) -> Self {
+        Self { shown: shown.into(), others: Vec::new() }
+    }
+
+    fn of_truth(is_true: bool) -> Self {
+        Self::of(if is_true { "TRUE" } else { "FALSE" })
+    }
+
+    /// With one more spelling, which is shown if nothing else is.
+    fn or(mut self, other: String) -> Self {
+        if self.shown.trim().is_empty() {
+            self.shown = other;
+        } else if !other.is_empty() && other != self.shown && !self.others.contains(&other) {
+            self.others.push(other);
+        }
+        self
+    }
+}
+
+/// Takes a workbook's content, sheet by sheet.
+pub trait Sink {
+    fn sheet(&mut self, name: &str, is_hidden: bool);
+    /// The same cell may fill many places. They count from 0.
+    fn cells(&mut self, rows: Range<usize>, columns: Range<usize>, cell: &Cell);
+    /// A comment, a text box or a page's header, under a label of ours.
+    fn note(&mut self, label: &str, text: &Cell);
+    /// Text that is only searched.
+    fn spare(&mut self, text: &str);
+
+    fn cell(&mut self, row: usize, column: usize, cell: &Cell) {
+        if !cell.shown.is_empty() {
+            self.cells(row..row.saturating_add(1), column..column.saturating_add(1), cell);
+        }
+    }
+
+    fn comment(&mut self, row: usize, column: usize, text: &Cell) {
+        let letters = office_oxide::xlsx::CellRef::col_name(column.min(1 << 20) as u32);
+        self.note(&format!("Comment on {letters}{}", row.saturating_add(1)), text);
+    }
+}
+
+const TEXT_BOX: &str = "Text box";
+const MARGIN: &str = "Header or footer";
+
+/// The content tells the format. It lies in `depth` other office files.
+pub fn read(bytes: &[u8], depth: usize, sink: &mut dyn Sink) -> Result<Coverage> {
+    if !bytes.starts_with(b"PK") {
+        return xls::read(bytes, sink);
+    }
+    let (mut package, mut rest) = (Package::open(bytes, depth)?, Draft::default());
+    if package.has("content.xml") {
+        ods::read(&mut package, sink)?;
+        odf::read_rest(&mut package, &mut rest);
+    } else {
+        match package.main_part()? {
+            main if main.ends_with(".bin") => xlsb::read(bytes, &mut package, sink)?,
+            main => xlsx::read(&mut package, &main, sink)?,
+        }
+        parts::read_rest(&mut package, &mut rest);
+    }
+    sink.spare(&rest.searched());
+    Ok(package.coverage())
+}
+
+/// Tells a workbook's text, in pieces.
+pub fn search(bytes: &[u8], depth: usize, tell: &mut dyn FnMut(&str)) -> Result<Coverage> {
+    let mut lines = Lines { tell, text: String::new(), place: None, others: Vec::new() };
+    let coverage = read(bytes, depth, &mut lines);
+    lines.end_row();
+    (lines.tell)(&lines.text);
+    coverage
+}
+
+/// Writes each row as it is shown, and then again for each other spelling, so that phrases hold.
+struct Lines<'a> {
+    tell: &'a mut dyn FnMut(&str),
+    text: String,
+    /// The last cell's row, and where that starts in the text.
+    place: Option<(usize, usize)>,
+    others: Vec<String>,
+}
+
+impl Lines<'_> {
+    fn end_row(&mut self) {
+        self.text.extend(self.place.take().map(|_| '\n'));
+        self.text.extend(self.others.drain(..).map(|line| line + "\n"));
+        if self.text.len() > TEXT_BYTES {
+            (self.tell)(&std::mem::take(&mut self.text));
+        }
+    }
+}
+
+impl Sink for Lines<'_> {
+    fn sheet(&mut self, name: &str, _: bool) {
+        self.spare(name);
+    }
+
+    fn cells(&mut self, rows: Range<usize>, _: Range<usize>, cell: &Cell) {
+        if self.place.is_some_and(|(row, _)| row != rows.start) {
+            self.end_row();
+        }
+        let gap = if self.place.is_some() { "\t" } else { "" };
+        let (_, start) = *self.place.get_or_insert((rows.start, self.text.len()));
+        let count = self.others.len().max(cell.others.len());
+        self.others.resize_with(count, || self.text[start..].into());
+        for (at, line) in self.others.iter_mut().enumerate() {
+            line.extend([gap, cell.others.get(at).unwrap_or(&cell.shown)]);
+        }
+        self.text.extend([gap, &cell.shown]);
+    }
+
+    fn note(&mut self, _: &str, text: &Cell) {
+        // The last spelling has none of our marks.
+        self.spare(text.others.last().unwrap_or(&text.shown));
+    }
+
+    fn spare(&mut self, text: &str) {
+        self.end_row();
+        if !text.trim().is_empty() {
+            self.text.extend([text, "\n"]);
+        }
+    }
+}
+
+impl From<Draft> for Cell {
+    fn from(draft: Draft) -> Self {
+        Self::of(draft.shown()).or(draft.searched())
+    }
+}
+
+/// The words of a page's header or footer, without Excel's codes for fonts, places and fields.
+fn margin(coded: &str) -> Cell {
+    use std::sync::LazyLock;
+    static CODES: LazyLock<regex::Regex> = LazyLock::new(|| {
+        crate::escapes::pattern(
+            r#"&(?:(&)|"[^"]*"|[0-9]{1,3}|K[[:xdigit:]+-]{6}|[BEHIOSUXY]|([A-Z]))"#,
+        )
+    });
+    let text =
+        CODES.replace_all(coded, |code: &regex::Captures| match (code.get(1), code.get(2)) {
+            (Some(_), _) => "&",
+            (_, Some(_)) => " ",
+            _ => "",
+        });
+    Cell::of(text.trim())
+}

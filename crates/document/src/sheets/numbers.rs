@@ -1,0 +1,231 @@
+//! A number under Excel's format for it. Where a format cannot be trusted, the stored number shows.
+
+use std::collections::HashMap;
+
+use ssfmt::{
+    DateSystem, FormatOptions, NumberFormat, Section,
+    ast::{DatePart, FormatPart},
+};
+
+use super::Cell;
+use crate::Coverage;
+
+const DAY_SECONDS: f64 = 86_400.0;
+/// From day 0 of each calendar to 1970.
+const EPOCH_DAYS: [f64; 2] = [25_569.0, 24_107.0];
+
+/// A workbook's formats, by the numbers of its cells' styles.
+pub struct Formats {
+    styles: Vec<usize>,
+    formats: HashMap<usize, Option<Format>>,
+    is_from_1904: bool,
+    options: FormatOptions,
+    /// Whether each number so far was spelled as a spreadsheet program does.
+    pub coverage: Coverage,
+}
+
+struct Format {
+    parsed: NumberFormat,
+    /// Each country's computers write such a date in their own way.
+    is_local: bool,
+    /// It has another language's names, digits or calendar.
+    is_foreign: bool,
+}
+
+impl Formats {
+    /// `styles` has each style's format, and `codes` the formats that are not built in.
+    pub fn new(styles: Vec<usize>, codes: &HashMap<usize, String>, is_from_1904: bool) -> Self {
+        let mut formats = HashMap::new();
+        for id in &styles {
+            let code = codes.get(id).map(String::as_str).or_else(|| built_in(*id));
+            formats.entry(*id).or_insert_with(|| Format::of(code?, matches!(id, 14 | 22)));
+        }
+        let date_system = if is_from_1904 { DateSystem::Date1904 } else { DateSystem::Date1900 };
+        let options = FormatOptions { date_system, ..FormatOptions::default() };
+        Self { styles, formats, is_from_1904, options, coverage: Coverage::Whole }
+    }
+
+    pub fn number(&mut self, number: f64, style: usize) -> Cell {
+        let stored = stored(number);
+        let Some(format) = self.styles.get(style).map(|id| &self.formats[id]) else {
+            return Cell::of(stored);
+        };
+        let Some(format) = format.as_ref().filter(|_| number.is_finite()) else {
+            self.coverage = Coverage::Partial;
+            return Cell::of(stored);
+        };
+        let spell =
+            |number| Some(format.parsed.try_format(number, &self.options).ok()?.trim().to_owned());
+        let parts = || format.parsed.sections().iter().flat_map(|it| &it.parts);
+        if parts().all(|it| matches!(it, FormatPart::GeneralNumber | FormatPart::TextPlaceholder)) {
+            return Cell::of(stored);
+        }
+        self.coverage &= Coverage::whole_if(!format.is_foreign);
+        if !format.parsed.is_date_format() {
+            // 2.175 is stored as a little less, but is rounded up.
+            let nudged =
+                if number.fract() == 0.0 { number } else { number * (1.0 + 2.0 * f64::EPSILON) };
+            let shown = (number.abs() < 1e15).then(|| spell(nudged)).flatten();
+            let shown = shown.filter(|it| is_true(it, number, &format.parsed));
+            self.coverage &= Coverage::whole_if(shown.is_some());
+            let shown = shown.unwrap_or_default();
+            let ungrouped =
+                if shown.contains('.') { shown.replace(',', "") } else { String::new() };
+            // The page has no colours, which may be all that tells a debt.
+            let shown = match (number < 0.0, shown.contains(|it| matches!(it, '1'..='9'))) {
+                (true, true) if !shown.contains(['-', '−', '(']) => format!("-{shown}"),
+                (true, false) if shown.contains('0') => shown.trim_start_matches('-').into(),
+                _ => shown,
+            };
+            return Cell::of(shown).or(stored).or(ungrouped);
+        }
+        // A stored time is seldom exact, and is never meant to be rounded down.
+        let has_fractions =
+            parts().any(|it| matches!(it, FormatPart::DatePart(DatePart::SubSecond(_))));
+        let seconds = (number * DAY_SECONDS).round();
+        let days = if has_fractions {
+            number
+        } else {
+            (seconds + 0.01_f64.copysign(number)) / DAY_SECONDS
+        };
+        let has_day = parts().any(|it| matches!(it, FormatPart::DatePart(part) if !is_time(*part)));
+        if !has_day && number.abs() < 1e6 {
+            let sign = if number < 0.0 { "-" } else { "" };
+            let whole = seconds.abs() as u64;
+            let time =
+                format!("{sign}{:02}:{:02}:{:02}", whole / 3600, whole / 60 % 60, whole % 60);
+            let is_span = number < 1.0 || parts().any(|it| matches!(it, FormatPart::Elapsed(_)));
+            let plain = if is_span { Some(time) } else { date(seconds, self.is_from_1904) };
+            let shown = spell(days.abs()).map(|it| format!("{sign}{it}"));
+            return Cell::of(shown.unwrap_or_default()).or(plain.unwrap_or(stored));
+        }
+        let Some(date) = date(seconds, self.is_from_1904) else { return Cell::of(stored) };
+        let shown =
+            (number >= 1.0 || self.is_from_1904).then(|| spell(days)).flatten().unwrap_or_default();
+        if format.is_local || format.is_foreign {
+            Cell::of(date).or(shown)
+        } else {
+            Cell::of(shown).or(date)
+        }
+    }
+
+    /// A format may put words around a text too.
+    pub fn text(&self, cell: Cell, style: usize) -> Cell {
+        let format = self.styles.get(style).and_then(|id| self.formats[id].as_ref());
+        let section = format.and_then(|it| it.parsed.sections().last());
+        let Some(section) = section.filter(|it| it.has_text_placeholder()) else { return cell };
+        let parts = section.parts.iter().map(|part| match part {
+            FormatPart::TextPlaceholder => &*cell.shown,
+            FormatPart::Literal(words) | FormatPart::EscapedLiteral(words) => words,
+            _ => "",
+        });
+        Cell { shown: parts.collect(), others: cell.others }.or(cell.shown)
+    }
+}
+
+impl Format {
+    fn of(code: &str, is_local: bool) -> Option<Self> {
+        let parsed =
+            NumberFormat::parse(&with_units_quoted(if code.is_empty() { "General" } else { code }))
+                .ok()?;
+        let parts = || parsed.sections().iter().flat_map(|it| &it.parts);
+        let locale = parts()
+            .find_map(|it| if let FormatPart::Locale(it) = it { it.lcid } else { None })
+            .unwrap_or(0);
+        let has_names = parts().any(|part| {
+            use DatePart::*;
+            matches!(
+                part,
+                FormatPart::DatePart(MonthAbbr | MonthFull | MonthLetter | DayAbbr | DayFull)
+            )
+        });
+        // Its low bits name the language, of which 9 is English and 0 the reader's own.
+        let is_foreign = locale > 0xffff
+            || has_names && !matches!(locale & 0x3ff, 0 | 9)
+            || ["Num", "]g", "]e"].iter().any(|it| code.contains(it));
+        Some(Self { is_local: is_local || locale == 0xf800, is_foreign, parsed })
+    }
+}
+
+fn built_in(id: usize) -> Option<&'static str> {
+    // The sign of a currency is the reader's own, so the file does not say which.
+    Some(match id {
+        5 | 6 | 41 | 42 => "#,##0;(#,##0)",
+        7 | 8 | 43 | 44 => "#,##0.00;(#,##0.00)",
+        14 => "m/d/yyyy",
+        22 => "m/d/yyyy h:mm",
+        23..=26 => "General",
+        27..=31 | 34..=36 | 50..=58 => "[$-30411]yyyy/m/d",
+        32 | 33 => "h:mm:ss",
+        47 => "mm:ss.0",
+        _ => ssfmt::format_code_from_id(id.try_into().ok()?)?,
+    })
+}
+
+/// The letters in `0.00 USD` are a unit, though `S` and `D` alone would stand for a second and a day.
+fn with_units_quoted(code: &str) -> String {
+    use std::sync::LazyLock;
+    static TOKENS: LazyLock<regex::Regex> = LazyLock::new(|| {
+        crate::escapes::pattern(
+            r#"(?s)"[^"]*"|\[[^\]]*\](?:\.0+)?|[\\_*].|(?i-u:general|e[+-]|s[.,]0+)|."#,
+        )
+    });
+    let tokens = Vec::from_iter(TOKENS.find_iter(code).map(|it| it.as_str()));
+    let sections = tokens.split_inclusive(|it| *it == ";").flat_map(|section| {
+        let is_number = section
+            .iter()
+            .any(|it| matches!(*it, "0" | "#" | "?") || it.eq_ignore_ascii_case("general"));
+        section.iter().map(move |token| match token.as_bytes() {
+            [letter] if is_number && letter.is_ascii_alphabetic() => format!("\"{token}\""),
+            _ => token.to_string(),
+        })
+    });
+    sections.collect()
+}
+
+/// Whether `shown` has the digits of `number`, however it is rounded, scaled and punctuated.
+fn is_true(shown: &str, number: f64, format: &NumberFormat) -> bool {
+    let has_own_digits = |section: &Section| {
+        section.parts.iter().any(|part| match part {
+            FormatPart::Literal(it) | FormatPart::EscapedLiteral(it) => {
+                it.contains(|it: char| it.is_ascii_digit())
+            }
+            other => matches!(other, FormatPart::Fraction { .. } | FormatPart::Scientific { .. }),
+        })
+    };
+    let digits = String::from_iter(shown.chars().filter(char::is_ascii_digit));
+    let Ok(digits) = digits.parse::<f64>() else { return true };
+    format.sections().iter().any(has_own_digits)
+        || (-12..=30).any(|power| {
+            (number.abs() * 10_f64.powi(power) - digits).abs() <= 0.5001 + digits * 1e-14
+        })
+}
+
+fn is_time(part: DatePart) -> bool {
+    use DatePart::*;
+    matches!(part, Hour | Hour2 | Minute | Minute2 | Second | Second2 | SubSecond(_))
+}
+
+/// Spreadsheets keep 15 digits, which hides the error of a sum such as 0.1 + 0.2.
+pub fn stored(number: f64) -> String {
+    match number.fract() == 0.0 {
+        true => number.to_string(),
+        false => format!("{number:.14e}").parse().unwrap_or(number).to_string(),
+    }
+}
+
+/// `None` outside the years 1 to 9999.
+fn date(seconds: f64, is_from_1904: bool) -> Option<String> {
+    // Excel counts a 29 February 1900.
+    let is_early = !is_from_1904 && (DAY_SECONDS..60.0 * DAY_SECONDS).contains(&seconds);
+    let epoch = EPOCH_DAYS[usize::from(is_from_1904)] - f64::from(u8::from(is_early));
+    let moment =
+        chrono::DateTime::from_timestamp((seconds - epoch * DAY_SECONDS) as i64, 0)?.naive_utc();
+    (1..=9999).contains(&chrono::Datelike::year(&moment)).then(|| plain_date(&moment.to_string()))
+}
+
+/// From ISO 8601, whose `T` would join the day and the hour into one word.
+pub fn plain_date(date: &str) -> String {
+    let date = date.trim_end_matches('Z').replacen('T', " ", 1);
+    date.strip_suffix(" 00:00:00").unwrap_or(&date).into()
+}

@@ -1,0 +1,143 @@
+//! OpenDocument's spreadsheets, which store each cell's text as it was shown.
+
+use std::collections::HashMap;
+
+use super::{
+    Cell, MARGIN, Sink, TEXT_BOX,
+    numbers::{plain_date, stored},
+};
+use crate::{
+    Error, Result,
+    office::{
+        OdfStyles,
+        draft::{Draft, Look},
+        odf::{Walk, shared_styles},
+        package::Package,
+        xml::{Element, Xml},
+    },
+};
+
+pub fn read(package: &mut Package, sink: &mut dyn Sink) -> Result {
+    let (styles, shared) = shared_styles(package);
+    let pages = shared.all("master-styles").flat_map(Element::children);
+    let pages = pages.filter_map(|it| Some((it.get("name")?, it))).collect();
+    let mut book = Book { styles, sheet_styles: HashMap::new(), pages, row: None, sink };
+    package.stream("content.xml", |package, xml, _| book.content(package, xml));
+    let rest = book.draft_of(package, [&shared]);
+    book.sink.spare(&rest.searched());
+    book.row.map(drop).ok_or(Error::Damaged)
+}
+
+struct Book<'a> {
+    styles: OdfStyles,
+    /// By name, whether each hides its sheet, and the name of its page.
+    sheet_styles: HashMap<String, (bool, String)>,
+    pages: HashMap<&'a str, &'a Element>,
+    /// The next, once a sheet has begun.
+    row: Option<usize>,
+    sink: &'a mut dyn Sink,
+}
+
+impl Book<'_> {
+    fn content(&mut self, package: &mut Package, xml: &mut Xml) {
+        while let Some(child) = xml.enter() {
+            match &*child.name {
+                "table" => {
+                    self.sheet(package, &child);
+                    self.row = Some(0);
+                    self.content(package, xml);
+                }
+                "body" | "spreadsheet" | "table-rows" | "table-header-rows" | "table-row-group" => {
+                    self.content(package, xml)
+                }
+                "table-row" => self.row(package, &xml.fill(child)),
+                "shapes" => self.drawings(package, [&xml.fill(child)]),
+                _ => {
+                    let child = xml.fill(child);
+                    self.sheet_styles.extend(child.children().filter_map(|style| {
+                        let is_hidden =
+                            style.at("table-properties")?.get("display") == Some("false");
+                        Some((
+                            style.get("name")?.into(),
+                            (is_hidden, style.get("master-page-name").unwrap_or_default().into()),
+                        ))
+                    }));
+                    self.styles.learn(&child);
+                    let draft = self.draft_of(package, [&child]);
+                    self.sink.spare(&draft.searched());
+                }
+            }
+        }
+    }
+
+    fn sheet(&mut self, package: &mut Package, sheet: &Element) {
+        let style = sheet.get("style-name").and_then(|it| self.sheet_styles.get(it));
+        self.sink.sheet(sheet.get("name").unwrap_or_default(), style.is_some_and(|it| it.0));
+        let margins =
+            style.and_then(|it| self.pages.get(&*it.1)).into_iter().flat_map(|it| it.children());
+        let draft = self.draft_of(package, margins.filter(|it| it.get("display") != Some("false")));
+        self.sink.note(MARGIN, &draft.into());
+    }
+
+    fn row(&mut self, package: &mut Package, row: &Element) {
+        let span = |start: usize, count: Option<usize>| {
+            start..start.saturating_add(count.unwrap_or(1).max(1))
+        };
+        let rows = span(self.row.unwrap_or(0), row.number("number-rows-repeated"));
+        let (mut columns, mut others) = (0..0, Vec::new());
+        for cell in row.children() {
+            columns = span(columns.end, cell.number("number-columns-repeated"));
+            let is_text = |it: &&Element| matches!(&*it.name, "p" | "h" | "list");
+            let text = Cell::from(self.draft_of(package, cell.children().filter(is_text)));
+            let value = value(cell, text.shown.is_empty());
+            let text = text.or(value.unwrap_or_default());
+            if !text.shown.is_empty() {
+                self.sink.cells(rows.clone(), columns.clone(), &text);
+            }
+            others.extend(cell.children().filter(|it| !is_text(it)).map(|it| (columns.start, it)));
+        }
+        for (column, other) in others {
+            if other.name == "annotation" {
+                let draft = self.draft_of(package, other.children());
+                self.sink.comment(rows.start, column, &draft.into());
+            } else {
+                self.drawings(package, [other]);
+            }
+        }
+        self.row = Some(rows.end);
+    }
+
+    fn drawings(&mut self, package: &mut Package, elements: [&Element; 1]) {
+        let draft = self.draft_of(package, elements);
+        self.sink.note(TEXT_BOX, &draft.into());
+    }
+
+    fn draft_of<'e>(
+        &'e self,
+        package: &mut Package,
+        elements: impl IntoIterator<Item = &'e Element>,
+    ) -> Draft {
+        let mut draft = Draft::default();
+        let mut walk = Walk::new(package, &mut draft, &self.styles);
+        elements.into_iter().for_each(|it| walk.element(it, Look::default()));
+        draft
+    }
+}
+
+fn value(cell: &Element, is_blank: bool) -> Option<String> {
+    let time = |span: &str| span.replace("PT", "").replace(['H', 'M'], ":").replace('S', "");
+    let number = cell
+        .get("value")
+        .map(|it| it.parse().ok().filter(|_| it.contains('.')).map_or(it.into(), stored));
+    let plain = cell
+        .get("string-value")
+        .or(cell.get("boolean-value").filter(|_| is_blank))
+        .map(String::from);
+    // No formula is run, so one with no stored result shows as itself.
+    let formula = cell.get("formula").filter(|_| cell.at("p").is_none());
+    number
+        .or(cell.get("date-value").map(plain_date))
+        .or(cell.get("time-value").map(time))
+        .or(plain)
+        .or(formula.map(|it| it.trim_start_matches("of:").into()))
+}

@@ -1,0 +1,262 @@
+//! Excel before 2007 ([MS-XLS]). The library gives the cells, and the records give what it leaves out.
+
+use std::{
+    collections::{HashMap, HashSet},
+    io::Cursor,
+};
+
+use office_oxide::xls::{CellValue, XlsDocument};
+
+use super::{
+    Cell, MARGIN, Sink, TEXT_BOX, margin,
+    numbers::{Formats, stored},
+};
+use crate::{
+    Coverage, Error, Result,
+    level::Level,
+    office::{
+        binary,
+        records::{self, narrow_text, number, wide_text},
+    },
+};
+
+const CONTINUE: usize = 0x3c;
+
+pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
+    let book = XlsDocument::from_reader(Cursor::new(bytes)).map_err(|_| Error::Damaged)?;
+    let (streams, mut coverage) = binary::open(bytes);
+    let stream = streams
+        .and_then(|mut it| it.open_stream("Workbook").or_else(|_| it.open_stream("Book")).ok());
+    let mut rest = Rest::default();
+    coverage &= rest.read(stream.as_deref().unwrap_or(bytes));
+    let mut formats = Formats::new(rest.styles, &rest.codes, rest.is_from_1904);
+    let mut notes = rest.notes.iter().peekable();
+    for (at, sheet) in book.sheets.iter().enumerate() {
+        sink.sheet(&sheet.name, sheet.hidden);
+        for (row, values) in sheet.rows.iter().enumerate() {
+            for (column, value) in values.iter().enumerate() {
+                let style = sheet
+                    .xf
+                    .get(row)
+                    .and_then(|it| it.get(column))
+                    .map_or(0, |it| usize::from(*it));
+                let cell = match value {
+                    CellValue::Number(number) => formats.number(*number, style),
+                    CellValue::String(text) => {
+                        formats.text(Cell::of(rest.raised.get(text).unwrap_or(text)), style)
+                    }
+                    other => Cell::of(other.as_text()),
+                };
+                sink.cell(row, column, &cell);
+            }
+        }
+        for comment in &sheet.comments {
+            sink.comment(comment.row.into(), comment.col.into(), &Cell::of(&comment.text));
+            sink.spare(comment.author.as_deref().unwrap_or_default());
+        }
+        let comments = HashSet::<_>::from_iter(sheet.comments.iter().map(|it| &it.text));
+        // The first part of the stream is the workbook's own.
+        while let Some((_, label, text)) =
+            notes.next_if(|it| it.0 <= at + 1 || at + 1 == book.sheets.len())
+        {
+            if !comments.contains(text) {
+                sink.note(label, &Cell::of(text));
+            }
+        }
+        let checks = sheet.data_validations.iter().flat_map(|it| &it.formula1);
+        sheet.chart_text.iter().chain(checks).for_each(|it| sink.spare(it));
+    }
+    let properties = binary::properties(book.summary_properties());
+    rest.texts.iter().chain(book.chart_text()).chain(properties).for_each(|it| sink.spare(it));
+    coverage &= records::texts(&rest.drawings, &mut |it| sink.spare(it));
+    let is_sound = rest.depth == 0
+        && rest.parts == book.sheets.len() + 1
+        && !book.truncated()
+        && book.notices().is_empty()
+        && book.warnings().is_empty();
+    Ok(coverage & formats.coverage & binary::pictures(book.images()) & Coverage::whole_if(is_sound))
+}
+
+#[derive(Default)]
+struct Rest {
+    /// Before Excel 97, text was in the computer's own charset.
+    is_old: bool,
+    is_from_1904: bool,
+    styles: Vec<usize>,
+    codes: HashMap<usize, String>,
+    /// By font.
+    levels: Vec<Level>,
+    /// How to spell the strings that have raised or lowered letters.
+    raised: HashMap<String, String>,
+    /// How many parts of the stream are open, and how many outermost ones have ended.
+    depth: usize,
+    parts: usize,
+    /// Each one's part, label and text.
+    notes: Vec<(usize, &'static str, String)>,
+    texts: Vec<String>,
+    drawings: Vec<u8>,
+}
+
+impl Rest {
+    fn read(&mut self, mut stream: &[u8]) -> Coverage {
+        let mut coverage = Coverage::Whole;
+        while let Some(kind) = number(stream, 0, 2).filter(|_| stream.len() >= 4) {
+            let mut parts = Vec::new();
+            while parts.is_empty() || number(stream, 0, 2) == Some(CONTINUE) {
+                let part = number(stream, 2, 2).and_then(|length| stream.split_off(..4 + length));
+                let Some(part) = part else { return Coverage::Partial };
+                parts.push(&part[4..]);
+            }
+            parts.reverse();
+            coverage &= Coverage::whole_if(self.record(kind, Record(parts)).is_some());
+        }
+        coverage
+    }
+
+    /// `None` if it has text that is not read.
+    fn record(&mut self, kind: usize, mut record: Record) -> Option<()> {
+        match (kind, self.is_old) {
+            (0x809, _) => {
+                self.is_old |= self.parts == 0 && record.number(2)? < 0x600;
+                self.depth += 1;
+            }
+            (0xa, _) => {
+                self.depth = self.depth.checked_sub(1)?;
+                self.parts += usize::from(self.depth == 0);
+            }
+            (0x22, _) => self.is_from_1904 = record.number(2)? == 1,
+            (0xe0, _) => self.styles.push(record.skip(2)?.number(2)?),
+            (0x41e, false) => drop(self.codes.insert(record.number(2)?, record.string()?)),
+            (0x41e, true) => {
+                drop(self.codes.insert(record.number(2)?, narrow_text(record.skip(1)?.0.last()?)))
+            }
+            (0x31, _) => self.levels.push(match record.skip(8)?.number(2)? {
+                1 => Level::Raised,
+                2 => Level::Lowered,
+                _ => Level::Line,
+            }),
+            (0xfc, _) if self.levels.iter().any(|it| *it != Level::Line) => self.strings(record)?,
+            // Headers and footers, and then those of even and first pages.
+            (0x14 | 0x15, _) if record.0[0].is_empty() => {}
+            (0x14 | 0x15, false) => {
+                self.notes.push((self.parts, MARGIN, margin(&record.string()?).shown))
+            }
+            (0x89c, _) => {
+                let lengths = [
+                    record.skip(30)?.number(2)?,
+                    record.number(2)?,
+                    record.number(2)?,
+                    record.number(2)?,
+                ];
+                for _ in lengths.iter().filter(|it| **it > 0) {
+                    self.notes.push((self.parts, MARGIN, margin(&record.string()?).shown));
+                }
+            }
+            // A text box.
+            (0x1b6, _) => {
+                let (length, looks) = (record.skip(10)?.number(2)?, record.number(2)?);
+                record.0.pop();
+                if length > 0 {
+                    let flags = record.number(1)?;
+                    self.notes.push((self.parts, TEXT_BOX, record.letters(length, flags)?));
+                    record.skip(looks)?;
+                }
+                self.drawings.extend(record.0.into_iter().rev().flatten());
+            }
+            // A long drawing goes on after the record of one of its objects.
+            (0xec | 0x5d, false) => self
+                .drawings
+                .extend(record.0.into_iter().rev().skip(usize::from(kind == 0x5d)).flatten()),
+            // What a cell says when it is chosen, or is filled in wrongly.
+            (0x1be, _) => {
+                record.skip(4)?;
+                for _ in 0..4 {
+                    self.texts.push(record.string()?.replace('\0', ""));
+                }
+            }
+            // Copies of another workbook's cells.
+            (0x5a, false) => {
+                record.skip(4)?;
+                while let Some(kind) = record.number(1) {
+                    match kind {
+                        1 => self.texts.push(stored(f64::from_bits(
+                            record.number(4)? as u64 | (record.number(4)? as u64) << 32,
+                        ))),
+                        2 => self.texts.push(record.string()?),
+                        _ => _ = record.skip(8)?,
+                    }
+                }
+            }
+            // A file from before Excel 5, scenarios, and a sheet's background picture.
+            (0x9 | 0x209 | 0x409 | 0x5a | 0xaf | 0xe9, _) | (0x14 | 0x15 | 0x1c | 0x5d, true) => {
+                return None;
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn strings(&mut self, mut record: Record) -> Option<()> {
+        let mut plain = Vec::new();
+        for _ in 0..record.skip(4)?.number(4)? {
+            let (length, flags) = (record.number(2)?, record.number(1)?);
+            let runs = if flags & 8 == 0 { 0 } else { record.number(2)? };
+            let reading_bytes = if flags & 4 == 0 { 0 } else { record.number(4)? };
+            let text = record.letters(length, flags)?;
+            let units = Vec::from_iter(text.encode_utf16());
+            let (mut spelled, mut start, mut level) = (String::new(), 0, Level::Line);
+            for run in 0..=runs {
+                let (end, font) = if run < runs {
+                    (record.number(2)?.min(units.len()), record.number(2)?)
+                } else {
+                    (units.len(), 0)
+                };
+                spelled += &level.spell(&String::from_utf16_lossy(units.get(start..end)?));
+                // No font has the number 4.
+                (start, level) = (end, *self.levels.get(font - usize::from(font > 4))?);
+            }
+            record.skip(reading_bytes)?;
+            if spelled == text
+                || self.raised.insert(text.clone(), spelled.clone()).is_some_and(|it| it != spelled)
+            {
+                plain.push(text);
+            }
+        }
+        // The library does not say which of two strings with the same letters a cell has.
+        (plain.iter().filter_map(|it| self.raised.remove(it)).count() == 0).then_some(())
+    }
+}
+
+/// What is left of a record and of those that continue it, from the last to the first.
+struct Record<'a>(Vec<&'a [u8]>);
+
+impl Record<'_> {
+    fn skip(&mut self, count: usize) -> Option<&mut Self> {
+        (0..count).try_for_each(|_| self.number(1).map(drop)).map(|()| self)
+    }
+
+    fn number(&mut self, width: usize) -> Option<usize> {
+        while self.0.pop_if(|it| it.is_empty()).is_some() {}
+        number(self.0.last_mut()?.split_off(..width)?, 0, width)
+    }
+
+    fn string(&mut self) -> Option<String> {
+        let (length, flags) = (self.number(2)?, self.number(1).unwrap_or(0));
+        self.letters(length, flags)
+    }
+
+    /// Each part says anew how wide they are.
+    fn letters(&mut self, mut length: usize, mut flags: usize) -> Option<String> {
+        let mut text = String::new();
+        while length > 0 {
+            let (part, width) = (self.0.last_mut()?, 1 + flags % 2);
+            let bytes = part.split_off(..part.len().min(length * width))?;
+            text += &if width == 2 { wide_text(bytes) } else { narrow_text(bytes) };
+            length -= bytes.len() / width;
+            if length > 0 {
+                flags = self.number(1)?;
+            }
+        }
+        Some(text)
+    }
+}

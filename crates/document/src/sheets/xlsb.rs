@@ -1,0 +1,98 @@
+//! Excel's binary workbooks ([MS-XLSB]). The library gives the cells, and the records give the rest.
+
+use std::io::Cursor;
+
+use office_oxide::xlsx::{CellValue, SheetState, XlsxDocument};
+
+use super::{
+    Cell, Sink, margin,
+    numbers::{Formats, plain_date},
+};
+use crate::{
+    Coverage, Error, Result,
+    office::{
+        package::Package,
+        records::{number, wide_text},
+    },
+};
+
+pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result {
+    let book = XlsxDocument::from_reader(Cursor::new(bytes)).map_err(|_| Error::Damaged)?;
+    let styles =
+        book.styles.iter().flat_map(|it| &it.cell_formats).map(|it| it.number_format_id as usize);
+    let codes = book
+        .styles
+        .iter()
+        .flat_map(|it| &it.number_formats)
+        .map(|(id, code)| (*id as usize, code.clone()));
+    let mut formats = Formats::new(styles.collect(), &codes.collect(), book.workbook.date1904);
+    let mut cells = 0_i64;
+    for sheet in &book.worksheets {
+        sink.sheet(&sheet.name, sheet.state != SheetState::Visible);
+        for it in sheet.rows.iter().flat_map(|it| &it.cells) {
+            let style = it.style_index.unwrap_or(0) as usize;
+            let cell = match &it.value {
+                CellValue::Empty => continue,
+                CellValue::Number(number) => formats.number(*number, style),
+                CellValue::String(text) | CellValue::Error(text) => Cell::of(text),
+                CellValue::SharedString(index) => match book.shared_strings.get(*index) {
+                    Some(text) => formats.text(Cell::of(text), style),
+                    None => continue,
+                },
+                CellValue::Boolean(is_true) => Cell::of_truth(*is_true),
+                CellValue::Date(date) => Cell::of(plain_date(&date.to_iso_string())),
+            };
+            cells += 1;
+            sink.cell(it.reference.row as usize, it.reference.col as usize, &cell);
+        }
+    }
+    const KNOWN: [&str; 7] = [
+        "workbook.",
+        "styles.",
+        "sharedstrings.",
+        "worksheets/",
+        "comments",
+        "tables/",
+        "metadata.",
+    ];
+    for path in package.unread() {
+        let name = path.strip_prefix("xl/").filter(|it| it.ends_with(".bin"));
+        if name.is_some_and(|name| KNOWN.iter().any(|it| name.starts_with(it))) {
+            package.read(&path, |_, bytes| {
+                Coverage::whole_if(records(bytes, &mut cells, sink).is_some())
+            });
+        }
+    }
+    package.note(formats.coverage & Coverage::whole_if(cells == 0));
+    Ok(())
+}
+
+/// Tells a part's comments, headers and footers, and takes its cells off the count.
+fn records(mut bytes: &[u8], cells: &mut i64, sink: &mut dyn Sink) -> Option<()> {
+    while !bytes.is_empty() {
+        let (kind, length) = (short_number(&mut bytes)?, short_number(&mut bytes)?);
+        let body = bytes.split_off(..length)?;
+        match kind {
+            2..=11 | 13..=18 | 62 => *cells -= 1,
+            479 => strings(body.get(2..)?).for_each(|it| sink.spare(&margin(&it).shown)),
+            632 => sink.spare(&strings(body).next()?),
+            637 => sink.spare(&strings(body.get(1..)?).next()?),
+            _ => {}
+        }
+    }
+    Some(())
+}
+
+/// Seven bits from each of up to four bytes.
+fn short_number(bytes: &mut &[u8]) -> Option<usize> {
+    let last = bytes.iter().take(4).position(|byte| *byte < 0x80)?;
+    Some(bytes.split_off(..=last)?.iter().rfold(0, |sum, byte| sum << 7 | usize::from(byte & 0x7f)))
+}
+
+fn strings(mut bytes: &[u8]) -> impl Iterator<Item = String> {
+    std::iter::from_fn(move || {
+        let length =
+            number(bytes.split_off(..4)?, 0, 4).filter(|it| *it != 0xffff_ffff).unwrap_or(0);
+        bytes.split_off(..length.checked_mul(2)?).map(wide_text)
+    })
+}

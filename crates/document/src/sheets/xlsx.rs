@@ -1,0 +1,205 @@
+//! Excel's workbooks in XML. Only one row is held at a time.
+
+use std::{collections::HashMap, sync::LazyLock};
+
+use office_oxide::xlsx::CellRef;
+use regex::{Captures, Regex};
+
+use super::{
+    Cell, MARGIN, Sink, TEXT_BOX, margin,
+    numbers::{Formats, plain_date},
+};
+use crate::{
+    Coverage, Error, Result,
+    level::Level,
+    office::{
+        draft::{Draft, Look},
+        ooxml::Walk,
+        package::Package,
+        xml::Element,
+    },
+};
+
+pub fn read(package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
+    let (root, relations) = (package.tree(main), package.relations(main));
+    let sheets = root.at("sheets").ok_or(Error::Damaged)?;
+    let part = |kind: &str| {
+        let linked = relations.iter().find(|it| it.kind == kind).map(|it| it.path.clone());
+        Some(linked.unwrap_or(format!("xl/{}.xml", kind.to_lowercase())))
+            .filter(|it| package.has(it))
+    };
+    let (styles, shared) = (part("styles"), part("sharedStrings"));
+    let styles = styles.map(|it| package.tree(&it)).unwrap_or_default();
+    let mut strings = Vec::new();
+    if let Some(path) = shared {
+        package.stream(&path, |_, xml, _| {
+            while let Some(item) = xml.enter() {
+                strings.push(string(&xml.fill(item)));
+            }
+        });
+    }
+    let mut book = Book { strings, formats: formats(&root, &styles), sink };
+    let by_id = HashMap::<_, _>::from_iter(relations.iter().map(|it| (Some(&*it.id), &it.path)));
+    for sheet in sheets.children() {
+        let is_hidden = sheet.get("state").is_some_and(|it| it != "visible");
+        book.sink.sheet(&unescaped(sheet.get("name").unwrap_or_default()), is_hidden);
+        match by_id.get(&sheet.get("id")) {
+            Some(path) if package.is_unread(path) => book.sheet(package, path),
+            _ => package.note(Coverage::Partial),
+        }
+    }
+    book.spare(package, &root);
+    package.note(book.formats.coverage);
+    Ok(())
+}
+
+fn formats(book: &Element, styles: &Element) -> Formats {
+    let list = |name| styles.all(name).flat_map(Element::children);
+    let codes = list("numFmts")
+        .filter_map(|it| Some((it.number("numFmtId")?, it.get("formatCode")?.into())));
+    let used = list("cellXfs").map(|it| it.number("numFmtId").unwrap_or(0));
+    let is_from_1904 =
+        book.all("workbookPr").any(|it| matches!(it.get("date1904"), Some("1" | "true")));
+    Formats::new(used.collect(), &codes.collect(), is_from_1904)
+}
+
+struct Book<'a> {
+    strings: Vec<Cell>,
+    formats: Formats,
+    sink: &'a mut dyn Sink,
+}
+
+impl Book<'_> {
+    fn sheet(&mut self, package: &mut Package, path: &str) {
+        package.stream(path, |package, xml, _| {
+            while let Some(child) = xml.enter() {
+                match &*child.name {
+                    "sheetData" => {
+                        let mut next = 0_usize;
+                        while let Some(row) = xml.enter() {
+                            let number =
+                                row.number::<usize>("r").map_or(next, |it| it.saturating_sub(1));
+                            self.row(package, number, &xml.fill(row));
+                            next = number.saturating_add(1);
+                        }
+                    }
+                    "headerFooter" => {
+                        for it in xml.fill(child).children() {
+                            self.sink.note(MARGIN, &margin(&unescaped(&it.text())));
+                        }
+                    }
+                    _ => self.spare(package, &xml.fill(child)),
+                }
+            }
+        });
+        for relation in package.relations(path) {
+            if relation.kind == "drawing" {
+                let drawing = package.tree(&relation.path);
+                let draft = draft_of(package, &drawing);
+                self.sink.note(TEXT_BOX, &draft.into());
+            } else if relation.kind == "comments" {
+                let part = package.tree(&relation.path);
+                for child in part.children().flat_map(Element::children) {
+                    match child.get("ref").and_then(address).zip(child.at("text")) {
+                        Some(((row, column), text)) => {
+                            self.sink.comment(row, column, &Cell::of(string(text).shown))
+                        }
+                        None => self.spare(package, child),
+                    }
+                }
+            }
+        }
+    }
+
+    fn row(&mut self, package: &mut Package, number: usize, row: &Element) {
+        let mut next = 0;
+        for child in row.children() {
+            if child.name != "c" {
+                self.spare(package, child);
+                continue;
+            }
+            let (row, column) = child.get("r").and_then(address).unwrap_or((number, next));
+            match self.cell(child) {
+                Some(cell) => self.sink.cell(row, column, &cell),
+                None => package.note(Coverage::Partial),
+            }
+            let is_known = |it: &Element| matches!(&*it.name, "v" | "f" | "is");
+            child.children().filter(|it| !is_known(it)).for_each(|it| self.spare(package, it));
+            next = column + 1;
+        }
+    }
+
+    fn cell(&mut self, cell: &Element) -> Option<Cell> {
+        let style = cell.number("s").unwrap_or(0);
+        if let Some(inline) = cell.at("is") {
+            return Some(self.formats.text(string(inline), style));
+        }
+        let stored = cell.at("v").map(Element::text);
+        Some(match (cell.get("t").unwrap_or("n"), stored.as_deref().unwrap_or_default().trim()) {
+            ("str", text) if stored.is_some() => {
+                self.formats.text(Cell::of(unescaped(text)), style)
+            }
+            // No formula is run, so one with no stored result shows as itself.
+            (_, "") => match cell.at("f").map(Element::text) {
+                Some(formula) if formula.is_empty() => Cell::of("=…"),
+                Some(formula) => Cell::of(format!("={}", formula.trim_start_matches('='))),
+                None => Cell::default(),
+            },
+            ("s", index) => {
+                let Cell { shown, others } = self.strings.get(index.parse::<usize>().ok()?)?;
+                self.formats.text(Cell { shown: shown.clone(), others: others.clone() }, style)
+            }
+            ("b", value) => Cell::of_truth(!matches!(value, "0" | "false")),
+            ("d", date) => Cell::of(plain_date(date)),
+            (kind, value) => match value.parse() {
+                // A long number of an account may have more digits than a spreadsheet keeps.
+                Ok(number) if kind == "n" && value.len() > 15 && !value.contains('.') => {
+                    self.formats.number(number, style).or(value.into())
+                }
+                Ok(number) if kind == "n" => self.formats.number(number, style),
+                _ => Cell::of(value),
+            },
+        })
+    }
+
+    fn spare(&mut self, package: &mut Package, element: &Element) {
+        self.sink.spare(&draft_of(package, element).searched());
+    }
+}
+
+fn draft_of(package: &mut Package, element: &Element) -> Draft {
+    let mut draft = Draft::default();
+    Walk::new(package, &mut draft).element(element, Look::default());
+    draft
+}
+
+fn address(name: &str) -> Option<(usize, usize)> {
+    CellRef::parse(name).map(|it| (it.row as usize, it.col as usize))
+}
+
+/// Its other spelling is the reading of Japanese.
+fn string(item: &Element) -> Cell {
+    let (mut text, mut reading) = (String::new(), String::new());
+    for child in item.children() {
+        let words = unescaped(&child.at("t").unwrap_or(child).text());
+        match &*child.name {
+            "rPh" => reading += &words,
+            _ => {
+                text +=
+                    &Level::named(child.value("rPr/vertAlign").unwrap_or_default()).spell(&words)
+            }
+        }
+    }
+    Cell::of(if text.is_empty() { item.text() } else { text }).or(reading)
+}
+
+/// Excel writes a control character as `_x000D_`.
+fn unescaped(text: &str) -> String {
+    static ESCAPES: LazyLock<Regex> =
+        LazyLock::new(|| crate::escapes::pattern("(?:_x[[:xdigit:]]{4}_)+"));
+    let decode = |found: &Captures| {
+        let units = found[0].split(['_', 'x']).filter_map(|it| u16::from_str_radix(it, 16).ok());
+        String::from_utf16_lossy(&Vec::from_iter(units))
+    };
+    ESCAPES.replace_all(text, decode).into()
+}

@@ -1,0 +1,322 @@
+//! Files that LibreOffice and pdfLaTeX saved, and the same files with one part changed.
+
+use std::{
+    io::{Cursor, Read, Write},
+    ops::ControlFlow,
+};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use shelf_document::{Document, Extracted, Parser, Table};
+use shelf_index::{Matcher, Query};
+
+struct File(&'static str, Vec<u8>);
+
+fn saved(name: &'static str) -> File {
+    let mut bytes =
+        std::fs::read(format!("{}/tests/saved/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    if name.ends_with(".gz") {
+        flate2::read::GzDecoder::new(&std::mem::take(&mut bytes)[..])
+            .read_to_end(&mut bytes)
+            .unwrap();
+    }
+    File(name.trim_end_matches(".gz"), bytes)
+}
+
+impl File {
+    /// With `old` replaced in one part of its zip. A part that is absent is empty.
+    fn with(self, part: &str, old: &str, new: &str) -> Self {
+        let (mut before, mut text) =
+            (zip::ZipArchive::new(Cursor::new(&self.1)).unwrap(), String::new());
+        let _ = before.by_name(part).map(|mut it| it.read_to_string(&mut text));
+        assert!(text.contains(old), "{old} is not in {text}");
+        self.with_part(part, text.replacen(old, new, 1).as_bytes())
+    }
+
+    fn with_part(&self, part: &str, bytes: &[u8]) -> Self {
+        let mut before = zip::ZipArchive::new(Cursor::new(&self.1)).unwrap();
+        let mut after = zip::ZipWriter::new(Cursor::new(Vec::new()));
+        let replaced = before.index_for_name(part);
+        for at in (0..before.len()).filter(|at| Some(*at) != replaced) {
+            after.raw_copy_file(before.by_index_raw(at).unwrap()).unwrap();
+        }
+        after.start_file(part, zip::write::SimpleFileOptions::default()).unwrap();
+        after.write_all(bytes).unwrap();
+        Self(self.0, after.finish().unwrap().into_inner())
+    }
+
+    fn searched(&self) -> (String, bool) {
+        let (mut text, mut is_whole) = (String::new(), true);
+        let take = &mut |told| {
+            match told {
+                Extracted::Text(more) => text += &more,
+                _ => is_whole = false,
+            }
+            ControlFlow::Continue(())
+        };
+        Parser::unconfined().extract(self.0, Cursor::new(&self.1), take).unwrap();
+        (text, is_whole)
+    }
+
+    #[track_caller]
+    fn is_whole_with(&self, phrases: &[&str]) {
+        let (text, is_whole) = self.searched();
+        for phrase in phrases {
+            let query = format!("\"{phrase}\"").parse::<Query>().unwrap();
+            let mut matcher = Matcher::new(&query);
+            matcher.push(&text);
+            assert!(matcher.finish().is_some(), "{} lacks {phrase}: {text:?}", self.0);
+        }
+        assert!(is_whole, "{}", self.0);
+    }
+
+    fn is_counted_and_warned_of(&self) -> bool {
+        !self.searched().1 && Parser::unconfined().show(self.0, &self.1).unwrap().is_cut
+    }
+
+    fn text(&self) -> String {
+        match Parser::unconfined().show(self.0, &self.1).unwrap().document {
+            Document::Text(text) => text,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn tables(&self) -> Vec<Table> {
+        match Parser::unconfined().show(self.0, &self.1).unwrap().document {
+            Document::Tables(tables) => tables,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+const REPORTS: [&str; 3] = ["report.docx", "report.odt", "report.doc"];
+const BOOKS: [&str; 3] = ["fees.xlsx", "fees.ods", "fees.xls"];
+const TALKS: [&str; 3] = ["talk.pptx", "talk.odp", "talk.ppt.gz"];
+const BODY: &str = "word/document.xml";
+const SHEET: &str = "xl/worksheets/sheet1.xml";
+
+fn has_the_table(text: &str) -> bool {
+    text.replace('\x1f', "").contains("\x1cName\tPaid\tOwed\nBob\t\t200\n\t50\t\nTotal\t\t150\x1d")
+}
+
+#[test]
+fn a_document_marks_deletions_notes_and_raised_digits_where_they_stand() {
+    for name in REPORTS {
+        let text = saved(name).text();
+        let start = "[deleted: The minister]Nobody knew.\n\
+            We paid Viktor[comment 1] Orlov[footnote 1] in March.\n\
+            It cost 10⁶ francs.\n1. Pay\n2. Deny\n(a) Twice\n";
+        assert!(text.starts_with(start) && has_the_table(&text), "{name}: {text:?}");
+        assert!(text.replace('\t', "").contains("\n[footnote 1] Unconfirmed"), "{name}: {text:?}");
+    }
+}
+
+#[test]
+fn no_note_or_box_hides_a_word_or_cuts_a_phrase() {
+    for name in REPORTS {
+        saved(name).is_whole_with(&[
+            "Viktor Orlov in March",
+            "the minister",
+            "check this",
+            "signed today",
+        ]);
+    }
+    for name in REPORTS.into_iter().chain(["report.pdf"]) {
+        saved(name).is_whole_with(&[
+            "Orlov in March",
+            "unconfirmed rumour",
+            "Halloran",
+            "Bluebird",
+        ]);
+    }
+    saved("names.pdf").is_whole_with(&[
+        "Müller José Agência François Dvořák García Özil and Erdős paid Orlov in the office",
+    ]);
+}
+
+#[test]
+fn slides_keep_their_tables_notes_and_raised_digits() {
+    for name in TALKS {
+        saved(name).is_whole_with(&["Halloran", "Owed", "francs"]);
+        assert!(saved(name).text().starts_with("[slide 1]\nIt cost 10⁶ francs."), "{name}");
+    }
+    assert!(TALKS[..2].iter().all(|name| has_the_table(&saved(name).text())));
+}
+
+#[test]
+#[should_panic(expected = "B1260")]
+fn known_bug_b1260_a_table_with_merged_cells_in_an_old_presentation_keeps_its_columns() {
+    assert!(has_the_table(&saved("talk.ppt.gz").text()), "B1260");
+}
+
+#[test]
+fn a_cell_keeps_its_address_and_is_found_as_shown_and_as_stored() {
+    let shown = ["0532013000", "100%", "60,594.70 USD", "01.03.2024", "10⁶"];
+    for name in BOOKS {
+        let [fees, secret] = &saved(name).tables()[..] else { panic!("{name}") };
+        assert_eq!(fees.rows[3][2..], shown, "{name}");
+        assert!(secret.is_hidden && !fees.is_hidden, "{name}");
+        for (label, text) in [
+            ("Comment on C5", "A kickback"),
+            ("Text box", "Halloran"),
+            ("Header or footer", "Bluebird"),
+        ] {
+            assert!(fees.notes.contains(&(label.into(), text.into())), "{name}: {:?}", fees.notes);
+        }
+        saved(name).is_whole_with(&shown);
+        saved(name).is_whole_with(&[
+            "532013000",
+            "60594.7",
+            "2024-03-01 10:30",
+            "kickback",
+            "Halloran",
+            "Bluebird",
+            "Vaduz",
+        ]);
+    }
+}
+
+#[test]
+fn no_format_turns_a_number_into_another() {
+    for (stored, format, shown, found) in [
+        ("45203", "0.00 USD", "45203.00 USD", "45203"),
+        ("1200", "0 kg", "1200 kg", "1200"),
+        ("1500.5", "#,##0.00 EUR", "1,500.50 EUR", "1500.50"),
+        ("123456789", r"000\-00\-0000", "123-45-6789", "123456789"),
+        ("2.175", "0.00", "2.18", "2.175"),
+        ("-5", "0;[Red]0", "-5", "5"),
+        ("-0.0001", "0.00", "0.00", "0.0001"),
+        ("7", ";;;", "7", "7"),
+        ("12345678901234567891", "General", "12345678901234567000", "12345678901234567891"),
+        ("20240301", "yyyy-mm-dd", "20240301", "20240301"),
+        ("-241", "yyyy-mm-dd", "1899-05-03", "1899"),
+        ("45352.333333", "d mmm yyyy hh:mm:ss", "1 Mar 2024 08:00:00", "2024-03-01 08:00:00"),
+        ("1.5", "[h]:mm", "36:00", "36:00:00"),
+    ] {
+        let file = saved("fees.xlsx").with("xl/styles.xml", "0000000000", format).with(
+            SHEET,
+            "532013000",
+            stored,
+        );
+        assert_eq!(file.tables()[0].rows[3][2], shown);
+        file.is_whole_with(&[shown, found]);
+    }
+    let german = saved("fees.xlsx").with("xl/styles.xml", "0000000000", "[$-407]mmmm").with(
+        SHEET,
+        "532013000",
+        "45352",
+    );
+    assert!(german.tables()[0].rows[3][2] == "2024-03-01" && german.is_counted_and_warned_of());
+    let formula = saved("fees.xlsx").with(SHEET, "<v>532013000</v>", "<f>B2*C2</f><v/>");
+    assert_eq!(formula.tables()[0].rows[3][2], "=B2*C2");
+}
+
+#[test]
+fn a_part_that_nobody_knows_is_read_or_else_counted() {
+    for name in ["report.docx", "report.odt", "fees.xlsx", "fees.ods", "talk.pptx", "talk.odp"] {
+        saved(name)
+            .with_part("new/part.xml", b"<new><a>ze<![CDATA[bra]]></a><b>gnu</b></new>")
+            .is_whole_with(&["zebra gnu"]);
+        saved(name).with_part("inner.docx", &saved("report.docx").1).is_whole_with(&["rumour"]);
+        for (part, bytes) in [
+            ("a.bin", "zebra"),
+            ("a.emf", "\x01"),
+            ("a.png", "PNG"),
+            ("a.xml", "<a>cut"),
+            ("a.docx", "PK"),
+        ] {
+            assert!(
+                saved(name).with_part(part, bytes.as_bytes()).is_counted_and_warned_of(),
+                "{name}: {part}"
+            );
+        }
+    }
+    saved("report.docx")
+        .with(BODY, "<w:body>", "<w:body><new>zebra</new>")
+        .is_whole_with(&["zebra"]);
+    saved("fees.xlsx")
+        .with(SHEET, "<sheetData>", "<new>zebra</new><sheetData>")
+        .is_whole_with(&["zebra"]);
+    saved("fees.ods").with("content.xml", "Vaduz", "<![CDATA[zebra]]>").is_whole_with(&["zebra"]);
+    let deep = format!("<w:body>{}", "<w:sdt>".repeat(100_000));
+    assert!(saved("report.docx").with(BODY, "<w:body>", &deep).is_counted_and_warned_of());
+}
+
+#[test]
+fn a_scan_in_a_document_is_counted_and_a_logo_is_not() {
+    let with_picture = |centimetres: u32| {
+        let side = centimetres * 360_000;
+        let drawing = format!(
+            "<w:body><wp:inline><wp:extent cx='{side}' cy='{side}'/><a:blip r:embed='p'/></wp:inline>"
+        );
+        saved("report.docx").with_part("word/media/1.png", b"PNG").with(BODY, "<w:body>", &drawing)
+    };
+    with_picture(3).is_whole_with(&["Orlov"]);
+    assert!(with_picture(16).is_counted_and_warned_of());
+}
+
+#[test]
+fn a_text_file_of_cells_keeps_its_rows_and_columns() {
+    let rows = |name, text: &str| File(name, text.into()).tables().remove(0).rows;
+    for name in ["a.tsv", "a.csv"] {
+        assert_eq!(rows(name, "Roe, Bo\t2,500,000\n"), [["Roe, Bo", "2,500,000"]]);
+    }
+    assert_eq!(rows("a.TSV", "1,5\n2,5"), [["1,5"], ["2,5"]]);
+    assert_eq!(rows("a.csv", "1,5;2,5"), [["1,5", "2,5"]]);
+    assert_eq!(rows("a.csv", "1,a|b,c"), [["1", "a|b", "c"]]);
+    for text in ["a,b\n\nc,d\n", "a,b\r\n\r\nc,d\r\n"] {
+        assert_eq!(rows("a.csv", text), [&["a", "b"][..], &[], &["c", "d"]]);
+    }
+}
+
+#[test]
+fn html_keeps_its_columns_and_marks() {
+    let table = "<table><tr><th>Name<th>Paid<th>Owed<tr><td rowspan=2><p>Bob</p></td><td></td><td>200</td></tr>\
+        <tr><td>50<td><tr><td colspan=2>Total<td>150</table>10<sup>6</sup> <s>not so</s>";
+    let text = File("a.html", table.into()).text();
+    assert!(has_the_table(&text) && text.ends_with("\n10⁶ [struck out: not so]"), "{text:?}");
+}
+
+#[test]
+fn words_are_found_through_readings_marks_tags_and_escapes() {
+    for (name, text, phrases) in [
+        (
+            "a.html",
+            "<ruby>山<rp>(</rp><rt>やま</rt><rp>)</rp>田<rt>だ</ruby>さん",
+            &["山田さん", "やまだ"][..],
+        ),
+        ("a.txt", "\x1b$B;3ED\x1b(B", &["山田"]),
+        ("a.xhtml", "<pre><![CDATA[zebra & co]]></pre>", &["zebra co"]),
+        (
+            "a.html",
+            "Orlov<sup>12</sup> had H<sub>2</sub>O on the 1<sup>st</sup>",
+            &["Orlov had", "H2O on the 1st"],
+        ),
+        ("a.txt", "We paid Orlov¹ for 5 m²", &["Orlov for", "5 m2"]),
+        ("a.json", r#"["Off<b>shore</b>", "Lie\u003ci\u003echten"]"#, &["offshore", "Liechten"]),
+        ("a.log", "a\\fOrlov M\\u{fc}ller \x1b[31mVaduz", &["Orlov Müller Vaduz"]),
+    ] {
+        File(name, text.into()).is_whole_with(phrases);
+    }
+    for coded in ["\x1b$)C\x0e0!", "\nbegin 644 a.pdf\n", "\n{\\rtf1 M\\'fcller}"] {
+        for before in [0, (60 << 10) - 3] {
+            assert!(File("a.txt", (" ".repeat(before) + coded).into()).is_counted_and_warned_of());
+        }
+    }
+}
+
+#[test]
+fn damaged_binary_files_cause_no_panic() {
+    let files = ["report.doc", "fees.xls"].map(saved);
+    for seed in 0..1000 {
+        let (mut random, File(name, bytes)) =
+            (StdRng::seed_from_u64(seed), &files[seed as usize % 2]);
+        let mut file = File(name, bytes.clone());
+        for _ in 0..8 {
+            file.1[random.random_range(1024..bytes.len())] = random.random();
+        }
+        assert!(
+            Parser::unconfined().show(name, &file.1).is_ok() || !file.searched().1,
+            "seed {seed}"
+        );
+    }
+}
