@@ -1,5 +1,9 @@
 //! Finds the files that may match a query, best first, with few reads.
 
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
 use std::ops::Range;
 
 use shelf_format::ranged::Ranged;
@@ -38,6 +42,10 @@ struct Wanted {
 }
 
 impl Wanted {
+    fn suffix<'a>(&self, key: &'a [u8]) -> Result<&'a [u8]> {
+        key.strip_prefix(self.key.as_slice()).ok_or(IndexError::Malformed)
+    }
+
     fn keys(&self, column: Column) -> Range<Vec<u8>> {
         lists::keys_of(&self.key, column)
     }
@@ -79,7 +87,7 @@ impl<R: Ranged> Index<R> {
             guides.extend_from_slice(&all_paths);
         }
         self.table.forget_leaves();
-        self.table.read_guides(&guides, &guides[..terms.len()]).await?;
+        self.table.read_guides(&guides, guides.get(..terms.len()).unwrap_or_default()).await?;
         let lists = || terms.iter().map(|term| term.keys(Column::Files));
         let is_all = lists().map(|keys| self.table.leaf_bytes(&keys)).sum::<u64>()
             <= lists_bytes_max
@@ -88,7 +96,7 @@ impl<R: Ranged> Index<R> {
         self.table.read_leaves(&leaves, &all_paths).await?;
         let mut found = self.having_all(&terms)?;
 
-        let worth = FOLLOWERS_BYTES_MAX.min(found.len() as u64 * FILE_COST_BYTES);
+        let worth = FOLLOWERS_BYTES_MAX.min(FILE_COST_BYTES.saturating_mul(found.len() as u64));
         leaves.clear();
         for term in terms.iter().filter(|term| term.followers != 0) {
             let keys = term.keys(Column::Followers);
@@ -109,28 +117,27 @@ impl<R: Ranged> Index<R> {
     fn having_all(&self, terms: &[Wanted]) -> Result<Vec<Scored>> {
         let mut counted = Vec::new();
         for term in terms {
-            let mut count = 0;
-            self.postings(term, |_| count += 1)?;
+            let mut count = 0usize;
+            self.postings(term, |_| count = count.saturating_add(1))?;
             ensure(count <= self.table.counts.indexed as usize)?;
             counted.push((count, term));
         }
         counted.sort_by_key(|(count, _)| *count);
-        let mut found = Vec::with_capacity(counted[0].0);
-        self.postings(counted[0].1, |posting| found.push((posting.file, 0.0)))?;
+        let Some(&(fewest, rarest)) = counted.first() else { return Ok(Vec::new()) };
+        let mut found = Vec::with_capacity(fewest);
+        self.postings(rarest, |posting| found.push((posting.file, 0.0)))?;
         for (count, term) in counted {
             let rarity = (self.table.counts.indexed as f32 / count as f32).ln_1p();
-            let (mut at, mut kept) = (0, 0);
+            let mut earlier = std::mem::take(&mut found).into_iter().peekable();
             self.postings(term, |posting| {
-                at += found[at..].iter().take_while(|it| it.0 < posting.file).count();
+                while earlier.next_if(|it| it.0 < posting.file).is_some() {}
                 // No followers at all means that they were not read.
                 let may_lead = posting.followers == 0 || term.followers & !posting.followers == 0;
-                if found.get(at).is_some_and(|it| it.0 == posting.file) && may_lead {
+                if let Some((_, score)) = earlier.next_if(|it| it.0 == posting.file && may_lead) {
                     let often = f32::from(1u8 << posting.weight);
-                    found[kept] = (posting.file, found[at].1 + rarity * often / (often + 1.2));
-                    kept += 1;
+                    found.push((posting.file, score + rarity * often / (often + 1.2)));
                 }
             })?;
-            found.truncate(kept);
         }
         Ok(found)
     }
@@ -140,16 +147,20 @@ impl<R: Ranged> Index<R> {
         let mut others = std::collections::BTreeMap::new();
         for column in [Column::Weights, Column::Followers] {
             self.table.scan(&term.keys(column), |key, value| {
-                others.insert((column as u8, first_file(&key[term.key.len()..])?), value);
+                others.insert((column as u8, first_file(term.suffix(key)?)?), value);
                 ensure(others.len() <= FILES_MAX as usize / 64)
             })?;
         }
         let mut next = 0;
         self.table.scan(&term.keys(Column::Files), |key, value| {
-            let suffix = &key[term.key.len()..];
-            let columns = if !suffix.is_empty() { 1 } else { 2 + usize::from(term.followers != 0) };
+            let suffix = term.suffix(key)?;
+            let columns: &[_] = match (suffix, term.followers) {
+                ([], 0) => &COLUMNS[..2],
+                ([], _) => &COLUMNS,
+                _ => &COLUMNS[..1],
+            };
             let first = first_file(suffix)?;
-            let mut list = lists::decode(value, first, &COLUMNS[..columns])?;
+            let mut list = lists::decode(value, first, columns)?;
             for column in [Column::Weights, Column::Followers] {
                 let Some(value) = others.get(&(column as u8, first)) else { continue };
                 let more = lists::decode(value, first, &[column])?;
@@ -159,8 +170,8 @@ impl<R: Ranged> Index<R> {
                     posting.followers |= more.followers;
                 }
             }
-            ensure(list[0].file >= next)?;
-            next = list[list.len() - 1].file + 1;
+            ensure(list.first().is_some_and(|it| it.file >= next))?;
+            next = list.last().map_or(next, |it| it.file.saturating_add(1));
             list.into_iter().for_each(&mut visit);
             Ok(())
         })
@@ -168,7 +179,9 @@ impl<R: Ranged> Index<R> {
 
     /// The paths of these files. They cannot lead out of a folder, but are a stranger's bytes.
     pub async fn paths(&mut self, files: &[u32]) -> Result<Vec<Vec<u8>>> {
-        let wanted = Vec::from_iter(files.iter().map(|file| (path_keys(*file..file + 1), ALL)));
+        let wanted = Vec::from_iter(
+            files.iter().map(|file| (path_keys(*file..file.saturating_add(1)), ALL)),
+        );
         self.table.forget_many_leaves();
         self.table.read_leaves(&wanted, &[]).await?;
         let paths = files.iter().zip(&wanted).map(|(file, (keys, _))| {
@@ -188,7 +201,7 @@ impl<R: Ranged> Index<R> {
             if numbers.known.len() == indexed {
                 break;
             }
-            let keys = path_keys(start..start + NUMBERS_STEP);
+            let keys = path_keys(start..start.saturating_add(NUMBERS_STEP));
             self.table.forget_leaves();
             self.table.read_leaves(&[(keys.clone(), ALL)], &[]).await?;
             self.table.scan(&keys, |key, value| {
@@ -205,7 +218,7 @@ impl<R: Ranged> Index<R> {
 }
 
 fn path_keys(files: Range<u32>) -> Range<Vec<u8>> {
-    paths::key(files.start)..[paths::key(files.end - 1), vec![0]].concat()
+    paths::key(files.start)..[paths::key(files.end.saturating_sub(1)), vec![0]].concat()
 }
 
 /// What the end of a list's key says of its first file.

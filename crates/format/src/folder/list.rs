@@ -3,7 +3,11 @@
 //! Every step down checks what the step above has promised, so a reader never meets entries out of
 //! order, or more of them than the head has counted.
 
-use std::ops::Range;
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
+use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +59,9 @@ impl Branch {
         let (files, list) =
             head.part(Part::Files).zip(head.part(Part::List)).ok_or(FolderError::Malformed)?;
         let (branches, totals) = Self::row(head.top().pieces(&list), Totals::default(), None)?;
-        if totals.entries > ENTRIES_MAX as u64 || list.end - list.start > LIST_BYTES_MAX {
+        if totals.entries > ENTRIES_MAX as u64
+            || list.end.saturating_sub(list.start) > LIST_BYTES_MAX
+        {
             return Err(FolderError::TooLarge);
         }
         if totals.bytes == files.end {
@@ -97,8 +103,8 @@ impl Branch {
                 last.limit = Some(label.key.clone());
             }
             row.push(Self { piece, label, limit: None, before });
-            before += own;
-            totals += own;
+            before.add_assign(own);
+            totals.add_assign(own);
         }
         if let Some(last) = row.last_mut() {
             last.limit = limit;
@@ -108,7 +114,7 @@ impl Branch {
 
     /// The numbers of its entries.
     pub fn numbers(&self) -> Range<u64> {
-        self.before.entries..self.before.entries + self.label.totals.entries
+        self.before.entries..self.before.entries.saturating_add(self.label.totals.entries)
     }
 
     /// The least key that it could hold.
@@ -130,7 +136,7 @@ impl Branch {
         while !leaf.is_empty() {
             let record;
             (record, leaf) = postcard::take_from_bytes(leaf).map_err(|_| FolderError::Malformed)?;
-            let start = self.before.bytes + totals.bytes;
+            let start = self.before.bytes.saturating_add(totals.bytes);
             let (name, item) = match record {
                 Record::In(path) => {
                     if !path.is_empty() {
@@ -139,10 +145,12 @@ impl Branch {
                     parent = Some((path, key_of(path, b"")));
                     continue;
                 }
-                Record::File(_, size) if size > self.label.totals.bytes - totals.bytes => {
+                Record::File(_, size)
+                    if size > self.label.totals.bytes.saturating_sub(totals.bytes) =>
+                {
                     return Err(FolderError::FalseCount);
                 }
-                Record::File(name, size) => (name, Item::File(start..start + size)),
+                Record::File(name, size) => (name, Item::File(start..start.saturating_add(size))),
                 Record::Folder(_, held)
                     if held.entries > ENTRIES_MAX as u64 || held.children > held.entries =>
                 {
@@ -152,7 +160,7 @@ impl Branch {
             };
             check_name(name)?;
             let (parent, prefix) = parent.as_ref().ok_or(FolderError::Malformed)?;
-            let number = self.before.entries + totals.entries;
+            let number = self.before.entries.saturating_add(totals.entries);
             let (entry, key) =
                 (Listed { number, path: join(parent, name), item }, [prefix, name].concat());
             if entry.path.len() > PATH_BYTES_MAX {
@@ -162,7 +170,7 @@ impl Branch {
                 return Err(FolderError::Collision);
             }
             last_key = key;
-            totals += Totals::of_entry(entry.size(), parent.is_empty());
+            totals.add_assign(Totals::of_entry(entry.size(), parent.is_empty()));
             entries.push(entry);
         }
         if totals == self.label.totals { Ok(entries) } else { Err(FolderError::FalseCount) }

@@ -1,6 +1,12 @@
 //! Checks that a stretch of the list is one whole folder: every entry lies in a folder that was
 //! listed before it, and every folder holds what it claims.
 
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
+use std::ops::AddAssign;
+
 use super::{FolderError, Item, Listed, Totals, join, split};
 
 /// Takes the entries below one folder, in the list's order.
@@ -37,24 +43,25 @@ impl Walk {
     pub fn take(&mut self, entry: &Listed) -> Result<Option<usize>, FolderError> {
         if self.found.children == self.open.totals.children {
             self.ensure_whole()?;
-            self.later[self.siblings..].reverse();
+            self.later.get_mut(self.siblings..).ok_or(FolderError::FalseCount)?.reverse();
             self.open = self.later.pop().ok_or(FolderError::FalseCount)?;
-            self.path = join(&self.path[..self.open.parent_bytes], &self.open.name);
+            let parent = self.path.get(..self.open.parent_bytes).ok_or(FolderError::FalseCount)?;
+            self.path = join(parent, &self.open.name);
             (self.found, self.siblings) = (Totals::default(), self.later.len());
         }
         let (parent, name) = split(&entry.path);
         if parent != self.path {
             return Err(FolderError::FalseCount);
         }
-        self.found += Totals::of_entry(entry.size(), true);
+        self.found.add_assign(Totals::of_entry(entry.size(), true));
         if let Item::Folder(totals) = entry.item
             && totals != Totals::default()
         {
-            self.found += totals.seen_from_above();
+            self.found.add_assign(totals.seen_from_above());
             let (index, name) = (Some(self.count), name.into());
             self.later.push(Claim { index, name, parent_bytes: parent.len(), totals });
         }
-        self.count += 1;
+        self.count = self.count.saturating_add(1);
         Ok(self.open.index)
     }
 

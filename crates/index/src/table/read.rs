@@ -1,5 +1,9 @@
 //! Finds entries by their keys, and trusts nothing that it reads.
 
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
 use std::{collections::BTreeMap, ops::Range, slice};
 
 use bytes::Bytes;
@@ -28,7 +32,7 @@ pub struct Block {
 
 impl Block {
     pub fn bytes(&self) -> u64 {
-        self.place.end - self.place.start
+        length(&self.place)
     }
 }
 
@@ -55,7 +59,7 @@ impl<R: Ranged> Table<R> {
     pub async fn open(source: R) -> Result<Self> {
         let tail_start = source.size().saturating_sub(TAIL_BYTES as u64);
         let tail = {
-            let guides = tail_start - tail_start / GUIDES_SHARE..tail_start;
+            let guides = tail_start.saturating_sub(tail_start / GUIDES_SHARE)..tail_start;
             source
                 .read_before(slice::from_ref(&(tail_start..source.size())), &[guides])
                 .await?
@@ -67,7 +71,8 @@ impl<R: Ranged> Table<R> {
             _ => return Err(IndexError::Malformed),
         };
         let root_start = front.len().checked_sub(length.into()).ok_or(IndexError::Malformed)?;
-        let (mut root, end) = (&front[root_start..], tail_start + root_start as u64);
+        let mut root = front.get(root_start..).ok_or(IndexError::Malformed)?;
+        let end = tail_start.saturating_add(root_start as u64);
         let counts: Counts = take(&mut root)?;
         ensure(counts.indexed <= crate::FILES_MAX)?;
         let (mut listed, mut key, mut free) = (Vec::new(), Vec::new(), 0..end);
@@ -86,16 +91,16 @@ impl<R: Ranged> Table<R> {
 
     /// The length of the guides that cover `keys`.
     pub fn guide_bytes(&self, keys: &Range<Vec<u8>>) -> u64 {
-        self.guides[self.guides_of(keys)].iter().map(|guide| guide.block.bytes()).sum()
+        self.guides_of(keys).iter().map(|guide| guide.block.bytes()).sum()
     }
 
-    fn guides_of(&self, keys: &Range<Vec<u8>>) -> Range<usize> {
+    fn guides_of(&self, keys: &Range<Vec<u8>>) -> &[Guide] {
         covering(&self.guides, |guide| &guide.block, keys)
     }
 
     /// Where the leaves of the guides that cover these keys lie.
     fn covered(&self, keys: &[Range<Vec<u8>>]) -> Vec<Range<u64>> {
-        let guides = keys.iter().flat_map(|keys| &self.guides[self.guides_of(keys)]);
+        let guides = keys.iter().flat_map(|keys| self.guides_of(keys));
         guides.map(|guide| guide.covered.clone()).collect()
     }
 
@@ -105,14 +110,16 @@ impl<R: Ranged> Table<R> {
         keys: &[Range<Vec<u8>>],
         next: &[Range<Vec<u8>>],
     ) -> Result<()> {
-        let mut wanted = Vec::from_iter(keys.iter().flat_map(|keys| self.guides_of(keys)));
-        wanted.retain(|at| self.guides[*at].leaves.is_empty());
-        wanted.sort_unstable();
-        wanted.dedup();
-        let places = Vec::from_iter(wanted.iter().map(|at| self.guides[*at].block.place.clone()));
-        self.guides_cost += cost(&places) * GUIDE_COST;
-        for (at, bytes) in wanted.into_iter().zip(self.read(&places, next).await?) {
-            let guide = &mut self.guides[at];
+        let wanted =
+            keys.iter().flat_map(|keys| self.guides_of(keys)).filter(|it| it.leaves.is_empty());
+        let wanted =
+            BTreeMap::from_iter(wanted.map(|it| (it.block.place.start, it.block.place.clone())));
+        let places = Vec::from_iter(wanted.values().cloned());
+        self.guides_cost =
+            self.guides_cost.saturating_add(cost(&places).saturating_mul(GUIDE_COST));
+        let blocks = self.read(&places, next).await?;
+        let guides = self.guides.iter_mut().filter(|it| wanted.contains_key(&it.block.place.start));
+        for (guide, bytes) in guides.zip(blocks) {
             let (mut bytes, mut free) = (&bytes[..], guide.covered.clone());
             let (mut key, mut leaves) = (Vec::new(), Vec::new());
             while !bytes.is_empty() {
@@ -128,8 +135,8 @@ impl<R: Ranged> Table<R> {
 
     /// The leaves that may hold `keys`, once their guides are read.
     pub fn leaves_of(&self, keys: &Range<Vec<u8>>) -> impl Iterator<Item = &Block> {
-        let guides = self.guides[self.guides_of(keys)].iter();
-        guides.flat_map(|guide| &guide.leaves[covering(&guide.leaves, |leaf| leaf, keys)])
+        let guides = self.guides_of(keys).iter();
+        guides.flat_map(|guide| covering(&guide.leaves, |leaf| leaf, keys))
     }
 
     /// The length of those leaves.
@@ -152,7 +159,7 @@ impl<R: Ranged> Table<R> {
         }
         places.retain(|start, _| !self.leaves.contains_key(start));
         let places = Vec::from_iter(places.into_values());
-        self.leaves_cost += cost(&places);
+        self.leaves_cost = self.leaves_cost.saturating_add(cost(&places));
         let leaves = self.read(&places, next).await?;
         self.leaves.extend(places.iter().map(|place| place.start).zip(leaves));
         Ok(())
@@ -196,26 +203,30 @@ impl<R: Ranged> Table<R> {
         if self.guides_cost.max(self.leaves_cost) > HELD_BYTES_MAX {
             return Err(IndexError::TooCommon);
         }
-        let tail_start = self.source.size() - self.tail.len() as u64;
+        let tail_start = self.source.size().saturating_sub(self.tail.len() as u64);
         let (far, near) = places.split_at(places.partition_point(|it| it.start < tail_start));
         let mut blocks = if far.is_empty() {
             Vec::new()
         } else {
             self.source.read_before(far, &self.covered(next)).await?
         };
-        let in_tail = |offset| (offset - tail_start) as usize;
+        let in_tail = |offset: u64| offset.saturating_sub(tail_start) as usize;
         blocks.extend(near.iter().map(|it| self.tail.slice(in_tail(it.start)..in_tail(it.end))));
         Ok(blocks)
     }
 }
 
-fn cost(places: &[Range<u64>]) -> u64 {
-    places.iter().map(|place| BLOCK_COST_MIN.max(place.end - place.start)).sum()
+fn length(place: &Range<u64>) -> u64 {
+    place.end.saturating_sub(place.start)
 }
 
-fn covering<T>(all: &[T], block: fn(&T) -> &Block, keys: &Range<Vec<u8>>) -> Range<usize> {
+fn cost(places: &[Range<u64>]) -> u64 {
+    places.iter().map(|place| BLOCK_COST_MIN.max(length(place))).sum()
+}
+
+fn covering<'a, T>(all: &'a [T], block: fn(&T) -> &Block, keys: &Range<Vec<u8>>) -> &'a [T] {
     let start = all.partition_point(|it| block(it).key <= keys.start).saturating_sub(1);
-    start..all.partition_point(|it| block(it).key < keys.end)
+    all.get(start..all.partition_point(|it| block(it).key < keys.end)).unwrap_or_default()
 }
 
 /// Takes a key that must be above the one before.
@@ -225,9 +236,10 @@ fn next_key(bytes: &mut &[u8], key: &mut Vec<u8>) -> Result<()> {
     ensure(key.len() <= KEY_BYTES_MAX && *key > previous)
 }
 
-/// Takes `length` bytes off the front of `free`.
-fn claim(free: &mut Range<u64>, length: u64, most: u64) -> Result<Range<u64>> {
-    ensure((1..=most.min(free.end - free.start)).contains(&length))?;
-    free.start += length;
-    Ok(free.start - length..free.start)
+/// Takes so many `bytes` off the front of `free`.
+fn claim(free: &mut Range<u64>, bytes: u64, most: u64) -> Result<Range<u64>> {
+    ensure((1..=most.min(length(free))).contains(&bytes))?;
+    let start = free.start;
+    free.start = start.saturating_add(bytes);
+    Ok(start..free.start)
 }

@@ -28,7 +28,7 @@ impl Flat {
             let manifest = Manifest::decode(&encoded, size)?;
             let (mut order, totals) =
                 (Vec::from_iter(0..manifest.entries().len()), manifest.totals());
-            order.sort_by_key(|index| manifest.entries()[*index].parent());
+            order.sort_by_key(|index| manifest.entries().get(*index).map(|it| it.parent()));
             let all = totals.get(&None).copied().unwrap_or_default();
             Ok((Self { manifest, order, totals }, all))
         };
@@ -46,7 +46,7 @@ impl Flat {
 
     pub(super) fn entry(&self, number: u64) -> Option<Listed> {
         let index = *self.order.get(number as usize)?;
-        let entry = &self.manifest.entries()[index];
+        let entry = self.manifest.entries().get(index)?;
         let item = match entry.size() {
             Some(_) => Item::File(self.manifest.range(entry)),
             None => Item::Folder(self.totals.get(&Some(index)).copied().unwrap_or_default()),
@@ -57,9 +57,10 @@ impl Flat {
     /// What is below the folder at `path`, in the order of its contents.
     pub(super) fn manifest(&self, path: &[u8]) -> Result<Manifest, FolderError> {
         let top = self.manifest.find(path, <[u8]>::eq);
-        let first = top.map_or(0, |top| top + 1);
+        let first = top.map_or(0, |top| top.saturating_add(1));
         let count = self.totals.get(&top).map_or(0, |totals| totals.entries as usize);
-        let (mut part, entries) = (Manifest::default(), &self.manifest.entries()[first..][..count]);
+        let entries = self.manifest.entries().get(first..first.saturating_add(count));
+        let (mut part, entries) = (Manifest::default(), entries.ok_or(FolderError::FalseCount)?);
         part.start_at(entries.first().map_or(0, |entry| self.manifest.range(entry).start));
         for entry in entries {
             let parent = entry.parent().and_then(|parent| parent.checked_sub(first));
@@ -69,7 +70,8 @@ impl Flat {
     }
 
     fn key(&self, index: usize) -> Vec<u8> {
-        let path = self.manifest.path(&self.manifest.entries()[index]);
+        let path =
+            self.manifest.entries().get(index).map(|it| self.manifest.path(it)).unwrap_or_default();
         let (parent, name) = split(&path);
         key_of(parent, name)
     }

@@ -1,5 +1,9 @@
 //! Reading a folder's list by parts, whichever version published it.
 
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
 mod flat;
 mod tree;
 
@@ -12,7 +16,10 @@ use futures::{
     stream::{self, BoxStream},
 };
 use shelf_format::{
-    folder::{FolderError, Item, Listed, Manifest, Totals, Walk, key_of, names_in, split},
+    folder::{
+        FolderError, Item, Listed, Manifest, PATH_BYTES_MAX, Totals, Walk, join, key_of, names_in,
+        split,
+    },
     layout::{Kind, Part},
 };
 
@@ -49,7 +56,8 @@ impl Content {
     async fn read(&self, range: Range<u64>) -> Result<Bytes, FetchError> {
         match &self.whole {
             Some(whole) => {
-                Ok(whole.slice(range.start as usize..whole.len().min(range.end as usize)))
+                let end = range.end.min(whole.len() as u64);
+                Ok(whole.slice(range.start.min(end) as usize..end as usize))
             }
             None => self.publication.read_bytes(range).await,
         }
@@ -102,7 +110,8 @@ impl Folder {
     /// As [`Self::find`], but a path may run on past a file. Then it gives the file, and the rest.
     pub async fn reach(&self, path: &[u8]) -> Result<Option<(Listed, Vec<u8>)>, FetchError> {
         let path = plain(path);
-        let above = (0..path.len()).filter(|at| path[*at] == b'/').map(|at| &path[..at]);
+        let ends = (0..=PATH_BYTES_MAX).filter(|at| path.get(*at) == Some(&b'/'));
+        let above = ends.filter_map(|at| path.get(..at));
         // Only a name with an ending is likely to be a file, and each costs a leaf.
         let (mut likely, others): (Vec<_>, Vec<_>) =
             above.partition(|it| split(it).1.contains(&b'.'));
@@ -110,7 +119,8 @@ impl Folder {
         for paths in [likely, others] {
             let mut found = self.found_among(&paths).await?.into_iter();
             if let Some(entry) = found.find(|it| it.size().is_some() || it.path == path) {
-                let rest = path.get(entry.path.len() + 1..).unwrap_or_default().into();
+                let rest =
+                    path.get(entry.path.len().saturating_add(1)..).unwrap_or_default().into();
                 return Ok(Some((entry, rest)));
             }
         }
@@ -139,7 +149,13 @@ impl Folder {
         skip: u64,
         count: usize,
     ) -> Result<Vec<Listed>, FetchError> {
-        self.stretch(part_of(self.extent(&plain(path)).await?.0, skip, count)).await
+        let path = plain(path);
+        let entries = self.stretch(part_of(self.extent(&path).await?.0, skip, count)).await?;
+        let start = join(&path, b"");
+        if !entries.iter().all(|entry| entry.path.starts_with(&start)) {
+            return Err(FolderError::FalseCount.into());
+        }
+        Ok(entries)
     }
 
     /// Every entry below a folder, in the list's order. It fails by its end unless they are all there.
@@ -156,7 +172,12 @@ impl Folder {
         }
         while let Some((entry, parent)) = entries.try_next().await? {
             if let Item::File(range) = &entry.item {
-                manifest.start_at(range.start - manifest.content_bytes());
+                manifest.start_at(
+                    range
+                        .start
+                        .checked_sub(manifest.content_bytes())
+                        .ok_or(FolderError::FalseCount)?,
+                );
             }
             manifest.push_in(parent, entry.name(), entry.size())?;
         }
@@ -181,7 +202,7 @@ impl Folder {
             let entries = pages.buffered(PAGES_AHEAD).map_ok(|page| stream::iter(page).map(Ok));
             let mut check = move |entry: Listed| {
                 let parent = walk.take(&entry)?;
-                if entry.number + 1 == end {
+                if entry.number.saturating_add(1) == end {
                     walk.finish()?;
                 }
                 Ok((entry, parent))
@@ -200,10 +221,11 @@ impl Folder {
         let Some(Listed { item: Item::Folder(totals), .. }) = found else {
             return Err(FetchError::NoSuchFolder);
         };
-        if totals.entries > self.totals().entries - numbers.start {
+        let end = numbers.start.saturating_add(totals.entries);
+        if end > self.totals().entries {
             return Err(FolderError::FalseCount.into());
         }
-        Ok((numbers.start..numbers.start + totals.entries, totals))
+        Ok((numbers.start..end, totals))
     }
 
     /// Those of `paths` that exist.

@@ -75,7 +75,7 @@ impl Tree {
         let leaves = self.descend(content, narrow).await?;
         let first = leaves.first().map_or(0, |it| it.numbers().start);
         let is_before = |it: &Listed| &key_of(it.parent(), it.name())[..] < prefix;
-        Ok(first + self.entries(content, leaves, is_before).await?.len() as u64..end)
+        Ok(first.saturating_add(self.entries(content, leaves, is_before).await?.len() as u64)..end)
     }
 
     /// The leaves that are left, when `narrow` has had each level's branches.
