@@ -18,7 +18,7 @@ pub enum Content {
 impl Content {
     pub fn size(&self) -> u64 {
         match self {
-            Self::Published(_, range) => range.end - range.start,
+            Self::Published(_, range) => range.end.saturating_sub(range.start),
             Self::Held(bytes) => bytes.len() as u64,
         }
     }
@@ -29,7 +29,8 @@ impl Content {
         let start = range.start.min(end);
         match self {
             Self::Published(publication, whole) => {
-                Self::Published(publication.clone(), whole.start + start..whole.start + end)
+                let [start, end] = [start, end].map(|it| whole.start.saturating_add(it));
+                Self::Published(publication.clone(), start..end)
             }
             Self::Held(bytes) => Self::Held(bytes.slice(start as usize..end as usize)),
         }
@@ -48,6 +49,9 @@ impl Content {
             return Ok(bytes);
         }
         let size = self.size();
+        if size == 0 {
+            return Ok(Bytes::new());
+        }
         let (mut parts, mut bytes) = (self.stream(), Vec::with_capacity(size as usize));
         while let Some(part) = parts.try_next().await? {
             bytes.extend_from_slice(&part);

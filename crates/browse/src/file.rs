@@ -1,9 +1,9 @@
 //! One file, wherever it lies.
 
-use std::{ops::Range, slice, sync::Arc};
+use std::{borrow::Cow, ops::Range, slice, sync::Arc};
 
 use bytes::Bytes;
-use shelf_document::{Error, Kind};
+use shelf_document::{Detached, Error, FILE_BYTES_MAX, Kind, message_number};
 use shelf_zip::{DEPTH_MAX, Member, ZipError, is_zip_name};
 
 use crate::{
@@ -24,6 +24,8 @@ pub struct File {
     published_bytes: u64,
     /// The length of [`Self::folder_path`].
     folder_len: usize,
+    /// What its mail says of an attached text.
+    charset: Option<String>,
 }
 
 #[derive(Clone)]
@@ -34,7 +36,8 @@ enum Origin {
 
 impl File {
     pub(crate) fn published(browser: &Browser, path: &[u8], range: Range<u64>) -> Self {
-        let (published_bytes, folder_len) = (range.end - range.start, split(path).0.len());
+        let (published_bytes, folder_len) =
+            (range.end.saturating_sub(range.start), split(path).0.len());
         let origin = Origin::Plain(Content::Published(browser.publication().clone(), range));
         Self {
             browser: browser.clone(),
@@ -43,6 +46,7 @@ impl File {
             depth: 0,
             published_bytes,
             folder_len,
+            charset: None,
         }
     }
 
@@ -59,17 +63,17 @@ impl File {
 
     /// The folder that lists it, or the mail that it is attached to.
     pub fn folder_path(&self) -> &[u8] {
-        &self.path[..self.folder_len]
+        self.path.get(..self.folder_len).unwrap_or_default()
     }
 
     /// What it can name by relative paths.
     pub async fn surroundings(&self) -> Result<Surroundings, BrowseError> {
         let inside = match &self.origin {
-            Origin::Zipped(_, member) => member.path().len(),
-            Origin::Plain(Content::Published(..)) if !self.path.is_empty() => self.path.len(),
+            Origin::Zipped(_, member) => member.path().as_bytes(),
+            Origin::Plain(Content::Published(..)) if !self.path.is_empty() => &self.path,
             Origin::Plain(_) => return Ok(Surroundings::new(Vec::new(), Some(Vec::new()))),
         };
-        let top = self.browser.folder(&self.path[..self.path.len() - inside]).await?;
+        let top = self.browser.folder(self.path.strip_suffix(inside).unwrap_or_default()).await?;
         Ok(Surroundings::new(top.path().into(), top.short_list().await?))
     }
 
@@ -83,6 +87,14 @@ impl File {
     /// The zip that holds it directly, and its entry there.
     pub fn member(&self) -> Option<(&Arc<Zip>, &Member)> {
         if let Origin::Zipped(zip, member) = &self.origin { Some((zip, member)) } else { None }
+    }
+
+    /// What it is read from: its own bytes, or its zip's.
+    pub(crate) fn source(&self) -> &Content {
+        match &self.origin {
+            Origin::Plain(content) => content,
+            Origin::Zipped(zip, _) => &zip.content,
+        }
     }
 
     /// Its verified bytes, to read by ranges. A zip's member is read whole first, for its checksum.
@@ -102,31 +114,44 @@ impl File {
 
     /// As [`read_all`](Self::read_all). `progress` is told the share that has come.
     pub async fn read_all_with(&self, progress: impl Fn(f64)) -> Result<Bytes, BrowseError> {
+        self.browser.0.files.get_or(&self.path, self.read_up_to(WHOLE_BYTES_MAX, progress)).await
+    }
+
+    /// Its `bytes` as a parser of text needs them. They differ only for an attachment in another
+    /// charset than UTF-8, and must never be saved.
+    pub fn readable(&self, bytes: Bytes) -> Bytes {
+        let name = String::from_utf8_lossy(self.name());
+        match shelf_document::readable(&name, self.charset.as_deref(), &bytes) {
+            Cow::Owned(converted) => converted.into(),
+            Cow::Borrowed(_) => bytes,
+        }
+    }
+
+    async fn read_up_to(&self, most: u64, progress: impl Fn(f64)) -> Result<Bytes, BrowseError> {
+        let shared = &self.browser.0;
+        if let Some(kept) = shared.files.get(&self.path).or(shared.containers.get(&self.path)) {
+            return Ok(kept);
+        }
         let read = async |content: Content| {
-            if self.size().max(content.size()) > WHOLE_BYTES_MAX {
+            if self.size().max(content.size()) > most {
                 return Err(BrowseError::TooLarge(self.name().into()));
             }
             Ok(content.read(&progress).await?)
         };
-        let unpacked = async {
-            match self.origin.clone() {
-                Origin::Plain(content) => read(content).await,
-                Origin::Zipped(zip, member) => {
-                    zip.ensure_unpacks(slice::from_ref(&member))?;
-                    let packed = read(zip.content.part(member.extent())).await?;
-                    Ok(self.browser.0.host.blocking(move || member.unpack(&packed)).await?.into())
-                }
+        match self.origin.clone() {
+            Origin::Plain(content) => read(content).await,
+            Origin::Zipped(zip, member) => {
+                zip.ensure_unpacks(slice::from_ref(&member))?;
+                let packed = read(zip.content.part(member.extent())).await?;
+                Ok(self.browser.0.host.blocking(move || member.unpack(&packed)).await?.into())
             }
-        };
-        self.browser.0.files.get_or(&self.path, unpacked).await
+        }
     }
 
     /// The folder at `rest` inside this file, or the first file on the way there.
     pub(crate) async fn inside(&self, rest: &[u8]) -> Result<Option<Node>, BrowseError> {
-        if !is_zip_name(self.name())
-            && matches!(self.kind().await?, Some(Kind::Mail | Kind::Mailbox))
-        {
-            return Ok(self.attachment(rest).await?.map(Node::File));
+        if let Some(kind) = self.mail_kind().await? {
+            return Ok(self.detach(kind, rest).await?.map(Node::File));
         }
         let (browser, zip) = (self.browser.clone(), self.as_zip().await?);
         let Ok(rest) = str::from_utf8(rest) else { return Ok(None) };
@@ -135,37 +160,67 @@ impl File {
             return Ok(Some(Node::Folder(Folder::zipped(path, zip, rest))));
         }
         let mut ends = rest.match_indices('/').map(|(at, _)| at).chain([rest.len()]);
-        Ok(ends.find_map(|end| zip.directory.file(&rest[..end])).map(|member| {
+        Ok(ends.find_map(|end| zip.directory.file(rest.get(..end)?)).map(|member| {
             let path = joined(&self.path, member.path().as_bytes());
             let origin = Origin::Zipped(zip.clone(), member.clone());
-            let packed_bytes = member.extent().end - member.extent().start;
+            let packed_bytes = member.extent().end.saturating_sub(member.extent().start);
             let (published_bytes, folder_len) =
                 (self.published_bytes.min(packed_bytes), split(&path).0.len());
             Node::File(Self {
                 browser,
                 path,
                 origin,
-                depth: self.depth + 1,
+                depth: self.depth.saturating_add(1),
+                charset: None,
                 published_bytes,
                 folder_len,
             })
         }))
     }
 
-    /// The attachment with which `rest` starts.
-    async fn attachment(&self, rest: &[u8]) -> Result<Option<Self>, BrowseError> {
+    /// Its kind, if it is a mail or a mailbox.
+    async fn mail_kind(&self) -> Result<Option<Kind>, BrowseError> {
+        let is_unsure = self.member().is_some() && self.size() > WHOLE_BYTES_MAX;
+        let kind = match Kind::of(self.name()) {
+            _ if is_zip_name(self.name()) => None,
+            // So large a member cannot be looked into first. If it is no mailbox, its start shows that.
+            None if is_unsure => Some(Kind::Mailbox),
+            None if self.browser.0.mailboxes.get(&self.path).is_some() => Some(Kind::Mailbox),
+            _ => self.kind().await?,
+        };
+        Ok(kind.filter(|kind| matches!(kind, Kind::Mail | Kind::Mailbox)))
+    }
+
+    /// The attachment or message with which `rest` starts.
+    async fn detach(&self, kind: Kind, rest: &[u8]) -> Result<Option<Self>, BrowseError> {
         let name = rest.split(|byte| *byte == b'/').next().filter(|name| !name.is_empty());
-        let name = String::from_utf8_lossy(name.ok_or(BrowseError::NotAFolder)?).into_owned();
-        let path = joined(&self.path, name.as_bytes());
+        let Ok(name) = str::from_utf8(name.ok_or(BrowseError::NotAFolder)?) else {
+            return Ok(None);
+        };
+        let (shared, path) = (&self.browser.0, joined(&self.path, name.as_bytes()));
         let read = async {
-            let mail = self.read_all().await?;
-            Ok(self.parse(mail, Job::Attachment(name)).await?.attachment()?)
+            let (outer, job) = match (kind, &self.origin) {
+                (Kind::Mailbox, _) => {
+                    let number = message_number(name).ok_or(Error::NoSuchAttachment)?;
+                    (self.written_message(number).await?, Job::Message(name.into()))
+                }
+                (_, Origin::Plain(Content::Held(mail))) => {
+                    (mail.clone(), Job::Attachment(name.into()))
+                }
+                _ => {
+                    let mail =
+                        shared.containers.get_or(&self.path, self.read_up_to(FILE_BYTES_MAX, drop));
+                    (mail.await?, Job::Attachment(name.into()))
+                }
+            };
+            Ok(self.parse(outer, job).await?.detached()?)
         };
-        let origin = match self.browser.0.files.get_or(&path, read).await {
+        let Detached { bytes, charset } = match shared.detached.get_or(&path, read).await {
             Err(BrowseError::Document(Error::NoSuchAttachment)) => return Ok(None),
-            bytes => Origin::Plain(Content::Held(bytes?)),
+            detached => detached?,
         };
-        Ok(Some(Self { browser: self.browser.clone(), path, origin, ..*self }))
+        let origin = Origin::Plain(Content::Held(bytes));
+        Ok(Some(Self { browser: self.browser.clone(), path, origin, charset, ..*self }))
     }
 
     async fn as_zip(&self) -> Result<Arc<Zip>, BrowseError> {
@@ -192,7 +247,8 @@ impl File {
                 let header = zip.content.part(member.header_range()).read(drop).await?;
                 zip.content.part(member.packed_range(&header)?)
             }
-            _ => self.content().await?,
+            Origin::Zipped(..) => Content::Held(self.read_up_to(FILE_BYTES_MAX, drop).await?),
+            Origin::Plain(_) => self.content().await?,
         };
         Zip::open(&self.browser.0.host, content, self.published_bytes).await
     }

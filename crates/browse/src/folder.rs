@@ -6,7 +6,7 @@ use shelf_format::printable::printable;
 use shelf_zip::Member;
 
 use crate::{
-    BrowseError, Zip, joined,
+    BrowseError, Zip, below, joined,
     names::{Natural, Words},
     published::Subtree,
     split,
@@ -111,7 +111,10 @@ impl Folder {
             Origin::Zipped(zip, inside) => {
                 let entries = zip.directory.walk(inside).skip(skip as usize).take(count);
                 let row = |(path, file): (&str, _)| {
-                    self.zipped_row(path[inside.len()..].trim_start_matches('/'), file)
+                    self.zipped_row(
+                        path.strip_prefix(inside).unwrap_or(path).trim_start_matches('/'),
+                        file,
+                    )
                 };
                 Ok(entries.map(row).collect())
             }
@@ -132,7 +135,8 @@ impl Folder {
     /// step of the search, which may find none, and `next` counts the names that were looked at.
     pub async fn named(&self, words: &Words, from: u64) -> Result<Screen, BrowseError> {
         let is_match = |row: &Row| {
-            row.size.is_some() && words.are_in(&printable(&row.path[self.path.len()..]))
+            row.size.is_some()
+                && below(&self.path, &row.path).is_some_and(|it| words.are_in(&printable(it)))
         };
         if let Some(mut rows) = self.short_list().await? {
             rows.retain(is_match);
@@ -144,7 +148,7 @@ impl Folder {
         }
         let (mut rows, mut next) = (Vec::new(), from);
         for row in self.walk(from, STEP_ENTRIES).await? {
-            next += 1;
+            next = next.saturating_add(1);
             rows.extend(is_match(&row).then_some(row));
             if rows.len() == SCREEN_ROWS {
                 break;
@@ -178,7 +182,7 @@ impl Screen {
     /// `rows` start at `from` in a list of `count`.
     fn of(rows: impl IntoIterator<Item = Row>, from: u64, count: u64) -> Self {
         let rows = Vec::from_iter(rows.into_iter().take(SCREEN_ROWS));
-        let next = from + rows.len() as u64;
+        let next = from.saturating_add(rows.len() as u64);
         Self { rows, next: (from < next && next < count).then_some(next) }
     }
 }

@@ -6,18 +6,19 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-const VALUES_MAX: usize = 64;
-/// Besides the newest value, which stays whatever its size.
-const BYTES_MAX: usize = 16 << 20;
+/// What a value counts for at least, which bounds their number.
+const COST_MIN: usize = 256 << 10;
 
 pub(crate) struct Kept<T> {
     values: Mutex<LruCache<Vec<u8>, Arc<OnceCell<T>>>>,
+    /// Besides the newest value, which stays whatever its size.
+    bytes_max: usize,
     bytes_of: fn(&T) -> usize,
 }
 
 impl<T: Clone> Kept<T> {
-    pub fn new(bytes_of: fn(&T) -> usize) -> Self {
-        Self { values: Mutex::new(LruCache::unbounded()), bytes_of }
+    pub fn new(bytes_max: usize, bytes_of: fn(&T) -> usize) -> Self {
+        Self { values: Mutex::new(LruCache::unbounded()), bytes_max, bytes_of }
     }
 
     pub fn get(&self, path: &[u8]) -> Option<T> {
@@ -32,17 +33,25 @@ impl<T: Clone> Kept<T> {
     ) -> Result<T, E> {
         let cell = self.values.lock().get_or_insert(path.into(), Arc::default).clone();
         let value = cell.get_or_try_init(|| read).await.cloned();
+        self.keep(path, cell);
+        value
+    }
+
+    pub fn put(&self, path: &[u8], value: T) {
+        self.keep(path, Arc::new(value.into()));
+    }
+
+    fn keep(&self, path: &[u8], cell: Arc<OnceCell<T>>) {
         let mut values = self.values.lock();
         values.put(path.into(), cell);
-        let mut bytes = 0;
-        let fitting = values.iter().skip(1).take(VALUES_MAX).take_while(|(_, cell)| {
-            bytes += cell.get().map_or(0, self.bytes_of);
-            bytes <= BYTES_MAX
+        let mut bytes = 0usize;
+        let too_old = values.iter().skip(1).skip_while(|(_, cell)| {
+            bytes = bytes.saturating_add(cell.get().map_or(0, self.bytes_of).max(COST_MIN));
+            bytes <= self.bytes_max
         });
-        for _ in 1 + fitting.count()..values.len() {
+        for _ in 0..too_old.count() {
             values.pop_lru();
         }
-        value
     }
 
     pub fn clear(&self) {
@@ -58,7 +67,8 @@ mod tests {
 
     #[test]
     fn the_newest_stays_and_older_ones_only_while_they_fit() {
-        let kept = Kept::new(|size: &usize| *size);
+        const BYTES_MAX: usize = 16 << 20;
+        let kept = Kept::new(BYTES_MAX, |size: &usize| *size);
         let read = |path, size| kept.get_or(path, async move { Ok::<_, ()>(size) }).now_or_never();
         read(b"small", 1);
         read(b"large", BYTES_MAX + 1);

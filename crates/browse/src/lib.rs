@@ -4,11 +4,16 @@
 //! publication is one file, the empty path is that file, and others lie inside it.
 //! Nothing here touches a disk.
 
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
 mod content;
 mod file;
 mod folder;
 mod kept;
 mod link;
+mod mailbox;
 pub mod names;
 pub mod parsing;
 mod pieces;
@@ -22,6 +27,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shelf_client::{FetchError, Kind, Publication};
+use shelf_document::Detached;
+pub use shelf_format::folder::split;
 use shelf_format::{folder::FolderError, printable::printable};
 use shelf_net::host::Host;
 pub use shelf_zip::{Member, ZipError, is_zip_name};
@@ -37,7 +44,13 @@ pub use self::{
     surroundings::{FRONT_NAMES, Resolved, Surroundings, front_among},
     zipped::Zip,
 };
-use self::{kept::Kept, published::Published};
+use self::{kept::Kept, mailbox::Mailbox, published::Published};
+
+/// Longer than any path through a folder and the deepest zips and mails.
+const PATH_BYTES_MAX: usize = 16 << 10;
+/// How much is kept of the files that were read last, and of those that others were taken out of.
+const FILES_BYTES_KEPT: usize = 16 << 20;
+const CONTAINERS_BYTES_KEPT: usize = WHOLE_BYTES_MAX as usize;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BrowseError {
@@ -69,6 +82,10 @@ struct Shared {
     published: OnceCell<Published>,
     zips: Kept<Arc<Zip>>,
     files: Kept<Bytes>,
+    detached: Kept<Detached>,
+    /// Mails, and stretches of mailboxes.
+    containers: Kept<Bytes>,
+    mailboxes: Kept<Arc<tokio::sync::Mutex<Mailbox>>>,
     pieces: Kept<pieces::KeptPieces>,
     parsing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -86,9 +103,14 @@ impl Browser {
             host: host.clone(),
             publication,
             published: OnceCell::new(),
-            zips: Kept::new(|zip| zip.memory_bytes()),
-            files: Kept::new(Bytes::len),
-            pieces: Kept::new(|pieces| pieces.lock().len() * PIECE as usize),
+            zips: Kept::new(CONTAINERS_BYTES_KEPT, |zip| zip.memory_bytes()),
+            files: Kept::new(FILES_BYTES_KEPT, Bytes::len),
+            detached: Kept::new(FILES_BYTES_KEPT, |it| it.bytes.len()),
+            containers: Kept::new(CONTAINERS_BYTES_KEPT, Bytes::len),
+            mailboxes: Kept::new(FILES_BYTES_KEPT, |_| 0),
+            pieces: Kept::new(FILES_BYTES_KEPT, |it| {
+                it.lock().len().saturating_mul(PIECE as usize)
+            }),
             parsing: Arc::default(),
         }))
     }
@@ -101,6 +123,9 @@ impl Browser {
     pub async fn find(&self, path: impl AsRef<[u8]>) -> Result<Node, BrowseError> {
         let (wants_folder, path) = (path.as_ref().ends_with(b"/"), plain(path.as_ref()));
         let missing = || BrowseError::NoSuchPath(path.clone());
+        if let Some(start) = path.get(..PATH_BYTES_MAX) {
+            return Err(BrowseError::NoSuchPath(start.into()));
+        }
         let mut node = match self.publication().about() {
             about if about.kind == Kind::File => {
                 Node::File(File::published(self, b"", 0..about.size))
@@ -109,11 +134,11 @@ impl Browser {
         };
         loop {
             let Node::File(file) = &node else { return Ok(node) };
-            let rest = &path[file.path().len()..];
+            let rest = below(file.path(), &path).ok_or_else(missing)?;
             if rest.is_empty() && !wants_folder {
                 return Ok(node);
             }
-            node = match file.inside(rest.strip_prefix(b"/").unwrap_or(rest)).await {
+            node = match file.inside(rest).await {
                 Err(BrowseError::NotAFolder) if !rest.is_empty() => None,
                 inside => inside?,
             }
@@ -162,6 +187,9 @@ impl Browser {
     pub fn forget(&self) {
         self.0.zips.clear();
         self.0.files.clear();
+        self.0.detached.clear();
+        self.0.containers.clear();
+        self.0.mailboxes.clear();
         self.0.pieces.clear();
     }
 
@@ -196,8 +224,8 @@ pub fn joined(folder: &[u8], rest: &[u8]) -> Vec<u8> {
     [folder, slash, rest].concat()
 }
 
-/// What holds `path`, and its own name.
-pub fn split(path: &[u8]) -> (&[u8], &[u8]) {
-    let slash = path.iter().rposition(|byte| *byte == b'/');
-    slash.map_or((b"", path), |at| (&path[..at], &path[at + 1..]))
+/// The rest of `path`, if it is `folder` or lies in it.
+pub fn below<'a>(folder: &[u8], path: &'a [u8]) -> Option<&'a [u8]> {
+    let rest = path.strip_prefix(folder)?;
+    if folder.is_empty() || rest.is_empty() { Some(rest) } else { rest.strip_prefix(b"/") }
 }

@@ -31,9 +31,8 @@ pub enum LinkError {
 impl Link {
     /// Finds the one key in `text` as [`FileKey::find`] does, with its path if it has one.
     pub fn find(text: &str) -> Result<Self, LinkError> {
-        let (rest, links) = Self::split(text);
-        let key = FileKey::find(&rest)?;
-        let mut links = links.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let key = FileKey::find(&Self::without_paths(text))?;
+        let mut links = Self::with_paths(text).into_iter().collect::<Result<Vec<_>, _>>()?;
         links.dedup();
         let link = links.pop().unwrap_or(Self { key, path: Vec::new() });
         if links.is_empty() { Ok(link) } else { Err(LinkError::Several) }
@@ -67,15 +66,20 @@ impl Link {
         Zeroizing::new([&key, START, &path, ")"].concat())
     }
 
-    /// `text` without its paths, which could pass for damaged keys, and the links that have one.
-    fn split(text: &str) -> (Zeroizing<String>, Vec<Result<Self, LinkError>>) {
+    /// `text` without its paths, which could pass for damaged keys.
+    pub fn without_paths(text: &str) -> Zeroizing<String> {
+        Zeroizing::new(Vec::from_iter(stretches(text).map(|(before, _)| before)).join(" "))
+    }
+
+    /// The links in `text` that have a path.
+    fn with_paths(text: &str) -> Vec<Result<Self, LinkError>> {
         let has_path = |link: &Result<Self, LinkError>| match link {
             Ok(link) => !link.path.is_empty(),
             Err(error) => *error == LinkError::Path,
         };
-        let rest = Vec::from_iter(stretches(text).map(|(before, _)| before));
-        let links = if rest.len() > 1 { Self::find_all(text) } else { Vec::new() };
-        (Zeroizing::new(rest.join(" ")), links.into_iter().filter(has_path).collect())
+        let links =
+            if stretches(text).nth(1).is_some() { Self::find_all(text) } else { Vec::new() };
+        links.into_iter().filter(has_path).collect()
     }
 }
 
@@ -84,19 +88,20 @@ fn stretches(text: &str) -> impl Iterator<Item = (&str, Option<Result<Vec<u8>, L
     let mut rest = Some(text);
     std::iter::from_fn(move || {
         let text = rest.take()?;
-        let mut marks = text.match_indices('?');
-        let Some((at, after)) = marks.find_map(|(at, _)| Some((at, after_start(&text[at..])?)))
+        let mut marks = text.match_indices('?').filter_map(|(at, _)| text.split_at_checked(at));
+        let Some((before, marked, after)) =
+            marks.find_map(|it| Some((it.0, it.1, after_start(it.1)?)))
         else {
             return Some((text, None));
         };
         let is_in_path = |it: char| it.is_ascii_alphanumeric() || "/.-%".contains(it) || is_gap(it);
         let (path, after) = after.split_at(after.find(|it| !is_in_path(it)).unwrap_or(after.len()));
         if !after.starts_with(')') {
-            rest = Some(&text[at + 1..]);
-            return Some((&text[..at], Some(Err(LinkError::Path))));
+            rest = marked.strip_prefix('?');
+            return Some((before, Some(Err(LinkError::Path))));
         }
         rest = Some(after);
-        Some((&text[..at], Some(Ok(percent_decode_str(&path.replace(is_gap, "")).collect()))))
+        Some((before, Some(Ok(percent_decode_str(&path.replace(is_gap, "")).collect()))))
     })
 }
 

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_document::{Error, Kind, Parser, Shown};
+use shelf_document::{Detached, Error, Kind, Parser, Shown};
 use shelf_index::{Matcher, Query, Snippet};
 
 use crate::{BrowseError, File};
@@ -19,6 +19,7 @@ pub(crate) enum Job {
     Show,
     ShowSource,
     Attachment(String),
+    Message(String),
     Match(Query),
 }
 
@@ -26,7 +27,7 @@ pub(crate) enum Job {
 pub(crate) enum Parsed {
     Kind(Option<Kind>),
     Shown(Shown),
-    Attachment(Bytes),
+    Detached(Detached),
     Verdict(Verdict),
 }
 
@@ -43,6 +44,7 @@ impl File {
     pub(crate) async fn parse(&self, bytes: Bytes, job: Job) -> Result<Parsed, BrowseError> {
         let (shared, name) = (&self.browser.0, String::from_utf8_lossy(self.name()).into_owned());
         let turn = shared.parsing.clone().lock_owned().await;
+        let bytes = self.readable(bytes);
         #[cfg(target_family = "wasm")]
         let parsed = async { (job.run_in_web_worker(name, bytes).await, turn).0 };
         #[cfg(not(target_family = "wasm"))]
@@ -58,7 +60,8 @@ impl Job {
             Self::Kind => Ok(Parsed::Kind(Kind::of_start(bytes))),
             Self::Show => parser.show(name, bytes).map(Parsed::Shown),
             Self::ShowSource => parser.show(".txt", bytes).map(Parsed::Shown),
-            Self::Attachment(it) => parser.attachment(name, bytes, &it).map(Parsed::Attachment),
+            Self::Attachment(it) => parser.attachment(bytes, &it).map(Parsed::Detached),
+            Self::Message(it) => parser.message(bytes, &it).map(Parsed::Detached),
             Self::Match(query) => {
                 let mut matcher = Matcher::new(&query);
                 let has_ended = parser.own_text(name, bytes, &mut |text| {
@@ -80,7 +83,8 @@ impl Job {
     async fn run_in_web_worker(self, name: String, bytes: Bytes) -> Result<Parsed, Error> {
         let time = shelf_document::time_to_read(bytes.len() as u64);
         let command = shelf_confine::worker(WORKER_COMMAND).map_err(|_| Error::NoWorker)?;
-        let worker = shelf_confine::Worker::start(command, time, crate::WHOLE_BYTES_MAX as u32);
+        let worker =
+            shelf_confine::Worker::start(command, time, shelf_document::FILE_BYTES_MAX as u32);
         let worker = worker.await.map_err(|_| Error::NoWorker)?;
         worker.finish(&(self, name, bytes)).await.unwrap_or(Err(Error::TooMuch))
     }
@@ -95,8 +99,8 @@ impl Parsed {
         if let Self::Shown(shown) = self { Ok(shown) } else { Err(Error::Damaged) }
     }
 
-    pub(crate) fn attachment(self) -> Result<Bytes, Error> {
-        if let Self::Attachment(bytes) = self { Ok(bytes) } else { Err(Error::Damaged) }
+    pub(crate) fn detached(self) -> Result<Detached, Error> {
+        if let Self::Detached(file) = self { Ok(file) } else { Err(Error::Damaged) }
     }
 
     pub(crate) fn verdict(self) -> Verdict {

@@ -39,15 +39,15 @@ impl File {
         let (content, kept) = (self.content().await?, self.kept_pieces().await?);
         let (mut pieces, mut runs) = (Vec::new(), Vec::<Range<u64>>::new());
         for number in numbers {
-            let offset = number * PIECE;
+            let range = range_of(number);
             if let Some(piece) = at_hand(&content, &kept, number) {
                 pieces.push(piece);
                 continue;
             }
-            count.lock().total += PIECE;
+            add_piece(&mut count.lock().total);
             match runs.last_mut() {
-                Some(run) if run.end == offset => run.end += PIECE,
-                _ => runs.push(offset..offset + PIECE),
+                Some(run) if run.end == range.start => run.end = range.end,
+                _ => runs.push(range),
             }
         }
         let reads = stream::iter(runs).map(|run| read_run(&content, run, &kept, count));
@@ -70,9 +70,18 @@ impl File {
     }
 }
 
+fn range_of(number: u64) -> Range<u64> {
+    let offset = number.saturating_mul(PIECE);
+    offset..offset.saturating_add(PIECE)
+}
+
+fn add_piece(bytes: &mut u64) {
+    *bytes = bytes.saturating_add(PIECE);
+}
+
 fn at_hand(content: &Content, kept: &KeptPieces, number: u64) -> Option<Piece> {
-    let offset = number * PIECE;
-    match content.part(offset..offset + PIECE) {
+    let offset = range_of(number).start;
+    match content.part(range_of(number)) {
         Content::Held(bytes) => Some((offset, bytes)),
         Content::Published(..) => Some((offset, kept.lock().get(&number)?.clone())),
     }
@@ -90,14 +99,14 @@ async fn read_run(
     // The publication's own pieces may begin anywhere.
     while let Some(part) = parts.try_next().await? {
         rest.extend_from_slice(&part);
-        while let length @ 1.. = PIECE.min(end - offset) as usize
+        while let length @ 1.. = PIECE.min(end.saturating_sub(offset)) as usize
             && length <= rest.len()
         {
             let piece = Bytes::from_iter(rest.drain(..length));
             kept.lock().put(offset / PIECE, piece.clone());
-            count.lock().done += PIECE;
+            add_piece(&mut count.lock().done);
             pieces.push((offset, piece));
-            offset += length as u64;
+            offset = offset.saturating_add(length as u64);
         }
     }
     Ok(pieces)

@@ -7,7 +7,7 @@ use shelf_index::Index;
 pub use shelf_index::{IndexError, Numbers, Query, QueryError, Snippet};
 
 use crate::{
-    BrowseError, Browser, File, Node, WHOLE_BYTES_MAX, is_zip_name,
+    BrowseError, Browser, File, Node, WHOLE_BYTES_MAX, below, is_zip_name,
     parsing::{Job, Verdict},
 };
 
@@ -51,6 +51,8 @@ pub struct Search {
     browser: Browser,
     index: Index<Slice>,
     query: Query,
+    /// The path at which results must lie.
+    within: Vec<u8>,
     candidates: Vec<u32>,
     /// For very common words, the rest are looked up once these are used.
     are_all: bool,
@@ -63,12 +65,29 @@ pub struct Search {
 impl Browser {
     /// Looks for the files that have all these words. Those in quotes must follow each other.
     pub async fn search(&self, words: &str) -> Result<Search, SearchError> {
+        self.search_in(b"", words).await
+    }
+
+    /// The same, but only in the folder or file at `path`.
+    pub async fn search_in(&self, path: &[u8], words: &str) -> Result<Search, SearchError> {
         let query = words.parse()?;
+        let within =
+            if path.is_empty() { Vec::new() } else { self.find(path).await?.path().into() };
         let mut index = self.index().await?;
         let (mut candidates, are_all) = index.first_candidates(&query).await?;
         order_for_checks(&query, &mut candidates);
         let (browser, unchecked) = (self.clone(), Vec::new());
-        Ok(Search { browser, index, query, candidates, are_all, done: 0, hits: 0, unchecked })
+        Ok(Search {
+            browser,
+            index,
+            query,
+            within,
+            candidates,
+            are_all,
+            done: 0,
+            hits: 0,
+            unchecked,
+        })
     }
 
     /// Reads the file at `path` for a match of `query`, unless that would fetch over a megabyte.
@@ -119,7 +138,9 @@ impl Browser {
         let paths = Vec::from_iter(paths.iter().map(Vec::as_slice));
         let found = self.tree().await?.found_among(&paths).await.map_err(BrowseError::from)?;
         let small = found.into_iter().filter_map(|entry| match entry.item {
-            Item::File(range) if range.end - range.start <= SNIPPET_FILE_BYTES_MAX => {
+            Item::File(range)
+                if range.end.saturating_sub(range.start) <= SNIPPET_FILE_BYTES_MAX =>
+            {
                 self.0.files.get(&entry.path).is_none().then_some((entry.path, range))
             }
             _ => None,
@@ -148,24 +169,28 @@ impl Browser {
         }
     }
 
-    /// The file at `path`, unless it or something that must be read whole on the way is too large.
+    /// The file at `path`, unless it is too large. For a snippet alone, so may what it lies in be.
     async fn file_within(&self, path: &[u8], bytes_max: u64) -> Result<File, BrowseError> {
         let Some(Node::File(mut file)) = self.published().await?.find(self, path).await? else {
             return Err(BrowseError::NotAFile);
         };
         let outermost = file.path().len();
-        let ensure_small = |file: &File| match file.size() > bytes_max {
-            true if file.path().len() > outermost || !is_zip_name(file.name()) => {
-                Err(BrowseError::TooLarge(path.into()))
-            }
-            _ => Ok(()),
-        };
-        for end in outermost + 1..=path.len() {
-            if path.get(end).is_none_or(|byte| *byte == b'/') {
-                ensure_small(&file)?;
-                if let Node::File(inner) = self.find(&path[..end]).await? {
-                    file = inner;
+        let ensure_small =
+            |file: &File| match file.size() > bytes_max && bytes_max < WHOLE_BYTES_MAX {
+                true if file.path().len() > outermost || !is_zip_name(file.name()) => {
+                    Err(BrowseError::TooLarge(path.into()))
                 }
+                _ => Ok(()),
+            };
+        let ends = (0..=path.len()).filter(|end| path.get(*end).is_none_or(|byte| *byte == b'/'));
+        for way in ends
+            .filter(|end| *end > outermost)
+            .filter_map(|end| path.get(..end))
+            .collect::<Vec<_>>()
+        {
+            ensure_small(&file)?;
+            if let Node::File(inner) = self.find(way).await? {
+                file = inner;
             }
         }
         let is_fit = file.path() == path && file.size() <= bytes_max;
@@ -193,11 +218,11 @@ impl Search {
     pub fn at_most(&self) -> usize {
         let most =
             if self.are_all { self.candidates.len() } else { self.index.counts().indexed as _ };
-        self.hits + most - self.done
+        self.hits.saturating_add(most.saturating_sub(self.done))
     }
 
     pub fn is_exact(&self) -> bool {
-        self.are_all && self.query.is_settled_by_index() || self.is_over()
+        self.are_all && self.query.is_settled_by_index() && self.within.is_empty() || self.is_over()
     }
 
     pub fn is_over(&self) -> bool {
@@ -223,21 +248,25 @@ impl Search {
             self.are_all = true;
         }
         let is_settled = self.query.is_settled_by_index();
-        let left = &self.candidates[self.done..];
+        let left = self.candidates.get(self.done..).unwrap_or_default();
         let tried = if is_settled { count.min(STEP_MAX) } else { CHECKS_AT_ONCE };
-        let paths = self.index.paths(&left[..tried.min(left.len())]).await?;
+        let paths = self.index.paths(left.get(..tried).unwrap_or(left)).await?;
+        let looked_at = paths.len();
+        let paths = paths.into_iter().enumerate().filter(|it| below(&self.within, &it.1).is_some());
+        let (places, paths): (Vec<_>, Vec<_>) = paths.unzip();
         if is_settled {
-            self.done += paths.len();
-            self.hits = self.done;
+            self.done = self.done.saturating_add(looked_at);
+            self.hits = self.hits.saturating_add(paths.len());
             return Ok(paths.into_iter().map(|path| Hit { path, snippet: None }).collect());
         }
         self.browser.read_ahead(&paths).await?;
         // Small files are read side by side, and large ones in turn.
         let judge = |path, bytes_max| self.browser.judge(&self.query, path, bytes_max);
         let first = Vec::from_iter(paths.iter().map(|path| judge(path, SNIPPET_FILE_BYTES_MAX)));
-        let (mut hits, mut unchecked, mut done) = (Vec::new(), Vec::new(), 0);
-        for (path, verdict) in paths.iter().zip(join_all(first).await) {
+        let (mut hits, mut unchecked, mut done) = (Vec::new(), Vec::new(), looked_at);
+        for ((path, verdict), place) in paths.iter().zip(join_all(first).await).zip(places) {
             if hits.len() == count {
+                done = place;
                 break;
             }
             let verdict = match verdict? {
@@ -249,10 +278,9 @@ impl Search {
                 Verdict::Unknown => unchecked.push(path.clone()),
                 Verdict::DoesNotMatch => {}
             }
-            done += 1;
         }
-        self.done += done;
-        self.hits += hits.len();
+        self.done = self.done.saturating_add(done);
+        self.hits = self.hits.saturating_add(hits.len());
         self.unchecked.append(&mut unchecked);
         Ok(hits)
     }

@@ -55,7 +55,8 @@ impl Surroundings {
         let Some(list) = &self.list else { return Resolved::Unlisted(path) };
         let find = |path: &[u8]| self.exact.get(path).or_else(|| self.alike.get(&alike(path)));
         let front = FRONT_NAMES.iter().find_map(|name| find(&joined(&path, name.as_bytes())));
-        front.or_else(|| find(&path)).map_or(Resolved::Missing, |at| Resolved::Listed(&list[*at]))
+        let row = front.or_else(|| find(&path)).and_then(|at| list.get(*at));
+        row.map_or(Resolved::Missing, Resolved::Listed)
     }
 }
 

@@ -30,12 +30,14 @@ impl Zip {
         let (least, most) = FIRST_READ_BYTES;
         let mut start = size.saturating_sub((size / FIRST_READ_SHARE).clamp(least, most));
         loop {
-            let missing = start..size - tail.len() as u64;
+            let missing = start..size.saturating_sub(tail.len() as u64);
             tail = [content.part(missing).read(drop).await?, tail].concat().into();
             let bytes = tail.clone();
             match host.blocking(move || Directory::from_tail(&bytes, size)).await? {
                 Found::Needs(offset) => start = offset,
-                Found::Directory(directory) => {
+                Found::Directory(found) => {
+                    let [before, after] = found.outside().map(|it| content.part(it).read(drop));
+                    let directory = found.check([&before.await?, &after.await?])?;
                     return Ok(Arc::new(Self { content, directory, published_bytes }));
                 }
             }
@@ -48,10 +50,13 @@ impl Zip {
         let files = || members.iter().filter(|member| !member.is_folder());
         files().try_for_each(Member::ensure_opens)?;
         shelf_zip::ensure_no_bomb(files())?;
-        shelf_zip::ensure_fair_growth(self.published_bytes, files().map(Member::size).sum())
+        shelf_zip::ensure_fair_growth(
+            self.published_bytes,
+            files().map(Member::size).fold(0, u64::saturating_add),
+        )
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.directory.memory_bytes() + self.content.memory_bytes()
+        self.directory.memory_bytes().saturating_add(self.content.memory_bytes())
     }
 }

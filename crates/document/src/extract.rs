@@ -11,7 +11,7 @@ use shelf_zip::{Directory, ReaderAt, is_zip_name};
 use crate::{
     Coverage, Error, Kind, Result,
     charset::decode_stream,
-    escapes::{Codes, Unescaper, has_encoded_part},
+    escapes::{Codes, Unescaper},
     kind::START_BYTES,
     mail::{Mail, messages},
     markup::Stripper,
@@ -131,7 +131,7 @@ impl Extraction<'_> {
             _ if self.is_cautious => return Err(Error::NoWorker),
             Kind::Mail => self.mail(place, &read_whole(file)?)?,
             Kind::Mailbox => {
-                messages(BufReader::with_capacity(64 << 10, file))?.try_for_each(|it| {
+                messages(BufReader::with_capacity(64 << 10, file)).try_for_each(|it| {
                     it.and_then(|(name, bytes)| self.attachment(place, &name, &bytes))
                 })?;
                 Coverage::Whole
@@ -151,16 +151,16 @@ impl Extraction<'_> {
 
     fn mail(&mut self, place: Place, bytes: &[u8]) -> Result<Coverage> {
         let mail = Mail::parse(bytes)?;
-        let attachments = Vec::from_iter(mail.attachments());
-        let mut texts = Vec::from_iter(mail.headers().into_iter().map(|(_, value)| value));
-        let body = mail.unwrapped_body();
-        let is_coded = has_encoded_part(&body);
-        texts.extend([body, mail.other_body()]);
-        texts.extend(attachments.iter().map(|(name, _)| name.clone()));
-        self.text(&texts.join("\n"));
+        self.text(&mail.text());
         // Its own verdict is told before the files inside it.
-        self.note(Coverage::whole_if(!mail.is_damaged() && !is_coded));
-        attachments.iter().try_for_each(|(name, bytes)| self.attachment(place, name, bytes))?;
+        self.note(mail.coverage);
+        for attached in &mail.attachments {
+            let name = &attached.name.listed;
+            self.inner(place, name, attached.size() as u64, |walk, place| {
+                let read = walk.file(name, place, &mut &*attached.readable())?;
+                Ok(read & Coverage::whole_if(attached.exact().is_ok()))
+            })?;
+        }
         Ok(Coverage::Whole)
     }
 

@@ -24,8 +24,9 @@ pub use charset::decode;
 use coverage::Coverage;
 pub use extract::Extracted;
 pub use kind::{Kind, START_BYTES};
+pub use mail::{Flaw, MailboxSplitter, MessageStart, message_number, readable};
 use serde::{Deserialize, Serialize};
-pub use worker::{Parser, serve_if_worker, time_to_read};
+pub use worker::{Detached, Parser, serve_if_worker, time_to_read};
 
 /// The largest file that is parsed in memory. Text, HTML, mailboxes and zips are searched at any size.
 pub const FILE_BYTES_MAX: u64 = 256_000_000;
@@ -89,6 +90,8 @@ pub enum Error {
     TooMuch,
     #[error("the mail has no such attachment")]
     NoSuchAttachment,
+    #[error("this attachment cannot be taken out exactly: {0}. Save the whole mail instead")]
+    Attachment(Flaw),
     #[error("documents cannot be shown safely on this computer. Restart the client")]
     NoWorker,
 }

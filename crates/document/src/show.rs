@@ -28,21 +28,18 @@ pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
         }
         Kind::Mail => {
             let mail = Mail::parse(bytes)?;
-            room.is_cut = mail.is_damaged();
-            let headers = mail.headers().into_iter().map(|(name, value)| (name, room.text(&value)));
-            let attachments = mail.attachments().map(|(name, bytes)| Ok((name, bytes.len())));
+            room.is_cut = mail.coverage.is_partial();
+            let headers = mail.headers.iter().map(|(name, value)| (name.clone(), room.text(value)));
+            let attachments =
+                mail.attachments.iter().map(|it| Ok((it.name.listed.clone(), it.size())));
             Document::Mail {
                 headers: headers.collect(),
-                body: room.text(
-                    &Some(mail.body())
-                        .filter(|it| !it.trim().is_empty())
-                        .unwrap_or_else(|| mail.other_body()),
-                ),
+                body: room.text(&mail.body()),
                 attachments: room.attachments(attachments)?,
             }
         }
         Kind::Mailbox => {
-            let sizes = messages(bytes)?.map(|it| it.map(|(name, bytes)| (name, bytes.len())));
+            let sizes = messages(bytes).map(|it| it.map(|(name, bytes)| (name, bytes.len())));
             let attachments = room.attachments(sizes)?;
             Document::Mail { headers: Vec::new(), body: String::new(), attachments }
         }
@@ -61,18 +58,6 @@ pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
         Kind::Pdf => return Err(Error::UnknownKind),
     };
     Ok(Shown { document, is_cut: room.is_cut })
-}
-
-/// The content of what [`show`] lists as `wanted`.
-pub fn attachment(name: &str, bytes: &[u8], wanted: &str) -> Result<Vec<u8>> {
-    let found = match Kind::of_file(name, bytes)? {
-        Kind::Mail => {
-            Mail::parse(bytes)?.attachments().find(|it| it.0 == wanted).map(|it| it.1.into())
-        }
-        Kind::Mailbox => messages(bytes)?.flatten().find(|it| it.0 == wanted).map(|it| it.1),
-        _ => None,
-    };
-    found.ok_or(Error::NoSuchAttachment)
 }
 
 struct Book<'a> {

@@ -14,6 +14,7 @@ use shelf_confine::files::{FileWorker, Served, TimeLimit, serve_tasks, serving};
 use crate::{
     Error, Extracted, FILE_BYTES_MAX, Kind, Result, Shown,
     extract::{Extraction, FILE_COST, allowance},
+    mail::{Mail, message},
     read_whole, show,
 };
 
@@ -49,6 +50,15 @@ fn with_time_for(size: u64, time: Duration) -> Duration {
     time + Duration::from_secs(size / BYTES_PER_SECOND_MIN)
 }
 
+/// A file out of a mail or a mailbox.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detached {
+    /// Exactly those that were put in.
+    pub bytes: Bytes,
+    /// What the mail says of it, for [`readable`](crate::readable).
+    pub charset: Option<String>,
+}
+
 /// Parses one file after another. Its methods block.
 pub struct Parser(Mode);
 
@@ -78,9 +88,14 @@ impl Parser {
         self.ask(name, bytes, Job::Show)?.0.ok_or(Error::TooMuch)
     }
 
-    /// The content of an attachment that [`show`](Self::show) lists.
-    pub fn attachment(&mut self, name: &str, bytes: &[u8], attachment: &str) -> Result<Bytes> {
-        Ok(self.ask(name, bytes, Job::Attachment(attachment.into()))?.1.into())
+    /// An attachment that [`show`](Self::show) lists for `mail`.
+    pub fn attachment(&mut self, mail: &[u8], name: &str) -> Result<Detached> {
+        Ok(self.ask(".eml", mail, Job::Attachment(name.into()))?.1)
+    }
+
+    /// The message with this name, from the stretch of a mailbox in which it is `written`.
+    pub fn message(&mut self, written: &[u8], name: &str) -> Result<Detached> {
+        Ok(self.ask(".mbox", written, Job::Message(name.into()))?.1)
     }
 
     /// Tells the text of `file` and of all that lies in it, until `take` breaks off. An error
@@ -143,19 +158,24 @@ impl Parser {
         Ok(is_done)
     }
 
-    fn ask(&mut self, name: &str, bytes: &[u8], job: Job) -> Result<(Option<Shown>, Vec<u8>)> {
+    fn ask(&mut self, name: &str, bytes: &[u8], job: Job) -> Result<(Option<Shown>, Detached)> {
         let task = Task { name: name.into(), size: bytes.len() as u64, job };
-        let (mut shown, mut content) = (Ok(None), Vec::new());
+        let (mut shown, mut content, mut charset) = (Ok(None), Vec::new(), None);
         let ran = self.run(&task, SHOW_TIME_MAX, Cursor::new(bytes), &mut |told| {
             match told {
                 Told::Shown(it) => shown = Ok(Some(it)),
+                Told::Charset(it) => charset = it,
                 Told::Failed(error) => shown = Err(error),
                 Told::Bytes(it) if (content.len() as u64) < FILE_BYTES_MAX => content.extend(&*it),
                 _ => return ControlFlow::Break(()),
             }
             ControlFlow::Continue(())
         });
-        if ran? { Ok((shown?, content)) } else { Err(Error::TooMuch) }
+        if ran? {
+            Ok((shown?, Detached { bytes: content.into(), charset }))
+        } else {
+            Err(Error::TooMuch)
+        }
     }
 
     /// Says whether the task came to its end.
@@ -196,6 +216,7 @@ struct Task {
 enum Job {
     Show,
     Attachment(String),
+    Message(String),
     Extract { with_inner: bool },
 }
 
@@ -203,8 +224,13 @@ enum Job {
 enum Told {
     Shown(Shown),
     Bytes(Bytes),
+    Charset(Option<String>),
     Extracted(Extracted),
     Failed(Error),
+}
+
+fn tell_bytes(bytes: &[u8], tell: &mut dyn FnMut(Told)) {
+    bytes.chunks(1 << 20).for_each(|it| tell(Told::Bytes(Bytes::copy_from_slice(it))));
 }
 
 impl Task {
@@ -225,10 +251,15 @@ impl Task {
             Job::Show => whole()
                 .and_then(|bytes| show::show(&self.name, &bytes))
                 .map(|shown| tell(Told::Shown(shown))),
-            Job::Attachment(wanted) => {
-                whole().and_then(|bytes| show::attachment(&self.name, &bytes, wanted)).map(|it| {
-                    it.chunks(1 << 20).for_each(|it| tell(Told::Bytes(Bytes::copy_from_slice(it))));
-                })
+            Job::Attachment(name) => whole().and_then(|bytes| {
+                let found =
+                    Mail::parse(&bytes)?.attachments.into_iter().find(|it| it.name.is(name));
+                let found = found.ok_or(Error::NoSuchAttachment)?;
+                tell(Told::Charset(found.charset.clone()));
+                found.exact().map(|it| tell_bytes(it, tell))
+            }),
+            Job::Message(name) => {
+                whole().and_then(|bytes| message(&bytes, name)).map(|it| tell_bytes(&it, tell))
             }
             &Job::Extract { with_inner } => {
                 let bytes_left = allowance(self.size);

@@ -119,7 +119,7 @@ fn a_mail_is_decoded_and_each_attachment_has_a_name_of_its_own() {
         assert_eq!(body, "Zürich");
         assert!(attachments.iter().map(|it| &it.name).eq(["a.txt", "2 a.txt", ".._b"]));
     }
-    let content = |name| Parser::unconfined().attachment("x.eml", &mail, name);
+    let content = |name| Parser::unconfined().attachment(&mail, name).map(|it| it.bytes);
     assert_eq!(content("2 a.txt").unwrap(), IVAN);
     assert_eq!(Parser::unconfined().show("x.eml", b"From: a\rTo: b\r\rc"), Err(Error::Damaged));
     assert_eq!(content("b"), Err(Error::NoSuchAttachment));
@@ -164,11 +164,11 @@ fn an_attachment_with_a_false_charset_is_never_garbled_silently() {
         String::from_utf8(mail(&[("a.csv", bytes)])).unwrap().replace("Content-Disposition", &label)
     };
     let mail = labelled("utf-8", IVAN);
-    assert_eq!(Parser::unconfined().attachment("x.eml", mail.as_bytes(), "a.csv").unwrap(), IVAN);
+    assert_eq!(Parser::unconfined().attachment(mail.as_bytes(), "a.csv").unwrap().bytes, IVAN);
     assert!(!texts("x.eml", mail.as_bytes())["a.csv"].1);
     let mail = labelled("us-ascii", "Иван".as_bytes());
     assert_eq!(texts("x.eml", mail.as_bytes())["a.csv"], ("Иван".into(), true));
-    assert!(!texts("x.eml", labelled("shift_jis", b"\xff").as_bytes())[""].1);
+    assert!(!texts("x.eml", labelled("shift_jis", b"\xff").as_bytes())["a.csv"].1);
 }
 
 #[test]
@@ -364,7 +364,8 @@ fn mail_in_utf7_keeps_its_words_apart() {
         );
         assert_eq!(texts("a.eml", mail.as_bytes())[""], ("a\nJosé paid Иван\n".into(), true));
     }
-    assert!(!texts("a.eml", b"Subject: =?utf-7?Q?Jos+AOk_paid?=\n\nbody")[""].1);
+    let subject = texts("a.eml", b"Subject: =?utf-7?Q?Jos+AOk_paid?=\n\nbody");
+    assert_eq!(subject[""], ("José paid\nbody\n".into(), true));
 }
 
 #[test]
@@ -405,7 +406,7 @@ fn no_word_is_lost_where_a_bodys_line_looks_like_the_start_of_a_message() {
         let is_found = |line| all.values().any(|(text, _)| text.contains(line));
         assert!(lines.lines().all(is_found), "{all:?}");
     }
-    let saved = Parser::unconfined().attachment("a.mbox", first.as_bytes(), "1 One.eml").unwrap();
+    let saved = Parser::unconfined().message(first.as_bytes(), "1 One.eml").unwrap().bytes;
     assert!(saved.starts_with(b"From: a@b"));
 }
 

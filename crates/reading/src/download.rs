@@ -5,7 +5,7 @@ use std::{cell::RefCell, collections::HashSet, io::Write, ops::Range};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream::BoxStream};
 use rawzip::ZipArchiveWriter;
-use shelf_browse::{BrowseError, Browser, Content, Folder, Node, split};
+use shelf_browse::{BrowseError, Browser, Content, Folder, Node, below, split};
 use shelf_client::FetchError;
 use shelf_format::windows_names::legal_on_windows;
 
@@ -150,7 +150,7 @@ impl Download {
         };
         zip.ensure_unpacks(zip.directory.below(inside))?;
         Ok(Vec::from_iter(folder.walk(0, usize::MAX).await?.into_iter().map(|row| {
-            let path = row.path[folder.path().len()..].to_vec();
+            let path = below(folder.path(), &row.path).unwrap_or(&row.path).to_vec();
             (path, row.size.map_or(Packed::Folder, |_| Packed::InZip(row.path)))
         })))
     }
@@ -187,8 +187,8 @@ impl Cursor {
             self.stream = None;
             receiver.wait_after(&failure).await;
         }
-        let count = (range.end - range.start).min(self.unread.len() as u64);
-        range.start += count;
+        let count = range.end.saturating_sub(range.start).min(self.unread.len() as u64);
+        range.start = range.start.saturating_add(count);
         self.position = range.start;
         Some(self.unread.split_to(count as usize))
     }
@@ -218,9 +218,10 @@ fn folders_among(entries: &[(Vec<u8>, Packed)]) -> HashSet<String> {
 
 /// No file may replace another, even on a disk that ignores case.
 fn free_path(path: &str, taken: &mut HashSet<String>) -> String {
-    let (folder, name) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
+    let (folder, name) = path.split_at(path.rfind('/').map_or(0, |slash| slash.saturating_add(1)));
     let (stem, ending) = names::split(name);
-    let numbered = (taken.len() + 1..).map(|number| format!("{folder}{stem} ({number}){ending}"));
+    let numbered = (taken.len().saturating_add(1)..)
+        .map(|number| format!("{folder}{stem} ({number}){ending}"));
     let mut paths = std::iter::once(path.to_owned()).chain(numbered);
     paths.find(|path| taken.insert(path.to_lowercase())).expect("the numbers do not end")
 }

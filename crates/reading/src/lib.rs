@@ -3,6 +3,10 @@
 //! The local page brings these calls over HTTP, and the site brings them to a worker in the
 //! browser. Nothing here touches a socket or a disk.
 
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
 mod article;
 mod documents;
 mod download;
@@ -13,7 +17,9 @@ pub mod overview;
 mod pdf;
 mod search;
 mod shelf;
+#[allow(clippy::indexing_slicing, clippy::arithmetic_side_effects, reason = "of its own lists")]
 mod stories;
+#[allow(clippy::indexing_slicing, clippy::arithmetic_side_effects, reason = "of its own lists")]
 mod timeline;
 
 use std::sync::{Arc, Weak};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use serde_json::json;
-use shelf_browse::{Node, Totals, names::Words, split};
+use shelf_browse::{Node, Totals, below, names::Words, split};
 
 use super::{
     Answer, Room,
@@ -30,8 +30,8 @@ pub async fn files(room: Arc<Room>, wanted: Wanted) -> Answer {
     };
     let (screen, totals) = (screen.map_err(|error| room.refusal(error))?, folder.totals());
     let rows = screen.rows.iter().map(|row| {
-        let name = &row.path[folder.path().len()..];
-        item.entries.describe(&row.path, name.strip_prefix(b"/").unwrap_or(name), row.size)
+        let name = below(folder.path(), &row.path).unwrap_or(&row.path);
+        item.entries.describe(&row.path, name, row.size)
     });
     Ok(json!({
         "rows": Vec::from_iter(rows), "next": screen.next, "way": way_to(&item, folder.path()),

@@ -82,11 +82,15 @@ pub fn article_format(name: &str) -> Option<Format> {
 
 /// Shortens the stem only if a disk would refuse the whole.
 fn fitted(stem: &str, ending: &str) -> String {
-    format!("{}{ending}", &stem[..stem.floor_char_boundary(NAME_BYTES_MAX - ending.len())])
+    format!("{}{ending}", start_of(stem, NAME_BYTES_MAX.saturating_sub(ending.len())))
+}
+
+pub(crate) fn start_of(text: &str, bytes_max: usize) -> &str {
+    text.get(..text.floor_char_boundary(bytes_max)).unwrap_or_default()
 }
 
 pub(crate) fn split(name: &str) -> (&str, &str) {
-    let dot = name.rfind('.').filter(|dot| name.len() - dot <= ENDING_BYTES_MAX);
+    let dot = name.rfind('.').filter(|dot| name.len().saturating_sub(*dot) <= ENDING_BYTES_MAX);
     name.split_at(dot.unwrap_or(name.len()))
 }
 

@@ -29,7 +29,7 @@ impl Room {
     pub fn state(&self, kept: &str, kept_changes: u64) -> Value {
         let (status, feeds) = (self.owner.status(), self.owner.feeds());
         let steps = self.owner.client().carrier().rates_ahead();
-        let changes = *feeds.changes().borrow() + kept_changes;
+        let changes = feeds.changes().borrow().wrapping_add(kept_changes);
         json!({
             "feeds": { "changes": changes, "count": feeds.feeds().len(), "kept": kept },
             "staysOffline": status.offline,

@@ -97,7 +97,8 @@ async fn draw(room: &Room, file: &File, request: Request) -> Result<Page, Refusa
         let mut pieces_left = FETCH_BYTES_MAX / PIECE;
         while let Demand::Fetch(ranges) = step {
             let numbers = pieces_under(file.size(), &ranges, &mut pieces_left)?;
-            let missing = numbers.iter().copied().filter(|it| !held.contains_key(&(it * PIECE)));
+            let missing =
+                numbers.iter().copied().filter(|it| !held.contains_key(&it.saturating_mul(PIECE)));
             let mut coming = pin!(file.pieces(missing.collect(), &room.drawing.progress));
             let Ok(pieces) = timeout(TURN_PATIENCE, &mut coming).await else {
                 drop((worker, turn));
@@ -105,7 +106,8 @@ async fn draw(room: &Room, file: &File, request: Request) -> Result<Page, Refusa
                 continue 'workers;
             };
             held.extend(pieces.map_err(|error| room.refusal(error))?);
-            let pieces = numbers.iter().filter_map(|it| held.get_key_value(&(it * PIECE)));
+            let pieces =
+                numbers.iter().filter_map(|it| held.get_key_value(&it.saturating_mul(PIECE)));
             step = worker.supply(pieces.map(|(at, it)| (*at, it.clone())).collect()).await?;
         }
         let Demand::Done(page) = step else { return Err(Error::Damaged.into()) };
@@ -190,7 +192,8 @@ fn pieces_under(
     ranges.sort_by_key(|range| range.start);
     let mut numbers = BTreeSet::new();
     for range in ranges.iter().filter(|range| !range.is_empty()) {
-        let first = numbers.last().map_or(0, |last| last + 1).max(range.start / PIECE);
+        let first =
+            numbers.last().map_or(0, |last: &u64| last.saturating_add(1)).max(range.start / PIECE);
         for number in first..range.end.div_ceil(PIECE) {
             *pieces_left = pieces_left.checked_sub(1).ok_or(Error::TooMuch)?;
             numbers.insert(number);

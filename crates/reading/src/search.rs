@@ -62,14 +62,16 @@ async fn step(item: &Item, words: String, from: usize) -> anyhow::Result<Value> 
         None => (item.browser.search(&words).await?, Vec::new()),
     };
     if hits.len() <= from && !search.is_over() {
-        hits.extend(search.step((from - hits.len()).saturating_add(RESULTS_AT_ONCE)).await?);
+        hits.extend(
+            search.step(from.saturating_sub(hits.len()).saturating_add(RESULTS_AT_ONCE)).await?,
+        );
     }
     let shown = hits.iter().skip(from).take(RESULTS_AT_ONCE);
     let results = Vec::from_iter(shown.map(|hit| {
         json!({ "file": describe(item, &hit.path), "snippet": hit.snippet.as_ref().and_then(parts) })
     }));
     let answer = json!({
-        "hasMore": !search.is_over() || from + results.len() < hits.len(), "results": results,
+        "hasMore": !search.is_over() || from.saturating_add(results.len()) < hits.len(), "results": results,
         "atMost": search.at_most(), "isExact": search.is_exact(), "notIndexed": search.not_indexed(),
         "unchecked": Vec::from_iter(search.unchecked().iter().map(|path| describe(item, path))),
     });

@@ -114,13 +114,13 @@ impl Item {
 /// Each different key or link in a message, and how many more are damaged. Else a feed's address.
 pub async fn find(room: Arc<Room>, pasted: Pasted) -> Answer {
     let search = move || {
-        let (mut keys, mut damaged) = (Vec::new(), 0);
+        let (mut keys, mut damaged) = (Vec::new(), 0usize);
         for found in Link::find_all(&pasted.text) {
             match found.map(|key| key.expose_text()) {
                 Ok(key) if keys.contains(&key) => {}
                 Ok(key) if keys.len() < KEYS_MAX => keys.push(key),
                 Ok(_) => return Err(Refusal::new("that is over 1,000 keys. Paste fewer")),
-                Err(_) => damaged += 1,
+                Err(_) => damaged = damaged.saturating_add(1),
             }
         }
         if keys.is_empty() {

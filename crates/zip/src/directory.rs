@@ -1,13 +1,15 @@
 //! A zip's directory, checked as a whole and sorted as a tree.
 
-use std::{cell::Cell, cmp::Ordering, io};
+use std::{cell::Cell, cmp::Ordering, io, ops::Range};
 
 use rawzip::{ErrorKind, MAX_CENTRAL_DIRECTORY_RECORD_SIZE, ReaderAt, ZipLocator};
 
-use crate::{DIRECTORY_BYTES_MAX, MEMBERS_MAX, Member, ZipError, names};
+use crate::{DIRECTORY_BYTES_MAX, MEMBERS_MAX, Member, ZipError, member::has_header, names};
 
 /// The record that ends a zip, with the longest comment.
 const END_BYTES_MAX: u64 = 22 + u16::MAX as u64;
+/// So much of what stands before a zip is searched for members. An unpacking program is shorter.
+const FRONT_BYTES_MAX: u64 = 4 << 20;
 
 /// No two of its members overlap or share a path, and no path leads outside it.
 #[derive(Debug)]
@@ -18,9 +20,15 @@ pub struct Directory {
 
 /// What the end of a zip gives.
 pub enum Found {
-    Directory(Directory),
+    Directory(Unchecked),
     /// Try again with the bytes from this offset on.
     Needs(u64),
+}
+
+/// A directory that may be that of a zip inside the file, if the file's own end is missing.
+pub struct Unchecked {
+    directory: Directory,
+    outside: [Range<u64>; 2],
 }
 
 /// What a folder of a zip holds directly.
@@ -37,9 +45,29 @@ struct Tail<'a> {
     wanted: Cell<u64>,
 }
 
+impl Unchecked {
+    /// The bytes before and after the zip that [`check`](Self::check) needs. Most zips have none.
+    pub fn outside(&self) -> [Range<u64>; 2] {
+        self.outside.clone()
+    }
+
+    pub fn check(self, outside: [&[u8]; 2]) -> Result<Directory, ZipError> {
+        if outside.into_iter().any(has_header) { Err(ZipError::Cut) } else { Ok(self.directory) }
+    }
+}
+
 impl Directory {
     /// Reads the directory of a zip of `size` bytes.
     pub fn read(zip: &(impl ReaderAt + ?Sized), size: u64) -> Result<Self, ZipError> {
+        let unchecked = Self::read_unchecked(zip, size)?;
+        let [before, after] = unchecked.outside().map(|range| {
+            let mut bytes = vec![0; range.end.saturating_sub(range.start) as usize];
+            zip.read_exact_at(&mut bytes, range.start).map(|()| bytes).or(Err(ZipError::Damaged))
+        });
+        unchecked.check([&before?, &after?])
+    }
+
+    fn read_unchecked(zip: &(impl ReaderAt + ?Sized), size: u64) -> Result<Unchecked, ZipError> {
         let mut buffer = vec![0; MAX_CENTRAL_DIRECTORY_RECORD_SIZE];
         let locator = ZipLocator::new().max_search_space(END_BYTES_MAX);
         let archive = locator.locate_in_reader(zip, &mut buffer, size);
@@ -63,21 +91,23 @@ impl Directory {
             return Err(ZipError::FalseCount { said, found });
         }
         set_extents(&mut members, archive.directory_offset())?;
+        let start = members.first().map_or(archive.eocd_offset(), |first| first.extent().start);
+        let outside = [0..start.min(FRONT_BYTES_MAX), archive.end_offset().min(size)..size];
         sort_as_tree(&mut members)?;
         let directory = Self { members };
         // One name can stand for a thousand folders.
         let is_too_large = directory.walk("").nth(MEMBERS_MAX).is_some();
-        if is_too_large { Err(ZipError::TooLarge) } else { Ok(directory) }
+        if is_too_large { Err(ZipError::TooLarge) } else { Ok(Unchecked { directory, outside }) }
     }
 
     /// As [`read`](Self::read), from the last bytes of the zip.
     pub fn from_tail(bytes: &[u8], size: u64) -> Result<Found, ZipError> {
         let start = size.saturating_sub(bytes.len() as u64);
         let tail = Tail { start, bytes, wanted: start.into() };
-        let directory = Self::read(&tail, size);
+        let directory = Self::read_unchecked(&tail, size);
         match tail.wanted.get() {
             wanted if wanted == start || directory.is_ok() => directory.map(Found::Directory),
-            wanted if size - wanted > DIRECTORY_BYTES_MAX => Err(ZipError::TooLarge),
+            wanted if size.saturating_sub(wanted) > DIRECTORY_BYTES_MAX => Err(ZipError::TooLarge),
             wanted => Ok(Found::Needs(wanted)),
         }
     }
@@ -101,8 +131,9 @@ impl Directory {
     /// All that the zip lists inside the folder at `path`, in the order of a walk.
     pub fn below(&self, path: &str) -> &[Member] {
         let start = self.members.partition_point(|it| tree_order(it.path(), path).is_le());
-        let later = &self.members[start..];
-        &later[..later.partition_point(|it| inside(path, it.path()).is_some())]
+        let later = self.members.get(start..).unwrap_or_default();
+        let count = later.partition_point(|it| inside(path, it.path()).is_some());
+        later.get(..count).unwrap_or_default()
     }
 
     /// What the folder at `path` holds directly, in byte order.
@@ -129,18 +160,21 @@ impl Directory {
             let shared = path.bytes().zip(before).take_while(|(a, b)| a == b).count();
             let ends = path.match_indices('/').filter(move |(end, _)| *end >= shared);
             let file = (!member.is_folder()).then_some(member);
-            ends.map(move |(end, _)| (&path[..end], None)).chain([(path, file)])
+            ends.filter_map(move |(end, _)| Some((path.get(..end)?, None))).chain([(path, file)])
         })
     }
 
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> usize {
-        self.members.iter().map(|member| size_of::<Member>() + member.path().len()).sum()
+        self.members
+            .iter()
+            .map(|member| size_of::<Member>().saturating_add(member.path().len()))
+            .sum()
     }
 
     fn member(&self, path: &str) -> Option<&Member> {
         let index = self.members.binary_search_by(|it| tree_order(it.path(), path));
-        index.ok().map(|index| &self.members[index])
+        self.members.get(index.ok()?)
     }
 }
 

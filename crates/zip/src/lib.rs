@@ -3,13 +3,19 @@
 //! It does no I/O. The publisher's index and the reader both name members through it, so the rules
 //! for names are part of the stored format. `docs/reference/zips.md` gives them.
 
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
 mod directory;
 mod member;
 mod names;
+mod unpacker;
 
-pub use directory::{Child, Directory, Found};
+pub use directory::{Child, Directory, Found, Unchecked};
 pub use member::{Member, ensure_fair_growth, ensure_no_bomb};
 pub use rawzip::ReaderAt;
+pub use unpacker::Unpacker;
 
 /// The most zips that a path may lead through.
 pub const DEPTH_MAX: usize = 4;
@@ -21,7 +27,12 @@ pub const DIRECTORY_BYTES_MAX: u64 = 64 << 20;
 pub enum ZipError {
     #[error("this is no zip, or its end is missing")]
     NotAZip,
-    #[error("the zip is damaged, or is one part of a split zip")]
+    #[error(
+        "the zip is cut short, or joined to another: it has files that its end does not list. Save \
+         it whole"
+    )]
+    Cut,
+    #[error("the zip is damaged, or is cut short, or is one part of a split zip")]
     Damaged,
     #[error("the zip is refused: it says that it has {said} entries, but has {found}")]
     FalseCount { said: u64, found: u64 },

@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use flate2::{Crc, bufread::DeflateDecoder};
+use flate2::bufread::DeflateDecoder;
 use rawzip::{CompressionMethod, ZipFileHeaderRecord};
 
 use crate::{ZipError, names};
@@ -34,14 +34,32 @@ pub struct Member {
 struct Checked<'a> {
     member: &'a Member,
     unpacked: Box<dyn Read + 'a>,
-    checksum: Crc,
-    bytes_left: u64,
+    tally: Tally,
+}
+
+/// What has been unpacked of a member.
+#[derive(Clone)]
+pub(crate) struct Tally {
+    checksum: crc32fast::Hasher,
+    wanted: u32,
+    pub bytes_left: u64,
+}
+
+/// Whether a member starts anywhere in `bytes`. A program that unpacks zips holds only the mark.
+pub(crate) fn has_header(bytes: &[u8]) -> bool {
+    let is_header = |at: usize| {
+        let (header, rest) = bytes.get(at..)?.split_first_chunk::<HEADER_BYTES>()?;
+        let [_, _, _, _, ..100, _, _, _, ..100, 0, .., a, b, _, _] = *header else { return None };
+        let name = rest.get(..usize::from(u16::from_le_bytes([a, b])))?;
+        Some(!name.is_empty() && !name.contains(&0))
+    };
+    memchr::memmem::find_iter(bytes, b"PK\x03\x04").any(|at: usize| is_header(at) == Some(true))
 }
 
 /// Refuses members that together unpack to far more than documents do.
 pub fn ensure_no_bomb<'a>(members: impl IntoIterator<Item = &'a Member>) -> Result<(), ZipError> {
-    let (packed, size) = members.into_iter().fold((0, 0u64), |(packed, size), member| {
-        (packed + member.packed_size, size.saturating_add(member.size))
+    let (packed, size) = members.into_iter().fold((0u64, 0u64), |(packed, size), member| {
+        (packed.saturating_add(member.packed_size), size.saturating_add(member.size))
     });
     ensure_fair_growth(packed, size)
 }
@@ -61,7 +79,7 @@ impl Member {
             is_encrypted: record.flags().is_encrypted(),
             method: record.compression_method(),
             checksum: record.crc32(),
-            size: if is_folder { 0 } else { record.uncompressed_size_hint() },
+            size: record.uncompressed_size_hint(),
             packed_size: record.compressed_size_hint(),
             extent: start..start,
         })
@@ -113,7 +131,7 @@ impl Member {
 
     /// The bytes of the zip that [`packed_range`](Self::packed_range) needs.
     pub fn header_range(&self) -> Range<u64> {
-        self.extent.start..self.extent.start + HEADER_BYTES as u64
+        self.extent.start..self.extent.start.saturating_add(HEADER_BYTES as u64)
     }
 
     /// Where in the zip its packed bytes lie. All else in the header is ignored.
@@ -122,8 +140,8 @@ impl Member {
             return Err(ZipError::Damaged);
         };
         let [name, extra] = [[a, b], [c, d]].map(|length| u64::from(u16::from_le_bytes(length)));
-        let start = self.header_range().end + name + extra;
-        let range = start..start + self.packed_size;
+        let start = self.header_range().end.saturating_add(name).saturating_add(extra);
+        let range = start..start.saturating_add(self.packed_size);
         if range.end <= self.extent.end { Ok(range) } else { Err(ZipError::Overlap) }
     }
 
@@ -133,17 +151,16 @@ impl Member {
         self.ensure_opens()?;
         let mut header = [0; HEADER_BYTES];
         extent.read_exact(&mut header).map_err(|_| ZipError::Damaged)?;
-        let skipped = self.packed_range(&header)?.start - self.header_range().end;
+        let skipped = self.packed_range(&header)?.start.saturating_sub(self.header_range().end);
         io::copy(&mut (&mut extent).take(skipped), &mut io::sink())
             .map_err(|_| ZipError::Damaged)?;
         let packed = extent.take(self.packed_size);
-        let unpacked: Box<dyn Read> = match self.method {
-            CompressionMethod::DEFLATE if self.packed_size > 0 => {
-                Box::new(DeflateDecoder::new(packed))
-            }
-            _ => Box::new(packed),
+        let unpacked: Box<dyn Read> = if self.is_deflated() {
+            Box::new(DeflateDecoder::new(packed))
+        } else {
+            Box::new(packed)
         };
-        Ok(Checked { member: self, unpacked, checksum: Crc::new(), bytes_left: self.size })
+        Ok(Checked { member: self, unpacked, tally: self.tally() })
     }
 
     /// As [`open`](Self::open), into memory. The caller bounds the [`size`](Self::size).
@@ -153,21 +170,38 @@ impl Member {
         Ok(bytes)
     }
 
-    fn mismatch(&self) -> ZipError {
+    pub(crate) fn is_deflated(&self) -> bool {
+        self.method == CompressionMethod::DEFLATE && self.packed_size > 0
+    }
+
+    pub(crate) fn tally(&self) -> Tally {
+        Tally { checksum: Default::default(), wanted: self.checksum, bytes_left: self.size }
+    }
+
+    pub(crate) fn mismatch(&self) -> ZipError {
         ZipError::Mismatch(names::shown(&self.path))
+    }
+}
+
+impl Tally {
+    /// False if these are too many, or are the last and the checksum is another.
+    pub fn add(&mut self, bytes: &[u8]) -> bool {
+        let Some(left) = self.bytes_left.checked_sub(bytes.len() as u64) else { return false };
+        self.checksum.update(bytes);
+        self.bytes_left = left;
+        left > 0 || self.checksum.clone().finalize() == self.wanted
     }
 }
 
 impl Checked<'_> {
     /// `None` if the member is not what the directory says.
     fn read_checked(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
-        let count = (&mut self.unpacked).take(self.bytes_left).read(buffer)?;
-        self.checksum.update(&buffer[..count]);
-        self.bytes_left -= count as u64;
-        let is_sound = match self.bytes_left {
-            0 => self.checksum.sum() == self.member.checksum && self.unpacked.read(&mut [0])? == 0,
-            _ => count > 0 || buffer.is_empty(),
-        };
+        let count = (&mut self.unpacked).take(self.tally.bytes_left).read(buffer)?;
+        let is_sound = buffer.get(..count).is_some_and(|read| self.tally.add(read))
+            && match self.tally.bytes_left {
+                0 => self.unpacked.read(&mut [0])? == 0,
+                _ => count > 0 || buffer.is_empty(),
+            };
         Ok(is_sound.then_some(count))
     }
 }

@@ -14,7 +14,10 @@ const SHOWN_BYTES_MAX: usize = 200;
 pub fn path_of(record: &ZipFileHeaderRecord) -> Result<(String, bool), ZipError> {
     let name = decoded(record);
     // Some programs for Windows write backslashes, although the format forbids it.
-    let is_folder = name.ends_with(['/', '\\']);
+    let (name, is_folder) = match name.strip_suffix(['/', '\\']) {
+        Some(start) if is_file(record) => (format!("{start}_").into(), false),
+        start => (name.clone(), start.is_some()),
+    };
     let parts = Vec::from_iter(name.split(['/', '\\']).filter(|part| !matches!(*part, "" | ".")));
     let path = parts.join("/");
     let is_absolute = matches!(name.as_bytes(), [b'/' | b'\\', ..] | [_, b':', b'/' | b'\\', ..]);
@@ -26,9 +29,20 @@ pub fn path_of(record: &ZipFileHeaderRecord) -> Result<(String, bool), ZipError>
     if is_sound { Ok((path, is_folder)) } else { Err(ZipError::BadName(shown(&name))) }
 }
 
+/// Whether an entry is a file although its name ends as a folder's does. In Shift JIS, Big5 and GBK,
+/// a letter's second byte may be that of a backslash.
+fn is_file(record: &ZipFileHeaderRecord) -> bool {
+    const FOLDER_BITS: u32 = 0x10 | 0o040_000 << 16;
+    let stored = record.file_path().as_bytes();
+    let ends_in_letter =
+        matches!(stored, [.., 0x81..=0xfe, b'\\']) && str::from_utf8(stored).is_err();
+    record.uncompressed_size_hint() > 0
+        || ends_in_letter && record.external_attributes() & FOLDER_BITS == 0
+}
+
 /// A name for an error.
 pub fn shown(name: &str) -> String {
-    printable(&name[..name.floor_char_boundary(SHOWN_BYTES_MAX)])
+    printable(name.get(..name.floor_char_boundary(SHOWN_BYTES_MAX)).unwrap_or(name))
 }
 
 /// Many programs write UTF-8 without saying so. What else a name is in, a zip cannot say.

@@ -28,7 +28,10 @@ fn directory(zip: &[u8]) -> Result<Directory, ZipError> {
     let mut start = zip.len().saturating_sub(1024);
     for _ in 0..5 {
         match Directory::from_tail(&zip[start..], zip.len() as u64)? {
-            Found::Directory(directory) => return Ok(directory),
+            Found::Directory(found) => {
+                let outside = found.outside().map(|it| &zip[it.start as usize..it.end as usize]);
+                return found.check(outside);
+            }
             Found::Needs(offset) => start = offset as usize,
         }
     }
@@ -82,6 +85,44 @@ fn a_program_before_it_a_comment_after_it_and_zip64_change_nothing() {
     (0..70_000).for_each(|number| many.start_file(number.to_string(), stored).unwrap());
     let many = many.finish().unwrap().into_inner();
     assert_eq!(directory(&many).unwrap().files().count(), 70_000);
+}
+
+#[test]
+fn a_cut_or_joined_zip_never_opens_as_another() {
+    for (inner, cause) in [(zip_of(&["a", "b"]), ZipError::Cut), (zip_of(&[]), ZipError::Damaged)] {
+        let mut outer = ZipWriter::new(Cursor::new(Vec::new()));
+        let stored = SimpleFileOptions::default().compression_method(CompressionMethod::Stored);
+        outer.start_file("inner.docx", stored).unwrap();
+        outer.write_all(&inner).unwrap();
+        let outer = outer.finish().unwrap().into_inner();
+        for program in [&b""[..], b"MZ PK\x03\x04 is the mark that this program looks for"] {
+            let whole = [program, &outer].concat();
+            assert_eq!(paths(&whole), ["inner.docx"]);
+            for cut in (0..whole.len()).map(|length| &whole[..length]) {
+                let refusal = directory(cut).unwrap_err();
+                assert!(matches!(refusal, ZipError::Cut | ZipError::NotAZip | ZipError::Damaged));
+                assert_eq!(Directory::read(&cut, cut.len() as u64).unwrap_err(), refusal);
+            }
+            assert_eq!(directory(&whole[..whole.len() - 30]).unwrap_err(), cause);
+        }
+    }
+    let (first, second) = (zip_of(&["a"]), zip_of(&["other"]));
+    assert_eq!(directory(&first.repeat(2)).unwrap_err(), ZipError::Damaged);
+    for second in [&second[..], &second[..40]] {
+        assert_eq!(directory(&[&first, second].concat()).unwrap_err(), ZipError::Cut);
+    }
+}
+
+#[test]
+fn an_entry_with_content_is_never_a_folder() {
+    // The first is 表 in Shift JIS.
+    for (name, path) in [(b"\x95\\", "ò_"), (b"a/", "a_")] {
+        let zip = patched(zip_of(&["xx"]), b"xx", 0, name);
+        assert_eq!(unpack(&zip, path).unwrap(), [b'x'; 100]);
+    }
+    let empty = patched(patched(zip_of(&["xx"]), b"xx", 0, b"\x95\\"), RECORD, 16, &[0; 12]);
+    assert_eq!(paths(&empty), ["ò_"]);
+    assert_eq!(paths(&patched(empty, RECORD, 38, &[0x10, 0, 0, 0])), ["ò/"]);
 }
 
 #[test]

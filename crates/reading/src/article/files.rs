@@ -145,7 +145,10 @@ impl Files {
     /// The caller bounds the size.
     pub async fn read(&self, room: &Room, path: &[u8]) -> anyhow::Result<Bytes> {
         match self {
-            Self::Published(item) => Ok(item.read(&item.browser.file(path).await?).await?),
+            Self::Published(item) => {
+                let file = item.browser.file(path).await?;
+                Ok(file.readable(item.read(&file).await?))
+            }
             Self::Draft(preview) => {
                 let (preview, (entry, _)) = (preview.clone(), in_draft(&*preview.draft, path)?);
                 Ok(room.host().blocking(move || preview.draft.read_file(entry)).await?.into())

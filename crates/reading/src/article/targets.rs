@@ -31,7 +31,7 @@ fn describe_one(
     find: impl Fn(&str) -> Option<Entry>,
     followed: &[Address],
 ) -> Value {
-    let shown = |text: &str| printable(&text[..text.floor_char_boundary(SHOWN_BYTES_MAX)]);
+    let shown = |text: &str| printable(crate::names::start_of(text, SHOWN_BYTES_MAX));
     let missing = |name| json!({ "kind": "missing", "name": shown(name) });
     match target {
         Target::Outside(address) => json!({ "kind": "outside", "address": shown(address) }),

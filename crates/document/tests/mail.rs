@@ -1,0 +1,193 @@
+//! What is saved, shown and searched of mail.
+
+use std::{io::Cursor, ops::ControlFlow};
+
+use data_encoding::{BASE64_MIME, HEXUPPER};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use shelf_document::{Document, Error, Extracted, Flaw, MailboxSplitter, Parser};
+
+const ENVELOPE: &str = "From a@b Fri Mar  1 09:00:00 2024\n";
+
+fn multipart(subtype: &str, parts: &[&[u8]]) -> Vec<u8> {
+    let head = format!("From: a@b\r\nContent-Type: multipart/{subtype}; boundary=part\r\n");
+    let parts = parts.iter().map(|part| [b"\r\n--part\r\n", *part].concat());
+    [head.into(), Vec::from_iter(parts).concat(), b"\r\n--part--\r\n".into()].concat()
+}
+
+fn with_file(kind: &str, encoding: &str, body: &[u8]) -> Vec<u8> {
+    let head = format!(
+        "Content-Type: {kind}\r\nContent-Transfer-Encoding: {encoding}\r\n\
+         Content-Disposition: attachment; filename=a.txt\r\n\r\n"
+    );
+    multipart("mixed", &[b"\r\nHello", &[head.as_bytes(), body].concat()])
+}
+
+fn saved(mail: &[u8], name: &str) -> Result<Vec<u8>, Error> {
+    Parser::unconfined().attachment(mail, name).map(|it| it.bytes.into())
+}
+
+/// All the text with the inner paths, and whether it is whole.
+fn searched(name: &str, bytes: &[u8]) -> (String, bool) {
+    let (mut all, mut is_whole) = (String::new(), true);
+    let mut take = |told| {
+        match told {
+            Extracted::Text(text) => all += &text,
+            Extracted::Inner(path) => all += &format!("<{path}>"),
+            Extracted::Missing => is_whole = false,
+        }
+        ControlFlow::Continue(())
+    };
+    Parser::unconfined().extract(name, Cursor::new(bytes), &mut take).unwrap();
+    (all, is_whole)
+}
+
+fn shown(mail: &[u8]) -> String {
+    let document = Parser::unconfined().show("a.eml", mail).unwrap().document;
+    let Document::Mail { headers, body, attachments } = document else { panic!("no mail") };
+    let names = attachments.into_iter().map(|it| it.name);
+    Vec::from_iter(headers.into_iter().map(|it| it.1).chain([body]).chain(names)).join("\n")
+}
+
+#[test]
+fn a_text_is_saved_in_its_own_charset_and_searched_in_it() {
+    for (charset, bytes, word) in [
+        ("windows-1252", &b"M\xfcller\r\n"[..], "Müller"),
+        ("UTF-16LE", b"M\0\xfc\0l\0l\0", "Müll"),
+        ("utf-7", b"Jos+AOk ", "José"),
+        ("koi8-r", b"\xe9\xd7\xc1\xce", "Иван"),
+        ("iso-8859-1", "Müller".as_bytes(), "Müller"),
+    ] {
+        let kind = format!("text/plain; charset={charset}");
+        let mail = with_file(&kind, "base64", BASE64_MIME.encode(bytes).as_bytes());
+        assert_eq!(saved(&mail, "a.txt").unwrap(), bytes);
+        let (text, is_whole) = searched("a.eml", &mail);
+        assert!(text.contains(word) && is_whole, "{charset}: {text}");
+    }
+}
+
+#[test]
+fn a_save_undoes_the_encoding_strictly_or_names_the_cause() {
+    let quoting = "a --part-- b\r\n> --part\r\n--partly\r\n--part-- no\r\n";
+    for (encoding, written, expected) in [
+        ("quoted-printable", "250000=", Ok("250000")),
+        ("Quoted-Printable", "a=3d= \r\nb \r\nc\n", Ok("a=b \r\nc\n")),
+        ("base64 (by the gateway)", "MjUw\r\nMDA", Ok("25000")),
+        ("base64;", "MjUwMDA=\r\n", Ok("25000")),
+        ("x-uuencode", "begin 644 a\r\n%,C4P,#``\r\n`\r\nend\r\n", Ok("25000")),
+        ("uuencode", "begin 644 a\n#80\n\nend", Ok("a\0\0")),
+        ("7bit", quoting, Ok(quoting)),
+        ("base64", "MjUw*MDA=", Err(Flaw::BadEncoding)),
+        ("base64", "MjUwMDA=\r\nSign", Err(Flaw::BadEncoding)),
+        ("base64", "MjUwM", Err(Flaw::BadEncoding)),
+        ("quoted-printable", "a=z", Err(Flaw::BadEncoding)),
+        ("x-uuencode", "begin 644 a\r\n%,C4P,#``\r\n", Err(Flaw::BadEncoding)),
+        ("x-yenc", "abc", Err(Flaw::UnknownEncoding)),
+        ("7bit\r\nContent-Transfer-Encoding: base64", "MjUw", Err(Flaw::BadHeaders)),
+    ] {
+        let mail = with_file("application/octet-stream", encoding, written.as_bytes());
+        let bytes = expected.map(Vec::from).map_err(Error::Attachment);
+        assert_eq!(saved(&mail, "a.txt"), bytes, "{written}");
+        assert!(expected.is_ok() || !searched("a.eml", &mail).1, "{written}");
+    }
+    let piece = with_file("message/partial; number=1", "7bit", b"abc");
+    assert_eq!(saved(&piece, "a.txt"), Err(Error::Attachment(Flaw::Elsewhere)));
+}
+
+#[test]
+fn any_bytes_come_back_exactly_and_a_cut_mail_gives_no_others() {
+    let pieces: [&[u8]; 9] = [b"\r", b"\n", b"\r\n", b"=", b" ", b"x--part", b"\xfc", b"\0", b"ab"];
+    for seed in 0..120 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let count = random.random_range(0..20);
+        let bytes =
+            Vec::from_iter((0..count).map(|_| *pieces.choose(&mut random).unwrap())).concat();
+        let quoted = bytes.iter().map(|byte| format!("={}=\r\n", HEXUPPER.encode(&[*byte])));
+        for (encoding, written) in [
+            ("binary", bytes.clone()),
+            ("base64", BASE64_MIME.encode(&bytes).into()),
+            ("quoted-printable", String::from_iter(quoted).into()),
+        ] {
+            let mail = with_file("text/plain; charset=latin1", encoding, &written);
+            assert_eq!(saved(&mail, "a.txt").as_ref(), Ok(&bytes), "seed {seed}");
+            for length in 0..mail.len() {
+                let cut = saved(&mail[..length], "a.txt").ok();
+                assert!(cut.is_none_or(|it| it == bytes), "seed {seed} in {encoding} at {length}");
+            }
+        }
+    }
+}
+
+#[test]
+fn every_word_of_a_mail_is_found_and_shown_and_a_guess_is_counted() {
+    let mail = |head: &[u8], kind: &str, body: &[u8]| {
+        [head, b"\nContent-Type: text/plain; ", kind.as_bytes(), b"\n\n", body].concat()
+    };
+    let (stub, html) = (b"\r\nView this as HTML", b"Content-Type: text/html\r\n\r\n<p>Pay Orlov");
+    let inline = b"Content-Disposition: inline; filename=zebra.txt\r\n\r\nA list";
+    let yamada = b"\x1b$B;3ED\x1b(B";
+    for (mail, word, is_whole) in [
+        (mail(b"From: M\xfcller <a@b>", "charset=iso-8859-1", b""), "Müller", false),
+        (mail(b"Subject: \xe9\xd7\xc1\xce", "charset=koi8-r", b""), "Иван", false),
+        (mail(b"Subject: =?utf-8?Q?M=C3?=\n =?UTF-8?B?vGxsZXI=?=", "", b""), "Müller", true),
+        (mail(b"To: Vorstand: b@c (Orlov);", "", b""), "Vorstand: b@c (Orlov)", true),
+        (mail(b"Resent-To: Orlov <b@c>", "", b""), "Orlov", true),
+        (mail(b"Subject: Pay\nOrlov now", "", b""), "Orlov now", true),
+        (mail(b"To: a", "format=flowed; delsp=yes", b"> offsh \n> ore  \n> a"), "offshore a", true),
+        (mail(b"To: a", "charset=us-ascii", "Müller".as_bytes()), "Müller", true),
+        (mail(b"To: a", "charset=iso-8859-1", "Müller".as_bytes()), "Müller", true),
+        (mail(b"To: a", "charset=koi8-r", "Иван".as_bytes()), "Иван", false),
+        (mail(b"To: a", "charset=us-ascii", b"M\xfcller"), "Müller", false),
+        (mail(b"To: a", "charset=iso-2022-jp", yamada), "山田", true),
+        (mail(b"To: a", "", yamada), "山田", false),
+        (mail(&[b"Subject: ", &yamada[..]].concat(), "", b""), "山田", false),
+        (multipart("alternative", &[stub, html]), "Pay Orlov", true),
+        (multipart("mixed", &[stub, inline]), "zebra.txt", true),
+        (multipart("mixed", &[b"Pay Orlov\r\n\r\ntoday"]), "Pay Orlov", false),
+        ([multipart("mixed", &[stub]), b"Pay Orlov".into()].concat(), "Pay Orlov", true),
+    ] {
+        let (searched, shown) = (searched("a.eml", &mail), shown(&mail));
+        assert!(searched.0.contains(word) && shown.contains(word), "{searched:?} {shown}");
+        assert_eq!(searched.1, is_whole, "{shown}");
+    }
+    assert_eq!(shown(&multipart("alternative", &[b"\r\nPay\r\nOrlov", html])), "a@b\nPay\nOrlov");
+}
+
+#[test]
+fn a_garbled_name_is_mended_and_still_leads_to_its_file() {
+    let file = |name: &[u8], body: &[u8]| {
+        [b"Content-Type: text/csv; charset=latin1; name=\"", name, b"\"\r\n\r\n", body].concat()
+    };
+    let split = file(b"=?utf-8?Q?M=C3?= =?utf-8?Q?=BCller?=", b"3");
+    let mail = multipart("mixed", &[&file(b"B\xe4r", b"1"), &file(b"B\xf6r", b"2"), &split]);
+    for (name, body) in
+        [("Bär", "1"), ("Bör", "2"), ("Müller", "3"), ("B\u{fffd}r", "1"), ("2 B\u{fffd}r", "2")]
+    {
+        assert_eq!(saved(&mail, name), Ok(body.into()), "{name}");
+    }
+    let message = b"From: a@b\nSubject: B\xe4r\nContent-Type: text/plain; charset=latin1\n\nHi\n";
+    let written = [ENVELOPE.as_bytes(), message, b"\n"].concat();
+    let named = |name| Parser::unconfined().message(&written, name).map(|it| it.bytes.to_vec());
+    assert!(searched("a.mbox", &written).0.starts_with("<1 Bär.eml>"));
+    assert_eq!(
+        ["1 Bär.eml", "1 B\u{fffd}r.eml"].map(named),
+        [Ok(message.into()), Ok(message.into())]
+    );
+    assert_eq!(named("1 Other.eml"), Err(Error::NoSuchAttachment));
+}
+
+#[test]
+fn an_unquoted_from_line_does_not_end_a_message_and_later_ones_keep_their_numbers() {
+    let mailbox = format!(
+        "\u{feff}{ENVELOPE}From: a@b\nSubject: One\nContent-Transfer-Encoding: quoted-printable\n\n\
+         Hi\n\nFrom the desk of Quill\nTo: M=C3=BCl=\nler\n\n{ENVELOPE}From: a@b\nSubject: Two\n\n"
+    );
+    let (text, is_whole) = searched("a.mbox", mailbox.as_bytes());
+    assert!(text.contains("Müller") && text.contains("<3 Two.eml>") && is_whole, "{text}");
+    let expected = [3, mailbox.find("From the").unwrap(), mailbox.rfind(ENVELOPE).unwrap()];
+    for at in 0..=mailbox.len() {
+        let ((first, rest), mut splitter) =
+            (mailbox.as_bytes().split_at(at), MailboxSplitter::default());
+        let starts = [splitter.push(first, false).unwrap(), splitter.push(rest, true).unwrap()];
+        assert!(starts.concat().iter().map(|it| it.offset as usize).eq(expected), "{at}");
+    }
+}
