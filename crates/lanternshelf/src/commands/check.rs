@@ -34,7 +34,7 @@ pub fn run(args: Args) -> Result<()> {
     if io::stdin().is_terminal() {
         eprintln!("Paste the keys, then press Enter and Ctrl-D.");
     }
-    let keys = FileKey::find_all(&keys::read_all()?);
+    let keys = FileKey::find_all(&shelf_sdk::browse::Link::without_paths(&keys::read_all()?));
     ensure!(!keys.is_empty(), "standard input holds no file key. Give a list of keys");
     let (mut number, mut failures) = (0, 0);
     for batch in keys.chunks(AT_ONCE) {

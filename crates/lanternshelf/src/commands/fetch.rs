@@ -7,7 +7,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use shelf_format::printable::printable_path;
+use shelf_format::{
+    folder::names_in,
+    printable::{printable, printable_path},
+};
 use shelf_sdk::{browse::Link, home::Home, saving::SaveError};
 
 use super::{bar::Bar, keys};
@@ -49,7 +52,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     // The client has the umask of whoever started it, so it is told this command's.
     let umask = shelf_runtime::disk::umask();
-    let only = args.only.map(OsString::into_encoded_bytes);
+    let only = args.only.map(|typed| within(&linked, "--only", typed)).transpose()?;
     let (key, only) = (key.expose_text(), only.or((!linked.is_empty()).then_some(linked)));
     let above = output.parent().unwrap_or(&output);
     // Some disks keep a folder's number only while it is open.
@@ -72,10 +75,23 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// A path that was `typed` after `option`. It starts at the top, and must stay in what is `linked`.
+pub(super) fn within(linked: &[u8], option: &str, typed: OsString) -> Result<Vec<u8>> {
+    let (typed, shown) = (typed.into_encoded_bytes(), printable(linked));
+    let is_in =
+        |folder| Vec::from_iter(names_in(&typed)).starts_with(&Vec::from_iter(names_in(folder)));
+    ensure!(
+        is_in(linked) || is_in(shown.as_bytes()),
+        "the link leads to \"{shown}\", and {option} names a path outside it. Start the path with \
+         \"{shown}/\", or paste the key without its ?path=(…)"
+    );
+    Ok(typed)
+}
+
 pub(super) fn read_link(home: &Home) -> Result<Link> {
     if io::stdin().is_terminal() {
         // Spare the user from pasting a key for nothing.
         control::status(home)?;
     }
-    keys::read_pasted("file key", Link::find)
+    keys::read_link()
 }

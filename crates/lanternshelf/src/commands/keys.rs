@@ -9,21 +9,33 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use shelf_format::FileKey;
 use shelf_runtime::{files, terminal::has_input};
+use shelf_sdk::browse::Link;
 use zeroize::Zeroizing;
 
 const INPUT_BYTES_MAX: u64 = 16 << 20;
 /// A terminal drops the rest of a longer line.
 const TERMINAL_LINE_BYTES: usize = if cfg!(target_os = "linux") { 4096 } else { 1024 };
 
+pub fn read_link() -> Result<Link> {
+    read_pasted("file key", Link::find)
+}
+
+/// For a command that takes only a whole publication.
 pub fn read_one() -> Result<FileKey> {
-    read_pasted("file key", FileKey::find)
+    let Link { key, path } = read_link()?;
+    ensure!(
+        path.is_empty(),
+        "that link leads to a part of a publication, and this command takes all of it. If you mean \
+         all, paste the key without its ?path=(…)"
+    );
+    Ok(key)
 }
 
 /// The one key in a file.
 pub fn read_file(path: &Path) -> Result<FileKey> {
     let mut bytes = Zeroizing::new(Vec::with_capacity(4096));
     File::open(path)?.take(INPUT_BYTES_MAX).read_to_end(&mut bytes)?;
-    Ok(FileKey::find(&files::decode_text(&bytes))?)
+    Ok(Link::find(&files::decode_text(&bytes))?.key)
 }
 
 /// The one thing that `find` finds in standard input. A terminal is asked for `what`.

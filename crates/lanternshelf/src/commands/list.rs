@@ -12,7 +12,7 @@ use shelf_format::{
     printable::printable,
 };
 
-use super::fetch::read_link;
+use super::fetch::{read_link, within};
 use crate::{
     commands::HomeArg,
     control::{Connection, Reply, Request, Row, UNEXPECTED},
@@ -29,8 +29,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let home = args.home.locate()?;
-    let (key, inside) =
-        (read_link(&home)?.key.expose_text(), args.inside.map(OsString::into_encoded_bytes));
+    let link = read_link(&home)?;
+    let inside = args.inside.map(|typed| within(&link.path, "--in", typed)).transpose()?;
+    let key = link.expose_text();
     let is_shallow = inside.is_some();
     let mut connection = Connection::open(&home, &Request::List { key, inside })?;
     let mut lines =

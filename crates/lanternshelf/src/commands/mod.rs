@@ -49,6 +49,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Search(args) => search::run(args),
         Command::Check(args) => check::run(args),
         Command::Feeds(command) => feeds::run(command),
-        Command::Qr => terminal::write_qr(&keys::read_one()?.expose_text(), &mut std::io::stdout()),
+        Command::Qr => {
+            terminal::write_qr(&keys::read_link()?.expose_text(), &mut std::io::stdout())
+        }
     }
 }

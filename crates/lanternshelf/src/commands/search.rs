@@ -57,7 +57,7 @@ fn search(args: Args) -> Result<usize> {
     words.parse::<Query>()?;
     let home = args.home.locate()?;
     let request = Request::Search {
-        key: read_link(&home)?.key.expose_text(),
+        key: read_link(&home)?.expose_text(),
         words,
         limit: if args.all { usize::MAX } else { args.limit.get() },
         with_snippets: !args.no_snippets,

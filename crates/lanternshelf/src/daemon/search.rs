@@ -1,5 +1,9 @@
 //! Answers `search`, result by result.
 
+// A stranger chooses the values here, and a panic would end the client.
+#![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
+#![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
+
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use shelf_sdk::browse::Browser;
@@ -12,16 +16,17 @@ const SNIPPETS_AT_ONCE: usize = 10;
 /// Sends up to `limit` results to `results`.
 pub async fn answer(
     browser: &Browser,
+    linked: &[u8],
     words: &str,
     mut limit: usize,
     with_snippets: bool,
     results: &mpsc::Sender<Reply>,
 ) -> Result<Reply> {
-    let mut search = browser.search(words).await?;
+    let mut search = browser.search_in(linked, words).await?;
     let query = &search.query().clone();
     while limit > 0 && !search.is_over() {
         let hits = search.step(limit).await?;
-        limit -= hits.len();
+        limit = limit.saturating_sub(hits.len());
         let complete = stream::iter(hits).map(|hit| async move {
             let snippet = match hit.snippet {
                 _ if !with_snippets => None,

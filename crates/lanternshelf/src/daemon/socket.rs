@@ -19,6 +19,7 @@ use shelf_runtime::{
 };
 use shelf_sdk::{
     Error, FetchError,
+    browse::Link,
     home::{Claim, Home, SOCKET},
     saving::{Destination, SaveError},
 };
@@ -164,12 +165,13 @@ async fn perform(
             fetch(service, &FileKey::find(&key)?, to, progress).await?
         }
         Request::List { key, inside } => {
-            let browser = service.browse(&FileKey::find(&key)?).await?;
-            super::listing::answer(&browser, inside, interim).await?
+            let Link { key, path } = Link::find(&key)?;
+            super::listing::answer(&service.browse(&key).await?, &path, inside, interim).await?
         }
         Request::Search { key, words, limit, with_snippets } => {
-            let browser = service.browse(&FileKey::find(&key)?).await?;
-            super::search::answer(&browser, &words, limit, with_snippets, interim).await?
+            let Link { key, path } = Link::find(&key)?;
+            let browser = service.browse(&key).await?;
+            super::search::answer(&browser, &path, &words, limit, with_snippets, interim).await?
         }
         Request::Base { key, with_pieces } => {
             let browser = service.browse(&FileKey::find(&key)?).await?;

@@ -10,20 +10,20 @@ use serde_json::{Value, json};
 
 use crate::support::{Net, eventually, process_status};
 
-struct Site {
+pub struct Site {
     address: String,
     token: String,
 }
 
 impl Site {
     /// Its token is still the link's ticket.
-    fn at(link: &str) -> Self {
+    pub fn at(link: &str) -> Self {
         let link = link.trim().strip_prefix("http://").unwrap();
         let (address, ticket) = link.split_once("/#").unwrap();
         Self { address: address.into(), token: ticket.into() }
     }
 
-    fn enter(&mut self) {
+    pub fn enter(&mut self) {
         let entry = self.call("enter", json!({ "ticket": self.token }));
         self.token = entry["token"].as_str().unwrap().into();
     }
@@ -50,7 +50,7 @@ impl Site {
         format!("Authorization: Bearer {}\r\n", self.token)
     }
 
-    fn call(&self, name: &str, body: Value) -> Value {
+    pub fn call(&self, name: &str, body: Value) -> Value {
         let reply = self.request(&format!("POST /api/{name}"), &self.bearer(), &body.to_string());
         serde_json::from_slice(&reply.2).unwrap()
     }
