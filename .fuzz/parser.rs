@@ -2,6 +2,8 @@
 
 #![no_main]
 
+mod reading;
+
 use std::{env, io::Cursor, sync::LazyLock};
 
 use shelf_sim::fuzz::{TARGETS, target};
@@ -11,8 +13,11 @@ static CHOSEN: LazyLock<fn(&[u8]) -> bool> = LazyLock::new(|| {
     if name == "inspect" {
         return inspect;
     }
-    let names = TARGETS.map(|it| it.name);
-    target(&name).unwrap_or_else(|| panic!("set SHELF_TARGET to inspect or one of {names:?}")).run
+    if let Some(run) = reading::target(&name) {
+        return run;
+    }
+    let names = (TARGETS.map(|it| it.name), ["inspect", "zip", "mail", "index", "link"]);
+    target(&name).unwrap_or_else(|| panic!("set SHELF_TARGET to one of {names:?}")).run
 });
 
 /// The check for identifying details, without the process that would contain a crash.
