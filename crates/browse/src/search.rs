@@ -209,8 +209,13 @@ impl Search {
         &self.query
     }
 
-    /// How many of the publication's files are not in the index, or only in part.
+    /// How many of the publication's files may be missing from the index, wholly or in part.
     pub fn not_indexed(&self) -> u64 {
+        self.index.unread_at_most()
+    }
+
+    /// How many are known to be. It is fewer only for an index that 0.6 made.
+    pub fn not_indexed_at_least(&self) -> u64 {
         self.index.counts().unread
     }
 

@@ -69,8 +69,8 @@ impl<'a> Builder<'a> {
         let arrived = self.arrived.into_inner();
         let mut counts = Counts { indexed: 0, unread: self.unread.into_inner() };
         let mut final_numbers = vec![0; arrived as usize];
-        let [mut by_number, mut new] =
-            [(); 2].map(|()| Sorter::new(self.scratch, self.memory_bytes / 8));
+        let sorter = || Sorter::new(self.scratch, self.memory_bytes / 8);
+        let (mut by_number, mut new) = (sorter(), sorter());
         let mut give = |file: u32, path: &[u8], arrivals: &[Posting]| {
             counts.indexed += 1;
             arrivals.iter().for_each(|arrival| final_numbers[arrival.file as usize] = file);
@@ -86,7 +86,19 @@ impl<'a> Builder<'a> {
                 None => arrivals.iter().try_for_each(|arrival| new.add(path, *arrival)),
             }
         })?;
-        // The files of a renamed folder keep their order, and so get their old numbers back.
+        // A moved file gets its number back from the end of its path.
+        let mut left = numbers.left_over(&is_free);
+        for end in 0..if left.is_empty() { 0 } else { paths::ENDS } {
+            std::mem::replace(&mut new, sorter()).drain(|path, arrivals| {
+                let end = paths::ends(path)[end];
+                let mut alike = left.extract_if((end, 0)..=(end, u32::MAX), |_| true);
+                match alike.find(|it| std::mem::take(&mut is_free[it.1 as usize])) {
+                    Some((_, file)) => give(file, path, arrivals),
+                    None => arrivals.iter().try_for_each(|arrival| new.add(path, *arrival)),
+                }
+            })?;
+        }
+        // Renamed files that keep their order get theirs back too.
         let mut free = (0..).zip(is_free).filter_map(|(file, is_free)| is_free.then_some(file));
         new.drain(|path, arrivals| {
             give(free.next().expect("there is one for each"), path, arrivals)

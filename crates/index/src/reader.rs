@@ -9,7 +9,7 @@ use std::ops::Range;
 use shelf_format::ranged::Ranged;
 
 use crate::{
-    Counts, FILES_MAX, IndexError, Numbers, Query, Result, ensure, hash,
+    Counts, FILES_MAX, IndexError, Numbers, Query, Result, ensure,
     lists::{self, COLUMNS, Column, Posting},
     paths,
     table::Table,
@@ -61,6 +61,12 @@ impl<R: Ranged> Index<R> {
 
     pub fn counts(&self) -> Counts {
         self.table.counts
+    }
+
+    /// How many files may have words that are not in it. Until 0.6, that could be any of them.
+    pub fn unread_at_most(&self) -> u64 {
+        let Counts { indexed, unread } = self.table.counts;
+        if self.table.is_proven { unread } else { unread.saturating_add(indexed.into()) }
     }
 
     /// The numbers of all files that match, best first. Unless the query
@@ -207,7 +213,7 @@ impl<R: Ranged> Index<R> {
             self.table.scan(&keys, |key, value| {
                 let group = paths::decode(value)?.into_iter().zip(paths::first_file(key)?..);
                 for (path, file) in group.filter(|(path, _)| !path.is_empty()) {
-                    numbers.known.push((hash(&path), file));
+                    numbers.add(&path, file);
                 }
                 ensure(numbers.known.len() <= indexed)
             })?;

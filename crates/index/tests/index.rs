@@ -230,6 +230,40 @@ fn a_renamed_folder_changes_only_the_blocks_of_its_paths() {
     assert_eq!(found(new.concat().into()), found(build(&files)));
 }
 
+#[test]
+fn a_renamed_folder_keeps_its_numbers_when_files_also_come_and_go() {
+    let mut files = corpus(6000);
+    files.insert("box0/gone.txt".into(), "gone".into());
+    let old = blocks(&files, 1 << 24, Numbers::default());
+    files.remove("box0/gone.txt");
+    files.insert("box1/5 new.txt".into(), "fresh".into());
+    let files = Files::from_iter(files.into_iter().map(|it| (it.0.replace("box1/", "z/"), it.1)));
+    let mut index = now(Index::open(Bytes::from(old.concat()))).unwrap();
+    let new = blocks(&files, 1 << 24, now(index.numbers()).unwrap());
+    let changed = new.iter().filter(|block| !old.contains(block)).count();
+    assert!(changed < 10 && new.len() > 50, "{changed} of {}", new.len());
+    assert_eq!(candidates(Bytes::from(new.concat()), "fresh").unwrap(), ["z/5 new.txt"]);
+}
+
+#[test]
+fn an_index_from_0_6_is_searched_but_its_count_is_not_believed() {
+    let hex = "0005566d65657402c1070005646e6f6f6e03027f0200049be4baac01c10003b26174024113\
+        0004c9e69db101c10007cbe69db1e4baac01c10004ff000000100005612e7478740007622f632e706466\
+        0001564f0201000156044f000701";
+    let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+    let old = Bytes::from_iter((0..hex.len()).step_by(2).map(byte));
+    assert_eq!(candidates(old.clone(), "meet").unwrap(), ["a.txt"]);
+    let in_doubt = |index: Bytes| now(Index::open(index)).unwrap().unread_at_most();
+    assert_eq!(in_doubt(old), 3);
+    assert_eq!(in_doubt(build(&named(&[("a.txt", "Meet"), ("b/c.pdf", "NOON")]))), 1);
+    // A long one had only zeros before its root.
+    let mut long = build(&corpus(500)).to_vec();
+    let (proven, [.., high, low, _]) = (in_doubt(long.clone().into()), &long[..]) else { panic!() };
+    let mark = long.len() - 4 - usize::from(u16::from_be_bytes([*high, *low]));
+    long[mark] = 0;
+    assert_eq!(in_doubt(long.into()), proven + 500);
+}
+
 /// Bytes that end with `tail`. It notes the length of each round of reads.
 struct Watched<'a> {
     size: u64,
@@ -335,7 +369,7 @@ fn forged(leaves: &[u8], guide: &[u8], covered: u64, indexed: u32) -> Bytes {
 #[test]
 fn forged_indexes_are_refused_before_much_is_read() {
     let sound = build(&named(&[("aa/x", "word"), ("b", "word")]));
-    let leaf = &sound[..sound.len() - 14];
+    let leaf = &sound[..sound.len() - 15];
     let around = |leaf: &[u8], indexed| {
         forged(leaf, &postcard(&(0u8, &[0u8][..], leaf.len())), leaf.len() as u64, indexed)
     };

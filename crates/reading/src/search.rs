@@ -73,6 +73,7 @@ async fn step(item: &Item, words: String, from: usize) -> anyhow::Result<Value> 
     let answer = json!({
         "hasMore": !search.is_over() || from.saturating_add(results.len()) < hits.len(), "results": results,
         "atMost": search.at_most(), "isExact": search.is_exact(), "notIndexed": search.not_indexed(),
+        "notIndexedAtLeast": search.not_indexed_at_least(),
         "unchecked": Vec::from_iter(search.unchecked().iter().map(|path| describe(item, path))),
     });
     *item.searching.lock() = Some(Searching { words, search, hits });

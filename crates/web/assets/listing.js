@@ -70,6 +70,7 @@ async function moreFiles(listing, signal) {
   const screen = await call("files", { item: item.item, entry, filter, from: listing.next ?? 0 }, { signal });
   Object.assign(listing, { folder: screen, next: screen.next, hasMore: screen.next !== null });
   listing.status = describe(screen, filter, (listing.rows?.length ?? 0) + screen.rows.length);
+  if (filter) listing.notIndexed = "Names inside zips and mail were not searched.";
   // What it adds above the list would move the rows from under the pointer.
   await actions.onListed();
   signal.throwIfAborted();

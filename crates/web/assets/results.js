@@ -11,16 +11,23 @@ const CALLS_AT_ONCE = 2;
 const SNIPPET_BYTES = 64_000;
 const SNIPPETS_MAX = 5;
 const UNCHECKED = "(It has all the words, but could not be read for the phrase.)";
+const NAMES = "Files' names were not searched: Find names does that.";
+const OLDER = "An older version made this index, and may have missed words in any file.";
+
+function coverage(least, most) {
+  const known = least > 0 && `This search does not cover ${counted(least, "file")} that could not be fully indexed, such as scans and pictures.`;
+  return [known, most > least && OLDER].filter(Boolean).join(" ") || "Every file is in the index.";
+}
 
 /** Gives the rows of the next step of a search, which may be none. `row(file, below)` makes one. */
 export async function moreResults({ item }, listing, row, signal) {
   const from = listing.rows?.length ?? 0;
-  const { results, unchecked, hasMore, atMost, isExact, notIndexed } = await call("search", { item, words: listing.words, from }, { signal });
+  const { results, unchecked, hasMore, atMost, isExact, notIndexed, notIndexedAtLeast } = await call("search", { item, words: listing.words, from }, { signal });
   const count = from + results.length;
   const found = hasMore ? `${isExact ? "" : "At most "}${counted(atMost, "file")}, showing ${number(count)}` : counted(count, "file");
   listing.hasMore = hasMore;
   listing.status = found + (unchecked.length > 0 ? `, and ${number(unchecked.length)} that could not be checked for the phrase` : "");
-  listing.notIndexed = notIndexed === 0 ? "Every file is in the index." : `This search does not cover ${counted(notIndexed, "file")} that could not be fully indexed, such as scans and pictures.`;
+  listing.notIndexed = `${coverage(notIndexedAtLeast, notIndexed)} ${NAMES}`;
   const doubtful = hasMore ? [] : unchecked.map((file) => ({ file, snippet: [UNCHECKED] }));
   return [...results, ...doubtful].map(({ file, snippet }) => {
     const result = { file: { ...file, isResult: true }, line: make("p", { className: "snippet below quiet", dir: "auto" }) };

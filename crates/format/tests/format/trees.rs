@@ -133,6 +133,31 @@ fn an_edition_pays_for_little_and_opens_nothing_that_was_removed() {
     }
 }
 
+#[test]
+fn an_edition_shares_most_units_whatever_the_files_are_called() {
+    let units = |top: &str, names: usize, dropped: usize| {
+        let mut all = std::collections::HashSet::new();
+        let mut units = Units::new(|part| {
+            all.insert((blake3::hash(part), part.len()));
+            Ok(())
+        })
+        .unwrap();
+        for case in (0..1000).filter(|case| *case != dropped) {
+            let path = format!("{top}/case {case}/scan/page{}.tif", case % names);
+            units.begin_file(path.as_bytes(), 20_000).unwrap();
+            units.content(format!("{case:20000}").as_bytes()).unwrap();
+        }
+        all
+    };
+    for names in [1, 2, 7, 1000] {
+        let old = units("old", names, usize::MAX);
+        for dropped in [3, 500] {
+            let paid: usize = units("new", names, dropped).difference(&old).map(|it| it.1).sum();
+            assert!(paid < 3 << 20, "{paid} with {names} names");
+        }
+    }
+}
+
 /// What follows a piece's salt in its node.
 fn piece_print(piece: &Piece, all: &[(Piece, Vec<u8>)]) -> Vec<u8> {
     let (_, plain) = all.iter().find(|it| it.0.span == piece.span).unwrap();

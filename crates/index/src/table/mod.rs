@@ -11,9 +11,12 @@ pub use read::Table;
 pub use write::TableWriter;
 
 const VERSION: u8 = 1;
+/// Ends the padding of an index in which a file counts as whole only with proof. Until 0.6 that was
+/// all zeros, and no reader looked at it.
+const PROVEN: u8 = 1;
 /// The last block. It ends with the root, and starts with the guides if they fit too.
 const TAIL_BYTES: usize = 32 << 10;
-/// The root's length and the version.
-const TRAILER_BYTES: usize = 3;
+/// That mark, the root's length and the version.
+const TRAILER_BYTES: usize = 4;
 const BLOCK_BYTES_MAX: u64 = 256 << 10;
 const KEY_BYTES_MAX: usize = 40;

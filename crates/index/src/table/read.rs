@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Range, slice};
 use bytes::Bytes;
 use shelf_format::ranged::Ranged;
 
-use super::{BLOCK_BYTES_MAX, KEY_BYTES_MAX, TAIL_BYTES, VERSION};
+use super::{BLOCK_BYTES_MAX, KEY_BYTES_MAX, PROVEN, TAIL_BYTES, VERSION};
 use crate::{Counts, IndexError, Result, ensure, take, take_after};
 
 /// What one search may read and hold.
@@ -47,6 +47,8 @@ struct Guide {
 pub struct Table<R> {
     source: R,
     pub counts: Counts,
+    /// Whether the files that are not counted as unread were proven to be whole.
+    pub is_proven: bool,
     tail: Bytes,
     guides: Vec<Guide>,
     /// By offset.
@@ -86,7 +88,8 @@ impl<R: Ranged> Table<R> {
             Ok(Guide { block: Block { key, place }, covered, leaves: Vec::new() })
         });
         let (guides, leaves) = (guides.collect::<Result<_>>()?, BTreeMap::new());
-        Ok(Self { source, counts, tail, guides, leaves, guides_cost: 0, leaves_cost: 0 })
+        let is_proven = !free.is_empty() && front[..root_start].ends_with(&[PROVEN]);
+        Ok(Self { source, counts, is_proven, tail, guides, leaves, guides_cost: 0, leaves_cost: 0 })
     }
 
     /// The length of the guides that cover `keys`.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::{TAIL_BYTES, TRAILER_BYTES, VERSION};
+use super::{PROVEN, TAIL_BYTES, TRAILER_BYTES, VERSION};
 use crate::{Counts, hash, paths, put, put_after, shared_bytes};
 
 /// On average a block is twice as long. Shorter leaves would tell a courier more.
@@ -65,6 +65,7 @@ impl<'a> TableWriter<'a> {
         if self.leaves.iter().map(|leaf| leaf.1).sum::<u64>() > (room - tail.len()) as u64 {
             tail.resize(room, 0);
         }
+        tail.push(PROVEN);
         (self.out)(&[&tail, &root, &(root.len() as u16).to_be_bytes()[..], &[VERSION]].concat())
     }
 

@@ -80,12 +80,13 @@ fn search(args: Args) -> Result<usize> {
         }
         count += 1;
     };
-    let Searched { at_most, is_exact, not_indexed, unchecked } = searched;
+    let Searched { at_most, is_exact, not_indexed, not_indexed_at_least, unchecked } = searched;
     let unchecked = Vec::from_iter(unchecked.iter().map(printable));
     if args.json {
         let all = json!({
             "version": 1, "results": results, "total": at_most, "total_is_exact": is_exact,
-            "not_indexed": not_indexed, "unchecked": unchecked,
+            "not_indexed": not_indexed, "not_indexed_at_least": not_indexed_at_least,
+            "unchecked": unchecked,
         });
         writeln!(out, "{all}")?;
     } else {
@@ -95,7 +96,13 @@ fn search(args: Args) -> Result<usize> {
         let bound = if is_exact { "" } else { "at most " };
         let more = format!(" of {bound}{at_most}; --limit and --all show more");
         let more = if at_most > count { &more } else { "" };
-        eprintln!("Files found: {count}{more}. Files not indexed, or only in part: {not_indexed}.");
+        let lacking = match not_indexed == not_indexed_at_least {
+            true => not_indexed.to_string(),
+            false => format!(
+                "{not_indexed_at_least} or more. An older version made this index, and may have missed words in any file"
+            ),
+        };
+        eprintln!("Files found: {count}{more}. Files not indexed, or only in part: {lacking}.");
     }
     if count == 0 && !unchecked.is_empty() {
         bail!("it is not known whether any file has the phrase");

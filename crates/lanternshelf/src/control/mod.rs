@@ -25,7 +25,7 @@ pub use self::connection::{Connection, UNEXPECTED, Uploader, status, stop};
 use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 7;
 /// Room for a network file of many thousand servers.
 pub const REQUEST_BYTES_MAX: usize = 256 * CHUNK_BYTES;
 
@@ -138,6 +138,7 @@ pub struct Searched {
     pub at_most: usize,
     pub is_exact: bool,
     pub not_indexed: u64,
+    pub not_indexed_at_least: u64,
     pub unchecked: Vec<Vec<u8>>,
 }
 

@@ -45,6 +45,7 @@ pub async fn answer(
         at_most: search.at_most(),
         is_exact: search.is_exact(),
         not_indexed: search.not_indexed(),
+        not_indexed_at_least: search.not_indexed_at_least(),
         unchecked: search.unchecked().into(),
     }))
 }
