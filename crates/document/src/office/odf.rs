@@ -16,9 +16,16 @@ use crate::{
     level::Level,
 };
 
-/// Their text is a program's name, a count, a range or a date of saving.
-const CODES: [&str; 6] =
-    ["generator", "editing-cycles", "editing-duration", "creation-date", "print-date", "language"];
+/// Outside a paragraph, their text is a program's name, a count or a date of saving.
+const CODES: [&str; 7] = [
+    "generator",
+    "date",
+    "editing-cycles",
+    "editing-duration",
+    "creation-date",
+    "print-date",
+    "language",
+];
 /// The attributes that hold someone's words.
 const WORDED: [&str; 8] = [
     "string-value",
@@ -121,8 +128,11 @@ impl<'a, 'p> Walk<'a, 'p> {
         }
         let id = element.get("change-id").or(element.get("id")).unwrap_or_default();
         match name {
-            _ if CODES.contains(&name) => {}
-            "date" if !self.is_in_paragraph => {}
+            _ if CODES.contains(&name) && !self.is_in_paragraph => {}
+            "fieldmark" if element.get("type").is_some_and(|it| it.ends_with("CHECKBOX")) => {
+                let is_ticked = element.children().any(|it| it.get("value") == Some("true"));
+                self.draft.text(if is_ticked { "☒" } else { "☐" }, look);
+            }
             // A list's number is counted here, and the words of a number's format are in its cell.
             "number" | "note-citation" => self.draft.spare(&element.text()),
             _ if name.ends_with("-style")

@@ -225,12 +225,7 @@ impl<'a, 'p> Walk<'a, 'p> {
 
     /// Most fields store what they show. These keep it in their instruction, or in a list.
     fn field(&mut self, mark: &Element, look: Look) {
-        let instruction = std::mem::take(&mut self.instruction);
-        if let Some((kind, rest)) = instruction.trim().split_once(' ')
-            && matches!(&*kind.to_uppercase(), "EQ" | "MACROBUTTON" | "GOTOBUTTON")
-        {
-            self.draft.text(&format!("{{{rest}}}"), look);
-        }
+        self.draft.text(&shown_instruction(&std::mem::take(&mut self.instruction)), look);
         if let Some(list) = mark.at("ffData/ddList") {
             let chosen = list.at("result").or(list.at("default")).and_then(|it| it.number("val"));
             let entry = list.all("listEntry").nth(chosen.unwrap_or(0));
@@ -272,6 +267,13 @@ impl<'a, 'p> Walk<'a, 'p> {
         }
         self.draft.make_note(place, kind);
     }
+}
+
+/// The words that a field shows straight from its instruction.
+pub fn shown_instruction(instruction: &str) -> String {
+    let (kind, rest) = instruction.trim().split_once(' ').unwrap_or_default();
+    let is_shown = matches!(&*kind.to_uppercase(), "EQ" | "MACROBUTTON" | "GOTOBUTTON");
+    if is_shown { format!("{{{rest}}}") } else { String::new() }
 }
 
 fn symbol(element: &Element) -> Option<char> {

@@ -82,6 +82,11 @@ pub fn read_rest(package: &mut Package, draft: &mut Draft) {
             continue;
         }
         let mut part = package.tree(&path);
+        // There an element's name says nothing about its text.
+        if path.starts_with("customxml/") {
+            spare_all(&part, draft);
+            continue;
+        }
         let mut walk = Walk::new(package, draft);
         if matches!(
             &*part.name,
@@ -110,6 +115,16 @@ fn aside(walk: &mut Walk, element: &Element, kind: Option<&'static str>) {
     let place = walk.draft.place();
     walk.element(element, Look { is_spare: kind.is_none(), ..Look::default() });
     walk.draft.set_aside(place, kind.unwrap_or("note"));
+}
+
+fn spare_all(element: &Element, draft: &mut Draft) {
+    for node in &element.nodes {
+        match node {
+            Node::Element(child) => spare_all(child, draft),
+            Node::Text(text) if text.trim().is_empty() => {}
+            Node::Text(text) => draft.spare(text),
+        }
+    }
 }
 
 fn drop_placeholders(element: &mut Element, is_stock: &dyn Fn(&Element) -> bool) {

@@ -1,5 +1,6 @@
 //! Word 97 to 2003 ([MS-DOC]): all of a file's characters, and the settings that change their sense.
 
+mod forms;
 mod lists;
 mod runs;
 
@@ -11,6 +12,7 @@ use runs::{Runs, each_setting, runs, settings};
 use super::{
     binary::Streams,
     draft::{Draft, Look},
+    ooxml::shown_instruction,
     records::{self, number},
 };
 use crate::{
@@ -60,6 +62,7 @@ pub fn read(streams: &mut Streams) -> Option<Draft> {
         looks: runs(&main, table(LOOKS)?, false)?,
         paragraphs: runs(&main, table(PARAGRAPHS)?, true)?,
         notes: Vec::new(),
+        data: &data,
     };
     // The settings of a wide table's row lie in a stream of their own.
     for (_, settings) in &mut file.paragraphs {
@@ -105,6 +108,7 @@ struct File<'a> {
     /// In UTF-16, each with its place in the main stream.
     letters: Vec<(u16, u32)>,
     lists: RefCell<Lists<'a>>,
+    data: &'a [u8],
     looks: Runs<'a>,
     paragraphs: Runs<'a>,
     /// The place of each one's mark, its kind, and its text.
@@ -198,6 +202,7 @@ impl File<'_> {
             draft.gap(Gap::Space);
         }
         let (mut run, mut run_look) = (Vec::new(), Look::default());
+        let mut instruction = Vec::new();
         for at in letters {
             let (letter, place) = self.letters[at];
             let (look, note) = (self.look(place), self.notes.binary_search_by_key(&at, |it| it.0));
@@ -210,17 +215,30 @@ impl File<'_> {
                 self.story(text.clone(), draft)?;
                 draft.make_note(place, kind);
             }
+            if matches!(letter, 0x13..=0x15) {
+                let words =
+                    shown_instruction(&String::from_utf16_lossy(&std::mem::take(&mut instruction)));
+                run.extend(words.encode_utf16());
+            }
+            let setting = |code| each_setting(settings(&self.looks, place)).find(|it| it.0 == code);
             match letter {
+                0x01 if fields.last() == Some(&true)
+                    && let Some((_, at)) = setting(0x6a03)
+                    && let Some(data) =
+                        self.data.get(number(at, 0, 4)?..).filter(|it| forms::is_field(it)) =>
+                {
+                    let (shown, offered) = forms::field(data)?;
+                    run.extend(shown.encode_utf16());
+                    offered.iter().for_each(|it| draft.spare(it));
+                }
                 0x13 => fields.push(true),
                 0x14 if fields.pop().is_some() => fields.push(fields.last() == Some(&true)),
                 0x15 => drop(fields.pop()),
-                _ if fields.last() == Some(&true) => {}
+                _ if fields.last() == Some(&true) => instruction.push(letter),
                 0x0b | 0x0c | 0x0e => run.push(b'\n'.into()),
                 0x1e => run.push(b'-'.into()),
                 // It stands for a character of a font of symbols.
-                0x28 if each_setting(settings(&self.looks, place)).any(|it| it.0 == 0x6a09) => {
-                    run.push(0x25a1)
-                }
+                0x28 if setting(0x6a09).is_some() => run.push(0x25a1),
                 0x09 | 0x20.. => run.push(letter),
                 _ => {}
             }
