@@ -12,14 +12,15 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use shelf_client::wallet::WalletFile;
 use shelf_format::{Pass, PassError};
-use shelf_net::{lane::Lane, roster::NetworkFile};
+use shelf_net::roster::NetworkFile;
 use shelf_runtime::{RecordsAt, disk, files, process};
 use zeroize::Zeroizing;
 
+pub use crate::settings::Settings;
 use crate::token_file::TokenFile;
 
-const VERSION: u32 = 1;
-const SETTINGS: &str = "client.toml";
+const SAVE_FOLDERS_VERSION: u32 = 1;
+pub(crate) const SETTINGS: &str = "client.toml";
 const NETWORK: &str = "saved-network.toml";
 const SECRET: &str = "secret";
 /// By this, a publish knows a copy of the secret. Earlier versions wrote the bare 32 bytes.
@@ -27,6 +28,7 @@ const SECRET_PREFIX: &str =
     shelf_format::secrets::prefix("lanternshelf-secret-home-1: is a prefix");
 pub(crate) const GUARDS: &str = "saved-guards.toml";
 pub(crate) const VISITS: &str = "saved-visits.toml";
+/// Version 0.6 kept these two beside the settings.
 pub(crate) const BRIDGES: &str = "saved-bridges.txt";
 pub(crate) const PROXY_LOGIN: &str = "saved-proxy-login";
 const PASS: &str = "saved.pass";
@@ -114,52 +116,6 @@ impl From<anyhow::Error> for HomeError {
 struct SaveFolders {
     version: u32,
     folders: Vec<PathBuf>,
-}
-
-/// What a client remembers between starts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Settings {
-    version: u32,
-    pub lane: Lane,
-    // Off, since it needs a proxy that the user trusts. It hides the client's address from its
-    // guards and passes a block: turn it on if either matters. The gain was not measured
-    // (journal/fair-guards.md).
-    pub socks5: Option<String>,
-    /// For a line that has no other way out.
-    pub http_proxy: Option<String>,
-    /// Whether it connects only to its [bridges](Home::save_bridges).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub bridged: bool,
-    /// Whether to follow the feed that the network names as its front page.
-    #[serde(default = "yes")]
-    pub front_page: bool,
-    /// Whether to go without visits. It is off, since a megabyte then takes 33 s instead of 2. Turn
-    /// it on where data is dear (journal/one-visit-for-everyone.md). Version 0.4 never wrote `false`.
-    #[serde(default = "yes")]
-    pub steady: bool,
-    /// Whether the user has been told what visits cost, or that this home goes without.
-    #[serde(default)]
-    pub knows_of_visits: bool,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            version: VERSION,
-            lane: Lane::Reader,
-            socks5: None,
-            http_proxy: None,
-            bridged: false,
-            front_page: true,
-            steady: false,
-            knows_of_visits: false,
-        }
-    }
-}
-
-fn yes() -> bool {
-    true
 }
 
 /// A client's own folder.
@@ -296,31 +252,6 @@ impl Home {
         Ok(())
     }
 
-    /// The remembered settings, or the defaults in a new home.
-    pub fn settings(&self) -> Result<Settings> {
-        #[derive(Deserialize)]
-        struct Versioned {
-            version: u32,
-        }
-        if !self.exists() {
-            return Ok(Settings::default());
-        }
-        let path = self.path.join(SETTINGS);
-        if files::read_toml::<Versioned>(&path)?.version != VERSION {
-            return Err(HomeError::Version(self.path.clone()));
-        }
-        Ok(files::read_toml(&path)?)
-    }
-
-    /// Remembers `settings` for the next start. A full disk is no failure if they are not new.
-    pub fn save_settings(&self, settings: &Settings) -> Result<()> {
-        if settings.steady {
-            self.forget_unchosen_visits();
-        }
-        let is_saved = || self.exists() && self.settings().is_ok_and(|old| old == *settings);
-        self.write_toml(SETTINGS, settings).or_else(|error| is_saved().then_some(()).ok_or(error))
-    }
-
     /// Version 0.4 had visits unasked, and recorded them. A home that has never
     /// chosen them needs no such record.
     pub(crate) fn forget_unchosen_visits(&self) {
@@ -429,7 +360,7 @@ impl Home {
         folders.retain(|other| other != folder);
         folders.insert(0, folder.into());
         folders.truncate(SAVE_FOLDERS_MAX);
-        self.write_toml(SAVE_FOLDERS, &SaveFolders { version: VERSION, folders })
+        self.write_toml(SAVE_FOLDERS, &SaveFolders { version: SAVE_FOLDERS_VERSION, folders })
     }
 
     /// Removes all that a client writes, and the folder if nothing else is in it.

@@ -19,6 +19,7 @@ mod publishing;
 pub mod reach;
 pub mod saving;
 mod service;
+mod settings;
 pub mod source;
 mod token_file;
 mod visits;

@@ -18,9 +18,6 @@ pub fn variables() -> impl Iterator<Item = String> {
 /// The first variable that names a proxy, and its value.
 pub fn named() -> Option<(String, String)> {
     let value = |name: &str| Some(env::var_os(name)?.to_string_lossy().trim().to_owned());
-    if ["NO_PROXY", "no_proxy"].into_iter().any(|name| value(name).is_some_and(|it| it == "*")) {
-        return None;
-    }
     variables().find_map(|name| value(&name).filter(|it| !it.is_empty()).map(|it| (name, it)))
 }
 

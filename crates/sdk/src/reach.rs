@@ -1,63 +1,34 @@
 //! The way by which a home's client connects: directly, or through a proxy, bridges or both.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use shelf_net::{bridge::Line, roster::Directory};
-use shelf_runtime::{Proxy, ProxyKind, Reach, files};
+use shelf_runtime::{Proxy, Reach, files};
 use zeroize::Zeroizing;
 
-use crate::home::{BRIDGES, Home, HomeError, PROXY_LOGIN, Settings};
+use crate::home::{Home, HomeError, Settings};
 
 /// SOCKS5 has one byte for each length.
 const LOGIN_PART_BYTES: std::ops::RangeInclusive<usize> = 1..=255;
 
 type Result<T> = std::result::Result<T, HomeError>;
 
-impl Settings {
-    /// The proxy's kind and address.
-    pub fn proxy(&self) -> Option<(ProxyKind, &str)> {
-        let http = self.http_proxy.as_deref().map(|it| (ProxyKind::Http, it));
-        self.socks5.as_deref().map(|it| (ProxyKind::Socks5, it)).or(http)
+/// Stands for a proxy, its login and a set of bridges, so that two ways can be compared.
+pub fn fingerprint(settings: &Settings, bridges: &[Line], login: Option<&str>) -> [u8; 32] {
+    let lines = BTreeSet::from_iter(bridges.iter().map(Line::to_string));
+    let proxy =
+        [settings.socks5.as_deref(), settings.http_proxy.as_deref(), settings.proxy().and(login)];
+    let mut hasher = blake3::Hasher::new_derive_key("lanternshelf 7 way of connecting");
+    for part in proxy.into_iter().map(Option::unwrap_or_default).chain(lines.iter().map(|it| &**it))
+    {
+        hasher.update(blake3::hash(part.as_bytes()).as_bytes());
     }
+    hasher.finalize().into()
 }
 
 impl Home {
-    /// The remembered bridges. If their file is lost, that is an error and no direct connection.
-    pub fn bridges(&self) -> Result<Vec<Line>> {
-        match self.settings()?.bridged {
-            true => read_bridges(&self.path().join(BRIDGES)),
-            false => Ok(Vec::new()),
-        }
-    }
-
-    /// From its next start the client connects only to these, or as usual if there are none.
-    pub fn save_bridges(&self, lines: &[Line]) -> Result<()> {
-        if self.bridges().is_ok_and(|old| old == lines) {
-            return Ok(());
-        }
-        let mut settings = self.settings()?;
-        settings.bridged = !lines.is_empty();
-        self.save_settings(&settings)?;
-        let text = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
-        self.write_or_remove(BRIDGES, settings.bridged.then_some(&text))
-    }
-
-    /// The remembered `USER:PASSWORD` for the proxy.
-    pub fn proxy_login(&self) -> Result<Option<Zeroizing<String>>> {
-        let path = self.path().join(PROXY_LOGIN);
-        path.exists().then(|| read_proxy_login(&path)).transpose()
-    }
-
-    /// Remembers a `USER:PASSWORD` for the proxy, or forgets the one that is there.
-    pub fn save_proxy_login(&self, login: Option<&str>) -> Result<()> {
-        match self.proxy_login() {
-            Ok(old) if old.as_deref().map(String::as_str) == login => Ok(()),
-            _ => self.write_or_remove(PROXY_LOGIN, login),
-        }
-    }
-
     pub(crate) fn reach(&self, settings: &Settings, directory: &Directory) -> Result<Reach> {
-        let (login, bridges) = (self.proxy_login()?, self.bridges()?);
+        let (login, bridges) = (self.login_of(settings)?, self.bridges_of(settings)?);
         let proxy = settings.proxy().map(|(kind, it)| Proxy { kind, address: it.into(), login });
         Ok(Reach {
             proxy,
@@ -66,18 +37,15 @@ impl Home {
             ..Reach::direct(directory.network().private)
         })
     }
-
-    fn write_or_remove(&self, name: &str, text: Option<&str>) -> Result<()> {
-        match text {
-            Some(text) => Ok(files::write_secret(&self.path().join(name), text)?),
-            None => self.remove(name),
-        }
-    }
 }
 
 /// Reads a file with bridges' lines, as mail or chat delivers them.
 pub fn read_bridges(path: &Path) -> Result<Vec<Line>> {
-    Line::find_all(&files::read_text(path)?).map_err(|cause| {
+    bridges_in(&files::read_text(path)?, path)
+}
+
+pub(crate) fn bridges_in(text: &str, path: &Path) -> Result<Vec<Line>> {
+    Line::find_all(text).map_err(|cause| {
         HomeError::File(format!("cannot take bridges from {}: {cause}", path.display()))
     })
 }
@@ -85,7 +53,7 @@ pub fn read_bridges(path: &Path) -> Result<Vec<Line>> {
 /// Reads a file with one line, `USER:PASSWORD`.
 pub fn read_proxy_login(path: &Path) -> Result<Zeroizing<String>> {
     let text = files::read_text(path)?;
-    let login = text.trim_matches(['\r', '\n']);
+    let login = text.trim();
     let fits = |it: &str| LOGIN_PART_BYTES.contains(&it.len()) && !it.contains(char::is_control);
     match login.split_once(':') {
         Some((user, password)) if fits(user) && fits(password) => Ok(login.to_owned().into()),

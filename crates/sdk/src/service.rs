@@ -188,6 +188,13 @@ impl Service {
         self.client.carrier().host()
     }
 
+    /// The [fingerprint](crate::reach::fingerprint) of the way that it uses. Its home may hold a
+    /// newer one, for the next start.
+    pub fn way(&self) -> [u8; 32] {
+        let login = self.reach.proxy.as_ref().and_then(|it| it.login.as_deref());
+        crate::reach::fingerprint(&self.settings, &self.reach.bridges, login.map(String::as_str))
+    }
+
     /// How the client is doing now.
     pub fn status(&self) -> Status {
         let Settings { lane, steady, bridged, .. } = self.settings;

@@ -21,15 +21,13 @@ use shelf_sdk::{
 
 use crate::{
     commands::{HomeArg, way::WayArgs},
-    control::{self, Connection, Request},
+    control::{self, Connection, OTHER_SETTINGS, Request},
 };
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
 /// A client is busy only some seconds after a first refusal. With this, every guard has been asked.
 const BUSY_PATIENCE: Duration = Duration::from_secs(4);
 const DYING_FOR: Duration = Duration::from_secs(3);
-const OTHER_SETTINGS: &str =
-    "the client is already running with other settings. Run `lanternshelf client stop` first";
 const OPTIONS: &str = "--lane sets the lane, --socks5 or --http-proxy a proxy, --proxy-login its \
     password, and --bridges a way past a block";
 const STAYS_STEADY: &str = "This home stays steady, as it was. With --no-steady, each start \
@@ -46,13 +44,15 @@ pub struct StartArgs {
     /// The fixed rate of the link: pocket, reader, desk, newsroom or archive [default: reader]
     #[arg(long)]
     lane: Option<Lane>,
-    /// Go without the fast visit that each start begins with, to save data
+    /// Go without the fast visit that each start begins with. It saves data, but hides less: with
+    /// no usher, a guard and a courier who only listen can together link you to a file
     #[arg(long)]
     steady: bool,
     /// Begin each start with a fast visit again, as is the default
     #[arg(long, conflicts_with = "steady")]
     no_steady: bool,
-    /// The pass that lets this client publish
+    /// The pass that lets this client publish. Its fetches then hide as little as with --steady, so
+    /// read in another home
     #[arg(long, value_name = "FILE")]
     pass: Option<PathBuf>,
     /// Forget the remembered pass. The allowance that it drew is kept
@@ -98,6 +98,8 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     }
     home.create()?;
 
+    // Asked first, since a client may change its settings until it has ended.
+    let is_running = is_running(&home)?;
     let old = home.settings()?;
     let mut settings = old.clone();
     settings.lane = args.lane.unwrap_or(old.lane);
@@ -120,7 +122,7 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     let same_pass = pass.as_ref().map(Pass::key) == old_pass.as_ref().map(Pass::key);
 
     let child = Launched::default();
-    if is_running(&home)? {
+    if is_running {
         ensure!(settings == old && same_network && same_pass && way.is_remembered, OTHER_SETTINGS);
     } else {
         if !args.offline && !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
@@ -153,13 +155,14 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     let will_do = if args.offline { |_: &Status| true } else { will_do };
     let mut news = Some(network)
         .filter(|it| !was_stopped && args.network.is_some() && Some(it) != old_network.as_ref());
+    let mut compared_with = None;
     let check = |status: &Status| {
         // The client that answers may not be the one that was launched, nor have read these files.
-        let asked = (settings.lane, &settings.socks5, settings.steady, pass.is_some());
-        ensure!(
-            (status.lane, &status.socks5, status.steady, status.has_pass) == asked,
-            OTHER_SETTINGS
-        );
+        let asked = (settings.lane, settings.steady, pass.is_some());
+        ensure!((status.lane, status.steady, status.has_pass) == asked, OTHER_SETTINGS);
+        if !status.offline && compared_with.replace(status.pid) != Some(status.pid) {
+            Connection::open(&home, &Request::Way(way.fingerprint(&settings)))?.finish(drop)?;
+        }
         if let Some(network) = news.take() {
             Connection::open(&home, &Request::Network(network.to_toml()))?.finish(drop)?;
         }

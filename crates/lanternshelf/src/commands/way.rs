@@ -76,14 +76,16 @@ impl Way {
         Ok(Line::ensure_usable(&self.bridges, &network.directory())?)
     }
 
-    /// Saves it with `settings`, in an order by which a kill leaves no password with another proxy.
     pub fn save(&self, home: &Home, settings: &Settings) -> Result<()> {
-        if home.settings()?.proxy() != settings.proxy() {
-            home.save_proxy_login(None)?;
-        }
-        home.save_bridges(&self.bridges)?;
-        home.save_settings(settings)?;
-        Ok(home.save_proxy_login(self.login.as_deref().map(String::as_str))?)
+        Ok(home.save_way(settings, &self.bridges, self.login())?)
+    }
+
+    pub fn fingerprint(&self, settings: &Settings) -> [u8; 32] {
+        reach::fingerprint(settings, &self.bridges, self.login())
+    }
+
+    fn login(&self) -> Option<&str> {
+        self.login.as_deref().map(String::as_str)
     }
 }
 

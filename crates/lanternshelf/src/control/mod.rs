@@ -28,6 +28,8 @@ use self::feeds::{FeedReply, FeedRequest};
 pub const VERSION: u8 = 7;
 /// Room for a network file of many thousand servers.
 pub const REQUEST_BYTES_MAX: usize = 256 * CHUNK_BYTES;
+pub const OTHER_SETTINGS: &str =
+    "the client is already running with other settings. Run `lanternshelf client stop` first";
 
 type KeyText = Zeroizing<String>;
 
@@ -94,6 +96,8 @@ pub enum Request {
     Stop,
     /// Gives the text of a network file that may be newer. The reply is the status.
     Network(String),
+    /// Fails unless the client connects by the way with this fingerprint. The reply is the status.
+    Way([u8; 32]),
     Search {
         key: KeyText,
         words: String,

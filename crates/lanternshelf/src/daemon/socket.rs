@@ -146,6 +146,10 @@ async fn perform(
             service.learn_from(&file).await?;
             Reply::Status(service.status())
         }
+        Request::Way(wanted) => {
+            anyhow::ensure!(wanted == service.way(), crate::control::OTHER_SETTINGS);
+            Reply::Status(service.status())
+        }
         Request::Refresh => {
             service.refresh_allowance().await;
             Reply::Status(service.status())

@@ -81,11 +81,32 @@ fn a_bridged_client_dials_nothing_else_and_outlasts_all_but_one_bridge() {
 
     // A lost list must not turn into a direct connection.
     reader.run("client stop").ok();
-    fs::remove_file(reader.path.join("saved-bridges.txt")).unwrap();
-    reader.start("").fails_with(&["saved-bridges.txt"]);
-    reader.run("client run").fails_with(&["saved-bridges.txt"]);
+    let stored = fs::read_to_string(reader.path.join("client.toml")).unwrap();
+    let emptied = lines.iter().fold(stored, |text, line| text.replace(&line.to_string(), ""));
+    fs::write(reader.path.join("client.toml"), emptied).unwrap();
+    reader.start("").fails_with(&["cannot take bridges", "client.toml"]);
+    reader.run("client run").fails_with(&["cannot take bridges", "client.toml"]);
     reader.start("--no-bridges").ok();
     assert!(reader.status()["bridged_guards"].is_null());
+}
+
+#[test]
+fn a_start_fails_unless_the_running_client_uses_the_bridges_that_were_chosen() {
+    let net = Net::shared();
+    let reader = net.reader("");
+    // First it is connected directly, and then through the bridge that is being replaced.
+    for guard in [0, 3] {
+        let settings = shelf_admin::volunteer::Folder::new(net.server(guard)).settings().unwrap();
+        let line = Line::new(&guards_key(&net, guard), format!("ws://{}/", settings.listen));
+        reader.write("list", line.to_string());
+        // As the page does.
+        shelf_sdk::home::Home::at(&reader.path).unwrap().save_bridges(&[line]).unwrap();
+        reader.start("--bridges list").fails_with(&["other settings"]);
+        reader.start("").fails_with(&["other settings"]);
+        reader.run("client stop").ok();
+        reader.start("").ok();
+        reader.start("--bridges list").ok();
+    }
 }
 
 #[test]
@@ -150,7 +171,7 @@ fn a_proxys_own_refusal_is_reported_and_its_password_goes_to_no_other() {
     assert!(!client.start(&flags).fails_with(&["refuses the user name"]).contains("hash"));
     client.write("login", "ada:tiny");
     client.start(&flags).fails_with(&["refuses the user name"]);
-    client.write("login", "ada:hush");
+    client.write("login", "ada:hush \n");
     client.start(&flags).ok();
     assert!(!client.status().to_string().contains("hush"));
     client.run("client stop").ok();

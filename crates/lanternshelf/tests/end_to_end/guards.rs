@@ -65,6 +65,7 @@ fn a_proxy_in_the_environment_is_never_passed_by_in_silence() {
     for variable in ["ALL_PROXY", "all_proxy", "https_proxy", "SOCKS_PROXY"] {
         client.start("").env(variable, &named).fails_with(&[variable, &through_proxy]);
     }
+    client.start("").env("ALL_PROXY", &named).env("NO_PROXY", "*").fails_with(&["ALL_PROXY"]);
     let said = client.start("").env("HTTP_PROXY", "http://ada:hush@proxy:8").fails_with(&["proxy"]);
     assert!(!said.contains("hush"));
     client.run("client status").fails_with(&["not running"]);
