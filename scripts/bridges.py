@@ -108,6 +108,7 @@ def start_site(
     command: list[object] = [server]
     if server == "caddy":
         options = "\n{\nadmin off\nauto_https disable_redirects\n"
+        options += f"default_bind {SITE}\n"
         own = f"tls {pem} {key}\nroot * {folder}/site\nfile_server\n@lanternshelf {{"
         text = printed.replace("\n{\n", options).replace("@lanternshelf {", own)
         command += ["run", "--adapter", "caddyfile", "--config", settings]
@@ -117,6 +118,7 @@ def start_site(
             error_log stderr; http {{ access_log access.log;
             {" ".join(f"{it}_temp_path temp;" for it in kinds)}
             server {{ listen {SITE}:{port} ssl; root site;
+            error_page 500 502 503 504 /50x.html; location = /50x.html {{ return 200; }}
             ssl_certificate {pem}; ssl_certificate_key {key}; {printed} }} }}"""
         command += ["-e", "stderr", "-p", folder, "-c", settings]
     settings.write_text(text)
@@ -200,6 +202,14 @@ def check(net: Network, bridge: Bridge, document: Document) -> None:
     usual = bridge.answer("/no-such-page", {})
     probes = [bridge.answer(bridge.path[:-1], UPGRADE), bridge.answer(bridge.path, {})]
     demand(probes == [usual] * 2, f"{name} shows a prober only the site")
+    log, line = (
+        ("access.log", "/no-such-page")
+        if name == "nginx"
+        else ("output.log", "serving")
+    )
+    await_truth(
+        lambda: line in (bridge.folder / log).read_text(), f"{name} keeps a log"
+    )
     bridge.process.kill()
     await_truth(
         lambda: (
