@@ -36,6 +36,7 @@ from browsing import (
     truth,
     visits,
     waits,
+    ways,
 )
 from browsing.browser import NARROW, browser
 from browsing.desk import MEGABYTE, Case, Desk, Suite
@@ -50,6 +51,7 @@ PLACES = ["local", "site"]
 # The longest come first.
 SUITES = [
     *visits.SUITES,
+    *ways.SUITES,
     *interruptions.SUITES,
     *paying.SUITES,
     *stories.SUITES,

@@ -30,32 +30,20 @@ from bridges import (
 )
 from browsing.browser import CHROMIUM_FLAGS, NARROW, Tab, browser, query, wait_for
 from browsing.desk import NEWEST
-from browsing.visitor import build_site, open_held
+from browsing.visitor import STORED, answer_if_asked, build_site, open_held
 from testnet import Client, Document, Network, in_parallel, network
 
 SAVED = "handed to your browser"
-LINKED_GUARDS = 3
 # Columns of /proc/net/tcp.
 OWN_ADDRESS, PEER_ADDRESS = 1, 2
 # Longer than a guard waits for a silent client.
 LOCKED_S = 20
-# What any other local file could read.
-STORED = """new Promise((resolve) => {
-  const opening = indexedDB.open("lanternshelf");
-  opening.onupgradeneeded = () => (opening.transaction.abort(), resolve({}));
-  opening.onerror = (event) => event.preventDefault();
-  opening.onsuccess = () => {
-    const store = opening.result.transaction("kept").objectStore("kept");
-    const [names, values] = [store.getAllKeys(), store.getAll()];
-    const entry = (name, at) => [name.split(" ").pop(), Array.from(values.result[at])];
-    values.onsuccess = () => resolve(Object.fromEntries(names.result.map(entry)));
-  };
-})"""
 # Opens the link as a large crowd would let it, and presses Save as soon as that is there.
 # A driver would take from the browser's one core.
 STOPWATCH = f"""window.times = new Promise((resolve) => {{
-  let shown;
+  let shown, isAnswered;
   new MutationObserver(() => {{
+    if (!isAnswered && {query("#welcome")}?.hidden === false) (isAnswered = true), {query("#unmetered")}.click();
     if ({query("#held")}?.hidden === false) {query("#open-held")}.click();
     const save = {query("#save")};
     if (!shown && save?.checkVisibility()) (shown = performance.now()), save.click();
@@ -77,13 +65,6 @@ def held_to(cores: set[int]) -> Iterator[None]:
 
 def progress(tab: Tab) -> int:
     return int(tab.value(f"{query(f'{NEWEST} progress')}?.value ?? 0"))
-
-
-def go_steady(tab: Tab, lane: str) -> None:
-    tab.value(f"{query('#lane-choice')}.value = {lane!r}")
-    tab.value(f"{query('#visit-choice')}.checked = false")
-    tab.value(f"{query('#change-lane')}.click()")
-    tab.until(f"{query('#welcome')}.hidden")
 
 
 @contextmanager
@@ -148,7 +129,9 @@ class Checks:
         tab.go(url)
 
     def stored(self, tab: Tab) -> dict[str, bytes]:
-        return {name: bytes(it) for name, it in tab.value(STORED).items()}
+        """What any other local file could read."""
+        kept = tab.value(STORED).items()
+        return {name.split()[-1]: bytes(it) for name, it in kept if type(it) is list}
 
     def names_a_guard(self, record: bytes) -> bool:
         file = tomllib.loads((self.net.dir / "network.toml").read_text())
@@ -159,6 +142,10 @@ class Checks:
         def visit(spent: bytes) -> bytes:
             """The record has the secret and the guards, and ends with the day and its cost."""
             self.load(tab, f"{self.url}#{self.small.key}")
+            if not spent:
+                tab.shows("#welcome", "Nothing connects until you answer")
+                demand(not self.linked(PEER_ADDRESS), "a new visitor is asked first")
+                answer_if_asked(tab)
             open_held(tab)
             tab.click("#save")
             await_download(folder, self.small)
@@ -181,7 +168,11 @@ class Checks:
             self.load(tab, (self.net.folder / "site/lanternshelf.html").as_uri())
             tab.shows("#sealing")
             tab.value(f"{query('#seal')}.value = {passphrase!r}")
+            is_first = passphrase and not self.stored(tab)
             tab.click("#metered")
+            if is_first:
+                tab.shows("#question", "nothing under a passphrase")
+                tab.click("#question-yes")
             tab.shows("body", outcome)
             return self.stored(tab)
 
@@ -200,8 +191,12 @@ class Checks:
         open_held(tab)
         tab.click("#save")
         wait_for(lambda: progress(tab), "the save begins")
+        # A frozen tab reads nothing, so only the guard shows that it has hung up.
+        demand(self.net.totals()["client_links"], "a guard has the tab's link")
         with frozen(tab):
-            wait_for(lambda: len(self.linked()) < LINKED_GUARDS, "a guard hangs up")
+            wait_for(
+                lambda: not self.net.totals()["client_links"], "its guard hangs up"
+            )
         await_download(folder, self.large)
         print("ok: a save outlasts a locked screen")
 

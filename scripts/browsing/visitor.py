@@ -7,9 +7,9 @@ import shutil
 import subprocess
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import partial
+from functools import partial, wraps
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -18,7 +18,7 @@ from selenium.webdriver.remote.webdriver import WebDriver
 from testnet import Network
 
 from .browser import Tab, query, wait_for
-from .desk import NEWEST, Desk
+from .desk import NEWEST, Case, Desk
 
 BUILDING = threading.Lock()
 # The page asks for the state every second, and so shows its port to the client.
@@ -31,6 +31,21 @@ CALL = """new Promise((resolve) => {{
     this.postMessage({{id: 0, name: {name}, body: {body}}});
   }};
 }})"""
+SETTINGS = "settings 1"
+# All that the browser keeps for the page, by name.
+STORED = """new Promise((resolve) => {
+  const opening = indexedDB.open("lanternshelf");
+  opening.onupgradeneeded = () => (opening.transaction.abort(), resolve({}));
+  opening.onerror = (event) => event.preventDefault();
+  opening.onsuccess = () => {
+    const store = opening.result.transaction("kept").objectStore("kept");
+    const [names, values] = [store.getAllKeys(), store.getAll()];
+    const plain = (it) => (ArrayBuffer.isView(it) ? Array.from(it) : it);
+    const entry = (name, at) => [name, plain(values.result[at])];
+    values.onsuccess = () => resolve(Object.fromEntries(names.result.map(entry)));
+    opening.result.close();
+  };
+})"""
 
 
 class Site(ThreadingHTTPServer):
@@ -86,10 +101,26 @@ def site_of(net: Network) -> Path:
         return folder if (folder / "index.html").exists() else build_site(net)
 
 
+def answer_if_asked(tab: Tab) -> None:
+    """With no stored answer, the site connects only after a press."""
+    tab.until(f"{query('#page')}?.hidden === false")
+    if tab.sees("#welcome"):
+        tab.click("#unmetered")
+
+
 def open_held(tab: Tab) -> None:
     """Spares a link its wait. That may end by itself first, so no pointer aims at the button."""
     tab.until(f"!{query('#held')}.hidden || !{query('#item')}.hidden")
     tab.value(f"{query('#open-held')}.click()")
+
+
+def choose_lane(tab: Tab, lane: str, starts_fast: bool) -> None:
+    """Returns once the choice is stored, which follows the client's start."""
+    tab.value(f"{query('#lane-choice')}.value = {lane!r}")
+    tab.value(f"{query('#visit-choice')}.checked = {int(starts_fast)}")
+    tab.value(f"{query('#change-lane')}.click()")
+    chosen = {"lane": lane, "steady": not starts_fast}
+    wait_for(lambda: chosen.items() <= tab.value(STORED).get(SETTINGS, {}).items())
 
 
 class Visitor(Desk):
@@ -111,13 +142,11 @@ class Visitor(Desk):
         self.keys: list[str] = []
         self.origin = site.url
         self.tab = Tab(driver, site.url)
+        answer_if_asked(self.tab)
 
     def choose(self, lane: str, starts_fast: bool) -> None:
         self.tab.shows("#connection", "Connected")
-        self.tab.value(f"{query('#lane-choice')}.value = {lane!r}")
-        self.tab.value(f"{query('#visit-choice')}.checked = {int(starts_fast)}")
-        self.tab.value(f"{query('#change-lane')}.click()")
-        self.tab.until(f"{query('#welcome')}.hidden")
+        choose_lane(self.tab, lane, starts_fast)
 
     def call(self, name: str, **body: object) -> Any:
         reply = self.tab.value(CALL.format(name=repr(name), body=json.dumps(body)))
@@ -130,6 +159,7 @@ class Visitor(Desk):
     def tidy(self) -> None:
         self.tab.activate()
         self.visit(self.origin)
+        answer_if_asked(self.tab)
         self.tab.shows("#connection", "Connected")
         self.await_all_parts()
         shutil.rmtree(self.downloads)
@@ -171,3 +201,18 @@ class Visitor(Desk):
 
         self.tab.shows(NEWEST, "handed to your browser")
         wait_for(has_ended, "the download has ended")
+
+
+def at_site(case: Callable[[Visitor], None]) -> Case:
+    @wraps(case)
+    def run(desk: Desk) -> None:
+        assert isinstance(desk, Visitor)
+        case(desk)
+
+    return run
+
+
+def linked(desk: Visitor, name: str, content: bytes) -> str:
+    """The end of a link to a new file. The browser's history keeps such a key, as the page says."""
+    desk.publish(desk.write(name, content))
+    return f"#{desk.keys.pop()}"

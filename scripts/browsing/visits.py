@@ -5,17 +5,16 @@ from __future__ import annotations
 import os
 import subprocess
 import zipfile
-from collections.abc import Callable
-from functools import wraps
 
 from selenium.webdriver.common.keys import Keys
 
 from . import articles, documents, folders, leaks, reading, stories, styles
 from .article_samples import hostile
-from .browser import NARROW, WIDE, Tab, query, wait_for
-from .desk import MEGABYTE, NEWEST, Case, Desk, Suite
+from .browser import query, wait_for
+from .desk import MEGABYTE, NEWEST, Desk, Suite
 from .samples import page_saying, pdf, pdf_bomb, png, write_noise
-from .visitor import Visitor, open_held
+from .visitor import Visitor, at_site, linked, open_held
+from .ways import paste_bridges
 
 # The page's own clock stands still, so that no wait ends. `isCrowded` plays a large network.
 STILL_CLOCK_AND_CROWD = """
@@ -32,21 +31,6 @@ Object.defineProperty(MessagePort.prototype, "onmessage", {set(listen) {
     listen(event);
   }));
 }});"""
-
-
-def at_site(case: Callable[[Visitor], None]) -> Case:
-    @wraps(case)
-    def run(desk: Desk) -> None:
-        assert isinstance(desk, Visitor)
-        case(desk)
-
-    return run
-
-
-def linked(desk: Visitor, name: str, content: bytes) -> str:
-    """The end of a link to a new file. The browser's history keeps such a key, as the page says."""
-    desk.publish(desk.write(name, content))
-    return f"#{desk.keys.pop()}"
 
 
 def spooled() -> tuple[str, bytes]:
@@ -240,100 +224,6 @@ def leaving_with_a_file_open_does_not_come_back(desk: Desk) -> None:
     assert not desk.tab.sees("#item")
 
 
-def erase(tab: Tab) -> None:
-    tab.click("#erase")
-    tab.click("#question-yes")
-    tab.shows("#locked", "erased")
-
-
-@at_site
-def it_asks_once_whether_the_line_is_metered(desk: Visitor) -> None:
-    tab = desk.tab
-    erase(tab)
-    desk.visit(f"{desk.origin}/{linked(desk, 'note.md', b'# Quay 4')}")
-    open_held(tab)
-    articles.reads(tab, "h1", "Quay 4")
-    for choice in ("#metered", "#unmetered"):
-        tab.shows(choice, "MB an hour")
-    tab.shows("#trust-line", "could alter it")
-    tab.check_fit()
-    tab.check_accessibility()
-    tab.resize(*NARROW)
-    tab.value(f"{articles.FRAME}.id = 'before'")
-    tab.click("#metered")
-    tab.shows("#lane", "pocket")
-    tab.until(f"!{query('#before')} && {query('#welcome')}.hidden")
-    open_held(tab)
-    articles.reads(tab, "h1", "Quay 4")
-    tab.resize(*WIDE)
-    desk.tidy()
-    assert tab.text("#lane") == "pocket" and not tab.sees("#welcome")
-
-
-def paste_bridges(desk: Desk) -> None:
-    tab, lines = desk.tab, (desk.net.dir / "bridges.txt").read_text()
-    tab.click("#bridges summary")
-    tab.click("#use-bridges")
-    tab.shows("#bridges-error", "no bridge's line")
-    tab.fill("#bridge-lines", lines[:60])
-    tab.click("#use-bridges")
-    tab.shows("#bridges-error", "cut short")
-    tab.fill("#bridge-lines", f"> Here: {lines[:70]}\n> {lines[70:]}")
-    tab.click("#use-bridges")
-    tab.shows("#bridges-saved", "3 bridges")
-
-
-def the_local_page_takes_bridges_for_the_next_start(desk: Desk) -> None:
-    paste_bridges(desk)
-    assert desk.tab.sees("#bridges-later") and not desk.tab.sees("#bridged")
-    desk.tab.check_accessibility()
-    desk.reopen("reader")
-    desk.tab.shows("#bridged")
-    desk.tab.click("#bridges summary")
-    desk.tab.click("#no-bridges")
-    desk.tab.click("#question-yes")
-    desk.tab.shows("#bridges-saved", "No bridge")
-    desk.reopen("reader")
-    assert not desk.call("state")["bridged"]
-
-
-@at_site
-def pasted_bridges_are_used_at_once_and_remembered(desk: Visitor) -> None:
-    stories.Feed(desk, "Harbour Post").follow()
-    paste_bridges(desk)
-    desk.tab.shows("#bridged")
-    assert desk.call("state")["feeds"]["count"] == 1
-    desk.tidy()
-    desk.tab.shows("#bridged")
-    desk.look_up(desk.publish(desk.write("far.md", b"# From afar")))
-    articles.reads(desk.tab, "h1", "From afar")
-
-
-@at_site
-def bridges_reach_a_tab_that_was_open_before(desk: Visitor) -> None:
-    """The second tab is on a cellular line, so it has not started when it is given them."""
-    first, page = desk.tab, (desk.site.folder / "index.html").read_bytes()
-    cellular = (
-        b"Object.defineProperty(navigator, 'connection', {value: {type: 'cellular'}})"
-    )
-    desk.site.once["/cellular"] = page.replace(
-        b"<head>", b"<head><script>%b</script>" % cellular, 1
-    )
-    erase(first)
-    desk.tidy()
-    assert not desk.call("state")["bridged"]
-    desk.tab = Tab(first.driver, f"{desk.origin}/cellular")
-    try:
-        desk.tab.shows("#welcome", "Nothing connects until you answer")
-        paste_bridges(desk)
-    finally:
-        first.driver.close()
-        desk.tab = first
-        first.activate()
-    first.shows("#bridged")
-    desk.await_all_parts()
-
-
 @at_site
 def an_error_page_in_the_cache_does_not_last(desk: Visitor) -> None:
     part = desk.tab.value(f"{query('[data-resource^=pacer]')}.dataset.path")
@@ -433,7 +323,6 @@ SUITES = [
             a_folder_is_saved_as_a_zip_whose_paths_stay_inside,
             leaving_with_a_file_open_does_not_come_back,
             an_error_page_in_the_cache_does_not_last,
-            bridges_reach_a_tab_that_was_open_before,
         ],
         is_at_site=True,
     ),
@@ -442,8 +331,6 @@ SUITES = [
         [
             a_link_shows_its_file_and_save_leaves_no_other_copy,
             a_link_waits_after_each_start_until_the_crowd_hides_it,
-            pasted_bridges_are_used_at_once_and_remembered,
-            it_asks_once_whether_the_line_is_metered,
             the_single_file_reads_and_saves_from_the_disk,
             without_webassembly_it_says_what_to_do,
         ],
@@ -456,5 +343,4 @@ SUITES = [
         starts_fast=True,
         is_at_site=True,
     ),
-    Suite("reader", [the_local_page_takes_bridges_for_the_next_start]),
 ]

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from browsing.browser import Tab, browser, every, query, wait_for
-from browsing.visitor import build_site, serving
+from browsing.visitor import answer_if_asked, build_site, serving
 from testnet import Document, Network
 
 from history.load import IDLE_SECONDS, Job, Load
@@ -54,6 +54,7 @@ def fetch(
         if url:
             tab.go("about:blank")
             tab.go(f"{url}/index.html#{document.key}")
+            answer_if_asked(tab)
         else:
             tab.click("#fetch-tab")
             tab.fill("#key", document.key)

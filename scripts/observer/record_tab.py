@@ -16,8 +16,14 @@ sys.path.append(str(Path(__file__).resolve().parent.parent))
 import record
 from browsing.browser import Tab, browser, wait_for
 from browsing.desk import NEWEST
-from browsing.visitor import build_site, open_held, serving
-from tab import go_steady, held_to, progress
+from browsing.visitor import (
+    answer_if_asked,
+    build_site,
+    choose_lane,
+    open_held,
+    serving,
+)
+from tab import held_to, progress
 from testnet import Network
 
 
@@ -49,10 +55,11 @@ class TabRun(record.Run):
         self.tab.driver.execute_cdp_cmd("Storage.clearDataForOrigin", everything)
         client.started_at = time.time()
         self.tab.go(self.link)
+        answer_if_asked(self.tab)
         open_held(self.tab)
         self.tab.shows("#item-name")
         if client.lane != record.FAST_START:
-            go_steady(self.tab, client.lane)
+            choose_lane(self.tab, client.lane, starts_fast=False)
         time.sleep(10)
 
     def keep_fast(self, client: record.Client, seconds: float) -> None:

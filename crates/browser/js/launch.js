@@ -16,6 +16,10 @@ export async function launch(onCrash = reportError) {
     ...["shelf_loader.wasm", "shelf_browser.lzma"].map(async (name) => (await resource(name)).arrayBuffer()),
     resource("network.toml").then((it) => it.text()),
   ]);
+  const end = () => [client, pacer].forEach((worker) => worker.terminate());
+  // A page that is kept for the Back button would hold its links open, and miss other tabs' bridges.
+  addEventListener("pagehide", ({ persisted }) => persisted && end());
+  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
   const [calls, sockets] = [new MessageChannel(), new MessageChannel()];
   const isLocal = !/^https?:$/.test(location.protocol);
   pacer.postMessage(0, [sockets.port1]);
@@ -23,7 +27,7 @@ export async function launch(onCrash = reportError) {
   return new Promise((resolve, fail) => {
     client.onmessage = ({ data: { failure, isUnsupported } }) => {
       if (failure) {
-        for (const worker of [client, pacer]) worker.terminate();
+        end();
         return fail(isUnsupported ? new NoWebAssembly(failure) : new Error(failure));
       }
       fail = onCrash;

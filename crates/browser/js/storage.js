@@ -1,4 +1,4 @@
-// Values by name, kept in IndexedDB. Where a browser refuses that, they last as long as the page.
+// Values by name, kept in IndexedDB. Where a browser refuses that, guards last as long as the page.
 //
 // Other files that are opened from the disk can read and write a local page's storage. So only
 // what src/storage.rs has sealed goes there.
@@ -7,18 +7,21 @@ const STORE = "kept";
 // What could not be stored, or must not be.
 const memory = new Map();
 let isLocal = !/^https?:$/.test(location.protocol);
-let database;
 
 // A worker cannot tell from its own address.
 export function setLocal(value) {
   isLocal = value;
 }
 
-export const recall = (name) => access(name, false, () => undefined);
-
-export async function remember(name, value) {
-  await access(name, false, () => value ?? null);
+// Stores what `change` makes of a value, as one step among all tabs, and gives that. It fails if
+// the browser does. A local page stores nothing.
+export async function update(name, change) {
+  let value;
+  if (!isLocal) await exchange(name, (old) => (value = change(old)));
+  return value;
 }
+
+export const remove = (name) => transact((store) => store.delete(name));
 
 export const recallBytes = async (name, isSealed) => asBytes(await access(name, isSealed, () => undefined));
 
@@ -27,11 +30,11 @@ export async function replaceBytes(name, isSealed, old, bytes) {
   return isOld(await access(name, isSealed, (value) => (isOld(value) ? bytes : undefined)));
 }
 
-// Whether anything is kept under a passphrase.
+// Whether bridges, or the choice of none, are kept under a passphrase.
 export async function hasSealed() {
   let names;
   await transact((store) => (names = store.getAllKeys())).catch(() => (names = null));
-  return Boolean(names?.result.some((name) => String(name).endsWith(" sealed guards")));
+  return Boolean(names?.result.some((name) => String(name).endsWith(" sealed bridges")));
 }
 
 // Erases everything, a lost passphrase's records too. Stop the client first.
@@ -43,37 +46,45 @@ export async function forget() {
 const asBytes = (value) => (value instanceof Uint8Array ? value : new Uint8Array());
 
 // Gives the value, and in the same step stores what `change` returns for it, unless that is undefined.
-async function access(name, isSealed, change) {
-  let old = memory.get(name);
-  const apply = (put) => {
-    const value = change(old);
-    if (value !== undefined) put(value);
-  };
-  if ((isSealed || !isLocal) && !memory.has(name)) {
-    try {
-      await transact((store) => {
-        store.get(name).onsuccess = ({ target }) => {
-          old = target.result;
-          apply((value) => store.put(value, name));
-        };
-      });
-      return old;
-    } catch {
-      // The disk is full, or storage is turned off.
-    }
-  }
-  apply((value) => memory.set(name, value));
+async function exchange(name, change) {
+  let old;
+  await transact((store) => {
+    store.get(name).onsuccess = ({ target }) => {
+      const value = change((old = target.result));
+      if (value !== undefined) store.put(value, name);
+    };
+  });
   return old;
 }
 
+// Whoever gives a passphrase relies on what it keeps, so that never falls back to memory.
+async function access(name, isSealed, change) {
+  const inMemory = () => {
+    const old = memory.get(name);
+    const value = change(old);
+    if (value !== undefined) memory.set(name, value);
+    return old;
+  };
+  if (isSealed) return exchange(name, change);
+  if (isLocal || memory.has(name)) return inMemory();
+  let stored;
+  return exchange(name, (old) => change((stored = old))).catch(() => {
+    // A full disk can still be read.
+    if (stored !== undefined) memory.set(name, stored);
+    return inMemory();
+  });
+}
+
+// It connects each time, since clearing the site's data closes a connection for good.
 async function transact(work) {
-  database ??= new Promise((resolve, reject) => {
+  const database = await new Promise((resolve, reject) => {
     const opening = indexedDB.open("lanternshelf", 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
     opening.onsuccess = () => resolve(opening.result);
     opening.onerror = () => reject(opening.error);
   });
-  const transaction = (await database).transaction(STORE, "readwrite");
+  const transaction = database.transaction(STORE, "readwrite", { durability: "strict" });
+  database.close();
   await new Promise((resolve, reject) => {
     transaction.oncomplete = resolve;
     transaction.onabort = () => reject(transaction.error);

@@ -31,11 +31,12 @@ export function serve(page, wasm) {
     lanes: () => wasm.lanes(),
     "bridge-lines": ({ text }) => wasm.bridgeLines(text),
     "hang-up": hangUp,
-    async start({ lane, steady, bridges, passphrase }) {
+    async start({ lane, steady, bridges, areBridgesNew, passphrase }) {
       hangUp();
-      reader = await wasm.Reader.start(lane, steady, bridges, passphrase, follows);
+      reader = await wasm.Reader.start(lane, steady, bridges, areBridgesNew, passphrase, follows);
       starts++;
       onStart();
+      return { bridges: reader.bridges() };
     },
   };
 

@@ -1,7 +1,7 @@
 // Starts the site: the reader's page, with the client in a worker of this tab.
 
 import "./parts.js";
-import { Locked, lock, useTransport } from "../../web/assets/api.js";
+import { Locked, useTransport } from "../../web/assets/api.js";
 import { sentence } from "../../web/assets/format.js";
 import { lookUpText } from "../../web/assets/lookup.js";
 import { ask } from "../../web/assets/question.js";
@@ -9,9 +9,8 @@ import "../../web/assets/reader.js";
 import { onState, poll, state } from "../../web/assets/state.js";
 import { byId, onChange, setText } from "../../web/assets/view.js";
 import { NoWebAssembly } from "../js/launch.js";
-import { forget } from "../js/storage.js";
 import { hold, takeHeld } from "./holding.js";
-import { beginReading, hasUnfinishedSaves } from "./settings.js";
+import { beginReading, erase, hasUnfinishedSaves, stop } from "./settings.js";
 import * as transport from "./transport.js";
 
 const NO_WEB_ASSEMBLY = `This reader needs WebAssembly, which this browser lacks or has turned off.
@@ -23,11 +22,6 @@ function openAddress(isAtStart) {
   if (!text || !state || !byId("page")) return;
   if (takeHeld() || isAtStart) hold(() => lookUpText(text));
   else lookUpText(text);
-}
-
-async function stop(reason) {
-  await transport.call("hang-up");
-  lock(`${reason}. Load the page again to go on`);
 }
 
 async function main() {
@@ -46,13 +40,11 @@ async function main() {
 
 byId("stop").onclick = async () => {
   const losses = [hasUnfinishedSaves() && "Unfinished saves are lost.", "The feeds that you follow are forgotten."];
-  if (await ask("Stop the client?", { yes: "Stop the client", no: "Keep it running" }, ...losses)) stop("the client has stopped, and uses no more data");
+  if (await ask("Stop the client?", { yes: "Stop the client", no: "Keep it running" }, ...losses)) stop(() => "the client has stopped, and uses no more data");
 };
 byId("erase").onclick = async () => {
-  const loss = "This stops the client. Your next visit gets new guards, and connects without bridges. It does not clear the browser's history or downloads.";
-  if (!(await ask("Erase what this page has stored?", { yes: "Erase it", no: "Keep it" }, loss))) return;
-  await transport.call("hang-up");
-  await forget().then(() => stop("what this page had stored is erased"), () => stop("the browser refused to erase it. Clear this site's data in its settings"));
+  const loss = "This stops the client, in every tab. Your next visit gets new guards, and has no bridges. It does not clear the browser's history or downloads.";
+  if (await ask("Erase what this page has stored?", { yes: "Erase it", no: "Keep it" }, loss)) erase();
 };
 byId("to-trust").onclick = () => byId("trust-title").focus();
 // Loading the page again would begin a new visit, which would show when a link was opened.

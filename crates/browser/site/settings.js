@@ -1,6 +1,6 @@
 // The reader's lane and bridges: asking for them, remembering them, and starting the client with them.
 
-import { lock } from "../../web/assets/api.js";
+import { ensureUnlocked, lock } from "../../web/assets/api.js";
 import { usePastedBridges } from "../../web/assets/bridges.js";
 import { bytes } from "../../web/assets/format.js";
 import { takeItem } from "../../web/assets/item.js";
@@ -9,21 +9,24 @@ import { ask } from "../../web/assets/question.js";
 import { hourlyBytes } from "../../web/assets/reader.js";
 import { refresh, state } from "../../web/assets/state.js";
 import { attempt, byId, make, setText } from "../../web/assets/view.js";
-import { hasSealed, recall, remember } from "../js/storage.js";
+import { forget, hasSealed, remove, update } from "../js/storage.js";
 import { hold, takeHeld } from "./holding.js";
 import { isFromDisk } from "./parts.js";
 import { answerHere, call } from "./transport.js";
 
 const RECORD = "settings 1";
 const LANES = { metered: "pocket", unmetered: "reader" };
-const WHY = "Data flows while this page is open, whether you read or not. That hides you.";
-const UNSEALED = "It keeps your guards and any bridges. Without it, whoever watches your connection will see you connect to Lanternshelf's public servers.";
+const DIRECT = "whoever watches your connection will see you connect to Lanternshelf's public servers.";
+const UNSEALED = ["Connect without your passphrase?", { yes: "Connect directly", no: "Enter it" }, `It keeps your guards and any bridges. Without it, ${DIRECT}`];
+const NONE_SEALED = ["Connect without bridges?", { yes: "Connect directly", no: "Not now" }, `This browser has nothing under a passphrase yet, or has lost it. Unless you paste bridges, ${DIRECT}`];
 
-/** A message says only that bridges have been stored. */
+/** A message says only what has happened: "bridges" have been set, or all is "erased". */
 const otherTabs = new BroadcastChannel("bridges");
 
-/** Bridges that are null are those that the passphrase keeps, if any. */
-let settings = { lane: LANES.unmetered, steady: false, bridges: isFromDisk ? null : "", isAnswered: false };
+/** This tab's own. Other tabs change the stored ones too, so only what the reader changes is written. */
+let settings = { lane: LANES.unmetered, steady: false, bridges: "", isAnswered: false };
+/** Whether the reader has chosen bridges, or none, since the last start. */
+let areBridgesNew = false;
 let isRunning = false;
 let onStarted;
 let lastChange = Promise.resolve();
@@ -37,13 +40,15 @@ export async function beginReading() {
   return started;
 }
 
+/** It writes the record back, since one that cannot be changed may lack the reader's last word. */
+const recall = () => update(RECORD, (stored) => stored).catch(() => undefined);
+
 async function restore() {
-  settings = { ...settings, ...(await recall(RECORD)) };
+  settings = { ...settings, ...(await recall()) };
   showCosts(await call("lanes"));
   byId("sealing").open = isFromDisk && (await hasSealed());
-  // A file from the disk has shown nobody anything yet, and its reader may need bridges.
-  const mustAsk = isFromDisk || navigator.connection?.saveData || navigator.connection?.type === "cellular";
-  if (settings.isAnswered || !mustAsk) await attempt("welcome-error", () => start(settings));
+  // A new visitor looks just like one whose browser has lost their bridges.
+  if (settings.isAnswered) await attempt("welcome-error", () => start(settings));
   show();
 }
 
@@ -63,16 +68,16 @@ function show() {
     byId("connection").dataset.state = "stopped";
     setText(byId("connection"), "Not connected");
   }
-  byId("welcome").hidden = isRunning && settings.isAnswered;
+  byId("welcome").hidden = isRunning;
   byId("sealing").hidden = !isFromDisk || isRunning;
-  setText(byId("welcome-text"), `${WHY} ${isRunning ? "It is fast until you answer." : "Nothing connects until you answer."}`);
   byId("lane-choice").value = settings.lane;
   byId("visit-choice").checked = !settings.steady;
 }
 
-async function start({ lane, steady, bridges }) {
+async function start(wanted) {
+  ensureUnlocked();
   isRunning = false;
-  await call("start", { lane, steady, bridges, passphrase: byId("seal").value || null });
+  settings = { ...wanted, ...(await call("start", { ...wanted, areBridgesNew, passphrase: byId("seal").value || null })) };
   isRunning = true;
   onStarted();
   refresh();
@@ -81,29 +86,28 @@ async function start({ lane, steady, bridges }) {
   if (open) hold(open);
 }
 
-/** Changes take turns, or two clients could run. */
-function change(changes, { isStored = false } = {}) {
-  const next = () => apply(changes, isStored);
-  return (lastChange = lastChange.then(next, next));
-}
+/** Or two clients could run, or one could start after the tab has stopped. */
+const inTurn = (work) => (lastChange = lastChange.then(work, work));
+
+const change = (changes) => inTurn(() => apply(changes));
 
 /** If the client fails to start, nothing is remembered and nothing is connected. */
-async function apply(changes, isStored) {
-  const wanted = { ...settings, ...changes };
-  const differs = ["lane", "steady", "bridges"].some((name) => wanted[name] !== settings[name]);
+async function apply(changes) {
+  const differs = Object.keys(changes).some((name) => changes[name] !== settings[name]);
+  if (isRunning && differs && hasUnfinishedSaves() && !(await ask("Connect anew?", { yes: "Connect anew", no: "Not now" }, "Unfinished saves are lost."))) {
+    show();
+    throw new DOMException("", "AbortError");
+  }
+  const wanted = { ...settings, bridges: (!areBridgesNew && (await recall())?.bridges) || settings.bridges, ...changes };
+  areBridgesNew ||= "bridges" in changes;
   try {
-    if (isRunning ? differs : wanted.isAnswered) {
-      const agrees = !isRunning || !hasUnfinishedSaves() || (await ask("Connect anew?", { yes: "Connect anew", no: "Not now" }, "Unfinished saves are lost."));
-      if (!agrees) throw new DOMException("", "AbortError");
-      await start(wanted);
-    }
-    settings = wanted;
-    // Another tab may have been given bridges since this one started.
-    const bridges = changes.bridges ?? (settings.bridges || (await recall(RECORD))?.bridges || "");
-    if (!isStored) await remember(RECORD, { ...settings, bridges });
+    if (isRunning ? differs || wanted.bridges !== settings.bridges : wanted.isAnswered) await start(wanted);
+    else settings = wanted;
+    areBridgesNew &&= !isRunning;
+    await remember(changes);
   } catch (error) {
     // Whoever asked for bridges must not be connected without them by their next press.
-    if (!isRunning) settings.bridges = wanted.bridges;
+    settings.bridges = wanted.bridges;
     if (settings.bridges) byId("no-bridges").hidden = false;
     throw error;
   } finally {
@@ -111,25 +115,65 @@ async function apply(changes, isStored) {
   }
 }
 
+async function remember(changes) {
+  // An answer counts only with the bridges that it was given for.
+  const merge = (stored) => (stored?.isAnswered ? { ...stored, ...changes } : settings);
+  const isStored = await update(RECORD, merge).then(() => true, () => false);
+  // With no record, the next load asks before it connects.
+  if (!isStored && "bridges" in changes) await remove(RECORD).catch(() => {});
+  byId("unstored").hidden = isStored || !settings.bridges;
+}
+
+/** Ends this tab's client for good. `last` runs once it has hung up, and gives the reason. */
+export function stop(last) {
+  // A change may be waiting for an answer.
+  byId("question")?.close();
+  return inTurn(async () => {
+    await call("hang-up");
+    lock(`${await last()}. Load the page again to go on`);
+  });
+}
+
+export function erase() {
+  otherTabs.postMessage("erased");
+  return stop(() => forget().then(() => "what this page had stored is erased", () => "the browser refused to erase it. Clear this site's data in its settings"));
+}
+
 answerHere("bridges", async ({ text }) => {
   const lines = await call("bridge-lines", { text });
   await change({ bridges: lines.join("\n") });
-  otherTabs.postMessage(null);
+  if (lines.length > 0) otherTabs.postMessage("bridges");
   return lines.length;
 });
 
-/** The other tab tells its reader that they connect only through bridges, so this one must not go on directly. */
-otherTabs.onmessage = async () => {
-  const bridges = (await recall(RECORD))?.bridges;
-  if (!bridges || settings.bridges || !onStarted || !byId("page")) return;
-  const stop = () => call("hang-up").then(() => lock("you set bridges in another tab, so this one has stopped, and so have its saves. Load the page again to use them"));
-  await (hasUnfinishedSaves() ? stop() : change({ bridges }, { isStored: true }).catch(stop));
+/** Says whether this tab now has the stored bridges. */
+async function takeStoredBridges() {
+  const bridges = (await recall())?.bridges;
+  if (!bridges) return false;
+  areBridgesNew = false;
+  if (!isRunning) settings.bridges = bridges;
+  else if (bridges !== settings.bridges && !hasUnfinishedSaves()) await start({ ...settings, bridges });
+  return bridges === settings.bridges;
+}
+
+otherTabs.onmessage = async ({ data }) => {
+  if (!onStarted || !byId("page")) return;
+  if (data === "erased") return stop(() => "what this page had stored was erased in another tab, so this one has stopped");
+  // The other tab tells its reader that they connect only through those bridges.
+  if (isRunning) byId("question").close();
+  if (!(await inTurn(takeStoredBridges).catch(() => false))) stop(() => "you set bridges in another tab, so this one has stopped, and so have its saves");
 };
+
+/** On the disk, the passphrase that is given, or left out, may not bring the bridges that the reader expects. */
+async function mayConnect() {
+  if (!isFromDisk || isRunning || settings.bridges || areBridgesNew) return true;
+  const [isGiven, isKept] = [Boolean(byId("seal").value), await hasSealed()];
+  return isGiven === isKept || ask(...(isKept ? UNSEALED : NONE_SEALED));
+}
 
 async function answer(lane) {
   await usePastedBridges();
-  const skipsKept = !isRunning && settings.bridges === null && !byId("seal").value && (await hasSealed());
-  if (skipsKept && !(await ask("Connect without your passphrase?", { yes: "Connect directly", no: "Enter it" }, UNSEALED))) return byId("seal").focus();
+  if (!(await mayConnect())) return byId("seal").focus();
   await change({ lane, isAnswered: true });
 }
 

@@ -44,7 +44,7 @@ extern "C" {
 pub struct Reader {
     room: Arc<Room>,
     feeds: Feeds,
-    _running: Running,
+    running: Running,
     _settling: Task,
 }
 
@@ -80,16 +80,18 @@ impl Reader {
     pub async fn start(
         lane: String,
         steady: bool,
-        bridges: Option<String>,
+        bridges: String,
+        are_bridges_new: bool,
         passphrase: Option<String>,
         follows: String,
     ) -> Result<Reader, JsError> {
         let (lane, passphrase) = (lane.parse()?, passphrase.map(Into::into));
-        let bridges = bridges.as_deref().map(overview::bridges_in).transpose();
+        let bridges = overview::bridges_in(&bridges);
         let bridges = bridges.map_err(|error| JsError::new(&format!("{error:#}")))?;
-        let _running = crate::start(Choices { lane, steady, bridges, passphrase }).await?;
-        let bridged = _running.is_bridged;
-        let (client, obstacles) = (_running.client.clone(), _running.obstacles.clone());
+        let running =
+            crate::start(Choices { lane, steady, bridges, are_bridges_new, passphrase }).await?;
+        let bridged = !running.bridges.is_empty();
+        let (client, obstacles) = (running.client.clone(), running.obstacles.clone());
         let feeds = Feeds::start(&client, feeds::Settings::for_lane(lane));
         feeds.set_memory_bytes(STORY_BYTES_MAX);
         feeds.follow_all(&Vec::from_iter(Address::find_all(&follows).flatten()))?;
@@ -101,7 +103,12 @@ impl Reader {
         });
         let tab =
             Tab { client, feeds: feeds.clone(), obstacles, lane, steady, bridged, settled_at };
-        Ok(Self { room: Room::new(tab), feeds, _running, _settling })
+        Ok(Self { room: Room::new(tab), feeds, running, _settling })
+    }
+
+    /// A line for each bridge that it uses.
+    pub fn bridges(&self) -> String {
+        self.running.bridges.clone()
     }
 
     /// The addresses that the reader has chosen to follow.

@@ -41,8 +41,9 @@ pub struct Choices {
     pub lane: Lane,
     /// Whether to do without a visit.
     pub steady: bool,
-    /// With `None`, those that the passphrase keeps.
-    pub bridges: Option<Vec<Line>>,
+    pub bridges: Vec<Line>,
+    /// Whether the reader has just chosen them. If not, any that the passphrase keeps are newer.
+    pub are_bridges_new: bool,
     /// Seals what is kept. Without one, a page that was opened from the disk keeps nothing.
     pub passphrase: Option<Zeroizing<String>>,
 }
@@ -51,7 +52,8 @@ pub struct Choices {
 pub struct Running {
     pub client: Client,
     pub obstacles: Obstacles,
-    pub is_bridged: bool,
+    /// A line for each bridge that it uses.
+    pub bridges: String,
     _saving: RemoteHandle<()>,
 }
 
@@ -69,23 +71,27 @@ pub enum StartError {
     WrongPassphrase,
     #[error("what this browser has kept is damaged. Clear this page's data to get new guards")]
     Damaged,
+    #[error(
+        "this browser cannot store anything now. Go on without a passphrase, and paste any bridges"
+    )]
+    NoStorage,
 }
 
 pub async fn start(choices: Choices) -> Result<Running, StartError> {
-    let Choices { lane, steady, bridges, passphrase } = choices;
+    let Choices { lane, steady, bridges, are_bridges_new, passphrase } = choices;
     let mut file = NetworkFile::parse(&network_file())?;
     let storage =
         Storage::open(&file.network.id, passphrase.as_deref().map(String::as_str)).await?;
-    let kept = storage.update(KEPT, |kept| kept.unwrap_or_else(Kept::new)).await?;
-    if let Some(saved) = storage.get::<String>(ROSTER).await? {
+    let kept = storage.get_or(KEPT, Kept::new).await?;
+    let saved = storage.get_or(ROSTER, String::new).await?;
+    if !saved.is_empty() {
         file = file.merged_with(NetworkFile::parse(&saved).map_err(|_| StartError::Damaged)?);
     }
-    let is_chosen = bridges.is_some();
-    let bridges = match (bridges, storage.get::<String>(BRIDGES).await?) {
-        (None, Some(kept)) if !kept.trim().is_empty() => {
+    let bridges = match storage.get::<String>(BRIDGES).await? {
+        Some(kept) if !are_bridges_new && !kept.trim().is_empty() => {
             Line::find_all(&kept).map_err(|_| StartError::Damaged)?
         }
-        (chosen, _) => chosen.unwrap_or_default(),
+        _ => bridges,
     };
     let (directory, obstacles) = (file.directory(), Obstacles::default());
     let (roster, bridged) = (directory.current(), Vec::from_iter(bridges.iter().map(Line::guard)));
@@ -96,10 +102,10 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
         }
         false => guards.find(|id| bridged.contains(id)).ok_or(StartError::ForeignBridges)?,
     };
+    let lines = Vec::from_iter(bridges.iter().map(Line::to_string)).join("\n");
     if passphrase.is_some() {
-        let lines = String::from_iter(bridges.iter().map(|line| format!("{line}\n")));
         let padded = || format!("{lines:BRIDGES_CHARS_MIN$}");
-        storage.update(BRIDGES, |kept| kept.filter(|_| !is_chosen).unwrap_or_else(padded)).await?;
+        storage.update(BRIDGES, |kept| (are_bridges_new || kept.is_none()).then(padded)).await?;
     }
     // Bridges bring their own guards.
     let owns_guards = bridged.is_empty();
@@ -115,7 +121,7 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
     let (saving, _saving) =
         keep_saved(storage, client.carrier().clone(), kept, owns_guards).remote_handle();
     wasm_bindgen_futures::spawn_local(saving);
-    Ok(Running { client, obstacles, is_bridged: !owns_guards, _saving })
+    Ok(Running { client, obstacles, bridges: lines, _saving })
 }
 
 impl Kept {
@@ -128,7 +134,8 @@ impl Kept {
     }
 }
 
-/// Storage that is damaged meanwhile stops no reader. The next start reports it.
+/// Storage that is damaged meanwhile stops no reader. The next start reports it. What has been
+/// erased meanwhile stays erased.
 async fn keep_saved(storage: Storage, carrier: Carrier, mut saved: Kept, owns_guards: bool) {
     let directory = carrier.directory();
     let (mut revision, mut roster_at) = (directory.revision(), Instant::now());
@@ -136,20 +143,22 @@ async fn keep_saved(storage: Storage, carrier: Carrier, mut saved: Kept, owns_gu
         let guards = if owns_guards { carrier.guards() } else { saved.guards.clone() };
         let visits = carrier.fast_record().unwrap_or(saved.visits);
         if guards != saved.guards || visits != saved.visits {
-            let change = |kept: Option<Kept>| {
-                let mut kept = kept.unwrap_or_else(Kept::new);
+            let change = |kept: Option<&Kept>| {
+                let Kept { secret, guards: stored, visits: spent } = kept?;
                 // Another secret shows that the page's data was cleared, to be rid of these guards.
-                if kept.secret == saved.secret && guards != saved.guards {
-                    kept.guards.clone_from(&guards);
-                }
-                Kept { visits: kept.visits.with_growth(saved.visits, visits), ..kept }
+                let is_news = *secret == saved.secret && guards != saved.guards;
+                Some(Kept {
+                    secret: secret.clone(),
+                    guards: if is_news { &guards } else { stored }.clone(),
+                    visits: spent.with_growth(saved.visits, visits),
+                })
             };
             let _ = storage.update(KEPT, change).await;
             (saved.guards, saved.visits) = (guards, visits);
         }
         if roster_at.elapsed() >= ROSTER_INTERVAL && revision != directory.revision() {
             (revision, roster_at) = (directory.revision(), Instant::now());
-            let _ = storage.update(ROSTER, |_| directory.to_file().to_toml()).await;
+            let _ = storage.update(ROSTER, |old| old.map(|_| directory.to_file().to_toml())).await;
         }
         sleep(CHECK_INTERVAL).await;
     }

@@ -15,11 +15,20 @@ use crate::{
 
 #[wasm_bindgen(js_namespace = lantern)]
 extern "C" {
-    #[wasm_bindgen(js_name = recallBytes)]
-    async fn recall(name: &str, is_sealed: bool) -> js_sys::Uint8Array;
+    #[wasm_bindgen(catch, js_name = recallBytes)]
+    async fn try_recall(name: &str, is_sealed: bool) -> Result<js_sys::Uint8Array, JsValue>;
     /// Stores `new` if `old` is still there, which another tab may have changed. Nothing is `[]`.
-    #[wasm_bindgen(js_name = replaceBytes)]
-    async fn replace(name: &str, is_sealed: bool, old: Vec<u8>, new: Vec<u8>) -> JsValue;
+    #[wasm_bindgen(catch, js_name = replaceBytes)]
+    async fn replace(
+        name: &str,
+        is_sealed: bool,
+        old: Vec<u8>,
+        new: Vec<u8>,
+    ) -> Result<JsValue, JsValue>;
+}
+
+async fn recall(name: &str, is_sealed: bool) -> Result<Vec<u8>, StartError> {
+    try_recall(name, is_sealed).await.map(|it| it.to_vec()).map_err(|_| StartError::NoStorage)
 }
 
 pub(crate) struct Storage {
@@ -35,8 +44,10 @@ impl Storage {
             return Err(StartError::ShortPassphrase);
         }
         let name = record::full_name(&network, true, SALT);
-        replace(&name, true, Vec::new(), random::<16>().into()).await;
-        let key = stretch(passphrase, &recall(&name, true).await.to_vec());
+        replace(&name, true, Vec::new(), random::<16>().into())
+            .await
+            .map_err(|_| StartError::NoStorage)?;
+        let key = stretch(passphrase, &recall(&name, true).await?);
         Ok(Self { network, seal: Some(Gcm::new(&*key.map_err(|_| StartError::Damaged)?)) })
     }
 
@@ -45,24 +56,35 @@ impl Storage {
         name: &str,
     ) -> Result<Option<T>, StartError> {
         let name = self.full_name(name);
-        self.decode(&name, &recall(&name, self.seal.is_some()).await.to_vec())
+        self.decode(&name, &recall(&name, self.seal.is_some()).await?)
     }
 
-    /// Stores what `change` makes of the value, as one step among all tabs.
+    /// Stores what `change` makes of the value, if anything, as one step among all tabs. Gives
+    /// what is stored afterwards.
     pub(crate) async fn update<T: Serialize + DeserializeOwned>(
         &self,
         name: &str,
-        change: impl Fn(Option<T>) -> T,
-    ) -> Result<T, StartError> {
+        change: impl Fn(Option<&T>) -> Option<T>,
+    ) -> Result<Option<T>, StartError> {
         let (name, is_sealed) = (self.full_name(name), self.seal.is_some());
         loop {
-            let old = recall(&name, is_sealed).await.to_vec();
-            let new = change(self.decode(&name, &old)?);
+            let stored = recall(&name, is_sealed).await?;
+            let old = self.decode(&name, &stored)?;
+            let Some(new) = change(old.as_ref()) else { return Ok(old) };
             let bytes = record::encode(self.seal.as_ref(), &name, &new);
-            if replace(&name, is_sealed, old, bytes).await.is_truthy() {
-                return Ok(new);
+            let replaced = replace(&name, is_sealed, stored, bytes).await;
+            if replaced.map_err(|_| StartError::NoStorage)?.is_truthy() {
+                return Ok(Some(new));
             }
         }
+    }
+
+    pub(crate) async fn get_or<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        first: impl Fn() -> T,
+    ) -> Result<T, StartError> {
+        Ok(self.update(name, |old| old.is_none().then(&first)).await?.unwrap_or_else(first))
     }
 
     fn full_name(&self, name: &str) -> String {

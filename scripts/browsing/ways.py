@@ -1,0 +1,190 @@
+"""How a page connects: its first question, its bridges, and what other tabs and the browser do to those."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from . import articles, stories
+from .browser import NARROW, WIDE, Tab
+from .desk import Desk, Suite
+from .visitor import SETTINGS, STORED, Visitor, at_site, linked, open_held
+
+# As when the reader, or the browser, clears the site's data.
+CLEARED = """new Promise((resolve) => {
+  const clearing = indexedDB.deleteDatabase("lanternshelf");
+  clearing.onsuccess = () => resolve(true);
+  clearing.onblocked = () => setTimeout(resolve, 20_000, false);
+})"""
+FULL_DISK = (
+    "void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })"
+)
+ASKS = "Nothing connects until you answer"
+
+
+@contextmanager
+def second_tab(desk: Visitor) -> Iterator[Tab]:
+    first = desk.tab
+    desk.tab = Tab(first.driver, desk.origin)
+    try:
+        yield desk.tab
+    finally:
+        first.driver.close()
+        desk.tab = first
+        first.activate()
+
+
+def use_bridge(desk: Visitor, number: int) -> str:
+    line = (desk.net.dir / "bridges.txt").read_text().split()[number]
+    desk.tab.shows("#bridges summary")
+    if not desk.tab.sees("#bridge-lines"):
+        desk.tab.click("#bridges summary")
+    desk.tab.fill("#bridge-lines", line)
+    desk.tab.click("#use-bridges")
+    desk.tab.shows("#bridges-saved", "1 bridge")
+    return line
+
+
+def erase(tab: Tab) -> None:
+    tab.click("#erase")
+    tab.click("#question-yes")
+    tab.shows("#locked", "erased")
+
+
+@at_site
+def it_asks_once_whether_the_line_is_metered(desk: Visitor) -> None:
+    tab = desk.tab
+    erase(tab)
+    desk.visit(f"{desk.origin}/{linked(desk, 'note.md', b'# Quay 4')}")
+    tab.shows("#welcome", ASKS)
+    assert tab.text("#connection") == "Not connected" and not tab.value(STORED)
+    for choice in ("#metered", "#unmetered"):
+        tab.shows(choice, "MB an hour")
+    tab.shows("#trust-line", "could alter it")
+    tab.check_fit()
+    tab.check_accessibility()
+    tab.resize(*NARROW)
+    tab.click("#metered")
+    tab.shows("#lane", "pocket")
+    assert not tab.sees("#welcome")
+    open_held(tab)
+    articles.reads(tab, "h1", "Quay 4")
+    tab.resize(*WIDE)
+    desk.tidy()
+    assert tab.text("#lane") == "pocket" and not tab.sees("#welcome")
+
+
+def paste_bridges(desk: Desk) -> None:
+    tab, lines = desk.tab, (desk.net.dir / "bridges.txt").read_text()
+    tab.click("#bridges summary")
+    tab.click("#use-bridges")
+    tab.shows("#bridges-error", "no bridge's line")
+    tab.fill("#bridge-lines", lines[:60])
+    tab.click("#use-bridges")
+    tab.shows("#bridges-error", "cut short")
+    tab.fill("#bridge-lines", f"> Here: {lines[:70]}\n> {lines[70:]}")
+    tab.click("#use-bridges")
+    tab.shows("#bridges-saved", "3 bridges")
+
+
+def the_local_page_takes_bridges_for_the_next_start(desk: Desk) -> None:
+    paste_bridges(desk)
+    assert desk.tab.sees("#bridges-later") and not desk.tab.sees("#bridged")
+    desk.tab.check_accessibility()
+    desk.reopen("reader")
+    desk.tab.shows("#bridged")
+    desk.tab.click("#bridges summary")
+    desk.tab.click("#no-bridges")
+    desk.tab.click("#question-yes")
+    desk.tab.shows("#bridges-saved", "No bridge")
+    desk.reopen("reader")
+    assert not desk.call("state")["bridged"]
+
+
+@at_site
+def pasted_bridges_are_used_at_once_and_remembered(desk: Visitor) -> None:
+    stories.Feed(desk, "Harbour Post").follow()
+    paste_bridges(desk)
+    desk.tab.shows("#bridged")
+    assert desk.call("state")["feeds"]["count"] == 1
+    desk.tidy()
+    desk.tab.shows("#bridged")
+    desk.look_up(desk.publish(desk.write("far.md", b"# From afar")))
+    articles.reads(desk.tab, "h1", "From afar")
+
+
+@at_site
+def bridges_reach_a_tab_that_was_open_before(desk: Visitor) -> None:
+    """The second tab finds no answer, so it has not started when it is given them."""
+    erase(desk.tab)
+    desk.tidy()
+    assert not desk.call("state")["bridged"] and desk.tab.value(CLEARED)
+    with second_tab(desk) as tab:
+        tab.shows("#welcome", ASKS)
+        paste_bridges(desk)
+    desk.tab.shows("#bridged")
+    desk.await_all_parts()
+
+
+@at_site
+def an_older_tab_brings_back_no_replaced_bridge(desk: Visitor) -> None:
+    use_bridge(desk, 0)
+    with second_tab(desk):
+        newer = use_bridge(desk, 1)
+    desk.choose("reader", starts_fast=False)
+    assert desk.tab.value(STORED)[SETTINGS]["bridges"] == newer
+    desk.tidy()
+
+
+@at_site
+def erasing_stops_the_other_tabs(desk: Visitor) -> None:
+    with second_tab(desk) as tab:
+        tab.shows("#connection", "Connected")
+        erase(tab)
+    desk.tab.shows("#locked", "erased in another tab")
+    assert not desk.tab.value(STORED)
+    desk.tidy()
+
+
+@at_site
+def bridges_outlast_cleared_storage_in_a_tab_that_runs(desk: Visitor) -> None:
+    assert desk.tab.value(CLEARED)
+    line = use_bridge(desk, 2)
+    assert desk.tab.value(STORED)[SETTINGS]["bridges"] == line
+    assert desk.tab.value(CLEARED)
+    desk.choose("desk", starts_fast=True)
+    desk.tidy()
+    assert desk.call("state")["bridged"]
+
+
+@at_site
+def after_bridges_that_could_not_be_stored_it_asks_again(desk: Visitor) -> None:
+    erase(desk.tab)
+    desk.tidy()
+    desk.tab.value(FULL_DISK)
+    use_bridge(desk, 0)
+    desk.tab.shows("#unstored", "could not store your bridges")
+    desk.tab.shows("#bridged")
+    desk.visit(desk.origin)
+    desk.tab.shows("#welcome", ASKS)
+    assert desk.tab.text("#connection") == "Not connected"
+    desk.tidy()
+
+
+SUITES = [
+    Suite(
+        "desk",
+        [
+            pasted_bridges_are_used_at_once_and_remembered,
+            an_older_tab_brings_back_no_replaced_bridge,
+            erasing_stops_the_other_tabs,
+            bridges_outlast_cleared_storage_in_a_tab_that_runs,
+            bridges_reach_a_tab_that_was_open_before,
+            after_bridges_that_could_not_be_stored_it_asks_again,
+            it_asks_once_whether_the_line_is_metered,
+        ],
+        starts_fast=True,
+        is_at_site=True,
+    ),
+    Suite("reader", [the_local_page_takes_bridges_for_the_next_start]),
+]
