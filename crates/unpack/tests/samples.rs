@@ -112,19 +112,31 @@ fn note() -> Vec<u8> {
 }
 
 #[test]
-#[should_panic(expected = "B415:")]
-fn known_bug_b415_a_secret_is_found_in_an_object_of_git() {
+fn a_secret_is_found_in_an_object_of_git() {
     let (note, mut object) = (note(), Vec::new());
     let blob = [format!("blob {}\0", note.len()).as_bytes(), &note].concat();
     let mut packed = flate2::read::ZlibEncoder::new(&blob[..], flate2::Compression::best());
     io::copy(&mut packed, &mut object).unwrap();
-    assert!(finds(&object), "B415: it is missed");
+    assert!(finds(&object));
+
+    // A pack, in which it follows a blob and a difference of each kind.
+    let other = b"\x78\x9c\x4b\x04\x00\x00\x62\x00\x62";
+    let start = [
+        b"PACK\0\0\0\x02\0\0\0\x04\x31",
+        &other[..],
+        b"\x61\x80\x01",
+        other,
+        b"\x71",
+        &[9; 20],
+        other,
+    ]
+    .concat();
+    assert!(finds(&[&start, &b"\xb1\x85\x01"[..], &object].concat()) && !finds(&start));
 }
 
 #[test]
-#[should_panic(expected = "B415:")]
-fn known_bug_b415_a_secret_is_found_in_a_data_address() {
+fn a_secret_is_found_in_a_data_address() {
     let digits = data_encoding::BASE64.encode(&note());
     let page = format!("<a href=\"data:text/plain;base64,{digits}\">note</a>");
-    assert!(finds(page.as_bytes()), "B415: it is missed");
+    assert!(finds(page.as_bytes()));
 }
