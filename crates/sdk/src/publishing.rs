@@ -23,6 +23,7 @@ const CHUNKS_AHEAD: usize = 4;
 impl Source {
     /// What the client of `home` is told of this source. For a pass with an allowance, its size is exact.
     pub fn draft(&self, home: &Home, is_rationed: bool) -> Result<Draft, SourceError> {
+        self.refuse_telling_name()?;
         let reuse = self.resume_in(home)?;
         let draft = Draft {
             ticket: self.ticket(),

@@ -82,7 +82,10 @@ pub fn summarise(
 }
 
 fn names_with_keys(source: &Source) -> impl Iterator<Item = String> {
-    source.files_with_keys().map(|it| printable_path(it.strip_prefix(source.path()).unwrap_or(&it)))
+    source.files_with_keys().map(|path| match source.folder() {
+        Some(_) => printable_path(path.strip_prefix(source.path()).unwrap_or(&path)),
+        None => printable(&source.name),
+    })
 }
 
 /// What readers will be able to search, once the index is built.

@@ -111,20 +111,51 @@ fn a_folder_is_refused_with_an_older_key_anywhere_in_it_unless_that_file_is_allo
 }
 
 #[test]
-fn an_article_may_link_to_a_story_unless_it_is_a_new_edition() {
+fn no_article_file_or_pipe_lets_a_key_out_unless_it_is_named() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");
     client.write("story/memo", "names a source");
     let first = client.publish("story");
-    client.write("first.key", &first);
-    client.write("story/notes.md", format!("Published as {first}"));
-    client.run("publish --dry-run story/notes.md").ok();
-    client.run("publish --dry-run story").fails_with(&["notes.md", "holds a key"]);
-    client.write("story/notes.md", format!("See [part one]({})", first.trim()));
-    assert!(client.run("publish --dry-run story").ok().contains("earlier edition's:\n  notes.md"));
-    client.write("story/index.md", format!("Part one: {first}"));
-    client.publish("story");
-    client.run("publish --yes --base first.key story").fails_with(&["index.md", "holds a key"]);
+    client.write("story/index.md", format!("See [part one]({})", first.trim()));
+    for source in ["story", "story/index.md"] {
+        client.run("publish --yes").arg(source).fails_with(&["index.md", "holds a key"]);
+        let said = client.run("publish --dry-run --allow-keys-in story/index.md").arg(source).ok();
+        assert!(said.contains("earlier edition's:\n  index.md"), "{said}");
+    }
+    let (start, rest) = first.split_at(70);
+    client.write("page.html", format!("<span lang=en>{start}</span><span lang=de>{rest}"));
+    client.run("publish --yes page.html").fails_with(&["holds a key"]);
+    for name in hide(&client, &first) {
+        client.run("publish --yes").arg(name).fails_with(&[name, "holds a key"]);
+        client
+            .shell(&format!("cat {name} | shelf publish --yes -"))
+            .fails_with(&["--allow-keys-in"]);
+    }
+    client.run("publish --yes story/memo").flag("--name", first.trim()).fails_with(&["the name"]);
+    client.run("publish --yes --allow-keys-in zip zip").ok();
+    client.run("publish --yes --allow-keys-in *").flag("--exec", "cat").arg("zip").ok();
+}
+
+#[test]
+fn an_exclusion_that_cannot_apply_stops_the_publish() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    let inner = zipped(&[("sources/Ö.jpg", b"a face")]);
+    client.write("leak/a.zip", zipped(&[("memo.txt", b"text"), ("b.zip", &inner)]));
+    client.write("leak/c.rar", "opaque");
+    client.write("leak/A.jpg", "a face");
+    for (source, pattern, file) in [
+        ("leak/a.zip", "memo.txt", "a.zip"),
+        ("leak", "a.zip/memo.txt", "a.zip"),
+        ("leak", "?.jpg", "a.zip"),
+        ("leak --no-index", "sources", "a.zip"),
+        ("leak", "*.rar/names/*", "c.rar"),
+    ] {
+        let publish = client.run(&format!("publish --dry-run {source} --exclude {pattern}"));
+        publish.fails_with(&["cannot leave out", pattern, file]);
+    }
+    let said = client.run("publish --dry-run leak --exclude /?.jpg --exclude */drafts").ok();
+    assert!(said.contains("A.jpg (excluded)"), "{said}");
 }
 
 #[test]

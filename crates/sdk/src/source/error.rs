@@ -2,7 +2,10 @@
 
 use std::{io, path::PathBuf, process::ExitStatus};
 
-use shelf_format::{folder::FolderError, printable::printable_path};
+use shelf_format::{
+    folder::FolderError,
+    printable::{printable, printable_path},
+};
 
 /// Why a source is refused, or gets no key.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +31,12 @@ pub enum SourceError {
         printable_path(.0)
     )]
     Secret(PathBuf),
+    /// A pipe cannot be searched a second time, to tell a secret from a file key.
+    #[error(
+        "the pipe holds one of Lanternshelf's own secrets, or a file's key. Leave it out. If it is \
+         another story's key, publish with --allow-keys-in '*'"
+    )]
+    PackedInPipe,
     /// The search for secrets broke off, or the source unpacks to too much.
     #[error(
         "{} could not be searched to its end for Lanternshelf's own secrets, so there is no key. \
@@ -65,13 +74,25 @@ pub enum SourceError {
     /// A pattern of entries to leave out cannot be read.
     #[error("cannot use a pattern of what to leave out")]
     BadPattern(#[from] globset::Error),
+    /// The patterns are too many or too long to compile.
+    #[error("the patterns are too many or too long. Use fewer, with `*` for what differs")]
+    LongPatterns,
+    /// A pattern fits, or is aimed at, something inside this file.
+    #[error(
+        "the pattern \"{}\" cannot leave out what is inside {}, which goes whole or not at all. \
+         Remove that from it, or leave all of it out, or give only the paths that you mean",
+        printable(pattern),
+        printable_path(path)
+    )]
+    ExcludeInside { pattern: String, path: PathBuf },
     /// Something other than a folder was given a base.
     #[error("only a folder can be a new edition of another. Publish this without a base")]
     NoEditions,
-    /// A file of a new edition holds a file key.
+    /// A file or pipe holds a file key.
     #[error(
         "{} holds a key. An earlier edition's key opens all that you removed or changed, so leave \
-         it out. If it is another story's, publish with --allow-keys-in and this file's path",
+         it out. If it is another story's, publish with --allow-keys-in and this file's path, or \
+         '*' for a pipe",
         printable_path(.0)
     )]
     HoldsKey(PathBuf),

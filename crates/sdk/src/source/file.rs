@@ -18,6 +18,7 @@ use super::{CHUNK_BYTES, SourceError, unreadable};
 pub(super) struct Snapshot {
     pub(super) size: u64,
     modified: Option<SystemTime>,
+    pub(super) touched: i64,
     /// What a reader of the published file cannot know, so that only this disk can make its ticket.
     identity: u64,
     /// Whether `identity` lasts only until the disk is mounted again.
@@ -38,6 +39,17 @@ pub(super) fn origin(created: NonZeroU64, number: u64) -> Origin {
 pub(super) fn created(found: &Metadata) -> Option<NonZeroU64> {
     let created = found.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
     NonZeroU64::new(created.as_nanos().try_into().ok()?).filter(|it| it.get() % 1_000_000 != 0)
+}
+
+/// When anything about a file last changed. No program can set that back. Only Unix tells it.
+pub(super) fn touched(_found: &Metadata) -> i64 {
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::MetadataExt;
+        _found.ctime().wrapping_mul(1_000_000_000).wrapping_add(_found.ctime_nsec())
+    }
+    #[cfg(not(unix))]
+    0
 }
 
 pub(super) fn is_gone(error: &io::Error) -> bool {
@@ -81,6 +93,7 @@ impl Snapshot {
         Ok(Self {
             size: found.len(),
             modified,
+            touched: touched(&found),
             identity,
             is_renumbered,
             holds_key,
@@ -119,6 +132,20 @@ impl Snapshot {
                 return Ok(());
             }
             send(&buffer[..count]).map_err(SourceError::Cancelled)?;
+        }
+    }
+
+    /// Fails unless the file has the surveyed content.
+    pub(super) fn compare(&self, path: &Path) -> Result<(), SourceError> {
+        match self.read(path, &mut |_| Ok(())) {
+            // Taking away our right to read a file is a change of mode, not of content.
+            Err(SourceError::Unreadable { cause, .. })
+                if cause.kind() == io::ErrorKind::PermissionDenied
+                    && self.looks_like(path.metadata()) =>
+            {
+                Ok(())
+            }
+            result => result,
         }
     }
 

@@ -11,7 +11,7 @@ use shelf_document::{Extracted, Parser};
 use shelf_index::{Builder, Counts, Scratch};
 
 use super::{
-    Source, SourceError, file::Snapshot, keys::TextSearch, open_surveyed, sealed::SealedFile,
+    Source, SourceError, file::Snapshot, open_surveyed, screening::Screening, sealed::SealedFile,
     unreadable,
 };
 use crate::home::Home;
@@ -51,12 +51,12 @@ impl Source {
     /// Indexes a folder's text. A quote or a publish does this by itself, unless it has been done.
     /// Mail, PDFs and Office files need [`serve_if_worker`](crate::serve_if_worker).
     pub fn build_index(&self, home: &Home) -> Result<(), SourceError> {
-        if self.folder().is_none() || self.is_text_searched.get().is_some() {
+        if self.is_text_searched.get().is_some() {
             return Ok(());
         }
         match self.index.get() {
-            Some(_) => self.refuse_keys_in_text()?,
-            None => self.index_files(home)?,
+            None if self.folder().is_some() => self.index_files(home)?,
+            _ => self.screen_files()?,
         }
         // Each thread's heap would keep its share of the sorter through the whole upload.
         shelf_runtime::trim_memory();
@@ -101,9 +101,9 @@ impl Source {
         let outer = Vec::from_iter(names.map(|name| name.as_encoded_bytes())).join(&b'/');
         let file = open_surveyed(path).map_err(unreadable(path))?;
         let (mut text, mut kept) = (builder.file(outer.clone()), Ok(()));
-        let mut keys = TextSearch::of(path);
+        let mut screening = Screening::of(self, path);
         let extracted = parser.extract(&String::from_utf8_lossy(&outer), &file, &mut |told| {
-            keys.take(&told);
+            screening.take(&told);
             match told {
                 Extracted::Text(piece) => kept = text.push(&piece),
                 Extracted::Missing => text.lacks_text(),
@@ -119,7 +119,7 @@ impl Source {
             return Err(SourceError::Changed(path.into()));
         }
         extracted.map_err(unreadable(path))?;
-        keys.finish(self, path)?;
+        screening.finish()?;
         Ok(kept.and_then(|()| text.finish()))
     }
 }

@@ -12,6 +12,7 @@ mod held;
 mod index;
 mod keys;
 mod packed;
+mod screening;
 mod sealed;
 mod secrets;
 mod steps;
@@ -21,6 +22,7 @@ mod tree;
 mod walk;
 
 use std::{
+    collections::BTreeMap,
     ffi::{OsStr, OsString},
     io,
     path::{Path, PathBuf},
@@ -53,6 +55,7 @@ pub struct Source {
     pub name: String,
     path: PathBuf,
     content: Content,
+    may_hold_keys: Excludes,
     /// `None` once it is settled that it goes without one.
     index: OnceLock<Option<Arc<index::BuiltIndex>>>,
     edition: Option<tree::Edition>,
@@ -61,6 +64,8 @@ pub struct Source {
     metered: OnceLock<((usize, bool, bool), u32)>,
     /// Set if it goes on with a publish that version 0.4 or 0.5 began.
     earlier_ticket: OnceLock<Ticket>,
+    /// Set if it goes on with one that 0.6 began.
+    is_from_0_6: OnceLock<()>,
     /// The tokens that it was last said to cost.
     pub(crate) quoted: Mutex<Option<u32>>,
     /// Set once its containers have been searched for secrets.
@@ -90,6 +95,12 @@ impl Source {
     /// The same, with more say in what a folder leaves out. `steps` follows this and later passes.
     pub fn survey_with(path: &Path, choice: Choice, steps: &Steps) -> Result<Self, SourceError> {
         let pipe = Self::untitled(path.into(), Content::Pipe);
+        let pipe = pipe.allowing_keys_in(choice.may_hold_keys.clone());
+        if let Some(pattern) = choice.excludes.patterns().next()
+            && (path == "-" || !path.metadata().map_err(unreadable(path))?.is_dir())
+        {
+            return Err(SourceError::ExcludeInside { pattern: pattern.into(), path: path.into() });
+        }
         if path == "-" {
             let content = stream::Stamp::of_input().map_or(Content::Pipe, Content::Redirected);
             return Ok(Self { content, ..pipe });
@@ -123,6 +134,7 @@ impl Source {
         let source = Self {
             name: name.map_or(pipe.name, Into::into),
             steps: steps.clone(),
+            may_hold_keys: pipe.may_hold_keys,
             ..Self::untitled(real.clone(), content)
         };
         source.refuse_plain_keys().map(|()| source)
@@ -145,11 +157,13 @@ impl Source {
             name: UNTITLED.into(),
             path,
             content,
+            may_hold_keys: Excludes::default(),
             index: OnceLock::new(),
             edition: None,
             steps: Steps::default(),
             metered: OnceLock::new(),
             earlier_ticket: OnceLock::new(),
+            is_from_0_6: OnceLock::new(),
             quoted: Mutex::default(),
             is_searched: OnceLock::new(),
             is_text_searched: OnceLock::new(),
@@ -230,34 +244,26 @@ impl Source {
 
     /// Reads every file again, and fails if any entry has changed, come or gone since the survey.
     pub fn ensure_unchanged(&self) -> Result<(), SourceError> {
-        let compare = |path: &Path, file: &Snapshot| match file.read(path, &mut |_| Ok(())) {
-            // Taking away our right to read a file is a change of mode, not of content.
-            Err(SourceError::Unreadable { cause, .. })
-                if cause.kind() == io::ErrorKind::PermissionDenied
-                    && file.looks_like(path.metadata()) =>
-            {
-                Ok(())
-            }
-            result => result,
-        };
         match self.folder() {
             Some(survey) => {
-                let compare = |(index, file): &_| compare(&survey.path(&self.path, *index), file);
+                let compare =
+                    |(index, file): &(_, Snapshot)| file.compare(&survey.path(&self.path, *index));
                 walk::on_all_cores(&survey.files, ("Comparing", &self.steps), compare)?;
             }
-            None => self.snapshots().try_for_each(|(path, file)| compare(&path, file))?,
+            None => self.snapshots().try_for_each(|(path, file)| file.compare(&path))?,
         }
-        self.ensure_looks_unchanged()
+        self.ensure_looks_unchanged(&mut BTreeMap::new())
     }
 
     /// Returns as soon as the source is seen to change, or with `None` once `running` is dropped.
     /// A publish reads far ahead of what it pays for, so its reads would show a change too late.
     pub fn wait_for_change(&self, running: &mpsc::Receiver<()>) -> Option<SourceError> {
-        let mut pause = WATCH_EVERY;
+        let (mut pause, mut compared) = (WATCH_EVERY, BTreeMap::new());
         while running.recv_timeout(pause) == Err(mpsc::RecvTimeoutError::Timeout) {
             let began = Instant::now();
             // Whatever else is wrong may pass, and the last reading has the last word.
-            if let Some(change) = self.ensure_looks_unchanged().err().filter(SourceError::is_change)
+            if let Some(change) =
+                self.ensure_looks_unchanged(&mut compared).err().filter(SourceError::is_change)
             {
                 return Some(change);
             }
@@ -266,8 +272,11 @@ impl Source {
         None
     }
 
-    /// Goes by names, sizes and times, and reads no file.
-    fn ensure_looks_unchanged(&self) -> Result<(), SourceError> {
+    /// Goes by names, sizes and times, and reads a file only once after each time that it is touched.
+    fn ensure_looks_unchanged(
+        &self,
+        compared: &mut BTreeMap<PathBuf, i64>,
+    ) -> Result<(), SourceError> {
         if matches!(self.content, Content::Redirected(old) if stream::Stamp::of_input() != Some(old))
         {
             return Err(SourceError::Changed("standard input".into()));
@@ -275,18 +284,24 @@ impl Source {
         self.snapshots().try_for_each(|(path, file)| match path.metadata() {
             Err(error) if file::is_gone(&error) => Err(SourceError::Removed(path)),
             Ok(found) if !file.looks_like(Ok(found.clone())) => Err(SourceError::Changed(path)),
+            Ok(found) if file::touched(&found) != *compared.get(&path).unwrap_or(&file.touched) => {
+                compared.insert(path.clone(), file::touched(&found));
+                file.compare(&path)
+            }
             _ => Ok(()),
         })?;
         self.folder().map_or(Ok(()), |survey| survey.ensure_same_entries(&self.path))
     }
 
     fn read(&self, send: &mut impl FnMut(&[u8]) -> io::Result<()>) -> Result<(), SourceError> {
+        let refuses_keys = self.refuses_keys_in(&self.path);
         match &self.content {
-            Content::Pipe => stream::read_pipe(&self.path, send),
-            Content::Redirected(_) => {
-                stream::read_pipe(&self.path, send).and_then(|()| self.ensure_unchanged())
+            Content::Pipe => stream::read_pipe(&self.path, refuses_keys, send),
+            Content::Redirected(_) => stream::read_pipe(&self.path, refuses_keys, send)
+                .and_then(|()| self.ensure_unchanged()),
+            Content::Output(program) => {
+                stream::read_output(&self.path, program, refuses_keys, send)
             }
-            Content::Output(program) => stream::read_output(&self.path, program, send),
             Content::Folder(survey) => self.read_folder(survey, send),
             Content::File(file) => file.read(&self.path, send),
         }
@@ -315,6 +330,26 @@ fn unreadable(path: &Path) -> impl Fn(io::Error) -> SourceError {
 #[cfg(test)]
 mod watch_tests {
     use super::*;
+
+    #[cfg(unix)]
+    #[test]
+    fn an_edit_that_keeps_size_and_time_is_seen_at_once_and_a_change_of_mode_is_none() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "names Ada").unwrap();
+        let (source, old) =
+            (Source::survey(file.path(), false).unwrap(), file.path().metadata().unwrap());
+        let mut compared = BTreeMap::new();
+        for (text, is_change) in [("names Ada", false), ("names XXX", true)] {
+            let before = file::touched(&file.path().metadata().unwrap());
+            // The kernel's clock for files is coarse.
+            while file::touched(&file.path().metadata().unwrap()) == before {
+                std::fs::write(&file, text).unwrap();
+                file.as_file().set_modified(old.modified().unwrap()).unwrap();
+                file.as_file().set_permissions(old.permissions()).unwrap();
+            }
+            assert_eq!(source.ensure_looks_unchanged(&mut compared).is_err(), is_change);
+        }
+    }
 
     #[test]
     fn a_large_folder_is_not_left_unwatched_for_long() {

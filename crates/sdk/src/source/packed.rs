@@ -41,7 +41,7 @@ impl Source {
                 })
             };
             let mut sought = secrets;
-            sought.file_keys = self.folder().is_some();
+            sought.file_keys = self.refuses_keys_in(path);
             match packs(sought) {
                 Ok(true) if sought.file_keys && matches!(packs(secrets), Ok(false)) => {
                     self.refuse_key_in(path)
@@ -64,7 +64,8 @@ impl Source {
         if self.size().is_some() {
             return self.read_chunks(send);
         }
-        let ((copies, chunks), sought) = (mpsc::sync_channel(1), bare_secret(home));
+        let ((copies, chunks), mut sought) = (mpsc::sync_channel(1), bare_secret(home));
+        sought.file_keys = self.refuses_keys_in(self.path());
         let search = move || {
             let mut stream = Chunks { chunks, current: io::Cursor::default() };
             let start = start_of(&mut stream)?;
@@ -75,7 +76,10 @@ impl Source {
         thread::scope(|scope| {
             let mut search = Some(scope.spawn(search));
             let mut verdict = || match search.take() {
-                Some(search) => judge(self.path(), search.join().expect("it does not panic")),
+                Some(search) => match search.join().expect("it does not panic") {
+                    Ok(true) if sought.file_keys => Err(SourceError::PackedInPipe),
+                    packs => judge(self.path(), packs),
+                },
                 None => Ok(()),
             };
             let mut refusal = None;

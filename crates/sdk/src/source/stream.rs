@@ -35,12 +35,13 @@ impl Stamp {
 /// Reads the pipe at `path`, where `-` is standard input.
 pub(super) fn read_pipe(
     path: &Path,
+    refuses_keys: bool,
     send: &mut impl FnMut(&[u8]) -> io::Result<()>,
 ) -> Result<(), SourceError> {
     if path == "-" {
-        copy(io::stdin(), path, send)
+        copy(io::stdin(), path, refuses_keys, send)
     } else {
-        copy(File::open(path).map_err(unreadable(path))?, path, send)
+        copy(File::open(path).map_err(unreadable(path))?, path, refuses_keys, send)
     }
 }
 
@@ -74,6 +75,7 @@ impl Program {
 pub(super) fn read_output(
     program: &Path,
     command: &Program,
+    refuses_keys: bool,
     send: &mut impl FnMut(&[u8]) -> io::Result<()>,
 ) -> Result<(), SourceError> {
     let cannot_run = |cause| SourceError::CannotRun { program: program.into(), cause };
@@ -86,7 +88,7 @@ pub(super) fn read_output(
     let output = child.stdout.take().expect("its output is piped");
     *state = State::Running(child);
     drop(state);
-    let copied = copy(output, program, send);
+    let copied = copy(output, program, refuses_keys, send);
     let was_read_whole = matches!(copied, Ok(()) | Err(SourceError::EmptyPipe));
     if !was_read_whole {
         command.end();
@@ -114,9 +116,11 @@ pub(super) fn is_descriptor(path: &Path) -> bool {
 fn copy(
     mut pipe: impl Read,
     name: &Path,
+    refuses_keys: bool,
     send: &mut impl FnMut(&[u8]) -> io::Result<()>,
 ) -> Result<(), SourceError> {
     let (mut chunk, mut search) = (Vec::new(), Search::default());
+    let mut keys = refuses_keys.then(|| Search::new(true));
     for is_first in (0..).map(|number: u64| number == 0) {
         chunk.clear();
         let read = (&mut pipe).take(CHUNK_BYTES as u64).read_to_end(&mut chunk);
@@ -124,7 +128,7 @@ fn copy(
             // Most likely the program before us failed, and a key would say that all went well.
             0 if is_first => return Err(SourceError::EmptyPipe),
             0 => break,
-            _ if search.push(&chunk) => break,
+            _ if search.push(&chunk) || keys.as_mut().is_some_and(|it| it.push(&chunk)) => break,
             count => {
                 send(&chunk).map_err(SourceError::Cancelled)?;
                 // A terminal would be asked for more after its end of input.
@@ -134,5 +138,9 @@ fn copy(
             }
         }
     }
-    if search.finish() { Err(SourceError::Secret(name.into())) } else { Ok(()) }
+    match (search.finish(), keys.is_some_and(Search::finish)) {
+        (true, _) => Err(SourceError::Secret(name.into())),
+        (_, true) => Err(SourceError::HoldsKey(name.into())),
+        _ => Ok(()),
+    }
 }

@@ -3,11 +3,11 @@
 //! The ticket comes of what only this disk knows of the source, so once that is deleted nobody can
 //! work the ticket out again, not even from the published file.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use shelf_client::{Likeness, Reuse, Ticket};
 
-use super::{Source, SourceError, file::Snapshot};
+use super::{Source, SourceError, Survey, file::Snapshot};
 use crate::{checkpoint, home::Home};
 
 /// Which files' times and numbers are in a ticket that names one state of a source.
@@ -24,8 +24,29 @@ impl Source {
     /// Names this source for a resume. A pipe has none.
     ///
     /// It stays the same when the source is touched, renamed or written to, if the disk keeps a
-    /// fine time of each file's creation. Elsewhere it names this exact state.
+    /// fine time of each file's creation. Elsewhere it names this exact state. Each selection of
+    /// a source has its own, so that publishing one leaves the others' paid work and keys alone.
     pub fn ticket(&self) -> Option<Ticket> {
+        let whole = self.ticket_of_any_selection()?;
+        if self.earlier_ticket.get().is_some() || self.is_from_0_6.get().is_some() {
+            return Some(whole);
+        }
+        let mut ticket = blake3::Hasher::new_derive_key("lanternshelf 7 selection ticket");
+        let is_own_name = self.path.file_name().is_some_and(|it| it.to_string_lossy() == self.name);
+        let name = if is_own_name { "" } else { &self.name };
+        ticket.update(&whole).update(blake3::hash(name.as_bytes()).as_bytes());
+        if let Some(Survey { choice, .. }) = self.folder() {
+            let is_unindexed = matches!(self.index.get(), Some(None));
+            ticket.update(&[choice.hidden.into(), is_unindexed.into()]);
+            for pattern in BTreeSet::from_iter(choice.excludes.patterns()) {
+                ticket.update(blake3::hash(pattern.as_bytes()).as_bytes());
+            }
+        }
+        Some(ticket.finalize().into())
+    }
+
+    /// Version 0.6 used it as it is.
+    fn ticket_of_any_selection(&self) -> Option<Ticket> {
         // Even one stack is resumed, since its token may have been spent.
         self.size()?;
         let ticket = self.earlier_ticket.get().copied().or_else(|| self.lasting_ticket());
@@ -49,8 +70,18 @@ impl Source {
             }
         }
         self.build_index(home)?;
-        let saved = self.ticket().and_then(|ticket| checkpoint::peek(home, &ticket));
-        saved.map_or(Ok(Reuse::ALL), |saved| self.reuse_of(&saved))
+        let saved = |ticket: Option<Ticket>| checkpoint::peek(home, &ticket?);
+        if let Some(own) = saved(self.ticket()) {
+            return self.reuse_of(&own);
+        }
+        match saved(self.ticket_of_any_selection()).map(|it| self.reuse_of(&it)).transpose()? {
+            // It may be another selection's.
+            None | Some(Reuse::Nothing) => Ok(Reuse::ALL),
+            Some(reuse) => {
+                self.is_from_0_6.get_or_init(|| ());
+                Ok(reuse)
+            }
+        }
     }
 
     /// The ticket of what has taken this source's place, as an editor's new file does, if that can
@@ -119,7 +150,10 @@ impl Source {
 mod tests {
     use std::{fs, time::UNIX_EPOCH};
 
-    use super::{super::Content, *};
+    use super::{
+        super::{Choice, Content, Excludes},
+        *,
+    };
 
     #[test]
     fn a_publish_that_0_4_or_0_5_began_from_a_card_keeps_its_ticket() {
@@ -146,6 +180,32 @@ mod tests {
             source.resume_in(&home).unwrap();
             assert_eq!(source.ticket(), Some(earlier));
         }
+    }
+
+    #[test]
+    fn each_selection_has_its_own_ticket_and_goes_on_with_what_0_6_began() {
+        let [folder, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fs::write(folder.path().join("memo"), "text").unwrap();
+        let select = |hidden, patterns: &[&str]| {
+            let patterns = Vec::from_iter(patterns.iter().map(ToString::to_string));
+            let choice =
+                Choice { hidden, excludes: Excludes::new(&patterns).unwrap(), ..Choice::default() };
+            Source::survey_with(folder.path(), choice, &Default::default()).unwrap()
+        };
+        let [plain, unindexed, mut named] = [(); 3].map(|()| select(false, &[]));
+        unindexed.leave_unindexed();
+        named.name = "Part one".into();
+        let all = [&plain, &unindexed, &named, &select(true, &[]), &select(false, &["a", "b"])];
+        assert_eq!(BTreeSet::from(all.map(Source::ticket)).len(), all.len());
+        assert_eq!(select(false, &["b/", "./a"]).ticket(), all[4].ticket());
+
+        let (home, earlier) = (Home::at(home.path()).unwrap(), plain.lasting_ticket().unwrap());
+        home.create().unwrap();
+        fs::create_dir(home.checkpoints_path()).unwrap();
+        let name = checkpoint::name(&home.secret().unwrap(), &earlier);
+        fs::write(home.checkpoints_path().join(name), "").unwrap();
+        plain.resume_in(&home).unwrap();
+        assert_eq!(plain.ticket(), Some(earlier));
     }
 
     #[test]

@@ -90,6 +90,7 @@ impl Survey {
         if survey.names().any(secrets::are_in) {
             return Err(SourceError::Secret(root.into()));
         }
+        survey.refuse_excludes_inside_files(root)?;
         // Only now are files read, so that a folder which is too large is refused quickly.
         survey.choice.ensure_affordable(|| survey.stored_bytes_min(root))?;
         let sizes = survey.manifest.entries().iter().map(|entry| entry.size()).enumerate();
@@ -129,6 +130,21 @@ impl Survey {
             idle.retain(|pattern| !fitting.contains(pattern));
         }
         idle
+    }
+
+    /// Goes by the patterns alone, so it holds for archives of any kind.
+    fn refuse_excludes_inside_files(&self, root: &Path) -> Result<(), SourceError> {
+        let entries = self.manifest.entries();
+        for pattern in self.idle_excludes(root) {
+            for start in Excludes::on_the_way_of(pattern) {
+                let files = (0..entries.len()).filter(|index| entries[*index].size().is_some());
+                let mut paths = files.map(|index| self.path(root, index));
+                if let Some(path) = paths.find(|it| !start.fitting(root, it).is_empty()) {
+                    return Err(SourceError::ExcludeInside { pattern: pattern.into(), path });
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn stored_bytes_min(&self, root: &Path) -> u64 {

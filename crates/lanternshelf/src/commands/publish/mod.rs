@@ -18,7 +18,6 @@ use shelf_format::{
     FileKey, STRIPE_DATA_BYTES,
     layout::NAME_BYTES_MAX,
     printable::{printable, printable_path},
-    secrets,
 };
 use shelf_runtime::{
     disk::place_of,
@@ -90,8 +89,8 @@ pub struct Args {
     base: Option<PathBuf>,
     // None by default, since an earlier edition's key opens what was removed. Name a file that
     // links to another story (journal/keys-in-editions.md).
-    /// Let a folder's files that fit this pattern hold other stories' keys
-    #[arg(long, value_name = "GLOB", conflicts_with = "exec")]
+    /// Let the files that fit this pattern hold other stories' keys. For a pipe, give '*'
+    #[arg(long, value_name = "GLOB")]
     allow_keys_in: Vec<String>,
     /// Also show the key as a QR code, on standard error
     #[arg(long)]
@@ -236,13 +235,14 @@ fn survey(
     let choice = Choice { hidden: args.hidden, outputs, excludes, may_hold_keys, stored_bytes_max };
     let mut source = match &args.path {
         Some(path) => Source::survey_with(path, choice, steps)?,
-        None => Source::output_of(args.exec[0].clone().into(), args.exec[1..].to_vec()),
+        None => Source::output_of(args.exec[0].clone().into(), args.exec[1..].to_vec())
+            .allowing_keys_in(choice.may_hold_keys),
     };
     if let Some(name) = &args.name {
         ensure!(name.len() <= NAME_BYTES_MAX, PublishError::NameTooLong);
         source.name.clone_from(name);
     }
-    ensure!(!secrets::are_in(source.name.as_bytes()), SourceError::Secret("the name".into()));
+    source.refuse_telling_name()?;
     for pattern in source.folder().iter().flat_map(|survey| survey.idle_excludes(source.path())) {
         eprintln!("warning: nothing in the folder fits --exclude {}", printable(pattern));
     }
