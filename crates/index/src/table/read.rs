@@ -88,7 +88,8 @@ impl<R: Ranged> Table<R> {
             Ok(Guide { block: Block { key, place }, covered, leaves: Vec::new() })
         });
         let (guides, leaves) = (guides.collect::<Result<_>>()?, BTreeMap::new());
-        let is_proven = !free.is_empty() && front[..root_start].ends_with(&[PROVEN]);
+        let is_proven =
+            !free.is_empty() && front.get(..root_start).is_some_and(|it| it.ends_with(&[PROVEN]));
         Ok(Self { source, counts, is_proven, tail, guides, leaves, guides_cost: 0, leaves_cost: 0 })
     }
 
