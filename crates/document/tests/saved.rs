@@ -106,6 +106,7 @@ fn a_document_marks_deletions_notes_and_raised_digits_where_they_stand() {
             We paid Viktor[comment 1] Orlov[footnote 1] in March.\n\
             It cost 10⁶ francs.\n1. Pay\n2. Deny\n(a) Twice\n";
         assert!(text.starts_with(start) && has_the_table(&text), "{name}: {text:?}");
+        assert!(text.contains("\nIn Vaduz.\n"), "{name}: {text:?}");
         assert!(text.replace('\t', "").contains("\n[footnote 1] Unconfirmed"), "{name}: {text:?}");
     }
 }
@@ -237,6 +238,9 @@ fn a_part_that_nobody_knows_is_read_or_else_counted() {
         .with(SHEET, "<sheetData>", "<new>zebra</new><sheetData>")
         .is_whole_with(&["zebra"]);
     saved("fees.ods").with("content.xml", "Vaduz", "<![CDATA[zebra]]>").is_whole_with(&["zebra"]);
+    saved("report.odt")
+        .with("content.xml", "Nobody", "<text:creation-date>June</text:creation-date>")
+        .is_whole_with(&["June knew"]);
     let deep = format!("<w:body>{}", "<w:sdt>".repeat(100_000));
     assert!(saved("report.docx").with(BODY, "<w:body>", &deep).is_counted_and_warned_of());
 }

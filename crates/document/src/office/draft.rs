@@ -77,7 +77,12 @@ impl Draft {
 
     /// Text that is only searched, and is no part of its sentence.
     pub fn spare(&mut self, text: &str) {
-        self.asides.extend([Piece::Gap(Gap::Line), Piece::Text(text.into(), Look::spare())]);
+        match self.asides.last_mut() {
+            Some(Piece::Text(last, look)) if *look == Look::spare() => last.extend(["\n", text]),
+            _ => {
+                self.asides.extend([Piece::Gap(Gap::Line), Piece::Text(text.into(), Look::spare())])
+            }
+        }
     }
 
     pub fn slide(&mut self, is_hidden: bool) {

@@ -129,6 +129,14 @@ impl<'a, 'p> Walk<'a, 'p> {
         let id = element.get("change-id").or(element.get("id")).unwrap_or_default();
         match name {
             _ if CODES.contains(&name) && !self.is_in_paragraph => {}
+            "fieldmark" if element.get("type").is_some_and(|it| it.ends_with("DROPDOWN")) => {
+                let settings =
+                    |name| element.children().filter(move |it| it.get("name") == Some(name));
+                let chosen = settings("Dropdown_Selected").find_map(|it| it.number("value"));
+                let entry = settings("Dropdown_ListEntry").nth(chosen.unwrap_or(0));
+                self.draft.text(entry.and_then(|it| it.get("value")).unwrap_or_default(), look);
+                self.content(element, look);
+            }
             "fieldmark" if element.get("type").is_some_and(|it| it.ends_with("CHECKBOX")) => {
                 let is_ticked = element.children().any(|it| it.get("value") == Some("true"));
                 self.draft.text(if is_ticked { "☒" } else { "☐" }, look);

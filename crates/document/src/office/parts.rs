@@ -81,32 +81,42 @@ pub fn read_rest(package: &mut Package, draft: &mut Draft) {
             super::embedded(package, draft, &path);
             continue;
         }
-        let mut part = package.tree(&path);
-        // There an element's name says nothing about its text.
-        if path.starts_with("customxml/") {
-            spare_all(&part, draft);
-            continue;
-        }
-        let mut walk = Walk::new(package, draft);
-        if matches!(
-            &*part.name,
-            "sldMaster" | "sldLayout" | "notesMaster" | "handoutMaster" | "theme"
-        ) {
-            // A template's pictures are its backgrounds, and "Click to edit" is nobody's text.
-            walk.area = Some(0.0);
-            drop_placeholders(&mut part, &|it| {
-                !matches!(it.get("type"), Some("hdr" | "ftr"))
-                    && it.get("hasCustomPrompt").is_none()
-            });
-        }
-        let kind = match &*part.name {
-            "hdr" => Some("header"),
-            "ftr" => Some("footer"),
-            "dataModel" => Some("diagram"),
-            "footnotes" | "endnotes" | "comments" => Some("note"),
-            _ => None,
-        };
-        aside(&mut walk, &part, kind);
+        package.stream(&path, |package, xml, root| {
+            let is_template = matches!(
+                &*root.name,
+                "sldMaster" | "sldLayout" | "notesMaster" | "handoutMaster" | "theme"
+            );
+            let kind = match &*root.name {
+                "hdr" => Some("header"),
+                "ftr" => Some("footer"),
+                "dataModel" => Some("diagram"),
+                "footnotes" | "endnotes" | "comments" => Some("note"),
+                _ => None,
+            };
+            let mut walk = Walk::new(package, draft);
+            // It may be as long as a sheet.
+            if root.name == "pivotCacheRecords" {
+                while let Some(record) = xml.enter() {
+                    walk.element(&xml.fill(record), Look::spare());
+                }
+                return;
+            }
+            let mut part = xml.fill(root);
+            if is_template {
+                // Its pictures are backgrounds, and "Click to edit" is nobody's text.
+                walk.area = Some(0.0);
+                drop_placeholders(&mut part, &|it| {
+                    !matches!(it.get("type"), Some("hdr" | "ftr"))
+                        && it.get("hasCustomPrompt").is_none()
+                });
+            }
+            // In a program's own data, an element's name says nothing about its text.
+            if path.starts_with("customxml/") {
+                spare_all(&part, walk.draft)
+            } else {
+                aside(&mut walk, &part, kind)
+            }
+        });
     }
 }
 
