@@ -126,7 +126,9 @@ def a_search_shows_snippets_and_what_it_lacks(desk: Desk) -> None:
     tab.fill("#filter", "nowhere")
     tab.press(Keys.ENTER)
     tab.shows("#matches", "0 files")
-    assert tab.sees("#not-indexed")
+    tab.shows("#not-indexed", "names were not searched")
+    tab.click("#search-names")
+    tab.shows("#not-indexed", "Names inside zips and mail were not searched")
 
 
 SUITES = [

@@ -101,11 +101,31 @@ def wide_rows_above_long_tables_are_laid_out(desk: Desk) -> None:
     check_fit(desk.tab)
 
 
+def imported_styles_are_used(desk: Desk) -> None:
+    tab = desk.tab
+    sheets = {
+        "a": "/* @import 'no.css'; */ @import url(more/b.css); @import 'c.css' print;",
+        "more/b": ".owed::before{content:'-'}",
+        "c": ".owed::before{content:'+'}",
+    }
+    for name, rules in sheets.items():
+        desk.write(f"imports/css/{name}.css", rules.encode())
+    text = b"<style>@import 'css/a.css';</style><p class=owed>500"
+    page = desk.write("imports/index.html", text)
+    desk.look_up(desk.publish(page.parent))
+    reads(tab, "p", "500")
+    tab.until("!document.querySelector('#viewer .notice')")
+    assert styled(tab, ".owed", "content", "::before") == '"-"'
+    desk.look_up(desk.publish(page))
+    tab.shows("#viewer .notice", "style sheets are not here")
+
+
 SUITES = [
     Suite(
         "desk",
         [
             figures_read_as_their_styles_set_them,
+            imported_styles_are_used,
             a_disguised_button_does_nothing_unasked,
             wide_rows_above_long_tables_are_laid_out,
         ],

@@ -28,7 +28,8 @@ pub enum Target {
 }
 
 impl Target {
-    pub(crate) fn of_link(address: &str) -> Self {
+    /// What `address` names, as an article or a style sheet spells it.
+    pub fn of_link(address: &str) -> Self {
         let address = address.trim();
         let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
         let path = address.split(['?', '#']).next().unwrap_or_default();

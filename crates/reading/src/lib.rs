@@ -111,6 +111,7 @@ impl Room {
             "front" => self.run(body, article::front),
             "article" => self.run(body, article::article),
             "article-file" => self.run(body, article::used_file),
+            "article-imports" => self.run(body, article::imports),
             "document" => self.run(body, documents::show),
             "pdf" => self.run(body, pdf::page),
             "pdf-texts" => self.run(body, pdf::texts),

@@ -9,18 +9,21 @@ import { bytes, counted, decoded } from "./format.js";
 import { make, setText } from "./view.js";
 
 const FILES_MAX = 200;
+const IMPORTS_MAX = 20;
 const BYTES_MAX = 200_000_000;
 /** A small file can unpack to gigabytes. */
 const PIXELS_MAX = 50_000_000;
 const ALL_PIXELS_MAX = 500_000_000;
 const PAST_LIMIT = "Picture not shown: the article has too many, or too large";
 
-/** `picture` gives the stand-in for an `img`, `sheet` asks for a sheet's text, and `start` loads them all. `offer` goes on the page. */
-export function supplier(place, { isHere, fewFiles, isStyled }, signal) {
+/** `picture` gives the stand-in for an `img`, `sheet` asks for a sheet's text, `start` loads them all, and `imported` asks for a sheet after that. `offer` goes on the page. */
+export function supplier(place, entry, { isHere, fewFiles, isStyled }, signal) {
   /** By entry, or by content. Each has the spots where it is shown, or what takes its text. */
   const used = new Map();
   const offer = make("p", { hidden: true });
-  let [count, size, pixels] = [0, 0, 0];
+  let [count, size, pixels, imports, offered] = [0, 0, 0, 0, []];
+  /** The content of each file that is fetched unasked, since a sheet may turn out to import it. */
+  const arrivals = new Map(fewFiles?.map((entry) => [entry, Promise.withResolvers()]));
 
   /** Null if it is past the limits. */
   function use({ file, data }) {
@@ -45,6 +48,17 @@ export function supplier(place, { isHere, fewFiles, isStyled }, signal) {
     if (target.isSheet) use(target)?.readers.push(reader);
   }
 
+  /** `from` is the sheet that names it, unless the article does. */
+  async function imported(from, address, reader) {
+    if (++imports > IMPORTS_MAX) return;
+    const [target] = await call("article-imports", { ...place, entry, sheet: from?.entry, addresses: [address] }, { signal }).catch(() => []);
+    if (!target?.isSheet) return;
+    const wanted = { file: target.file, spots: [], readers: [(text) => reader(text, target.file)] };
+    if (isHere) load([wanted]);
+    else if (arrivals.has(target.file.entry)) show({ ...wanted, data: await arrivals.get(target.file.entry).promise });
+    else propose([wanted]);
+  }
+
   async function show({ file, data, spots = [], readers = [] }) {
     const fail = (text) => spots.forEach(({ status }) => setText(status, text));
     try {
@@ -54,6 +68,7 @@ export function supplier(place, { isHere, fewFiles, isStyled }, signal) {
       if (!signal.aborted && !(error instanceof Locked)) fail(`Picture not shown: ${error.message}`);
       return false;
     }
+    arrivals.get(file?.entry)?.resolve(data);
     if (file?.size === null) size += data.length;
     for (const reader of readers) reader(new TextDecoder().decode(decoded(data)));
     if (spots.length === 0) return true;
@@ -72,14 +87,14 @@ export function supplier(place, { isHere, fewFiles, isStyled }, signal) {
   }
 
   function propose(pending) {
-    const wanted = pending.filter(({ spots }) => spots);
+    const wanted = (offered = offered.concat(pending.filter(({ spots }) => spots)));
     if (wanted.length === 0) return;
     const total = wanted.reduce((sum, { file }) => sum + file.size, 0);
     // The files of a large folder are not looked up before the reader asks.
     const isSized = wanted.every(({ file }) => file.size !== null);
     const accept = () => {
       offer.nextElementSibling.focus({ preventScroll: true });
-      offer.hidden = true;
+      [offer.hidden, offered] = [true, []];
       load(wanted);
     };
     const sheets = wanted.filter(({ readers }) => readers.length > 0).length;
@@ -96,7 +111,7 @@ export function supplier(place, { isHere, fewFiles, isStyled }, signal) {
     else propose(files);
   }
 
-  return { picture, sheet, start, offer };
+  return { picture, sheet, imported, start, offer };
 }
 
 function put({ src }, { element, image }) {

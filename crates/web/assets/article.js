@@ -1,6 +1,7 @@
 // Shows an article in a sandboxed frame. It comes as a list of parts, so no markup is parsed here.
 
 import { call, loadFrame } from "./api.js";
+import { withImports } from "./article-imports.js";
 import { supplier } from "./article-files.js";
 import { aside, linker, marked } from "./article-links.js";
 import { counted } from "./format.js";
@@ -26,7 +27,7 @@ export async function showArticle(place, file, note, actions, signal) {
   if (article.refused) throw new Refused(article.refused);
   const { isStyled, isPlain, hasQuirks } = article;
   const frame = make("iframe", { title: "The article", sandbox: "allow-same-origin" });
-  const files = supplier(place, article, signal);
+  const files = supplier(place, file.entry, article, signal);
   const caption = make("p", { className: "quiet" }, place.review ? PREVIEW_CAPTION : CAPTION, isStyled && STYLED, article.leftOut && LEFT_OUT);
   const box = make("div", { className: isStyled ? "article styled" : "article" }, files.offer, frame, caption);
   await loadFrame(frame, hasQuirks && !isPlain, () => note.after(box));
@@ -69,8 +70,9 @@ function style(inside, { sheets, targets }, files, onChange) {
       if (!/@import/i.test(text)) lacking.delete(sheet);
     };
     lacking.add(sheet);
-    if ("text" in source) fill(source.text);
-    else files.sheet(targets[source.link], (text) => (fill(text), onChange()));
+    const take = (text, file) => withImports(text, file, files, (all) => (fill(all), queueMicrotask(onChange)));
+    if ("text" in source) take(source.text);
+    else files.sheet(targets[source.link], (text) => take(text, targets[source.link].file));
     return sheet;
   });
   return lacking;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use data_encoding::BASE64;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_article::{Error, Format, SOURCE_BYTES_MAX, WORKER_COMMAND, parse_confined};
+use shelf_article::{Error, Format, SOURCE_BYTES_MAX, Target, WORKER_COMMAND, parse_confined};
 
 pub use self::files::{Draft, Preview};
 use self::files::{Files, Place};
@@ -69,6 +69,26 @@ pub async fn article(room: Arc<Room>, wanted: Wanted) -> Answer {
         })
     };
     Ok(room.host().blocking(describe).await)
+}
+
+#[derive(Deserialize)]
+pub struct Imports {
+    #[serde(flatten)]
+    article: Wanted,
+    /// The style sheet that names them, unless the article does.
+    sheet: Option<usize>,
+    addresses: Vec<String>,
+}
+
+/// The targets of a style sheet's imports. It reads none of them.
+pub async fn imports(room: Arc<Room>, wanted: Imports) -> Answer {
+    let files = Files::at(&room, &wanted.article.place)?;
+    let path = files.entries().path(wanted.article.entry)?;
+    let from = files.entries().path(wanted.sheet.or(wanted.article.entry))?;
+    // The same part of the list as for the article, so that no fetch depends on what it names.
+    let around = files.surroundings(&path).await.map_err(|error| room.refusal(error))?;
+    let named = Vec::from_iter(wanted.addresses.iter().map(|it| Target::of_link(it)));
+    Ok(targets::describe(&named, files.entries(), &around, &from, &[]))
 }
 
 /// A picture or a style sheet of the folder, in Base64.
