@@ -31,6 +31,7 @@ pub fn has_encoded_part(text: &str) -> bool {
             r"^(?:begin(?:-base64)? [0-7]{3,4} |=ybegin )|converted with BinHex|-----BEGIN PGP MESSAGE",
             // UTF-16 with no byte order mark, and ISO 2022, pass for UTF-8.
             r"\x00|\x1b\$",
+            r"data:[\w/+.-]+;base64,",
             r"^(?:\{\\rtf|%PDF-|%!PS)",
         ];
         pattern(&format!("(?m-u){}", signs.join("|")))

@@ -241,6 +241,12 @@ fn a_part_that_nobody_knows_is_read_or_else_counted() {
     saved("report.odt")
         .with("content.xml", "Nobody", "<text:creation-date>June</text:creation-date>")
         .is_whole_with(&["June knew"]);
+    saved("fees.xlsx")
+        .with("xl/sharedStrings.xml", "</sst>", "<si><t>unused</t></si></sst>")
+        .is_whole_with(&["unused"]);
+    let initial =
+        "<w:body><w:p><w:pPr><w:framePr w:dropCap='drop'/></w:pPr><w:r><w:t>S</w:t></w:r></w:p>";
+    saved("report.docx").with(BODY, "<w:body>", initial).is_whole_with(&["Snobody knew"]);
     let deep = format!("<w:body>{}", "<w:sdt>".repeat(100_000));
     assert!(saved("report.docx").with(BODY, "<w:body>", &deep).is_counted_and_warned_of());
 }
@@ -301,7 +307,12 @@ fn words_are_found_through_readings_marks_tags_and_escapes() {
     ] {
         File(name, text.into()).is_whole_with(phrases);
     }
-    for coded in ["\x1b$)C\x0e0!", "\nbegin 644 a.pdf\n", "\n{\\rtf1 M\\'fcller}"] {
+    for coded in [
+        "\x1b$)C\x0e0!",
+        "\nbegin 644 a.pdf\n",
+        "data:image/png;base64,AA",
+        "\n{\\rtf1 M\\'fcller}",
+    ] {
         for before in [0, (60 << 10) - 3] {
             assert!(File("a.txt", (" ".repeat(before) + coded).into()).is_counted_and_warned_of());
         }

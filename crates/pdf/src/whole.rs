@@ -56,6 +56,7 @@ fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> (String, b
     let is_whole = are_letters_known(&read)
         && !has_outlines
         && read.pictures.iter().all(|it| is_written_on(*it, &read));
+    let read = if are_letters_known(&read) { read } else { transcriber.guess(page) };
     let text = text::readings(&fields::with_values(read.words, stale));
     let notes = annotations::notes(page, false).0;
     (notes.iter().fold(text, |text, note| text + "\n" + &note.text), is_whole)

@@ -92,12 +92,14 @@ pub struct Walk<'a, 'p> {
     pub area: Option<f64>,
     /// The instruction of the field that is being read.
     instruction: String,
+    /// Word keeps a large initial in a paragraph of its own.
+    follows_initial: bool,
 }
 
 impl<'a, 'p> Walk<'a, 'p> {
     pub fn new(package: &'a mut Package<'p>, draft: &'a mut Draft) -> Self {
         let (styles, notes, instruction) = Default::default();
-        Self { package, draft, styles, notes, area: None, instruction }
+        Self { package, draft, styles, notes, area: None, instruction, follows_initial: false }
     }
 
     pub fn element(&mut self, element: &Element, mut look: Look) {
@@ -210,7 +212,7 @@ impl<'a, 'p> Walk<'a, 'p> {
     }
 
     fn paragraph(&mut self, paragraph: &Element, look: Look) {
-        self.draft.gap(Gap::Line);
+        self.draft.gap(if self.follows_initial { Gap::None } else { Gap::Line });
         let is_gone = paragraph.at("pPr/rPr/del").or(paragraph.at("pPr/rPr/moveFrom")).is_some();
         if !is_gone
             && !look.is_spare
@@ -220,7 +222,9 @@ impl<'a, 'p> Walk<'a, 'p> {
             self.draft.gap(Gap::Space);
         }
         self.content(paragraph, look);
-        self.draft.gap(Gap::Line);
+        let initial = paragraph.at("pPr/framePr").and_then(|it| it.get("dropCap"));
+        self.follows_initial = initial.is_some_and(|it| it != "none");
+        self.draft.gap(if self.follows_initial { Gap::None } else { Gap::Line });
     }
 
     /// Most fields store what they show. These keep it in their instruction, or in a list.

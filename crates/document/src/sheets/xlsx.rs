@@ -34,7 +34,7 @@ pub fn read(package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
     if let Some(path) = shared {
         package.stream(&path, |_, xml, _| {
             while let Some(item) = xml.enter() {
-                strings.push(string(&xml.fill(item)));
+                strings.push((string(&xml.fill(item)), false));
             }
         });
     }
@@ -48,6 +48,7 @@ pub fn read(package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
             _ => package.note(Coverage::Partial),
         }
     }
+    book.strings.iter().filter(|it| !it.1).for_each(|it| book.sink.spare(&it.0.shown));
     book.spare(package, &root);
     package.note(book.formats.coverage);
     Ok(())
@@ -64,7 +65,8 @@ fn formats(book: &Element, styles: &Element) -> Formats {
 }
 
 struct Book<'a> {
-    strings: Vec<Cell>,
+    /// Each with whether a cell has used it.
+    strings: Vec<(Cell, bool)>,
     formats: Formats,
     sink: &'a mut dyn Sink,
 }
@@ -146,7 +148,9 @@ impl Book<'_> {
                 None => Cell::default(),
             },
             ("s", index) => {
-                let Cell { shown, others } = self.strings.get(index.parse::<usize>().ok()?)?;
+                let (Cell { shown, others }, is_used) =
+                    self.strings.get_mut(index.parse::<usize>().ok()?)?;
+                *is_used = true;
                 self.formats.text(Cell { shown: shown.clone(), others: others.clone() }, style)
             }
             ("b", value) => Cell::of_truth(!matches!(value, "0" | "false")),

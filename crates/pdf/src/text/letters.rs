@@ -64,6 +64,8 @@ pub struct Fonts {
     /// The built-in fonts that have stood in for one that the file does not bring.
     substitutes: Arc<Mutex<Vec<FontData>>>,
     shapes: HashMap<u128, Shape>,
+    /// Whether to take a nameless glyph for the one that TeX has under its number.
+    pub are_guessed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -204,6 +206,9 @@ impl<'a> Device<'a> for Letters<'_> {
             let text = match glyph.as_unicode() {
                 Some(BfString::Char(character)) => plain(character.encode_utf8(&mut [0; 4])),
                 Some(BfString::String(characters)) => plain(&characters),
+                None if self.fonts.are_guessed && matches!(&**glyph, Glyph::Type3(_)) => {
+                    as_in_tex(glyph.char_code())
+                }
                 None => String::new(),
             };
             let (width, shape) = match &**glyph {
@@ -308,6 +313,19 @@ impl<'a> Device<'a> for Letters<'_> {
 
     fn pop_transparency_group(&mut self) {
         self.groups.leave();
+    }
+}
+
+/// The encoding T1. A file with such fonts as bitmaps does not say that it is in use.
+fn as_in_tex(code: u32) -> String {
+    const EASTERN: &str = "ĂĄĆČĎĚĘĞĹĽŁŃŇŊŐŔŘŚŠŞŤŢŰŮŸŹŽŻĲİđ§ăąćčďěęğĺľłńňŋőŕřśšşťţűůÿźžżĳ¡¿£";
+    match code as usize {
+        code @ 0x1b..=0x1f => ["ff", "fi", "fl", "ffi", "ffl"][code - 0x1b].into(),
+        code @ 0x80..=0xbf => EASTERN.chars().nth(code - 0x80).into_iter().collect(),
+        0xf7 => "œ".into(),
+        0xff => "ß".into(),
+        code @ 0x21..=0xfe => char::from(code as u8).into(),
+        _ => " ".into(),
     }
 }
 

@@ -109,6 +109,14 @@ impl<'a> Transcriber<'a> {
         self.part_of(page, RenderContent::all())
     }
 
+    /// The same, with a guess for each nameless glyph of a bitmap font.
+    pub(crate) fn guess(&mut self, page: &Page<'a>) -> Text {
+        self.fonts.are_guessed = true;
+        let text = self.page(page);
+        self.fonts.are_guessed = false;
+        text
+    }
+
     /// The same, of its annotations' pictures alone.
     pub(crate) fn annotations(&mut self, page: &Page<'a>) -> Text {
         self.part_of(page, RenderContent::ANNOTATIONS)

@@ -1,9 +1,10 @@
 //! Where a page leaves it open whether a word ends, a search gets that passage each way.
 
-use super::{Word, joined};
+use super::Word;
 
 /// How many words a passage has on either side, for the sake of phrases.
 const CONTEXT_WORDS: usize = 12;
+const INITIALS_MAX: usize = 100;
 
 /// What may lie between a word and the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -36,9 +37,6 @@ pub fn readings(words: &[Word]) -> String {
             if word.seam == Seam::Gap { spelled(word, Seam::Gap, " ") } else { first.into() }
         },
     ];
-    if words.iter().all(|it| it.seam == Seam::Plain) {
-        return joined(words);
-    }
     let mut text = first.concat();
     for read in others {
         let other = Vec::from_iter(words.iter().zip(&first).map(|(word, first)| read(word, first)));
@@ -55,5 +53,27 @@ pub fn readings(words: &[Word]) -> String {
             told = end;
         }
     }
+    text.extend(with_initials(words, &first));
     text
+}
+
+/// The passages that start with a large initial, which may be drawn long before them.
+fn with_initials(words: &[Word], spelled: &[String]) -> impl Iterator<Item = String> {
+    let mean_size = words.iter().map(|it| it.size).sum::<f32>() / words.len() as f32;
+    let is_initial = move |it: &&Word| {
+        it.size > 1.5 * mean_size && it.text.matches(char::is_alphabetic).count() == 1
+    };
+    words.iter().filter(is_initial).take(INITIALS_MAX).filter_map(|initial| {
+        let at = words.iter().position(|it| {
+            let (right, up) = (it.x - initial.x - initial.width, initial.y - it.y);
+            1.5 * it.size < initial.size
+                && right.abs() < it.size
+                && (0.0..initial.size).contains(&up)
+        })?;
+        Some(format!(
+            "\n\n{}{}",
+            initial.text.trim(),
+            spelled[at..words.len().min(at + CONTEXT_WORDS)].concat()
+        ))
+    })
 }

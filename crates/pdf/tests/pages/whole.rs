@@ -21,6 +21,7 @@ fn words_are_whole_through_accents_marks_and_spacing() {
         ("(of H) Tj /F 7 Tf -2 Ts (2) Tj /F 12 Tf 0 Ts (O) Tj", "of H2O "),
         ("(It was all paid to ) Tj 2.4 Tc (Orlov) Tj", "to Orlov "),
         ("6 Tc (Viktor Orlov) Tj", "Viktor Orlov "),
+        ("/F 36 Tf (L) Tj /F 12 Tf 21 14 Td (ech and so on) Tj", "Lech and "),
         ("[(Viktor)-120(Orlov)] TJ", "Viktor Orlov "),
     ] {
         let (text, is_whole) = read(&format!("BT /F 12 Tf 10 50 Td {drawn} ET"), |_| ());
@@ -73,9 +74,10 @@ fn a_lost_page_or_an_unread_part_is_counted() {
         /Widths[500 500]/Encoding<</Differences[97/a/odd]>>/CharProcs<</a 6 0 R/odd 6 0 R>>>>";
     let with_font = |words| {
         let page = format!("<</Type/Page/Contents 20 0 R/Resources<</Font<</F {ligature}>>>>>>");
-        read(&saying(words), |file| file.object(10, &page)).1
+        read(&saying(words), |file| file.object(10, &page))
     };
-    assert!(with_font("aaa") && !with_font("aba"));
+    let (guessed, is_whole) = with_font("aba");
+    assert!(with_font("aaa").1 && !is_whole && guessed.starts_with("aba "), "{guessed}");
 }
 
 #[test]
