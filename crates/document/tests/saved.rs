@@ -208,7 +208,7 @@ fn no_format_turns_a_number_into_another() {
     );
     assert!(german.tables()[0].rows[3][2] == "2024-03-01" && german.is_counted_and_warned_of());
     let formula = saved("fees.xlsx").with(SHEET, "<v>532013000</v>", "<f>B2*C2</f><v/>");
-    assert_eq!(formula.tables()[0].rows[3][2], "=B2*C2");
+    assert!(formula.tables()[0].rows[3][2] == "=B2*C2" && formula.is_counted_and_warned_of());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use super::{
     numbers::{plain_date, stored},
 };
 use crate::{
-    Error, Result,
+    Coverage, Error, Result,
     office::{
         OdfStyles,
         draft::{Draft, Look},
@@ -90,7 +90,11 @@ impl Book<'_> {
             let is_text = |it: &&Element| matches!(&*it.name, "p" | "h" | "list");
             let text = Cell::from(self.draft_of(package, cell.children().filter(is_text)));
             let value = value(cell, text.shown.is_empty());
-            let text = text.or(value.unwrap_or_default());
+            // No formula is run, so one with no stored result shows as itself.
+            let formula = cell.get("formula").filter(|_| value.is_none() && cell.at("p").is_none());
+            package.note(Coverage::whole_if(formula.is_none()));
+            let text = text
+                .or(value.unwrap_or(formula.unwrap_or_default().trim_start_matches("of:").into()));
             if !text.shown.is_empty() {
                 self.sink.cells(rows.clone(), columns.clone(), &text);
             }
@@ -133,11 +137,5 @@ fn value(cell: &Element, is_blank: bool) -> Option<String> {
         .get("string-value")
         .or(cell.get("boolean-value").filter(|_| is_blank))
         .map(String::from);
-    // No formula is run, so one with no stored result shows as itself.
-    let formula = cell.get("formula").filter(|_| cell.at("p").is_none());
-    number
-        .or(cell.get("date-value").map(plain_date))
-        .or(cell.get("time-value").map(time))
-        .or(plain)
-        .or(formula.map(|it| it.trim_start_matches("of:").into()))
+    number.or(cell.get("date-value").map(plain_date)).or(cell.get("time-value").map(time)).or(plain)
 }

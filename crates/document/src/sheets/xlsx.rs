@@ -143,8 +143,12 @@ impl Book<'_> {
             }
             // No formula is run, so one with no stored result shows as itself.
             (_, "") => match cell.at("f").map(Element::text) {
-                Some(formula) if formula.is_empty() => Cell::of("=…"),
-                Some(formula) => Cell::of(format!("={}", formula.trim_start_matches('='))),
+                Some(formula) => {
+                    self.formats.coverage = Coverage::Partial;
+                    let formula =
+                        if formula.is_empty() { "…" } else { formula.trim_start_matches('=') };
+                    Cell::of(format!("={formula}"))
+                }
                 None => Cell::default(),
             },
             ("s", index) => {
