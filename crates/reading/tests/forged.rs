@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
-use shelf_browse::Link;
+use shelf_browse::{BrowseError, Browser, Link};
 use shelf_client::{
     Client, Draft, Feeds, Kind, Progress, carrier, feeds,
     status::{Setup, Status},
@@ -22,6 +22,7 @@ use shelf_index::{Builder, Numbers, Scratch};
 use shelf_net::{lane::Lane, obstacle::Obstacles};
 use shelf_reading::{Owner, Room};
 use shelf_sim::{Cluster, ClusterSpec, World, fuzz::mutate};
+use tokio::time::Instant;
 
 const LANE: Lane = Lane::Newsroom;
 const PATHS: [&str; 4] = ["a.zip/in/b.txt", "a.zip/c.zip/d.txt", "court-filings/a.txt", "z/b"];
@@ -148,17 +149,44 @@ async fn read(room: &Arc<Room>, key: &FileKey, path: Vec<u8>) -> usize {
     answered
 }
 
+async fn start(world: &World) -> (Cluster, Client) {
+    let spec = ClusterSpec { slots: 2000, ..ClusterSpec::default() };
+    let (cluster, host) = (Cluster::start(world, spec), world.machine(None).host());
+    let settings = carrier::Settings::new(LANE, cluster.network.directory(), host.random());
+    let client = Client::start(host, settings, Some(cluster.pass.clone()));
+    client.carrier().ready().await;
+    (cluster, client)
+}
+
+#[test]
+fn many_paths_into_one_mailbox_cost_one_fetch_of_it() {
+    World::run(1, async |world| {
+        let ((_cluster, client), mut random) = (start(&world).await, StdRng::seed_from_u64(1));
+        let mut mailbox = vec![0; 17 << 20];
+        for message in mailbox.chunks_mut(1 << 20) {
+            random.fill(message);
+            (&mut *message).write_all(b"\nFrom a@b Fri Mar  1 09:00 2024\nSubject: A\n\n").unwrap();
+        }
+        let key = client.publish_bytes("a.mbox", mailbox.into()).await.unwrap();
+        let (publication, start) = (client.open(&key).await.unwrap(), Instant::now());
+        publication.read_bytes(0..17 << 20).await.unwrap();
+        let (once, browser) = (start.elapsed(), Browser::new(client.carrier().host(), publication));
+        for number in (1..=17).rev() {
+            // This program has no worker, which is missed only once the message has come.
+            let found = browser.find(format!("{number} A.eml")).await;
+            assert!(matches!(found, Err(BrowseError::Document(shelf_document::Error::NoWorker))));
+        }
+        assert!(start.elapsed() - once < once * 3 / 2, "{once:?}, then {:?}", start.elapsed());
+    });
+}
+
 /// `FORGED_SEEDS=20000` runs it for longer.
 #[test]
 fn forged_folders_indexes_zips_and_links_get_answers_or_refusals() {
     let count = std::env::var("FORGED_SEEDS").map_or(200, |count| count.parse().unwrap());
     for first in (0..count).step_by(200) {
         World::run(1, async move |world| {
-            let spec = ClusterSpec { slots: 2000, ..ClusterSpec::default() };
-            let (cluster, host) = (Cluster::start(&world, spec), world.machine(None).host());
-            let settings = carrier::Settings::new(LANE, cluster.network.directory(), host.random());
-            let client = Client::start(host, settings, Some(cluster.pass.clone()));
-            client.carrier().ready().await;
+            let (_cluster, client) = start(&world).await;
             let feeds = Feeds::start(&client, feeds::Settings::for_lane(LANE));
             let (room, mut counts) = (Room::new(Reader(client.clone(), feeds)), Vec::new());
             for seed in first..first + 200 {

@@ -293,6 +293,14 @@ fn no_remnant_of_another_key_is_passed_over() {
 }
 
 #[test]
+#[should_panic(expected = "B530:")]
+fn known_bug_b530_an_id_in_a_keys_alphabet_is_no_other_key() {
+    let (key, text) = key(0);
+    let found = FileKey::find(&format!("{text}\nTicket x7k2m9qv4zr8wt3np6hj5ys0gdl2cf"));
+    assert!(found == Ok(key), "B530: the id is taken for a damaged key");
+}
+
+#[test]
 fn what_else_a_mail_holds_is_no_other_key() {
     use shelf_format::feed::FeedSecret;
     for salt in 0..100 {
