@@ -153,6 +153,24 @@ fn every_word_of_a_mail_is_found_and_shown_and_a_guess_is_counted() {
 }
 
 #[test]
+fn no_word_in_or_about_an_odd_attachment_is_missed_in_silence() {
+    for (kind, disposition, body) in [
+        ("text/html", "attachment", "Or<b>lov</b>"),
+        ("text/plain; format=flowed; delsp=yes", "attachment", "Or \r\nlov"),
+        ("text/plain; name=Orlov.txt", "attachment; filename=a.txt", "a"),
+        ("text/plain", "; filename=Orlov.txt", "a"),
+        ("text/plain", "attachment; filename=\r\n Orlov.txt", "a"),
+    ] {
+        let part =
+            format!("Content-Type: {kind}\r\nContent-Disposition: {disposition}\r\n\r\n{body}");
+        let (text, is_whole) = searched("a.eml", &multipart("mixed", &[part.as_bytes()]));
+        assert!(text.contains("Orlov") || !is_whole, "{part}");
+    }
+    let signed = [multipart("mixed", &[b"\r\nHello"]), b"signed".into()].concat();
+    assert!(searched("a.eml", &signed).0.contains("signed"));
+}
+
+#[test]
 fn a_garbled_name_is_mended_and_still_leads_to_its_file() {
     let file = |name: &[u8], body: &[u8]| {
         [b"Content-Type: text/csv; charset=latin1; name=\"", name, b"\"\r\n\r\n", body].concat()

@@ -90,6 +90,7 @@ impl<'a> Mail<'a> {
         mail.read_headers(&top, &charset);
         mail.read_loose(&parts.loose, &charset);
         mail.read_attachments(&parts, &charset);
+        parts.leaves.iter().for_each(|leaf| mail.read_names(&leaf.part, &charset));
         Ok(mail)
     }
 
@@ -149,7 +150,8 @@ impl<'a> Mail<'a> {
         for bytes in loose {
             let text = self.take(Text::unlabelled(bytes.trim_ascii(), charset));
             let mut words = text.split(|it: char| !it.is_alphanumeric());
-            if !words.all(|word| word.is_empty() || is_usual(word)) {
+            let is_notice = text.to_ascii_lowercase().contains("mime");
+            if !words.all(|word| word.is_empty() || is_notice && is_usual(word)) {
                 let heading = "\n[Outside the mail's parts]\n";
                 let shown = text.replace("\r\n", "\n");
                 self.bodies.push(Body { heading, searched: unwrapped(&shown), shown });
@@ -163,14 +165,34 @@ impl<'a> Mail<'a> {
         let files = Vec::from_iter(files.into_iter().map(|leaf| &leaf.part));
         for (part, name) in files.iter().zip(Name::of_each(&files, charset)) {
             let (bytes, flaw) = part.decoded();
-            let given = part.parsed.attachment_name().unwrap_or_default();
-            if names::is_long(given) {
-                self.headers.push(("Attached".into(), given.into()));
-            }
-            let is_legible = !names::is_garbled(given) && !has_encoded_part(given);
-            self.coverage &= Coverage::whole_if(is_legible && flaw.is_none());
+            // Its file keeps the breaks inside its words.
+            let is_broken = part.breaks_words()
+                && lines(&bytes).any(|it| it.ends_with(b" \n") || it.ends_with(b" \r\n"));
+            self.coverage &= Coverage::whole_if(flaw.is_none() && !is_broken);
             let charset = part.attribute("charset").map(|it| it.trim().to_ascii_lowercase());
             self.attachments.push(Attached { name, charset, bytes, flaw });
+        }
+    }
+
+    /// Adds the names that a part gives, but that its path lacks.
+    fn read_names(&mut self, part: &Part, charset: &str) {
+        static NAMED: LazyLock<Regex> =
+            LazyLock::new(|| pattern(r#"(?i)name[\d*]*\s*=\s*"?[^";\s]"#));
+        let given = part.parsed.attachment_name().unwrap_or_default();
+        self.coverage &= Coverage::whole_if(!names::is_garbled(given) && !has_encoded_part(given));
+        let filename = part.parsed.content_disposition().and_then(|it| it.attribute("filename"));
+        for (header, name) in [
+            (HeaderName::ContentDisposition, filename),
+            (HeaderName::ContentType, part.attribute("name")),
+        ] {
+            for value in part.values(header).filter(|value| NAMED.is_match(value)) {
+                let text = self.take(match name {
+                    Some(name) if name == given && !names::is_long(name) => continue,
+                    Some(name) => Text { text: name.into(), is_doubtful: names::is_garbled(name) },
+                    None => Text { is_doubtful: true, ..Text::of_header(value, charset) },
+                });
+                self.headers.push(("Attached".into(), text));
+            }
         }
     }
 
@@ -204,10 +226,8 @@ fn text_of(part: &Part) -> Text {
         body.text = crate::decode(&bytes).0.into();
         body.is_doubtful = body.text.contains('\0');
     }
-    let says =
-        |name, value: &str| part.attribute(name).is_some_and(|it| it.eq_ignore_ascii_case(value));
     let text = match body.text.replace("\r\n", "\n") {
-        text if says("format", "flowed") && says("delsp", "yes") => text::unflowed(&text),
+        text if part.breaks_words() => text::unflowed(&text),
         text => text,
     };
     Text { text, is_doubtful: body.is_doubtful || flaw.is_some() }

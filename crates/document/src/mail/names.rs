@@ -39,6 +39,11 @@ impl Name {
         let names = numbered().zip(older).map(|((part, number), older)| {
             let listed = match mended_name(part, charset) {
                 Some(name) => free(name_of(part, Some(&name), number), number),
+                None if part.kind() == ("text", "html")
+                    && part.parsed.attachment_name().is_none() =>
+                {
+                    free(format!("attachment {number}.html"), number)
+                }
                 None => older.clone(),
             };
             Self { listed, older }

@@ -92,6 +92,13 @@ impl<'a> Part<'a> {
         self.parsed.content_type()?.attribute(name)
     }
 
+    /// Whether its lines may end inside a word, after an added space.
+    pub fn breaks_words(&self) -> bool {
+        let says =
+            |name, value| self.attribute(name).is_some_and(|it| it.eq_ignore_ascii_case(value));
+        says("format", "flowed") && says("delsp", "yes")
+    }
+
     /// Its body without the transfer encoding. Only with no flaw is that what was attached.
     pub fn decoded(&self) -> (Cow<'a, [u8]>, Option<Flaw>) {
         let labels = || self.values(HeaderName::ContentTransferEncoding).map(<[u8]>::trim_ascii);
