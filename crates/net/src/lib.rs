@@ -23,6 +23,7 @@ pub mod roster;
 pub mod rpc;
 pub mod seats;
 pub mod source;
+pub mod tenth;
 pub mod time;
 pub mod tls;
 pub mod token;

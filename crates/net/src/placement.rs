@@ -22,6 +22,11 @@ pub const PER_HOUSE: usize = COPIES - 1;
 pub const HOLDER_HOUSES: [House; 2] = [House::Middle, House::Courier];
 /// How much deeper than [`DEPTH`] a copy is accepted, since rosters can differ for a moment.
 pub const DEPTH_SLACK: usize = 4;
+/// Candidates go past their depth until they have this many operators, so that a few large ones
+/// cannot be all of them.
+const OPERATORS_MIN: usize = 2 * COPIES;
+/// How many servers of each house that may pass.
+const SEARCH_DEPTH: usize = 64;
 
 /// Every server that may hold one block, in the order to try them.
 #[derive(Clone, Debug, PartialEq)]
@@ -50,6 +55,16 @@ impl<'ring> Placement<'ring> {
                 order.push(member);
             }
         }
+        let mut operators = BTreeSet::from_iter(order.iter().map(|it| it.operator));
+        let lacking = OPERATORS_MIN.saturating_sub(operators.len());
+        let further =
+            merged(ring, position, SEARCH_DEPTH).filter(|it| operators.insert(it.operator));
+        order.extend(further.take(lacking));
+        if let Some(unbounded) = ring.unbounded() {
+            let mut former = Self::to_depth(unbounded, position, depth).order;
+            former.retain(|it| !order.contains(it));
+            order.extend(former);
+        }
         Self { order, holders, per_house: per_house(ring) }
     }
 
@@ -58,7 +73,8 @@ impl<'ring> Placement<'ring> {
         &self.order[..self.holders]
     }
 
-    /// The holders, and then the fallbacks: the first [`DEPTH`] of each house, in ring order.
+    /// The holders, and then the fallbacks: the first [`DEPTH`] of each house, in ring order, any
+    /// further operators, and those of the [unbounded](Ring::unbounded) ring, where copies may still lie.
     pub fn candidates(&self) -> &[&'ring Member] {
         &self.order
     }
@@ -126,7 +142,13 @@ pub fn holders(ring: &Ring, position: u64) -> Vec<&Member> {
 /// Whether a copy on `id` is acceptable: it is a candidate in this roster or in one much like it.
 pub fn allows(ring: &Ring, position: u64, id: &ServerId) -> bool {
     merged(ring, position, DEPTH + DEPTH_SLACK).any(|member| member.id() == *id)
-        || is_holder(ring, position, id)
+        || Placement::deep(ring, position).order.iter().any(|member| member.id() == *id)
+}
+
+/// The holders on the [unbounded](Ring::unbounded) ring, if there is one. Blocks leave them only
+/// as fast as repair moves them, and only for holders that have room.
+pub fn former_holders(ring: &Ring, position: u64) -> Vec<&Member> {
+    ring.unbounded().map_or_else(Vec::new, |it| holders(it, position))
 }
 
 /// Whether `id` is one of the rightful holders.
@@ -136,7 +158,7 @@ pub fn is_holder(ring: &Ring, position: u64, id: &ServerId) -> bool {
 
 /// The run of positions around `position` that have the same placement.
 pub fn segment(ring: &Ring, position: u64) -> RangeInclusive<u64> {
-    ring.segment_in(&HOLDER_HOUSES, position)
+    ring.unbounded().unwrap_or(ring).segment_in(&HOLDER_HOUSES, position)
 }
 
 /// The segments of which `id` is a rightful holder, in ring order.
@@ -154,7 +176,7 @@ pub fn segments_of(ring: &Ring, id: &ServerId) -> Vec<RangeInclusive<u64>> {
             if !holds && !among_zones.is_some_and(|it| may_hold_earlier(ring, position, it)) {
                 break;
             }
-            let segment = segment(ring, position);
+            let segment = ring.segment_in(&HOLDER_HOUSES, position);
             position = segment.start().wrapping_sub(1);
             segments.extend(holds.then_some(segment));
             if leads.binary_search_by_key(&position, |lead| *lead.end()).is_ok() {
@@ -269,6 +291,21 @@ mod tests {
                     );
                 }
             }
+        }
+    }
+
+    #[test]
+    fn no_tenth_of_3000_uneven_servers_has_every_copy_of_many_blocks() {
+        for large in [30, 450, 900, 1500, 2400] {
+            let mut fleet = fleet(3000, 1);
+            fleet[large..].iter_mut().for_each(|it| it.points = 8);
+            fleet[..large].iter_mut().for_each(|it| it.points = 360);
+            let ring = ring(&fleet, |_| true);
+            let tenth = fleet.iter().filter(|it| it.house != House::Guard).take(300);
+            let tenth = ids(&Vec::from_iter(tenth));
+            let lost = positions().filter(|it| ids(&holders(&ring, *it)).is_subset(&tenth));
+            assert!(lost.count() < 40, "with {large} large servers");
+            assert_eq!(ring.tenth().bound.is_some(), large < 2400);
         }
     }
 

@@ -1,7 +1,9 @@
 //! Signed proof that a block is on a server's disk, and what a publisher demands of it (R3, R16).
 
 use serde::{Deserialize, Serialize};
-use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName, signing::Signature};
+use shelf_format::{
+    BlockAddress, COLUMNS, DATA_COLUMNS, PARITY_COLUMNS, StripeName, signing::Signature,
+};
 
 use crate::{
     identity::{Identity, ServerId},
@@ -50,6 +52,8 @@ pub enum Shortfall {
     TooFewCopies { got: usize },
     #[error("too few blocks are with one of their rightful holders")]
     Misplaced,
+    #[error("the loss of the largest tenth of the servers would destroy the stripe")]
+    Exposed,
     #[error("a courier sent more receipts than a stripe needs")]
     TooMany,
 }
@@ -85,7 +89,8 @@ impl StripeReceipts {
     /// Checks that each block is with three servers that its placement allows together.
     ///
     /// Enough columns to rebuild the stripe must also be with a rightful holder, so that a
-    /// courier cannot park a file with its friends.
+    /// courier cannot park a file with its friends. As many must have a copy outside the largest
+    /// tenth of the servers (P3).
     pub fn check(
         &self,
         stripe: &StripeName,
@@ -96,7 +101,7 @@ impl StripeReceipts {
         if self.0.len() > RECEIPTS_MAX {
             return Err(Shortfall::TooMany);
         }
-        let mut well_placed = 0;
+        let (mut well_placed, mut exposed) = (0, 0);
         for column in 0..COLUMNS as u8 {
             let address = BlockAddress { stripe: *stripe, column };
             let placement = Placement::deep(roster.ring(), address.position());
@@ -105,8 +110,15 @@ impl StripeReceipts {
                 return Err(Shortfall::TooFewCopies { got: signers.len() });
             }
             well_placed += usize::from(placement.holders().contains(&signers[0]));
+            exposed += usize::from(roster.ring().tenth().has_all(&signers));
         }
-        if well_placed < DATA_COLUMNS { Err(Shortfall::Misplaced) } else { Ok(()) }
+        if well_placed < DATA_COLUMNS {
+            Err(Shortfall::Misplaced)
+        } else if exposed > PARITY_COLUMNS {
+            Err(Shortfall::Exposed)
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether one of these is `server`'s receipt for this block, nonce and stage.

@@ -2,15 +2,20 @@
 //!
 //! Points are laid out for every admitted server, and silent ones are skipped during a lookup. So
 //! a raid rebuilds nothing; only admitting or revoking a server does, in that one house.
+//! A holder has no more points than [`Tenth::bound`], and keeps the first of them if that falls.
 
 use std::{
     ops::{Range, RangeInclusive},
     sync::{Arc, OnceLock},
 };
 
+use parking_lot::Mutex;
+
 use crate::{
     identity::ServerId,
+    placement::HOLDER_HOUSES,
     roster::{House, Member, SERVERS_MAX},
+    tenth::Tenth,
 };
 
 /// How many servers of each house the ring allows for a block.
@@ -27,7 +32,11 @@ const _: () = assert!(2 * SERVERS_MAX <= 1 << OWNER_BITS);
 
 /// The three houses' points, and which servers are present.
 #[derive(PartialEq)]
-pub struct Ring([Circle; 3]);
+pub struct Ring {
+    circles: [Circle; 3],
+    tenth: Tenth,
+    unbounded: Option<Box<Ring>>,
+}
 
 /// One house's part of the ring.
 struct Circle {
@@ -41,7 +50,11 @@ struct Circle {
 pub(crate) struct Admitted {
     network_id: [u8; 32],
     members: Vec<Member>,
+    /// The most points that one of them has here.
+    bound: u16,
     points: OnceLock<Points>,
+    /// The same servers under the latest bound, so that those points too are laid out once.
+    bounded: Mutex<Option<Arc<Admitted>>>,
 }
 
 struct Points {
@@ -53,28 +66,54 @@ struct Points {
 
 impl Ring {
     pub(crate) fn new(admitted: [Arc<Admitted>; 3], is_present: impl Fn(&Member) -> bool) -> Self {
-        Self(admitted.map(|admitted| {
-            let present: Vec<_> = admitted.members.iter().map(&is_present).collect();
+        let tenth = Tenth::of(admitted.each_ref().map(|it| it.members()));
+        Self::under(tenth, admitted, &is_present)
+    }
+
+    fn under(
+        tenth: Tenth,
+        mut admitted: [Arc<Admitted>; 3],
+        is_present: &dyn Fn(&Member) -> bool,
+    ) -> Self {
+        let unbounded = tenth.bound.map(|bound| {
+            let whole = Self::under(Tenth::default(), admitted.clone(), is_present);
+            for house in HOLDER_HOUSES.map(House::index) {
+                admitted[house] = admitted[house].bounded(bound);
+            }
+            Box::new(whole)
+        });
+        let circles = admitted.map(|admitted| {
+            let present: Vec<_> = admitted.members.iter().map(is_present).collect();
             let present_count = present.iter().filter(|present| **present).count();
             Circle { admitted, present, present_count }
-        }))
+        });
+        Self { circles, tenth, unbounded }
     }
 
     /// The ring as it would be if no server were silent.
     pub fn of_admitted(&self) -> Self {
-        Self::new(self.0.each_ref().map(|circle| circle.admitted.clone()), |_| true)
+        Self::under(self.tenth, House::ALL.map(|it| self.admitted(it).clone()), &|_| true)
+    }
+
+    pub fn tenth(&self) -> Tenth {
+        self.tenth
+    }
+
+    /// The ring with every admitted point, if this one has fewer. Version 0.6 places blocks by it.
+    pub fn unbounded(&self) -> Option<&Self> {
+        self.unbounded.as_deref()
     }
 
     pub(crate) fn admitted(&self, house: House) -> &Arc<Admitted> {
-        &self.0[house.index()].admitted
+        &self.unbounded().unwrap_or(self).circles[house.index()].admitted
     }
 
     pub(crate) fn has_present(&self, house: House) -> bool {
-        self.0[house.index()].present_count > 0
+        self.circles[house.index()].present_count > 0
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
-        self.0.iter().flat_map(|circle| &circle.admitted.members)
+        self.circles.iter().flat_map(|circle| &circle.admitted.members)
     }
 
     /// The house's present servers in ring order from `position`, each once.
@@ -84,7 +123,7 @@ impl Ring {
 
     /// Like [`Self::candidates`], with how far past `position` each one's first point lies.
     pub(crate) fn walk(&self, position: u64, house: House) -> impl Iterator<Item = (u64, &Member)> {
-        let circle = &self.0[house.index()];
+        let circle = &self.circles[house.index()];
         let points = circle.admitted.points();
         let first = points.first_from(position);
         let mut seen = Vec::with_capacity(DEPTH);
@@ -106,7 +145,7 @@ impl Ring {
     /// The run of positions around `position` that have the same candidates in these houses.
     pub(crate) fn segment_in(&self, houses: &[House], position: u64) -> RangeInclusive<u64> {
         let (mut start, mut end) = (0, u64::MAX);
-        for circle in houses.iter().map(|house| &self.0[house.index()]) {
+        for circle in houses.iter().map(|house| &self.circles[house.index()]) {
             let points = circle.admitted.points();
             let first = points.first_from(position);
             let is_present = |index: &usize| circle.present[points.owner(*index)];
@@ -124,7 +163,7 @@ impl Ring {
     pub fn arcs(&self, id: &ServerId, depth: usize) -> Vec<RangeInclusive<u64>> {
         let index_in =
             |circle: &Circle| circle.admitted.members.binary_search_by_key(id, Member::id);
-        let found = self.0.iter().find_map(|circle| Some((circle, index_in(circle).ok()?)));
+        let found = self.circles.iter().find_map(|circle| Some((circle, index_in(circle).ok()?)));
         let mut arcs = match found {
             Some((circle, me)) if circle.present[me] && depth > 0 => circle.arcs(me, depth),
             _ => return Vec::new(),
@@ -143,7 +182,7 @@ impl Ring {
 
     /// Bytes that the points take. Lays them out if nobody has yet.
     pub fn bytes(&self) -> usize {
-        let points = self.0.iter().map(|circle| circle.admitted.points());
+        let points = self.circles.iter().map(|circle| circle.admitted.points());
         points.map(|points| size_of_val(&*points.packed) + size_of_val(&*points.starts)).sum()
     }
 }
@@ -182,7 +221,14 @@ impl PartialEq for Circle {
 
 impl Admitted {
     pub(crate) fn new(network_id: [u8; 32], members: Vec<Member>) -> Self {
-        Self { network_id, members, points: OnceLock::new() }
+        Self { network_id, members, bound: u16::MAX, points: OnceLock::new(), bounded: None.into() }
+    }
+
+    fn bounded(&self, bound: u16) -> Arc<Self> {
+        let mut last = self.bounded.lock();
+        last.take_if(|it| it.bound != bound);
+        let anew = || Arc::new(Self { bound, ..Self::new(self.network_id, self.members.clone()) });
+        last.get_or_insert_with(anew).clone()
     }
 
     pub(crate) fn members(&self) -> &[Member] {
@@ -230,7 +276,7 @@ impl Admitted {
         base.update(&self.network_id);
         let mut words = Vec::new();
         for (owner, member) in (owners.start as u32..).zip(&self.members[owners]) {
-            words.resize(member.points.into(), [0; 4]);
+            words.resize(member.points.min(self.bound).into(), [0; 4]);
             let mut hasher = base.clone();
             hasher.update(member.id().as_bytes()).update(&member.salt);
             hasher.finalize_xof().fill(words.as_flattened_mut());

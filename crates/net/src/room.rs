@@ -13,6 +13,7 @@ use crate::{
     receipt::{Nonce, hint},
     ring::DEPTH,
     roster::{Member, Roster},
+    tenth::MILLION,
     wire,
 };
 
@@ -23,6 +24,8 @@ const USABLE_PERCENT: u64 = 99;
 /// With more of the ring on full holders, too many blocks of a stripe reach none of their rightful
 /// holders, and its receipts fall short.
 const FULL_RING_PERCENT_MAX: u64 = 60;
+/// What full holders turn away goes to the rest, of whose ring a tenth of the servers may have this much.
+const TENTH_OF_OPEN_RING_MAX: f64 = 0.4;
 /// A block can go only to the first [`DEPTH`] of a house. The house is full once a block would find
 /// all of those full with a greater chance than this.
 const SHUT_OUT_CHANCE_MAX: f64 = 0.001;
@@ -94,11 +97,12 @@ impl SignedSlots {
 impl Vacancy {
     /// Scales the answers of some holders to the whole ring.
     pub fn of(roster: &Roster, answers: &[(Member, Slots)]) -> Self {
-        let points = holders(roster).map(|it| u64::from(it.points)).sum();
+        let points = holders(roster).map(|it| u64::from(on_ring(roster, it).points)).sum();
+        let answers = &Vec::from_iter(answers.iter().map(|it| (on_ring(roster, &it.0), it.1)));
         let houses = HouseRoom::all(roster, answers);
         let fitting = |count: fn(&Slots) -> u64| {
             let limits = houses.iter().map(|house| house.stripes(count));
-            let limits = limits.chain([stripes_well_placed(answers, points, count)]);
+            let limits = limits.chain([stripes_well_placed(roster, answers, points, count)]);
             limits.fold(stripes(roster, answers, count), u32::min)
         };
         let (usable, free) = (fitting(|it| it.usable), fitting(|it| it.free.min(it.usable)));
@@ -133,8 +137,9 @@ impl Vacancy {
 impl HouseRoom {
     /// The houses of which most that were asked have answered. A courier could pick a few full holders.
     fn all(roster: &Roster, answers: &[(Member, Slots)]) -> Vec<Self> {
-        let points =
-            |members: &[Member]| members.iter().map(|it| u64::from(it.points)).sum::<u64>();
+        let points = |members: &[Member]| {
+            members.iter().map(|it| u64::from(on_ring(roster, it).points)).sum::<u64>()
+        };
         // A house's first holder of a block is no candidate for its third copy.
         let weight = |members: &[Member]| points(members) - points(members) / members.len() as u64;
         let (houses, total) = (HOLDER_HOUSES.map(|it| roster.house(it)), holders(roster).count());
@@ -210,6 +215,11 @@ fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
     HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house))
 }
 
+/// `holder` with the points that it has on the ring.
+fn on_ring(roster: &Roster, holder: &Member) -> Member {
+    Member { points: roster.ring().tenth().points_of(holder), ..*holder }
+}
+
 fn full(answers: &[(Member, Slots)]) -> usize {
     answers.iter().filter(|(_, slots)| slots.free == 0).count()
 }
@@ -253,7 +263,8 @@ fn stripes(roster: &Roster, answers: &[(Member, Slots)], count: fn(&Slots) -> u6
     let mut rooms = BTreeMap::<_, f64>::new();
     for member in holders(roster) {
         let rate = heard.get(&member.operator).map_or(usual, |(room, points)| room / points);
-        *rooms.entry(member.operator).or_default() += rate * f64::from(member.points);
+        *rooms.entry(member.operator).or_default() +=
+            rate * f64::from(on_ring(roster, member).points);
     }
     // An operator holds one copy of a block at most, however much room it has or claims to have.
     let rooms = descending(rooms.into_values());
@@ -269,12 +280,23 @@ fn descending(numbers: impl Iterator<Item = f64>) -> Vec<f64> {
 }
 
 /// How many stripes fit before too much of the ring is full, whatever room the rest has.
-fn stripes_well_placed(answers: &[(Member, Slots)], points: u64, count: fn(&Slots) -> u64) -> u32 {
+fn stripes_well_placed(
+    roster: &Roster,
+    answers: &[(Member, Slots)],
+    points: u64,
+    count: fn(&Slots) -> u64,
+) -> u32 {
+    let tenth = (roster.ring().tenth().exposed as f64 / MILLION as f64).cbrt();
+    if tenth > TENTH_OF_OPEN_RING_MAX {
+        return 0;
+    }
+    let percent_max =
+        FULL_RING_PERCENT_MAX.min((100.0 - 100.0 * tenth / TENTH_OF_OPEN_RING_MAX) as u64);
     let holders = filling_order(answers, points, count);
     let (sampled, mut full) = (holders.iter().map(|(_, own)| own).sum::<u64>(), 0);
     let last = holders.into_iter().find(|(_, own)| {
         full += own;
-        100 * full > FULL_RING_PERCENT_MAX * sampled
+        100 * full > percent_max * sampled
     });
     let copies = last.map_or(0, |(copies, _)| copies);
     (copies / (COPIES * COLUMNS) as u64).try_into().unwrap_or(u32::MAX)

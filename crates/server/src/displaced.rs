@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     host::Pool,
     identity::ServerId,
-    placement::{HOLDER_HOUSES, Placement},
+    placement::{self, HOLDER_HOUSES, Placement},
     ring::{DEPTH, Ring},
     roster::{Member, Roster},
     rpc::{Call, Router},
@@ -57,11 +57,16 @@ struct Made {
 }
 
 impl Displaced {
-    /// The servers that had displaced copies near `position` when they were last asked.
+    /// The servers that had displaced copies near `position` when they were last asked, and its
+    /// former holders.
     pub fn near<'a>(&self, roster: &'a Roster, position: u64) -> Vec<&'a Member> {
         let all = self.parts.lock();
         let near = all.iter().filter(|(_, parts)| parts.binary_search(&part_of(position)).is_ok());
-        near.filter_map(|(id, _)| roster.member(id)).collect()
+        let mut near = Vec::from_iter(near.filter_map(|(id, _)| roster.member(id)));
+        let mut former = placement::former_holders(roster.ring(), position);
+        former.retain(|it| !near.contains(it));
+        near.extend(former);
+        near
     }
 
     /// Every server that may have the block at `position`: its candidates, and then those above.
@@ -126,8 +131,9 @@ pub fn route(node: Arc<Node>, store: Arc<Store>, router: &mut Router) {
     });
 }
 
+/// It goes by the unbounded ring, since servers of every version look among those candidates.
 fn own_parts(ring: &Ring, id: &ServerId, store: &Store) -> Vec<Part> {
-    let mut parts = Vec::new();
+    let (ring, mut parts) = (ring.unbounded().unwrap_or(ring), Vec::new());
     for gap in RangeInclusiveSet::from_iter(ring.arcs(id, DEPTH)).gaps(&(0..=u64::MAX)) {
         let first_from = |from| store.positions_after(from..=*gap.end(), 1).pop();
         let mut from = Some(*gap.start());

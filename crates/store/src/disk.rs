@@ -5,7 +5,8 @@ use std::{
     io::{self, ErrorKind},
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
-    path::Path,
+    path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use crate::page::PAGE_BYTES;
@@ -48,7 +49,8 @@ pub struct FileDisk {
     /// The same file past the system's cache, if its filesystem allows that.
     direct: Option<File>,
     len: u64,
-    read_only: bool,
+    /// If `file` cannot be written: where it may be opened again, and the handle once that worked.
+    read_only: Option<(Option<PathBuf>, OnceLock<File>)>,
 }
 
 impl FileDisk {
@@ -59,7 +61,7 @@ impl FileDisk {
         Self::new(file, path, len, false).locked()
     }
 
-    /// Opens a file for this process alone, and only for reading if it cannot be written.
+    /// Opens a file for this process alone, and only for reading while it cannot be written.
     ///
     /// Fails with [`ErrorKind::ResourceBusy`] while another process has it open.
     pub fn open(path: &Path) -> io::Result<Self> {
@@ -69,7 +71,8 @@ impl FileDisk {
                 file.metadata().and_then(|it| Self::new(file, path, it.len(), false).locked())
             }
             Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
-                Self::inspect(path)?.locked()
+                let read_only = Some((Some(path.into()), OnceLock::new()));
+                Self { read_only, ..Self::inspect(path)? }.locked()
             }
             Err(error) => Err(error),
         }
@@ -82,9 +85,18 @@ impl FileDisk {
     }
 
     fn new(file: File, path: &Path, len: u64, read_only: bool) -> Self {
-        let inode = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).ok();
         let direct = open_direct(path).filter(|direct| inode(direct) == inode(&file));
-        Self { file, direct, len, read_only }
+        Self { file, direct, len, read_only: read_only.then(|| (None, OnceLock::new())) }
+    }
+
+    /// The file to write to. One that was opened for reading only may have become writable.
+    fn writable(&self) -> io::Result<&File> {
+        let Some((path, reopened)) = &self.read_only else { return Ok(&self.file) };
+        let reopen = || {
+            let file = OpenOptions::new().write(true).open(path.as_ref()?).ok()?;
+            (inode(&file)? == inode(&self.file)?).then(|| reopened.get_or_init(|| file))
+        };
+        reopened.get().or_else(reopen).ok_or(ErrorKind::ReadOnlyFilesystem.into())
     }
 
     fn locked(self) -> io::Result<Self> {
@@ -102,17 +114,14 @@ impl Disk for FileDisk {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if self.read_only {
-            return Err(ErrorKind::ReadOnlyFilesystem.into());
-        }
-        self.file.write_all_at(bytes, offset)
+        self.writable()?.write_all_at(bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
-        if self.read_only {
+        if self.is_read_only() {
             return Ok(());
         }
-        self.file.sync_data()?;
+        self.writable()?.sync_data()?;
         // A deleted file still takes writes, and loses them all when it is closed.
         if self.file.metadata()?.nlink() == 0 { Err(ErrorKind::NotFound.into()) } else { Ok(()) }
     }
@@ -150,7 +159,7 @@ impl Disk for FileDisk {
     }
 
     fn is_read_only(&self) -> bool {
-        self.read_only
+        self.read_only.as_ref().is_some_and(|(_, reopened)| reopened.get().is_none())
     }
 }
 
@@ -170,6 +179,10 @@ impl Disk for Device<'_> {
     fn len(&self) -> u64 {
         self.0.len()
     }
+}
+
+fn inode(file: &File) -> Option<(u64, u64)> {
+    file.metadata().map(|it| (it.dev(), it.ino())).ok()
 }
 
 #[cfg(target_os = "linux")]

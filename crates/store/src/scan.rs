@@ -10,6 +10,8 @@ pub struct Survey {
     pub intact: usize,
     /// Slots that the table lists but that do not hold that block.
     pub damaged: usize,
+    /// Slots that the disk would not read. They may be intact.
+    pub unreadable: usize,
 }
 
 /// Shows `visit` every block that a server would serve from this disk, in slot order.
@@ -27,6 +29,7 @@ pub fn scan(
                 survey.intact += 1;
                 visit(slot, block);
             }
+            Err(StoreError::Io(_)) => survey.unreadable += 1,
             _ => survey.damaged += 1,
         }
     }

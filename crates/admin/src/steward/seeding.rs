@@ -9,7 +9,7 @@ use shelf_format::{BLOCK_BYTES, COLUMNS};
 use shelf_net::{
     lane::Lane,
     placement::{COPIES, HOLDER_HOUSES},
-    roster::Directory,
+    roster::{Directory, Member},
 };
 use shelf_runtime::Threads;
 use shelf_sdk::{Entrance, PublishError};
@@ -75,7 +75,9 @@ pub fn run(args: &Args) -> Result<()> {
 fn ensure_room(directory: &Directory, count: u64) -> Result<()> {
     let (usual, roster) = (directory.network().usual_capacity, directory.current());
     let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
-    let capacity = holders.map(|it| it.capacity(usual)).fold(0, u64::saturating_add);
+    let capacity = holders
+        .map(|it| Member { points: roster.ring().tenth().points_of(it), ..*it }.capacity(usual))
+        .fold(0, u64::saturating_add);
     let room = capacity / 100 * (100 - REPAIR_RESERVE_PERCENT as u64);
     if count.saturating_mul(STORED_BYTES) > room / 2 { Err(too_many(count, 0)) } else { Ok(()) }
 }

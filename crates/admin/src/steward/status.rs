@@ -24,6 +24,7 @@ use super::{
     houses::HOUSE_SERVERS_MIN,
     orders::{front_page_name, in_zone, pass_id},
     remote::Remote,
+    safety,
     succession::command_for,
     unpaid::UnpaidStatus,
     zones::ZoneStatus,
@@ -112,6 +113,12 @@ pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
             "{count} of this steward's votes on reporters' passes wait for a majority. Give the \
              others your `steward pass list`, for `steward pass accept --from FILE`"
         ));
+    }
+    if status.is_steward {
+        let problem = safety::problem(remote, &directory)?;
+        status.next.splice(..0, problem.clone());
+        status.next.extend(safety::advice(&directory));
+        status.problems.extend(problem);
     }
     let text = if json { serde_json::to_string(&status)? + "\n" } else { status.to_text(all)? };
     std::io::stdout().write_all(text.as_bytes())?;

@@ -78,6 +78,13 @@ fn blocks(folder: &Folder, settings: &Settings, out: &mut impl Write) -> Result<
     writeln!(out, "\nThe block store, with {IDENTITY}:")?;
     let (intact, damaged, slots) = (survey.intact, survey.damaged, survey.slots);
     writeln!(out, "  Blocks: {intact} intact and {damaged} damaged, in {slots} slots.")?;
+    if survey.unreadable > 0 {
+        writeln!(
+            out,
+            "  The disk would not read {} more, which may be intact.",
+            survey.unreadable
+        )?;
+    }
     writeln!(out, "  Stripes that they belong to: {}, each named by a hash.", stripes.len())?;
     writeln!(out, "  Blocks from version 0.2, which name the coalition's shared pass: {stamped}.")?;
     if patterned == 0 {

@@ -161,10 +161,10 @@ fn reset(folder: &Folder, confirmed: bool) -> Result<()> {
     if !confirmed && folder.file(&settings.blocks).exists() {
         let survey = folder.scan(|_, _| {}).context("add --yes to destroy what the file holds")?;
         ensure!(
-            survey.intact == 0,
+            survey.intact + survey.unreadable == 0,
             "this would destroy {} blocks. Hand them over with `lanternshelf server retire`, or \
              add --yes",
-            survey.intact
+            survey.intact + survey.unreadable
         );
     }
     folder.wipe()?;

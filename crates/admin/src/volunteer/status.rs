@@ -36,7 +36,7 @@ use super::{
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETIRE_POLL: Duration = Duration::from_secs(1);
-/// The server tries such blocks again every 10 s.
+/// The server tries such blocks again every few seconds.
 const UNREADABLE_WAIT: Duration = Duration::from_secs(60);
 const RETIRE_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -280,12 +280,18 @@ impl fmt::Display for Report {
         }
         let disk = match disk {
             DiskState::Good => "good",
+            DiskState::LosingBlocks | DiskState::RefusingWrites
+                if self.count("holder_unreadable_blocks") > Some(0) =>
+            {
+                "ALARM: it will not read some blocks, which may be intact. They are served again \
+                 once it does. Check the disk and its cable, and keep what is on it"
+            }
             DiskState::LosingBlocks => {
                 "ALARM: damaged blocks in the last day. Repair replaces them. If this goes on, \
-                 replace the disk"
+                 run `lanternshelf server retire`, and then replace the disk"
             }
             DiskState::RefusingWrites => {
-                "ALARM: it refuses writes, or loses them. Blocks are still served. Check the disk, then restart"
+                "ALARM: it refuses writes, or loses them. Blocks are still served. Check the disk"
             }
             DiskState::NotAnswering => {
                 "ALARM: it hangs or cannot be read, so the server stays out of the roster. Check the disk"

@@ -230,7 +230,7 @@ impl<'a> Search<'a> {
             _ => Placement::of(ring, self.position).candidates().to_vec(),
         };
         let holders = members.iter().enumerate().map(|(rank, it)| {
-            let ease = it.bandwidth / u64::from(it.points.max(1));
+            let ease = it.bandwidth / u64::from(ring.tenth().points_of(it).max(1));
             Holder { contact: it.contact, rank, ease }
         });
         holders.take(ranks.end).skip(ranks.start).collect()

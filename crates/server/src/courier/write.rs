@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use shelf_format::{
-    BLOCK_BYTES, BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, STRIPE_DATA_BYTES, Stripe,
-    StripeName,
+    BLOCK_BYTES, BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, PARITY_COLUMNS,
+    STRIPE_DATA_BYTES, Stripe, StripeName,
 };
 use shelf_net::{
     errand::{ANSWER_WITHIN, Refusal},
@@ -85,6 +85,8 @@ struct Signed {
     receipts: Vec<Receipt>,
     /// How many are from its rightful holders.
     rightful: usize,
+    /// Whether all are from the largest tenth of the servers.
+    is_exposed: bool,
     met_full: bool,
 }
 
@@ -196,16 +198,18 @@ impl StripeWrite<'_> {
         let column = async |column| (column, self.column(column).await);
         let mut columns: FuturesUnordered<_> = (0..COLUMNS as u8).map(column).collect();
         let (mut receipts, mut well_placed, mut met_full) = (StripeReceipts::default(), 0, false);
+        let mut exposed = 0;
         while let Some((column, signed)) = columns.next().await {
             let signed = signed?;
             signed.receipts.into_iter().for_each(|receipt| receipts.add(column, receipt));
             well_placed += usize::from(signed.rightful > 0);
+            exposed += usize::from(signed.is_exposed);
             met_full |= signed.met_full;
             let moved = &self.writer.gatherer.stats.metrics.writes_moved;
             moved.inc_by((COPIES - signed.rightful) as u64);
         }
         // The client would reject these receipts, and could not tell why they fall short.
-        if well_placed < DATA_COLUMNS {
+        if well_placed < DATA_COLUMNS || exposed > PARITY_COLUMNS {
             return Err(if met_full { Refusal::Full } else { Refusal::Unreachable });
         }
         Ok(receipts)
@@ -228,6 +232,7 @@ impl StripeWrite<'_> {
                 return Ok(Signed {
                     receipts: signers.iter().map(|it| signed[&it.id()]).collect(),
                     rightful: signers.iter().filter(|it| placement.holders().contains(it)).count(),
+                    is_exposed: roster.ring().tenth().has_all(&signers),
                     met_full: full > 0,
                 });
             }

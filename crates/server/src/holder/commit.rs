@@ -146,7 +146,7 @@ impl Holder {
         if !self.takes_writes() {
             return Err(Refusal::Full);
         }
-        let needed = self.reserve(write.space) + batch.added.len() + 1;
+        let needed = self.kept_empty(write.space) + batch.added.len() + 1;
         let lacking = needed.saturating_sub(self.store.room() + batch.evicted.len());
         let evicted = match write.space {
             // A saved block's copy comes before any upload, however recent.

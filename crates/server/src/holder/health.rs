@@ -20,7 +20,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(600);
 #[serde(rename_all = "snake_case")]
 pub enum DiskState {
     Good,
-    /// A block was found damaged or unreadable in the last day.
+    /// A block was found damaged in the last day, or one cannot be read now.
     LosingBlocks,
     /// The last write failed, or new copies keep getting lost.
     RefusingWrites,
@@ -32,6 +32,7 @@ pub enum DiskState {
 pub struct Health {
     failed_write: Trouble,
     damage: Trouble,
+    unreadable: Trouble,
     /// The positions written in this period, and in the one before.
     written: [BTreeSet<u64>; 2],
     /// Where damage was found. A copy that is there now is a replacement.
@@ -56,6 +57,16 @@ impl Health {
     pub fn write_failed(&mut self, error: &io::Error) {
         if self.failed_write.is_news() {
             log::error!("ALARM: the disk refuses writes ({error}). Stored blocks are still served");
+        }
+    }
+
+    pub fn has_failed_write(&self) -> bool {
+        self.failed_write.last.is_some()
+    }
+
+    pub fn note_unreadable(&mut self) {
+        if self.unreadable.is_news() {
+            log::error!("ALARM: the disk will not read some blocks. They are served once it does");
         }
     }
 
@@ -99,7 +110,7 @@ impl Health {
 
     pub fn raise_damage_alarm(&mut self) {
         if self.damage.is_news() {
-            log::error!("ALARM: the disk has damaged or unreadable blocks. Repair replaces them");
+            log::error!("ALARM: the disk has damaged blocks. Repair replaces them");
         }
     }
 
@@ -107,10 +118,10 @@ impl Health {
         !within(self.failed_write.last, WRITE_PAUSE) && !self.loses_writes()
     }
 
-    pub fn state(&self) -> DiskState {
+    pub fn state(&self, has_unreadable: bool) -> DiskState {
         if self.failed_write.last.is_some() || self.loses_writes() {
             DiskState::RefusingWrites
-        } else if within(self.damage.last, DAMAGE_ALARM_FOR) {
+        } else if has_unreadable || within(self.damage.last, DAMAGE_ALARM_FOR) {
             DiskState::LosingBlocks
         } else {
             DiskState::Good

@@ -9,6 +9,7 @@ mod commit;
 mod health;
 mod metrics;
 mod randomizers;
+mod recovery;
 mod reservations;
 mod routes;
 mod shares;
@@ -30,8 +31,12 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use shelf_format::{BlockAddress, StripeName};
-use shelf_net::{errand::ANSWER_WITHIN, host::Pool, roster::House};
-use shelf_store::{Store, StoreError};
+use shelf_net::{
+    errand::ANSWER_WITHIN,
+    host::Pool,
+    roster::{House, Member},
+};
+use shelf_store::{SLOT_BYTES, Store, StoreError};
 use tokio::{
     sync::{mpsc, watch},
     time::Instant,
@@ -87,8 +92,10 @@ pub enum Space {
 pub enum CopyChange {
     /// A copy has become permanent here.
     Saved { position: u64 },
-    /// A copy was found damaged, and is gone.
+    /// A copy was found damaged or unreadable, and is no longer listed.
     Lost { position: u64 },
+    /// Copies that could not be read are listed again.
+    Relisted,
 }
 
 /// One server's blocks.
@@ -140,15 +147,13 @@ impl Holder {
         if holder.store.is_read_only() {
             holder.health.lock().write_failed(&ErrorKind::ReadOnlyFilesystem.into());
         }
-        if holder.store.unlisted() > 0 {
-            holder.health.lock().raise_damage_alarm();
-        }
         holder.take_stock();
         holder.node.host.spawn(Pool::Work, commit::run(Arc::downgrade(&holder), queue));
         if holder.store.hint_pages() > 0 {
             holder.node.host.spawn(Pool::Work, mend_hints(Arc::downgrade(&holder)));
         }
         holder.node.host.spawn(Pool::Work, watchdog::run(Arc::downgrade(&holder), rng));
+        holder.node.host.spawn(Pool::Work, recovery::run(Arc::downgrade(&holder)));
         holder
     }
 
@@ -162,7 +167,7 @@ impl Holder {
         if !self.takes_writes() {
             return 0;
         }
-        self.unsaved.lock().usable(self.store.room()).saturating_sub(self.reserve(space))
+        self.unsaved.lock().usable(self.store.room()).saturating_sub(self.kept_empty(space))
     }
 
     /// Whether the copy at `position` may still give way, so that nobody may count on it.
@@ -201,7 +206,7 @@ impl Holder {
     /// to come. The copy stays until then although it is surplus, unless room is running short.
     pub fn kept_for_key_until(&self, position: u64) -> Option<Instant> {
         let signed_at = *self.sealed.lock().get(&position)?;
-        (self.is_retiring() || self.room(Space::Open) > self.reserve(Space::Open))
+        (self.is_retiring() || self.room(Space::Open) > self.reserve())
             .then(|| signed_at + sealing_time(self.node.directory.network().grace))
     }
 
@@ -227,7 +232,7 @@ impl Holder {
         if *self.is_disk_dead.borrow() {
             DiskState::NotAnswering
         } else {
-            self.health.lock().state()
+            self.health.lock().state(self.store.unreadable() > 0)
         }
     }
 
@@ -255,6 +260,15 @@ impl Holder {
             self.metrics.damaged.inc();
             self.notify(CopyChange::Lost { position });
         }
+        for position in self.store.take_failed_reads() {
+            self.notify(CopyChange::Lost { position });
+        }
+        if self.store.unreadable() > 0 {
+            self.health.lock().note_unreadable();
+        }
+        if self.store.take_has_replaced() {
+            self.health.lock().raise_damage_alarm();
+        }
         self.metrics.blocks.set(self.store.len() as i64);
         self.metrics.unsaved.set(self.unsaved.lock().len() as i64);
         self.metrics.unreadable.set(self.store.unlisted() as i64);
@@ -268,11 +282,30 @@ impl Holder {
     }
 
     /// The slots that a write in `space` must leave empty.
-    pub(crate) fn reserve(&self, space: Space) -> usize {
+    fn kept_empty(&self, space: Space) -> usize {
         match space {
-            Space::Open => (self.store.slots() * REPAIR_RESERVE_PERCENT).div_ceil(100),
+            Space::Open => self.store.slots() - self.slots_on_ring() + self.reserve(),
             Space::Reserve => 0,
         }
+    }
+
+    /// The size of the repair reserve.
+    pub(crate) fn reserve(&self) -> usize {
+        (self.slots_on_ring() * REPAIR_RESERVE_PERCENT).div_ceil(100)
+    }
+
+    /// The slots that this holder's points on the ring stand for. Only repair may fill the rest, or
+    /// all that smaller holders turn away would gather on the largest.
+    fn slots_on_ring(&self) -> usize {
+        let (roster, slots) = (self.node.directory.current(), self.store.slots());
+        let bounded = roster.ring().tenth().bound.and_then(|points| {
+            let me = roster.admitted(&self.node.id).filter(|me| me.points > points)?;
+            let bytes =
+                Member { points, ..*me }.capacity(self.node.directory.network().usual_capacity);
+            let share = slots * usize::from(points) / usize::from(me.points);
+            Some(share.min((bytes / SLOT_BYTES as u64) as usize))
+        });
+        bounded.unwrap_or(slots)
     }
 
     /// One holder keeps track of whether a stripe is fresh: the couriers' first for its column 0.

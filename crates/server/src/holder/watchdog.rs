@@ -120,7 +120,7 @@ impl Holder {
     }
 
     /// A guard needs no disk.
-    fn is_admitted_as_holder(&self) -> bool {
+    pub(super) fn is_admitted_as_holder(&self) -> bool {
         let roster = self.node.directory.current();
         roster.admitted(&self.node.id).is_some_and(|me| me.house != House::Guard)
     }

@@ -191,7 +191,7 @@ impl Repair {
         }
         // A charged copy draws further ones after it, which nobody is charged for.
         let open = self.holder.room(Space::Open) / COPIES;
-        let reserve = self.holder.reserve(Space::Open).div_ceil(2 * COPIES);
+        let reserve = self.holder.reserve().div_ceil(2 * COPIES);
         let (now, budget) = (Instant::now(), &mut *self.budget.lock());
         let limit = self.limit(budget, operator);
         let account = budget.accounts.entry(operator).or_default();

@@ -113,6 +113,11 @@ pub struct IsOverBudget;
 #[derive(Serialize, Deserialize)]
 pub struct ListCharges;
 
+/// Asks what percentage of a holder's blocks are out of place with no copy on a small holder. It
+/// tells only a steward.
+#[derive(Serialize, Deserialize)]
+pub struct AskExposure;
+
 /// Fetches blocks from a server that offered to [`Supply`] them. The reply covers as many of the
 /// first positions as the sender's cap allows.
 #[derive(Serialize, Deserialize)]
@@ -204,5 +209,6 @@ calls! {
     115: TakeOver => Vec<bool>;
     130: ListCharges => Vec<Charge>;
     131: IsOverBudget => bool;
+    132: AskExposure => Option<u8>;
     205: Missing => ();
 }

@@ -9,6 +9,7 @@ pub mod alarm;
 mod budget;
 pub mod calls;
 pub mod drain;
+mod exposure;
 mod jobs;
 mod machine;
 mod metrics;
@@ -35,7 +36,7 @@ use shelf_net::{
 use shelf_store::{Store, Summary};
 use tokio::{
     sync::{Notify, Semaphore, mpsc},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep_until},
 };
 
 pub use self::budget::{Charge, bucket};
@@ -44,6 +45,7 @@ use self::{
     alarm::Alarm,
     budget::Budget,
     calls::{Intake, LIST_MAX, Need, Possession},
+    exposure::Exposure,
     machine::{Event, Machine},
     metrics::Metrics,
     plan::Delay,
@@ -55,8 +57,6 @@ use crate::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// A retirement that has moved nothing for this long tries the unreadable slots again.
-const RELIST_PAUSE: Duration = Duration::from_secs(10);
 /// Peers that one job calls at once.
 const FAN_OUT: usize = 32;
 
@@ -76,6 +76,7 @@ pub struct Repair {
     budget: Mutex<Budget>,
     /// Why a retiring holder's blocks are still here, by the last survey of each range.
     delays: Mutex<RangeInclusiveMap<u64, Delay>>,
+    exposure: Exposure,
     reports: Reports,
     calls: Mutex<Calls>,
     refusing: Alarm,
@@ -111,6 +112,7 @@ impl Repair {
             job_thread: Semaphore::new(1),
             budget: Mutex::default(),
             delays: Mutex::default(),
+            exposure: Exposure::default(),
             reports: Reports::default(),
             calls: Mutex::default(),
             refusing: Alarm::start(&node, registry, alarm::REFUSING),
@@ -147,14 +149,6 @@ impl Repair {
     async fn hand_over_all(self: Arc<Self>) {
         self.node.retirement.begun().await;
         self.handle(Event::Check([0..=u64::MAX].into()));
-        loop {
-            let before = self.store.len();
-            sleep(RELIST_PAUSE).await;
-            if self.store.len() == before && self.store.unlisted() > 0 {
-                let readable = self.work(|repair| repair.store.relist_readable()).await;
-                self.handle(Event::Check(readable.into_iter().map(|it| it..=it).collect()));
-            }
-        }
     }
 
     async fn run(self: Arc<Self>, mut generation: u64, mut inbox: mpsc::Receiver<CopyChange>) {
@@ -166,6 +160,7 @@ impl Repair {
                     let event = match change {
                         CopyChange::Saved { position } => Event::Saved(position),
                         CopyChange::Lost { position } => Event::Damaged(position),
+                        CopyChange::Relisted => Event::Check([0..=u64::MAX].into()),
                     };
                     machine.handle(now, event);
                 }

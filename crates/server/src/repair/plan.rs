@@ -30,6 +30,8 @@ pub struct Group {
     pub is_overdue: bool,
     /// Whether two copies will do for now, wherever they are.
     pub is_sparing: bool,
+    /// Whether three copies are left where they are, as a holder would move them back.
+    pub is_pinned: bool,
     /// Whether to ask retiring servers which of the blocks they still have.
     pub asks_retiring: bool,
 }
@@ -42,6 +44,8 @@ pub struct Candidate {
     zone: Option<Zone>,
     /// Whether its silence has lasted so long that it is passed over.
     pub is_out_of_reach: bool,
+    /// Whether it is a [former holder](shelf_net::placement::former_holders).
+    pub is_former: bool,
     pub answer: Answer,
 }
 
@@ -117,6 +121,7 @@ impl Group {
             house: member.house,
             zone: member.zone,
             is_out_of_reach: false,
+            is_former: false,
             answer: Answer::NotAsked,
         });
         let (positions, candidates) = (positions.into(), candidates.collect());
@@ -126,6 +131,7 @@ impl Group {
             candidates,
             is_overdue: false,
             is_sparing: false,
+            is_pinned: false,
             asks_retiring: false,
         }
     }
@@ -162,6 +168,12 @@ impl Group {
         let says = |it: &usize, said| self.state(*it, block) == Some(State::Said(said));
         let holders = self.holders(block);
         let Some(&provers) = holders.first_chunk() else {
+            // A block that only has to move must not pass for one that is short, and take the reserve.
+            let is_due = |it: &Candidate| it.is_former && matches!(it.answer, Answer::NotAsked);
+            let former = (0..self.candidates.len()).filter(|it| is_due(&self.candidates[*it]));
+            if former.clone().next().is_some() {
+                return NextAction::Ask(former.collect());
+            }
             // A receiver that hears of every source can pick one that is not busy.
             let awaiting = walk.expected.iter().filter(|it| says(it, Possession::Awaits));
             let covered = self.one_per_operator(holders.iter().chain(&walk.expected).copied());
@@ -180,7 +192,7 @@ impl Group {
         better.retain(|it| !holders.contains(it));
         let moves: Vec<_> =
             better.iter().filter(|it| says(it, Possession::Lacks)).copied().collect();
-        if moves.is_empty() || self.is_sparing {
+        if moves.is_empty() || self.is_sparing || self.is_pinned {
             NextAction::Kept { provers, is_moving: !better.is_empty() }
         } else {
             NextAction::Offer(moves, Need::Move)
@@ -438,6 +450,7 @@ mod tests {
                 house,
                 zone,
                 is_out_of_reach: word.ends_with("far"),
+                is_former: false,
                 answer,
             }
         };

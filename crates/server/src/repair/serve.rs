@@ -21,9 +21,9 @@ use tokio::{
 use super::{
     Repair,
     calls::{
-        BLOCKS_MAX, Digest, Digests, Drain, Drained, IsOverBudget, LIST_MAX, ListCharges, Need,
-        Nudge, PROOFS_MAX, Prove, Pull, RANGES_MAX, Rebuild, Refill, Retiring, STRANDED_MAX,
-        Stranded, Supply, TakeOver, Twins, Which, proof,
+        AskExposure, BLOCKS_MAX, Digest, Digests, Drain, Drained, IsOverBudget, LIST_MAX,
+        ListCharges, Need, Nudge, PROOFS_MAX, Prove, Pull, RANGES_MAX, Rebuild, Refill, Retiring,
+        STRANDED_MAX, Stranded, Supply, TakeOver, Twins, Which, proof,
     },
     machine::{Capacity, Event, FetchQueue},
 };
@@ -88,6 +88,9 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     });
     service.route(router, |repair, peer, ListCharges| {
         repair.node.directory.network().steward(&peer).map_or(Vec::new(), |_| repair.charges())
+    });
+    service.route(router, |repair, peer, AskExposure| {
+        repair.node.directory.network().steward(&peer).map(|_| repair.exposed_percent())
     });
     service.route(router, |repair, peer, IsOverBudget| repair.refuses(&peer));
     service.route(router, |repair, peer, TakeOver(positions)| {

@@ -65,6 +65,9 @@ impl Spares {
     /// Reads the label of every free slot, in half of the disk's time.
     async fn recover(&self) {
         for first in (0..self.store.slots()).step_by(SLOTS_PER_STEP) {
+            while self.on_disk(|store| store.probe()).await.is_err() {
+                sleep(ROUND).await;
+            }
             let (slots, began) =
                 (first..self.store.slots().min(first + SLOTS_PER_STEP), Instant::now());
             let found: Vec<_> = self
@@ -153,8 +156,9 @@ impl Spares {
     pub(super) fn share_of(&self, operator: Operator) -> usize {
         let (roster, mut own, mut all) = (self.node.directory.current(), 0, 1);
         for holder in HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house)) {
-            all += usize::from(holder.points);
-            own += usize::from(holder.points) * usize::from(holder.operator == operator);
+            let points = usize::from(roster.ring().tenth().points_of(holder));
+            all += points;
+            own += points * usize::from(holder.operator == operator);
         }
         SHARE_MIN + SHARES * self.room() * own / all
     }

@@ -14,7 +14,7 @@ use shelf_format::{COLUMNS, Pass, Stripe, StripeName};
 use shelf_net::{
     identity::{Identity, ServerId},
     placement,
-    roster::{self, House, Member, Network, NetworkFile, Operator, Zone},
+    roster::{self, House, Member, Network, NetworkFile, Operator, POINTS_MAX, POINTS_USUAL, Zone},
 };
 use shelf_server::{Limits, Node, courier::Courier, steward::Order};
 
@@ -35,11 +35,15 @@ pub struct ClusterSpec {
     pub newcomers: usize,
     /// How many operators share the middles, and how many the couriers, if not one each.
     pub operators: Option<[usize; 2]>,
+    /// The first so many middles have one operator, and so have as many couriers.
+    pub large_operators: usize,
     /// With this many zones, server `i` is in zone `i / 3 % zones`. Otherwise each is its own.
     pub zones: Option<usize>,
     pub stewards: usize,
     /// Blocks that fit on each server.
     pub slots: usize,
+    /// The first so many holders have so many times the `slots` and the points of the others.
+    pub large: Option<(usize, u16)>,
     pub grace: Duration,
     pub limits: Limits,
     /// Stripes that are on the disks from the start, as the first randomizers.
@@ -63,9 +67,11 @@ impl Default for ClusterSpec {
             servers: 12,
             newcomers: 0,
             operators: None,
+            large_operators: 0,
             zones: None,
             stewards: 3,
             slots: 400,
+            large: None,
             grace: Duration::from_secs(20),
             limits: Limits::default(),
             seed_stripes: 4,
@@ -78,7 +84,17 @@ impl ClusterSpec {
         format!("zone{}", server / 3 % self.zones?).parse().ok()
     }
 
+    /// How many times `slots` the disk of `server` has, and its points.
+    fn size(&self, server: usize) -> (usize, u16) {
+        let Some((count, times)) = self.large else { return (1, POINTS_USUAL) };
+        let is_large = !server.is_multiple_of(3) && server - server / 3 <= count;
+        if is_large { (times.into(), POINTS_MAX) } else { (1, POINTS_MAX / times) }
+    }
+
     fn operator(&self, server: usize) -> Option<Operator> {
+        if !server.is_multiple_of(3) && server / 3 < self.large_operators {
+            return Some(Operator::named(&House::ALL[server % 3].to_string()));
+        }
         let count = self.operators?[(server % 3).checked_sub(1)?];
         Some(Operator::named(&format!("{} {}", House::ALL[server % 3], server / 3 % count)))
     }
@@ -109,6 +125,7 @@ impl Cluster {
             .map(|(i, it)| Member {
                 operator: plan.operator(i).unwrap_or(it.operator),
                 zone: plan.zone(i),
+                points: plan.size(i).1,
                 ..it
             })
             .collect();
@@ -133,7 +150,7 @@ impl Cluster {
                     identity,
                     member,
                     &founding,
-                    &ClusterSpec { limits, ..plan },
+                    &ClusterSpec { limits, slots: plan.slots * plan.size(i).0, ..plan },
                 )
             },
         );

@@ -10,6 +10,7 @@ mod rogue;
 mod stage;
 mod starved;
 mod stories;
+mod uneven;
 
 use std::time::Duration;
 
@@ -31,6 +32,9 @@ pub const FIRST_PARTIAL_SEED: u64 = 1_000_000_000;
 
 /// Seeds from this one on tell the stories of [`Story::LASTING`].
 pub const FIRST_LASTING_SEED: u64 = 2_000_000_000;
+
+/// Seeds from this one on tell the stories of [`Story::UNEVEN`].
+pub const FIRST_UNEVEN_SEED: u64 = 9_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
@@ -75,6 +79,7 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let story = match seed {
+            FIRST_UNEVEN_SEED.. => one_of(rng, &Story::UNEVEN),
             FIRST_LASTING_SEED.. => one_of(rng, &Story::LASTING),
             FIRST_PARTIAL_SEED.. => one_of(rng, &Story::PARTIAL),
             _ => one_of(rng, &Story::MIX),
@@ -98,6 +103,8 @@ impl Scenario {
             partial::adapt(&mut plan, story, rng);
         } else if Story::LASTING.contains(&story) {
             lasting::adapt(&mut plan, story, rng);
+        } else if Story::UNEVEN.contains(&story) {
+            uneven::adapt(&mut plan, story, rng);
         }
         let ms = Duration::from_millis;
         let weather = Conditions {

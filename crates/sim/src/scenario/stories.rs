@@ -18,6 +18,7 @@ use super::{
     faults::{self, Fault},
     lasting, one_of, partial,
     stage::{Must, STARTING, Stage},
+    uneven,
 };
 use crate::{
     check::Promise,
@@ -62,6 +63,12 @@ pub enum Story {
     Succession,
     /// One operator offers more invented blocks than its budget allows.
     Squatting,
+    /// A fleet whose disks differ up to 64-fold is filled, and loses its largest tenth.
+    Lopsided,
+    /// Two operators have most holders. A small one retires, and then a tenth is lost.
+    Duopoly,
+    /// In a full fleet, one tenth after another fails every read for a while. Then one is lost.
+    LooseCables,
 }
 
 impl Story {
@@ -71,6 +78,8 @@ impl Story {
     };
 
     pub const PARTIAL: [Self; 3] = [Self::Limping, Self::Decay, Self::Growth];
+
+    pub const UNEVEN: [Self; 3] = [Self::Lopsided, Self::Duopoly, Self::LooseCables];
 
     pub const LASTING: [Self; 16] = {
         use Story::*;
@@ -83,7 +92,7 @@ impl Story {
     /// The size of each disk, in a fleet of which two thirds are holders.
     pub fn slots(self, servers: usize) -> usize {
         let stripes = match self {
-            Self::Flood => FLOOD_STRIPES,
+            Self::Flood | Self::Lopsided | Self::LooseCables => FLOOD_STRIPES,
             Self::Newsday | Self::Upheaval => 60,
             _ => 40,
         };
@@ -117,6 +126,7 @@ impl Story {
             Self::Blackout => {
                 with_visitor(stage, Must::Try, async |_| blackout(stage, &desk).await).await
             }
+            _ if Self::UNEVEN.contains(&self) => return uneven::tell(self, stage, desk).await,
             Self::Raids => return raids(stage, desk).await,
             _ => flood(stage, &desk).await,
         }

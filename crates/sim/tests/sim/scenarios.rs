@@ -9,7 +9,7 @@ use shelf_sim::{
     Cluster, ClusterSpec, Conditions, World,
     check::{Promise, kept, reclaimed, saved},
     cluster::{SimServer, addresses},
-    scenario::{Bug, FIRST_LASTING_SEED, FIRST_PARTIAL_SEED, Scenario, Story},
+    scenario::{Bug, FIRST_LASTING_SEED, FIRST_PARTIAL_SEED, FIRST_UNEVEN_SEED, Scenario, Story},
 };
 
 use tokio::time::sleep;
@@ -36,6 +36,16 @@ fn the_first_seeds_with_posts_tokens_and_decisions_keep_every_promise() {
         let report = Scenario::from_seed(seed).run();
         assert_eq!(report.violations, [], "`seeds replay {seed}` shows more");
         assert!(report.posts > 0 && report.tokens > 0);
+    });
+}
+
+#[test]
+fn the_first_seeds_with_uneven_fleets_and_passing_read_errors_keep_every_promise() {
+    in_parallel(Story::UNEVEN, |story| {
+        let seed = (FIRST_UNEVEN_SEED..).find(|it| Scenario::from_seed(*it).story == *story);
+        let report = Scenario::from_seed(seed.unwrap()).run();
+        assert_eq!(report.violations, [], "{story:?}, seed {seed:?}");
+        assert!(report.publishes > 3 && report.fetches > 3);
     });
 }
 

@@ -215,7 +215,10 @@ fn a_spell_of_read_errors_destroys_nothing() {
     flaky.1.store(true, Relaxed);
     assert!(store.get(&blocks[0].address).is_err());
     assert!(!store.contains(&blocks[0].address), "so that repair brings another copy");
+    assert!(matches!(store.put(&blocks[1..2]), Err(StoreError::Io(_))), "it was not read back");
+    flaky.1.store(false, Relaxed);
     store.put(&blocks[1..2]).unwrap();
+    flaky.1.store(true, Relaxed);
     assert!(matches!(store.put(&blocks[2..]), Err(StoreError::Full)));
     assert!(holds(&reopen(&disk), &blocks[0]));
 }
@@ -344,8 +347,10 @@ fn a_block_that_was_unreadable_for_a_while_ends_up_in_one_slot() {
         disk.set_failing_reads(true);
         assert!(blocks.iter().all(|block| store.get(&block.address).is_err()));
         disk.set_failing_reads(fails_during_put);
-        store.put(&blocks).unwrap();
+        // Nothing is signed for that could not be read back.
+        assert_eq!(store.put(&blocks).is_err(), fails_during_put);
         disk.set_failing_reads(false);
+        store.put(&blocks).unwrap();
         for store in [store, reopen(&disk)] {
             assert_eq!((store.len(), store.room()), (2, 2));
             assert!(blocks.iter().all(|block| holds(&store, block)));

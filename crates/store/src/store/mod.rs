@@ -22,7 +22,7 @@ use crate::{
     Disk, StoreError, StoreKey,
     disk::{Device, lost_write},
     index::{Index, free_slots},
-    layout::{Layout, slots_in},
+    layout::{Layout, SLOT_BYTES, slots_in},
     order::Summary,
     resize::write_noise,
     slot::Volume,
@@ -45,6 +45,12 @@ pub struct Store {
     /// Held for the whole of every change. Taken before `index`.
     writer: Mutex<Writer>,
     damage: Mutex<Vec<u64>>,
+    /// The positions that reads have failed at, since they were last taken.
+    failed_reads: Mutex<Vec<u64>>,
+    /// The entry and number of each slot that the disk would not read. It is in the table, and
+    /// is not listed. It changes only under `writer`.
+    unreadable: Mutex<BTreeSet<(u64, u32)>>,
+    has_replaced: AtomicBool,
     written: Mutex<Vec<u64>>,
     /// By slot, or 0 while it is not known.
     hints: Vec<AtomicU32>,
@@ -54,9 +60,6 @@ pub struct Store {
 
 struct Writer {
     free: Vec<u32>,
-    /// The entry and number of each slot that the disk would not read. It is in the table, and
-    /// is not listed.
-    unreadable: BTreeSet<(u64, u32)>,
     hint_pages: Vec<HintPage>,
     rng: StdRng,
 }
@@ -86,9 +89,9 @@ impl Store {
         let layout = Layout::read(&*disk, key)?;
         let table = Volume { disk: &*disk, key, layout }.read_table()?;
         let unknown = table.entries.iter().copied().zip(0..).filter(|it| it.0 == UNKNOWN);
+        let unreadable = Mutex::new(unknown.collect());
         let writer = Writer {
             free: free_slots(&table.entries).collect(),
-            unreadable: unknown.collect(),
             hint_pages: vec![HintPage::Unread; layout.hint_pages()],
             rng: StdRng::from_seed(seed),
         };
@@ -102,6 +105,9 @@ impl Store {
             index: RwLock::new(index),
             writer: Mutex::new(writer),
             damage: Mutex::default(),
+            failed_reads: Mutex::default(),
+            unreadable,
+            has_replaced: AtomicBool::new(false),
             written: Mutex::default(),
             is_given_up: AtomicBool::new(false),
             hints: (0..layout.slots).map(|_| AtomicU32::new(0)).collect(),
@@ -120,7 +126,7 @@ impl Store {
         let mut seen = BTreeSet::new();
         let mut new = Vec::new();
         for block in blocks.iter().filter(|block| seen.insert(block.address)) {
-            self.retry_unreadable(&mut writer, block.address.position());
+            self.retry_unreadable(block.address.position());
             if self.slots_with(&mut writer, &block.address).is_empty() {
                 new.push(block);
             }
@@ -137,7 +143,8 @@ impl Store {
         let room = WRITE_REPORTS_MAX - written.len();
         written.extend(positions.clone().take(room));
         drop(written);
-        let replaced: Vec<_> = positions.flat_map(|it| writer.take_unreadable(it)).collect();
+        let replaced: Vec<_> = positions.flat_map(|it| self.take_unreadable(it)).collect();
+        self.has_replaced.fetch_or(!replaced.is_empty(), Relaxed);
         // The new copies are durable, whatever becomes of the old ones.
         let _ = self.release(&mut writer, &replaced);
         Ok(())
@@ -208,15 +215,18 @@ impl Store {
 
     /// Lists again each block that the disk would not read and now does. Returns their positions.
     pub fn relist_readable(&self) -> Vec<u64> {
-        let slots = Vec::from_iter(self.writer.lock().unreadable.iter().copied());
+        let slots = Vec::from_iter(self.unreadable.lock().iter().copied());
         let relist = |(entry, slot)| {
             let mut writer = self.writer.lock();
-            writer.unreadable.take(&(entry, slot))?;
+            self.unreadable.lock().get(&(entry, slot))?;
             let read = if entry == UNKNOWN {
                 self.volume().read_back(slot)
             } else {
                 self.read(&Device(&self.disk), entry, slot)
             };
+            if !matches!(read, Err(StoreError::Io(_))) {
+                self.unreadable.lock().remove(&(entry, slot));
+            }
             let block = read.inspect_err(|it| self.set_aside(&mut writer, entry, slot, it)).ok()?;
             // If the table on disk still says unknown, the next start reads the slot again.
             let mut index = self.index.write();
@@ -231,6 +241,27 @@ impl Store {
     pub fn unlisted(&self) -> usize {
         let index = self.index.read();
         index.used() - index.len()
+    }
+
+    /// How many slots the disk would not read when they were last tried. Their blocks may be intact.
+    pub fn unreadable(&self) -> usize {
+        self.unreadable.lock().len()
+    }
+
+    /// Writes noise to a free slot, and reads it back from the device.
+    pub fn try_write(&self) -> Result<(), StoreError> {
+        let mut writer = self.writer.lock();
+        if writer.free.is_empty() {
+            return Err(StoreError::Full);
+        }
+        let slot = self.take_slot(&mut writer);
+        writer.free.push(slot);
+        let (mut noise, mut found) = (vec![0; SLOT_BYTES], vec![0; SLOT_BYTES]);
+        writer.rng.fill_bytes(&mut noise);
+        self.disk.write_at(self.layout.slot_offset(slot), &noise)?;
+        self.disk.sync()?;
+        self.disk.read_device(self.layout.slot_offset(slot), &mut found)?;
+        if found == noise { Ok(()) } else { Err(lost_write().into()) }
     }
 
     /// Reads the headers from the device, and mends a damaged one. Fails if neither can be read.
@@ -276,7 +307,7 @@ impl Store {
         self.disk.sync()?;
         let entries = vec![FREE; self.slots()];
         writer.free = free_slots(&entries).collect();
-        writer.unreadable.clear();
+        self.unreadable.lock().clear();
         *self.index.write() = Index::new(entries);
         Ok(())
     }
@@ -342,6 +373,16 @@ impl Store {
     /// The positions of the blocks found damaged since the last call.
     pub fn take_damaged(&self) -> Vec<u64> {
         std::mem::take(&mut self.damage.lock())
+    }
+
+    /// The positions of the blocks that the disk would not read since the last call.
+    pub fn take_failed_reads(&self) -> Vec<u64> {
+        std::mem::take(&mut self.failed_reads.lock())
+    }
+
+    /// Whether, since the last call, a slot was given up that stayed unreadable on a working disk.
+    pub fn take_has_replaced(&self) -> bool {
+        self.has_replaced.swap(false, Relaxed)
     }
 
     /// The positions of the blocks written since the last call.
@@ -443,7 +484,8 @@ impl Store {
         self.read(&Device(&self.disk), position, slot).inspect_err(|error| {
             self.index.write().unlist(slot);
             self.set_aside(writer, position, slot, error);
-            let mut damage = self.damage.lock();
+            let is_damaged = matches!(error, StoreError::Damaged);
+            let mut damage = if is_damaged { &self.damage } else { &self.failed_reads }.lock();
             if damage.len() < DAMAGE_REPORTS_MAX {
                 damage.push(position);
             }
@@ -451,21 +493,21 @@ impl Store {
     }
 
     /// Frees a damaged slot. One that the disk would not read may be intact, so it stays in the
-    /// table, and gets another chance when its block is put again, and at the next start.
+    /// table until it is read again, or its block has another slot.
     fn set_aside(&self, writer: &mut Writer, position: u64, slot: u32, error: &StoreError) {
         if matches!(error, StoreError::Damaged) {
             let _ = self.release(writer, &[slot]);
         } else {
-            writer.unreadable.insert((position, slot));
+            self.unreadable.lock().insert((position, slot));
         }
     }
 
     /// Lists again each slot at `position` that can now be read.
-    fn retry_unreadable(&self, writer: &mut Writer, position: u64) {
-        for slot in writer.take_unreadable(position) {
+    fn retry_unreadable(&self, position: u64) {
+        for slot in self.take_unreadable(position) {
             match self.read(&Device(&self.disk), position, slot) {
                 Ok(_) => self.index.write().list(slot),
-                Err(_) => drop(writer.unreadable.insert((position, slot))),
+                Err(_) => drop(self.unreadable.lock().insert((position, slot))),
             }
         }
     }
@@ -493,11 +535,11 @@ impl Store {
         // With one flush for both, a power cut could leave the table listing a block that never
         // landed, and repair would count that copy.
         self.disk.sync()?;
-        // A worn disk reports success and stores nothing. A read that fails shows neither.
+        // A worn disk reports success and stores nothing.
         for (slot, block) in placed {
             match self.volume().read_back(*slot) {
                 Ok(found) if found.address == block.address => {}
-                Err(StoreError::Io(_)) => {}
+                Err(StoreError::Io(error)) => return Err(error),
                 _ => return Err(lost_write()),
             }
         }
@@ -543,17 +585,16 @@ impl Store {
         }
         self.disk.sync()?;
         for page in pages {
-            if volume.read_table_page(page).is_ok_and(|found| found != Some(entries(page))) {
+            if volume.read_table_page(page)? != Some(entries(page)) {
                 return Err(lost_write());
             }
         }
         Ok(())
     }
-}
 
-impl Writer {
-    fn take_unreadable(&mut self, position: u64) -> Vec<u32> {
-        let slots = self.unreadable.extract_if((position, 0)..=(position, u32::MAX), |_| true);
+    fn take_unreadable(&self, position: u64) -> Vec<u32> {
+        let mut unreadable = self.unreadable.lock();
+        let slots = unreadable.extract_if((position, 0)..=(position, u32::MAX), |_| true);
         slots.map(|(_, slot)| slot).collect()
     }
 }

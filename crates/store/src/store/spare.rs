@@ -32,11 +32,14 @@ impl Store {
         Ok(())
     }
 
-    /// Reads and checks a spare copy. One that cannot be read is forgotten.
+    /// Reads and checks a spare copy. One that is damaged is forgotten.
     pub fn get_spare(&self, position: u64) -> Option<CheckedBlock> {
         let _unchanging = self.writer.lock();
         let slot = self.spare_slot(position)?;
-        let block = self.spare_volume().read_block(slot).ok();
+        let block = match self.spare_volume().read_block(slot) {
+            Err(StoreError::Io(_)) => return None,
+            read => read.ok(),
+        };
         block.filter(|it| it.address.position() == position).or_else(|| {
             self.index.write().forget_spare(slot);
             None

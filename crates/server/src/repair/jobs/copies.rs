@@ -7,7 +7,7 @@ use shelf_net::{
     host::Pool,
     identity::ServerId,
     placement::{self, HOLDER_HOUSES, Placement},
-    ring::DEPTH,
+    ring::{DEPTH, Ring},
     roster::{Member, Roster},
 };
 use tokio::time::Instant;
@@ -45,19 +45,23 @@ impl Repair {
             let ring = new.ring().of_admitted();
             for id in absent {
                 // Some have been gone for weeks, and as fallbacks they would put every block at risk.
-                let loss = Loss::new(now, &placement::segments_of(&ring, &id), &[]);
+                let loss =
+                    Loss::new(now, &on_both(&ring, |it| placement::segments_of(it, &id)), &[]);
                 losses.insert(id, Arc::new(loss));
                 lost.push(id);
             }
         }
         let left = changed_holders(&old, &new).map(|member| (member.id(), &old));
         for (id, roster) in left.chain(wiped.into_iter().map(|id| (id, &new))) {
-            let ring = roster.ring();
-            let (held, allowed) = (placement::segments_of(ring, &id), ring.arcs(&id, DEPTH));
+            let held = on_both(roster.ring(), |it| placement::segments_of(it, &id));
+            let allowed = on_both(roster.ring(), |it| it.arcs(&id, DEPTH));
             note(&held);
             note(&allowed);
             losses.insert(id, Arc::new(Loss::new(now, &held, &allowed)));
             lost.push(id);
+        }
+        if old.ring().tenth().bound != new.ring().tenth().bound {
+            note(&[0..=u64::MAX]);
         }
         for member in changed_holders(&new, &old) {
             note(&placement::segments_of(new.ring(), &member.id()));
@@ -79,13 +83,15 @@ impl Repair {
     pub(super) async fn count_copies(self: &Arc<Self>, due: Due) -> Surveyed {
         let now = Instant::now();
         let (groups, postponed) = self.work(move |repair| repair.groups(now, due)).await;
-        let (groups, attempts): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
+        let (mut groups, attempts): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
+        self.pin_disputed(&mut groups).await;
         self.metrics.rounds.inc_by((!groups.is_empty()).into());
         let groups = self.survey(groups, Group::plan).await;
         let conclude = move |repair: &Self| {
             let (mut surveyed, mut twins) =
                 (Surveyed { postponed, ..Surveyed::default() }, Vec::new());
             for (group, attempt) in groups.iter().zip(attempts) {
+                repair.note_spread(group);
                 repair.conclude(group, attempt, &mut surveyed);
                 twins.extend(repair.kept_twins(group).into_iter().map(|it| (it, attempt)));
             }
@@ -168,7 +174,11 @@ impl Repair {
             State::Said(Possession::Holds)
         };
         let answer = Answer::Given(self.room(), vec![state; positions.len()]);
+        let former = placement::former_holders(roster.ring(), *range.start());
         let mut group = Group { asks_retiring: true, ..Group::new(range, positions, candidates) };
+        for candidate in &mut group.candidates {
+            candidate.is_former = former.iter().any(|it| it.id() == candidate.id);
+        }
         if let Some(me) = group.candidates.iter_mut().find(|it| it.id == self.node.id) {
             me.answer = answer;
         }
@@ -195,8 +205,8 @@ impl Repair {
                 continue;
             };
             let provers = provers.map(|prover| group.candidates[prover].id);
-            is_settled &= !is_moving;
-            if provers.contains(&self.node.id) {
+            is_settled &= !is_moving && !group.is_pinned;
+            if provers.contains(&self.node.id) || group.is_pinned {
                 continue;
             }
             let mut positions = group.positions[run].to_vec();
@@ -221,6 +231,15 @@ impl Repair {
             surveyed.unsettled.push(Unsettled { range: group.range.clone(), attempt, is_short });
         }
     }
+}
+
+/// The `ranges` of this ring and of the unbounded one, since copies may lie by either.
+fn on_both(
+    ring: &Ring,
+    ranges: impl Fn(&Ring) -> Vec<RangeInclusive<u64>>,
+) -> Vec<RangeInclusive<u64>> {
+    let Some(unbounded) = ring.unbounded() else { return ranges(ring) };
+    Vec::from_iter(Ranges::from_iter([ring, unbounded].into_iter().flat_map(ranges)))
 }
 
 fn stranded(group: &Group) -> Vec<u64> {

@@ -11,6 +11,10 @@ impl Repair {
     pub(super) fn scrub(&self, from: u64) -> Event {
         let mut positions = self.store.positions_after(from.., SCRUB_STEP_BLOCKS);
         positions.extend(self.store.positions_after(..from, SCRUB_STEP_BLOCKS - positions.len()));
+        // While the whole disk is away, each read would only unlist a block.
+        if self.store.unreadable() > 0 && self.store.probe().is_err() {
+            positions.clear();
+        }
         self.metrics.scrubbed.inc_by(positions.len() as u64);
         // If the disk refuses, the next pass tries again.
         let _ = self.store.remove_duplicates(&positions);

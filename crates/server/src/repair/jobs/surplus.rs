@@ -93,34 +93,35 @@ impl Repair {
         peer: ServerId,
         blocks: &[CheckedBlock],
     ) -> Vec<bool> {
-        let proven = self.proven(peer, blocks).await;
+        let proven = self.proven(peer, blocks).await.unwrap_or_else(|| vec![false; blocks.len()]);
         let mut unproven: Vec<_> =
             blocks.iter().zip(&proven).filter(|it| !it.1).map(|it| it.0.clone()).collect();
         // The block may come or go between two calls, so only a second failure counts.
         unproven = self.listed(peer, unproven).await;
         unproven = self.send_twins(peer, unproven).await;
         if !unproven.is_empty() {
-            let mut again = self.proven(peer, &unproven).await.into_iter();
-            unproven.retain(|_| again.next() == Some(false));
+            let again = self.proven(peer, &unproven).await;
+            let failure = if again.is_some() { Event::Cheated(peer) } else { Event::Stalled(peer) };
+            let mut again = again.into_iter().flatten();
+            unproven.retain(|_| again.next() != Some(true));
             if !self.listed(peer, unproven).await.is_empty() {
                 log::warn!(
                     "a server lists blocks that it cannot prove; its copies will be replaced"
                 );
                 self.metrics.failed_audits.inc();
-                self.handle(Event::Cheated(peer));
+                self.handle(failure);
             }
         }
         proven
     }
 
-    async fn proven(&self, peer: ServerId, blocks: &[CheckedBlock]) -> Vec<bool> {
+    /// `None` if the peer does not answer.
+    async fn proven(&self, peer: ServerId, blocks: &[CheckedBlock]) -> Option<Vec<bool>> {
         let (addresses, nonce) =
             (blocks.iter().map(|it| it.address).collect(), self.node.host.random());
-        let mut proofs = self.call(peer, &Prove { addresses, nonce }).await.into_iter().flatten();
-        blocks
-            .iter()
-            .map(|block| proofs.next() == Some(Some(proof(block, &peer, &nonce))))
-            .collect()
+        let mut proofs = self.call(peer, &Prove { addresses, nonce }).await?.into_iter();
+        let is_proven = |block| proofs.next() == Some(Some(proof(block, &peer, &nonce)));
+        Some(blocks.iter().map(is_proven).collect())
     }
 
     async fn listed(&self, peer: ServerId, mut blocks: Vec<CheckedBlock>) -> Vec<CheckedBlock> {

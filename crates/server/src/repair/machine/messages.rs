@@ -48,6 +48,8 @@ pub enum Event {
     SawFullServer,
     /// A peer lists a block that it cannot prove.
     Cheated(ServerId),
+    /// A peer lists blocks, and does not answer when it is asked to prove them.
+    Stalled(ServerId),
 
     /// Whether most of those that answered are draining.
     AskedGuards(Option<bool>),

@@ -65,6 +65,8 @@ const SAVES_PER_CHECK: u32 = 16;
 const GUARDS_RETRY: Duration = Duration::from_secs(5);
 /// How long a server that failed its proofs counts as holding nothing.
 const DISTRUST_FOR: Duration = Duration::from_secs(24 * 3600);
+/// The same for one that only gave none in time, as a slow disk does. It doubles if that goes on.
+const DOUBT_FOR: Duration = Duration::from_secs(300);
 /// Between two steps of a search: at most 10,000 labels a second.
 const SEARCH_PAUSE: Duration = Duration::from_millis(25);
 
@@ -94,6 +96,8 @@ pub struct Machine {
     schedule: Schedule,
     surplus: Vec<Surplus>,
     distrusted: BTreeMap<ServerId, Instant>,
+    /// When each server was last doubted, and for how long.
+    doubts: BTreeMap<ServerId, (Instant, Duration)>,
     searches: Searches,
     suspects: Suspects,
     damaged: Vec<u64>,
@@ -128,6 +132,7 @@ impl Machine {
             schedule: Schedule::default(),
             surplus: Vec::new(),
             distrusted: BTreeMap::new(),
+            doubts: BTreeMap::new(),
             searches: Searches::default(),
             suspects: Suspects::default(),
             damaged: Vec::new(),
@@ -175,6 +180,14 @@ impl Machine {
             }
             Event::Cheated(peer) => {
                 self.distrusted.insert(peer, now + DISTRUST_FOR);
+            }
+            Event::Stalled(peer) if self.distrusts(&peer) => {}
+            Event::Stalled(peer) => {
+                self.doubts.retain(|_, (at, span)| now < *at + *span + DISTRUST_FOR);
+                let span =
+                    self.doubts.get(&peer).map_or(DOUBT_FOR, |it| DISTRUST_FOR.min(2 * it.1));
+                self.doubts.insert(peer, (now, span));
+                self.distrusted.insert(peer, now + span);
             }
             Event::AskedGuards(answer) => {
                 self.are_guards_draining = answer.or(self.are_guards_draining);

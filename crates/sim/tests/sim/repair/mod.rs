@@ -10,11 +10,13 @@ mod late_losses;
 mod one_house;
 mod one_operator;
 mod other_version;
+mod passing_faults;
 mod refilling;
 mod remains;
 mod retiring;
 mod rogues;
 mod twins;
+mod uneven;
 mod upgrade;
 mod zones;
 

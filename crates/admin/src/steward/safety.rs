@@ -1,0 +1,67 @@
+//! What `steward status` says of whether saved files would outlast the loss of a tenth of the servers.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use shelf_net::{
+    placement::HOLDER_HOUSES,
+    roster::{Directory, Member},
+    rpc::CallError,
+    tenth::{EXPOSED_MAX, Tenth},
+};
+use shelf_server::repair::calls::AskExposure;
+
+use super::remote::Remote;
+
+const ASKED_MAX: usize = 64;
+/// Writes that met a busy or full holder leave some blocks so. Parity covers far more.
+const EXPOSED_PERCENT_MAX: usize = 2;
+
+/// Why files are not safe, if they are not. It asks some of the large holders.
+pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>> {
+    let roster = directory.current();
+    let (tenth, holders) = (roster.ring().tenth(), HOLDER_HOUSES.map(|it| roster.house(it)));
+    let mut large = Vec::from_iter(holders.into_iter().flatten().filter(|it| tenth.is_large(it)));
+    large.sort_by_key(|it| it.points);
+    let asked = large.iter().rev().step_by(large.len().div_ceil(ASKED_MAX).max(1));
+    let replies =
+        remote.call_stewards(&Vec::from_iter(asked.map(|it| it.contact)), &AskExposure)?;
+    Ok(judge(tenth, &Vec::from_iter(replies.into_iter().map(|it| it.1))))
+}
+
+/// How much disk the bound on ring points leaves unused, if any.
+pub fn advice(directory: &Directory) -> Option<String> {
+    let roster = directory.current();
+    let points = roster.ring().tenth().bound?;
+    let holders = HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it));
+    let bounded = Vec::from_iter(holders.filter(|it| it.points > points));
+    let used = Member { points, ..**bounded.first()? }.capacity(directory.network().usual_capacity);
+    Some(format!(
+        "Publishes use only {} on each of the {} largest holders, so that no tenth of the servers \
+         can destroy a file. For more room, find more large disks, or enlarge the small ones",
+        ByteSize(used),
+        bounded.len()
+    ))
+}
+
+fn judge(tenth: Tenth, replies: &[Result<Option<u8>, CallError>]) -> Option<String> {
+    let percents = Vec::from_iter(replies.iter().flatten().flatten().map(|it| usize::from(*it)));
+    let exposed = percents.iter().sum::<usize>() / percents.len().max(1);
+    let why = if tenth.exposed > EXPOSED_MAX {
+        "too few of them are holders. Admit more middles and couriers".to_owned()
+    } else if tenth.bound.is_some() && replies.contains(&Err(CallError::Unsupported)) {
+        "the largest holders have too much, and some run version 0.6. Ask all holders to upgrade"
+            .to_owned()
+    } else if exposed > EXPOSED_PERCENT_MAX {
+        format!(
+            "{exposed}% of the large holders' blocks have yet to get a copy on a smaller one. They \
+             move by themselves, to holders that have room and run version 0.7 or later. If this \
+             does not fall, admit more large disks, or enlarge the small ones"
+        )
+    } else if tenth.bound.is_some() && 2 * percents.len() < replies.len() {
+        "most large holders do not say where their blocks' other copies are. Check that they run"
+            .to_owned()
+    } else {
+        return None;
+    };
+    Some(format!("Losing a tenth of the servers could destroy files: {why}"))
+}

@@ -1,0 +1,71 @@
+//! Blocks that have every copy on large holders, as version 0.6 left them in an uneven fleet.
+//!
+//! Repair moves them like any that are out of place. This tells the stewards how far it has come,
+//! and holds back the moves that a holder of 0.6, whose ring has no bound, would undo.
+
+use std::{collections::BTreeSet, ops::RangeInclusive};
+
+use parking_lot::Mutex;
+use shelf_net::{identity::ServerId, placement, rpc::CallError};
+
+use super::{CALL_TIMEOUT, Repair, calls::AskExposure, each, machine::Ranges, plan::Group};
+
+#[derive(Default)]
+pub struct Exposure {
+    /// Where the last survey found a copy of each block on a holder that is not large.
+    spread: Mutex<Ranges>,
+    /// The holders that are known to bound their ring.
+    upgraded: Mutex<BTreeSet<ServerId>>,
+}
+
+impl Repair {
+    /// The share of this store that is out of place, and not known to be on a smaller holder too.
+    pub(super) fn exposed_percent(&self) -> u8 {
+        let mut safe = self.exposure.spread.lock().clone();
+        safe.extend(placement::segments_of(self.roster().ring(), &self.node.id));
+        let exposed: u64 = safe.gaps(&(0..=u64::MAX)).map(|it| self.summary(&it).count).sum();
+        (100 * exposed).div_ceil(self.store.len().max(1) as u64).min(100) as u8
+    }
+
+    pub(super) fn note_spread(&self, group: &Group) {
+        let roster = self.node.directory.current();
+        let is_small = |id| roster.member(id).is_some_and(|it| !roster.ring().tenth().is_large(it));
+        let is_spread =
+            |block| group.holders(block).iter().any(|it| is_small(&group.candidates[*it].id));
+        if group.runs().iter().all(|run| is_spread(run.start)) {
+            self.exposure.spread.lock().insert(group.range.clone());
+        } else {
+            self.exposure.spread.lock().remove(group.range.clone());
+        }
+    }
+
+    /// Pins the groups that the bound has given other holders, if an old or new one runs 0.6.
+    pub(super) async fn pin_disputed(&self, groups: &mut [Group]) {
+        let roster = self.roster();
+        let Some(unbounded) = roster.ring().unbounded().filter(|_| !self.holder.is_retiring())
+        else {
+            return;
+        };
+        let parties = |range: &RangeInclusive<u64>| {
+            let [old, new] = [unbounded, roster.ring()].map(|ring| {
+                BTreeSet::from_iter(
+                    placement::holders(ring, *range.start()).iter().map(|it| it.id()),
+                )
+            });
+            if old == new { BTreeSet::new() } else { &old | &new }
+        };
+        let parties = Vec::from_iter(groups.iter().map(|it| parties(&it.range)));
+        let all = BTreeSet::from_iter(parties.iter().flatten().copied());
+        let mut unknown = &all - &self.exposure.upgraded.lock();
+        unknown.retain(|it| !self.peers.is_suspect(it));
+        let ask = |id| async move { (id, self.call_within(id, &AskExposure, CALL_TIMEOUT).await) };
+        let mut old = BTreeSet::new();
+        for (id, reply) in each(unknown, ask).await {
+            self.exposure.upgraded.lock().extend(reply.is_ok().then_some(id));
+            old.extend((reply == Err(CallError::Unsupported)).then_some(id));
+        }
+        for (group, parties) in groups.iter_mut().zip(parties) {
+            group.is_pinned = !parties.is_disjoint(&old);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Fleets whose disks or operators differ much in size (B1002, B1003).
+
+use shelf_client::PublishError;
+use shelf_format::{PARITY_COLUMNS, Stripe};
+use shelf_net::{lane::Lane, rpc::Peers};
+use shelf_server::repair::calls::AskExposure;
+
+use super::*;
+
+/// A tenth of the servers has 32 times the disk of the others.
+fn uneven(servers: usize, slots: usize) -> ClusterSpec {
+    ClusterSpec { servers, slots, large: Some((servers / 10, 32)), ..ClusterSpec::default() }
+}
+
+fn largest_tenth(cluster: &Cluster) -> Vec<&SimServer> {
+    all_holders(cluster)[..cluster.plan.servers / 10].to_vec()
+}
+
+/// Adds stripes where version 0.6 put them, and restarts every holder.
+fn upgraded_with(stripes: u8, mut cluster: Cluster) -> Cluster {
+    let roster = cluster.servers[0].directory().current();
+    for stripe in (0..stripes).map(|it| Stripe::padded(&[], &[it; 32])) {
+        for address in addresses(stripe.name()) {
+            let block = [stripe.block(address.column, cluster.pass.stamp(&stripe.name()))];
+            for holder in placement::former_holders(roster.ring(), address.position()) {
+                cluster.server(&holder.id()).store().put(&block).unwrap();
+            }
+        }
+        cluster.seed_stripes.push(stripe.name());
+    }
+    all_holders(&cluster).iter().for_each(|it| it.restart());
+    cluster
+}
+
+/// What the first large holder tells a steward.
+async fn exposure(cluster: &Cluster) -> u8 {
+    let steward = &cluster.stewards[0].machine;
+    let peers = Peers::new(steward.host(), steward.contact().id);
+    peers.call(&cluster.servers[1].member.contact, &AskExposure, PROMPT).await.unwrap().unwrap()
+}
+
+#[test]
+fn every_file_of_a_full_network_outlasts_its_largest_tenth() {
+    crate::in_parallel([30, 60], |servers| {
+        World::run(1, async |world| {
+            let cluster = settled(&world, uneven(*servers, 2700 / servers)).await;
+            let (client, mut files) = (cluster.client(Lane::Desk).await, Vec::new());
+            let refusal = loop {
+                let content = world.random_bytes(900_000);
+                match client.publish_bytes("file", content.clone()).await {
+                    Ok(key) => files.push((key, content)),
+                    Err(refusal) => break refusal,
+                }
+            };
+            assert!(matches!(refusal, PublishError::NetworkFull) && files.len() > 5, "{refusal}");
+            largest_tenth(&cluster).iter().for_each(|it| it.kill());
+            let reader = cluster.client(Lane::Desk).await;
+            for (key, content) in files {
+                assert!(reader.fetch_bytes(&key).await.unwrap() == content);
+            }
+        });
+    });
+}
+
+#[test]
+fn what_0_6_left_on_the_largest_tenth_moves_and_the_stewards_see_when() {
+    World::run(2, async |world| {
+        let cluster = upgraded_with(20, Cluster::start(&world, uneven(90, 60)));
+        assert!(exposure(&cluster).await > 50);
+        sleep(4 * PROMPT).await;
+        assert_eq!(exposure(&cluster).await, 0);
+        assert_in_place(&cluster);
+        assert!(written(&cluster) < all_copies(&cluster));
+        largest_tenth(&cluster).iter().for_each(|it| it.kill());
+        let lost = |it| addresses(it).filter(|it| holders(&cluster, it).is_empty()).count();
+        assert!(cluster.seed_stripes.iter().all(|it| lost(*it) <= PARITY_COLUMNS));
+        heals_within(&cluster, cluster.plan.grace + 4 * PROMPT).await;
+    });
+}
+
+#[test]
+fn what_has_no_room_to_move_keeps_its_copies_and_leaves_the_reserve_for_repair() {
+    World::run(3, async |world| {
+        let cluster = upgraded_with(80, Cluster::start(&world, uneven(90, 40)));
+        sleep(8 * PROMPT).await;
+        assert!(exposure(&cluster).await > 20);
+        assert_eq!((short_of_copies(&cluster), cluster.metric("repair_charged_blocks")), (0, 0.0));
+        assert!(all_holders(&cluster).iter().all(|it| it.store().room() >= it.store().slots() / 5));
+        assert!(matches!(cluster.publish(&"memo".into()).await, Err(PublishError::NetworkFull)));
+        cluster.servers[2].kill();
+        heals_within(&cluster, cluster.plan.grace + 4 * PROMPT).await;
+    });
+}
+
+#[test]
+fn beside_two_large_operators_a_small_one_retires_and_publishes_go_on() {
+    World::run(4, async |world| {
+        let plan = ClusterSpec { large_operators: 12, large: Some((24, 3)), ..uneven(48, 200) };
+        let cluster = settled(&world, plan).await;
+        let retiring = &cluster.servers[46];
+        retiring.with(|server| server.retire());
+        cluster.publish(&world.random_bytes(4_000_000)).await.unwrap();
+        sleep(4 * PROMPT).await;
+        assert!(retiring.store().is_empty());
+    });
+}
