@@ -65,3 +65,5 @@ Only the charged copy was booked against the room, though it draws two more. On 
 
 The cost is that a full holder turns real last copies down three times sooner, with an alarm. The longer flood still leaves under 40 slots free, so B551 stays open.
 On six seeds it leaves 22 to 38 of the reserve's 40 slots, so a rogue now takes under half of it, which is the design's bound. On one of them, one saved block then stays short after a loss.
+
+Opening the reserve to last copies only where a holder was lately lost would keep a rogue out of it. That was weighed by reading, and not built: a restart forgets the loss, so a full network would again refuse real last copies, as in B365.

@@ -29,3 +29,14 @@ Any cap has such a loss, so P4 can hold only where the volunteers' caps allow it
 ## Counted in the test's run
 
 After the second loss 504 copies were missing. In the 1,500 s after the grace period, the 15 survivors' caps let them receive 449, and they received 381. A perfect schedule would leave 55 missing.
+
+## A quarter of the port, even an idle one (partly fixed)
+
+**Found by** the runs with full disks, and traced by the reviewer of 0.6, a model. A tenth of the servers took 55 minutes, and 30 need about half of each port.
+
+**Fix** (`repair/rate.rs`). Each second, repair's cap becomes what lanes, visits and twice the other calls leave, between 25% and 70% of `bandwidth`, and within `repair_rate`. No link's rate depends on it.
+
+**Test.** `repair::capped::repair_takes_over_half_of_an_idle_port`.
+
+**Left.** Repair does not come ahead of visits. If a holder took its loans back, guards would go on granting them, and visitors would lose their circuits just when a tenth has failed. Guards must lend less first, and they cannot see how much there is to repair.
+A volunteer's own `repair_rate` still binds, and the stewards do not learn it.

@@ -30,3 +30,8 @@ A seal could race with the question. So the holder first notes its doubt, which 
 **Tests.** `repair::remains`: five tests. Three failed before. The other two are the safety checks: a seal at any moment, and half of the operators lying.
 
 **Left.** If half of a stripe's holders restart within a minute or so, or the others' copies give way while this one is down, nobody knows any more. Test: `known_bug_k36_they_give_their_room_back_when_all_holders_restart_at_once`.
+
+## Erasing them at a clean stop
+
+That fix went when [saved became final](../last-copies.md). A holder could instead erase its unsaved copies when it is told to stop, which needs no mark and nobody's word. It was weighed by reading, and not built.
+A rolling upgrade would then erase every copy of a long upload that is paid for and still running, and a pipe cannot be read again. It would also do nothing after a crash.

@@ -25,7 +25,7 @@ pub const DEPTH_SLACK: usize = 4;
 /// Candidates go past their depth until they have this many operators, so that a few large ones
 /// cannot be all of them.
 const OPERATORS_MIN: usize = 2 * COPIES;
-/// How many servers of each house that may pass.
+/// How many servers of each house a search for other operators, or for room, may pass.
 const SEARCH_DEPTH: usize = 64;
 
 /// Every server that may hold one block, in the order to try them.
@@ -45,6 +45,15 @@ impl<'ring> Placement<'ring> {
     /// The same with every server that [allows] a copy, for when a house's candidates are all down.
     pub fn deep(ring: &'ring Ring, position: u64) -> Self {
         Self::to_depth(ring, position, DEPTH + DEPTH_SLACK)
+    }
+
+    /// The same with every server that repair may use, for when too many candidates are closed.
+    pub fn wide(ring: &'ring Ring, position: u64) -> Self {
+        let mut placement = Self::of(ring, position);
+        let further =
+            merged(ring, position, SEARCH_DEPTH).filter(|it| !placement.order.contains(it));
+        placement.order.extend(Vec::from_iter(further));
+        placement
     }
 
     fn to_depth(ring: &'ring Ring, position: u64, depth: usize) -> Self {
@@ -143,6 +152,12 @@ pub fn holders(ring: &Ring, position: u64) -> Vec<&Member> {
 pub fn allows(ring: &Ring, position: u64, id: &ServerId) -> bool {
     merged(ring, position, DEPTH + DEPTH_SLACK).any(|member| member.id() == *id)
         || Placement::deep(ring, position).order.iter().any(|member| member.id() == *id)
+}
+
+/// Whether repair may put a copy on `id`. Readers find one that is past the candidates as displaced.
+pub fn allows_repair(ring: &Ring, position: u64, id: &ServerId) -> bool {
+    merged(ring, position, SEARCH_DEPTH).any(|member| member.id() == *id)
+        || allows(ring, position, id)
 }
 
 /// The holders on the [unbounded](Ring::unbounded) ring, if there is one. Blocks leave them only

@@ -25,6 +25,8 @@ const LANE_PERCENT: u64 = 70;
 const GUARD_LANE_PERCENT: u64 = 90;
 const OPENING_PERCENT: u64 = 5;
 const REPAIR_PERCENT: u64 = 25;
+/// What repair may take of a port that is otherwise idle.
+const REPAIR_PERCENT_MAX: u64 = 70;
 const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
 /// What lanes and calls may take together, while lanes leave some of their share to calls.
 /// The rest covers the bursts that the throttle allows.
@@ -167,9 +169,17 @@ impl Limits {
         self.call_budget().max(shared.map(|it| it.saturating_sub(lane_rate)))
     }
 
-    /// The part of [`Self::call_budget`] that repair may take.
+    /// The part of [`Self::call_budget`] that repair may always take.
     pub fn repair_budget(&self) -> Option<u64> {
         self.share(REPAIR_PERCENT).into_iter().chain(self.repair_rate).min()
+    }
+
+    /// What repair may take of `bandwidth` beside these lanes and other calls, which can still double.
+    pub fn repair_rate_beside(&self, lane_rate: u64, call_rate: u64) -> Option<u64> {
+        let left =
+            self.call_rate(lane_rate)?.saturating_sub(2 * call_rate + self.spare_copy_budget()?);
+        let most = self.share(REPAIR_PERCENT_MAX).into_iter().chain(self.repair_rate).min()?;
+        self.repair_budget().max(Some(left.min(most)))
     }
 
     /// The part of [`Self::call_budget`] that repair leaves, and spare copies may take.

@@ -46,7 +46,10 @@ impl Holder {
     /// Stores a copy of a block that repair has admitted. `Ok` means that it is
     /// durable and saved.
     pub async fn keep_copy(&self, block: CheckedBlock, space: Space) -> Result<(), Refusal> {
-        self.check_placed(block.address.position())?;
+        let (roster, position) = (self.node.directory.current(), block.address.position());
+        if !placement::allows_repair(roster.ring(), position, &self.node.id) {
+            return Err(Refusal::Malformed);
+        }
         self.write(block, Stage::Sealed, space, false).await
     }
 

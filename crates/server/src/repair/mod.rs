@@ -14,6 +14,8 @@ mod jobs;
 mod machine;
 mod metrics;
 mod plan;
+mod rate;
+mod returns;
 mod serve;
 mod survey;
 mod twins;
@@ -46,9 +48,10 @@ use self::{
     budget::Budget,
     calls::{Intake, LIST_MAX, Need, Possession},
     exposure::Exposure,
-    machine::{Event, Machine},
+    machine::{Event, Machine, Ranges},
     metrics::Metrics,
     plan::Delay,
+    returns::Returns,
 };
 use crate::{
     Node,
@@ -76,6 +79,9 @@ pub struct Repair {
     budget: Mutex<Budget>,
     /// Why a retiring holder's blocks are still here, by the last survey of each range.
     delays: Mutex<RangeInclusiveMap<u64, Delay>>,
+    /// Where blocks have found no place among their usual candidates, and are not settled yet.
+    cramped: Mutex<Ranges>,
+    returns: Mutex<Returns>,
     exposure: Exposure,
     reports: Reports,
     calls: Mutex<Calls>,
@@ -112,6 +118,8 @@ impl Repair {
             job_thread: Semaphore::new(1),
             budget: Mutex::default(),
             delays: Mutex::default(),
+            cramped: Mutex::default(),
+            returns: Mutex::new(Returns::new()),
             exposure: Exposure::default(),
             reports: Reports::default(),
             calls: Mutex::default(),
@@ -125,6 +133,7 @@ impl Repair {
         serve::add_routes(&repair, router);
         repair.route_missing(router);
         repair.node.host.spawn(Pool::Work, repair.clone().follow_reports());
+        repair.node.host.spawn(Pool::Work, repair.clone().follow_the_port());
         repair.node.host.spawn(Pool::Work, repair.clone().hand_over_all());
         repair.node.host.spawn(Pool::Work, repair.clone().run(generation, repair.holder.changes()));
         repair

@@ -32,6 +32,8 @@ pub struct Group {
     pub is_sparing: bool,
     /// Whether three copies are left where they are, as a holder would move them back.
     pub is_pinned: bool,
+    /// Whether every candidate is asked before a block counts as short.
+    pub asks_all: bool,
     /// Whether to ask retiring servers which of the blocks they still have.
     pub asks_retiring: bool,
 }
@@ -44,8 +46,6 @@ pub struct Candidate {
     zone: Option<Zone>,
     /// Whether its silence has lasted so long that it is passed over.
     pub is_out_of_reach: bool,
-    /// Whether it is a [former holder](shelf_net::placement::former_holders).
-    pub is_former: bool,
     pub answer: Answer,
 }
 
@@ -115,15 +115,7 @@ impl Group {
         positions: Vec<u64>,
         candidates: impl IntoIterator<Item = &'a Member>,
     ) -> Self {
-        let candidates = candidates.into_iter().map(|member| Candidate {
-            id: member.id(),
-            operator: member.operator,
-            house: member.house,
-            zone: member.zone,
-            is_out_of_reach: false,
-            is_former: false,
-            answer: Answer::NotAsked,
-        });
+        let candidates = candidates.into_iter().map(Candidate::new);
         let (positions, candidates) = (positions.into(), candidates.collect());
         Self {
             range,
@@ -132,6 +124,7 @@ impl Group {
             is_overdue: false,
             is_sparing: false,
             is_pinned: false,
+            asks_all: false,
             asks_retiring: false,
         }
     }
@@ -168,11 +161,11 @@ impl Group {
         let says = |it: &usize, said| self.state(*it, block) == Some(State::Said(said));
         let holders = self.holders(block);
         let Some(&provers) = holders.first_chunk() else {
-            // A block that only has to move must not pass for one that is short, and take the reserve.
-            let is_due = |it: &Candidate| it.is_former && matches!(it.answer, Answer::NotAsked);
-            let former = (0..self.candidates.len()).filter(|it| is_due(&self.candidates[*it]));
-            if former.clone().next().is_some() {
-                return NextAction::Ask(former.collect());
+            // A block that only has to move must not take the turn or the room of one that is short.
+            let is_due = |it: &usize| matches!(self.candidates[*it].answer, Answer::NotAsked);
+            let unasked = Vec::from_iter((0..self.candidates.len()).filter(is_due));
+            if self.asks_all && !unasked.is_empty() {
+                return NextAction::Ask(unasked);
             }
             // A receiver that hears of every source can pick one that is not busy.
             let awaiting = walk.expected.iter().filter(|it| says(it, Possession::Awaits));
@@ -375,6 +368,18 @@ impl Group {
 }
 
 impl Candidate {
+    pub fn new(member: &Member) -> Self {
+        let Member { operator, house, zone, .. } = *member;
+        Self {
+            id: member.id(),
+            operator,
+            house,
+            zone,
+            is_out_of_reach: false,
+            answer: Answer::NotAsked,
+        }
+    }
+
     /// Records the reply to an offer. `is_missing` is false if three staying servers have the block.
     pub fn record_offer(&mut self, block: usize, is_missing: bool, is_accepted: bool) {
         let Answer::Given(room, states) = &mut self.answer else { return };
@@ -450,7 +455,6 @@ mod tests {
                 house,
                 zone,
                 is_out_of_reach: word.ends_with("far"),
-                is_former: false,
                 answer,
             }
         };

@@ -253,7 +253,7 @@ impl Repair {
         let (roster, mut wanted) = (self.node.directory.current(), Vec::new());
         let settle = |item: T| match position(&item) {
             at if self.has_saved(at) => Some(!self.holder.is_retiring()),
-            at if !placement::allows(roster.ring(), at, &self.node.id) => Some(false),
+            at if !placement::allows_repair(roster.ring(), at, &self.node.id) => Some(false),
             _ => {
                 wanted.push(item);
                 None
@@ -284,7 +284,7 @@ impl Repair {
         let roster = self.node.directory.current();
         let own = at_most(positions, LIST_MAX)
             .iter()
-            .filter(|it| placement::allows(roster.ring(), **it, peer));
+            .filter(|it| placement::allows_repair(roster.ring(), **it, peer));
         let segments = own.map(|position| placement::segment(roster.ring(), *position));
         self.handle(Event::Check(segments.filter(|segment| self.has_any(segment)).collect()));
     }

@@ -5,7 +5,10 @@ mod read_line;
 use std::{
     io,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -41,6 +44,7 @@ pub struct Throttle(Option<Arc<RateCap>>);
 struct RateCap {
     rate: Box<dyn Fn() -> u64 + Send + Sync>,
     bucket: Mutex<TokenBucket>,
+    sent_bytes: AtomicU64,
     reads: ReadLine,
     /// Bytes that [`Throttle::pay_ahead`] has paid for, and that no stream has sent yet.
     prepaid: Mutex<usize>,
@@ -58,10 +62,16 @@ impl Throttle {
         Self(Some(Arc::new(RateCap {
             bucket: Mutex::new(TokenBucket::new(rate(), BURST, Instant::now())),
             rate: Box::new(rate),
+            sent_bytes: AtomicU64::new(0),
             reads: ReadLine::default(),
             prepaid: Mutex::new(0),
             payers: Default::default(),
         })))
+    }
+
+    /// What its streams have sent under a cap.
+    pub fn sent_bytes(&self) -> u64 {
+        self.0.as_ref().map_or(0, |it| it.sent_bytes.load(Relaxed))
     }
 
     /// How long it takes to send `bytes` now, if nothing else is sent.
@@ -185,6 +195,7 @@ impl AsyncWrite for Throttled {
         let allowed = &bytes[..bytes.len().min(self.booked)];
         let written = ready!(Pin::new(&mut self.stream).poll_write(cx, allowed))?;
         self.booked -= written;
+        self.cap.sent_bytes.fetch_add(written as u64, Relaxed);
         Poll::Ready(Ok(written))
     }
 

@@ -310,6 +310,18 @@ fn a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full
     });
 }
 
+/// B840. Holders that take no writes say nothing about the others' room.
+#[test]
+fn a_network_with_room_is_not_called_full_while_many_holders_retire() {
+    World::run(19, async |world| {
+        let cluster = with_room(&world, 21, 40 * MB, 20);
+        let holders = cluster.servers.iter().filter(|it| it.member.house != House::Guard);
+        holders.take(9).for_each(|it| _ = it.with(|server| server.retire()));
+        let client = cluster.client(Lane::Desk).await;
+        client.publish_bytes("file", world.random_bytes(10_000)).await.unwrap();
+    });
+}
+
 /// B580. A courier may leave out the holders that are slow, or that it chooses to.
 #[test]
 fn an_operator_that_is_not_heard_is_not_taken_for_full() {

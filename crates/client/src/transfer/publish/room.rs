@@ -50,6 +50,8 @@ const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1);
 const STORE_TIME: Duration = Duration::from_secs(1);
 /// How long to wait for a newer roster, when more holders answer than this one lists.
 const ROSTER_WAIT: Duration = Duration::from_secs(5);
+/// "Full" takes two samples this far apart, under one roster, as servers may just be returning.
+const SECOND_LOOK_AFTER: Duration = Duration::from_secs(1);
 const ABANDONS_AT_ONCE: usize = 32;
 const GIVE_BACK_MAX: Duration = Duration::from_secs(60);
 
@@ -260,7 +262,7 @@ impl Room {
     }
 
     async fn ask(&self, reservation: &mut Reservation) -> Result<(), PublishError> {
-        let (carrier, mut taken_since) = (&self.session.carrier, None);
+        let (carrier, mut taken_since, mut full_under) = (&self.session.carrier, None, None);
         loop {
             // The rhythm of these errands would link the circuits that they took.
             let route =
@@ -271,7 +273,13 @@ impl Room {
                 // Uploads that a holder's restart made permanent are out of the usable room already.
                 let hidden = self.state.lock().stored.saturating_sub(vacancy.uploading);
                 if needed > vacancy.usable.saturating_add(hidden).max(reservation.reserved()) {
-                    return Err(PublishError::NetworkFull);
+                    let holders = shelf_net::room::sample(&carrier.directory().current(), &[0; 16]);
+                    if full_under.replace(holders.clone()) == Some(holders) {
+                        return Err(PublishError::NetworkFull);
+                    }
+                    self.state.lock().hold_back();
+                    sleep(SECOND_LOOK_AFTER).await;
+                    continue;
                 }
                 let asked_at = Instant::now();
                 let is_behind = (vacancy.is_contested() || reservation.reserved() > 0)

@@ -84,9 +84,11 @@ impl Repair {
         let now = Instant::now();
         let (groups, postponed) = self.work(move |repair| repair.groups(now, due)).await;
         let (mut groups, attempts): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
+        self.add_displaced(&mut groups).await;
         self.pin_disputed(&mut groups).await;
         self.metrics.rounds.inc_by((!groups.is_empty()).into());
         let groups = self.survey(groups, Group::plan).await;
+        self.audit_outliers(&groups).await;
         let conclude = move |repair: &Self| {
             let (mut surveyed, mut twins) =
                 (Surveyed { postponed, ..Surveyed::default() }, Vec::new());
@@ -166,7 +168,9 @@ impl Repair {
 
     /// A group of this server's blocks. It is a candidate too, if only the last, and needs no asking.
     fn own_group(&self, roster: &Roster, range: RangeInclusive<u64>, positions: Vec<u64>) -> Group {
-        let mut candidates = Placement::of(roster.ring(), *range.start()).candidates().to_vec();
+        let place =
+            if self.cramped.lock().overlaps(&range) { Placement::wide } else { Placement::of };
+        let mut candidates = place(roster.ring(), *range.start()).candidates().to_vec();
         candidates.extend(roster.member(&self.node.id).filter(|me| !candidates.contains(me)));
         let state = if self.holder.is_retiring() {
             State::Retiring
@@ -174,11 +178,8 @@ impl Repair {
             State::Said(Possession::Holds)
         };
         let answer = Answer::Given(self.room(), vec![state; positions.len()]);
-        let former = placement::former_holders(roster.ring(), *range.start());
-        let mut group = Group { asks_retiring: true, ..Group::new(range, positions, candidates) };
-        for candidate in &mut group.candidates {
-            candidate.is_former = former.iter().any(|it| it.id() == candidate.id);
-        }
+        let group = Group::new(range, positions, candidates);
+        let mut group = Group { asks_all: true, asks_retiring: true, ..group };
         if let Some(me) = group.candidates.iter_mut().find(|it| it.id == self.node.id) {
             me.answer = answer;
         }
@@ -205,20 +206,29 @@ impl Repair {
                 continue;
             };
             let provers = provers.map(|prover| group.candidates[prover].id);
-            is_settled &= !is_moving && !group.is_pinned;
-            if provers.contains(&self.node.id) || group.is_pinned {
+            // A retiring server may be out of reach of one of those, and count on this copy.
+            let is_held =
+                group.is_pinned || group.is_retiring(run.start) && !self.holder.is_retiring();
+            let is_prover = provers.contains(&self.node.id);
+            is_settled &= !is_moving && !group.is_pinned && (is_prover || !is_held);
+            if is_prover || is_held {
                 continue;
             }
             let mut positions = group.positions[run].to_vec();
             positions.retain(|it| {
                 let until = self.holder.kept_for_key_until(*it);
                 kept_until = kept_until.max(until);
-                until.is_none()
+                until.is_none() && (self.holder.is_retiring() || !self.returns.lock().keeps(*it))
             });
             if !positions.is_empty() {
                 is_settled = false;
                 surveyed.surplus.push(Surplus { positions, provers });
             }
+        }
+        if delay == Delay::NoPlace {
+            self.cramped.lock().insert(group.range.clone());
+        } else if is_settled {
+            self.cramped.lock().remove(group.range.clone());
         }
         if self.holder.is_retiring() {
             let delay = delay.max(kept_until.map_or(delay, Delay::Key));

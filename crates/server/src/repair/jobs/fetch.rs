@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::future::join_all;
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS};
 use shelf_net::{errand::Refusal, placement::COPIES};
+use tokio::time::Instant;
 
 use crate::{
     holder::{Space, calls::Held},
@@ -114,12 +115,18 @@ impl Repair {
             None => Delivery::Absent,
             Some(block) if unwanted.contains(&block.address) => Delivery::Rejected,
             Some(block) => match self.holder.keep_copy(block.clone(), space(&block)).await {
-                Ok(()) => Delivery::Kept,
+                Ok(()) => {
+                    self.returns.lock().note_fetched(block.address.position());
+                    Delivery::Kept
+                }
                 Err(Refusal::Full) => Delivery::NoRoom,
                 Err(_) => Delivery::Rejected,
             },
         };
+        self.machine.lock().queue.set_writing(Instant::now(), true);
+        self.changed.notify_one();
         let deliveries = join_all(blocks.into_iter().map(keep)).await;
+        self.machine.lock().queue.set_writing(Instant::now(), false);
         self.settle(bill);
         deliveries
     }

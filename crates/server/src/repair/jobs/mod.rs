@@ -2,6 +2,7 @@
 
 mod copies;
 mod fetch;
+mod outliers;
 mod reports;
 mod scrub;
 mod siblings;

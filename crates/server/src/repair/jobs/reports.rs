@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::seq::IndexedRandom;
 use shelf_net::{
-    placement::{self, HOLDER_HOUSES},
+    placement::{self, HOLDER_HOUSES, Placement},
     roster::{House, Member},
 };
 use tokio::time::sleep;
@@ -41,7 +41,10 @@ impl Repair {
     pub(super) async fn report_damage(&self, mut positions: Vec<u64>) -> Event {
         let (roster, mut nudges) = (self.node.directory.current(), BTreeMap::<_, Vec<_>>::new());
         for position in &positions {
-            for holder in placement::holders(roster.ring(), *position) {
+            // Where this copy was a fallback's, so may the others be.
+            let placement = Placement::of(roster.ring(), *position);
+            let is_rightful = placement.holders().iter().any(|it| it.id() == self.node.id);
+            for holder in if is_rightful { placement.holders() } else { placement.candidates() } {
                 nudges.entry(holder.id()).or_default().push(*position);
             }
         }

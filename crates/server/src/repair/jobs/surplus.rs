@@ -75,8 +75,10 @@ impl Repair {
             };
             let gone = self.work(remove).await;
             self.machine.lock().leaving.clear();
-            let Ok(gone) = gone else { break };
+            // A disk that refuses has unlisted them all the same, so its retirement can end.
+            let gone = gone.unwrap_or_default();
             self.metrics.surplus_removed.inc_by(gone.len() as u64);
+            gone.iter().for_each(|it| self.returns.lock().note_removed(it.position()));
             emptied.extend(gone.iter().map(|it| placement::segment(roster.ring(), it.position())));
             if !useless.is_empty() {
                 copies.retain(|(_, provers)| provers.iter().all(|it| !useless.contains(it)));

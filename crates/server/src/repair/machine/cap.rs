@@ -32,6 +32,10 @@ impl Cap {
         Self(bucket(BURST.max(bucket(BURST).time_for(2 * BLOCK_BYTES))))
     }
 
+    pub fn set_rate(&mut self, bytes_per_second: u64) {
+        self.0.set_rate(bytes_per_second);
+    }
+
     /// How many blocks it allows in `time`.
     pub fn blocks_in(&self, time: Duration) -> usize {
         self.0.tokens_in(time) / BLOCK_BYTES
@@ -67,6 +71,10 @@ impl SendCap {
     /// `None` is no cap.
     pub fn new(now: Instant, bytes_per_second: Option<u64>) -> Self {
         Self { cap: Cap::new(now, bytes_per_second), moves_wait_until: now }
+    }
+
+    pub fn set_rate(&mut self, bytes_per_second: u64) {
+        self.cap.set_rate(bytes_per_second);
     }
 
     /// About when the last missing copy was sent.

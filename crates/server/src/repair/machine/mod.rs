@@ -151,6 +151,12 @@ impl Machine {
         machine
     }
 
+    /// Changes the cap on the bytes a second, each way.
+    pub fn set_rate(&mut self, rate: u64) {
+        self.queue.set_rate(rate);
+        self.send_cap.set_rate(rate);
+    }
+
     /// Takes in something that happened.
     pub fn handle(&mut self, now: Instant, event: Event) {
         match event {

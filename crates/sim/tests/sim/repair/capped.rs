@@ -97,6 +97,25 @@ fn known_bug_k16_a_second_loss_heals_under_the_cap() {
     });
 }
 
+/// K16. P4 needs about half of a full-size holder's port.
+#[test]
+fn repair_takes_over_half_of_an_idle_port() {
+    let (seed_stripes, bandwidth) = (150, 250_000);
+    let limits = Limits { bandwidth: Some(bandwidth), ..Limits::default() };
+    World::run(1, async |world| {
+        let plan = ClusterSpec { seed_stripes, slots: 2200, limits, ..Default::default() };
+        let cluster = settled(&world, plan).await;
+        cluster.servers[1].kill();
+        sleep(plan.grace + PROMPT / 2).await;
+        let sent = || cluster.metric("repair_blocks_sent") as u64 * BLOCK_BYTES as u64;
+        let before = sent();
+        sleep(PROMPT).await;
+        let percent = 100 * (sent() - before) / (7 * bandwidth * PROMPT.as_secs());
+        assert!((51..=72).contains(&percent), "{percent}%");
+        heals_within(&cluster, 6 * PROMPT).await;
+    });
+}
+
 #[test]
 fn a_loss_heals_under_the_cap_while_others_retire() {
     let (servers, seed_stripes, grace) = (30, 40, Duration::from_secs(300));

@@ -123,3 +123,18 @@ fn a_founder_is_not_done_while_the_others_are_silent_and_out_of_every_placement(
         }
     });
 }
+
+#[test]
+fn a_loss_does_not_wait_behind_the_moves_of_a_growth() {
+    World::run(6, async |world| {
+        let limits = Limits { repair_rate: Some(SLOW), ..Limits::default() };
+        let plan =
+            ClusterSpec { newcomers: 75, seed_stripes: 10, slots: 150, ..Default::default() };
+        let cluster = settled(&world, ClusterSpec { limits, ..plan }).await;
+        grow(&cluster).await;
+        cluster.servers[1].kill();
+        // The missing copies take a founder 100 s, and the moves 720.
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(short_of_copies(&cluster), 0);
+    });
+}

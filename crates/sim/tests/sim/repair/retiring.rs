@@ -49,8 +49,7 @@ fn unfinished_uploads_do_not_hold_up_a_retirement() {
 }
 
 #[test]
-#[should_panic(expected = "B402:")]
-fn known_bug_b402_most_holders_can_retire_at_once_if_the_rest_have_room() {
+fn most_holders_can_retire_at_once_if_the_rest_have_room() {
     World::run(1, async |world| {
         let plan = ClusterSpec { servers: 45, seed_stripes: 4, slots: 600, ..Default::default() };
         let cluster = settled(&world, plan).await;
@@ -59,7 +58,46 @@ fn known_bug_b402_most_holders_can_retire_at_once_if_the_rest_have_room() {
         leaving.iter().for_each(|it| _ = it.with(|server| server.retire()));
         sleep(10 * PROMPT).await;
         let left: usize = leaving.into_iter().map(waiting).sum();
-        assert_eq!(left, 0, "B402: blocks with under three staying candidates wait for ever");
+        assert_eq!(left, 0, "blocks with under three staying candidates wait for ever");
+    });
+}
+
+#[test]
+fn blocks_whose_candidates_all_retire_go_to_further_holders_and_are_read_there() {
+    World::run(1, async |world| {
+        let cluster = settled(&world, ClusterSpec { servers: 90, ..Default::default() }).await;
+        let key = cluster.publish(&"memo".into()).await.unwrap();
+        let leaving = &all_holders(&cluster)[6..];
+        leaving.iter().for_each(|it| _ = it.with(|server| server.retire()));
+        sleep(6 * PROMPT).await;
+        assert_eq!(leaving.iter().copied().map(waiting).sum::<usize>(), 0);
+        assert_eq!(short_of_copies(&cluster), 0);
+        assert_eq!(cluster.fetch(&key).await.unwrap(), "memo");
+    });
+}
+
+/// B1004. The fallback that takes such a block sees three better placed copies.
+#[test]
+fn with_no_route_between_two_holders_no_block_is_sent_again_and_again() {
+    crate::in_parallel([true, false], |retires| {
+        World::run(1, async |world| {
+            let mut plan = ClusterSpec { servers: 18, seed_stripes: 10, ..Default::default() };
+            plan.limits.repair_rate = Some(64 << 10);
+            let cluster = settled(&world, plan).await;
+            let (one, other) = (&cluster.servers[1], &cluster.servers[2]);
+            let held = one.store().len();
+            world.cut(&one.machine, &other.machine);
+            if *retires {
+                one.with(|server| server.retire());
+            } else {
+                cluster.servers[4].kill();
+            }
+            sleep(20 * PROMPT).await;
+            let sent = written(&cluster);
+            sleep(20 * PROMPT).await;
+            assert_eq!(written(&cluster), sent);
+            assert!(!retires || waiting(one) == 0 && sent <= held * 3 / 2, "{sent} for {held}");
+        });
     });
 }
 
@@ -347,5 +385,18 @@ fn a_copy_does_not_go_on_proofs_that_grew_old_while_its_disk_hung() {
         retiring.machine.set_disk_hung(false);
         sleep(SECOND / 10).await;
         assert!(retiring.store().contains(&block));
+    });
+}
+
+#[test]
+fn a_disk_that_refuses_writes_does_not_slow_a_retirement() {
+    World::run(1, async |world| {
+        let plan =
+            ClusterSpec { seed_stripes: 100, slots: 1500, grace: P4 / 6, ..Default::default() };
+        let cluster = settled(&world, plan).await;
+        cluster.servers[1].disk.set_read_only(true);
+        cluster.servers[1].with(|server| server.retire());
+        sleep(4 * PROMPT).await;
+        assert_eq!((waiting(&cluster.servers[1]), short_of_copies(&cluster)), (0, 0));
     });
 }

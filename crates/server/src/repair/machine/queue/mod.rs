@@ -4,6 +4,7 @@
 //! and none gets more than a share of the queue, because an offer costs its sender nothing.
 
 mod offers;
+mod pace;
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
@@ -12,7 +13,7 @@ use shelf_format::{BLOCK_BYTES, BlockAddress, DATA_COLUMNS};
 use shelf_net::identity::ServerId;
 use tokio::time::Instant;
 
-use self::offers::Offers;
+use self::{offers::Offers, pace::Pace};
 use super::{REPAIR_DEADLINE, cap::Cap};
 use crate::repair::calls::{BLOCKS_MAX, Need};
 
@@ -47,6 +48,8 @@ pub struct FetchQueue {
     block_time: Duration,
     /// The most blocks that it accepts.
     limit: usize,
+    fetch_within: Duration,
+    pace: Pace,
     turned_away_at: Option<Instant>,
     /// When moves last had their turn.
     moved_at: Instant,
@@ -105,11 +108,24 @@ impl FetchQueue {
             cap: Cap::new(now, bytes_per_second),
             block_time,
             limit: fetch_within.div_duration_f64(block_time).ceil() as usize,
+            fetch_within,
+            pace: Pace::new(now),
             turned_away_at: None,
             moved_at: now,
             fetches: 0,
             round: 0,
         }
+    }
+
+    /// Changes the cap. It promises no more for that, as the rate may fall again.
+    pub fn set_rate(&mut self, bytes_per_second: u64) {
+        self.cap.set_rate(bytes_per_second);
+    }
+
+    /// Notes that a fetch begins or ends its wait for the disk.
+    pub fn set_writing(&mut self, now: Instant, is_writing: bool) {
+        self.update(now);
+        self.pace.writing = if is_writing { self.pace.writing + 1 } else { self.pace.writing - 1 };
     }
 
     /// How many blocks are queued.
@@ -145,7 +161,7 @@ impl FetchQueue {
             return vec![false; offers.len()];
         };
         // A decode leaves the queue at once, and takes its time afterwards.
-        let limit = self.limit.saturating_sub(self.cap.owed(now));
+        let limit = self.limit.saturating_sub(self.cap.owed(now)).min(self.disk_limit());
         let before = self.offers.load.missing();
         if before >= limit {
             self.cut_to_share(capacity.share_of(self.limit));
@@ -260,11 +276,12 @@ impl FetchQueue {
         Some(fetch)
     }
 
-    /// When [`Self::next`] has a fetch, if nothing else happens.
+    /// When [`Self::next`] has a fetch or judges the disk, if nothing else happens.
     pub fn wake_at(&self, now: Instant) -> Option<Instant> {
         let free_at =
             self.sources_with_work(now).filter_map(|(it, _)| self.offers.sources[it].free_at).min();
-        Some(free_at?.max(self.ready_at(now)?))
+        let fetch_at = free_at.zip(self.ready_at(now)).map(|(free, ready)| free.max(ready));
+        fetch_at.into_iter().chain(self.pace.due()).min()
     }
 
     /// Ends a fetch. `deliveries` cover its first blocks, and `received` blocks crossed the network.
@@ -277,6 +294,7 @@ impl FetchQueue {
     ) {
         self.update(now);
         self.fetches -= 1;
+        self.pace.kept += deliveries.iter().filter(|it| **it == Delivery::Kept).count();
         self.cap.refund(fetch.cost().saturating_sub(received));
         self.offers.set_fetching(&fetch.positions, false);
         let number = self.offers.source_numbers[&fetch.source];
@@ -327,8 +345,31 @@ impl FetchQueue {
         }
     }
 
-    /// Moves have not waited while there were none.
+    /// What a slow disk takes in half of the promised time. The rest is for a fallback, if it slows more.
+    fn disk_limit(&self) -> usize {
+        self.pace.blocks_in(self.fetch_within / 2).unwrap_or(usize::MAX)
+    }
+
+    /// Takes back the least urgent promises that the disk will not keep. Their sources look elsewhere.
+    fn give_back(&mut self, now: Instant) {
+        if self.offers.load.missing() <= self.disk_limit() {
+            return;
+        }
+        self.turned_away_at = Some(now);
+        for need in [Need::ThirdCopy, Need::SecondCopy, Need::FirstCopy] {
+            let excess = self.offers.load.missing().saturating_sub(self.disk_limit());
+            let promised = self.offers.blocks.iter().filter(|it| it.1.need() == Some(need));
+            for position in Vec::from_iter(promised.map(|it| *it.0).take(excess)) {
+                self.offers.edit(position, ArrayVec::clear);
+            }
+        }
+    }
+
     fn update(&mut self, now: Instant) {
+        if self.pace.advance(now, self.fetches) {
+            self.give_back(now);
+        }
+        // Moves have not waited while there were none.
         if self.offers.load.of(Need::Move) == 0 {
             self.moved_at = now;
         }

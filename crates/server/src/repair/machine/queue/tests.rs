@@ -161,3 +161,32 @@ fn a_decode_that_is_not_paid_for_yet_still_counts_against_the_limit() {
     rig.deliver().unwrap();
     assert_eq!(rig.offer(2, 0..2000, ThirdCopy, &ROOMY), 1000 - (DATA_COLUMNS - 1));
 }
+
+/// B1001.
+#[test]
+fn a_slow_disk_gives_back_what_it_cannot_store_in_time_and_takes_offers_again_once_it_is_well() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.offer(1, 0..200, ThirdCopy, &ROOMY), 200);
+    rig.1 += SECOND;
+    for _ in 0..4 {
+        let fetch = rig.0.next(rig.1).unwrap();
+        rig.0.set_writing(rig.1, true);
+        rig.1 += 20 * SECOND * fetch.positions.len() as u32;
+        rig.0.set_writing(rig.1, false);
+        rig.0.finish(rig.1, &fetch, &vec![Delivery::Kept; fetch.cost()], fetch.cost());
+    }
+    assert!(rig.0.len() <= 25, "{} are still promised", rig.0.len());
+    assert!(rig.offer(2, 200..400, ThirdCopy, &ROOMY) < 25);
+    rig.1 += 30 * SECOND;
+    assert_eq!(rig.offer(2, 200..400, ThirdCopy, &ROOMY), 200);
+}
+
+#[test]
+fn a_write_that_does_not_end_leaves_no_promise() {
+    let mut rig = Rig::new();
+    rig.offer(1, 0..200, ThirdCopy, &ROOMY);
+    rig.0.next(rig.1 + SECOND).unwrap();
+    rig.0.set_writing(rig.1 + SECOND, true);
+    assert!(rig.0.next(rig.0.wake_at(rig.1).unwrap()).is_none());
+    assert_eq!((rig.0.len(), rig.0.awaits(0)), (0, false));
+}
