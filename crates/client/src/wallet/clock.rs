@@ -10,11 +10,11 @@ use super::{Wallet, circuit::DrawCircuit, holdings::agreed};
 const CLOCK_SLACK: Duration = Duration::from_secs(3 * 3600);
 
 impl Wallet {
-    /// Whether the clock has left the period of the stewards' lists. Either it is ahead, or they
-    /// are old.
+    /// Whether the clock has left the period of the stewards' last word. Either it is ahead, or
+    /// that is old.
     pub(super) fn doubts_clock(&self) -> bool {
-        let signed_at = self.carrier.directory().signed_at();
-        Period::at(self.now().saturating_sub(CLOCK_SLACK)) > Period::at(signed_at)
+        let known = self.carrier.directory().signed_at().max(self.news.lock().told_time);
+        Period::at(self.now().saturating_sub(CLOCK_SLACK)) > Period::at(known)
     }
 
     /// What the stewards last showed the clock to be ahead by, unless it has been set back since.
@@ -39,6 +39,7 @@ impl Wallet {
         let times = answers.filter_map(|(channel, bytes)| channel.read_time(&bytes));
         if let Some(time) = agreed(times, token::majority(&roster)) {
             let time = Duration::from_secs(time).max(self.carrier.directory().signed_at());
+            self.news.lock().told_time = time;
             let ahead = self.host().unix_time().saturating_sub(time);
             self.news.lock().clock_ahead = if ahead > CLOCK_SLACK { ahead } else { Duration::ZERO };
             self.recount(self.saved.lock().await.state());

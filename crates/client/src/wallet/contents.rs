@@ -193,6 +193,17 @@ impl Batch {
         records.into_iter().flatten().collect()
     }
 
+    /// The same tokens, in batches of at most `size` that share its claim.
+    pub fn parts(mut self, size: usize) -> Vec<Self> {
+        let tokens = std::mem::take(&mut self.tokens);
+        let part = |tokens: &[Held]| {
+            let part = Self { tokens: tokens.to_vec(), ..self.clone() };
+            self.first = part.places().end;
+            part
+        };
+        tokens.chunks(size).map(part).collect()
+    }
+
     /// How many of `keys` have signed it.
     pub fn votes(&self, keys: &[KeyId]) -> usize {
         keys.iter().filter(|key| self.signers.contains(key)).count()
@@ -229,12 +240,8 @@ impl Contents {
     /// Cuts up the batches that have more than `size` tokens. It changes every token's place.
     pub(super) fn split_batches(&mut self, size: usize) {
         let batches = std::mem::take(&mut self.batches).into_values();
-        for mut batch in batches {
-            for tokens in std::mem::take(&mut batch.tokens).chunks(size).map(<[_]>::to_vec) {
-                let part = Batch { tokens, ..batch.clone() };
-                batch.first = part.places().end;
-                self.batches.insert(self.next_number(), part);
-            }
+        for part in batches.flat_map(|it| it.parts(size)) {
+            self.batches.insert(self.next_number(), part);
         }
     }
 

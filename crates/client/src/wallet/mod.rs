@@ -80,6 +80,8 @@ struct News {
     owes_erasure: bool,
     /// How far the clock was ahead of the stewards' clocks.
     clock_ahead: Duration,
+    /// The time since 1970 that they last told.
+    told_time: Duration,
 }
 
 impl WalletFile {

@@ -7,8 +7,9 @@ use shelf_format::Pass;
 use shelf_net::{
     time::sleep,
     token::{
+        Issuer,
         draw::{self, Draw},
-        slot::{Ballot, Claim},
+        slot::{Ballot, Claim, Mark},
     },
 };
 
@@ -81,8 +82,8 @@ impl<'a> Round<'a> {
         }
         let (own, mut has_waited) = (self.own_slots_elsewhere().await, false);
         self.complete_all().await?;
-        for places in own {
-            self.take(places).await?;
+        for mark in own {
+            self.take(mark.places(), Some(mark)).await?;
         }
         while self.is_current() {
             let prospects = self.prospects();
@@ -91,7 +92,7 @@ impl<'a> Round<'a> {
             if let Some(start) = prospects.iter().position(is_wanted) {
                 let most = batch_tokens(self.wallet.carrier.lane());
                 let run = prospects[start..].iter().take(most).take_while(|it| is_wanted(it));
-                self.take(start as u32..(start + run.count()) as u32).await?;
+                self.take(start as u32..(start + run.count()) as u32, None).await?;
             } else if prospects.contains(&Prospect::Contested) {
                 sleep(HEAD_START).await;
                 self.greet(self.answering().collect()).await;
@@ -161,7 +162,7 @@ impl<'a> Round<'a> {
     }
 
     /// The slots that this home's seed gives and that it lacks, as when it is an older backup.
-    async fn own_slots_elsewhere(&self) -> Vec<Range<u32>> {
+    async fn own_slots_elsewhere(&self) -> Vec<Mark> {
         let (pass, period) = (self.wallet.pass.key(), self.issuers.period);
         let saved = self.wallet.saved.lock().await;
         let Some(seed) = saved.state().seeds.get(&(pass, period)) else { return Vec::new() };
@@ -170,25 +171,47 @@ impl<'a> Round<'a> {
         let marks = self.accounts().flat_map(|it| &it.marks);
         let own =
             marks.filter(|it| it.tag == batch::tag(seed, &it.places()) && tags.insert(it.tag));
-        own.map(|it| it.places()).collect()
+        own.copied().collect()
     }
 
     /// The batch is saved before it is sent, so that a draw whose reply is lost can be repeated.
-    async fn take(&mut self, places: Range<u32>) -> io::Result<()> {
+    /// An `earlier` slot is made again for the stewards of its time, whose keys it names.
+    async fn take(&mut self, places: Range<u32>, earlier: Option<Mark>) -> io::Result<()> {
         let (wallet, period, issuers) =
             (self.wallet, self.issuers.period, self.issuers.all.clone());
         let seed =
             wallet.saved.lock().await.state().seeds.get(&(wallet.pass.key(), period)).cloned();
         let seed = seed.unwrap_or_else(|| Seed::new(wallet.host().random()));
         self.passed.push(places.clone());
-        let make = move || batch::make(&seed, period, places, &issuers);
-        let (batch, blinded) = wallet.host().blocking(make).await;
+        let directory = wallet.carrier.directory();
+        let (roster, network) = (directory.current(), directory.network());
+        let make = move || {
+            let make = |issuers: &[Issuer]| batch::make(&seed, period, places.clone(), issuers);
+            let fits = |it: &Batch| it.claim.as_ref().map(|it| it.slot.mark()) == earlier;
+            let new = make(&issuers);
+            if earlier.is_none() || fits(&new.0) {
+                return new;
+            }
+            let sets = Issuer::all_ever(&roster, &network, period);
+            sets.iter().map(|it| make(it).0).find(fits).map_or(new, |it| (it, Vec::new()))
+        };
+        let (batch, mut blinded) = wallet.host().blocking(make).await;
+        // A faster lane may have drawn this slot first.
+        let batch = Batch { owner: Some(wallet.pass.key()), ..batch };
+        let parts = batch.parts(batch_tokens(wallet.carrier.lane()));
+        if parts.len() > 1 {
+            blinded.clear();
+        }
         let mut saved = wallet.saved.lock().await;
-        let number = saved.state().next_number();
-        let records = Batch { owner: Some(wallet.pass.key()), ..batch }.records(number);
+        let numbers = (saved.state().next_number()..).take(parts.len());
+        let records = numbers.clone().zip(&parts).flat_map(|(number, it)| it.records(number));
+        let records = records.collect();
         wallet.record(&mut saved, records).await?;
         drop(saved);
-        self.complete(number, blinded).await
+        for number in numbers {
+            self.complete(number, std::mem::take(&mut blinded)).await?;
+        }
+        Ok(())
     }
 
     async fn complete_all(&mut self) -> io::Result<()> {

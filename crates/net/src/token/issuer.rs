@@ -8,7 +8,7 @@ use shelf_format::PassKey;
 use super::{Period, blind};
 use crate::{
     identity::{Contact, ServerId},
-    roster::Roster,
+    roster::{Network, Roster},
     wire,
 };
 
@@ -58,6 +58,28 @@ impl Issuer {
             Some(Self { contact, draw_key, keys })
         };
         published(roster).filter_map(issuer).collect()
+    }
+
+    /// Each set that [`Self::all`] may have given in `period`, newest first. A new steward's keys
+    /// come a moment after it.
+    pub fn all_ever(roster: &Roster, network: &Network, period: Period) -> Vec<Vec<Self>> {
+        let issuer = |contact: &Contact| {
+            let mut rows = roster.token_keys().iter();
+            let row = rows.find(|it| (it.steward, it.period) == (contact.id, period.0))?;
+            let tokens = wire::decode(&wire::encode(&row.tokens)).ok()?;
+            let keys = PeriodKeys { period, tokens, permits: row.permits };
+            Some(Self { contact: *contact, draw_key: row.draw_key, keys })
+        };
+        let (mut sets, mut before) = (Vec::new(), &[][..] as &[Contact]);
+        for council in network.councils() {
+            let staying = council.iter().filter(|it| before.iter().any(|old| old.id == it.id));
+            let both: [Vec<_>; 2] =
+                [staying.filter_map(issuer).collect(), council.iter().filter_map(issuer).collect()];
+            sets.extend(both.into_iter().filter(|it| 2 * it.len() > council.len()));
+            before = council;
+        }
+        sets.reverse();
+        sets
     }
 
     pub fn key_id(&self) -> KeyId {

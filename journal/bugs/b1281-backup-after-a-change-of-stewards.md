@@ -1,0 +1,11 @@
+# B1281: a restored home lost its allowance after a change of stewards
+
+**Found by** a model that was reading the code for B1093. A home drew, a steward was replaced, and the home's backup from the last period was started. It got no token, and was told that another home had drawn them.
+
+**Cause.** A slot names the keys of the stewards of its time. The backup made it again for the present stewards, and that was a rival of its own slot.
+
+**Fix.** It tries each set of stewards that has had keys in the period, until the slot is the one that the stewards know.
+
+**Left,** from reading. The backup has no votes, so it needs a majority's anew. If most stewards have been replaced and the pass has been stopped or lowered too, it does not get them.
+
+**Test.** `catching_up::a_backup_gets_back_what_its_home_drew_before_a_change_of_stewards`.
