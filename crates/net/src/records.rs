@@ -92,14 +92,16 @@ impl<S: State> Saved<S> {
         &self.state
     }
 
-    /// Saves `records`, and only then applies them.
+    /// Saves `records`, and only then applies them. A new file has all of them, or does not exist.
     pub async fn add(&mut self, host: &Host, records: Vec<S::Record>) -> io::Result<()> {
-        if !self.is_whole {
-            self.rewrite(host, |_| {}).await?;
+        let file = self.file.clone();
+        if std::mem::take(&mut self.is_whole) {
+            let bytes = encode(&[], &records);
+            host.blocking(move || file.append(&bytes)).await?;
+        } else {
+            let bytes = encode(&encode(&[VERSION], &self.state.records()), &records);
+            host.blocking(move || file.replace(&bytes)).await?;
         }
-        let (file, bytes) = (self.file.clone(), encode(&[], &records));
-        self.is_whole = false;
-        host.blocking(move || file.append(&bytes)).await?;
         self.is_whole = true;
         records.into_iter().for_each(|record| self.state.apply(record));
         Ok(())

@@ -56,6 +56,9 @@ pub struct Book {
     votes: BTreeMap<u8, BTreeMap<Subject, Vote>>,
     /// By slot, and checked. A steward that cannot be heard has none.
     stances: BTreeMap<u8, Stance>,
+    /// Rows in force that another of the same version would replace. A vote that was taken back
+    /// can complete such a one, so the stewards vote for what is in force again, a version higher.
+    contested: BTreeSet<Row>,
     /// The snapshots together.
     settled: Arc<Table>,
     table: Arc<Table>,
@@ -80,6 +83,7 @@ impl Book {
             certificates,
             votes,
             stances,
+            contested: BTreeSet::new(),
             settled,
             table,
             mark,
@@ -213,7 +217,9 @@ impl Book {
                     (self.is_certificate(&votes) && votes.iter().all(is_sound))
                         .then_some(())
                         .ok_or(BadUpdate::Forged)?;
-                    self.put_certificate(votes);
+                    if !self.contest(&votes[0].row) {
+                        self.put_certificate(votes);
+                    }
                 }
             }
             Entry::Snapshot(delta) if self.wants(&delta.seal.mark) => {
@@ -286,10 +292,14 @@ impl Book {
 
     /// Our own stance, with these observed votes. A steward that has signed an amendment has named
     /// its last table there, so it `may_sign` no other.
-    pub fn stand(&mut self, me: &Identity, observed: Vec<Vote>, may_sign: bool) -> Stance {
+    pub fn stand(&mut self, me: &Identity, mut observed: Vec<Vote>, may_sign: bool) -> Stance {
         let Some(slot) = self.network.steward(&ServerId::of(me)).map(|it| it as u8) else {
             return Stance::default();
         };
+        self.contested.retain(|it| self.settled.get(&it.fact.subject()) == Some(it));
+        let again = self.contested.iter().map(|it| Row::after(Some(it), it.fact.clone()));
+        observed
+            .extend(again.filter_map(|it| Vote::new(&self.network, me, 0, Reason::Observed, it)));
         let mut signed = self.stances.get(&slot).and_then(|it| it.signed);
         let mut stance =
             Stance { observed, signed, seals: Vec::new(), is_waiting: self.is_waiting() };
@@ -298,6 +308,12 @@ impl Book {
             self.review();
         }
         let mark = self.mark();
+        let is_displaced = |row: &Row| {
+            self.table
+                .get(&row.fact.subject())
+                .is_some_and(|it| it.version == row.version && it != row)
+        };
+        let may_sign = may_sign && !self.contested.iter().any(is_displaced);
         if may_sign && self.is_seated() && signed.is_none_or(|it| it.0 != mark) {
             signed = Some((mark, mark.sign(self.shelf, &self.network, me)));
             self.hear(slot, Some(Stance { signed, ..stance.clone() }));
@@ -308,6 +324,15 @@ impl Book {
 
     fn is_open(&self, row: &Row) -> bool {
         self.table.get(&row.fact.subject()).is_none_or(|it| it.version < row.version)
+    }
+
+    /// Notes whether `row`, which has a majority's votes, contests a row in force.
+    fn contest(&mut self, row: &Row) -> bool {
+        let is_rival =
+            |it: &&Row| it.version == row.version && row.version < Row::FINAL && *it < row;
+        let in_force = self.settled.get(&row.fact.subject()).filter(is_rival);
+        self.contested.extend(in_force.cloned());
+        in_force.is_some()
     }
 
     fn is_waiting(&self) -> bool {
@@ -394,6 +419,7 @@ impl Book {
             if !self.settled.has(&votes[0].row)
                 && (!self.is_seated() || self.is_certificate(&votes))
             {
+                self.contest(&votes[0].row);
                 Arc::make_mut(&mut self.table).extend([votes[0].row.clone()]);
                 self.certificates.insert(subject, votes);
             }

@@ -91,7 +91,7 @@ impl Network {
     }
 
     /// The stewards before and after the last amendment from before 0.6.
-    pub(crate) fn last_old_councils(&self) -> [&[Contact]; 2] {
+    pub fn last_old_councils(&self) -> [&[Contact]; 2] {
         let mut old = self.chain.amendments.iter().rev().filter(|it| it.tables.is_none());
         let mut next = || old.next().map_or(self.founders(), |it| &it.stewards);
         let after = next();

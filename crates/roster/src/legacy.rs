@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use shelf_format::{PassKey, signing::Signature};
 
 use crate::{
-    BANDWIDTH_USUAL, BadUpdate, Fact, House, Listing, Member, Network, Operator, PassState, Row,
-    SERVERS_MAX, Standing, Table, Tag, TokenKeys,
+    BANDWIDTH_USUAL, BadUpdate, Fact, House, Known, Listing, Member, Network, Operator, PassState,
+    Reason, Row, SERVERS_MAX, Standing, Table, Tag, TokenKeys,
     identity::{Contact, Identity, ServerId},
     wire,
 };
@@ -88,8 +88,8 @@ impl SignedList {
         Self { steward: self.steward, list: Arc::new(list), signature }
     }
 
-    /// What its steward wanted and `table`, the tally of `all` lists, does not have.
-    pub fn proposals(&self, table: &Table, all: &[&Self]) -> Vec<Row> {
+    /// What its steward wanted and `table` does not have. `all` are the lists that it held.
+    fn proposals(&self, table: &Table, all: &[&Self]) -> Vec<Row> {
         let entries = by_server(all.iter().copied());
         let servers = self.list.entries.iter().filter_map(|own| {
             let (member, listed) = (own.member(), table.listing(&own.member().id()));
@@ -191,6 +191,36 @@ impl Entry {
     fn backs(&self, address: SocketAddr) -> bool {
         self.admission.0.address == address || self.alternate == Some(address)
     }
+}
+
+/// The votes with which `steward` stands by its list among the `old`, now that a snapshot has put
+/// `table` in force. That may lack what was in force before, if its signers had missed a list.
+pub fn votes(old: &Known, steward: &ServerId, table: &Table) -> Vec<(Row, Reason)> {
+    let (all, slot) = (Vec::from_iter(old.old_lists()), old.network().steward(steward));
+    let Some(own) = all.iter().find(|it| Some(it.steward.into()) == slot) else {
+        return Vec::new();
+    };
+    let entries = by_server(all.iter().copied());
+    // A listing takes the place only of a first one that the steward knew of.
+    let is_open = |row: &Row| match (row.fact.listing(), table.get(&row.fact.subject())) {
+        (Some(new), Some(now)) => {
+            let is_now =
+                |it: &&Entry| now.fact.listing().is_some_and(|now| now.member == it.member());
+            now.version == 1
+                && (old.table().get(&now.fact.subject()) == Some(now)
+                    || entries[&new.member.id()].iter().any(is_now))
+        }
+        _ => true,
+    };
+    let with_reason = |row: Row| match row.fact {
+        // The lists do not say who asked for a change, so its volunteer may withdraw any.
+        Fact::Server(_) if row.version > 1 => (row, Reason::Requested),
+        // A server that has been admitted again since stays.
+        Fact::Revoked(_) => (Row::after(None, row.fact), Reason::Ordered),
+        _ => (row, Reason::Ordered),
+    };
+    let votes = own.proposals(table, &all).into_iter().filter(is_open).map(with_reason);
+    votes.filter(|it| !table.has(&it.0)).collect()
 }
 
 /// What the last stewards from before 0.6 had in force.
@@ -326,6 +356,34 @@ mod tests {
             proposals(&known),
             [vec![Fact::server(faster)], vec![Fact::server(new)], vec![]]
         );
+    }
+
+    /// B1060 and B1065. The snapshot's signers had missed the second steward's last list.
+    #[test]
+    fn a_steward_votes_for_what_the_first_snapshot_lacks_and_for_nothing_decided_since() {
+        let [kept, out, new] = [0, 1, 2].map(member);
+        let faster = Member { bandwidth: 2 * kept.bandwidth, ..kept };
+        let of = |it| entry(it, Standing::Present, 1);
+        let late =
+            vec![entry(faster, Standing::Present, 5), entry(out, Standing::Stranger, 1), of(new)];
+        let old = known([late.clone(), late, vec![of(kept), of(out)]]);
+        let mut table = Table::from_iter([kept, out].map(|it| Row::after(None, Fact::server(it))));
+        let cast = |table: &Table| votes(&old, &ServerId::of(&key(1)), table);
+        let lacking = [
+            (table.next(Fact::server(faster)), Reason::Requested),
+            (table.next(Fact::Revoked(out.id())), Reason::Ordered),
+            (table.next(Fact::server(new)), Reason::Ordered),
+        ];
+        assert_eq!(cast(&table), lacking);
+        for fact in [
+            Fact::server(kept),
+            Fact::Revoked(out.id()),
+            Fact::server(out),
+            Fact::Revoked(new.id()),
+        ] {
+            table.extend([table.next(fact)]);
+        }
+        assert_eq!(cast(&table), []);
     }
 
     /// What the lists of `signers` put in force after stewards 0 to `before - 1` have made way for

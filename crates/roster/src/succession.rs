@@ -1,8 +1,9 @@
 //! How stewards agree on the next amendment, so that two changes made at once cannot both win.
 //!
 //! It is Paxos, with the stewards' lists as the messages. A steward backs one change in each round,
-//! and signs it once a majority back it in that round. Having signed, it backs no other change
-//! until another is signed in a later round, which shows that its own did not win.
+//! pledges itself once a majority back it in that round, and then signs. Having pledged, it backs
+//! no other change until another is signed in a later round, which shows that its own did not win.
+//! The pledge goes out first, so that a steward which loses its disk learns that it may have signed.
 //!
 //! A signature also names the signer's tables, which hold all that it has ever signed. A majority
 //! must name the same, so the next stewards start from every row that is in force.
@@ -17,6 +18,9 @@ use crate::{
     identity::{Contact, Identity, ServerId},
 };
 
+/// Stands for the signature in a pledge. It verifies under no key, so version 0.6 passes over it.
+const PLEDGE: Signature = Signature([[0; 32]; 2]);
+
 /// One steward's part in choosing the next amendment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backing {
@@ -24,13 +28,22 @@ pub struct Backing {
     after: u64,
     round: u64,
     pub(crate) stewards: Vec<Contact>,
-    /// The last round in which the steward signed for `stewards`, with its tables and signature.
+    /// The last round in which the steward pledged itself to `stewards`, with its tables and signature.
     signed: Option<(u64, [Hash; 2], Signature)>,
 }
 
 impl Backing {
+    /// The stewards that it is for.
+    pub fn stewards(&self) -> &[Contact] {
+        &self.stewards
+    }
+
+    pub fn is_pledged(&self) -> bool {
+        self.signed.is_some()
+    }
+
     pub fn is_signed_in_its_round(&self) -> bool {
-        self.signed.is_some_and(|it| it.0 == self.round)
+        self.signed.is_some_and(|it| it.0 == self.round && it.2 != PLEDGE)
     }
 }
 
@@ -72,15 +85,16 @@ impl<'a> Poll<'a> {
         let round = match self.vote_of(voter) {
             None => 0,
             Some(old) if old.stewards == stewards => return Ok(old.clone()),
-            Some(old) => match self.bound_in(old) {
-                Some(round) if !self.is_signed_after(round, &stewards) => return Err(Bound),
+            Some(old) => match old.signed {
+                Some((round, ..)) if !self.is_signed_after(round, &stewards) => return Err(Bound),
                 _ => old.round + 1,
             },
         };
         Ok(Backing { after, round, stewards, signed: None })
     }
 
-    /// The next step for a steward that backs a change: to sign, or to join others in a later round.
+    /// The next step for a steward that backs a change: to pledge, to sign, or to join others in
+    /// a later round.
     ///
     /// It joins no round past `now`, the time since 1970, so one steward cannot use the rounds up.
     pub fn advance(
@@ -94,9 +108,10 @@ impl<'a> Poll<'a> {
         let backers = self.votes.iter().filter(|(_, vote)| vote.stewards == own.stewards);
         let rounds: Vec<_> = backers.map(|(_, vote)| vote.round).collect();
         let level = rounds.iter().filter(|round| **round == own.round).count();
-        if level >= self.network.majority()
-            && own.signed.is_none_or(|it| (it.0, it.1) != (own.round, tables))
-        {
+        let pledged = own.signed.filter(|it| it.0 == own.round);
+        if pledged.is_none() && level >= self.network.majority() {
+            own.signed = Some((own.round, tables, PLEDGE));
+        } else if pledged.is_some_and(|it| it.2 == PLEDGE || it.1 != tables) {
             let signature = self.network.sign_amendment(identity, &own.stewards, own.round, tables);
             own.signed = Some((own.round, tables, signature));
         } else {
@@ -106,9 +121,14 @@ impl<'a> Poll<'a> {
         Some(own)
     }
 
-    /// Whether this steward has signed an amendment, and so may sign no more snapshots.
-    pub fn has_signed(&self, steward: &ServerId) -> bool {
-        self.vote_of(steward).is_some_and(|it| it.signed.is_some())
+    /// The change that this steward is pledged to. It may sign no more snapshots.
+    pub fn pledge_of(&self, steward: &ServerId) -> Option<&'a [Contact]> {
+        self.vote_of(steward).filter(|it| it.is_pledged()).map(Backing::stewards)
+    }
+
+    /// Those who back `stewards`, in any round.
+    pub fn backers(&self, stewards: &[Contact]) -> impl Iterator<Item = ServerId> {
+        self.proposals().filter(move |it| it.1 == stewards).map(|it| it.0)
     }
 
     /// The amendment that a majority have signed in one round, for a steward who will serve under
@@ -127,16 +147,7 @@ impl<'a> Poll<'a> {
         })
     }
 
-    /// The last round in which the voter has signed, or may have before it lost its disk.
-    fn bound_in(&self, vote: &Backing) -> Option<u64> {
-        let is_backer = |it: &Backing| it.stewards == vote.stewards && it.round >= vote.round;
-        let backers = self.votes.iter().filter(|it| is_backer(it.1)).count();
-        let is_agreed =
-            vote.stewards != self.network.stewards && backers >= self.network.majority();
-        is_agreed.then_some(vote.round).or(vote.signed.map(|it| it.0))
-    }
-
-    fn vote_of(&self, voter: &ServerId) -> Option<&Backing> {
+    fn vote_of(&self, voter: &ServerId) -> Option<&'a Backing> {
         let slot = self.network.steward(voter)?;
         self.votes.iter().find(|vote| vote.0 == slot).map(|vote| vote.1)
     }

@@ -62,6 +62,11 @@ impl From<Delta> for Update {
 }
 
 impl Update {
+    /// Whether it holds rows or amendments, and not just a list.
+    pub fn is_decision(&self) -> bool {
+        matches!(self.0, News::Table(_) | News::Chain { .. })
+    }
+
     /// How many bytes it takes to send.
     pub fn size(&self) -> usize {
         wire::encode(self).len()

@@ -117,7 +117,7 @@ pub(crate) fn routes(
     let told = directory.clone();
     router.route::<Tell>(move |peer, Tell(updates)| {
         let (directory, on_call) = (told.clone(), on_call.clone());
-        async move { on_call(peer, take_in(&directory, updates)) }
+        async move { on_call(peer, take_in(&directory, updates).await) }
     });
 }
 
@@ -174,7 +174,9 @@ pub(crate) fn strangers(directory: &Directory) -> Strangers {
     router.route::<TellAmendment>(move |_, TellAmendment { after, amendment }| {
         // It is signed, so it does not matter who hands it over.
         let directory = directory.clone();
-        async move { directory.extend_chain(after, vec![amendment]).is_ok() }
+        async move {
+            directory.save_first(|it| it.extend_chain(after, vec![amendment.clone()])).await.is_ok()
+        }
     });
     Strangers::new(router, STRANGER_RATE)
 }
@@ -262,7 +264,7 @@ async fn ask(
     of: &Contact,
 ) -> Result<(Versions, bool), CallError> {
     let (theirs, updates) = peers.call(of, &Ask(directory.versions()), PATIENCE).await?;
-    Ok((theirs, take_in(directory, updates)))
+    Ok((theirs, take_in(directory, updates).await))
 }
 
 /// A steward probes every server that it knows. So one that does not call has either lost its
@@ -332,7 +334,13 @@ pub(crate) fn updates_for(directory: &Directory, theirs: &Versions) -> Vec<Updat
 }
 
 /// Says whether any update was news. A bad one must not keep out the others.
-fn take_in(directory: &Directory, updates: Vec<Update>) -> bool {
-    let updates = updates.into_iter().take(2 + 2 * STEWARDS_MAX);
-    updates.map(|update| directory.apply(update)).filter(|news| *news == Ok(true)).count() > 0
+async fn take_in(directory: &Directory, mut updates: Vec<Update>) -> bool {
+    updates.truncate(2 + 2 * STEWARDS_MAX);
+    let apply = |to: &Directory| {
+        updates.iter().filter(|it| to.apply((*it).clone()) == Ok(true)).count() > 0
+    };
+    match updates.iter().any(Update::is_decision) {
+        true => directory.save_first(apply).await,
+        false => apply(directory),
+    }
 }

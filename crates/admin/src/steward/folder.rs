@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     identity::{Identity, ServerId},
     records,
-    roster::{Directory, Fact, Member, NetworkFile, Row},
+    roster::{Directory, Member, NetworkFile},
 };
 use shelf_runtime::{RecordsAt, files};
 use shelf_server::mint::Ledger;
@@ -210,8 +210,16 @@ impl Folder {
     /// apply again, so damage stops nothing.
     pub fn queue(&self) -> Result<(records::Saved<Queue>, Vec<QueueRecord>)> {
         let path = self.0.join(QUEUE);
+        let open = || records::Saved::open(Arc::new(RecordsAt(path.clone())));
+        let queue = open().or_else(|error| {
+            log::warn!("{QUEUE} cannot be read, so the queue starts empty: {error}");
+            fs::remove_file(&path).and_then(|()| open())
+        });
+        let queue = queue.with_context(|| format!("cannot use {}", path.display()))?;
+        // Version 0.6 could leave the file with its first byte alone, or with part of the queue.
+        let is_carried = !queue.was_cut_short() && path.metadata().is_ok_and(|it| it.len() > 1);
         let OldQueue { last_number, waiting } =
-            if path.exists() { OldQueue::default() } else { self.stored().queue };
+            if is_carried { OldQueue::default() } else { self.stored().queue };
         let old = waiting.into_iter().map(|OldQueued { number, id, received, application }| {
             let OldApplication { request, operator, note } = application;
             QueueRecord::Queued(Queued {
@@ -221,12 +229,6 @@ impl Folder {
                 application: Application { request, operator, note },
             })
         });
-        let open = || records::Saved::open(Arc::new(RecordsAt(path.clone())));
-        let queue = open().or_else(|error| {
-            log::warn!("{QUEUE} cannot be read, so the queue starts empty: {error}");
-            fs::remove_file(&path).and_then(|()| open())
-        });
-        let queue = queue.with_context(|| format!("cannot use {}", path.display()))?;
         Ok((
             queue,
             (last_number > 0)
@@ -237,13 +239,9 @@ impl Folder {
         ))
     }
 
-    /// What this steward's person had decided under a version before 0.6, and no majority yet.
-    pub fn proposals(&self, directory: &Directory, id: &ServerId) -> Vec<Row> {
-        let (known, unordered) = (directory.known(), self.stored().unordered);
-        let (lists, slot) = (Vec::from_iter(known.old_lists()), known.network().steward(id));
-        let own = lists.iter().filter(|it| Some(it.steward.into()) == slot && !self.is_blank());
-        let is_ordered = |row: &Row| unordered.iter().all(|it| row.fact != Fact::Revoked(it.id()));
-        own.flat_map(|it| it.proposals(known.table(), &lists)).filter(is_ordered).collect()
+    /// The servers that a version before 0.6 had voted to revoke by itself.
+    pub fn unordered(&self) -> Vec<ServerId> {
+        self.stored().unordered.iter().map(Member::id).collect()
     }
 
     fn stored(&self) -> Stored {
@@ -319,6 +317,10 @@ mod tests {
             "has_earlier_changes":true,"front_page_opposed":null}}"#;
         fs::write(path.path().join(RECORDS), text.replace("ID", &format!("{:?}", [7; 32])))
             .unwrap();
+        // B1066: a full disk left this of the first start on 0.6.
+        fs::write(path.path().join(QUEUE), [1]).unwrap();
+        assert_eq!(folder.queue().unwrap().1.len(), 2);
+        fs::remove_file(path.path().join(QUEUE)).unwrap();
         let [QueueRecord::Dropped(used), QueueRecord::Queued(queued)] =
             &folder.queue().unwrap().1[..]
         else {

@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, net::SocketAddr};
 use anyhow::Result;
 use shelf_net::{
     identity::{Contact, ServerId},
-    roster::Directory,
+    roster::{Directory, Poll},
+    rpc::CallError,
 };
 use shelf_server::{
     mint::AskSlots,
-    steward::{AmISilent, AskMemory, Memory},
+    steward::{AmISilent, AskFitness, AskMemory, Fitness, Memory},
 };
 
 use super::remote::Remote;
@@ -25,6 +26,11 @@ pub enum Trouble {
     CatchingUp,
     /// It has lost its ledger, and signs no tokens for now.
     Suspended,
+    CannotSave,
+    LacksTables,
+    LacksDraws,
+    /// It is pledged to a change of stewards that is not finished.
+    Pledged,
 }
 
 /// Asks every steward, this one included.
@@ -35,12 +41,23 @@ pub fn troubles(remote: &Remote, directory: &Directory) -> Result<BTreeMap<Serve
     let up = Vec::from_iter(stewards.iter().filter(|it| memories[&it.id].is_ok()).copied());
     let ledgers =
         BTreeMap::from_iter(remote.call_stewards(&up, &AskSlots { after: None, items_max: 0 })?);
+    let fitness = BTreeMap::from_iter(remote.call_stewards(&up, &AskFitness)?);
+    let unfit = |id: &ServerId| match fitness[id] {
+        Ok(Some(Fitness::CannotSave)) => Some(Trouble::CannotSave),
+        _ if Poll::new(&directory.known()).pledge_of(id).is_some() => Some(Trouble::Pledged),
+        Ok(Some(Fitness::LacksTables)) => Some(Trouble::LacksTables),
+        Ok(Some(Fitness::LacksDraws)) => Some(Trouble::LacksDraws),
+        // Version 0.6 does not say.
+        Ok(_) | Err(CallError::Unsupported) => None,
+        Err(_) => Some(Trouble::Down),
+    };
     let trouble = |id: &ServerId| match (memories[id], ledgers.get(id)) {
         (Err(_), _) => Some(Trouble::Down),
         (Ok(Memory::Blank), _) => Some(Trouble::Blank),
-        (Ok(Memory::CaughtUp), Some(Ok(Some(page)))) => {
-            page.is_suspended.then_some(Trouble::Suspended)
-        }
+        (Ok(Memory::CaughtUp), Some(Ok(Some(page)))) => match unfit(id) {
+            None | Some(Trouble::LacksDraws) if page.is_suspended => Some(Trouble::Suspended),
+            trouble => trouble,
+        },
         // It may have yet to hear that we are a steward.
         _ => Some(Trouble::CatchingUp),
     };
@@ -78,7 +95,24 @@ impl Trouble {
             ),
             Self::CatchingUp => format!(
                 "Steward {id:?} is catching up. It must hear from most of the servers, or from a \
-                 majority of the stewards"
+                 majority of the stewards, or after an upgrade from 0.5 from all of them"
+            ),
+            Self::CannotSave => format!(
+                "Steward {id:?} cannot write to its disk, so it takes in no decision and signs no \
+                 tokens. Free some room there, and check its log"
+            ),
+            Self::LacksTables => format!(
+                "Steward {id:?} lacks the decisions from before the last change of stewards. Check \
+                 that the other stewards run"
+            ),
+            Self::LacksDraws => format!(
+                "Steward {id:?} signs no tokens until more stewards have told it what was drawn and \
+                 stopped. Check that they run, and after a change the former one too"
+            ),
+            Self::Pledged => format!(
+                "Steward {id:?} has agreed to a change of stewards, and signs no decision until \
+                 that is finished. A majority of the present stewards must back it, and a majority \
+                 of the next must run. Restore one that is lost from its backup"
             ),
             Self::Suspended => format!(
                 "Steward {id:?} has lost its record of this period's tokens, and signs none until it \

@@ -170,7 +170,7 @@ fn serve(folder: Folder) -> Result<()> {
     logging::use_file(&folder.log_path(), settings.log_level)?;
     let (identity, directory) = (Arc::new(folder.identity()?), folder.directory()?);
     let (id, ledger) = (ServerId::of(&identity), folder.ledger()?);
-    let (journal, proposals) = (folder.journal()?, folder.proposals(&directory, &id));
+    let (journal, unordered) = (folder.journal()?, folder.unordered());
     let (mut queue, old_queue) = folder.queue()?;
     if directory.network().steward(&id).is_none() {
         eprintln!("The network does not name {id} as a steward. It waits to be added.");
@@ -195,7 +195,7 @@ fn serve(folder: Folder) -> Result<()> {
             records,
             save_records,
             journal,
-            proposals,
+            unordered,
             queue,
             ledger,
         };

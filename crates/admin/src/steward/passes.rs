@@ -124,7 +124,7 @@ pub fn run(remote: &Remote, command: PassCommand) -> Result<()> {
     }
 }
 
-/// What is decided, or this steward's own vote where it has one. The notes on such votes go to
+/// What is in force, or this steward's own vote where it has one. The notes on such votes go to
 /// standard error, so that `accept --from` takes the list.
 fn list(remote: &Remote) -> Result<()> {
     let (decided, own) = (grants(remote, false)?, grants(remote, true)?);
@@ -258,7 +258,10 @@ fn outlook(remote: &Remote, passes: &[PassKey], command: &str) -> Result<String>
     let (network, waiting) = (remote.directory()?.network(), grants(remote, true)?);
     let (needed, all) = (network.majority(), network.stewards.len());
     Ok(match passes.iter().any(|it| waiting.contains_key(it)) {
-        true => format!("It works once {needed} of the {all} stewards have run {command}."),
+        true => format!(
+            "It works once {needed} of the {all} stewards have run {command}. If they have, see \
+             `steward status`."
+        ),
         false => "It is in force.".into(),
     })
 }

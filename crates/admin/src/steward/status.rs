@@ -14,7 +14,7 @@ use shelf_net::{
     roster::{Directory, House, Member, PassState, Poll, Standing, Subject, Zone},
 };
 use shelf_server::{
-    steward::{Agenda, Distrust, ListGrants, Report},
+    steward::{Agenda, Distrust, ListGrants, Report, stop_key},
     version::Version,
 };
 
@@ -108,6 +108,9 @@ pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
     };
     let mut status =
         Status::of(&directory, &agenda, &me, &remote.report()?, &remote.versions()?, &troubles);
+    let reporters = remote.call(&ListGrants { waiting: false })??;
+    let stops = BTreeSet::from_iter(reporters.iter().map(|it| pass_id(&stop_key(&it.0))));
+    status.passes.retain(|it| !stops.contains(&it.id));
     if let count @ 1.. = remote.call(&ListGrants { waiting: true })??.len() {
         status.next.push(format!(
             "{count} of this steward's votes on reporters' passes wait for a majority. Give the \

@@ -14,7 +14,7 @@ use super::remote::Remote;
 
 const ID_DIGITS_MIN: usize = 4;
 /// Once a majority back a change, their stewards sign it within a few seconds.
-const POLLS: u32 = 40;
+const POLLS: u32 = 80;
 const POLL_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Subcommand)]
@@ -133,10 +133,13 @@ fn is_former(network: &Network, text: &str) -> bool {
     network.former_stewards().any(is_named) && !network.stewards.iter().any(|it| is_named(&it.id))
 }
 
-/// A mistyped card, or a new set with no working majority, could never be corrected.
+/// A mistyped card, or a new set with no working majority, could never be corrected. A change that
+/// a steward is pledged to must be finished, with or without its newcomer.
 fn check_answers(remote: &Remote, network: &Network, stewards: &[Contact]) -> Result<()> {
     let answered = remote.answering(stewards)?;
-    let is_new = |it: &&Contact| network.steward(&it.id).is_none();
+    let (known, present) = (remote.directory()?.known(), remote.answering(&network.stewards)?);
+    let is_begun = present.iter().any(|it| Poll::new(&known).pledge_of(&it.id) == Some(stewards));
+    let is_new = |it: &&Contact| !is_begun && network.steward(&it.id).is_none();
     if let Some(new) = stewards.iter().filter(is_new).find(|it| !answered.contains(it)) {
         bail!(
             "the new steward does not answer at {}. It must first copy the network's file into its \
@@ -166,13 +169,22 @@ fn await_outcome(remote: &Remote, before: &Network, wanted: &[Contact]) -> Resul
                  if it is still wanted"
             );
             eprintln!("The change is in force. There are {} stewards.", wanted.len());
+            if before.stewards.iter().any(|it| network.steward(&it.id).is_none()) {
+                eprintln!("If the former steward runs, leave it on until `steward status` passes.");
+            }
             break;
         }
-        let votes = Poll::new(&known).proposals().filter(|it| it.1 == wanted).count();
+        let votes = Poll::new(&known).backers(wanted).count();
         if votes < needed || poll == POLLS {
             eprintln!(
                 "Backed by {votes} of {all} stewards; it takes {needed}. It is not in force yet."
             );
+            if votes >= needed {
+                eprintln!(
+                    "It waits until {needed} who back it, and any new steward, run at the same \
+                     time. See `lanternshelf steward status`."
+                );
+            }
             break;
         }
         sleep(POLL_GAP);

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    io,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -10,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -21,6 +23,9 @@ use crate::identity::{Contact, Identity, ServerId};
 
 /// Differences of the table that are kept ready. Nearly everyone asks from one of the last few.
 const READY_MAX: usize = 4;
+
+/// Stores a roster durably.
+type Store = Box<dyn Fn(NetworkFile) -> BoxFuture<'static, io::Result<()>> + Send + Sync>;
 
 /// A shared handle.
 #[derive(Clone)]
@@ -36,6 +41,8 @@ struct Shared {
     /// How often it has noted another rival snapshot.
     rivals: AtomicU64,
     news: Notify,
+    /// Locked from drafting a file until its news is in force, so no older file replaces it.
+    store: OnceLock<tokio::sync::Mutex<Store>>,
 }
 
 struct State {
@@ -76,6 +83,7 @@ impl Directory {
             revision: AtomicU64::new(0),
             rivals: AtomicU64::new(0),
             news: Notify::new(),
+            store: OnceLock::new(),
         }))
     }
 
@@ -224,6 +232,39 @@ impl Directory {
     /// All of it, ready to save.
     pub fn to_file(&self) -> NetworkFile {
         NetworkFile::of(&self.known())
+    }
+
+    /// Says where it is saved. Only the first call counts.
+    pub fn keep_with(&self, store: Store) {
+        let _ = self.0.store.set(store.into());
+    }
+
+    /// Saves it as it is.
+    pub async fn save(&self) -> io::Result<()> {
+        self.only_if_saved(|_| ()).await
+    }
+
+    /// Saves what `change` makes of a copy, and only then makes the change.
+    pub async fn only_if_saved<T>(&self, change: impl Fn(&Self) -> T) -> io::Result<T> {
+        let Some(store) = self.0.store.get() else { return Ok(change(self)) };
+        let (store, draft) = (store.lock().await, self.fork());
+        change(&draft);
+        store(draft.to_file()).await?;
+        Ok(change(self))
+    }
+
+    /// Saves any new row or amendment before it is used, so that no kill takes one back. If the
+    /// disk refuses, it is used all the same: a full disk must not hold up a revocation.
+    pub async fn save_first<T>(&self, change: impl Fn(&Self) -> T) -> T {
+        let Some(store) = self.0.store.get() else { return change(self) };
+        let (store, draft) = (store.lock().await, self.fork());
+        let before = draft.versions();
+        change(&draft);
+        let after = draft.versions();
+        if (after.amendments, after.snapshot) != (before.amendments, before.snapshot) {
+            let _ = store(draft.to_file()).await;
+        }
+        change(self)
     }
 
     /// A time since 1970 that has passed, by the clocks of a majority of the stewards. They sign

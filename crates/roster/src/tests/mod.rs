@@ -1,3 +1,4 @@
+mod contests;
 mod model;
 mod succession;
 

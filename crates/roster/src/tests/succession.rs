@@ -34,7 +34,16 @@ fn back(view: &mut Known, seed: u8, stewards: &[u8]) -> bool {
     vote(view, seed, |poll| poll.back(&id(seed), council(stewards)).ok())
 }
 
+/// Takes a step, and signs at once if that was a pledge.
 fn advance(view: &mut Known, seed: u8) -> bool {
+    let (has_stepped, tables) = (step(view, seed), tables(view));
+    vote(view, seed, |it| {
+        it.advance(&key(seed), tables, NOW).filter(Backing::is_signed_in_its_round)
+    });
+    has_stepped
+}
+
+fn step(view: &mut Known, seed: u8) -> bool {
     let tables = tables(view);
     vote(view, seed, |poll| poll.advance(&key(seed), tables, NOW))
 }
@@ -111,6 +120,11 @@ fn stolen_former_keys_do_not_take_over_a_node_that_saw_the_change() {
 /// the other two must still be able to agree.
 #[test]
 fn rival_changes_never_both_win_and_never_block_each_other() {
+    run_rivals(advance, 60);
+    run_rivals(step, 120);
+}
+
+fn run_rivals(advance: fn(&mut Known, u8) -> bool, steps: i32) {
     let (start, rivals) = (founded(), [[0, 1, 3], [0, 1, 4]]);
     let mut settled_early = 0;
     for seed in 0..300 {
@@ -119,7 +133,7 @@ fn rival_changes_never_both_win_and_never_block_each_other() {
         // Hears every list, and so sees a majority's signatures that no steward has put together.
         let mut signed = Vec::<SignedList>::new();
         let is_open = |view: &Known| view.network().amendments() == 0;
-        for _ in 0..rng.random_range(0..60) {
+        for _ in 0..rng.random_range(0..steps) {
             let (steward, choice) = (rng.random_range(0..3u8), rng.random_range(0..6usize));
             let other = views[choice % 3].clone();
             let view = &mut views[usize::from(steward)];
@@ -158,6 +172,31 @@ fn rival_changes_never_both_win_and_never_block_each_other() {
         assert!(winners.iter().all(|it| *it == winners[0]), "seed {seed} split");
     }
     assert!((30..270).contains(&settled_early), "{settled_early} of 300 settled in the disorder");
+}
+
+/// B1061.
+#[test]
+fn a_steward_is_bound_by_its_pledge_and_not_before() {
+    let mut known = founded();
+    assert!(back(&mut known, 0, &[1, 2, 3]) && back(&mut known, 1, &[1, 2, 3]));
+    assert!(back(&mut known.clone(), 1, &[1, 2, 4]));
+    assert!(step(&mut known, 0) && step(&mut known, 1));
+    conclude(&mut known, 1);
+    assert_eq!(known.network().amendments(), 0);
+    assert!(!back(&mut known, 1, &[1, 2, 4]));
+}
+
+/// The two who are left know the same, whether the first steward is dead or only cut off.
+#[test]
+fn releasing_a_steward_that_has_signed_could_fork_the_chain() {
+    let mut left = founded();
+    assert!(back(&mut left, 0, &[0, 1, 2, 3]) && back(&mut left, 1, &[0, 1, 2, 3]));
+    while advance(&mut left, 1) {}
+    let mut cut_off = left.clone();
+    while advance(&mut cut_off, 0) {}
+    conclude(&mut cut_off, 0);
+    assert_eq!([&left, &cut_off].map(|it| it.network().stewards.len()), [3, 4]);
+    assert!(!back(&mut left, 1, &[1, 2, 4]));
 }
 
 /// Two majorities of three share one steward. If that one cheats, nothing keeps them apart.

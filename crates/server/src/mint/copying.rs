@@ -1,71 +1,88 @@
-//! Keeps a new ledger from giving out an allowance again.
+//! A steward catches up before it answers a draw: at every start, and after every change of stewards.
 //!
-//! Every slot that was won had a majority's votes. So a steward that has lost its ledger answers no
-//! draw until it has copied the slots of enough others to include one of every majority, or of all.
+//! Every slot that was won, and every stop, had a majority of the stewards of its time. So a steward
+//! is *level* once it has read enough whole ledgers, its own among them, to include one of every
+//! such majority. It takes every slot that those ledgers do not show to have had too few votes.
 
 use std::{
-    collections::BTreeMap,
-    ops::Bound,
-    sync::{Arc, atomic::Ordering},
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
     time::Duration,
 };
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
-use shelf_format::PassKey;
 use shelf_net::{
     identity::{Contact, ServerId},
-    rpc::{Call, Peers, Router},
-    token::{Period, slot::Mark},
+    roster::Network,
+    token::Period,
 };
+use tokio::time::{Instant, timeout};
 
-use super::{Counts, Mint, Record, Standing};
+use super::{Counts, Grant, Ledger, Mint, Record, Standing, pages::Page};
 
-const PATIENCE: Duration = Duration::from_secs(10);
-/// A page ends once it has so many rows and slots, which is about 700 KB.
-const PAGE_ITEMS: u16 = 20_000;
-/// Four periods of the most passes, with 256 MiB each, twice over.
-const PAGES_MAX: usize = 200;
+/// A draw waits this long for a steward that is catching up. A courier waits 6 s for a reply.
+const DRAW_PATIENCE: Duration = Duration::from_secs(3);
+/// Tries that fail begin this far apart, and double.
+const RETRY_MIN: Duration = Duration::from_millis(250);
+const RETRY_MAX: Duration = Duration::from_secs(10);
+/// So do those that succeed. They find what the others have learnt since.
+const ROUTINE_MIN: Duration = Duration::from_secs(60);
+const ROUTINE_MAX: Duration = Duration::from_secs(3600);
 
-/// Asks a steward for a page of its slots. It answers only stewards.
-#[derive(Serialize, Deserialize)]
-pub struct AskSlots {
-    /// The last row of the page before.
-    pub after: Option<(Period, PassKey)>,
-    pub items_max: u16,
-}
+type Ledgers = BTreeMap<ServerId, Page>;
 
-impl Call for AskSlots {
-    const KIND: u8 = 163;
-    type Reply = Option<SlotsPage>;
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct SlotsPage {
-    /// Whether the steward knows all that it has voted for.
-    pub is_whole: bool,
-    /// Whether a lost ledger keeps it from signing tokens for now.
-    pub is_suspended: bool,
-    old_through: Option<Period>,
-    /// How many tokens were drawn before version 0.6, and the slots. Empty at the end.
-    rows: BTreeMap<(Period, PassKey), (u32, Vec<Mark>)>,
+/// The last comparison of ledgers.
+pub(super) struct Compared {
+    amendments: usize,
+    /// The stewards that have answered every probe since.
+    heard: Vec<ServerId>,
+    at: Instant,
+    gap: Duration,
 }
 
 impl Mint {
-    pub(super) fn copying_route(self: &Arc<Self>, router: &mut Router) {
-        let mint = self.clone();
-        router.route::<AskSlots>(move |peer, ask| {
-            let mint = mint.clone();
-            async move {
-                mint.directory.network().steward(&peer)?;
-                Some(mint.slots_page(ask).await)
+    /// Compares ledgers if that is due, as when a steward that is `heard` has come back. The roster
+    /// must have caught up.
+    pub async fn catch_up(&self, heard: &[ServerId]) {
+        let network = self.directory.network();
+        let mut gap = RETRY_MIN;
+        if let Some(last) = &mut *self.compared.lock() {
+            last.heard.retain(|it| heard.contains(it));
+            if (last.amendments, last.heard.len()) == (network.amendments(), heard.len()) {
+                if last.at.elapsed() < last.gap {
+                    return;
+                }
+                gap = 2 * last.gap;
             }
-        });
+        }
+        if self.check_ledger().await {
+            let gap = match self.compare(&network, heard).await {
+                true => gap.clamp(ROUTINE_MIN, ROUTINE_MAX),
+                false => gap.min(RETRY_MAX),
+            };
+            let (amendments, heard, at) = (network.amendments(), heard.to_vec(), Instant::now());
+            *self.compared.lock() = Some(Compared { amendments, heard, at, gap });
+        }
+    }
+
+    /// Until then we list no new token keys, which would pass for those of a lost ledger.
+    pub(crate) fn has_compared(&self) -> bool {
+        self.compared.lock().is_some()
+    }
+
+    pub(super) fn is_level(&self) -> bool {
+        *self.level.borrow() == Some(self.directory.network().amendments())
+    }
+
+    /// Waits a little until it is level, and says whether it is.
+    pub async fn becomes_level(&self) -> bool {
+        let is_level = |it: &Option<usize>| *it == Some(self.directory.network().amendments());
+        timeout(DRAW_PATIENCE, self.level.subscribe().wait_for(is_level)).await.is_ok()
     }
 
     /// Compares the ledger with the roster, which must have caught up. If that has token keys of
     /// ours that the ledger did not start with, an earlier ledger was lost. Says whether it is done.
-    pub(crate) async fn check_ledger(&self) -> bool {
+    async fn check_ledger(&self) -> bool {
         if self.is_checked.load(Ordering::Acquire) {
             return true;
         }
@@ -83,80 +100,123 @@ impl Mint {
             }
             _ => is_unchecked.then_some(Counts::Whole),
         };
-        let is_saved = self.save(&mut ledger, Vec::from_iter(counts.map(Record::Counts))).await;
+        // A ledger from before 0.7 is taken to be level with the stewards that it last served with.
+        let is_sound = !is_new && ledger.state().counts.is_none_or(|it| it == Counts::Whole);
+        let council = if is_sound { self.first_council } else { 0 };
+        let council = ledger.state().council.is_none().then_some(Record::Council(council));
+        let records = counts.map(Record::Counts).into_iter().chain(council).collect();
+        let is_saved = self.save(&mut ledger, records).await;
         self.is_checked.store(is_saved.is_some(), Ordering::Release);
         is_saved.is_some()
     }
 
-    /// Copies the others' slots, if this ledger awaits them. Says whether it no longer does.
-    pub(crate) async fn copy_slots(&self) -> bool {
-        let Some(last) = self.ledger.lock().await.state().awaited_through() else { return true };
-        let (network, me) = (self.directory.network(), ServerId::of(&self.identity));
-        let others = network.stewards.iter().filter(|it| it.id != me);
-        let ledgers = join_all(others.map(|it| fetch(&self.peers, it))).await;
-        // So many include one of every majority.
-        let enough = network.stewards.len().div_ceil(2);
-        let mut ledger = self.ledger.lock().await;
-        let (state, mut records) = (ledger.state(), Vec::new());
-        let (periods, mut old_counts) = (self.oldest_period()..=last, BTreeMap::<_, Vec<_>>::new());
-        let rows = ledgers.iter().flatten().flat_map(|it| &it.rows);
-        for (&(period, pass), (old, marks)) in rows.filter(|it| periods.contains(&it.0.0)) {
-            let is_new =
-                |it: &&Mark| it.is_sound() && !state.slots(period, pass).marks.contains_key(it);
-            let copy = |it: &Mark| Record::Slot(period, pass, *it, Standing::Copied);
-            records.extend(marks.iter().filter(is_new).map(copy));
-            old_counts.entry((period, pass)).or_default().push(*old);
+    /// Copies what the others have. Says whether we are level, and have read all who are `heard`.
+    async fn compare(&self, network: &Network, heard: &[ServerId]) -> bool {
+        let (me, amendments) = (ServerId::of(&self.identity), network.amendments());
+        let own = self.page(self.ledger.lock().await.state(), None, usize::MAX);
+        let mut ledgers = Ledgers::from([(me, own)]);
+        self.read(network.stewards.clone(), amendments, &mut ledgers).await;
+        if !are_enough(network, &ledgers) {
+            let former = network.councils().skip(latest_council(&ledgers)).flatten();
+            let former = former.filter(|it| network.steward(&it.id).is_none());
+            let former = BTreeMap::from_iter(former.map(|it| (it.id, *it)));
+            self.read(former.into_values().collect(), amendments, &mut ledgers).await;
         }
-        for ((period, pass), mut counts) in old_counts {
-            counts.sort_unstable_by(|a, b| b.cmp(a));
-            let (own, agreed) = (state.slots(period, pass).old, counts.get(enough - 1));
-            let most = counts.first().filter(|it| **it > own.reported);
-            records.extend(most.map(|&tokens| Record::Inherited { period, pass, tokens }));
-            let agreed = agreed.filter(|it| **it > own.agreed);
-            records.extend(agreed.map(|&tokens| Record::Agreed { period, pass, tokens }));
-        }
-        let old_through = ledgers.iter().flatten().filter_map(|it| it.old_through).max();
-        let old_through =
-            old_through.map(|it| it.min(last)).filter(|it| Some(*it) > state.old_through);
-        records.extend(old_through.map(Record::OldThrough));
-        let whole = ledgers.iter().flatten().filter(|it| it.is_whole).count();
         // Once every steward has answered, waiting would bring nothing more.
-        if whole >= enough || ledgers.iter().all(Option::is_some) || periods.is_empty() {
+        let has_all = network.stewards.iter().all(|it| ledgers.contains_key(&it.id));
+        let has_stops = self.take_old_stops(network, &ledgers).await;
+        self.desk.refresh().await;
+        let mut ledger = self.ledger.lock().await;
+        let mut records = self.news(network, ledger.state(), &ledgers);
+        let (read, grants) = (ledgers.len(), self.newest_grants());
+        ledgers.retain(|id, it| it.grants <= grants || network.steward(id).is_none());
+        let is_level =
+            has_stops && (are_enough(network, &ledgers) || has_all && ledgers.len() == read);
+        if is_level && ledger.state().counts.is_some_and(|it| it != Counts::Whole) {
             records.push(Record::Counts(Counts::Whole));
         }
-        self.save(&mut ledger, records).await;
-        ledger.state().awaited_through().is_none()
+        if is_level && ledger.state().council != Some(amendments) {
+            records.push(Record::Council(amendments));
+        }
+        if self.save(&mut ledger, records).await.is_none() || !is_level {
+            return false;
+        }
+        self.level.send_replace(Some(amendments));
+        heard.iter().all(|it| ledgers.contains_key(it))
     }
 
-    async fn slots_page(&self, AskSlots { after, items_max }: AskSlots) -> SlotsPage {
-        let ledger = self.ledger.lock().await;
-        let (state, mut room) = (ledger.state(), usize::from(items_max.min(PAGE_ITEMS)));
-        let onward = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let rows = state.drawn.range(onward).map_while(|(key, slots)| {
-            room = room.checked_sub(1)?.saturating_sub(slots.marks.len());
-            Some((*key, (slots.old.drawn(), slots.marks.keys().copied().collect())))
-        });
-        SlotsPage {
-            is_whole: self.is_checked.load(Ordering::Acquire) && state.lost_through().is_none(),
-            is_suspended: state.lost_through() >= Some(Period::at(self.host.unix_time())),
-            old_through: state.old_through,
-            rows: rows.collect(),
+    /// Adds the ledgers of those `stewards` who know of all the `amendments`.
+    async fn read(&self, mut stewards: Vec<Contact>, amendments: usize, ledgers: &mut Ledgers) {
+        stewards.retain(|it| !ledgers.contains_key(&it.id));
+        let read = |it: Contact| async move { Some((it.id, self.fetch(it).await?)) };
+        let pages = join_all(stewards.into_iter().map(read)).await.into_iter().flatten();
+        ledgers
+            .extend(pages.filter(|it| it.1.amendments == amendments && it.1.council <= amendments));
+    }
+
+    /// Votes for the stops that were in force before 0.6. Says whether that is saved.
+    async fn take_old_stops(&self, network: &Network, ledgers: &Ledgers) -> bool {
+        let stops = ledgers.values().flat_map(|it| &it.old_stops);
+        let stops = stops.filter(|(pass, stop)| stop.was_in_force(network, pass));
+        let stops = Vec::from_iter(stops.map(|it| (it.0, Grant::Stopped)));
+        stops.is_empty() || self.desk.set_grants(stops).await.is_ok()
+    }
+
+    /// What `own` lacks of the `ledgers`.
+    fn news(&self, network: &Network, own: &Ledger, ledgers: &Ledgers) -> Vec<Record> {
+        let now = self.host.unix_time().max(self.directory.signed_at());
+        let periods = self.oldest_period()..=Period::at(now).next();
+        let may_have_won = |has: &dyn Fn(&Page) -> bool| {
+            !cover(network, own.council.unwrap_or(0), ledgers, |it| !has(it))
+        };
+        let keys = ledgers.values().flat_map(|it| it.slots.rows.keys());
+        let mut records = Vec::new();
+        for key @ &(period, pass) in BTreeSet::from_iter(keys.filter(|it| periods.contains(&it.0)))
+        {
+            let (own, rows) =
+                (own.slots(period, pass), ledgers.values().filter_map(|it| it.slots.rows.get(key)));
+            for mark in BTreeSet::from_iter(rows.clone().flat_map(|it| &it.1)) {
+                let has = |it: &Page| {
+                    it.slots.rows.get(key).is_some_and(|it| it.1.binary_search(mark).is_ok())
+                };
+                if mark.is_sound() && !own.marks.contains_key(mark) && may_have_won(&has) {
+                    records.push(Record::Slot(period, pass, *mark, Standing::Copied));
+                }
+            }
+            let is_news = |count: &u32| {
+                *count > own.old.drawn()
+                    && may_have_won(&|it| it.slots.rows.get(key).is_some_and(|it| it.0 >= *count))
+            };
+            let most = rows.map(|it| it.0).filter(is_news).max();
+            records.extend(most.map(|tokens| Record::Inherited { period, pass, tokens }));
+            let mut counts = Vec::from_iter(ledgers.values().filter_map(|it| it.vouched.get(key)));
+            counts.sort_unstable();
+            let agreed = counts.into_iter().nth_back(network.stewards.len().div_ceil(2) - 1);
+            let agreed = agreed.filter(|it| **it > own.old.agreed);
+            records.extend(agreed.map(|&tokens| Record::Agreed { period, pass, tokens }));
         }
+        let old_through = ledgers.values().filter_map(|it| it.slots.old_through).max();
+        let old_through = old_through.map(|it| it.min(*periods.end()));
+        let old_through = old_through.filter(|it| *it > self.old_through(own));
+        records.extend(old_through.map(Record::OldThrough));
+        records
     }
 }
 
-/// All the pages of one steward, as one.
-async fn fetch(peers: &Peers, from: &Contact) -> Option<SlotsPage> {
-    let ask = async |after| {
-        peers.call(from, &AskSlots { after, items_max: PAGE_ITEMS }, PATIENCE).await.ok()?
-    };
-    let mut all = ask(None).await?;
-    for _ in 0..PAGES_MAX {
-        let page = ask(all.rows.keys().next_back().copied()).await?;
-        if page.rows.is_empty() {
-            return Some(all);
-        }
-        all.rows.extend(page.rows);
-    }
-    None
+/// One of the whole `ledgers` has all that was won before so many amendments.
+fn latest_council(ledgers: &Ledgers) -> usize {
+    ledgers.values().filter(|it| it.slots.is_whole).map(|it| it.council).max().unwrap_or(0)
+}
+
+/// Whether the `ledgers` together have every slot that was won.
+fn are_enough(network: &Network, ledgers: &Ledgers) -> bool {
+    cover(network, latest_council(ledgers), ledgers, |_| true)
+}
+
+/// Whether the whole ledgers that pass `test` include one of every majority, of each set of
+/// stewards `since` so many amendments.
+fn cover(network: &Network, since: usize, ledgers: &Ledgers, test: impl Fn(&Page) -> bool) -> bool {
+    let counts =
+        |it: &&Contact| ledgers.get(&it.id).is_some_and(|it| it.slots.is_whole && test(it));
+    network.councils().skip(since).all(|all| 2 * all.iter().filter(counts).count() >= all.len())
 }

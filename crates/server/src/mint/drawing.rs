@@ -33,6 +33,7 @@ impl Mint {
         (is_ours && request.period.is_drawable_at(self.host.unix_time())).then_some(())?;
         let line = self.join_line(request.pass())?;
         let _turn = line.acquire().await;
+        self.becomes_level().await.then_some(())?;
         let reply = self.issue(key, *request).await?;
         Some(channel.reply(&reply, self.host.random()))
     }
@@ -55,7 +56,7 @@ impl Mint {
         };
         let (allowance, mut ledger) = (granted.unwrap_or(0), self.ledger.lock().await);
         let (state, mut records) = (ledger.state(), Vec::new());
-        state.has_slots_for(period).then_some(())?;
+        self.is_level().then_some(())?;
         let slots = state.slots(period, pass);
         let (vote, signing) = match &request.claim {
             Some((claim, first)) => {
@@ -101,7 +102,7 @@ impl Mint {
     }
 
     /// A former steward's vote counts only for the periods in which we saw it serve, and beside a
-    /// present one's. So a key that was seized and removed is soon worth nothing.
+    /// present one's or for a slot that we copied. So a key that was seized and removed is soon worth nothing.
     fn is_won(&self, ledger: &Ledger, claim: &Claim, ballot: Ballot, with_ours: bool) -> bool {
         let (network, me) = (self.directory.network(), ServerId::of(&self.identity));
         let present = BTreeSet::from_iter(network.stewards.iter().map(|it| it.id));
@@ -110,6 +111,8 @@ impl Mint {
         voters.retain(|id| {
             *id == me && with_ours || claim.vote_of(id).is_some_and(|it| ballot.is_signed(id, it))
         });
-        voters.len() >= network.majority() && !voters.is_disjoint(&present)
+        let standing = ledger.slots(ballot.period, ballot.pass).marks.get(&ballot.mark);
+        voters.len() >= network.majority()
+            && (standing == Some(&Standing::Copied) || !voters.is_disjoint(&present))
     }
 }

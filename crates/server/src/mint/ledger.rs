@@ -10,6 +10,7 @@ use shelf_format::{PassKey, signing::Signature};
 use shelf_net::{
     identity::ServerId,
     records::State,
+    roster::{Fact, Row},
     token::{
         Period,
         slot::{DrawHash, Mark},
@@ -17,7 +18,7 @@ use shelf_net::{
 };
 use zeroize::Zeroizing;
 
-use super::{Grant, Standing, slots::Slots};
+use super::{Grant, Standing, old_stops::OldStop, slots::Slots};
 
 /// Whether a ledger has all the slots that its steward has voted for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub enum Counts {
 pub struct Ledger {
     /// What a version before 0.6 had granted. Grants are now rows of the stewards' second table.
     old_grants: BTreeMap<PassKey, Grant>,
+    /// The stewards' signatures on stops, which 0.5 passed on.
+    pub(super) old_stops: BTreeMap<PassKey, OldStop>,
     /// Secret token keys, in PKCS #8.
     pub(super) keys: BTreeMap<Period, Zeroizing<Vec<u8>>>,
     pub(super) drawn: BTreeMap<(Period, PassKey), Slots>,
@@ -45,6 +48,8 @@ pub struct Ledger {
     pub(super) old_through: Option<Period>,
     /// `None` if there has never been a doubt.
     pub(super) counts: Option<Counts>,
+    /// It has every slot that was won before this many amendments. `None` in a ledger from before 0.7.
+    pub(super) council: Option<usize>,
 }
 
 /// One change to the ledger. `Owed` to `Claimed` are only read: versions before 0.6 wrote them.
@@ -64,11 +69,12 @@ pub enum Record {
     Slot(Period, PassKey, Mark, Standing),
     Served(Period, ServerId),
     OldThrough(Period),
+    Council(usize),
 }
 
 impl Ledger {
-    pub(crate) fn old_grants(&self) -> impl Iterator<Item = (PassKey, Grant)> {
-        self.old_grants.iter().map(|(pass, grant)| (*pass, *grant))
+    pub(crate) fn old_grants(&self) -> impl Iterator<Item = Row> {
+        self.old_grants.iter().map(|(pass, grant)| Row::after(None, Fact::Grant(*pass, *grant)))
     }
 
     pub(super) fn slots(&self, period: Period, pass: PassKey) -> &Slots {
@@ -80,21 +86,9 @@ impl Ledger {
         self.drawn.entry((period, pass)).or_default()
     }
 
-    /// The last period whose slots are still to be copied from the other stewards.
-    pub(super) fn awaited_through(&self) -> Option<Period> {
-        match self.counts? {
-            Counts::LostThrough(period) | Counts::JoinedIn(period) => Some(period),
-            Counts::Whole | Counts::Unchecked => None,
-        }
-    }
-
+    /// The last period for which it may lack slots that its steward voted for.
     pub(super) fn lost_through(&self) -> Option<Period> {
-        self.awaited_through().filter(|_| matches!(self.counts, Some(Counts::LostThrough(_))))
-    }
-
-    /// Whether it knows what it has voted for in `period`.
-    pub(super) fn has_slots_for(&self, period: Period) -> bool {
-        self.counts != Some(Counts::Unchecked) && self.lost_through().is_none_or(|it| it < period)
+        if let Counts::LostThrough(period) = self.counts? { Some(period) } else { None }
     }
 
     /// Has it copy the others' slots before it signs again, as after a restore.
@@ -132,7 +126,11 @@ impl State for Ledger {
             }
             Record::Served(period, steward) => _ = self.served.insert((period, steward)),
             Record::OldThrough(period) => self.old_through = Some(period),
-            Record::Unused(..) | Record::Stop(..) | Record::HasAllStops => {}
+            Record::Council(amendments) => self.council = Some(amendments),
+            Record::Stop(pass, by, signature) => {
+                self.old_stops.entry(pass).or_default().0.insert(by, signature);
+            }
+            Record::Unused(..) | Record::HasAllStops => {}
             Record::Counts(counts) => self.counts = Some(counts),
             Record::Drawn { period, pass, tokens, draws } => {
                 let slots = self.slots_mut(period, pass);
@@ -143,7 +141,10 @@ impl State for Ledger {
     }
 
     fn records(&self) -> Vec<Record> {
-        let grants = self.old_grants().map(|(pass, grant)| Record::Grant(pass, grant));
+        let grants = self.old_grants.iter().map(|(pass, grant)| Record::Grant(*pass, *grant));
+        let stops = self.old_stops.iter().flat_map(|(pass, stop)| {
+            stop.0.iter().map(|(by, signature)| Record::Stop(*pass, *by, *signature))
+        });
         let keys = self.keys.iter().map(|(period, key)| Record::Key(*period, key.clone()));
         let drawn =
             self.drawn.iter().flat_map(|(&(period, pass), Slots { marks, signed, old })| {
@@ -164,7 +165,8 @@ impl State for Ledger {
         let served = self.served.iter().map(|&(period, steward)| Record::Served(period, steward));
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);
         let counts = drawn.chain(served).chain(self.old_through.map(Record::OldThrough));
-        grants.chain(doubt).chain(keys).chain(counts).collect()
+        let council = self.council.map(Record::Council);
+        grants.chain(stops).chain(doubt).chain(keys).chain(counts).chain(council).collect()
     }
 }
 

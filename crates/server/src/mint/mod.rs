@@ -3,6 +3,8 @@
 mod copying;
 mod drawing;
 mod ledger;
+mod old_stops;
+mod pages;
 mod slots;
 
 use std::{
@@ -30,11 +32,11 @@ use shelf_net::{
     },
     wire,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub use self::{
-    copying::{AskSlots, SlotsPage},
     ledger::{Counts, Ledger, Record},
+    pages::{AskSlots, SlotsPage},
     slots::Standing,
 };
 use crate::steward::Desk;
@@ -56,6 +58,11 @@ pub struct Mint {
     ledger: tokio::sync::Mutex<Saved<Ledger>>,
     /// Whether the ledger has been compared with the roster since the start.
     is_checked: AtomicBool,
+    /// How many amendments the steward knew of at its start.
+    first_council: usize,
+    compared: Mutex<Option<copying::Compared>>,
+    /// How many amendments there were when it last caught up. It answers draws until the next.
+    level: watch::Sender<Option<usize>>,
     /// Those of the ledger's keys that we sign with, decoded.
     keys: Mutex<BTreeMap<Period, Arc<SecretKey>>>,
     signers: Semaphore,
@@ -64,7 +71,7 @@ pub struct Mint {
 }
 
 impl Mint {
-    /// A mint that signs nothing until [`Self::renew_keys`] has run.
+    /// A mint that signs nothing until [`Self::renew_keys`] and [`Self::catch_up`] have run.
     pub fn new(
         host: Host,
         identity: Arc<Identity>,
@@ -81,6 +88,9 @@ impl Mint {
             draw_key: DrawKey::of(&identity),
             ledger: tokio::sync::Mutex::new(ledger),
             is_checked: AtomicBool::new(false),
+            first_council: directory.network().amendments(),
+            compared: Mutex::default(),
+            level: watch::Sender::default(),
             keys: Mutex::default(),
             signers: Semaphore::new(SIGNERS),
             drawing: Mutex::default(),
@@ -96,7 +106,7 @@ impl Mint {
     pub fn routes(self: &Arc<Self>, router: &mut Router) {
         let mint = self.clone();
         router.route::<Draw>(move |_, draw| mint.clone().draw(draw));
-        self.copying_route(router);
+        self.page_routes(router);
     }
 
     /// Makes the keys of this period and the next, forgets old ones, and returns what the
@@ -114,9 +124,7 @@ impl Mint {
             ledger.add(host, vec![Record::Counts(Counts::Unchecked)]).await?;
         }
         if ledger.state().old_through.is_none() {
-            let last = ledger.state().keys.keys().next_back().copied();
-            let last =
-                last.map_or(Period(0), |it| it.min(Period::at(now + Period::DRAW_AHEAD * 2)));
+            let last = self.old_through(ledger.state());
             ledger.add(host, vec![Record::OldThrough(last)]).await?;
         }
         if ledger.state().keys.keys().any(|period| *period < oldest) {
@@ -156,6 +164,14 @@ impl Mint {
         Ok(Some(wire::encode(&IssuerKeys { draw_key: self.draw_key.public(), periods })))
     }
 
+    /// The last period that a version before 0.6 may have issued for. A ledger of theirs has no
+    /// record of it, but has the keys.
+    fn old_through(&self, ledger: &Ledger) -> Period {
+        let latest = Period::at(self.host.unix_time() + Period::DRAW_AHEAD * 2);
+        let last_key = ledger.keys.keys().next_back().map(|it| latest.min(*it));
+        ledger.old_through.or(last_key).unwrap_or(Period(0))
+    }
+
     /// Our own clock alone must not be able to end a period that is in use.
     fn oldest_period(&self) -> Period {
         Period::oldest_at(self.host.unix_time().min(self.directory.signed_at()))
@@ -166,6 +182,11 @@ impl Mint {
         let (roster, me) = (self.directory.current(), ServerId::of(&self.identity));
         let own = token::published(&roster).find(|(steward, _)| steward.id == me);
         own.map_or_else(Vec::new, |(_, keys)| keys.periods)
+    }
+
+    /// Whether the ledger can be written, if that has failed before.
+    pub(crate) async fn can_save(&self) -> bool {
+        self.ledger.lock().await.add(&self.host, Vec::new()).await.is_ok()
     }
 
     async fn save(&self, ledger: &mut Saved<Ledger>, records: Vec<Record>) -> Option<()> {

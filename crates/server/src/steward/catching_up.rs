@@ -73,6 +73,7 @@ impl Shared {
     }
 
     /// Most servers are enough. So are a majority of the stewards, unless they may all have forgotten.
+    /// Before 0.6 a decision needed no two stewards to run together, so the first snapshot needs all.
     pub(super) fn has_caught_up(&self) -> bool {
         let (network, roster) = (self.directory.network(), self.directory.current());
         let (heard, memories) = (self.stewards_heard(), self.memories.lock());
@@ -80,8 +81,10 @@ impl Shared {
         let (saved, caught_up) = (count(Memory::Saved), count(Memory::CaughtUp));
         let probes = self.probes.lock();
         let servers = roster.members().filter(|it| probes.is_level_with(&it.id())).count();
+        let is_first = self.directory.known().old_lists().count() > 0 && !roster.is_empty();
+        let needed = if is_first { network.stewards.len() } else { network.majority() };
         let has_quorum = (!heard.is_empty() || roster.is_empty())
-            && heard.len() + 1 >= network.majority()
+            && heard.len() + 1 >= needed
             && probes.all_tried();
         let is_remembered = servers > 0
             || caught_up > 0

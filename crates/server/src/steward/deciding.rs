@@ -43,11 +43,11 @@ impl Shared {
         self.desk.refresh().await;
         let table = self.desk.table();
         let checks = join_all(orders.iter().map(|it| self.check(it, &table))).await;
-        let save = self.save.lock().await;
+        let drafting = self.drafting.lock().await;
         // The stewards who admit a server that is off are enough to keep it silent.
         let unheard = Vec::from_iter(checks.iter().flatten().flatten().map(Tag::of));
         if !unheard.is_empty() {
-            self.amend(&save, |list| list.silent.extend(unheard)).await?;
+            self.amend(|list| list.silent.extend(unheard)).await?;
         }
         let mut pen = self.desk.pen.lock().await;
         let (network, table) = (self.directory.network(), self.desk.table());
@@ -57,13 +57,13 @@ impl Shared {
         for (order, check) in orders.iter().zip(checks) {
             named.extend(wanted(order, &table).map(|it| it.member.id()));
             outcomes.push(match order {
-                Order::Stewards(stewards) => self.back(&save, stewards.clone()).await,
+                Order::Stewards(stewards) => self.back(stewards.clone()).await,
                 _ => check.and_then(|_| ballot.take(order)),
             });
         }
         let Ballot { mut own, changed, .. } = ballot;
         self.desk.cast(&mut pen, changed.iter().filter_map(|it| own.remove(it)).collect()).await?;
-        drop((pen, save));
+        drop((pen, drafting));
         self.prune_queue(|id| orders.is_empty() || named.contains(id)).await;
         Ok(outcomes)
     }

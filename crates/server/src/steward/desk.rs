@@ -17,7 +17,11 @@ use shelf_net::{
     records::{Saved, State},
     roster::{Book, Directory, Entry, Hash, Mark, Poll, Reason, Row, Shelf, Stance, Table, Vote},
 };
-use tokio::{sync::watch, task::yield_now, time::timeout};
+use tokio::{
+    sync::watch,
+    task::yield_now,
+    time::{Instant, timeout},
+};
 
 use super::{OrderError, exchange::Fellow};
 
@@ -33,7 +37,7 @@ const SLACK_ENTRIES: usize = 1024;
 pub struct Journal {
     pub(super) entries: Vec<(Shelf, Entry)>,
     /// Whether what the steward had voted for before 0.6 is among them.
-    has_carried: bool,
+    pub(super) has_carried: bool,
 }
 
 impl State for Journal {
@@ -59,6 +63,8 @@ pub(super) struct Pen {
     pub edition: u64,
     pub stances: [Stance; 2],
     written_afresh: usize,
+    /// When the journal last could not be written.
+    pub failed_at: Option<Instant>,
     /// The directory's snapshots that the book has been offered.
     offered: BTreeSet<Mark>,
 }
@@ -87,13 +93,14 @@ impl Desk {
     ) -> Arc<Self> {
         let (stances, written_afresh, offered) = Default::default();
         let edition = u64::from_le_bytes(host.random());
-        Arc::new(Self {
+        let desk = Arc::new(Self {
             books: Mutex::new(read(&journal, &directory)),
             pen: tokio::sync::Mutex::new(Pen {
                 journal,
                 edition,
                 stances,
                 written_afresh,
+                failed_at: None,
                 offered,
             }),
             id: ServerId::of(&identity),
@@ -104,7 +111,9 @@ impl Desk {
             host,
             identity,
             directory,
-        })
+        });
+        desk.show_snapshot();
+        desk
     }
 
     pub(crate) fn book<T>(&self, shelf: Shelf, look: impl FnOnce(&mut Book) -> T) -> T {
@@ -166,13 +175,16 @@ impl Desk {
     }
 
     /// Votes for what a version before 0.6 had stored, unless that is done.
-    pub(super) async fn carry_over(
-        &self,
-        pen: &mut Pen,
-        rows: impl FnOnce() -> Vec<Row>,
-    ) -> Result<(), OrderError> {
+    pub(super) async fn carry_over(&self, votes: &[(Row, Reason)]) -> Result<(), OrderError> {
+        let (mut pen, slot) = (self.pen.lock().await, self.slot());
         if !pen.journal.state().has_carried {
-            self.cast(pen, rows().into_iter().map(|row| (row, Reason::Ordered)).collect()).await?;
+            // A vote that we have cast since stands.
+            let is_new = |(row, _): &&(Row, Reason)| {
+                let on = row.fact.subject();
+                self.book(on.shelf(), |book| book.votes_on(on).all(|it| Some(it.steward) != slot))
+            };
+            let votes = votes.iter().filter(is_new).cloned().collect();
+            self.cast(&mut pen, votes).await?;
             pen.journal.add(&self.host, vec![None]).await.map_err(|_| OrderError::Disk)?;
         }
         Ok(())
@@ -209,7 +221,7 @@ impl Desk {
         // The first snapshot ends the lists from before 0.6, so ours must say who is silent by then.
         let may_sign = self.caught_up.load(Ordering::Acquire)
             && self.directory.list_of(&self.id).is_some()
-            && !Poll::new(&self.directory.known()).has_signed(&self.id);
+            && Poll::new(&self.directory.known()).pledge_of(&self.id).is_none();
         let mut records = Vec::new();
         let stances = Shelf::ALL.map(|shelf| {
             let observed =
@@ -227,9 +239,11 @@ impl Desk {
             log::error!("cannot save the stewards' decisions: {error}");
             *self.books.lock() = read(&pen.journal, &self.directory);
             pen.offered.clear();
+            pen.failed_at = Some(Instant::now());
             return Err(error);
         }
         pen.stances = stances;
+        self.show_snapshot();
         self.follow_directory(pen);
         self.shorten_journal(pen).await;
         self.revision.send_if_modified(|count| {
@@ -243,10 +257,12 @@ impl Desk {
     pub(crate) async fn in_force(&self) {
         let is_settled = |_: &u64| self.books.lock().iter().all(|it| it.table() == it.settled());
         let _ = timeout(ORDER_PATIENCE, self.revision.subscribe().wait_for(is_settled)).await;
+        // A snapshot is shown only once it is saved.
+        drop(self.pen.lock().await);
     }
 
-    /// Brings the books and the directory level with each other.
-    pub(super) fn follow_directory(&self, pen: &mut Pen) {
+    /// Puts the newest snapshot in force. The journal must have it.
+    fn show_snapshot(&self) {
         let newest = self.book(Shelf::Roster, |book| book.snapshots().last().cloned());
         let held = self.directory.versions().snapshot;
         if let Some(snapshot) =
@@ -254,6 +270,10 @@ impl Desk {
         {
             let _ = self.directory.apply(snapshot.since(0).into());
         }
+    }
+
+    /// Gives the books what the directory has.
+    pub(super) fn follow_directory(&self, pen: &mut Pen) {
         let known = self.directory.known();
         let carried = known.old_lists().next().map(|_| known.table());
         let [roster, grants] = &mut *self.books.lock();

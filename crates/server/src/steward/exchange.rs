@@ -128,7 +128,7 @@ impl Desk {
     }
 
     /// Waits a little for what the stewards who answer have voted for until now.
-    pub(super) async fn refresh(&self) {
+    pub(crate) async fn refresh(&self) {
         let (now, mut fellows) = (Instant::now(), self.fellows.subscribe());
         fellows.borrow().values().for_each(|it| it.wake.notify_one());
         let is_fresh =

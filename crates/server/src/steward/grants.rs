@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use shelf_format::PassKey;
+use shelf_format::{PassKey, signing::PublicKey};
 use shelf_net::{
     roster::{Fact, Grant, PASSES_MAX, Reason, Row, Shelf, Subject, Table, Vote},
     rpc::Call,
@@ -14,6 +14,11 @@ use super::{Desk, OrderError};
 
 /// The largest allowance, in bytes for each period. A client keeps about 2 MB for each GiB.
 pub const ALLOWANCE_BYTES_MAX: u64 = 32 << 30;
+
+/// The roster keeps so many retired passes and stops, which is 170 KB for every reader.
+const STOPS_LISTED_MAX: usize = 4096;
+/// Leaves room among a steward's observed votes.
+const STOPS_AT_ONCE: usize = 512;
 
 /// Votes for allowances, or stops. The reply counts the passes left alone because they were stopped.
 #[derive(Serialize, Deserialize)]
@@ -33,7 +38,8 @@ impl Call for StopPass {
     type Reply = Result<StopState, OrderError>;
 }
 
-/// Asks one's own steward for the grants that are decided, or else for its votes that wait.
+/// Asks one's own steward for the grants in force, or else for its votes and the decisions that
+/// are not in force yet.
 #[derive(Serialize, Deserialize)]
 pub struct ListGrants {
     pub waiting: bool,
@@ -62,6 +68,16 @@ pub fn grant_of_bytes(bytes: u64) -> Result<Grant, OrderError> {
         .ok_or(OrderError::Allowance)
 }
 
+/// The key under which the roster retires a stopped pass, so that servers keep the stop. Only those
+/// who know the pass's id can tell whose it is.
+pub fn stop_key(pass: &PassKey) -> PassKey {
+    PassKey(PublicKey(blake3::derive_key("lanternshelf 7 stopped pass", &pass.0.0)))
+}
+
+fn is_stopped_in(roster: &Table, pass: &PassKey) -> bool {
+    roster.has(&Row::after(None, Fact::Retired(stop_key(pass))))
+}
+
 fn grant(row: &Row) -> Option<(PassKey, Grant)> {
     if let Fact::Grant(pass, grant) = row.fact { Some((pass, grant)) } else { None }
 }
@@ -69,6 +85,9 @@ fn grant(row: &Row) -> Option<(PassKey, Grant)> {
 impl Desk {
     /// What `pass` is granted. `None` until a majority have accepted it.
     pub fn grant(&self, pass: &PassKey) -> Option<Grant> {
+        if is_stopped_in(&self.directory.table(), pass) {
+            return Some(Grant::Stopped);
+        }
         self.book(Shelf::Grants, |book| Some(grant(book.settled().get(&Subject::Grant(*pass))?)?.1))
     }
 
@@ -79,12 +98,30 @@ impl Desk {
 
     /// Carries out [`ListGrants`].
     pub fn grants(&self, waiting: bool) -> Vec<(PassKey, Grant)> {
-        match waiting {
-            true => self.own_votes(Shelf::Grants).iter().filter_map(|it| grant(&it.row)).collect(),
-            false => {
-                self.book(Shelf::Grants, |book| book.table().rows().filter_map(grant).collect())
-            }
+        let roster = self.directory.table();
+        let (table, settled) =
+            self.book(Shelf::Grants, |it| (it.table().clone(), it.settled().clone()));
+        if waiting {
+            let decided = table.rows().filter(|it| !settled.has(it)).filter_map(grant);
+            return Vec::from_iter(BTreeMap::from_iter(decided.chain(self.own_grants())));
         }
+        let in_force =
+            |(pass, it)| (pass, if is_stopped_in(&roster, &pass) { Grant::Stopped } else { it });
+        settled.rows().filter_map(grant).map(in_force).collect()
+    }
+
+    fn own_grants(&self) -> BTreeMap<PassKey, Grant> {
+        self.own_votes(Shelf::Grants).iter().filter_map(|it| grant(&it.row)).collect()
+    }
+
+    /// The stops in force that `roster` is yet to keep.
+    pub(super) fn unlisted_stops(&self, roster: &Table) -> Vec<Fact> {
+        let listed = roster.rows().filter(|it| matches!(it.fact, Fact::Retired(_))).count();
+        let settled = self.book(Shelf::Grants, |book| book.settled().clone());
+        let stops = settled.rows().filter_map(grant).filter(|it| it.1 == Grant::Stopped);
+        let new = stops.filter(|it| !is_stopped_in(roster, &it.0));
+        let room = STOPS_LISTED_MAX.saturating_sub(listed).min(STOPS_AT_ONCE);
+        new.take(room).map(|it| Fact::Retired(stop_key(&it.0))).collect()
     }
 
     /// Carries out [`SetGrants`].
@@ -92,9 +129,13 @@ impl Desk {
         self.refresh().await;
         let mut pen = self.pen.lock().await;
         let table = self.book(Shelf::Grants, |book| book.table().clone());
-        let own = BTreeMap::from_iter(self.grants(true));
+        let own = self.own_grants();
         let (mut votes, mut left_alone) = (BTreeMap::new(), 0);
-        for (pass, wanted) in grants {
+        let roster = self.directory.table();
+        for (pass, mut wanted) in grants {
+            if wanted != Grant::Stopped && is_stopped_in(&roster, &pass) {
+                (wanted, left_alone) = (Grant::Stopped, left_alone + 1);
+            }
             let decided = table.get(&Subject::Grant(pass)).and_then(grant).map(|it| it.1);
             let ours = votes.get(&pass).or(own.get(&pass)).copied();
             if [decided, ours].contains(&Some(Grant::Stopped)) {
@@ -146,7 +187,7 @@ impl Desk {
         !waiting.is_empty()
     }
 
-    /// No server holds the grants, so restored stewards can hand over a table that lacks some which
+    /// No server holds the allowances, so restored stewards can hand over a table that lacks some which
     /// only we still have. Those become our votes, which `steward status` asks the others to repeat.
     pub(super) async fn keep_grants(self: Arc<Self>, mut had: Arc<Table>) {
         let mut revision = self.revision.subscribe();

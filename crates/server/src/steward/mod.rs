@@ -5,6 +5,7 @@
 mod agenda;
 mod applications;
 mod calls;
+mod carrying;
 mod catching_up;
 mod deciding;
 mod desk;
@@ -38,7 +39,7 @@ use shelf_net::{
     host::{Host, Pool, Task},
     identity::{Contact, Identity, ServerId},
     records::Saved,
-    roster::{Directory, Fact, NetworkFile, Row, Shelf, Table, TokenKeys},
+    roster::{Directory, NetworkFile, Shelf, TokenKeys},
     rpc::Peers,
     wire,
 };
@@ -59,13 +60,15 @@ pub use self::{
     detector::Distrust,
     exchange::{Page, ReadJournal},
     fleet::{FleetUsage, Utilization},
-    grants::{ALLOWANCE_BYTES_MAX, ListGrants, SetGrants, StopPass, StopState, grant_of_bytes},
+    grants::{
+        ALLOWANCE_BYTES_MAX, ListGrants, SetGrants, StopPass, StopState, grant_of_bytes, stop_key,
+    },
     orders::{Inquiry, Order, OrderError, Orders, Report},
-    oversight::{AmISilent, ListVersions},
+    oversight::{AmISilent, AskFitness, Fitness, ListVersions},
     requests::{AskRequest, Request},
     unpaid::Unpaid,
 };
-use self::{detector::FailureDetector, probes::Probes};
+use self::{carrying::Legacy, detector::FailureDetector, probes::Probes};
 use crate::{
     gossip,
     mint::{Ledger, Mint},
@@ -73,8 +76,6 @@ use crate::{
 };
 
 const JOIN_POLL_MAX: Duration = Duration::from_secs(10);
-const LEDGER_GAP: Duration = Duration::from_secs(60);
-const RECOVERY_GAP: Duration = Duration::from_secs(10);
 
 /// Stores something durably. It may block.
 pub type Save<T = NetworkFile> = Arc<dyn Fn(&T) -> io::Result<()> + Send + Sync>;
@@ -101,8 +102,8 @@ pub struct Config {
     pub records: Records,
     pub save_records: Save<Records>,
     pub journal: Saved<Journal>,
-    /// What the steward had proposed before 0.6. It votes for these when it begins its journal.
-    pub proposals: Vec<Row>,
+    /// The servers that it had voted to revoke by itself before 0.6. Such votes do not carry over.
+    pub unordered: Vec<ServerId>,
     pub queue: Saved<Queue>,
     /// The keys that sign tokens, and what they have signed.
     pub ledger: Saved<Ledger>,
@@ -121,8 +122,12 @@ struct Shared {
     directory: Directory,
     peers: Peers,
     desk: Arc<Desk>,
-    /// Also held while a list is drafted, so that no two get the same version.
-    save: tokio::sync::Mutex<Save>,
+    /// Held while a list is drafted, so that no two get the same version.
+    drafting: tokio::sync::Mutex<()>,
+    /// When our person last backed a change of stewards.
+    backed_at: Mutex<Option<Instant>>,
+    /// Whether files from before 0.6 hold votes that the journal lacks.
+    needs_old_files: AtomicBool,
     detector: Mutex<FailureDetector>,
     probes: Mutex<Probes>,
     missing: Mutex<Arc<Missing>>,
@@ -138,8 +143,6 @@ struct Shared {
     /// The numbers of the applications that the table or our vote grants.
     granted: Mutex<BTreeSet<u64>>,
     started_blank: bool,
-    /// Until then we list no new token keys, so nobody draws from a ledger that knows nothing.
-    has_compared_ledgers: AtomicBool,
     /// What the other stewards last said of themselves, while we catch up.
     memories: Mutex<BTreeMap<ServerId, Memory>>,
     records: Mutex<Records>,
@@ -160,20 +163,25 @@ impl Steward {
             records,
             save_records,
             journal,
-            mut proposals,
+            unordered,
             queue,
             ledger,
         } = config;
+        let legacy = Legacy {
+            known: Some(directory.known()).filter(|it| !is_blank && it.old_lists().count() > 0),
+            grants: ledger.state().old_grants().collect(),
+            unordered,
+        };
+        let needs_old_files = legacy.known.is_some() && !journal.state().has_carried;
         let desk = Desk::new(host.clone(), identity.clone(), directory.clone(), journal);
-        proposals.extend(
-            ledger.state().old_grants().map(|(pass, it)| Row::after(None, Fact::Grant(pass, it))),
-        );
         let grants = desk.book(Shelf::Grants, |book| book.settled().clone());
         let id = ServerId::of(&identity);
         let peers = Peers::new(host.clone(), id);
         let shared = Arc::new(Shared {
             detector: Mutex::new(FailureDetector::new(directory.network().grace, Instant::now())),
-            save: tokio::sync::Mutex::new(save),
+            drafting: tokio::sync::Mutex::default(),
+            backed_at: Mutex::default(),
+            needs_old_files: needs_old_files.into(),
             probes: Mutex::default(),
             missing: Mutex::default(),
             followed: Mutex::default(),
@@ -183,7 +191,6 @@ impl Steward {
             queue: tokio::sync::Mutex::new(queue),
             granted: Mutex::default(),
             started_blank: is_blank,
-            has_compared_ledgers: AtomicBool::new(false),
             memories: Mutex::default(),
             records: Mutex::new(records),
             save_records: tokio::sync::Mutex::new(save_records),
@@ -204,6 +211,7 @@ impl Steward {
             identity,
             directory,
         });
+        shared.keep_directory(save);
         let _tasks = vec![
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_watch()),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_list()),
@@ -212,7 +220,7 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().survey_fleet()),
             shared.host.spawn_owned(Pool::Work, shared.clone().await_seat()),
             shared.host.spawn_owned(Pool::Work, shared.clone().survey_unpaid()),
-            shared.host.spawn_owned(Pool::Work, shared.clone().carry_over(proposals)),
+            shared.host.spawn_owned(Pool::Work, shared.clone().carry_over(legacy)),
             shared.host.spawn_owned(Pool::Work, shared.clone().spread_news()),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_observing()),
             shared
@@ -299,6 +307,9 @@ impl Shared {
         let save = self.save_records.lock().await;
         let mut records = self.records.lock().clone();
         edit(&mut records);
+        if self.needs_old_files.load(Ordering::Acquire) {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
         if records != *self.records.lock() {
             let save = save.clone();
             let saved = self.host.blocking(move || save(&records).map(|()| records)).await;
@@ -316,17 +327,6 @@ impl Shared {
                 gossip::catch_up(&self.directory, &self.peers, &mut rng).await;
             }
             sleep((self.directory.network().grace / 4).min(JOIN_POLL_MAX)).await;
-        }
-    }
-
-    async fn carry_over(self: Arc<Self>, rows: Vec<Row>) {
-        while self.desk.carry_over(&mut *self.desk.pen.lock().await, || rows.clone()).await.is_err()
-        {
-            sleep(RECOVERY_GAP).await;
-        }
-        let carried = Table::from_iter(rows);
-        while self.desk.meet_on_old_allowances(&carried).await {
-            sleep(RECOVERY_GAP).await;
         }
     }
 
@@ -349,7 +349,7 @@ impl Shared {
     async fn publish_token_keys(self: Arc<Self>) {
         let mut was_failing = false;
         loop {
-            let is_ready = self.has_compared_ledgers.load(Ordering::Acquire);
+            let is_ready = self.mint.has_compared();
             let renewed = self.mint.renew_keys().await;
             if let (Err(error), false) = (&renewed, was_failing) {
                 log::error!("cannot make the keys for reporters' tokens: {error}");
@@ -369,13 +369,10 @@ impl Shared {
     /// Keeps the ledger level with the other stewards'.
     async fn compare_ledgers(self: Arc<Self>) {
         loop {
-            let mut pause = detector::TICK;
-            if self.desk.caught_up.load(Ordering::Acquire) && self.mint.check_ledger().await {
-                let is_level = self.mint.copy_slots().await;
-                self.has_compared_ledgers.store(true, Ordering::Release);
-                pause = if is_level { LEDGER_GAP } else { RECOVERY_GAP };
+            if self.desk.caught_up.load(Ordering::Acquire) && self.desk.slot().is_some() {
+                self.mint.catch_up(&self.stewards_heard()).await;
             }
-            sleep(pause.min(self.directory.network().grace)).await;
+            sleep(detector::TICK).await;
         }
     }
 

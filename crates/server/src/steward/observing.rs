@@ -22,11 +22,12 @@ const REVOKE_TIMED_MIN: Duration = Duration::from_secs(3600);
 
 impl Shared {
     pub(super) async fn keep_observing(self: Arc<Self>) {
-        let mut reviewed = None;
+        let (mut reviewed, mut stops) = (None, Vec::new());
         loop {
             let (table, mut facts) = (self.desk.table(), Vec::new());
             if self.require_caught_up().is_ok() {
                 facts.extend(self.token_keys());
+                facts.extend(stops.iter().cloned());
                 facts.extend(self.server_facts(&table).await);
             }
             let is_open = |fact: &Fact| {
@@ -40,6 +41,7 @@ impl Shared {
             if self.desk.caught_up.load(Ordering::Acquire)
                 && reviewed.replace(revision) != Some(revision)
             {
+                stops = self.desk.unlisted_stops(&self.desk.table());
                 self.withdraw_outvoted().await;
                 self.prune_queue(|_| false).await;
             }

@@ -2,19 +2,19 @@
 
 use std::{
     collections::BTreeSet,
-    io,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use shelf_net::roster::{List, NetworkFile, Shelf, Standing, Tag};
+use futures::FutureExt;
+use shelf_net::roster::{List, Shelf, Standing, Tag};
 use tokio::time::{Instant, sleep};
 
 use super::{Memory, OrderError, Save, Shared, detector::TICK};
 
 /// An unchanged list is signed again this often, so that clients can tell a wrong clock.
 const RENEWAL: Duration = Duration::from_secs(3600);
-/// The roster can be fetched again, so it is saved lazily.
+/// Lists can be fetched again, so they are saved lazily.
 const SAVE_GAP: Duration = Duration::from_secs(2);
 /// A reporter who has excused a steward's signature asks for it again within this time.
 const ABSENCE_MEMORY: Duration = Duration::from_secs(600);
@@ -23,7 +23,7 @@ impl Shared {
     pub(super) fn require_caught_up(&self) -> Result<(), OrderError> {
         self.desk.slot().ok_or(OrderError::NotSteward)?;
         let is_seated = self.desk.book(Shelf::Roster, |book| book.is_seated());
-        (is_seated && self.desk.caught_up.load(Ordering::Acquire))
+        (is_seated && self.desk.caught_up.load(Ordering::Acquire) && self.may_save())
             .then_some(())
             .ok_or(OrderError::CatchingUp)
     }
@@ -40,21 +40,16 @@ impl Shared {
         })
     }
 
-    /// Lets `edit` change our list, which is saved before anyone else sees it.
-    pub(super) async fn amend(
-        &self,
-        save: &Save,
-        edit: impl FnOnce(&mut List),
-    ) -> Result<(), OrderError> {
-        let (mut list, mut known) =
-            (List::clone(&self.own_list()), (*self.directory.known()).clone());
+    /// Lets `edit` change our list, which is saved before anyone else sees it. The caller holds
+    /// `drafting`.
+    pub(super) async fn amend(&self, edit: impl FnOnce(&mut List)) -> Result<(), OrderError> {
+        let mut list = List::clone(&self.own_list());
         edit(&mut list);
         let signed = list
-            .sign(known.network(), &self.identity, self.host.unix_time())
+            .sign(&self.directory.network(), &self.identity, self.host.unix_time())
             .ok_or(OrderError::NotSteward)?;
-        known.take_list(signed.clone()).map_err(|_| OrderError::Full)?;
-        self.store(save, NetworkFile::of(&known)).await.map_err(|_| OrderError::Disk)?;
-        self.announce(signed);
+        let taken = self.directory.only_if_saved(|it| it.take_list(signed.clone())).await;
+        self.announce(taken.map_err(|_| OrderError::Disk)?.map_err(|_| OrderError::Full)?);
         Ok(())
     }
 
@@ -65,7 +60,7 @@ impl Shared {
         let mut saved = (!self.started_blank).then(|| self.directory.revision());
         loop {
             sleep(TICK).await;
-            let save = self.save.lock().await;
+            let _drafting = self.drafting.lock().await;
             let batch = self.probes.lock().beat(grace) / 2;
             let is_due =
                 signed_at.elapsed() >= RENEWAL || self.directory.list_of(&self.id).is_none();
@@ -76,11 +71,9 @@ impl Shared {
                 signed_at = Instant::now();
             }
             let revision = Some(self.directory.revision());
-            // A blank steward must still be blank after a restart.
-            if revision != saved && saved_at.elapsed() >= SAVE_GAP && self.memory() != Memory::Blank
-            {
+            if revision != saved && saved_at.elapsed() >= SAVE_GAP && self.may_save() {
                 // A full disk must not hold up repair. After a restart we catch up in any case.
-                let _ = self.store(&save, self.directory.to_file()).await;
+                let _ = self.directory.save().await;
                 (saved, saved_at) = (revision, Instant::now());
             }
         }
@@ -112,7 +105,7 @@ impl Shared {
         }
         let list = List { silent, backing: own.backing.clone(), ..*own };
         list.sign(&network, &self.identity, self.host.unix_time())
-            .map(|it| self.announce(it))
+            .map(|it| self.announce(self.directory.take_list(it) != Ok(false)))
             .is_some()
     }
 
@@ -126,16 +119,30 @@ impl Shared {
         }
     }
 
-    fn announce(&self, list: shelf_net::roster::SignedList) {
-        if self.directory.take_list(list) == Ok(false) {
+    fn announce(&self, was_news: bool) {
+        if !was_news {
             log::error!("a newer list of ours exists. Is this steward's key in use elsewhere?");
         }
         self.has_news.notify_one();
     }
 
-    async fn store(&self, save: &Save, file: NetworkFile) -> io::Result<()> {
-        let save = save.clone();
-        let stored = self.host.blocking(move || save(&file)).await;
-        stored.inspect_err(|error| log::error!("cannot save the roster: {error}"))
+    /// A blank steward must still be blank after a restart, and the lists from before 0.6 must
+    /// stay until their votes are in the journal.
+    fn may_save(&self) -> bool {
+        self.memory() != Memory::Blank && !self.needs_old_files.load(Ordering::Acquire)
+    }
+
+    /// Has the directory saved with `save`.
+    pub(super) fn keep_directory(self: &Arc<Self>, save: Save) {
+        let shared = Arc::downgrade(self);
+        self.directory.keep_with(Box::new(move |file| {
+            let (shared, save) = (shared.upgrade().filter(|it| it.may_save()), save.clone());
+            let store = async move {
+                let Some(shared) = shared else { return Ok(()) };
+                let stored = shared.host.blocking(move || save(&file)).await;
+                stored.inspect_err(|error| log::error!("cannot save the roster: {error}"))
+            };
+            store.boxed()
+        }));
     }
 }

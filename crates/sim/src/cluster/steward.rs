@@ -83,7 +83,7 @@ impl SimSteward {
             records,
             save_records,
             journal: Saved::open(self.journal.clone()).expect("it is sound"),
-            proposals: Vec::new(),
+            unordered: Vec::new(),
             queue: Saved::open(self.queue.clone()).expect("it is sound"),
             ledger: Saved::open(self.ledger.clone()).expect("it is sound"),
         };

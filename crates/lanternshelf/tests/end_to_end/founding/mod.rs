@@ -207,3 +207,24 @@ fn a_steward_that_listens_at_the_wrong_address_fails_its_own_status() {
         !status.status.success() && String::from_utf8_lossy(&status.stderr).contains("`listen`")
     });
 }
+
+/// B1067.
+#[test]
+fn every_status_fails_while_a_steward_cannot_save() {
+    let mut net = Coalition::new();
+    let [ann, ..] = net.found("");
+    let is_well = || net.steward("bo", "status").output().status.success();
+    eventually("the stewards are well", is_well);
+    let (journal, aside) = (net.path("ann/decisions"), net.path("aside"));
+    // An idle steward writes nothing there.
+    fs::rename(&journal, &aside).and_then(|()| fs::create_dir(&journal)).unwrap();
+    for name in STEWARDS {
+        let status = net.steward(name, "status").output();
+        let words = format!("{} cannot write to its disk", &ann[..8]);
+        assert!(
+            !status.status.success() && String::from_utf8_lossy(&status.stderr).contains(&words)
+        );
+    }
+    fs::remove_dir(&journal).unwrap();
+    eventually("they are well again", is_well);
+}

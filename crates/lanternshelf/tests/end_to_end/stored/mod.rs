@@ -128,6 +128,27 @@ fn the_check_before_an_upgrade_says_how_much_room_to_add() {
     fill_to(70).fails_with(&["add 2", "MiB", "nothing is lost"]);
 }
 
+/// B1060. The third steward and the servers may know of decisions that these two have missed.
+#[test]
+fn two_stewards_sign_no_first_snapshot_until_the_servers_are_upgraded() {
+    let net = Net::unmade();
+    unpack(&archive("0.2"), &net);
+    move_to_free_addresses(&net);
+    let steward = |index: usize, words: &str| {
+        program(&format!("steward {words}"))
+            .flag("--dir", net.dir().join(format!("stewards/{index}")))
+    };
+    let status = || -> serde_json::Value {
+        serde_json::from_slice(&steward(0, "status --json").output().stdout).unwrap_or_default()
+    };
+    net.fault("restart --stewards", 0..2);
+    eventually("they hear each other", || status()["stewards_heard"] == 1);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(status()["caught_up"], false);
+    net.fault("restart", 0..12);
+    eventually("the servers bring them up to date", || status()["caught_up"] == true);
+}
+
 fn archive(version: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/end_to_end/stored/{version}.zip"))
 }

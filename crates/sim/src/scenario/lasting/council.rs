@@ -150,8 +150,6 @@ impl Play<'_> {
 
     pub(super) fn wake_stewards(&self) {
         for steward in self.stewards().iter().filter(|it| it.machine.power() != Power::Running) {
-            // It may have been killed before it had saved its newest roster.
-            self.council.rows.borrow_mut().forget(&id(steward));
             steward.restart();
         }
     }

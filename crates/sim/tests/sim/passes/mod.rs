@@ -1,7 +1,9 @@
 //! Rationed passes (R22): what a reporter gets, what a thief gets, and what the stewards learn.
 
 mod absences;
+mod catching_up;
 mod circuits;
+mod handovers;
 mod homes;
 mod linking;
 mod notices;

@@ -377,7 +377,8 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let cheat = &cluster.stewards[2];
         let pass = new_pass(&cluster, 8).await;
-        let (contact, host) = (cheat.machine.contact(), world.machine(None).host());
+        let contact = cheat.machine.contact();
+        let host = world.machine(Some(contact.id)).host();
 
         // The steward runs a second mint, and offers only this reporter a table with its keys.
         let mut ledger = Saved::open(Arc::new(Mutex::new(Vec::new()))).unwrap();
@@ -394,6 +395,8 @@ fn a_key_that_a_steward_shows_to_one_reporter_alone_is_noticed_and_never_shown_t
         let directory = cluster.network.directory();
         let outcome = directory.decide([&*cheat.identity], [Fact::Keys(Arc::new(keys))]);
         assert_eq!(outcome, Err(BadUpdate::Forged));
+        mint.catch_up(&[]).await;
+        assert!(mint.becomes_level().await);
         let mut router = Router::new();
         mint.routes(&mut router);
         let router = Arc::new(router);
@@ -442,7 +445,8 @@ fn a_steward_that_signs_for_one_reporter_alone_does_not_mark_them() {
     World::run(6, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let (cheat, pass) = (&cluster.stewards[2], new_pass(&cluster, 8).await);
-        let (contact, host) = (cheat.machine.contact(), world.machine(None).host());
+        let contact = cheat.machine.contact();
+        let host = world.machine(Some(contact.id)).host();
         cheat.machine.kill();
         sleep(30 * SECOND).await;
 
@@ -452,6 +456,8 @@ fn a_steward_that_signs_for_one_reporter_alone_does_not_mark_them() {
         let mint =
             Mint::new(host.clone(), cheat.identity.clone(), lists, peers.clone(), desk, ledger);
         mint.renew_keys().await.unwrap();
+        mint.catch_up(&[]).await;
+        assert!(mint.becomes_level().await);
         mint.routes(&mut router);
         let router = Arc::new(router);
         peers.set_local(router.clone());

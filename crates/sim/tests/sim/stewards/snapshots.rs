@@ -43,3 +43,24 @@ fn servers_that_speak_another_version_are_neither_dropped_nor_revoked() {
         });
     }
 }
+
+/// S2, for a steward that signs the decision and for one that only hears of it.
+#[test]
+fn a_steward_that_is_killed_as_it_shows_a_decision_starts_with_it() {
+    for watched in [1, 2] {
+        World::run(3, async move |world| {
+            let cluster = founded(&world, 3).await;
+            let (steward, order) = (&cluster.stewards[watched], Order::FrontPage(Some(vec![7])));
+            let has_it = || steward.directory().current().front_page().is_some();
+            let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+            [ann, bo].iter().for_each(|it| world.cut(&it.machine, &cy.machine));
+            decide(&[bo], order.clone()).await;
+            try_order(ann, order).await.unwrap();
+            while !has_it() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            steward.restart();
+            assert!(has_it());
+        });
+    }
+}

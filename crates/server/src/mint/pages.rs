@@ -1,0 +1,152 @@
+//! What one steward tells another of its ledger.
+
+use std::{
+    collections::BTreeMap,
+    ops::Bound,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use shelf_format::PassKey;
+use shelf_net::{
+    identity::Contact,
+    roster::{self, Shelf},
+    rpc::{Call, CallError, Router},
+    token::{Period, slot::Mark},
+};
+
+use super::{Grant, Ledger, Mint, old_stops::OldStop};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A page ends once it has so many rows and slots, which is about 700 KB.
+const PAGE_ITEMS: u16 = 20_000;
+/// Four periods of the most passes, with 256 MiB each, twice over.
+const PAGES_MAX: usize = 200;
+const OLD_STOPS_MAX: usize = 1000;
+
+pub(super) type Key = (Period, PassKey);
+
+/// Asks a steward for a page of its slots. It answers only stewards.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AskSlots {
+    /// The last row of the page before.
+    pub after: Option<Key>,
+    pub items_max: u16,
+}
+
+impl Call for AskSlots {
+    const KIND: u8 = 163;
+    type Reply = Option<SlotsPage>;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct SlotsPage {
+    /// Whether the steward knows all that it has voted for.
+    pub is_whole: bool,
+    /// Whether a lost ledger keeps it from signing tokens for now.
+    pub is_suspended: bool,
+    pub(super) old_through: Option<Period>,
+    /// How many tokens were drawn before version 0.6, and the slots in order. Empty at the end.
+    pub(super) rows: BTreeMap<Key, (u32, Vec<Mark>)>,
+}
+
+/// Like [`AskSlots`], with what version 0.6 does not tell.
+#[derive(Serialize, Deserialize)]
+struct AskLedger(AskSlots);
+
+impl Call for AskLedger {
+    const KIND: u8 = 164;
+    type Reply = Option<Page>;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Page {
+    pub slots: SlotsPage,
+    /// How many the steward knows of. It votes for no slot among earlier stewards any more.
+    pub amendments: usize,
+    /// As [`Ledger::council`].
+    pub council: usize,
+    /// The counts from before 0.6 that do not rest on one other steward's word.
+    pub vouched: BTreeMap<Key, u32>,
+    /// Its newest snapshot of the grants.
+    pub grants: Option<roster::Mark>,
+    /// Those that are not in force, on the first page.
+    pub old_stops: Vec<(PassKey, OldStop)>,
+}
+
+impl Mint {
+    pub(super) fn page_routes(self: &Arc<Self>, router: &mut Router) {
+        let answer = async |mint: Arc<Self>, peer, AskSlots { after, items_max }| {
+            mint.directory.network().steward(&peer)?;
+            let ledger = mint.ledger.lock().await;
+            Some(mint.page(ledger.state(), after, items_max.min(PAGE_ITEMS).into()))
+        };
+        let mint = self.clone();
+        router.route::<AskLedger>(move |peer, AskLedger(ask)| answer(mint.clone(), peer, ask));
+        let mint = self.clone();
+        router.route::<AskSlots>(move |peer, ask| {
+            let page = answer(mint.clone(), peer, ask);
+            async move { Some(page.await?.slots) }
+        });
+    }
+
+    pub(super) fn page(&self, ledger: &Ledger, after: Option<Key>, mut room: usize) -> Page {
+        let onward = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let mut vouched = BTreeMap::new();
+        let rows = ledger.drawn.range(onward).map_while(|(key, slots)| {
+            room = room.checked_sub(1)?.saturating_sub(slots.marks.len());
+            let count = slots.old.counted.max(slots.old.agreed);
+            vouched.extend((count > 0).then_some((*key, count)));
+            Some((*key, (slots.old.drawn(), slots.marks.keys().copied().collect())))
+        });
+        let is_suspended = ledger.lost_through() >= Some(self.oldest_period());
+        let slots = SlotsPage {
+            is_whole: self.is_checked.load(Ordering::Acquire) && !is_suspended,
+            is_suspended,
+            old_through: Some(self.old_through(ledger)),
+            rows: rows.collect(),
+        };
+        let is_open = |pass| after.is_none() && self.desk.grant(pass) != Some(Grant::Stopped);
+        let old_stops = ledger.old_stops.iter().filter(|it| is_open(it.0)).take(OLD_STOPS_MAX);
+        Page {
+            slots,
+            amendments: self.directory.network().amendments(),
+            council: ledger.council.unwrap_or(0),
+            vouched,
+            grants: self.newest_grants(),
+            old_stops: old_stops.map(|(pass, stop)| (*pass, stop.clone())).collect(),
+        }
+    }
+
+    pub(super) fn newest_grants(&self) -> Option<roster::Mark> {
+        self.desk.book(Shelf::Grants, |book| book.snapshots().iter().map(|it| it.seal().mark).max())
+    }
+
+    /// All the pages of one steward, as one.
+    pub(super) async fn fetch(&self, from: Contact) -> Option<Page> {
+        let mut all = self.fetch_page(&from, None).await?;
+        for _ in 0..PAGES_MAX {
+            let page = self.fetch_page(&from, all.slots.rows.keys().next_back().copied()).await?;
+            if page.slots.rows.is_empty() {
+                return Some(all);
+            }
+            all.slots.rows.extend(page.slots.rows);
+            all.vouched.extend(page.vouched);
+        }
+        None
+    }
+
+    async fn fetch_page(&self, from: &Contact, after: Option<Key>) -> Option<Page> {
+        let ask = AskSlots { after, items_max: PAGE_ITEMS };
+        match self.peers.call(from, &AskLedger(ask), PATIENCE).await {
+            Err(CallError::Unsupported) => {
+                let slots = self.peers.call(from, &ask, PATIENCE).await.ok()??;
+                let vouched = slots.rows.iter().map(|(key, row)| (*key, row.0)).collect();
+                let amendments = self.directory.network().amendments();
+                Some(Page { slots, amendments, vouched, ..Page::default() })
+            }
+            reply => reply.ok()?,
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! Explores changes of stewards that are abandoned at each step, amid draws, stops and restores.
+//!
+//! One steward is down at a time. Set `HANDOVERS=1` for every case, or `HANDOVERS=n` for each nth.
+
+use shelf_net::identity::Contact;
+use shelf_server::steward::Order;
+use shelf_sim::{ClusterSpec, World, cluster::SimSteward};
+use tokio::time::timeout;
+
+use super::{restores::grant, stewards::candidate, *};
+
+const TOKENS: u32 = 4;
+const HALF_MINUTE: Duration = Duration::from_secs(30);
+/// A change takes under eight of these, from its last backing to the new stewards' first snapshot.
+const STEP: Duration = Duration::from_millis(700);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Rule {
+    OneChain,
+    AllowanceIsDrawnOnce,
+    TokensStayGood,
+    StopHolds,
+    MajorityDecides,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    Add,
+    Replace,
+    Remove,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Disk {
+    Kept,
+    Empty,
+    Old,
+}
+
+/// The first steward proposes a change. It is the one that is to leave, if any is.
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    stewards: usize,
+    /// What the second steward restarts with, before the change.
+    disk: Disk,
+    change: Change,
+    /// The first steward is lost so many steps after the last backing, or else before it.
+    lost_after: Option<u32>,
+    /// Whether the newcomer is lost with it.
+    is_abandoned: bool,
+    planted: Option<Rule>,
+}
+
+struct Run {
+    case: Case,
+    cluster: Cluster,
+    drawn: Pass,
+    stopped: Pass,
+    broken: BTreeSet<Rule>,
+}
+
+fn cards<'a>(stewards: impl IntoIterator<Item = &'a SimSteward>) -> Vec<Contact> {
+    let mut cards = Vec::from_iter(stewards.into_iter().map(|it| it.machine.contact()));
+    cards.sort_by_key(|card| card.id);
+    cards
+}
+
+/// A refusal shows in what is in force afterwards.
+async fn order(stewards: &[SimSteward], order: Order) {
+    for steward in stewards {
+        let (running, order) = (steward.steward(), order.clone());
+        steward.machine.spawn(async move { running.order(order).await }).await;
+    }
+}
+
+impl Run {
+    fn require(&mut self, rule: Rule, holds: bool) {
+        self.broken.extend((!holds).then_some(rule));
+    }
+
+    fn in_office(&self) -> Vec<Contact> {
+        self.cluster.servers[0].directory().network().stewards.clone()
+    }
+
+    fn home(&self, pass: &Pass, wallet: Vec<u8>) -> Home {
+        let roster = self.cluster.servers[0].directory().to_file().directory();
+        Home::launch_with(&self.cluster, pass, Lane::Desk, wallet, roster)
+    }
+
+    /// Only a bare majority sees the draw and the stop. Returns the home's wallet.
+    async fn draw_and_stop(&self) -> Vec<u8> {
+        let (most, rest) = self.cluster.stewards.split_at(self.case.stewards / 2 + 1);
+        rest.iter().for_each(|it| it.machine.kill());
+        let home = Home::new(&self.cluster, &self.drawn).await;
+        assert_eq!(home.unspent(), TOKENS);
+        let wallet = home.stop();
+        for steward in &most[usize::from(self.case.planted == Some(Rule::StopHolds))..] {
+            grant(steward, &self.stopped, Grant::Stopped).await;
+        }
+        rest.iter().for_each(SimSteward::restart);
+        sleep(HALF_MINUTE).await;
+        wallet
+    }
+
+    async fn try_new_homes(&mut self) {
+        let homes = [&self.drawn, &self.stopped].map(|it| self.home(it, Vec::new()));
+        sleep(2 * HALF_MINUTE).await;
+        for (rule, home) in [Rule::AllowanceIsDrawnOnce, Rule::StopHolds].into_iter().zip(homes) {
+            self.require(rule, home.unspent() == 0);
+            home.stop();
+        }
+    }
+
+    /// Returns all who still run.
+    async fn begin_change(&self) -> Vec<SimSteward> {
+        let (Case { change, lost_after, is_abandoned, .. }, old) =
+            (self.case, &self.cluster.stewards);
+        let (newcomer, last) = (candidate(&self.cluster).await, old.len() / 2);
+        let staying = &old[usize::from(change != Change::Add)..];
+        let next = cards(staying.iter().chain((change != Change::Remove).then_some(&newcomer)));
+        let lose = || {
+            old[0].machine.kill();
+            is_abandoned.then(|| newcomer.machine.kill());
+        };
+        order(&old[..last], Order::Stewards(next.clone())).await;
+        sleep(3 * SECOND).await;
+        if lost_after.is_none() {
+            old[0].machine.kill();
+        }
+        order(&old[last..=last], Order::Stewards(next.clone())).await;
+        sleep(STEP * lost_after.unwrap_or(10)).await;
+        lose();
+        sleep(HALF_MINUTE).await;
+        let mut running = old[1..].to_vec();
+        running.extend((!is_abandoned).then_some(newcomer));
+        // Once two of three have agreed on a fourth, two are no majority. One must come back.
+        if lost_after.is_some() && next.len() == 4 && running.len() == 2 {
+            old[0].restore(&self.cluster.network);
+            running.push(old[0].clone());
+            sleep(4 * HALF_MINUTE).await;
+        }
+        running
+    }
+
+    /// Those in office put a new steward in place of the lost, and decide something.
+    async fn go_on(&mut self, mut running: Vec<SimSteward>) -> Vec<SimSteward> {
+        running.retain(|it| self.in_office().contains(&it.machine.contact()));
+        let next = [&running[..], &[candidate(&self.cluster).await]].concat();
+        if self.case.planted == Some(Rule::MajorityDecides) {
+            running[0].machine.isolate();
+        }
+        order(&running, Order::Stewards(cards(&next))).await;
+        sleep(HALF_MINUTE).await;
+        order(&running, Order::FrontPage(Some(vec![7]))).await;
+        sleep(10 * SECOND).await;
+        let roster = self.cluster.servers[0].directory().current();
+        let is_decided = self.in_office() == cards(&next) && roster.front_page() == Some(&[7]);
+        self.require(Rule::MajorityDecides, is_decided);
+        next
+    }
+
+    fn compare_chains(&mut self, stewards: &[SimSteward]) {
+        let stewards = stewards.iter().chain(&self.cluster.stewards).map(SimSteward::directory);
+        let nodes = stewards.chain(self.cluster.servers.iter().map(|it| it.directory()));
+        let networks = Vec::from_iter(nodes.map(|it| it.network()));
+        let longest = networks.iter().max_by_key(|it| it.amendments()).unwrap();
+        let mut pairs = networks.iter().flat_map(|it| it.councils().zip(longest.councils()));
+        self.require(Rule::OneChain, pairs.all(|(one, other)| one == other));
+    }
+
+    /// The founders forget everything where nobody can remind them, and go their own way.
+    async fn plant_a_fork(&self) {
+        let pair = &self.cluster.stewards[..2];
+        self.cluster.servers.iter().for_each(|it| it.machine.isolate());
+        for steward in &self.cluster.stewards {
+            steward.machine.kill();
+            *steward.saved.lock() = self.cluster.network.clone();
+            steward.journal.lock().clear();
+            steward.restart();
+        }
+        sleep(HALF_MINUTE).await;
+        order(pair, Order::Stewards(cards(pair))).await;
+        sleep(HALF_MINUTE).await;
+    }
+}
+
+fn broken_rules(case: Case) -> BTreeSet<Rule> {
+    World::run(1, async move |world| {
+        let spec = ClusterSpec { stewards: case.stewards, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, spec);
+        let (drawn, stopped) = (new_pass(&cluster, TOKENS).await, new_pass(&cluster, TOKENS).await);
+        let [first, second] = [0, 1].map(|it| cluster.stewards[it].clone());
+        let (mut run, old_disk) =
+            (Run { case, cluster, drawn, stopped, broken: BTreeSet::new() }, second.backup());
+        let wallet = run.draw_and_stop().await;
+
+        first.machine.kill();
+        match case.disk {
+            Disk::Kept => second.restart(),
+            Disk::Empty => second.restore(&run.cluster.network),
+            Disk::Old => second.roll_back(old_disk),
+        }
+        run.try_new_homes().await;
+        first.restart();
+        sleep(HALF_MINUTE).await;
+
+        let running = run.begin_change().await;
+        let stewards = run.go_on(running).await;
+        if case.planted == Some(Rule::AllowanceIsDrawnOnce) {
+            join_all(stewards.iter().map(|it| grant(it, &run.drawn, Grant::Tokens(8)))).await;
+        }
+        run.try_new_homes().await;
+        // A copy of the home spends the tokens first.
+        for _ in 0..1 + usize::from(case.planted == Some(Rule::TokensStayGood)) {
+            let home = run.home(&run.drawn, wallet.clone());
+            sleep(2 * HALF_MINUTE).await;
+            let published = timeout(10 * HALF_MINUTE, home.file(&run.cluster, TOKENS as usize));
+            let is_published = matches!(published.await, Ok(Ok(_)));
+            run.require(Rule::TokensStayGood, is_published);
+            home.stop();
+        }
+        if case.planted == Some(Rule::OneChain) {
+            stewards.last().unwrap().machine.kill();
+            run.plant_a_fork().await;
+        }
+        run.compare_chains(&stewards);
+        run.broken
+    })
+}
+
+fn cases() -> Vec<Case> {
+    let endings =
+        [Change::Add, Change::Replace].into_iter().flat_map(|it| [(it, true), (it, false)]);
+    let mut cases = Vec::new();
+    for stewards in [3, 5] {
+        for (change, is_abandoned) in endings.clone().chain([(Change::Remove, true)]) {
+            for lost_after in [None].into_iter().chain((0..8).map(Some)) {
+                let case =
+                    |disk| Case { stewards, disk, change, lost_after, is_abandoned, planted: None };
+                cases.extend([Disk::Old, Disk::Empty, Disk::Kept].map(case));
+            }
+        }
+    }
+    cases
+}
+
+#[test]
+fn a_sound_majority_goes_on_with_every_draw_and_stop_wherever_a_change_is_abandoned() {
+    let stride = std::env::var("HANDOVERS").map_or(19, |it| it.parse().unwrap());
+    let failures = Mutex::new(Vec::new());
+    crate::in_parallel(cases().into_iter().step_by(stride), |case| {
+        let broken = broken_rules(*case);
+        failures.lock().extend((!broken.is_empty()).then(|| format!("{case:?}: {broken:?}")));
+    });
+    assert!(failures.lock().is_empty(), "{}", failures.into_inner().join("\n"));
+}
+
+#[test]
+fn a_planted_bug_breaks_each_rule() {
+    use Rule::*;
+    let rules = [OneChain, AllowanceIsDrawnOnce, TokensStayGood, StopHolds, MajorityDecides];
+    crate::in_parallel(rules, |rule| {
+        assert!(
+            broken_rules(Case { planted: Some(*rule), ..cases()[0] }).contains(rule),
+            "{rule:?}"
+        );
+    });
+}

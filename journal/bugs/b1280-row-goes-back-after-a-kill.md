@@ -1,0 +1,11 @@
+# B1280: a steward that was killed showed an older roster
+
+**Found by** two seeds of the simulator's scenarios. For 0.6 the check was loosened instead.
+
+**Cause.** The roster was used at once and saved up to two seconds later. A snapshot could also be shown before the journal had it.
+
+**Fix.** News with rows or amendments is tried on a copy, saved, and then used (`Directory::save_first`). A steward's own snapshot is shown once the journal has it, and at once after a start. The scenarios judge S2 across restarts again.
+
+**Cost.** Such news is checked twice, and waits for one write. With a full disk it is used unsaved, since a revocation must not wait.
+
+**Tests.** `snapshots::a_steward_that_is_killed_as_it_shows_a_decision_starts_with_it`.
