@@ -1,7 +1,9 @@
 //! Where a host may connect, and by which way.
 
+mod certificates;
 mod nat64;
 mod proxy;
+mod route;
 mod web;
 
 use std::{
@@ -23,6 +25,7 @@ use shelf_net::{
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
 pub use self::proxy::{Proxy, ProxyKind};
+use self::route::has_route;
 use crate::{Traffic, socket::Socket};
 
 /// Each further address of a site is tried this much later.
@@ -89,25 +92,24 @@ impl Reach {
         if let Some(proxy) = &self.proxy {
             return proxy.connect(&address.to_string()).await;
         }
-        let outcome = connect_directly(home, address).await;
-        if outcome.as_ref().is_err_and(has_no_route)
-            && let Some(other) = other.filter(|it| self.allows(it.ip()))
+        if has_route(address) {
+            return connect_directly(home, address).await;
+        }
+        if let Some(other) = other.filter(|it| self.allows(it.ip()))
             && let Ok(tcp) = connect_directly(None, other).await
         {
             return Ok(tcp);
         }
-        match (outcome, address) {
-            (Err(error), SocketAddr::V4(to)) if has_no_route(&error) => {
-                let translated = (nat64::translate(*to.ip()).await, to.port()).into();
-                connect_directly(None, translated).await.map_err(|error| match error.kind() {
-                    io::ErrorKind::ConnectionRefused => error,
-                    _ => Obstacle::passing(
-                        "this computer has no route to IPv4 addresses, directly or through NAT64",
-                    ),
-                })
-            }
-            (outcome, _) => outcome,
-        }
+        let SocketAddr::V4(to) = address else {
+            return Err(io::ErrorKind::NetworkUnreachable.into());
+        };
+        let translated = (nat64::translate(*to.ip()).await, to.port()).into();
+        connect_directly(None, translated).await.map_err(|error| match error.kind() {
+            io::ErrorKind::ConnectionRefused => error,
+            _ => Obstacle::passing(
+                "this computer has no route to IPv4 addresses, directly or through NAT64",
+            ),
+        })
     }
 
     async fn connect_to_name(&self, host: &str, port: u16) -> io::Result<TcpStream> {
@@ -122,10 +124,6 @@ impl Reach {
     fn allows(&self, ip: IpAddr) -> bool {
         self.private || is_public(ip)
     }
-}
-
-fn has_no_route(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NetworkUnreachable | io::ErrorKind::AddrNotAvailable)
 }
 
 /// On loopback a host dials from its own address, so that a firewall can tell hosts apart.

@@ -1,11 +1,7 @@
 //! Opens a WebSocket at a bridge's site, over the TLS of the ordinary web.
 
-use std::{
-    io,
-    sync::{Arc, OnceLock},
-};
+use std::io;
 
-use rustls::{ClientConfig, RootCertStore, client::Resumption, crypto::aws_lc_rs};
 use shelf_net::{
     host::Stream,
     identity::Contact,
@@ -14,7 +10,7 @@ use shelf_net::{
 use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::http::Uri;
 
-use super::{Credentials, Obstacle, Reach};
+use super::{Credentials, Obstacle, Reach, certificates::web_config};
 use crate::{Traffic, socket::Socket, websocket::WebSocket};
 
 impl Reach {
@@ -56,27 +52,10 @@ impl Reach {
             return Ok(tls::dial(&to, own, WebSocket::open(url, socket).await?).await);
         }
         let name = host.trim_matches(['[', ']']).to_owned().try_into().map_err(io::Error::other)?;
-        let connector = TlsConnector::from(tokio::task::spawn_blocking(web_config).await?);
+        let signed_at = self.directory.as_ref().map(|it| it.signed_at());
+        let config = tokio::task::spawn_blocking(move || web_config(signed_at)).await??;
+        let connector = TlsConnector::from(config);
         let secured = Secured(connector.connect(name, socket).await?.into());
         Ok(tls::dial(&to, own, WebSocket::open(url, secured).await?).await)
     }
-}
-
-/// Trusts the system's authorities. That guards only the secret path: our own TLS runs inside.
-fn web_config() -> Arc<ClientConfig> {
-    static CONFIG: OnceLock<Arc<ClientConfig>> = OnceLock::new();
-    let read = || {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        let mut config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect("the provider speaks TLS 1.3")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        config.alpn_protocols = vec![b"http/1.1".to_vec()];
-        // A ticket would show the site that two connections are one reader's.
-        config.resumption = Resumption::disabled();
-        Arc::new(config)
-    };
-    CONFIG.get_or_init(read).clone()
 }
