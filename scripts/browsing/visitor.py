@@ -216,3 +216,7 @@ def linked(desk: Visitor, name: str, content: bytes) -> str:
     """The end of a link to a new file. The browser's history keeps such a key, as the page says."""
     desk.publish(desk.write(name, content))
     return f"#{desk.keys.pop()}"
+
+
+def is_in_profile(desk: Visitor, text: str) -> bool:
+    return subprocess.call(["grep", "-rqsF", text, desk.profile]) == 0

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import subprocess
 import zipfile
 
 from selenium.webdriver.common.keys import Keys
@@ -13,7 +12,7 @@ from .article_samples import hostile
 from .browser import query, wait_for
 from .desk import MEGABYTE, NEWEST, Desk, Suite
 from .samples import page_saying, pdf, pdf_bomb, png, write_noise
-from .visitor import Visitor, at_site, linked, open_held
+from .visitor import Visitor, at_site, is_in_profile, linked, open_held
 from .ways import paste_bridges
 
 # The page's own clock stands still, so that no wait ends. `isCrowded` plays a large network.
@@ -37,10 +36,6 @@ def spooled() -> tuple[str, bytes]:
     """A mark, and a file with it that is so large that the browser spools it to its disk."""
     mark = os.urandom(16).hex()
     return mark, b"".join(mark.encode() + os.urandom(100_000) for _ in range(120))
-
-
-def is_in_profile(desk: Visitor, text: str) -> bool:
-    return subprocess.call(["grep", "-rqsF", text, desk.profile]) == 0
 
 
 @at_site

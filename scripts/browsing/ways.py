@@ -2,13 +2,22 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from . import articles, stories
-from .browser import NARROW, WIDE, Tab
+from .browser import NARROW, WIDE, Tab, wait_for
 from .desk import Desk, Suite
-from .visitor import SETTINGS, STORED, Visitor, at_site, linked, open_held
+from .visitor import (
+    SETTINGS,
+    STORED,
+    Visitor,
+    at_site,
+    is_in_profile,
+    linked,
+    open_held,
+)
 
 # As when the reader, or the browser, clears the site's data.
 CLEARED = """new Promise((resolve) => {
@@ -19,6 +28,13 @@ CLEARED = """new Promise((resolve) => {
 FULL_DISK = (
     "void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })"
 )
+STORE_BRIDGES = """new Promise((resolve) => (indexedDB.open("lanternshelf").onsuccess = ({target: {result}}) => {
+  const writing = result.transaction("kept", "readwrite");
+  writing.objectStore("kept").put({bridges: %s}, "settings 1");
+  writing.oncomplete = () => resolve(result.close() ?? null);
+}))"""
+# Several times what a client takes to find its guard again.
+REDIAL_S = 20
 ASKS = "Nothing connects until you answer"
 
 
@@ -138,11 +154,13 @@ def an_older_tab_brings_back_no_replaced_bridge(desk: Visitor) -> None:
 
 @at_site
 def erasing_stops_the_other_tabs(desk: Visitor) -> None:
+    line = use_bridge(desk, 2)
     with second_tab(desk) as tab:
         tab.shows("#connection", "Connected")
         erase(tab)
     desk.tab.shows("#locked", "erased in another tab")
     assert not desk.tab.value(STORED)
+    wait_for(lambda: not is_in_profile(desk, line), "no file has the bridge")
     desk.tidy()
 
 
@@ -171,7 +189,43 @@ def after_bridges_that_could_not_be_stored_it_asks_again(desk: Visitor) -> None:
     desk.tidy()
 
 
+@at_site
+def a_tab_that_has_not_heard_of_new_bridges_dials_no_guard(desk: Visitor) -> None:
+    """As when it thaws: its links are gone, and the other tab's message has yet to come."""
+    guards = range(0, desk.net.size, 3)
+    desk.tab.value(STORE_BRIDGES % "'another tab has set these'")
+    desk.net.fault("kill", guards)
+    desk.net.fault("restart", guards)
+    desk.net.client("reader").run("client", "stop")
+    time.sleep(REDIAL_S)
+    assert "Connected" not in desk.tab.text("#connection")
+    desk.tab.value(STORE_BRIDGES % "''")
+    desk.tab.shows("#connection", "Connected")
+
+
+@at_site
+def it_asks_again_on_a_cellular_line(desk: Visitor) -> None:
+    script = b"<script>Object.defineProperty(navigator, 'connection', {value: {type: 'cellular'}})</script>"
+    page = (desk.site.folder / "index.html").read_bytes()
+    for is_first in (True, False):
+        path = f"/cellular{is_first}"
+        desk.site.once[path] = page.replace(b"<head>", b"<head>" + script, 1)
+        desk.visit(desk.origin + path)
+        if is_first:
+            desk.tab.shows("#welcome", ASKS)
+            desk.tab.click("#unmetered")
+            wait_for(lambda: desk.tab.value(STORED)[SETTINGS]["lookedMetered"])
+        desk.tab.shows("#connection", "Connected")
+    desk.await_all_parts()
+
+
 SUITES = [
+    Suite(
+        "desk",
+        [a_tab_that_has_not_heard_of_new_bridges_dials_no_guard],
+        has_own_network=True,
+        is_at_site=True,
+    ),
     Suite(
         "desk",
         [
@@ -181,6 +235,7 @@ SUITES = [
             bridges_outlast_cleared_storage_in_a_tab_that_runs,
             bridges_reach_a_tab_that_was_open_before,
             after_bridges_that_could_not_be_stored_it_asks_again,
+            it_asks_again_on_a_cellular_line,
             it_asks_once_whether_the_line_is_metered,
         ],
         starts_fast=True,

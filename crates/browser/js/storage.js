@@ -3,7 +3,9 @@
 // Other files that are opened from the disk can read and write a local page's storage. So only
 // what src/storage.rs has sealed goes there.
 
+const DATABASE = "lanternshelf";
 const STORE = "kept";
+export const SETTINGS = "settings 1";
 // What could not be stored, or must not be.
 const memory = new Map();
 let isLocal = !/^https?:$/.test(location.protocol);
@@ -20,6 +22,9 @@ export async function update(name, change) {
   if (!isLocal) await exchange(name, (old) => (value = change(old)));
   return value;
 }
+
+// It writes nothing, and gives none if it cannot read.
+export const storedBridges = async () => (!isLocal && (await exchange(SETTINGS, () => undefined).catch(() => null))?.bridges) || "";
 
 export const remove = (name) => transact((store) => store.delete(name));
 
@@ -41,6 +46,8 @@ export async function hasSealed() {
 export async function forget() {
   memory.clear();
   await transact((store) => store.clear());
+  // Until then, the browser's files still hold what was cleared.
+  await new Promise((onsuccess, fail) => Object.assign(indexedDB.deleteDatabase(DATABASE), { onsuccess, onerror: fail }));
 }
 
 const asBytes = (value) => (value instanceof Uint8Array ? value : new Uint8Array());
@@ -78,7 +85,7 @@ async function access(name, isSealed, change) {
 // It connects each time, since clearing the site's data closes a connection for good.
 async function transact(work) {
   const database = await new Promise((resolve, reject) => {
-    const opening = indexedDB.open("lanternshelf", 1);
+    const opening = indexedDB.open(DATABASE, 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
     opening.onsuccess = () => resolve(opening.result);
     opening.onerror = () => reject(opening.error);

@@ -3,7 +3,7 @@
 import * as wasm from "shelf_browser";
 import startLoader, { unpack } from "shelf_loader";
 import { serve } from "../site/calls.js";
-import { recallBytes, replaceBytes, setLocal } from "./storage.js";
+import { recallBytes, replaceBytes, setLocal, storedBridges } from "./storage.js";
 
 // A timer of 0 ms would wait 4.
 function turns() {
@@ -19,14 +19,24 @@ function turns() {
 
 onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pacer] }) => {
   setLocal(isLocal);
+  let known = [];
+  const dialling = new Set();
+  // A tab that was frozen may dial before it hears that another has set bridges.
+  const open = async (id, url) => {
+    dialling.add(id);
+    const isOutdated = !known.includes(await storedBridges());
+    if (!dialling.delete(id)) return;
+    if (isOutdated) wasm.socketClosed(id);
+    else pacer.postMessage({ id, url });
+  };
   globalThis.lantern = {
     crashed: (place) => postMessage({ failure: `it crashed at ${place}` }),
     networkFile: () => network,
     turnIn: turns(),
-    open: (id, url) => pacer.postMessage({ id, url }),
+    open,
     send: (id, bytes, after) =>
       pacer.postMessage({ id, bytes, at: after && performance.timeOrigin + performance.now() + after }, [bytes.buffer]),
-    close: (id) => pacer.postMessage({ id }),
+    close: (id) => dialling.delete(id) || pacer.postMessage({ id }),
     recallBytes,
     replaceBytes,
   };
@@ -38,7 +48,7 @@ onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pac
       // The module has its own copy, so this one need not wait for the garbage collector.
       (value?.buffer ?? value)?.transfer?.(0);
     };
-    serve(page, wasm);
+    serve(page, wasm, async (chosen) => (known = ["", chosen, await storedBridges()]));
     postMessage({});
   } catch (error) {
     postMessage({ failure: String(error), isUnsupported: error instanceof WebAssembly.CompileError });

@@ -3,7 +3,7 @@
 import { Helper } from "./helper.js";
 import { Save } from "./saves.js";
 
-export function serve(page, wasm) {
+export function serve(page, wasm, beforeStart) {
   /** How to cancel each call that the client is working on. */
   const running = new Map();
   /** Each has the `choice` that it was asked for with. */
@@ -33,6 +33,7 @@ export function serve(page, wasm) {
     "hang-up": hangUp,
     async start({ lane, steady, bridges, areBridgesNew, passphrase }) {
       hangUp();
+      await beforeStart(bridges);
       reader = await wasm.Reader.start(lane, steady, bridges, areBridgesNew, passphrase, follows);
       starts++;
       onStart();

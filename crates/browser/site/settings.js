@@ -9,12 +9,11 @@ import { ask } from "../../web/assets/question.js";
 import { hourlyBytes } from "../../web/assets/reader.js";
 import { refresh, state } from "../../web/assets/state.js";
 import { attempt, byId, make, setText } from "../../web/assets/view.js";
-import { forget, hasSealed, remove, update } from "../js/storage.js";
+import { SETTINGS, forget, hasSealed, remove, update } from "../js/storage.js";
 import { hold, takeHeld } from "./holding.js";
 import { isFromDisk } from "./parts.js";
 import { answerHere, call } from "./transport.js";
 
-const RECORD = "settings 1";
 const LANES = { metered: "pocket", unmetered: "reader" };
 const DIRECT = "whoever watches your connection will see you connect to Lanternshelf's public servers.";
 const UNSEALED = ["Connect without your passphrase?", { yes: "Connect directly", no: "Enter it" }, `It keeps your guards and any bridges. Without it, ${DIRECT}`];
@@ -31,6 +30,9 @@ let isRunning = false;
 let onStarted;
 let lastChange = Promise.resolve();
 
+const looksMetered = () => Boolean(navigator.connection?.saveData || navigator.connection?.type === "cellular");
+const answered = () => ({ isAnswered: true, lookedMetered: looksMetered() });
+
 export const hasUnfinishedSaves = () => state?.transfers.some(({ phase }) => phase !== "done");
 
 /** Ends once the client has started. */
@@ -41,10 +43,12 @@ export async function beginReading() {
 }
 
 /** It writes the record back, since one that cannot be changed may lack the reader's last word. */
-const recall = () => update(RECORD, (stored) => stored).catch(() => undefined);
+const recall = () => update(SETTINGS, (stored) => stored).catch(() => undefined);
 
 async function restore() {
   settings = { ...settings, ...(await recall()) };
+  // "Not metered" was said of another line.
+  if (looksMetered() && settings.lane !== LANES.metered && !settings.lookedMetered) settings.isAnswered = false;
   showCosts(await call("lanes"));
   byId("sealing").open = isFromDisk && (await hasSealed());
   // A new visitor looks just like one whose browser has lost their bridges.
@@ -93,7 +97,7 @@ const change = (changes) => inTurn(() => apply(changes));
 
 /** If the client fails to start, nothing is remembered and nothing is connected. */
 async function apply(changes) {
-  const differs = Object.keys(changes).some((name) => changes[name] !== settings[name]);
+  const differs = ["lane", "steady", "bridges"].some((name) => name in changes && changes[name] !== settings[name]);
   if (isRunning && differs && hasUnfinishedSaves() && !(await ask("Connect anew?", { yes: "Connect anew", no: "Not now" }, "Unfinished saves are lost."))) {
     show();
     throw new DOMException("", "AbortError");
@@ -118,9 +122,9 @@ async function apply(changes) {
 async function remember(changes) {
   // An answer counts only with the bridges that it was given for.
   const merge = (stored) => (stored?.isAnswered ? { ...stored, ...changes } : settings);
-  const isStored = await update(RECORD, merge).then(() => true, () => false);
+  const isStored = await update(SETTINGS, merge).then(() => true, () => false);
   // With no record, the next load asks before it connects.
-  if (!isStored && "bridges" in changes) await remove(RECORD).catch(() => {});
+  if (!isStored && "bridges" in changes) await remove(SETTINGS).catch(() => {});
   byId("unstored").hidden = isStored || !settings.bridges;
 }
 
@@ -174,8 +178,8 @@ async function mayConnect() {
 async function answer(lane) {
   await usePastedBridges();
   if (!(await mayConnect())) return byId("seal").focus();
-  await change({ lane, isAnswered: true });
+  await change({ lane, ...answered() });
 }
 
 for (const [id, lane] of Object.entries(LANES)) byId(id).onclick = () => attempt("welcome-error", () => answer(lane));
-byId("change-lane").onclick = () => attempt("lane-error", () => change({ lane: byId("lane-choice").value, steady: !byId("visit-choice").checked, isAnswered: true }));
+byId("change-lane").onclick = () => attempt("lane-error", () => change({ lane: byId("lane-choice").value, steady: !byId("visit-choice").checked, ...answered() }));
