@@ -7,7 +7,7 @@ import zipfile
 
 from selenium.webdriver.common.keys import Keys
 
-from . import articles, documents, folders, leaks, reading, stories, styles
+from . import articles, documents, folders, leaks, office, reading, stories, styles
 from .article_samples import hostile
 from .browser import query, wait_for
 from .desk import MEGABYTE, NEWEST, Desk, Suite
@@ -305,6 +305,9 @@ SUITES = [
         [
             leaks.a_mail_is_read_with_its_attachments,
             leaks.a_search_shows_snippets_and_what_it_lacks,
+            office.an_office_table_has_each_figure_under_its_heading,
+            office.an_office_sheet_shows_each_value_at_its_address,
+            styles.imported_styles_are_used,
             styles.figures_read_as_their_styles_set_them,
             articles.a_hostile_article_runs_nothing_and_calls_nobody,
             articles.an_article_past_a_limit_is_refused_or_waits,

@@ -99,7 +99,7 @@ fn search(args: Args) -> Result<usize> {
         let lacking = match not_indexed == not_indexed_at_least {
             true => not_indexed.to_string(),
             false => format!(
-                "{not_indexed_at_least} or more. An older version made this index, and may have missed words in any file"
+                "unknown, but at least {not_indexed_at_least}. An older version made this index, and may have missed words in any file"
             ),
         };
         eprintln!("Files found: {count}{more}. Files not indexed, or only in part: {lacking}.");
