@@ -12,4 +12,4 @@
 Clippy now refuses indexing, slicing, unchecked arithmetic and `unwrap` in `zip`, `browse`, `reading`, the folder's list and walk, the index's reader and table, and the client's answers to `list` and `search`. The other places that it named were each guarded by a check elsewhere, and were rewritten anyway.
 The index's bit codes share their files with the writer, and were read and fuzzed instead. Mail is parsed in a worker.
 
-**Tests.** `crates/reading/tests/forged.rs` makes the page's calls on forged lists, indexes, zips and links. `mail::an_attachment_is_saved_exactly_and_no_mail_or_link_ends_the_client` does so for mail.
+**Tests.** `crates/reading/tests/calls/forged.rs` makes the page's calls on forged lists, indexes, zips and links. `mail::an_attachment_is_saved_exactly_and_no_mail_or_link_ends_the_client` does so for mail.

@@ -127,9 +127,13 @@ impl File {
         }
     }
 
+    /// Its verified bytes, if they were read whole and are still in memory.
+    pub fn kept(&self) -> Option<Bytes> {
+        self.browser.0.files.get(&self.path).or(self.browser.0.containers.get(&self.path))
+    }
+
     async fn read_up_to(&self, most: u64, progress: impl Fn(f64)) -> Result<Bytes, BrowseError> {
-        let shared = &self.browser.0;
-        if let Some(kept) = shared.files.get(&self.path).or(shared.containers.get(&self.path)) {
+        if let Some(kept) = self.kept() {
             return Ok(kept);
         }
         let read = async |content: Content| {

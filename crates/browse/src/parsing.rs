@@ -33,7 +33,7 @@ pub(crate) enum Parsed {
 
 /// What a file's text says of a query.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Verdict {
+pub enum Verdict {
     Matches(Snippet),
     DoesNotMatch,
     Unknown,

@@ -1,15 +1,15 @@
 //! A search of a published folder's text.
 
+use std::collections::BTreeSet;
+
 use futures::future::{join_all, try_join_all};
 use shelf_client::{Kind, Slice};
 use shelf_format::{folder::Item, ranged::Ranged};
 use shelf_index::Index;
 pub use shelf_index::{IndexError, Numbers, Query, QueryError, Snippet};
 
-use crate::{
-    BrowseError, Browser, File, Node, WHOLE_BYTES_MAX, below, is_zip_name,
-    parsing::{Job, Verdict},
-};
+pub use crate::parsing::Verdict;
+use crate::{BrowseError, Browser, File, Node, WHOLE_BYTES_MAX, below, is_zip_name, parsing::Job};
 
 /// A larger file is not fetched for its snippet alone.
 const SNIPPET_FILE_BYTES_MAX: u64 = 1_000_000;
@@ -60,6 +60,8 @@ pub struct Search {
     done: usize,
     hits: usize,
     unchecked: Vec<Vec<u8>>,
+    /// Hashes of the paths so far. Only a forged index has one twice.
+    seen: BTreeSet<[u8; 32]>,
 }
 
 impl Browser {
@@ -87,6 +89,7 @@ impl Browser {
             done: 0,
             hits: 0,
             unchecked,
+            seen: BTreeSet::new(),
         })
     }
 
@@ -96,10 +99,15 @@ impl Browser {
         query: &Query,
         path: &[u8],
     ) -> Result<Option<Snippet>, BrowseError> {
-        Ok(match self.judge(query, path, SNIPPET_FILE_BYTES_MAX).await? {
-            Verdict::Matches(snippet) => Some(snippet),
-            Verdict::DoesNotMatch | Verdict::Unknown => None,
-        })
+        Ok(self.judge(query, path, SNIPPET_FILE_BYTES_MAX).await?.snippet())
+    }
+
+    /// As [`Self::snippet`], and tells where the index was wrong to name the file.
+    pub async fn verdict(&self, query: &Query, path: &[u8]) -> Result<Verdict, SearchError> {
+        match self.published().await?.find(self, path).await? {
+            Some(Node::File(_)) => Ok(self.judge(query, path, SNIPPET_FILE_BYTES_MAX).await?),
+            _ => Err(IndexError::Malformed.into()),
+        }
     }
 
     /// As [`Self::snippet`] for several files. Ten take about the time of one.
@@ -108,13 +116,22 @@ impl Browser {
         query: &Query,
         paths: &[Vec<u8>],
     ) -> Result<Vec<Option<Snippet>>, SearchError> {
-        let mut snippets = Vec::new();
+        Ok(self.verdicts(query, paths).await?.into_iter().map(Verdict::snippet).collect())
+    }
+
+    /// The same for [`Self::verdict`].
+    pub async fn verdicts(
+        &self,
+        query: &Query,
+        paths: &[Vec<u8>],
+    ) -> Result<Vec<Verdict>, SearchError> {
+        let mut verdicts = Vec::new();
         for paths in paths.chunks(CHECKS_AT_ONCE) {
             self.read_ahead(paths).await?;
-            let each = Vec::from_iter(paths.iter().map(|path| self.snippet(query, path)));
-            snippets.extend(try_join_all(each).await?);
+            let each = Vec::from_iter(paths.iter().map(|path| self.verdict(query, path)));
+            verdicts.extend(try_join_all(each).await?);
         }
-        Ok(snippets)
+        Ok(verdicts)
     }
 
     /// What a new edition's index keeps of this one's, if it has one.
@@ -198,6 +215,12 @@ impl Browser {
     }
 }
 
+impl Verdict {
+    pub fn snippet(self) -> Option<Snippet> {
+        if let Self::Matches(snippet) = self { Some(snippet) } else { None }
+    }
+}
+
 fn order_for_checks(query: &Query, candidates: &mut [u32]) {
     if !query.is_settled_by_index() && candidates.len() > RANKED_CHECKS_MAX {
         candidates.sort_unstable();
@@ -256,10 +279,17 @@ impl Search {
         let left = self.candidates.get(self.done..).unwrap_or_default();
         let tried = if is_settled { count.min(STEP_MAX) } else { CHECKS_AT_ONCE };
         let paths = self.index.paths(left.get(..tried).unwrap_or(left)).await?;
+        let hashes = Vec::from_iter(paths.iter().map(|path| *blake3::hash(path).as_bytes()));
         let looked_at = paths.len();
+        if BTreeSet::from_iter(hashes.iter().filter(|it| !self.seen.contains(*it))).len()
+            < looked_at
+        {
+            return Err(IndexError::Malformed.into());
+        }
         let paths = paths.into_iter().enumerate().filter(|it| below(&self.within, &it.1).is_some());
         let (places, paths): (Vec<_>, Vec<_>) = paths.unzip();
         if is_settled {
+            self.seen.extend(hashes);
             self.done = self.done.saturating_add(looked_at);
             self.hits = self.hits.saturating_add(paths.len());
             return Ok(paths.into_iter().map(|path| Hit { path, snippet: None }).collect());
@@ -284,6 +314,7 @@ impl Search {
                 Verdict::DoesNotMatch => {}
             }
         }
+        self.seen.extend(hashes.into_iter().take(done));
         self.done = self.done.saturating_add(done);
         self.hits = self.hits.saturating_add(hits.len());
         self.unchecked.append(&mut unchecked);

@@ -56,10 +56,10 @@ export class Save {
     };
     try {
       await saver.ready.catch(full);
-      await download.send(receiver, cancelled);
+      const renamed = await download.send(receiver, cancelled);
       await pass(this.#batch.slice(0, this.#filled));
       await pass(null);
-      Object.assign(this.view, { phase: "done", isHandedOver: true });
+      Object.assign(this.view, { phase: "done", isHandedOver: true, renamed });
       this.#batch = null;
     } catch (error) {
       Object.assign(this.view, { phase: "failed", error: isFull ? NO_ROOM : error.message });

@@ -158,7 +158,10 @@ impl Download {
 
     pub fn send(&self, saver: Saver, cancelled: Promise) -> Promise {
         let (download, room) = (self.0.clone(), self.1.clone());
-        until(cancelled, async move { download.send(&room, &saver).await.map(|()| JsValue::NULL) })
+        until(cancelled, async move {
+            let renamed = download.send(&room, &saver).await?;
+            Ok(Array::from_iter(renamed.into_iter().map(JsValue::from)))
+        })
     }
 }
 

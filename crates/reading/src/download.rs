@@ -1,15 +1,20 @@
 //! A file, or a folder as a zip, in one run of verified bytes, for a reader who has no disk of ours.
 
-use std::{cell::RefCell, collections::HashSet, io::Write, ops::Range};
+use std::{cell::RefCell, io::Write, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream::BoxStream};
 use rawzip::ZipArchiveWriter;
-use shelf_browse::{BrowseError, Browser, Content, Folder, Node, below, split};
+use shelf_browse::{
+    BrowseError, Browser, Content, File, Folder, Member, Node, WHOLE_BYTES_MAX, Zip, below, split,
+};
 use shelf_client::FetchError;
-use shelf_format::windows_names::legal_on_windows;
+use shelf_format::{folder::FolderError, printable::printable};
 
-use crate::{Answer, Choice, Refusal, Room, names};
+use crate::{Answer, Choice, Refusal, Room, names, zip_names::saved_paths};
+
+/// A hostile folder can have a million names to change, and the list goes out with every poll.
+const RENAMED_MAX: usize = 1000;
 
 /// Whoever takes a download's bytes.
 pub trait Receiver {
@@ -32,8 +37,7 @@ pub struct Download {
 enum Packed {
     Folder,
     Published(Range<u64>),
-    /// By its path in the publication.
-    InZip(Vec<u8>),
+    InZip(Arc<Zip>, Member),
 }
 
 /// Reads ranges of some content. While each follows the last, one fetch serves them all.
@@ -71,20 +75,11 @@ impl Room {
 }
 
 impl Download {
-    /// Only if this succeeds has `receiver` got all of it.
-    pub async fn send(&self, room: &Room, receiver: &impl Receiver) -> Answer<()> {
+    /// Only if this succeeds has `receiver` got all of it. It lists the names that had to be changed.
+    pub async fn send(&self, room: &Room, receiver: &impl Receiver) -> Answer<Vec<String>> {
         let sent = match &self.node {
             Node::Folder(folder) => self.send_zip(folder, room, receiver).await,
-            Node::File(file) => match file.content().await {
-                Err(error) => Err(error.into()),
-                Ok(content) => {
-                    let (mut cursor, mut range) = (Cursor::new(content), 0..file.size());
-                    while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
-                        receiver.take(&bytes).await;
-                    }
-                    Ok(())
-                }
-            },
+            Node::File(file) => send_file(file, room, receiver).await.map(|()| Vec::new()),
         };
         sent.map_err(|error| match error.downcast_ref() {
             Some(BrowseError::TooLarge(_)) => Refusal::new(
@@ -99,7 +94,7 @@ impl Download {
         folder: &Folder,
         room: &Room,
         receiver: &impl Receiver,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<String>> {
         let entries = self.entries_of(folder).await?;
         let ends = entries.iter().map(|(_, packed)| match packed {
             Packed::Published(range) => range.end,
@@ -107,24 +102,25 @@ impl Download {
         });
         let (publication, end) = (self.browser.publication().clone(), ends.max().unwrap_or(0));
         let mut published = Cursor::new(Content::Published(publication, 0..end));
-        let (written, mut taken) = (Written::default(), folders_among(&entries));
+        let (written, mut renamed) = (Written::default(), Vec::new());
+        let mut saved = saved_paths(entries.iter().map(|(path, _)| path.as_slice()));
         let mut zip = ZipArchiveWriter::new(&written);
-        for (path, packed) in entries {
+        for (own, packed) in &entries {
+            let path = saved.remove(own.as_slice()).ok_or(FolderError::Collision)?;
+            if path.as_bytes() != own {
+                renamed.push(format!("{} as {}", printable(own), printable(&path)));
+            }
             let (cursor, mut range) = match packed {
                 Packed::Folder => {
-                    let path = legal_path(&path) + "/";
-                    if taken.insert(path.clone()) {
-                        zip.new_dir(path.as_str()).create()?;
-                    }
+                    zip.new_dir(format!("{path}/").as_str()).create()?;
                     continue;
                 }
-                Packed::Published(range) => (&mut published, range),
-                Packed::InZip(path) => {
-                    let file = self.browser.file(path).await?;
-                    (&mut Cursor::new(file.content().await?), 0..file.size())
-                }
+                Packed::Published(range) => (&mut published, range.clone()),
+                Packed::InZip(from, member) => (
+                    &mut Cursor::new(unpacked(from, member, room, receiver).await?),
+                    0..member.size(),
+                ),
             };
-            let path = free_path(&legal_path(&path), &mut taken);
             let (mut entry, config) = zip.new_file(path.as_str()).start()?;
             let mut content = config.wrap(&mut entry);
             while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
@@ -136,7 +132,7 @@ impl Download {
         }
         zip.finish()?;
         receiver.take(&written.0.take()).await;
-        Ok(())
+        Ok(shortened(renamed))
     }
 
     /// By their paths in `folder`.
@@ -149,11 +145,52 @@ impl Download {
             })));
         };
         zip.ensure_unpacks(zip.directory.below(inside))?;
-        Ok(Vec::from_iter(folder.walk(0, usize::MAX).await?.into_iter().map(|row| {
-            let path = below(folder.path(), &row.path).unwrap_or(&row.path).to_vec();
-            (path, row.size.map_or(Packed::Folder, |_| Packed::InZip(row.path)))
+        Ok(Vec::from_iter(zip.directory.walk(inside).map(|(path, file)| {
+            let path = below(inside.as_bytes(), path.as_bytes()).unwrap_or(path.as_bytes());
+            (path.into(), file.map_or(Packed::Folder, |it| Packed::InZip(zip.clone(), it.clone())))
         })))
     }
+}
+
+/// As many `lines` about changed names as the page lists.
+pub fn shortened(mut lines: Vec<String>) -> Vec<String> {
+    let more = lines.len().saturating_sub(RENAMED_MAX);
+    lines.truncate(RENAMED_MAX);
+    lines.extend((more > 0).then(|| format!("and {more} more")));
+    lines
+}
+
+async fn send_file(file: &File, room: &Room, receiver: &impl Receiver) -> anyhow::Result<()> {
+    let content = match (file.kept(), file.member()) {
+        (Some(bytes), _) => Content::Held(bytes),
+        (None, Some((zip, member))) => unpacked(zip, member, room, receiver).await?,
+        (None, None) => file.content().await?,
+    };
+    let (mut cursor, mut range) = (Cursor::new(content), 0..file.size());
+    while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
+        receiver.take(&bytes).await;
+    }
+    Ok(())
+}
+
+/// A member's verified bytes. Its packed ones come through a [`Cursor`], so an outage loses none.
+async fn unpacked(
+    zip: &Zip,
+    member: &Member,
+    room: &Room,
+    receiver: &impl Receiver,
+) -> Result<Content, BrowseError> {
+    zip.ensure_unpacks(std::slice::from_ref(member))?;
+    let content = zip.content.part(member.extent());
+    if member.size().max(content.size()) > WHOLE_BYTES_MAX {
+        return Err(BrowseError::TooLarge(member.path().into()));
+    }
+    let (mut range, mut cursor, mut packed) = (0..content.size(), Cursor::new(content), Vec::new());
+    while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
+        packed.extend_from_slice(&bytes);
+    }
+    let member = member.clone();
+    Ok(Content::Held(room.host().blocking(move || member.unpack(&packed)).await?.into()))
 }
 
 impl Cursor {
@@ -201,49 +238,5 @@ impl Write for &Written {
 
     fn flush(&mut self) -> std::io::Result<()> {
         Ok(())
-    }
-}
-
-/// A zip may be unpacked on any system, where a backslash or a colon could lead out of its folder.
-fn legal_path(path: &[u8]) -> String {
-    let path = String::from_utf8_lossy(path);
-    Vec::from_iter(path.split('/').filter(|name| !name.is_empty()).map(legal_on_windows)).join("/")
-}
-
-/// A file with one of these paths would keep that folder from being unpacked.
-fn folders_among(entries: &[(Vec<u8>, Packed)]) -> HashSet<String> {
-    let folders = entries.iter().filter(|(_, packed)| matches!(packed, Packed::Folder));
-    folders.map(|(path, _)| legal_path(path).to_lowercase()).collect()
-}
-
-/// No file may replace another, even on a disk that ignores case.
-fn free_path(path: &str, taken: &mut HashSet<String>) -> String {
-    let (folder, name) = path.split_at(path.rfind('/').map_or(0, |slash| slash.saturating_add(1)));
-    let (stem, ending) = names::split(name);
-    let numbered = (taken.len().saturating_add(1)..)
-        .map(|number| format!("{folder}{stem} ({number}){ending}"));
-    let mut paths = std::iter::once(path.to_owned()).chain(numbered);
-    paths.find(|path| taken.insert(path.to_lowercase())).expect("the numbers do not end")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_path_leaves_the_zip_or_replaces_another() {
-        let mut taken = HashSet::new();
-        let published = [&b"a/..\\x.txt"[..], b"a/..:x.txt", b"A/.._X.txt", b"/c:/\xff"];
-        let paths = published.map(|path| free_path(&legal_path(path), &mut taken));
-        assert_eq!(paths, ["a/.._x.txt", "a/.._x (2).txt", "A/.._X (3).txt", "c_/\u{fffd}"]);
-    }
-
-    #[test]
-    fn no_file_takes_a_folders_path() {
-        let mut taken = folders_among(&["Notes", "q?"].map(|path| (path.into(), Packed::Folder)));
-        assert_eq!(
-            ["notes", "q_"].map(|path| free_path(path, &mut taken)),
-            ["notes (3)", "q_ (4)"]
-        );
     }
 }

@@ -21,6 +21,7 @@ mod shelf;
 mod stories;
 #[allow(clippy::indexing_slicing, clippy::arithmetic_side_effects, reason = "of its own lists")]
 mod timeline;
+mod zip_names;
 
 use std::sync::{Arc, Weak};
 
@@ -35,7 +36,7 @@ use shelf_net::host::Host;
 
 pub use self::{
     article::{Draft, Preview},
-    download::{Download, Receiver},
+    download::{Download, Receiver, shortened},
     shelf::{Choice, Item, Pasted},
 };
 use self::{pdf::Drawing, shelf::Shelf, timeline::ReadMarks};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shelf_browse::search::{Hit, Query, Search, Snippet};
+use shelf_browse::search::{Hit, Query, Search, Snippet, Verdict};
 
 use super::{
     Answer, Room,
@@ -45,13 +45,17 @@ pub async fn results(room: Arc<Room>, wanted: Wanted) -> Answer {
     step(&item, wanted.words, wanted.from).await.map_err(|error| room.refusal(error))
 }
 
+/// `false` stands for a file that lacks the words.
 pub async fn snippets(room: Arc<Room>, lacking: Lacking) -> Answer {
     let item = room.shelf.find(&lacking.item)?;
     let paths = lacking.entries.iter().map(|entry| item.entries.path(Some(*entry)));
     let paths = paths.collect::<Result<Vec<_>, _>>()?;
     let query: Query = lacking.words.parse().map_err(|error| room.refusal(error))?;
-    let found = item.browser.snippets(&query, &paths).await.map_err(|error| room.refusal(error))?;
-    Ok(json!(Vec::from_iter(found.iter().map(|snippet| snippet.as_ref().and_then(parts)))))
+    let found = item.browser.verdicts(&query, &paths).await.map_err(|error| room.refusal(error))?;
+    Ok(json!(Vec::from_iter(found.into_iter().map(|verdict| match verdict {
+        Verdict::DoesNotMatch => json!(false),
+        verdict => json!(verdict.snippet().as_ref().and_then(parts)),
+    }))))
 }
 
 async fn step(item: &Item, words: String, from: usize) -> anyhow::Result<Value> {

@@ -53,6 +53,7 @@ export function fillSnippets({ item }, { words, lacking = new Set() }, signal) {
       for (const [index, snippet] of snippets.entries()) {
         lacking.delete(wanted[index]);
         if (snippet) showSnippet(wanted[index], snippet);
+        if (snippet === false) wanted[index].line.replaceChildren(make("strong", {}, "Not a match: the index names this file, but it lacks the words."));
       }
     }
   };

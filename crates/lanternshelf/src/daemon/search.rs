@@ -6,7 +6,10 @@
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use shelf_sdk::browse::Browser;
+use shelf_sdk::browse::{
+    Browser,
+    search::{SearchError, Verdict},
+};
 use tokio::sync::mpsc;
 
 use crate::control::{Reply, Searched};
@@ -23,26 +26,34 @@ pub async fn answer(
     results: &mpsc::Sender<Reply>,
 ) -> Result<Reply> {
     let mut search = browser.search_in(linked, words).await?;
-    let query = &search.query().clone();
+    let (query, mut false_hits) = (&search.query().clone(), 0usize);
     while limit > 0 && !search.is_over() {
         let hits = search.step(limit).await?;
-        limit = limit.saturating_sub(hits.len());
         let complete = stream::iter(hits).map(|hit| async move {
             let snippet = match hit.snippet {
                 _ if !with_snippets => None,
-                // The result stands without it.
-                None => browser.snippet(query, &hit.path).await.unwrap_or(None),
+                None => match browser.verdict(query, &hit.path).await {
+                    Ok(Verdict::DoesNotMatch) => return Ok(None),
+                    Err(error @ SearchError::Index(_)) => return Err(error),
+                    // The result stands without it.
+                    read => read.ok().and_then(Verdict::snippet),
+                },
                 known => known,
             };
-            Reply::Hit(hit.path, snippet)
+            Ok(Some(Reply::Hit(hit.path, snippet)))
         });
         let mut complete = complete.buffered(SNIPPETS_AT_ONCE);
         while let Some(hit) = complete.next().await {
+            let Some(hit) = hit? else {
+                false_hits = false_hits.saturating_add(1);
+                continue;
+            };
+            limit = limit.saturating_sub(1);
             results.send(hit).await?;
         }
     }
     Ok(Reply::Searched(Searched {
-        at_most: search.at_most(),
+        at_most: search.at_most().saturating_sub(false_hits),
         is_exact: search.is_exact(),
         not_indexed: search.not_indexed(),
         not_indexed_at_least: search.not_indexed_at_least(),

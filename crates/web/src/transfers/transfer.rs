@@ -21,8 +21,6 @@ use shelf_sdk::{
 
 use crate::{Site, familiar, publishing::Selection, random_id, unix_seconds};
 
-/// A hostile folder can have a million names to change, and the list goes out with every poll.
-const RENAMED_MAX: usize = 1000;
 const OVERTAKEN: &str = "This has been published or forgotten since it stopped, so going on would \
     pay for all of it again. Review it again if you want that.";
 
@@ -247,10 +245,8 @@ impl Job {
                 if saved.as_encoded_bytes() != name {
                     renamed.insert(0, Renamed { published: name, saved: saved.into() });
                 }
-                let more = renamed.len().saturating_sub(RENAMED_MAX);
-                let lines = renamed.iter().take(RENAMED_MAX).map(Renamed::to_string);
-                let more = (more > 0).then(|| format!("and {more} more"));
-                Ok(Phase::Saved { renamed: lines.chain(more).collect() })
+                let lines = renamed.iter().map(Renamed::to_string).collect();
+                Ok(Phase::Saved { renamed: shelf_reading::shortened(lines) })
             }
             Self::Publish { source, stand_out, .. } => {
                 let (ticket, client) = (source.ticket(), site.service.client());

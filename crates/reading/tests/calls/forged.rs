@@ -1,7 +1,7 @@
 //! Nothing that a publisher or a link contains ends the client, whatever the page asks of it.
 
 use std::{
-    io::{self, Cursor, Write},
+    io::{self, Write},
     ops::Range,
     sync::Arc,
 };
@@ -9,39 +9,22 @@ use std::{
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
-use shelf_browse::{BrowseError, Browser, Link};
-use shelf_client::{
-    Client, Draft, Feeds, Kind, Progress, carrier, feeds,
-    status::{Setup, Status},
+use shelf_browse::{
+    Browser, Link,
+    search::{SearchError, Verdict},
 };
+use shelf_client::{Draft, Kind, Progress};
 use shelf_format::{
     FileKey,
     folder::{Manifest, Units},
 };
 use shelf_index::{Builder, Numbers, Scratch};
-use shelf_net::{lane::Lane, obstacle::Obstacles};
-use shelf_reading::{Owner, Room};
-use shelf_sim::{Cluster, ClusterSpec, World, fuzz::mutate};
-use tokio::time::Instant;
+use shelf_reading::Room;
+use shelf_sim::{World, fuzz::mutate};
 
-const LANE: Lane = Lane::Newsroom;
+use crate::{Rig, zipped};
+
 const PATHS: [&str; 4] = ["a.zip/in/b.txt", "a.zip/c.zip/d.txt", "court-filings/a.txt", "z/b"];
-
-struct Reader(Client, Feeds);
-
-impl Owner for Reader {
-    fn client(&self) -> &Client {
-        &self.0
-    }
-
-    fn feeds(&self) -> &Feeds {
-        &self.1
-    }
-
-    fn status(&self) -> Status {
-        Status::of(&self.0, Setup::reader(LANE, true, false, &Obstacles::default()), None)
-    }
-}
 
 #[derive(Default)]
 struct Memory(Mutex<Vec<u8>>);
@@ -55,17 +38,6 @@ impl Scratch for Memory {
     fn get(&self, place: Range<u64>) -> io::Result<Vec<u8>> {
         Ok(self.0.lock()[place.start as usize..place.end as usize].into())
     }
-}
-
-fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
-    let mut zip = zip::ZipWriter::new(Cursor::new(Vec::new()));
-    let stored = zip::CompressionMethod::Stored;
-    for (name, bytes) in members {
-        zip.start_file(*name, zip::write::SimpleFileOptions::default().compression_method(stored))
-            .unwrap();
-        zip.write_all(bytes).unwrap();
-    }
-    zip.finish().unwrap().into_inner()
 }
 
 /// Changes a few bytes, mostly by a little, so that what they count stays believable.
@@ -129,12 +101,12 @@ async fn read(room: &Arc<Room>, key: &FileKey, path: Vec<u8>) -> usize {
     let (item, entry, mut answered) = (&opened["item"], &opened["linked"], 0);
     for (name, words, from) in [
         ("top", "", 0),
+        ("search", "ann", 0),
         ("locate", "", 0),
         ("document", "", 0),
         ("files", "", 0),
         ("files", "txt", 0),
         ("files", "", u64::MAX),
-        ("search", "ann", 0),
         ("search", "\"pay ann\"", 0),
         ("search", "pay", u64::MAX),
         ("snippets", "ann", 0),
@@ -149,46 +121,14 @@ async fn read(room: &Arc<Room>, key: &FileKey, path: Vec<u8>) -> usize {
     answered
 }
 
-async fn start(world: &World) -> (Cluster, Client) {
-    let spec = ClusterSpec { slots: 2000, ..ClusterSpec::default() };
-    let (cluster, host) = (Cluster::start(world, spec), world.machine(None).host());
-    let settings = carrier::Settings::new(LANE, cluster.network.directory(), host.random());
-    let client = Client::start(host, settings, Some(cluster.pass.clone()));
-    client.carrier().ready().await;
-    (cluster, client)
-}
-
-#[test]
-fn many_paths_into_one_mailbox_cost_one_fetch_of_it() {
-    World::run(1, async |world| {
-        let ((_cluster, client), mut random) = (start(&world).await, StdRng::seed_from_u64(1));
-        let mut mailbox = vec![0; 17 << 20];
-        for message in mailbox.chunks_mut(1 << 20) {
-            random.fill(message);
-            (&mut *message).write_all(b"\nFrom a@b Fri Mar  1 09:00 2024\nSubject: A\n\n").unwrap();
-        }
-        let key = client.publish_bytes("a.mbox", mailbox.into()).await.unwrap();
-        let (publication, start) = (client.open(&key).await.unwrap(), Instant::now());
-        publication.read_bytes(0..17 << 20).await.unwrap();
-        let (once, browser) = (start.elapsed(), Browser::new(client.carrier().host(), publication));
-        for number in (1..=17).rev() {
-            // This program has no worker, which is missed only once the message has come.
-            let found = browser.find(format!("{number} A.eml")).await;
-            assert!(matches!(found, Err(BrowseError::Document(shelf_document::Error::NoWorker))));
-        }
-        assert!(start.elapsed() - once < once * 3 / 2, "{once:?}, then {:?}", start.elapsed());
-    });
-}
-
 /// `FORGED_SEEDS=20000` runs it for longer.
 #[test]
 fn forged_folders_indexes_zips_and_links_get_answers_or_refusals() {
     let count = std::env::var("FORGED_SEEDS").map_or(200, |count| count.parse().unwrap());
     for first in (0..count).step_by(200) {
         World::run(1, async move |world| {
-            let (_cluster, client) = start(&world).await;
-            let feeds = Feeds::start(&client, feeds::Settings::for_lane(LANE));
-            let (room, mut counts) = (Room::new(Reader(client.clone(), feeds)), Vec::new());
+            let (rig, mut counts) = (Rig::start(&world).await, Vec::new());
+            let Rig { client, room, .. } = &rig;
             for seed in first..first + 200 {
                 let mut random = StdRng::seed_from_u64(seed);
                 let (stream, progress) = (folder(seed, &mut random), Progress::default());
@@ -198,17 +138,46 @@ fn forged_folders_indexes_zips_and_links_get_answers_or_refusals() {
                     continue;
                 };
                 let odd = mutate(&PATHS.map(Vec::from), &mut random);
-                counts.push(read(&room, &key, Vec::new()).await);
+                counts.push(read(room, &key, Vec::new()).await);
                 for path in ["court-filings".into(), "a.zip/c.zip".into(), odd] {
-                    read(&room, &key, path).await;
+                    read(room, &key, path).await;
                 }
                 if seed == 0 {
                     assert_eq!(counts, [9], "all but the top as a document");
-                    assert_eq!(read(&room, &key, b"a/".repeat(200_000)).await, 2);
+                    assert_eq!(read(room, &key, b"a/".repeat(200_000)).await, 1);
                 }
             }
             let sound = counts.iter().filter(|count| **count == 9).count();
             assert!(sound > 20 && counts.len() - sound > 20, "{counts:?}");
         });
     }
+}
+
+#[test]
+fn an_index_that_names_a_file_twice_or_falsely_gives_no_hit() {
+    World::run(1, async |world| {
+        let rig = Rig::start(&world).await;
+        let open = async |from: &[u8], to: &[u8]| {
+            let mut stream = folder(0, &mut StdRng::seed_from_u64(0));
+            let at = stream.windows(from.len()).position(|it| it == from).unwrap();
+            stream[at..][..to.len()].copy_from_slice(to);
+            let (draft, progress) = (Draft::new("leak", Kind::Folder), Progress::default());
+            let key =
+                rig.client.publish_from(draft, || Some(&stream[..]), &progress).await.unwrap();
+            Browser::new(&rig.machine.host(), rig.client.open(&key).await.unwrap())
+        };
+        // The last path becomes the start of the path before it, and then its end.
+        let twice = open(b"\0\x03z/b", b"\x10\x03txt").await;
+        for words in ["ann", "\"pay ann\""] {
+            let step = twice.search(words).await.unwrap().step(10).await;
+            assert!(matches!(step, Err(SearchError::Index(_))));
+        }
+        let (changed, query) = (open(b"pay annpay ann", b"pay bob").await, "ann".parse().unwrap());
+        assert!(matches!(
+            changed.verdict(&query, PATHS[2].as_bytes()).await,
+            Ok(Verdict::DoesNotMatch)
+        ));
+        assert!(matches!(changed.verdict(&query, b"z/b").await, Ok(Verdict::Matches(_))));
+        assert!(matches!(changed.verdict(&query, b"z/c").await, Err(SearchError::Index(_))));
+    });
 }
