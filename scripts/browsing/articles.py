@@ -139,7 +139,11 @@ def write_report(desk: Desk, key: str, address: str) -> Path:
 def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Harbour Post")
     archive = desk.publish(desk.write("archive.md", b"No heading."))
-    desk.look_up(desk.publish(write_report(desk, archive, feed.address)))
+    desk.look_up(
+        desk.publish(
+            write_report(desk, archive, feed.address), "--allow-keys-in=index.md"
+        )
+    )
     reads(tab, "body > h1:first-child", TITLE)
     tab.until(f"{inside('img')}[0]?.naturalWidth == 1200")
     assert each(tab, "td[align=right]") == ["14", "0", "9", "1"]
@@ -327,7 +331,9 @@ def a_reporter_previews_an_article(desk: Desk) -> None:
 def an_article_that_has_arrived_needs_no_network(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Harbour Post")
     archive = desk.publish(desk.write("archive.txt", b"Not fetched ahead."))
-    key = desk.publish(write_report(desk, archive, feed.address))
+    key = desk.publish(
+        write_report(desk, archive, feed.address), "--allow-keys-in=index.md"
+    )
     feed.command("post", "--title", "Quay 4", stdin=key)
     feed.follow()
     tab.shows("#stories .ready")

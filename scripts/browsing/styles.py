@@ -75,7 +75,11 @@ def a_disguised_button_does_nothing_unasked(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Harbour Post")
     key = desk.publish(desk.write("bait.txt", b"bait"))
     trap = f"<style>button{{opacity:0;width:90vw}}</style><p>{key}<p>{feed.address}"
-    desk.look_up(desk.publish(desk.write("trap.html", trap.encode())))
+    desk.look_up(
+        desk.publish(
+            desk.write("trap.html", trap.encode()), "--allow-keys-in=trap.html"
+        )
+    )
     for verb in ("Open", "Follow"):
         click(tab, "button", verb)
         tab.shows("#question-title", verb)
