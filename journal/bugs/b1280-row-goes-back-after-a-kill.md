@@ -6,6 +6,7 @@
 
 **Fix.** News with rows or amendments is tried on a copy, saved, and then used (`Directory::save_first`). A steward's own snapshot is shown once the journal has it, and at once after a start. The scenarios judge S2 across restarts again.
 
-**Cost.** Such news is checked twice, and waits for one write. With a full disk it is used unsaved, since a revocation must not wait.
+**Cost.** Such news is checked twice, and waits for one write. With a full disk it is used unsaved, since a revocation must not wait. A server, which saved after ten seconds, does the same, and waits at most a second for its disk.
+A client still saves by a timer, so that its files show no demand.
 
 **Tests.** `snapshots::a_steward_that_is_killed_as_it_shows_a_decision_starts_with_it`.

@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use shelf_format::CheckedBlock;
-use shelf_net::{identity::Identity, roster::Directory};
+use shelf_net::{
+    identity::Identity,
+    roster::{Directory, NetworkFile},
+};
 use shelf_runtime::{files, logging::LOG_BYTES_MAX};
 use shelf_store::{FileDisk, Store, StoreError, StoreKey, Survey};
 
@@ -159,8 +162,8 @@ impl Folder {
         crate::roster::load(&self.file(&settings.network), &self.file(ROSTER))
     }
 
-    pub(super) fn save_roster(&self, settings: &Settings, directory: &Directory) -> Result<()> {
-        let text = directory.to_file().to_toml();
+    pub(super) fn save_roster(&self, settings: &Settings, roster: &NetworkFile) -> Result<()> {
+        let text = roster.to_toml();
         // The old roster counts too, since it stays until the new one is whole.
         let mut needed = text.len() as u64 + LOG_BYTES_MAX;
         // A file that is being resized, or too full to shrink, must not cost the roster.

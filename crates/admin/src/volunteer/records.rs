@@ -272,8 +272,8 @@ mod tests {
         let address = ([127, 0, 0, 1], 1).into();
         let steward = Contact { id: ServerId::of(&identity), address };
         let network = Network::new(vec![steward], WATCH_PAUSE, true);
-        let directory = NetworkFile::bare(network).directory();
-        folder.save_roster(&Settings::new(address, None), &directory).unwrap();
+        let roster = NetworkFile::bare(network);
+        folder.save_roster(&Settings::new(address, None), &roster).unwrap();
     }
 
     #[test]
