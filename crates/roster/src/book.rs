@@ -21,6 +21,8 @@ use crate::{
 /// The most that one steward can make another keep, of votes that wait and of those observed.
 const VOTES_MAX: usize = PASSES_MAX;
 const OBSERVED_MAX: usize = 2048;
+/// A steward signs an amendment anew at most every two seconds, and its lists spread faster.
+const NAMED_MAX: usize = 4;
 
 /// What a steward must save before it shows its [`Stance`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,8 @@ pub struct Book {
     /// Rows in force that another of the same version would replace. A vote that was taken back
     /// can complete such a one, so the stewards vote for what is in force again, a version higher.
     contested: BTreeSet<Row>,
+    /// The tables that our signatures on the next amendment name.
+    named: Vec<(Mark, Arc<Table>)>,
     /// The snapshots together.
     settled: Arc<Table>,
     table: Arc<Table>,
@@ -84,6 +88,7 @@ impl Book {
             votes,
             stances,
             contested: BTreeSet::new(),
+            named: Vec::new(),
             settled,
             table,
             mark,
@@ -122,6 +127,15 @@ impl Book {
 
     pub fn hash(&mut self) -> Hash {
         self.mark().hash
+    }
+
+    /// Keeps the table as it is now, since an amendment that names it may win after it has grown.
+    pub fn keep_for_handover(&mut self) {
+        let mark = self.mark();
+        if self.named.last().is_none_or(|it| it.0 != mark) {
+            self.named.drain(..self.named.len().saturating_sub(NAMED_MAX - 1));
+            self.named.push((mark, self.table.clone()));
+        }
     }
 
     /// The votes of the steward in `slot` that wait for a majority, other than those observed.
@@ -178,12 +192,15 @@ impl Book {
         self.network = network.clone();
         if self.is_waiting()
             && let Some(amendment) = network.chain.amendments.last()
-            && network.handover().is_some_and(|it| it[self.shelf as usize] == self.hash())
+            && let Some(hashes) = network.handover()
+            && let Some((mark, table)) = self.table_with(hashes[self.shelf as usize])
         {
-            let mark = Mark { council: network.amendments() - 1, is_handover: true, ..self.mark() };
-            self.seal_table(Seal { mark, proof: Proof::Handover(amendment.clone()) });
+            let mark = Mark { council: network.amendments() - 1, is_handover: true, ..mark };
+            let seal = Seal { mark, proof: Proof::Handover(amendment.clone()) };
+            self.put_snapshot(Snapshot::new(seal, table, self.snapshots.last(), &BTreeMap::new()));
         }
         if is_amended {
+            self.named.clear();
             self.review();
         }
     }
@@ -333,6 +350,12 @@ impl Book {
         let in_force = self.settled.get(&row.fact.subject()).filter(is_rival);
         self.contested.extend(in_force.cloned());
         in_force.is_some()
+    }
+
+    fn table_with(&mut self, hash: Hash) -> Option<(Mark, Arc<Table>)> {
+        let now = (self.mark(), self.table.clone());
+        let sealed = self.snapshots.iter().map(|it| (it.seal.mark, it.table.clone()));
+        sealed.chain(self.named.iter().cloned()).chain([now]).find(|it| it.0.hash == hash)
     }
 
     fn is_waiting(&self) -> bool {

@@ -186,6 +186,24 @@ fn a_steward_is_bound_by_its_pledge_and_not_before() {
     assert!(!back(&mut known, 1, &[1, 2, 4]));
 }
 
+/// B1283. The other signer is lost as soon as it has made the amendment.
+#[test]
+fn a_signer_whose_table_has_grown_since_still_has_the_one_to_hand_over() {
+    let mut book = Book::new(Shelf::Roster, Arc::new(network()), []);
+    let admit = |book: &mut Book, index| {
+        let row = Row::after(None, Fact::server(member(index)));
+        let vote = |by| Vote::new(&network(), &key(by), 1, Reason::Ordered, row.clone()).unwrap();
+        book.take(Entry::Certificate(vec![vote(0), vote(1)])).unwrap();
+    };
+    admit(&mut book, 0);
+    book.keep_for_handover();
+    admit(&mut book, 1);
+    let mut known = founded();
+    change(&mut known, &[0, 1], &[0, 1, 3]);
+    book.follow(known.network(), None);
+    assert!(book.is_seated() && book.table().listings().count() == 2);
+}
+
 /// The two who are left know the same, whether the first steward is dead or only cut off.
 #[test]
 fn releasing_a_steward_that_has_signed_could_fork_the_chain() {

@@ -12,7 +12,7 @@ use std::{
 use futures::future::join_all;
 use shelf_net::{
     identity::Contact,
-    roster::{Backing, House, Known, Poll, Shelf},
+    roster::{Backing, Book, House, Known, Poll, Shelf},
     rpc::Peers,
 };
 use tokio::time::{Instant, sleep};
@@ -82,6 +82,11 @@ impl Shared {
             if !next.is_signed_in_its_round()
                 || due.as_ref().is_some_and(|it| self.has_spread_since(it.1))
             {
+                if next.is_signed_in_its_round() {
+                    Shelf::ALL
+                        .into_iter()
+                        .for_each(|it| self.desk.book(it, Book::keep_for_handover));
+                }
                 let _ = self.amend(|list| list.backing = Some(next)).await;
             }
         }

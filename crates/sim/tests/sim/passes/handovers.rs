@@ -2,7 +2,7 @@
 //!
 //! One steward is down at a time. Set `HANDOVERS=1` for every case, or `HANDOVERS=n` for each nth.
 
-use shelf_net::identity::Contact;
+use shelf_net::{identity::Contact, roster::Poll};
 use shelf_server::steward::Order;
 use shelf_sim::{ClusterSpec, World, cluster::SimSteward};
 use tokio::time::timeout;
@@ -253,6 +253,26 @@ fn a_sound_majority_goes_on_with_every_draw_and_stop_wherever_a_change_is_abando
         failures.lock().extend((!broken.is_empty()).then(|| format!("{case:?}: {broken:?}")));
     });
     assert!(failures.lock().is_empty(), "{}", failures.into_inner().join("\n"));
+}
+
+/// They cannot tell whether the lost one has put the change in force, which makes them two of four.
+#[test]
+#[should_panic(expected = "B1282:")]
+fn known_bug_b1282_two_go_on_when_the_third_is_lost_with_a_fourth_that_they_agreed_on() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (old, newcomer) = (&cluster.stewards, candidate(&cluster).await);
+        order(&old[..2], Order::Stewards(cards(old.iter().chain([&newcomer])))).await;
+        let second = old[1].machine.contact().id;
+        while Poll::new(&old[1].directory().known()).pledge_of(&second).is_none() {
+            sleep(SECOND / 100).await;
+        }
+        [&old[0], &newcomer].iter().for_each(|it| it.machine.kill());
+        order(&old[1..], Order::FrontPage(Some(vec![7]))).await;
+        sleep(HALF_MINUTE).await;
+        let roster = cluster.servers[0].directory().current();
+        assert!(roster.front_page().is_some(), "B1282: nothing is decided until one is restored");
+    });
 }
 
 #[test]
