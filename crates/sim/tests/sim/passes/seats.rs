@@ -556,3 +556,39 @@ fn among_three_operators_a_holder_that_cannot_write_stops_no_token() {
         }
     });
 }
+
+/// The tenth is chosen. A random one has all 24 keepers of a given group less than once in 10^24.
+#[test]
+#[should_panic(expected = "B1284:")]
+fn known_bug_b1284_a_token_stays_spent_while_the_tenth_that_keeps_it_is_away() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, plan(240));
+        let spender = Spender::new(&cluster, 1).await;
+        assert_eq!(spender.offer(1, Ok(())).await, 12);
+        sleep(2 * SECOND).await;
+        let mut keepers = holders(&cluster);
+        keepers.retain(|it| it.metric("witness_spent_tokens") == 1.0);
+        assert_eq!(keepers.len(), 24);
+        keepers.iter().for_each(|it| it.kill());
+        sleep(3 * GRACE).await;
+        assert_eq!(spender.offer(2, Ok(())).await, 0, "B1284: it pays again");
+    });
+}
+
+#[test]
+#[should_panic(expected = "B235:")]
+fn known_bug_b235_among_two_operators_a_holder_that_cannot_write_stops_no_token() {
+    World::run(7, async |world| {
+        let cluster = Cluster::start(&world, plan(3));
+        let spender = Spender::new(&cluster, 2).await;
+        let courier = cluster.servers[2].with(|it| it.courier().clone()).unwrap();
+        let pay = |index: usize| {
+            let ((key, token), name) = (&spender.0.tokens[index], StripeName([index as u8; 32]));
+            let token = Token { stamp: key.stamp(&name), ..token.clone() };
+            courier.answer(Errand::Pay { name, payment: Payment::Token(token) })
+        };
+        pay(0).await.unwrap();
+        cluster.servers[1].spent_disk.set_read_only(true);
+        assert!(pay(1).await.is_ok(), "B235: one disk stops the token");
+    });
+}
