@@ -45,3 +45,17 @@ So a fetch now shares the other circuit with news until it has read 256 KiB.
 | 512 KiB | 49.0 to 51.0 s | 72.8 to 77.9 s |
 
 Beside many fetches that have just begun, news has a smaller share for longer. That was not measured.
+
+## The front page, again
+
+The same rule now holds for the long-lived circuit, while a short-lived one is free and in good standing. A fetch must stay on both for longer, since short-lived circuits lose time at each change.
+
+| Shared for | 1 MiB beside three stories, in 60 s | 900 kB beside a fetch, in 78 s |
+|---|---|---|
+| All of the fetch, as in 0.6 | Passes on its seed | Fails on its seed |
+| 256 KiB | Fails on its seed | Passes on its seed |
+| **512 KiB** | 12 of 12 seeds | 11 of 12 seeds |
+
+So the story can still be late. No value between the two was tried, and nothing was run on real processes.
+
+**Test.** `feeds::starved::so_is_one_on_the_front_page`.

@@ -122,8 +122,8 @@ def stories_arrive_with_their_source_and_corrections(desk: Desk) -> None:
     tab.click("#item-posts button")
     tab.shows("#viewer pre", "five ships")
 
-    # A second correction of the first entry also replaces the first correction.
-    six = feed.post("Six shps", "There were six ships.", "--replaces", 1)
+    # A correction of the correction also replaces the first entry.
+    six = feed.post("Six shps", "There were six ships.", "--replaces", 2)
     tab.shows("#item-posts", "Corrected by no. 3: Six shps")
     tab.click("#item-posts button")
     tab.shows("#viewer pre", "six ships")

@@ -9,10 +9,10 @@ from functools import partial
 from selenium.webdriver.common.keys import Keys
 
 from .articles import INSIDE
-from .browser import query, wait_for
+from .browser import Tab, query, wait_for
 from .desk import MEGABYTE, NEWEST, Desk, Suite
 from .samples import page_saying, pdf, png, write_noise
-from .stories import Feed, keep, row
+from .stories import PASSPHRASE, Feed, keep, row
 
 
 def show(desk: Desk, name: str, content: bytes) -> None:
@@ -244,6 +244,49 @@ def the_next_story_does_not_inherit_a_correction(desk: Desk) -> None:
     assert tab.value(f"{query('#post-replaces')}.value") == ""
 
 
+def a_stale_correction_is_refused_and_its_draft_is_guarded(desk: Desk) -> None:
+    tab, feed = desk.tab, Feed(desk, "Pier News")
+    key = feed.post("5 million", "five")
+    feed.post("3 million", "three", "--replaces", 1)
+    may_leave = "dispatchEvent(new Event('beforeunload', {cancelable: true}))"
+    assert tab.value(may_leave)
+    tab.click("#post-tab")
+    desk.pick("#choose-feed", feed.file)
+    for field, text in [("title", "Five million"), ("key", key), ("replaces", "1")]:
+        tab.fill(f"#post-{field}", text)
+    tab.click("#send-post")
+    tab.click("#question-yes")
+    tab.shows("#post-error", 'entry 2, "3 million"')
+    assert not tab.value(may_leave)
+
+
+def a_summary_says_at_once_that_another_has_replaced_it(desk: Desk) -> None:
+    desk.review(desk.write("one.txt", b"one"))
+    first, desk.tab = desk.tab, Tab(desk.tab.driver, desk.link())
+    try:
+        desk.review(desk.write("two.txt", b"two"))
+    finally:
+        desk.tab.driver.close()
+        desk.tab = first
+        first.activate()
+    first.shows("#publish-error", "Another tab")
+    first.click("#review-again")
+    first.shows("#summary", "one.txt")
+
+
+def marking_all_as_read_outlasts_a_restart(desk: Desk) -> None:
+    feed = Feed(desk, "Late News")
+    desk.call("follow", text=feed.address)
+    desk.call("keep", passphrase=PASSPHRASE)
+    feed.post("Never on the screen", "text")
+    wait_for(lambda: desk.call("stories", onlyNew=True)["matches"] == 1)
+    desk.call("mark-read")
+    desk.reopen("desk")
+    desk.call("keep", passphrase=PASSPHRASE)
+    assert [it["isNew"] for it in desk.call("stories")["stories"]] == [False]
+    desk.call("keep", passphrase=None)
+
+
 SUITES = [
     Suite(
         "desk",
@@ -254,6 +297,9 @@ SUITES = [
             a_damaged_key_closes_the_last_card,
             a_question_never_takes_over_another,
             the_next_story_does_not_inherit_a_correction,
+            a_stale_correction_is_refused_and_its_draft_is_guarded,
+            a_summary_says_at_once_that_another_has_replaced_it,
+            marking_all_as_read_outlasts_a_restart,
         ],
     ),
     Suite("reader", [a_wait_counts_compression_and_what_has_arrived]),

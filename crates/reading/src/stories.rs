@@ -44,7 +44,7 @@ pub async fn list(room: Arc<Room>, filter: Filter) -> Answer {
         let matches = filter.apply(&rows, &room.read);
         let count = filter.more.saturating_add(1).saturating_mul(ROWS_PER_PAGE);
         let seen = matches.iter().take(count).filter(|_| filter.in_view);
-        room.owner.feeds().mark_listed(seen.flat_map(|row| row.versions()));
+        room.owner.feeds().mark_listed(seen.flat_map(|row| row.versions()).map(Story::id));
         let shown = matches.iter().take(count).map(|row| view(row, &room));
         json!({
             "feeds": feed_views(&room, &rows), "matches": matches.len(),
@@ -54,16 +54,16 @@ pub async fn list(room: Arc<Room>, filter: Filter) -> Answer {
     Ok(host.blocking(list).await)
 }
 
-/// Marks the new stories that pass the filter as read.
+/// Marks the new stories that pass the filter as read. They are not new after a restart either.
 pub async fn mark_read(room: Arc<Room>, filter: Filter) -> Answer<()> {
     let host = room.host().clone();
     let mark = move || {
         let stories = room.owner.feeds().stories();
-        for row in
-            (Filter { only_new: true, ..filter }).apply(&timeline::rows(&stories), &room.read)
-        {
-            room.read.add(row.story);
-        }
+        let rows = timeline::rows(&stories);
+        // Those that were opened are among them, or the disk would show which they are (R21).
+        let rows = Filter { only_new: false, ..filter }.apply(&rows, &room.read);
+        rows.iter().filter(|row| row.story.is_new).for_each(|row| room.read.add(row.story));
+        room.owner.feeds().mark_listed(rows.iter().flat_map(|row| row.versions()).map(Story::id));
     };
     host.blocking(mark).await;
     Ok(())
@@ -77,8 +77,8 @@ pub async fn of_item(room: Arc<Room>, choice: Choice) -> Answer {
         let describe = |row: Row| {
             let story = row.versions().find(|it| it.keys.contains(&item.key))?;
             room.read.add(story);
-            let is_current = story.number == row.story.number;
-            let corrected = Row { story, earlier: Vec::new(), correction: Some(row.story) };
+            let is_current = story.place == row.story.place;
+            let corrected = Row::of_version(story, Some(row.story));
             let mut view = view(if is_current { &row } else { &corrected }, &room);
             // Of two entries with one file, it may be the earlier that has brought it.
             view["ready"] = json!(row.versions().any(|it| it.ready && it.key == item.key));
@@ -146,13 +146,13 @@ fn feed_views(room: &Room, rows: &[Row]) -> Value {
             "fingerprint": feed.address.fingerprint(), "hasLookalike": alike.count() > 1,
             "frontPage": feed.is_front_page, "closed": feed.closed, "forked": feed.forked,
             "found": feed.is_found, "checking": feed.checking, "unconfirmed": feed.unconfirmed,
-            "total": total, "new": new,
+            "incomplete": feed.incomplete, "total": total, "new": new,
         })
     });
     views.collect()
 }
 
-fn view(Row { story, earlier, correction }: &Row, room: &Room) -> Value {
+fn view(Row { story, earlier, correction, .. }: &Row, room: &Room) -> Value {
     let (file, read) = (file_digest(story), &room.read);
     let version = |other: &Story| {
         json!({

@@ -16,6 +16,8 @@ pub struct Row<'a> {
     pub story: &'a Story,
     /// Newest first.
     pub earlier: Vec<&'a Story>,
+    /// The same entry under other numbers.
+    repeats: Vec<&'a Story>,
     /// Only a forked entry has one, since any other is folded into its correction's row.
     pub correction: Option<&'a Story>,
 }
@@ -26,41 +28,38 @@ pub struct ReadMarks(Mutex<BTreeSet<[u8; 32]>>);
 
 /// One row for each story, in the order of `stories`, which is newest first.
 ///
-/// An entry, its corrections and theirs are one story, and the newest of them stands. Entries that
-/// are disowned or forked keep rows of their own, so that their warnings are seen.
+/// Entries that are disowned or forked keep rows of their own, so that their warnings are seen.
 pub fn rows(stories: &[Story]) -> Vec<Row<'_>> {
-    // Oldest first, so the original of a corrected correction is known by then.
-    let mut originals = BTreeMap::<(&Address, u64), u64>::new();
-    let mut versions = BTreeMap::<_, Vec<&Story>>::new();
-    let mut original_of = vec![None; stories.len()];
-    for (index, story) in stories.iter().enumerate().rev().filter(|(_, it)| !it.disowned) {
-        let original = match story.replaces {
-            Some(old) => originals.get(&(&story.address, old)).copied().unwrap_or(old),
-            None if story.replaced_by.is_some() => story.number,
-            None => continue,
-        };
-        originals.insert((&story.address, story.number), original);
-        versions.entry((&story.address, original)).or_default().push(story);
-        original_of[index] = Some((&story.address, original));
+    let mut others = BTreeMap::<(&Address, usize), Vec<&Story>>::new();
+    for story in stories.iter().filter(|it| it.current != it.place) {
+        others.entry((&story.address, story.current)).or_default().push(story);
     }
+    let newest = stories.iter().map(|it| ((&it.address, it.place), it));
+    let newest = BTreeMap::from_iter(newest.filter(|(at, _)| others.contains_key(at)));
     let mut rows = Vec::with_capacity(stories.len());
-    for (story, original) in stories.iter().zip(original_of) {
-        let versions = original.map_or(&[][..], |original| &versions[&original]);
-        let correction = versions.last().copied().filter(|newest| newest.number > story.number);
-        if correction.is_none() {
-            let earlier = versions.iter().rev().copied().filter(|it| it.number < story.number);
-            rows.push(Row { story, earlier: earlier.collect(), correction });
+    for story in stories {
+        let current = (&story.address, story.current);
+        if story.current == story.place {
+            let others = others.remove(&current).unwrap_or_default();
+            let (earlier, repeats) = others.into_iter().partition(|it| it.replaced_by.is_some());
+            rows.push(Row { story, earlier, repeats, correction: None });
         } else if story.forked {
-            rows.push(Row { story, earlier: Vec::new(), correction });
+            rows.push(Row::of_version(story, newest.get(&current).copied()));
         }
     }
     rows
 }
 
 impl<'a> Row<'a> {
+    /// A row for an entry that is not its story's `newest` version.
+    pub fn of_version(story: &'a Story, newest: Option<&'a Story>) -> Self {
+        let correction = newest.filter(|_| story.replaced_by.is_some());
+        Self { story, earlier: Vec::new(), repeats: Vec::new(), correction }
+    }
+
     /// The story, and then the entries that it has corrected.
     pub fn versions(&self) -> impl Iterator<Item = &'a Story> {
-        [self.story].into_iter().chain(self.earlier.iter().copied())
+        [self.story].into_iter().chain(self.repeats.iter().chain(&self.earlier).copied())
     }
 
     /// A story is also found by the titles that it had before, and by its feed's name.
@@ -98,7 +97,10 @@ pub fn file_digest(story: &Story) -> [u8; 32] {
 
 #[cfg(test)]
 mod tests {
-    use shelf_format::FileKey;
+    use shelf_format::{
+        FileKey,
+        feed::{Entry, versions},
+    };
 
     use super::*;
 
@@ -109,7 +111,19 @@ mod tests {
     /// A feed's stories, newest first. Each entry has its number and the one that it corrects.
     fn feed(name: u8, entries: &[(u64, Option<u64>)]) -> Vec<Story> {
         let key = FileKey::find(KEY).unwrap();
-        let story = |&(number, replaces): &(u64, Option<u64>)| Story {
+        let plain = |at: usize| Entry::new(at.to_string(), key.clone().into(), 1);
+        let entry = |(at, it): (usize, &(u64, Option<u64>))| Entry {
+            replaces: it.1,
+            // Entries from 10 on mean the last that has the number.
+            replaced_mark: entries
+                .iter()
+                .rposition(|old| it.0 >= 10 && Some(old.0) == it.1)
+                .map(|at| plain(at).mark()),
+            ..plain(at)
+        };
+        let made = Vec::from_iter(entries.iter().enumerate().map(entry));
+        let versions = versions(&Vec::from_iter(entries.iter().map(|it| it.0).zip(&made)));
+        let story = |(place, &(number, replaces)): (usize, &(u64, Option<u64>))| Story {
             feed: String::new(),
             address: Address::from_bytes(&[name; Address::BYTES]),
             number,
@@ -124,11 +138,14 @@ mod tests {
             is_failing: false,
             is_new: true,
             replaces,
-            replaced_by: entries.iter().rfind(|it| it.1 == Some(number)).map(|it| it.0),
+            replaced_by: versions[place].replaced_by.map(|at| entries[at].0),
+            mark: made[place].mark(),
+            place,
+            current: versions[place].current,
             disowned: false,
             forked: entries.iter().filter(|it| it.0 == number).count() > 1,
         };
-        entries.iter().rev().map(story).collect()
+        entries.iter().enumerate().rev().map(story).collect()
     }
 
     fn numbers(stories: &[Story]) -> Vec<Vec<u64>> {
@@ -145,13 +162,21 @@ mod tests {
         assert!(rows(&stories)[0].matches(&Words::of("title1")));
     }
 
+    /// B1048.
+    #[test]
+    fn stories_that_share_a_number_keep_their_own_rows() {
+        let forked = feed(1, &[(1, None), (2, Some(1)), (2, None), (10, Some(2))]);
+        assert_eq!(numbers(&forked), [vec![10, 2], vec![2], vec![2, 1]]);
+        assert!(rows(&forked).iter().map(|it| it.correction.is_some()).eq([false, true, false]));
+    }
+
     #[test]
     fn a_correction_hides_no_fork_and_a_disowned_one_hides_nothing() {
         let forked = feed(1, &[(1, None), (1, None), (2, Some(1))]);
         assert_eq!(numbers(&forked), [vec![2, 1, 1], vec![1], vec![1]]);
         assert_eq!(rows(&forked)[1].correction.map(|it| it.number), Some(2));
-        let mut stolen = feed(1, &[(1, None), (2, Some(1)), (3, Some(1))]);
-        stolen[0].disowned = true;
+        let mut stolen = feed(1, &[(1, None), (2, Some(1)), (3, None)]);
+        (stolen[0].disowned, stolen[0].replaces) = (true, Some(1));
         assert_eq!(numbers(&stolen), [vec![3], vec![2, 1]]);
     }
 }

@@ -42,6 +42,7 @@ export function feedChooser(choose) {
 }
 
 const UNCONFIRMED = " may have newer stories, which the servers that you reach it through are not passing on.";
+const INCOMPLETE = " has entries that cannot be read just now. They may correct those that are shown.";
 
 /** What stands over one feed's stories. */
 export function feedNotes(feed) {
@@ -51,6 +52,7 @@ export function feedNotes(feed) {
     feed.hasLookalike && caution("Another feed that you follow has a name like this one. Anyone can take any name, so compare the fingerprint with the source's own."),
     feed.forked && caution("This feed has changed or dropped an entry. Its secret may have been stolen."),
     feed.unconfirmed && caution("This feed", UNCONFIRMED),
+    feed.incomplete && caution("This feed", INCOMPLETE),
     feed.closed && caution("Its owner has closed this feed, so nothing more will come."),
   ].filter(Boolean);
 }
@@ -61,6 +63,7 @@ export function timelineNotes(feeds) {
   return [
     ...forked.map((feed) => caution(foreign(nameOf(feed)), " has changed or dropped an entry. Its secret may have been stolen.")),
     ...feeds.filter((feed) => feed.unconfirmed).map((feed) => caution(foreign(nameOf(feed)), UNCONFIRMED)),
+    ...feeds.filter((feed) => feed.incomplete).map((feed) => caution(foreign(nameOf(feed)), INCOMPLETE)),
   ];
 }
 

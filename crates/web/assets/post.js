@@ -29,6 +29,7 @@ let filledIn = [];
 
 const nextListing = latest();
 const typed = () => fields.map(({ value }) => value);
+const chosenEntry = () => entries.find(({ label }) => label === byId("post-replaces").value.trim());
 const inTab = (work) => () => attempt("post-error", work);
 const rareLaneAdvice = (lane) =>
   `Few clients use the ${lane} lane, and a feed links its posts, so whoever watches who is online can narrow them down to you. ` +
@@ -101,15 +102,15 @@ function clearEntries() {
 }
 
 function entryRow(entry) {
-  const { number, title, edition, replaces, replacedBy } = entry;
-  const facts = [`No. ${number}`, moment(edition), replaces && `corrects no. ${replaces}`, replacedBy && `corrected by no. ${replacedBy}`];
+  const { label, title, edition, replaces, replacedBy } = entry;
+  const facts = [`No. ${label}`, moment(edition), replaces && `corrects no. ${replaces}`, replacedBy && `corrected by no. ${replacedBy}`];
   const name = make("div", { className: "name" }, foreign(title, "title"), quiet(facts.filter(Boolean).join(" · ")));
-  return make("li", {}, name, button("Correct", `no. ${number}, ${title}`, () => correct(entry)));
+  return make("li", {}, name, button("Correct", `no. ${label}, ${title}`, () => correct(entry)));
 }
 
 /** Starts from the entry's title, key and copies, but leaves alone what the reporter has typed. */
 function correct(entry) {
-  const values = entry ? [entry.written, entry.key, entry.number, entry.copies].map(String) : fields.map((it) => it.defaultValue);
+  const values = entry ? [entry.written, entry.key, entry.label, entry.copies].map(String) : fields.map((it) => it.defaultValue);
   filledIn = fields.map((field, index) => {
     const isFree = field.id === "post-replaces" || [field.defaultValue, filledIn[index]].includes(field.value);
     return isFree ? (field.value = values[index]) : null;
@@ -119,22 +120,22 @@ function correct(entry) {
 }
 
 function showCorrected() {
-  const entry = entries.find(({ number }) => number === byId("post-replaces").valueAsNumber);
+  const entry = chosenEntry();
   byId("correcting").hidden = !entry;
-  if (entry) byId("corrected").replaceChildren(`This corrects no. ${entry.number}, “`, foreign(entry.title), "”. Change the title, the key or both.");
+  if (entry) byId("corrected").replaceChildren(`This corrects no. ${entry.label}, “`, foreign(entry.title), "”. Change the title, the key or both.");
 }
 
 async function post() {
   if (isReviewing || !fields.every((field) => field.reportValidity())) return;
   const values = typed();
   const [title, key, replaces, copies] = values;
-  const draft = { feed: feed.place, title, key, replaces: replaces ? Number(replaces) : null, copies: Number(copies) };
+  const draft = { feed: feed.place, title, key, replaces: chosenEntry()?.exact ?? (replaces.trim() || null), copies: Number(copies) };
   // The review asks the feed's servers, so this comes first.
   if (!(await acceptsRisks(key))) return;
   const reviewed = await review(draft);
-  if (!(await acceptsCaution(reviewed.caution)) || !(await confirmed(draft, reviewed))) return;
+  if (!(await acceptsCaution(reviewed.caution)) || !(await acceptsGap(reviewed.gap)) || !(await confirmed({ ...draft, replaces: replaces.trim() }, reviewed))) return;
   const sending = (sent = { values });
-  sending.id = await call("post", { ...draft, standsOut: Boolean(reviewed.caution) });
+  sending.id = await call("post", { ...draft, standsOut: Boolean(reviewed.caution), despiteGaps: Boolean(reviewed.gap) });
   byId("transfers-card").hidden = false;
   byId("transfers-title").focus();
   refresh();
@@ -147,6 +148,11 @@ function acceptsRisks(key) {
       "This client published the story, and has been running since. Waiting some hours keeps the post apart from the upload.",
   ].filter(Boolean);
   return risks.length === 0 || ask("It is safer to post later", { yes: "Go on anyway", no: "Post later" }, ...risks);
+}
+
+function acceptsGap(gap) {
+  const risk = `Entries up to no. ${gap} may be missing, so this could repeat one, or undo a correction. Go on only if you know that it is new.`;
+  return !gap || ask("Part of the feed cannot be read", { yes: "Go on anyway", no: "Post later" }, risk);
 }
 
 async function review(draft) {
@@ -187,6 +193,10 @@ onState(({ transfers }) => {
 onState(({ hasPass, lane }) => {
   byId("post-tab").hidden = !hasPass;
   setText(byId("rare-lane"), lane.name === CROWDED_LANE ? "" : rareLaneAdvice(lane.name));
+});
+// A draft is stored nowhere, since it names a story.
+addEventListener("beforeunload", (event) => {
+  if (fields.some(({ value, defaultValue }) => value !== defaultValue)) event.preventDefault();
 });
 arrowKeys(byId("entries"));
 byId("list-entries").onclick = inTab(listEntries);

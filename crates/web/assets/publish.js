@@ -13,6 +13,8 @@ import { announce, attempt, byId, latest, make, setText } from "./view.js";
 
 const nextReview = latest();
 const nextPreview = latest();
+/** The client keeps only the latest summary, so tabs tell each other of a new one. */
+const otherTabs = new BroadcastChannel("summaries");
 /** The place that was chosen, and the options. */
 let selection = null;
 let reviewed = null;
@@ -37,6 +39,7 @@ async function review(wanted, notice = "") {
   showWork("Checking for location, author and device details…");
   try {
     reviewed = await call("review", selection, { signal });
+    otherTabs.postMessage(null);
     reviewed.front = await call("front", { review: reviewed.id }, { signal });
   } finally {
     if (!signal.aborted) showWork("");
@@ -123,6 +126,12 @@ onState(({ hasPass, step }) => {
   byId("no-pass").hidden = hasPass;
   byId("has-pass").hidden = !hasPass;
 });
+otherTabs.onmessage = () => {
+  if (!reviewed) return;
+  forget();
+  byId("review-again").hidden = false;
+  setText(byId("publish-error"), "Another tab has made a summary, which replaces this one. Nothing was published.");
+};
 byId("choose").onclick = () => inTab(choose);
 // A summary must not stay beside options that it does not follow.
 byId("options").oninput = () => {

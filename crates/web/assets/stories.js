@@ -57,7 +57,7 @@ function show({ feeds: followed, stories, matches }) {
   byId("reader").hidden = feeds.length === 0;
   showTabCount(countNew(feeds));
   showChooser(feeds, chosen);
-  showHead([chosen, state.state, feed ?? feeds.filter(({ forked }) => forked).map(nameOf)]);
+  showHead([chosen, state.state, feed ?? feeds.map((it) => [nameOf(it), it.forked, it.unconfirmed, it.incomplete])]);
   const lookalikes = new Set(feeds.filter((it) => it.hasLookalike).map((it) => it.fingerprint));
   showRows(stories.map((story) => ({ ...story, showsFeed: !feed, hasLookalike: lookalikes.has(story.fingerprint) })));
   byId("mark-read").hidden = countNew(feed ? [feed] : feeds) === 0 || search.value.trim() !== "";

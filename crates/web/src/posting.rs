@@ -8,11 +8,11 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use shelf_client::{
     Kind,
-    feeds::{Post, Preview, replacements},
+    feeds::{Post, Preview},
 };
 use shelf_format::{
     FileKey,
-    feed::FeedSecret,
+    feed::{FeedSecret, Label, versions},
     printable::{printable, printable_path},
 };
 use zeroize::Zeroizing;
@@ -36,11 +36,21 @@ pub struct Draft {
     feed: Place,
     title: String,
     key: Zeroizing<String>,
-    replaces: Option<u64>,
+    replaces: Option<Replaced>,
     copies: usize,
     /// Whether the user has agreed to spend tokens that stand out.
     #[serde(default, rename = "standsOut")]
     stand_out: bool,
+    /// Whether the user has agreed to post although some entries cannot be read.
+    #[serde(default, rename = "despiteGaps")]
+    despite_gaps: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Replaced {
+    Number(u64),
+    Label(String),
 }
 
 /// Writes a new feed's secret in the chosen folder, under a name that is free.
@@ -68,13 +78,15 @@ pub async fn entries(site: Shared, Json(place): Json<Place>) -> Answer {
     let secret = read(&site, &place.into_path()).await?;
     let entries = site.service.feeds().own_entries(&secret).await;
     let entries = entries.map_err(|error| site.refusal(error))?;
-    let replaced = replacements(&Vec::from_iter(entries.iter().map(|(number, it)| (*number, it))));
-    let views = entries.iter().zip(replaced).rev().map(|((number, entry), replaced_by)| {
+    let versions = versions(&Vec::from_iter(entries.iter().map(|(number, it)| (*number, it))));
+    let views = entries.iter().zip(&versions).rev().map(|((number, entry), version)| {
         json!({
             "number": number, "title": printable(&entry.title), "edition": entry.edition,
             "written": entry.title,
             "key": entry.keys[0].expose_text(), "copies": entry.keys.len(),
-            "replaces": entry.replaces, "replacedBy": replaced_by,
+            "replaces": entry.replaces, "label": version.label.to_string(),
+            "exact": Label { number: *number, mark: Some(entry.mark()) }.to_string(),
+            "replacedBy": version.replaced_by.map(|at| entries[at].0),
         })
     });
     Ok(Json(views.collect()))
@@ -84,15 +96,15 @@ pub async fn entries(site: Shared, Json(place): Json<Place>) -> Answer {
 pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
     let (feed, post) = draft.check(&site).await?;
     let review = async {
-        let Preview { plan, story, corrects } =
-            site.service.feeds().preview_post(&feed, &post).await?;
+        let Preview { plan, story, corrects, gap } =
+            site.service.feeds().despite_gaps(true).preview_post(&feed, &post).await?;
         let cost = site.service.client().cost(&plan).await?;
         anyhow::Ok(json!({
             "feed": printable(feed.name()), "fingerprint": feed.address().fingerprint(),
             "story": printable(&story.name), "size": story.size,
             "isFolder": story.kind == Kind::Folder,
             "caution": cost.as_ref().and_then(|cost| cost.caution.as_ref()),
-            "corrects": corrects.map(printable),
+            "corrects": corrects.map(printable), "gap": gap,
             "cost": cost.map(|cost| json!({ "fits": cost.fits(), "text": cost.to_string() })),
         }))
     };
@@ -101,12 +113,12 @@ pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
 
 /// Starts the post as a transfer, so that it outlives the tab, and gives the transfer's id.
 pub async fn post(site: Shared, Json(draft): Json<Draft>) -> Answer<String> {
-    let stand_out = draft.stand_out;
+    let Draft { stand_out, despite_gaps, .. } = draft;
     let (feed, post) = draft.check(&site).await?;
     site.transfers
         .add(
             &site,
-            Job::Post { feed: Arc::new(feed), post: post.into(), stand_out },
+            Job::Post { feed: Arc::new(feed), post: post.into(), stand_out, despite_gaps },
             Default::default(),
         )
         .map(Json)
@@ -116,6 +128,11 @@ impl Draft {
     async fn check(self, site: &Site) -> Result<(FeedSecret, Post), Refusal> {
         let Self { feed, title, key, replaces, copies, .. } = self;
         let key = FileKey::find(&key).map_err(|error| site.refusal(error))?;
+        let replaces = replaces.map(|it| match it {
+            Replaced::Number(number) => Ok(number.into()),
+            Replaced::Label(text) => text.parse::<Label>(),
+        });
+        let replaces = replaces.transpose().map_err(|error| site.refusal(error))?;
         let post = Post { title: title.trim().into(), key, replaces, copies };
         post.check().map_err(|error| site.refusal(error))?;
         Ok((read(site, &feed.into_path()).await?, post))

@@ -45,6 +45,10 @@ pub struct Heard {
     pub woke_at: Instant,
     /// By the wall clock, which goes on while a laptop sleeps.
     last_at: Option<Duration>,
+    /// The seconds that couriers say the client's clock is behind.
+    pub(crate) clock_behind: i64,
+    /// The last index that came was signed at quite another time.
+    pub(crate) doubts_clock: bool,
 }
 
 #[derive(Default)]
@@ -72,12 +76,19 @@ impl Heard {
             indexed_at,
             woke_at: Instant::now(),
             last_at,
+            clock_behind: 0,
+            doubts_clock: false,
         }))
     }
 
     /// Whether a newer index should have come by now. No clock but the client's own counts here.
     pub fn is_index_late(&self) -> bool {
         self.indexed_at.is_some_and(|at| at.elapsed() > INDEX_DUE)
+    }
+
+    /// The network's time, when the client's own clock says `own`.
+    pub(crate) fn time(&self, own: Duration) -> Duration {
+        Duration::from_secs(own.as_secs().saturating_add_signed(self.clock_behind))
     }
 
     /// The heads of `feed` that have come since `serial`, oldest first. Any may be forged.
@@ -154,9 +165,13 @@ async fn read(
     while let Some(bytes) = waiting.recv().await {
         let (now, mut locked) = (host.unix_time(), heard.lock());
         if locked.last_at.replace(now).is_some_and(|last| last.abs_diff(now) > ABSENCE) {
-            (locked.woke_at, locked.index) = (Instant::now(), None);
+            (locked.woke_at, locked.index, locked.clock_behind) = (Instant::now(), None, 0);
         }
-        let (now, item) = (now.as_secs(), wire::decode(&bytes));
+        let (now, item) = (locked.time(now).as_secs(), wire::decode(&bytes));
+        if let Ok(Item::Seals { seals, .. }) = &item {
+            let nearest = seals.iter().map(|it| it.time.abs_diff(now)).min();
+            locked.doubts_clock = nearest > Some(FRESH_SECONDS - INDEX_DUE.as_secs());
+        }
         if let Ok(Item::Head(head)) = item {
             locked.keep(guard, head, bytes.len() + OVERHEAD_BYTES);
             continue;

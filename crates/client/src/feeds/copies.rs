@@ -81,9 +81,14 @@ impl Copies {
         self.download.as_ref().is_some_and(|(current, _)| *current == serial)
     }
 
-    /// Whether every copy has failed at several couriers, and is not being tried now.
+    /// Whether every copy has failed at several couriers.
+    pub(super) fn has_failed(&self) -> bool {
+        !self.is_whole && self.failures >= COURIERS * self.count
+    }
+
+    /// Whether it has failed, and is not being tried now.
     pub(super) fn is_failing(&self) -> bool {
-        !self.is_whole && self.download.is_none() && self.failures >= COURIERS * self.count
+        self.has_failed() && self.download.is_none()
     }
 
     pub(super) fn allows(&self, courier: &ServerId, now: Instant) -> bool {

@@ -10,15 +10,14 @@ use shelf_format::{
 use shelf_net::{broadcast::State, time::Instant, wire};
 
 use super::{
-    ENTRIES_MAX, Story,
+    ENTRIES_MAX,
     copies::Copies,
-    download::Download,
     lookups::Lookups,
     tasks::{FRESH_FOR, Rank},
 };
 
 /// Different entries that are kept under one number.
-const VERSIONS_MAX: u8 = 8;
+const VERSIONS_MAX: u8 = 32;
 /// Pages that wait to be read. Only a feed whose pages cannot be found has more than a few.
 const UNREAD_MAX: usize = 64;
 /// Pages that are remembered as read: the newest.
@@ -54,10 +53,11 @@ pub(super) struct Feed {
     pub(super) lookups: Lookups,
     /// The stories to fetch ahead, most urgent first.
     pub(super) queue: Vec<(Rank, Place)>,
-    /// Entries after this one are new: the last of the kept ones, or else of the first page read.
-    pub(super) known_through: Option<u64>,
-    /// Later editions are new too. It is when the reader followed it, unless its entries were kept.
-    pub(super) followed_at: Option<u64>,
+    /// When it last got a circuit.
+    pub(super) served_at: Option<Instant>,
+    /// Entries of later editions are new. It is when the reader followed it, or the edition of the
+    /// first notice that came if that is earlier. It never rises, so an entry is new whenever it comes.
+    pub(super) new_after: Option<u64>,
 }
 
 pub(super) struct Item {
@@ -66,8 +66,8 @@ pub(super) struct Item {
     pub(super) is_headline: bool,
     /// The closings that lead to it.
     pub(super) closers: BTreeSet<Closer>,
-    /// It was new when the client last stopped, and no list had shown it.
-    pub(super) was_missed: bool,
+    /// If it was kept: whether it was new when the client last stopped, and no list had shown it.
+    pub(super) was_missed: Option<bool>,
     pub(super) is_listed: bool,
     /// When its notice came, unless the feed was only catching up.
     pub(super) heard_at: Option<Instant>,
@@ -115,8 +115,8 @@ impl Feed {
             unread: Vec::new(),
             lookups,
             queue: Vec::new(),
-            known_through: None,
-            followed_at: None,
+            served_at: None,
+            new_after: None,
         }
     }
 
@@ -158,10 +158,11 @@ impl Feed {
         if adds_nothing && self.edition() == Some(brief.edition) {
             return false;
         }
-        let joins =
-            headlines.is_whole && (headlines.first == 1 || !self.lacks(headlines.first - 1));
+        let known =
+            |number| self.versions(number).find(|it| !it.1.is_headline).map(|it| &it.1.entry);
+        let joins = headlines.is_whole && !is_repeat(&brief, &headlines) && headlines.follow(known);
         self.take_brief(brief, headlines, heard_at);
-        if adds_nothing || !joins || self.is_forked() {
+        if adds_nothing || !joins || self.has_rivals() {
             self.lookups.need_notice();
         }
         true
@@ -169,8 +170,8 @@ impl Feed {
 
     pub(super) fn restore_brief(&mut self, brief: Brief, needs_notice: bool) {
         if let Some(headlines) = self.open_brief(&brief) {
+            self.lookups.needs_notice |= needs_notice || is_repeat(&brief, &headlines);
             self.take_brief(brief, headlines, None);
-            self.lookups.needs_notice |= needs_notice;
         }
     }
 
@@ -187,9 +188,8 @@ impl Feed {
     }
 
     fn add_headlines(&mut self, headlines: Headlines, edition: u64, heard_at: Option<Instant>) {
-        let (last, Headlines { name, first, entries, is_whole }) = (headlines.last(), headlines);
+        let Headlines { name, first, entries, is_whole, .. } = headlines;
         self.name = if is_whole { Some(name) } else { self.name.take().or(Some(name)) };
-        self.known_through = self.known_through.or(is_whole.then_some(last));
         for (number, entry) in (first..).zip(entries) {
             let heard_at = heard_at.filter(|_| is_recent(&entry, edition));
             self.add_entry(number, entry, !is_whole, heard_at);
@@ -208,7 +208,7 @@ impl Feed {
         // Version 0.3 encrypted one content afresh for each closing.
         let closer = |it: &Pointer| short_hash(&wire::encode(it));
         self.closers = opened.iter().map(|(it, _)| closer(it)).collect();
-        let is_one_line = self.closers.len() == 1 && !self.is_forked();
+        let is_one_line = self.closers.len() == 1 && !self.has_rivals();
         if is_one_line || self.closed().is_none_or(|last| last == 0) {
             self.closers.clear();
         }
@@ -236,7 +236,6 @@ impl Feed {
         let mut heard_at = None;
         if wanted.iter().any(|it| it.reason == Reason::Newest) {
             (heard_at, self.name) = (self.heard_at.take(), None);
-            self.known_through.get_or_insert(link.number);
         }
         self.name.get_or_insert_with(|| page.name.clone());
         for (number, entry) in page.numbered() {
@@ -254,7 +253,7 @@ impl Feed {
         while self.read.len() > READ_MAX {
             self.read.pop_first();
         }
-        if self.closed() > Some(0) && self.closers.is_empty() && self.is_forked() {
+        if self.closed() > Some(0) && self.closers.is_empty() && self.has_rivals() {
             self.read_heads(None);
         }
     }
@@ -332,15 +331,22 @@ impl Feed {
         Some(if self.heads.len() < CLOSINGS_MAX { last } else { 0 })
     }
 
+    /// Any page can lead to another branch, so it may lack entries until it has read them all.
     pub(super) fn is_checking(&self) -> bool {
-        let is_recent = |it: &Unread| !self.urgency_of(it).can_wait() && !it.copies.is_failing();
-        let is_awaited =
-            |it: &Unread| it.reason == Reason::Newest || it.closer.is_some() || is_recent(it);
-        self.lookups.is_behind() || self.lookups.needs_notice || self.unread.iter().any(is_awaited)
+        self.lookups.is_behind() || self.lookups.needs_notice || !self.unread.is_empty()
+    }
+
+    pub(super) fn is_incomplete(&self) -> bool {
+        self.unread.iter().any(|it| it.copies.has_failed())
     }
 
     pub(super) fn is_forked(&self) -> bool {
         self.has_dropped || self.items.keys().any(|(number, _)| self.is_shared(*number))
+    }
+
+    /// Whether it is forked, or has listed other copies for one entry.
+    fn has_rivals(&self) -> bool {
+        self.has_dropped || self.items.keys().any(|it| self.versions(it.0).nth(1).is_some())
     }
 
     /// Whether no page has shown an entry of this number.
@@ -348,68 +354,34 @@ impl Feed {
         self.versions(number).all(|(_, it)| it.is_headline)
     }
 
-    /// Each item with its time, newest first. No entry counts as newer than one after it.
-    pub(super) fn timeline(&self) -> impl Iterator<Item = (u64, Place, &Item)> {
-        let mut time = self.edition().unwrap_or(u64::MAX);
-        self.items.iter().rev().map(move |(place, item)| {
-            time = time.min(item.entry.edition);
-            (time, *place, item)
-        })
+    /// Each item with its time, by falling number. None counts as newer than the latest notice.
+    pub(super) fn timeline(&self) -> impl DoubleEndedIterator<Item = (u64, Place, &Item)> {
+        let latest = self.edition().unwrap_or(u64::MAX);
+        self.items.iter().rev().map(move |(place, it)| (latest.min(it.entry.edition), *place, it))
     }
 
-    /// Whether it was posted after the client last ran, or after the feed was followed.
-    pub(super) fn is_new(&self, edition: u64, number: u64, item: &Item) -> bool {
-        item.was_missed
-            || self.known_through.is_some_and(|known| number > known)
-            || self.followed_at.is_some_and(|time| edition > time)
+    /// Makes the entries that appear after `time` new, if they are not yet.
+    pub(super) fn count_as_new_after(&mut self, time: Option<u64>) {
+        self.new_after = self.new_after.into_iter().chain(time).min();
     }
 
-    /// The stories, newest first. With `key`, only those that list it.
-    pub(super) fn stories(&self, key: Option<&FileKey>) -> Vec<Story> {
-        let standing = self.items.iter().filter(|((number, _), it)| !self.disowns(*number, it));
-        let (places, entries): (Vec<_>, Vec<_>) =
-            standing.map(|(at, it)| (*at, (at.0, &it.entry))).unzip();
-        let replaced = super::replacements(&entries);
-        let listed = self
-            .timeline()
-            .filter(|(.., item)| key.is_none_or(|key| item.entry.keys.contains(key)));
-        let story = |(edition, place @ (number, _), item): (u64, Place, &Item)| Story {
-            feed: self.name.clone().unwrap_or_default(),
-            address: self.address.clone(),
-            number,
-            title: item.entry.title.clone(),
-            key: item.key().clone(),
-            keys: item.entry.keys.to_vec(),
-            size: item.entry.size,
-            edition,
-            ready: item.is_ready(),
-            arrived: match item.copies.download() {
-                _ if item.is_ready() => item.entry.size,
-                download => download.map_or(0, Download::verified_bytes),
-            },
-            is_coming: item.is_wanted && !item.is_ready() && !item.copies.is_failing(),
-            is_failing: item.copies.is_failing(),
-            is_new: self.is_new(edition, number, item),
-            replaces: item.entry.replaces,
-            replaced_by: places.binary_search(&place).ok().and_then(|at| replaced[at]),
-            disowned: self.disowns(number, item),
-            forked: self.is_shared(number),
-        };
-        listed.map(story).collect()
+    /// Whether it was posted after the feed was followed, and no list of an earlier run has shown it.
+    pub(super) fn is_new(&self, item: &Item) -> bool {
+        item.was_missed.unwrap_or(self.new_after.is_some_and(|time| item.entry.edition > time))
     }
 
-    /// A closing that does not lead to an entry disowns it, unless a page that may is on its way.
-    fn disowns(&self, number: u64, item: &Item) -> bool {
+    /// A closing that does not lead to an entry disowns it, unless a page that may is still unread.
+    pub(super) fn disowns(&self, number: u64, item: &Item) -> bool {
         let may_come = |closer: &Closer| {
-            let mut pages = self.unread.iter().filter(|it| it.closer == Some(*closer));
-            pages.any(|it| it.link.number >= number && !it.copies.is_failing())
+            self.unread.iter().any(|it| it.closer == Some(*closer) && it.link.number >= number)
         };
         self.closed().is_some_and(|last| number > last)
             || !self.closers.difference(&item.closers).all(may_come)
     }
 
-    fn is_shared(&self, number: u64) -> bool {
-        self.versions(number).nth(1).is_some()
+    pub(super) fn is_shared(&self, number: u64) -> bool {
+        let mut entries = self.versions(number).map(|(_, it)| &it.entry);
+        entries.next().is_some_and(|first| entries.any(|it| !it.is_like(first)))
     }
 
     fn versions(&self, number: u64) -> impl Iterator<Item = (&Place, &Item)> {
@@ -438,7 +410,7 @@ impl Feed {
 impl Item {
     fn new(entry: Entry, is_headline: bool, heard_at: Option<Instant>) -> Self {
         let (copies, closers) = (Copies::new(&entry.keys), BTreeSet::new());
-        let (was_missed, is_listed, is_wanted) = (false, false, false);
+        let (was_missed, is_listed, is_wanted) = (None, false, false);
         Self { entry, is_headline, closers, was_missed, is_listed, heard_at, is_wanted, copies }
     }
 
@@ -458,6 +430,11 @@ pub(super) fn page_name(link: &Link, closer: Option<Closer>) -> PageName {
 
 fn short_hash(bytes: &[u8]) -> [u8; 16] {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// Version 0.6 called a repeat's headlines whole, even if its notice merged a branch.
+fn is_repeat(brief: &Brief, headlines: &Headlines) -> bool {
+    headlines.entries.last().is_some_and(|it| it.edition != brief.edition)
 }
 
 /// A page also repeats older entries, which are no news even to a newcomer.

@@ -16,7 +16,7 @@ use shelf_format::{
 use shelf_net::{identity::ServerId, time::Instant};
 
 use super::{
-    FOLLOWS_MAX, FollowError, Followed, Settings, Story,
+    EntryId, FOLLOWS_MAX, FollowError, Followed, Settings, Story,
     feed::{Feed, Place},
     listening::Cause,
     lookups::Lookups,
@@ -84,11 +84,11 @@ impl Library {
     /// As [`follow`](Self::follow), at the reader's wish. What appears from now on is new, however
     /// long the feed's first lookup takes.
     pub(super) fn follow_from_now(&mut self, addresses: &[Address]) -> Result<(), FollowError> {
-        let now = self.client.carrier().host().unix_time().as_secs();
+        let now = self.time().as_secs();
         let new = BTreeSet::from_iter(addresses.iter().filter(|it| !self.feeds.contains_key(it)));
         self.follow(addresses, FOLLOWS_MAX, Cause::Asked)?;
         let added = self.feeds.values_mut().filter(|feed| new.contains(&feed.address));
-        added.for_each(|feed| feed.followed_at = Some(now));
+        added.for_each(|feed| feed.new_after = Some(now));
         self.listen();
         Ok(())
     }
@@ -134,7 +134,7 @@ impl Library {
         let Some(feed) = self.feeds.get_mut(address) else { return };
         feed.lookups.answered(courier, Instant::now(), rest);
         if found.is_empty() && feed.state.is_none() {
-            feed.known_through = Some(0);
+            feed.count_as_new_after(Some(0));
         }
         if found.iter().take(CLOSINGS_MAX).filter(|notice| feed.hear(notice, None)).count() > 0 {
             self.allot_memory();
@@ -150,6 +150,7 @@ impl Library {
             closed: feed.closed().is_some(),
             forked: feed.is_forked(),
             checking: feed.is_checking(),
+            incomplete: feed.is_incomplete(),
             unconfirmed: feed.lookups.is_unconfirmed(),
             is_found: feed.state.is_some(),
         };
@@ -163,13 +164,11 @@ impl Library {
         stories
     }
 
-    pub(super) fn mark_listed(&mut self, story: &Story) {
-        let places = (story.number, 0)..=(story.number, u8::MAX);
-        let items = self.feeds.get_mut(&story.address).map(|it| it.items.range_mut(places));
-        items
-            .into_iter()
-            .flatten()
-            .for_each(|(_, it)| it.is_listed |= it.entry.title == story.title);
+    pub(super) fn mark_listed(&mut self, EntryId(address, number, mark): EntryId) {
+        let Some(feed) = self.feeds.get_mut(&address) else { return };
+        for (_, item) in feed.items.range_mut((number, 0)..=(number, u8::MAX)) {
+            item.is_listed |= item.entry.mark() == mark;
+        }
     }
 
     /// The stories that have a claim to room, newest first, each with its time and the index of its
@@ -253,7 +252,7 @@ impl Library {
     /// Queues the stories that are [planned](Self::planned), and gives up fetching the rest.
     pub(super) fn allot_memory(&mut self) {
         let wanted = self.sparing_newer(self.planned(), &BTreeSet::new());
-        let now = self.client.carrier().host().unix_time();
+        let now = self.time();
         let lane = self.client.carrier().lane();
         let mut feeds: Vec<_> = self.feeds.values_mut().collect();
         for feed in &mut feeds {

@@ -43,7 +43,7 @@ impl Library {
     /// Says whether anything has changed.
     pub(super) fn listen(&mut self) -> bool {
         let (carrier, mut has_changed) = (self.client.carrier().clone(), false);
-        let (now, time, heard) = (Instant::now(), carrier.host().unix_time(), carrier.heard());
+        let (now, time, heard) = (Instant::now(), self.time(), carrier.heard());
         let (serial, index, woke_at) = (heard.serial, heard.index.clone(), heard.woke_at);
         let news = self.feeds.values_mut().map(|feed| {
             let last = feed.serial.replace(serial);
@@ -57,7 +57,6 @@ impl Library {
         }
         let (spread, mut has_news) = (self.period() / 5, false);
         for (feed, (heads, is_live)) in self.feeds.values_mut().zip(news) {
-            let was_checked = feed.known_through.is_some();
             for head in heads {
                 let is_fresh =
                     is_live && head.edition().saturating_add(FRESH_FOR.as_secs()) >= time.as_secs();
@@ -71,9 +70,7 @@ impl Library {
                 .as_ref()
                 .map_or(Standing::Unknown, |it| it.standing(id, known, time.as_secs()));
             let is_empty = standing == Standing::Current && known.is_none();
-            if !was_checked && (is_empty || feed.known_through.is_some()) {
-                feed.known_through = Some(feed.last());
-            }
+            feed.count_as_new_after(if is_empty { Some(0) } else { feed.edition() });
             // A guard must not choose the moment of a lookup.
             let delay = || spread.mul_f64(carrier.host().rng().random());
             has_changed |= feed.lookups.judge((standing, is_late), now, delay);
@@ -112,6 +109,11 @@ impl Library {
         let cause = |it| if self.is_front_page(it) { Cause::FrontPage } else { Cause::Kept };
         let holds = Vec::from_iter(self.feeds.keys().map(|it| self.hold(cause(it))));
         self.feeds.values_mut().zip(holds).for_each(|(feed, hold)| feed.lookups.restart(hold));
+    }
+
+    /// The network's time since 1970, as far as it is known.
+    pub(super) fn time(&self) -> Duration {
+        self.client.carrier().heard().time(self.client.carrier().host().unix_time())
     }
 
     /// Ten minutes, but less on a test network.

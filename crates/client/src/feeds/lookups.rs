@@ -83,7 +83,7 @@ impl Lookups {
 
     /// Whether newer entries may exist: the index is late, or couriers have been asked in vain.
     pub(super) fn is_unconfirmed(&self) -> bool {
-        if self.standing == Standing::Current { self.is_late } else { !self.heard.is_empty() }
+        self.is_late || self.standing != Standing::Current && !self.heard.is_empty()
     }
 
     /// Whether something is known to be missing, and more couriers are worth asking at once.

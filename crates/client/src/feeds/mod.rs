@@ -5,8 +5,8 @@
 //! [`tasks`] says what to fetch next. [`worker`] fetches that, one feed to a short-lived circuit
 //! (R20). [`post`] adds entries.
 
+mod clock;
 mod copies;
-mod corrections;
 mod couriers;
 mod download;
 mod feed;
@@ -16,15 +16,18 @@ mod lookups;
 mod old_snapshots;
 mod post;
 mod snapshot;
+mod stories;
 mod tasks;
 mod worker;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+pub use shelf_format::feed::Label;
 use shelf_format::{
     FileKey,
-    feed::{Address, Entry, FeedSecret},
+    feed::{Address, Entry, FeedSecret, Mark},
 };
 use shelf_net::{
     errand::Errand,
@@ -36,9 +39,8 @@ use tokio::sync::watch;
 
 use self::{copies::Reply, library::Library, post::Poster};
 pub use self::{
-    corrections::replacements,
     old_snapshots::{OldFollow, OldSnapshot},
-    post::{Closing, Post, PostError, Posted, Preview},
+    post::{Closing, Endorsed, Post, PostError, Posted, Preview},
     snapshot::{Arrived, KEPT_PAGE_BYTES, KEPT_PART_BYTES, Snapshot, StoryName},
 };
 use crate::{
@@ -69,7 +71,8 @@ pub struct Settings {
 pub struct Feeds {
     shared: Arc<Shared>,
     poster: Arc<Poster>,
-    _tasks: Arc<[Task; 2]>,
+    despite_gaps: bool,
+    _tasks: Arc<[Task; 3]>,
 }
 
 /// A feed that is followed. Its name is any text at all: not yet safe for a page or a terminal.
@@ -83,9 +86,11 @@ pub struct Followed {
     pub closed: bool,
     /// It has shown two different entries under one number, or has dropped one.
     pub forked: bool,
-    /// Some of its recent entries may not have been read yet.
+    /// Some of its entries may not have been read yet.
     pub checking: bool,
-    /// Couriers were asked, and holders still do not confirm that it has the newest entries.
+    /// Several couriers have failed to bring a page of its entries. It is tried again now and then.
+    pub incomplete: bool,
+    /// Holders should have confirmed by now that it has the newest entries, and have not.
     pub unconfirmed: bool,
     /// Whether it has a notice. If not, nothing has been posted, or it is on another network.
     pub is_found: bool,
@@ -123,7 +128,17 @@ pub struct Story {
     pub disowned: bool,
     /// The feed has shown another entry under the same number.
     pub forked: bool,
+    /// Tells it from such an entry.
+    pub mark: Mark,
+    /// Its place among its feed's entries, which holds only within one list.
+    pub place: usize,
+    /// The place of its story's newest version, which may be its own.
+    pub current: usize,
 }
+
+/// Names one entry of a followed feed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EntryId(Address, u64, Mark);
 
 /// A client follows as many feeds as it can.
 #[derive(Debug, thiserror::Error)]
@@ -148,6 +163,17 @@ impl Settings {
     }
 }
 
+impl Story {
+    pub fn id(&self) -> EntryId {
+        EntryId(self.address.clone(), self.number, self.mark)
+    }
+
+    /// What a correction would call it.
+    pub fn label(&self) -> Label {
+        Label { number: self.number, mark: self.forked.then_some(self.mark) }
+    }
+}
+
 impl Feeds {
     /// Starts with no follow but the front page.
     pub fn start(client: &Client, settings: Settings) -> Self {
@@ -160,8 +186,10 @@ impl Feeds {
         let tasks = [
             host.spawn_owned(Pool::Work, listening::listen(shared.clone())),
             host.spawn_owned(Pool::Work, worker::supervise(shared.clone())),
+            host.spawn_owned(Pool::Work, clock::keep_right(client.carrier().clone())),
         ];
-        Self { shared, poster: Arc::new(Poster::new(client.clone())), _tasks: Arc::new(tasks) }
+        let poster = Arc::new(Poster::new(client.clone()));
+        Self { shared, poster, despite_gaps: false, _tasks: Arc::new(tasks) }
     }
 
     /// Follows a feed until [`Self::unfollow`]. Following it again changes nothing.
@@ -189,11 +217,11 @@ impl Feeds {
         self.shared.library.lock().stories(None)
     }
 
-    /// Notes that a list has shown `stories`. Others that are new stay so past a restart. Opening a
+    /// Notes that a list has shown `entries`. Others that are new stay so past a restart. Opening a
     /// story must not lead here, since this reaches the disk (R21).
-    pub fn mark_listed<'a>(&self, stories: impl IntoIterator<Item = &'a Story>) {
+    pub fn mark_listed(&self, entries: impl IntoIterator<Item = EntryId>) {
         let mut library = self.shared.library.lock();
-        stories.into_iter().for_each(|story| library.mark_listed(story));
+        entries.into_iter().for_each(|entry| library.mark_listed(entry));
     }
 
     /// The entries that list `key`.
@@ -234,6 +262,12 @@ impl Feeds {
         });
     }
 
+    /// A post fails while some of its feed's entries cannot be read, since it could repeat one or undo
+    /// a correction. With `has_agreed`, those of the returned handle go ahead.
+    pub fn despite_gaps(&self, has_agreed: bool) -> Self {
+        Self { despite_gaps: has_agreed, ..self.clone() }
+    }
+
     /// Adds an entry, and returns once it is saved. It appears at the feed's next edition.
     pub async fn post(&self, secret: &FeedSecret, post: Post) -> Result<Posted, PostError> {
         self.post_all(secret, vec![post]).await
@@ -245,7 +279,7 @@ impl Feeds {
         secret: &FeedSecret,
         post: &Post,
     ) -> Result<Preview, PostError> {
-        self.poster.preview(secret, post).await
+        self.poster.preview(secret, post, self.despite_gaps).await
     }
 
     /// The feed's newest 200 entries with their numbers, as far as they can be read, oldest first.
@@ -260,7 +294,7 @@ impl Feeds {
         secret: &FeedSecret,
         posts: Vec<Post>,
     ) -> Result<Posted, PostError> {
-        self.poster.post(secret, posts, false).await
+        self.poster.post(secret, posts, false, self.despite_gaps).await
     }
 
     /// As [`Self::post`]. See [`Client::standing_out`] for `has_agreed`.
@@ -270,7 +304,7 @@ impl Feeds {
         post: Post,
         has_agreed: bool,
     ) -> Result<Posted, PostError> {
-        self.poster.post(secret, vec![post], has_agreed).await
+        self.poster.post(secret, vec![post], has_agreed, self.despite_gaps).await
     }
 
     /// Looks at a feed, to end it for good. Readers will be told to distrust the entries after number
@@ -283,10 +317,10 @@ impl Feeds {
         Closing::prepare(&self.poster.client, secret, trusted).await
     }
 
-    /// The entries that `closing` stands by, with their numbers, as far as they can be read.
+    /// The entries that `closing` stands by.
     /// A thief may have rewritten them, so show them to the owner first.
-    pub async fn endorsed(&self, secret: &FeedSecret, closing: &Closing) -> Vec<(u64, Entry)> {
-        closing.entries(&self.poster.client, secret).await
+    pub async fn endorsed(&self, secret: &FeedSecret, closing: &Closing) -> Endorsed {
+        closing.endorsed(&self.poster.client, secret).await
     }
 
     /// Ends a feed as `closing` saw it. Returns the last entry that stands, and the edition.

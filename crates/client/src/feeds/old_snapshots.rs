@@ -41,14 +41,14 @@ impl OldSnapshot {
             number,
             entry: entry.into(),
             closers: BTreeSet::new(),
-            is_missed: false,
+            flags: 0,
         };
         let unread = |(link, to): (_, Option<u64>)| {
             (link, to.map_or(Reason::Mirrored, Reason::Earlier), None)
         };
         let upgrade = |old: OldFollow| Kept {
             is_checked: !unchecked.contains(&old.address),
-            followed_at: times.get(&old.address).copied(),
+            new_after: times.get(&old.address).copied(),
             address: old.address,
             name: old.name,
             heads: old.notice.into_iter().map(Into::into).collect(),

@@ -25,6 +25,11 @@ pub const KEPT_PAGE_BYTES: usize = 4096;
 /// How much of a story one page holds.
 pub const KEPT_PART_BYTES: usize = 4043;
 
+/// An entry was new, and no list had shown it.
+const MISSED: u8 = 1;
+/// An entry was known only from a notice that may have left copies out.
+const HEADLINE: u8 = 2;
+
 /// What a client knows of its feeds. It does not say which stories have arrived or were opened.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -54,9 +59,9 @@ pub(super) struct Kept {
     pub entries: Vec<KeptEntry>,
     /// Older pages that were still to be read.
     pub unread: Vec<(Link, Reason, Option<Closer>)>,
-    /// Whether it was known if the feed has entries. If not, when it was followed, if that is known.
+    /// Whether it was known if the feed has entries. Up to version 0.6, it then had no `new_after`.
     pub is_checked: bool,
-    pub followed_at: Option<u64>,
+    pub new_after: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -64,8 +69,8 @@ pub(super) struct KeptEntry {
     pub number: u64,
     pub entry: Entry,
     pub closers: BTreeSet<Closer>,
-    /// It was new, and no list had shown it.
-    pub is_missed: bool,
+    /// [`MISSED`] and [`HEADLINE`].
+    pub flags: u8,
 }
 
 impl Snapshot {
@@ -83,7 +88,7 @@ impl Snapshot {
                 entries: Vec::new(),
                 unread: Vec::new(),
                 is_checked: false,
-                followed_at: time,
+                new_after: time,
             }));
         }
     }
@@ -188,16 +193,14 @@ impl Library {
 }
 
 impl Feed {
-    /// Entries that may lack keys are left out, since the heads have them.
     fn kept(&self) -> Kept {
-        let items = self.timeline().filter(|(.., item)| !item.is_headline);
-        let mut entries = Vec::from_iter(items.map(|(edition, (number, _), item)| KeptEntry {
+        let entries = Vec::from_iter(self.items.iter().map(|(&(number, _), item)| KeptEntry {
             number,
             entry: item.entry.clone(),
             closers: item.closers.clone(),
-            is_missed: self.is_new(edition, number, item) && !item.is_listed,
+            flags: MISSED * u8::from(self.is_new(item) && !item.is_listed)
+                + HEADLINE * u8::from(item.is_headline),
         }));
-        entries.reverse();
         let unread = self.unread.iter().filter(|it| it.reason != Reason::Newest);
         Kept {
             address: self.address.clone(),
@@ -208,8 +211,8 @@ impl Feed {
             has_dropped: self.has_dropped,
             entries,
             unread: unread.map(|it| (it.link.clone(), it.reason, it.closer)).collect(),
-            is_checked: self.known_through.is_some(),
-            followed_at: self.followed_at.filter(|_| self.known_through.is_none()),
+            is_checked: self.state.is_some(),
+            new_after: self.new_after,
         }
     }
 
@@ -217,13 +220,12 @@ impl Feed {
         self.name = self.name.take().or(kept.name);
         self.read.append(&mut kept.read);
         self.has_dropped |= kept.has_dropped;
-        let last = kept.entries.last().map(|it| it.number);
-        self.known_through = last.or(kept.is_checked.then_some(0)).or(self.known_through);
-        self.followed_at = kept.followed_at.or(self.followed_at);
-        for KeptEntry { number, entry, closers, is_missed } in kept.entries {
-            if let Some(item) = self.add_entry(number, entry, false, None) {
+        let oldest = kept.entries.first().map(|it| it.entry.edition);
+        self.count_as_new_after(kept.new_after.or(oldest).or(kept.is_checked.then_some(0)));
+        for KeptEntry { number, entry, closers, flags } in kept.entries {
+            if let Some(item) = self.add_entry(number, entry, flags & HEADLINE != 0, None) {
                 item.closers.extend(closers);
-                item.was_missed |= is_missed;
+                item.was_missed = Some(flags & MISSED != 0);
             }
         }
         kept.heads.iter().for_each(|notice| _ = self.hear(notice, None));

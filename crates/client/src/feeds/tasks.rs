@@ -69,6 +69,8 @@ pub(super) struct Rank {
     is_old: bool,
     size_class: u32,
     age: Age,
+    /// For news: how long its feed may be passed over for more urgent ones.
+    patience: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +85,14 @@ impl Urgency {
     /// Whether it gets a share of the lane beside fetches. Old pages could take that for ever.
     pub(super) fn is_prompt(self) -> bool {
         !matches!(self, Self::Story(Rank { takes_padding: true, .. }) | Self::OldPage(_))
+    }
+
+    /// Whether it earns a turn, however much else is waiting, for a feed that has `waited` so long.
+    pub(super) fn earns_turn(self, waited: Duration) -> bool {
+        match self {
+            Self::Story(rank) => rank.patience.is_some_and(|it| waited >= it),
+            _ => !self.can_wait(),
+        }
     }
 
     pub(super) fn can_wait(self) -> bool {
@@ -102,6 +112,7 @@ impl Rank {
             is_old: is_old && !matches!(age, Age::Fresh(_)),
             size_class: (item.entry.size / SMALL_BYTES).checked_ilog(4).map_or(0, |log| log + 1),
             age,
+            patience: is_news.then(|| item.heard_at.map_or(FRESH_FOR, |_| Duration::ZERO)),
         }
     }
 }

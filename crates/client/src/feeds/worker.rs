@@ -134,6 +134,9 @@ fn assign(
             }
             let worker = &mut workers[at];
             couriers.note(&worker.handle, &address);
+            if let Some(feed) = library.feeds.get_mut(&address).filter(|_| worker.feed.is_none()) {
+                feed.served_at = Some(now);
+            }
             match library.begin(&address, task, worker.circuit, bytes_max) {
                 Some(request) => requests.push(worker.send(address, request, urgency.is_prompt())),
                 None => has_changed = true,
@@ -192,7 +195,15 @@ fn choose(
         let is_due = !can_wait && !stays_free || now >= worker.last_call;
         (is_due && !is_served).then_some(((can_wait, urgency), feed, task))
     });
-    let ((_, urgency), feed, task) = tasks.min_by_key(|(urgency, ..)| *urgency)?;
+    let tasks = Vec::from_iter(tasks);
+    let most_urgent = tasks.iter().map(|it| it.0).min()?;
+    // Steady circuits are few, so no feed gets two while another waits with news.
+    let turns = tasks.into_iter().filter(|&(rank @ (can_wait, urgency), feed, _)| {
+        let waited = now.saturating_duration_since(feed.served_at.unwrap_or(library.woke_at));
+        rank == most_urgent
+            || !can_wait && !worker.handle.is_of_visit() && urgency.earns_turn(waited)
+    });
+    let ((_, urgency), feed, task) = turns.min_by_key(|(rank, feed, _)| (feed.served_at, *rank))?;
     Some((feed.address.clone(), urgency, task))
 }
 

@@ -54,6 +54,11 @@ impl Lineage {
         this.recent.extend(parents.iter().map(Notice::name));
         this
     }
+
+    fn names(&self, notice: &Notice) -> bool {
+        let name = notice.name();
+        self.recent.contains(&name) || self.older.contains(&name)
+    }
 }
 
 impl Notice {
@@ -68,14 +73,18 @@ impl Notice {
             (Some(number), Some(_), _) => {
                 (number == 0 || self.is_alike(other)) && self.order() >= other.order()
             }
-            (None, None, Some(Lineage { recent, older, .. })) if self.round > other.round => {
-                let name = other.name();
-                recent.contains(&name) || older.contains(&name)
-            }
+            (None, None, Some(lineage)) if self.round > other.round => lineage.names(other),
             // Those of version 1 form one line.
             (None, None, None) => other.is_first_version() && self.order() >= other.order(),
             _ => self == other,
         }
+    }
+
+    /// Whether this closing was made [only for a state](super::FeedSecret::only_after) that lacks `post`.
+    pub fn has_missed(&self, post: &Self) -> bool {
+        let lacks =
+            |it: &Lineage| !it.recent.is_empty() && post.round > it.floor && !it.names(post);
+        post.closed.is_none() && self.lineage().is_some_and(lacks)
     }
 
     /// Whether both hold the very same pointer.

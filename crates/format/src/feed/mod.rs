@@ -6,18 +6,22 @@
 //! every entry (R18).
 
 mod address;
+mod label;
 mod lineage;
 mod notice;
 mod page;
 pub mod v1;
+mod versions;
 
 pub use address::{Address, AddressError, FeedId, FeedSecret, NAME_BYTES_MAX, SecretError};
+pub use label::{Label, LabelError, Mark};
 pub use lineage::{CLOSINGS_MAX, HEADS_MAX, Rank, heads, parents};
 pub use notice::{Author, Brief, Headlines, NOTICE_BYTES_MAX, Notice};
 pub use page::{
     COPIES_MAX, Entry, Keys, Link, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer, TITLE_BYTES_MAX,
 };
 use serde::{Serialize, de::DeserializeOwned};
+pub use versions::{Version, versions};
 use zeroize::Zeroizing;
 
 use crate::layout::OpenError;

@@ -82,6 +82,10 @@ pub struct Headlines {
     pub entries: Vec<Entry>,
     /// They lack no key, and the page adds only entries with lower numbers.
     pub is_whole: bool,
+    /// How many entries the page has before these, and their [trace]. It is stored after the rest,
+    /// where version 0.6 has padding.
+    #[serde(skip)]
+    before: Option<(u8, [u8; 4])>,
 }
 
 impl FeedSecret {
@@ -105,7 +109,8 @@ impl FeedSecret {
         let bare = self.sealed(round, edition, None, [0; 16], &text, form(Bytes::new()));
         // Their length takes another byte.
         let room = NOTICE_BYTES_MAX.saturating_sub(bare.encoded_bytes() + 1 + TAG_BYTES);
-        let titles = page.and_then(|it| Headlines::text(it, edition, room.min(HEADLINE_BYTES_MAX)));
+        let room = room.min(HEADLINE_BYTES_MAX);
+        let titles = page.and_then(|it| Headlines::text(it, pointer, edition, room));
         let salt = self.salt(&(round, &*text, titles.as_deref()));
         let bare = self.sealed(round, edition, None, salt, &text, form(Bytes::new()));
         let headlines = titles.map(|it| seal(&self.address(), &bare.body(), &it));
@@ -117,6 +122,12 @@ impl FeedSecret {
         let text = encode(&pointer.fitted());
         let notice = self.sealed(0, edition, None, self.salt(&&*text), &text, Form::closing());
         self.closing_like(edition, number, &notice)
+    }
+
+    /// Makes `closing` one that seats refuse if the feed has a post that is not among `seen`.
+    pub fn only_after(&self, seen: &[Notice], closing: Notice) -> Notice {
+        let form = Form::Second { lineage: Lineage::after(seen), headlines: Bytes::new() };
+        self.signed(Notice { form, ..closing })
     }
 
     /// Signs a closing with the very content of `other`.
@@ -180,8 +191,9 @@ impl Brief {
 
     fn decrypt(&self, address: &Address) -> Option<Headlines> {
         let text = unseal(address, &self.body, &self.headlines)?;
-        let (mut found, _padding): (Headlines, _) =
+        let (mut found, rest): (Headlines, _) =
             postcard::take_from_bytes(text.strip_prefix(&[VERSION])?).ok()?;
+        found.before = postcard::from_bytes(rest).unwrap_or_default();
         found.entries.iter_mut().for_each(|it| it.date(self.edition));
         (found.name.len() <= NAME_BYTES_MAX && is_sound(found.first, &found.entries))
             .then_some(found)
@@ -293,8 +305,23 @@ impl Headlines {
         self.first + self.entries.len() as u64 - 1
     }
 
+    /// Whether they go on from the entries that `known` gives by number, and not from another branch's.
+    pub fn follow<'a>(&self, known: impl Fn(u64) -> Option<&'a Entry>) -> bool {
+        let Some((count, expected)) = self.before else {
+            return self.first == 1
+                || known(self.first).is_some_and(|it| it.is_like(&self.entries[0]));
+        };
+        let before = (self.first.saturating_sub(count.into())..self.first).map(known);
+        before.collect::<Option<Vec<_>>>().is_some_and(|it| trace(it) == expected)
+    }
+
     /// The padded text of as many of the page's last entries as are recent and fit in `room`.
-    fn text(page: &Page, edition: u64, room: usize) -> Option<Zeroizing<Vec<u8>>> {
+    fn text(
+        page: &Page,
+        pointer: &Pointer,
+        edition: u64,
+        room: usize,
+    ) -> Option<Zeroizing<Vec<u8>>> {
         let is_old =
             |it: &Entry| (1..edition.saturating_sub(HEADLINE_SECONDS)).contains(&it.edition);
         let old = page.entries.iter().rposition(is_old).map_or(0, |at| at + 1);
@@ -304,9 +331,12 @@ impl Headlines {
             let first = page.first + from as u64;
             let is_whole = page.entries[from..].iter().all(|it| it.keys.len() == 1)
                 && page.merged.is_empty()
+                && pointer.merged.is_empty()
                 // The page that merged a branch is the next one's earlier page.
-&& page.earlier.as_ref().is_none_or(|it| it.number < first);
-            let mut text = encode(&Self { name: page.name.clone(), first, entries, is_whole });
+                && page.earlier.as_ref().is_none_or(|it| it.number < first);
+            let before = (is_whole && from > 0).then(|| (from as u8, trace(&page.entries[..from])));
+            let this = Self { name: page.name.clone(), first, entries, is_whole, before };
+            let mut text = if before.is_some() { encode(&(this, before)) } else { encode(&this) };
             let padded = text.len().next_multiple_of(HEADLINE_STEP_BYTES);
             text.resize(padded, 0);
             (padded <= room).then_some(text)
@@ -324,6 +354,12 @@ impl fmt::Debug for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Notice")
     }
+}
+
+/// Tells one run of entries from another.
+fn trace<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> [u8; 4] {
+    let marks = Vec::from_iter(entries.into_iter().map(Entry::mark));
+    *Label::EntryMark.hash(&[marks.as_flattened()]).first_chunk().expect("a hash has 32 bytes")
 }
 
 fn seal(address: &Address, salt: &[u8; 16], text: &[u8]) -> Bytes {

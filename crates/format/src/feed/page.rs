@@ -6,8 +6,8 @@ use std::{fmt, ops::Deref};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use super::{NAME_BYTES_MAX, decode, encode, notice::POINTER_BYTES_MAX, v1};
-use crate::{FileKey, hashing::Label, layout::OpenError};
+use super::{Label, Mark, NAME_BYTES_MAX, decode, encode, notice::POINTER_BYTES_MAX, v1};
+use crate::{FileKey, hashing, layout::OpenError};
 
 /// The longest title, in bytes of UTF-8.
 pub const TITLE_BYTES_MAX: usize = 1000;
@@ -43,7 +43,7 @@ pub struct Entry {
     /// that page has the time, so that no page shows how long its upload took.
     pub edition: u64,
     /// The [mark](Self::mark) of the entry that it corrects, since a fork can give two one number.
-    pub replaced_mark: Option<[u8; 4]>,
+    pub replaced_mark: Option<Mark>,
     /// The number that it had first, unconfirmed, if another entry turned out to have that too.
     pub moved_from: Option<u64>,
 }
@@ -223,31 +223,37 @@ impl Entry {
         }
     }
 
-    /// Whether both are one entry. A post that was tried again may appear in two editions.
+    /// Whether both are one entry, given one number. A post that was tried twice may appear in two
+    /// editions, and with other further copies.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.title, &self.keys[0], self.size, self.replaces)
+            == (&other.title, &other.keys[0], other.size, other.replaces)
+            && self.corrected().zip(other.corrected()).is_none_or(|(a, b)| a.agrees_with(&b))
+    }
+
+    /// Whether they also list the same copies.
     pub fn is_same(&self, other: &Self) -> bool {
         self.is_like(other) && self.keys == other.keys
     }
 
-    /// The same, but for their further copies.
-    pub fn is_like(&self, other: &Self) -> bool {
-        (&self.title, &self.keys[0], self.size, self.replaces)
-            == (&other.title, &other.keys[0], other.size, other.replaces)
-    }
-
     /// Whether this, as entry `number`, is where `old` has moved to from `old_number`.
     pub fn is_move_of(&self, number: u64, old: &Self, old_number: u64) -> bool {
-        self.moved_from.is_some_and(|from| (from..number).contains(&old_number))
-            && self.is_like(old)
+        self.has_left(old_number, number) && self.is_like(old)
     }
 
-    /// Whether it corrects `old`, whose number is `old_number`.
-    pub fn corrects(&self, old: &Self, old_number: u64) -> bool {
-        self.replaces == Some(old_number) && self.replaced_mark.is_none_or(|it| it == old.mark())
+    pub(super) fn has_left(&self, old_number: u64, number: u64) -> bool {
+        self.moved_from.is_some_and(|from| (from..number).contains(&old_number))
+    }
+
+    /// The entry that it corrects.
+    pub fn corrected(&self) -> Option<Label> {
+        self.replaces.map(|number| Label { number, mark: self.replaced_mark })
     }
 
     /// Tells it from another entry with its number.
-    pub fn mark(&self) -> [u8; 4] {
-        let hash = Label::EntryMark.hash(&[&self.keys[0].body()[..], self.title.as_bytes()]);
+    pub fn mark(&self) -> Mark {
+        let hash =
+            hashing::Label::EntryMark.hash(&[&self.keys[0].body()[..], self.title.as_bytes()]);
         *hash.first_chunk().expect("a hash has 32 bytes")
     }
 

@@ -25,7 +25,7 @@ fn keys(copies: usize) -> Keys {
     Keys::new(vec![FileKey::find(memo.unwrap()).unwrap(); copies]).unwrap()
 }
 
-fn entry(title: &str, copies: usize) -> Entry {
+pub fn entry(title: &str, copies: usize) -> Entry {
     Entry::new(title.to_owned(), keys(copies), 14)
 }
 
@@ -96,6 +96,27 @@ fn an_address_is_found_as_mail_delivers_it_and_damage_is_named() {
     assert_eq!(Address::find(&text[..text.len() - 1]), Err(AddressError::Damaged));
     assert_eq!(Address::find(&keys(1)[0].expose_text()), Err(AddressError::Missing));
     assert_eq!(Address::find(&secret(1).expose_text()), Err(AddressError::Missing));
+}
+
+/// B1043.
+#[test]
+fn headlines_pass_for_whole_only_if_no_branch_is_merged_and_follow_only_their_own_branch() {
+    let long = "x".repeat(900);
+    let (pages, mut pointer) = post_all(["East", &long, &long].map(|it| entry(it, 1)));
+    let headlines = |pointer: &Pointer| {
+        secret(1)
+            .notice(&[], EDITION, pointer, pages.last())
+            .headlines(&secret(1).address())
+            .unwrap()
+    };
+    let own = headlines(&pointer);
+    assert!(own.is_whole && own.first == 3);
+    for (first, follows) in [("East", true), ("West", false)] {
+        let known = [entry(first, 1), entry(&long, 1)];
+        assert_eq!(own.follow(|number| known.get(number as usize - 1)), follows);
+    }
+    pointer.merged.push(link(1, 1));
+    assert!(!headlines(&pointer).is_whole);
 }
 
 #[test]

@@ -7,3 +7,4 @@ mod shelf;
 mod stripes;
 mod trees;
 mod vectors;
+mod versions;

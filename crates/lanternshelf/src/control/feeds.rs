@@ -5,10 +5,10 @@ use std::fmt::Write;
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use shelf_client::feeds::{Closing, Followed, Post, Posted, Preview, Story};
+use shelf_client::feeds::{Closing, Endorsed, EntryId, Followed, Post, Posted, Preview, Story};
 use shelf_format::{
     FileKey,
-    feed::{Address, Entry, FeedSecret},
+    feed::{Address, FeedSecret, Label},
     printable::printable,
 };
 use shelf_sdk::{Cost, KeepError, Keeping, Service};
@@ -31,8 +31,9 @@ pub enum FeedRequest {
         feed: Secret,
         title: String,
         key: Secret,
-        replaces: Option<u64>,
+        replaces: Option<Label>,
         copies: usize,
+        despite_gaps: bool,
         stand_out: bool,
     },
     PrepareClosing {
@@ -53,19 +54,32 @@ pub enum FeedRequest {
         feed: Secret,
         title: String,
         key: Secret,
-        replaces: Option<u64>,
+        replaces: Option<Label>,
         copies: usize,
+        despite_gaps: bool,
     },
+    /// These have been written out.
+    Listed(Vec<EntryId>),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum FeedReply {
     Done(Keeping),
     Follows(Vec<FollowRow>, Keeping),
-    Stories(Vec<StoryRow>, Keeping),
-    Posted { number: u64, edition: u64 },
-    Preview { text: String, cost: Option<Cost> },
-    Closing { closing: Closing, endorsed: Vec<(u64, Entry)> },
+    /// With the names of those that are new.
+    Stories(Vec<StoryRow>, Vec<EntryId>, Keeping),
+    Posted {
+        number: u64,
+        edition: u64,
+    },
+    Preview {
+        text: String,
+        cost: Option<Cost>,
+    },
+    Closing {
+        closing: Closing,
+        endorsed: Endorsed,
+    },
 }
 
 /// An item of `follows --json`.
@@ -78,6 +92,7 @@ pub struct FollowRow {
     pub closed: bool,
     pub forked: bool,
     pub checking: bool,
+    pub incomplete: bool,
     pub unconfirmed: bool,
     pub found: bool,
 }
@@ -88,6 +103,7 @@ pub struct StoryRow {
     pub feed: String,
     pub fingerprint: String,
     pub number: u64,
+    pub label: String,
     pub title: String,
     pub key: Secret,
     pub other_keys: Vec<Secret>,
@@ -129,6 +145,7 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
             service.keep_follows(&passphrase, story_bytes).await?;
         }
         FeedRequest::Forget => service.forget_follows().await?,
+        FeedRequest::Listed(entries) => feeds.mark_listed(entries),
         FeedRequest::Follows => {
             let rows = feeds.feeds().into_iter().map(Into::into).collect();
             return Ok(FeedReply::Follows(rows, service.keeping()));
@@ -136,21 +153,22 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
         FeedRequest::Stories { only_new } => {
             let mut stories = feeds.stories();
             stories.retain(|story| story.is_new || !only_new);
-            feeds.mark_listed(&stories);
+            let new = stories.iter().filter(|it| it.is_new).map(Story::id).collect();
             let rows =
                 stories.into_iter().map(|story| StoryRow::new(service.is_kept(&story), story));
-            return Ok(FeedReply::Stories(rows.collect(), service.keeping()));
+            return Ok(FeedReply::Stories(rows.collect(), new, service.keeping()));
         }
-        FeedRequest::Post { feed, title, key, replaces, copies, stand_out } => {
+        FeedRequest::Post { feed, title, key, replaces, copies, despite_gaps, stand_out } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
             return Ok(feeds
+                .despite_gaps(despite_gaps)
                 .post_standing_out(&FeedSecret::parse(&feed)?, post, stand_out)
                 .await?
                 .into());
         }
-        FeedRequest::Preview { feed, title, key, replaces, copies } => {
+        FeedRequest::Preview { feed, title, key, replaces, copies, despite_gaps } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
-            return preview(service, &FeedSecret::parse(&feed)?, post).await;
+            return preview(service, &FeedSecret::parse(&feed)?, post, despite_gaps).await;
         }
         FeedRequest::PrepareClosing { feed, trusted } => {
             let secret = FeedSecret::parse(&feed)?;
@@ -165,8 +183,14 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
     Ok(FeedReply::Done(service.keeping()))
 }
 
-async fn preview(service: &Service, feed: &FeedSecret, post: Post) -> Result<FeedReply> {
-    let Preview { plan, story, corrects } = service.feeds().preview_post(feed, &post).await?;
+async fn preview(
+    service: &Service,
+    feed: &FeedSecret,
+    post: Post,
+    despite_gaps: bool,
+) -> Result<FeedReply> {
+    let feeds = service.feeds().despite_gaps(despite_gaps);
+    let Preview { plan, story, corrects, .. } = feeds.preview_post(feed, &post).await?;
     let (title, name, size) =
         (printable(&post.title), printable(feed.name()), ByteSize(story.size));
     let mut text = format!("To post: \"{title}\", to the feed \"{name}\"\n");
@@ -197,6 +221,7 @@ impl From<Followed> for FollowRow {
             closed: feed.closed,
             forked: feed.forked,
             checking: feed.checking,
+            incomplete: feed.incomplete,
             unconfirmed: feed.unconfirmed,
             found: feed.is_found,
         }
@@ -207,6 +232,7 @@ impl StoryRow {
     fn new(kept: bool, story: Story) -> Self {
         let others = story.keys.iter().filter(|key| **key != story.key);
         Self {
+            label: story.label().to_string(),
             feed: story.feed,
             fingerprint: story.address.fingerprint(),
             number: story.number,

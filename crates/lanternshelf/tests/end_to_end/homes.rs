@@ -15,7 +15,7 @@ use shelf_runtime::{files, process::PidFile};
 use crate::support::{Home, Net, contents, eventually, is_alive};
 
 /// Not every system lets a user make namespaces of their own.
-fn has_containers(client: &Home) -> bool {
+pub fn has_containers(client: &Home) -> bool {
     client.shell("unshare -rmpf mount -t tmpfs tmpfs .").output().status.success()
 }
 

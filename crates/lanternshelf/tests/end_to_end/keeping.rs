@@ -8,6 +8,7 @@ use shelf_sdk::{FeedSecret, FileKey, Machine, Service, feeds::Post};
 
 use crate::{
     feeds::{FLAGS, assert_shows_none, create, post, ready_stories},
+    homes::has_containers,
     publishing::type_at_prompt,
     support::{Home, Net, Run, embedded, eventually, kill, program, proxy::Proxy, timed},
 };
@@ -138,6 +139,50 @@ fn stop_waits_for_a_slow_save() {
     reader.start("--offline").ok();
     keep(&reader, "");
     assert_eq!(reader.run("stories").json()[0]["ready"], true);
+}
+
+/// B1096.
+#[test]
+fn a_story_stays_new_if_its_list_could_not_be_written() {
+    let net = Net::up(FLAGS);
+    let user = net.publisher("--lane desk");
+    let (feed, key) = (user.at("feed"), user.publish(net.file(3000)));
+    user.run("follow").input(create(&feed, "Lantern")).ok();
+    keep(&user, "--size 0");
+    post(&user, &feed, "Memo", &key).ok();
+    eventually("its title comes", || user.run("follows").ok().contains("Lantern"));
+    user.shell("shelf stories >/dev/full").fails_with(&["space"]);
+    for is_new in [true, false] {
+        restart(&user, "--offline");
+        keep(&user, "");
+        assert_eq!(user.run("stories --new").ok().contains("Memo"), is_new);
+    }
+}
+
+/// B1240.
+#[test]
+fn follows_are_still_saved_after_a_failure_to_forget_them() {
+    let net = Net::shared();
+    let reader = net.reader("");
+    if !has_containers(&reader) {
+        return;
+    }
+    let added @ [address] = &addresses(&reader);
+    keep(&reader, "--size 0");
+    reader.run("client stop").ok();
+    // A mount point can be neither replaced nor removed.
+    let file = reader.path.join("kept-follows");
+    let steps = format!(
+        "set -e; mount --bind {file:?} {file:?}
+        shelf client start --offline; trap 'shelf client stop' EXIT; echo {PASSPHRASE} | shelf keep
+        echo {address} | shelf follow && exit 1
+        shelf keep --forget && exit 1
+        umount {file:?}"
+    );
+    reader.shell(&format!("unshare -rm {}", reader.shell_line(&steps))).ok();
+    reader.start("--offline").ok();
+    keep(&reader, "");
+    assert_eq!(followed(&reader), *added);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! It is a version byte, a salt, a public key and the sealed, padded contents. Argon2id turns the
 //! passphrase and the salt into the key. Version 1 had no public key, and held only the follows.
 //! Version 2 had an [`OldSnapshot`], and its padding began with two more parts of that.
+//! Version 3 lacked one flag of an entry, and is read as it is.
 
 use std::{
     fs::{self, File},
@@ -19,7 +20,7 @@ use zeroize::Zeroizing;
 use super::{KEPT_STORY_BYTES, KeepError, changes, cipher::Cipher, file_error};
 use crate::home::Home;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const SALT_BYTES: usize = 16;
 const HEADER_BYTES: usize = 1 + SALT_BYTES + 32;
 /// The text is padded to this size times a power of two, which hides how much is followed.

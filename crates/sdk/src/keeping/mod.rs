@@ -309,15 +309,19 @@ impl Vault {
 
     fn forget(&self) -> Result<(), KeepError> {
         let mut files = self.files.lock();
+        // The follows have the keys of the other two files, so they go first. While they are there,
+        // they are kept up to date.
+        let removed = self.home.remove(home::FOLLOWS).map_err(file_error);
+        if removed.is_err() && !matches!(self.home.follows_path().try_exists(), Ok(false)) {
+            return removed;
+        }
         if let Some(old) = files.take() {
             *self.forgotten_size.lock() = Some(old.follows.secrets.story_bytes);
         }
         self.note_on_disk(Some(BTreeSet::new()), BTreeSet::new());
-        // The follows have the keys of the other two files, so they go first.
-        self.home.remove(home::FOLLOWS).map_err(file_error)?;
         self.state.send_replace(Keeping::No);
         let mut others = [home::CHANGES, home::STORIES].into_iter();
-        others.try_for_each(|name| self.home.remove(name)).map_err(file_error)
+        removed.and(others.try_for_each(|name| self.home.remove(name)).map_err(file_error))
     }
 
     /// Saves the follows, and if that works, says how the stories fared.

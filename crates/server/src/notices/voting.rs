@@ -206,11 +206,13 @@ impl Notices {
     }
 }
 
-/// A post must name every head. A closing must not contradict all the earlier ones.
+/// A post must name every head, and so must a closing that names any. A further closing must not
+/// contradict all the earlier ones.
 fn may_follow(holding: &Holding, notice: &Notice, edition: u64) -> bool {
     let follows = match notice.closed {
         None => holding.heads().all(|it| notice.includes(it)),
-        Some(_) => !holding.is_closed() || holding.heads().any(|it| notice.includes(it)),
+        Some(_) if holding.is_closed() => holding.heads().any(|it| notice.includes(it)),
+        Some(_) => !holding.heads().any(|it| notice.has_missed(it)),
     };
     follows && notice.edition == edition
 }

@@ -38,6 +38,7 @@ pub enum Job {
         feed: Arc<FeedSecret>,
         post: Box<Post>,
         stand_out: bool,
+        despite_gaps: bool,
     },
 }
 
@@ -265,10 +266,10 @@ impl Job {
                 }
                 Ok(Phase::Published { key, checkpoint })
             }
-            Self::Post { feed, post, stand_out } => {
+            Self::Post { feed, post, stand_out, despite_gaps } => {
                 let key = post.key.clone();
-                let posted =
-                    site.service.feeds().post_standing_out(&feed, *post, stand_out).await?;
+                let feeds = site.service.feeds().despite_gaps(despite_gaps);
+                let posted = feeds.post_standing_out(&feed, *post, stand_out).await?;
                 // The key's row says so if this fails.
                 let _ = site.transfers.release(&key, &site.service).await;
                 Ok(Phase::Posted(posted))

@@ -57,6 +57,9 @@ impl Dispatcher {
         // To any other flow, all fetches together count as one.
         let others = self.queues.values().filter(|it| !it.flow.idle && !it.flow.is_fetch()).count();
         let others = self.circuits.values_mut().map(Load::take_stock).fold(others, usize::max);
+        if !self.circuits.values().any(Load::can_stand_in) {
+            self.circuits.values_mut().for_each(Load::keep_fetches);
+        }
         for flow in turns {
             let Some(mut queue) = self.queues.remove(&flow) else { continue };
             let before = self.turns;

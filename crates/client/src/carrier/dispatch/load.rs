@@ -51,7 +51,7 @@ pub struct Load {
     reading: [BTreeMap<Serial, usize>; 2],
     /// The part of that which is for fetches.
     fetching: usize,
-    /// Whether it is a short-lived circuit that is bringing its feed's news.
+    /// Whether it is bringing a feed's news, which fetches can make way for.
     brings_news: bool,
     /// Reads that were asked again elsewhere, and that this courier still owes.
     overdue: usize,
@@ -237,8 +237,19 @@ impl Load {
         let others = BTreeSet::from_iter(reads().filter(|it| !it.is_fetch).map(|it| it.flow));
         self.fetching = reads().filter(|sent| sent.is_fetch).map(|sent| sent.reading).sum();
         self.brings_news =
-            self.pipe.role == CircuitRole::ShortLived && reads().any(|sent| sent.is_pinned);
+            matches!(self.pipe.role, CircuitRole::ShortLived | CircuitRole::LongLived)
+                && reads().any(|sent| sent.is_pinned);
         others.len()
+    }
+
+    /// Whether it could take the fetches while the long-lived circuit brings the front page.
+    pub fn can_stand_in(&self) -> bool {
+        self.pipe.role == CircuitRole::ShortLived && !self.brings_news && !self.is_avoided()
+    }
+
+    /// No other circuit can take the fetches, so the long-lived one does, whatever else it brings.
+    pub fn keep_fetches(&mut self) {
+        self.brings_news &= self.pipe.role != CircuitRole::LongLived;
     }
 
     /// Whether a fetch may ask for more. However many there are, together they ask only so far
@@ -246,7 +257,9 @@ impl Load {
     /// and needs most of it to be in time (R19), so a fetch that has `read` its start keeps to the other.
     pub fn has_room_for_fetch(&self, read: u64) -> bool {
         let ahead = timing::lane_ahead(self.lane) / (1 + u32::from(self.is_pace_steady));
-        (!self.brings_news || read < BESIDE_NEWS_BYTES)
+        // Short-lived circuits lose time at each change, so a fetch leaves less to them alone.
+        let shared = BESIDE_NEWS_BYTES * (1 + u64::from(self.pipe.role == CircuitRole::LongLived));
+        (!self.brings_news || read < shared)
             && (self.flows() <= FEW_FLOWS
                 || self.fetching < self.lane.circuit_bytes_in(Direction::Down, ahead))
     }

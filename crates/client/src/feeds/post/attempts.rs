@@ -4,19 +4,18 @@ use std::time::Duration;
 
 use super::{
     Post, PostError, Posted,
+    copies::page_ticket,
     delivery::Delivery,
     history::History,
     order::{Placed, PlannedPosts},
     proposer::{Base, Proposer},
 };
-use crate::{Client, PublishError};
-use shelf_format::feed::{Entry, FeedSecret, Link, PAGE_ENTRIES_MAX, Page, Pointer};
+use crate::{Client, PublishError, feeds::ENTRIES_MAX};
+use shelf_format::feed::{Entry, FeedSecret, HEADS_MAX, Link, PAGE_ENTRIES_MAX, Page, Pointer};
 use shelf_net::time::{Instant, sleep};
 
 /// A poster whose announcement has failed this often gives up.
 const ATTEMPTS_MAX: u32 = 16;
-/// A post that is among this many newest entries is not added again.
-const RECENT_ENTRIES: u64 = PAGE_ENTRIES_MAX as u64;
 /// How long a post waits for a page that gives no answer, and how often it asks again.
 const PAGE_PATIENCE: Duration = Duration::from_secs(60);
 const PAGE_RETRY: Duration = Duration::from_secs(2);
@@ -25,6 +24,8 @@ pub(super) struct Attempts<'a> {
     client: &'a Client,
     secret: &'a FeedSecret,
     posts: &'a [Post],
+    /// The reporter vouches that entries which cannot be read do not matter.
+    despite_gaps: bool,
     /// The feed as it was last read.
     pub(super) history: History,
     /// The order and its entries. A repeated post needs none.
@@ -41,6 +42,7 @@ impl<'a> Attempts<'a> {
         client: &'a Client,
         secret: &'a FeedSecret,
         posts: &'a [Post],
+        despite_gaps: bool,
     ) -> Result<(Self, Base), PostError> {
         if !(1..=PAGE_ENTRIES_MAX).contains(&posts.len()) {
             return Err(PostError::Entries);
@@ -49,21 +51,21 @@ impl<'a> Attempts<'a> {
         client.has_pass().then_some(()).ok_or(PublishError::NoPass)?;
         let base = Base::of(secret, Delivery::new(client, secret).peek().await?)?;
         let history = History::default();
-        let mut this =
-            Self { client, secret, posts, history, paid: None, draft: None, announced_from: None };
-        this.read(&base.pointer).await?;
+        let mut this = Self {
+            client,
+            secret,
+            posts,
+            despite_gaps,
+            history,
+            paid: None,
+            draft: None,
+            announced_from: None,
+        };
+        this.read(&base).await?;
         Ok((this, base))
     }
 
-    /// Copies cost room for good, so a post that is sure to fail must fail here.
     pub(super) async fn order(&self, base: &Base) -> Result<PlannedPosts<'a>, PostError> {
-        check_corrections(self.posts.iter().map(|post| post.replaces), base.pointer.last())?;
-        let is_short =
-            |entry| self.posts.iter().any(|it| it.repeats(entry) && !it.is_met_by(entry));
-        let short = self.history.entries.iter().rfind(|(at, it)| is_short(it) && self.stands(*at));
-        if let (Some((number, _)), None) = (short, self.find_own()) {
-            return Err(PostError::FewerCopies(*number));
-        }
         PlannedPosts::new(self.client, self.secret, self.posts, base).await
     }
 
@@ -71,7 +73,8 @@ impl<'a> Attempts<'a> {
     pub(super) async fn pay(&mut self, base: &Base) -> Result<(), PostError> {
         let placed = self.order(base).await?.place().await?;
         let entry = |(post, (keys, size)): (&Post, _)| Entry {
-            replaces: post.replaces,
+            replaces: post.replaced_number(),
+            replaced_mark: post.replaces.and_then(|it| it.mark),
             ..Entry::new(post.title.clone(), keys, size)
         };
         let entries = self.posts.iter().zip(placed.stories().await?).map(entry).collect();
@@ -105,33 +108,40 @@ impl<'a> Attempts<'a> {
         Err(PostError::Contended)
     }
 
-    /// Finds the posts in `base` under numbers of their own, or else sees to it that `draft` adds them.
+    /// Finds the posts in `base`, or else sees to it that `draft` adds them.
     async fn prepare(&mut self, base: &Base) -> Result<Option<Posted>, PostError> {
         let pointer = &base.pointer;
         if self.draft.as_ref().is_some_and(|(.., built_on)| built_on == pointer) {
             return Ok(None);
         }
-        self.read(pointer).await?;
-        let own = self.find_own();
-        let is_alone = |number| self.history.at(number).nth(1).is_none();
-        if own.is_some_and(|own| (own.number..).take(self.posts.len()).all(is_alone)) {
-            return Ok(own);
+        if self.history.pointer != *pointer {
+            self.read(base).await?;
+        }
+        let own = self.history.find(self.posts);
+        if let Some(places) = &own
+            && !self.must_move(places).await?
+        {
+            // Only a new page takes these links out of the notice, and too many would spoil the feed.
+            if pointer.merged.len() >= 2 * HEADS_MAX {
+                return Err(PostError::Tangled(self.history.entries[places[0]].0));
+            }
+            return Ok(Some(self.history.posted(places[0])));
         }
         if self.paid.is_none() {
             self.pay(base).await?;
         }
         let (placed, entries) = self.paid.as_ref().expect("it has just been paid for");
-        check_corrections(entries.iter().map(|entry| entry.replaces), pointer.last())?;
         placed.check_cost(base)?;
         let mut entries = entries.clone();
-        for (at, entry) in (0..).zip(&mut entries) {
-            let mut replaced = entry.replaces.into_iter().flat_map(|it| self.history.at(it));
-            entry.replaced_mark =
-                replaced.next().filter(|_| replaced.next().is_none()).map(Entry::mark);
-            // The other entry with its number may have been confirmed.
-            if let Some(number) = own.map(|own| own.number + at) {
-                let old = self.history.at(number).find(|it| it.is_like(entry));
-                entry.moved_from = old.and_then(|it| it.moved_from).or(Some(number));
+        if let Some(places) = own {
+            for (entry, at) in entries.iter_mut().zip(places) {
+                let (number, old) = &self.history.entries[at];
+                (entry.replaces, entry.replaced_mark) = (old.replaces, old.replaced_mark);
+                entry.moved_from = old.moved_from.or(Some(*number));
+            }
+        } else {
+            for (entry, old) in entries.iter_mut().zip(self.history.check_new(self.posts)?) {
+                entry.replaced_mark = old.map(Entry::mark).or(entry.replaced_mark);
             }
         }
         // If the newest page cannot be found, the new one only links to it. Otherwise whoever
@@ -143,88 +153,59 @@ impl<'a> Attempts<'a> {
         Ok(None)
     }
 
-    /// Reads the recent entries, and all that an earlier announcement could be among. A page that
-    /// gives no answer may hold the posts, so it is waited for.
-    async fn read(&mut self, pointer: &Pointer) -> Result<(), PostError> {
-        let recent = pointer.last().saturating_sub(RECENT_ENTRIES) + 1;
-        let announced = self.announced_from.unwrap_or(u64::MAX);
-        let (mut from, started) = (recent.min(announced), Instant::now());
-        let mut is_fresh =
-            self.history.pointer == *pointer && self.history.is_whole_from(announced);
+    /// An entry gives up a number that it shares only if this home began to post it there, and never
+    /// saw that confirmed. The other entry may have been.
+    async fn must_move(&self, places: &[usize]) -> Result<bool, PostError> {
+        let ticket = page_ticket(self.secret, self.posts, self.history.entries[places[0]].0 - 1);
+        let is_shared = places.iter().any(|at| self.history.versions[*at].label.mark.is_some());
+        Ok(is_shared && self.client.has_checkpoint(ticket).await?)
+    }
+
+    /// Reads all the entries that followers keep, and refuses posts that they rule out. Copies cost
+    /// room for good, so that comes first. A page that gives no answer is waited for.
+    async fn read(&mut self, base: &Base) -> Result<(), PostError> {
+        let kept = base.pointer.last().saturating_sub(ENTRIES_MAX as u64) + 1;
+        let named = self.posts.iter().filter_map(Post::replaced_number).chain(self.announced_from);
+        let (from, started) = (named.fold(kept, u64::min).max(1), Instant::now());
         loop {
-            if !is_fresh {
-                self.history = History::read(self.client, pointer, from).await;
+            base.read(self.client, self.secret, &mut self.history, from).await;
+            let own = self.history.find(self.posts);
+            let first = own.as_ref().map(|places| self.history.entries[places[0]].0);
+            // What this very command got in is posted, whatever has followed it.
+            let is_own_work = self.draft.is_some() && first >= self.announced_from;
+            if let Some(places) = own.as_ref().filter(|_| !is_own_work) {
+                self.history.check_standing(places)?;
             }
-            let own = self.find_own().map(|it| it.number);
-            let link = own.and_then(|own| self.history.missing_link(own));
-            let is_plain = self.posts.iter().all(|post| post.replaces.is_none());
-            match (own, link) {
-                // Another branch may have its number too.
-                (Some(own), _) if own < from => from = own,
-                (Some(_), _) if is_plain && self.history.in_doubt < own => {
-                    return self.check_repeat();
-                }
-                _ if self.history.in_doubt.is_some() => {
-                    if self.client.carrier().awake_since(started) >= PAGE_PATIENCE {
-                        return Err(PostError::Unread);
-                    }
-                    sleep(PAGE_RETRY).await;
-                }
-                (_, Some(link)) => from = link,
-                _ if own.is_some() || self.history.is_whole_from(announced) => return Ok(()),
-                _ => return Err(PostError::Unconfirmed),
+            // Only an entry with a higher number can replace one that corrects nothing.
+            let is_plain = |at: &usize| self.history.entries[*at].1.replaces.is_none();
+            let matters_from = first.filter(|_| own.iter().flatten().all(is_plain)).or(Some(0));
+            let is_in_doubt = self.history.in_doubt >= matters_from;
+            if is_in_doubt && self.client.carrier().awake_since(started) < PAGE_PATIENCE {
+                sleep(PAGE_RETRY).await;
+                continue;
             }
-            is_fresh = false;
+            return match (self.history.gap.filter(|gap| Some(*gap) >= matters_from), own) {
+                (Some(gap), _) if !self.despite_gaps => Err(PostError::Gap(gap)),
+                (Some(gap), None) if self.announced_from.is_some_and(|it| it <= gap) => {
+                    Err(PostError::Unconfirmed)
+                }
+                (_, None) => self.history.check_new(self.posts).map(drop),
+                (_, Some(places)) => {
+                    let mut found =
+                        places.iter().map(|at| &self.history.entries[*at]).zip(self.posts);
+                    let short = found.find(|((_, entry), post)| entry.keys.len() < post.copies);
+                    short.map_or(Ok(()), |((number, _), _)| Err(PostError::FewerCopies(*number)))
+                }
+            };
         }
     }
 
-    /// Followers would not take a repeat of a corrected entry for news.
-    fn check_repeat(&self) -> Result<(), PostError> {
-        let number = self.find_own().map_or(0, |it| it.number);
-        let old = self.history.at(number).find(|it| self.posts[0].is_met_by(it));
-        let corrects = |it: &&(u64, Entry)| old.is_some_and(|old| it.1.corrects(old, number));
-        let later =
-            self.history.entries.iter().filter(|it| it.0 >= number + self.posts.len() as u64);
-        match later.rev().find(corrects) {
-            Some((by, _)) if !self.has_announced(number) => {
-                Err(PostError::Corrected { number, by: *by })
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// What this very command got in is posted, whatever has followed it.
-    fn has_announced(&self, number: u64) -> bool {
-        self.announced_from.is_some_and(|from| number >= from)
-    }
-
-    /// Whether entry `number` counts as an earlier post of the same thing.
-    fn stands(&self, number: u64) -> bool {
-        self.has_announced(number) || !self.history.is_superseded(number)
-    }
-
-    /// Where the posts are in the feed as it was last read.
-    pub(super) fn find_own(&self) -> Option<Posted> {
-        let is_at = |(at, post): (u64, &Post)| self.history.at(at).any(|it| post.is_met_by(it));
-        let is_own = |(first, entry): &&(u64, Entry)| {
-            self.posts[0].is_met_by(entry)
-                && (*first..).zip(self.posts).all(is_at)
-                && self.stands(first + self.posts.len() as u64 - 1)
-        };
-        let (number, entry) = self.history.entries.iter().rev().find(is_own)?;
-        Some(Posted { number: *number, edition: entry.edition })
+    /// Whether the feed had the posts when it was last read.
+    pub(super) fn is_repeat(&self) -> bool {
+        self.history.find(self.posts).is_some()
     }
 
     pub(super) fn placed(&self) -> Option<&Placed<'a>> {
         self.paid.as_ref().map(|(placed, _)| placed)
     }
-}
-
-/// Refuses a correction of an entry that would not come before it.
-fn check_corrections(
-    replaces: impl Iterator<Item = Option<u64>>,
-    last: u64,
-) -> Result<(), PostError> {
-    let missing = |(before, old): (u64, Option<u64>)| old.filter(|old| !(1..=before).contains(old));
-    (last..).zip(replaces).find_map(missing).map_or(Ok(()), |old| Err(PostError::NoSuchEntry(old)))
 }

@@ -15,7 +15,8 @@ use crate::{Client, PublishError, feeds::ENTRIES_MAX};
 /// Only closings that cross each other need more than one.
 const ATTEMPTS_MAX: usize = 8;
 
-/// A closing that is yet to be made. Nothing that is posted after the look at the feed gets in.
+/// A closing that is yet to be made. Nothing that is posted after the look at the feed gets in. So
+/// unless its owner has named the last entry, it fails if there is such a post.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Closing {
     /// The last entry that the owner stands by.
@@ -24,6 +25,19 @@ pub struct Closing {
     pub last: u64,
     /// The feed's heads, highest first, and then the pins that a post would merge too.
     seen: Vec<Notice>,
+    /// Whether the owner means to stand by every entry.
+    is_of_all: bool,
+}
+
+/// What a closing stands by.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Endorsed {
+    /// With their numbers, as far as they can be read.
+    pub entries: Vec<(u64, Entry)>,
+    /// It may stand by more, up to this number, which could not be read.
+    pub gap: Option<u64>,
+    /// The branches that it has no room for, and so disowns.
+    pub branches_left_out: usize,
 }
 
 impl Closing {
@@ -39,8 +53,8 @@ impl Closing {
             return Err(PostError::Unknown);
         }
         let seen = delivery.put(|_| Step::Look).await?.notices;
-        let mut this = Self { number: 0, last: 0, seen };
-        this.last = this.contents(secret).iter().map(Pointer::last).max().unwrap_or(0);
+        let mut this = Self { number: 0, last: 0, seen, is_of_all: trusted.is_none() };
+        this.last = this.contents(secret).0.iter().map(Pointer::last).max().unwrap_or(0);
         // No later closing may stand by more than the earlier ones did.
         let most = this.earlier().and_then(|it| it.closed).unwrap_or(u64::MAX);
         this.number = trusted.unwrap_or(this.last).min(most);
@@ -48,22 +62,34 @@ impl Closing {
         Ok(this)
     }
 
-    /// The entries that it stands by, of the newest that followers keep, as far as they can be read.
-    pub(in crate::feeds) async fn entries(
+    /// It reads only the newest entries, which followers keep.
+    pub(in crate::feeds) async fn endorsed(
         &self,
         client: &Client,
         secret: &FeedSecret,
-    ) -> Vec<(u64, Entry)> {
-        let (from, mut common) = (self.last.saturating_sub(ENTRIES_MAX as u64) + 1, None::<Vec<_>>);
-        for pointer in self.contents(secret).iter().filter(|_| self.number > 0) {
-            let mut own = History::read(client, pointer, from).await.entries;
-            own.retain(|(number, entry)| {
-                let is_it = |it: &(u64, Entry)| it.0 == *number && it.1.is_same(entry);
-                *number <= self.number && common.as_ref().is_none_or(|all| all.iter().any(is_it))
-            });
-            common = Some(own);
+    ) -> Endorsed {
+        let from = self.last.saturating_sub(ENTRIES_MAX as u64) + 1;
+        let ((contents, branches_left_out), mut all) = (self.contents(secret), Vec::new());
+        for pointer in contents.iter().filter(|_| self.number > 0) {
+            let mut history = History::default();
+            history.read(client, &secret.address(), &self.seen, pointer, from).await;
+            all.push(history);
         }
-        common.unwrap_or_default()
+        let mut endorsed = Endorsed { branches_left_out, ..Endorsed::default() };
+        for (at, history) in all.iter().enumerate() {
+            let stands = |(number, entry): &&(u64, Entry)| {
+                let has = |it: &History| it.at(*number).any(|(_, it)| it.is_same(entry));
+                *number <= self.number
+                    && !all[..at].iter().any(has)
+                    && all.iter().all(|it| has(it) || it.gap >= Some(*number))
+            };
+            endorsed.entries.extend(history.entries.iter().filter(stands).cloned());
+            let older =
+                history.entries.first().filter(|it| from > 1 && it.0 > 1).map(|it| it.0 - 1);
+            endorsed.gap = endorsed.gap.max(history.gap.max(older).map(|it| it.min(self.number)));
+        }
+        endorsed.entries.sort_by_key(|it| it.0);
+        endorsed
     }
 
     pub(in crate::feeds) async fn make(
@@ -90,13 +116,20 @@ impl Closing {
         secret: &FeedSecret,
         delivery: &mut Delivery<'_>,
     ) -> Result<Posted, PostError> {
-        let (editions, contents) = (delivery.editions, self.contents(secret));
+        let (editions, contents) = (delivery.editions, self.contents(secret).0);
         // A repeat keeps the content of the closing before it, so that the two cannot disagree.
         let own = |moment| match (editions.next(moment), self.earlier()) {
             (edition, _) if self.number == 0 => secret.closing(edition, 0, &Pointer::default()),
             (edition, Some(earlier)) => secret.closing_like(edition, self.number, earlier),
-            (edition, None) => secret.closing(edition, self.number, &contents[0]),
+            (edition, None) => {
+                let closing = secret.closing(edition, self.number, &contents[0]);
+                if self.is_of_all { secret.only_after(&self.seen, closing) } else { closing }
+            }
         };
+        // Seats check this too, but a single one that lags would let the closing in.
+        if self.is_of_all && delivery.peek().await?.iter().any(|it| own(0).has_missed(it)) {
+            return Err(PostError::Changed);
+        }
         for _ in 0..ATTEMPTS_MAX {
             let answer = delivery.put(|moment| Step::Close(own(moment))).await?;
             let (sent, closings) = (own(answer.moment), answer.notices.iter());
@@ -112,6 +145,9 @@ impl Closing {
                     delivery.vouchers.insert(0, client.voucher(subject).await?);
                 }
                 Outcome::Full => return Err(PostError::Full),
+                _ if answer.notices.iter().any(|it| sent.has_missed(it)) => {
+                    return Err(PostError::Changed);
+                }
                 Outcome::Refused if self.number == 0 || closings.all(|it| it.is_alike(&sent)) => {}
                 _ => return Err(PostError::Changed),
             }
@@ -124,13 +160,14 @@ impl Closing {
         self.seen.first().filter(|it| it.closed.is_some())
     }
 
-    /// What each earlier closing leads followers to, or else the one way to all open branches.
-    fn contents(&self, secret: &FeedSecret) -> Vec<Pointer> {
+    /// What each earlier closing leads followers to, or else the one way to all open branches, and
+    /// how many of those it has no room for.
+    fn contents(&self, secret: &FeedSecret) -> (Vec<Pointer>, usize) {
         let (heads, pins) = self.seen.split_at(heads(&self.seen).len());
         let open = |it: &Notice| it.open(&secret.address()).ok();
         let opened = Vec::from_iter(heads.iter().filter_map(open));
         if self.earlier().is_some() {
-            return opened;
+            return (opened, 0);
         }
         // A closing is free only while it takes little more room than one head.
         let shorten = |link: &mut Link| link.keys = link.keys[0].clone().into();
@@ -140,11 +177,12 @@ impl Closing {
             .flat_map(|it| it.newest.iter_mut().chain(&mut it.mirrored))
             .for_each(shorten);
         let mut all = Pointer::merging([&opened[..], &pinned].concat());
-        // Each branch's newest page leads to its others.
-        let newest = Vec::from_iter(opened.iter().chain(&pinned).flat_map(|it| &it.newest));
-        all.merged.sort_by_key(|link| newest.iter().all(|it| it.keys[0] != link.keys[0]));
-        all.merged.truncate(2 * HEADS_MAX - 1);
+        // A branch's newest page leads to its mirrored ones, so those go first.
+        let tips = opened.iter().chain(&pinned).flat_map(|it| it.newest.iter().chain(&it.merged));
+        let is_tip = |link: &Link| tips.clone().any(|it| it.keys[0] == link.keys[0]);
+        all.merged.sort_by_key(|link| !is_tip(link));
+        let left_out = all.merged.split_off(all.merged.len().min(2 * HEADS_MAX - 1));
         all.merged.iter_mut().for_each(shorten);
-        vec![all]
+        (vec![all], left_out.iter().filter(|it| is_tip(it)).count())
     }
 }

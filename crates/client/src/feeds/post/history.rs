@@ -1,8 +1,8 @@
 //! Reads a feed's pages for its owner, from the newest back.
 
-use std::collections::BTreeSet;
-
-use shelf_format::feed::{Entry, Link, PAGE_BYTES_MAX, PAGE_ENTRIES_MAX, Page, Pointer};
+use shelf_format::feed::{
+    Address, Entry, Headlines, Link, Notice, PAGE_BYTES_MAX, Page, Pointer, Version, versions,
+};
 
 use crate::{Client, FetchError};
 
@@ -19,10 +19,14 @@ pub(super) struct History {
     pub(super) newest: Option<Page>,
     /// By rising number. A fork gives one number to several.
     pub(super) entries: Vec<(u64, Entry)>,
-    /// The last number of a page that was left out, and may be there after all.
+    /// One for each of `entries`.
+    pub(super) versions: Vec<Version>,
+    /// Entries up to this number may be missing, since a page could not be read.
+    pub(super) gap: Option<u64>,
+    /// The last number of such a page that gave no answer, and may well come at another try.
     pub(super) in_doubt: Option<u64>,
-    /// The lowest entry that was looked for.
-    pub(super) from: u64,
+    /// The pages that were read.
+    pages: Vec<(Link, Page)>,
 }
 
 /// Why a page was not read.
@@ -34,90 +38,91 @@ enum Unread {
 }
 
 impl History {
-    /// Reads back to entry `from`, or as far as pages can be found.
-    pub(super) async fn read(client: &Client, pointer: &Pointer, from: u64) -> Self {
-        let mut history = Self { pointer: pointer.clone(), from, ..Self::default() };
+    /// Reads back to entry `from`, or as far as pages can be found. It fetches no page that it has.
+    /// The headlines of `notices` stand in for pages that are gone.
+    pub(super) async fn read(
+        &mut self,
+        client: &Client,
+        address: &Address,
+        notices: &[Notice],
+        pointer: &Pointer,
+        from: u64,
+    ) {
+        let known = std::mem::take(self).pages;
         let mut links = Vec::from_iter(pointer.merged.iter().chain(&pointer.newest).cloned());
         let (mut mirrored, mut tried) = (pointer.mirrored.clone(), Vec::new());
-        while let Some(link) = links.pop().filter(|_| tried.len() < PAGES_MAX) {
+        while let Some(link) = links.pop() {
             if link.number < from || tried.contains(&link.keys[0]) {
                 continue;
             }
+            if tried.len() == PAGES_MAX {
+                self.gap = self.gap.max(Some(link.number));
+                continue;
+            }
             tried.push(link.keys[0].clone());
-            let page = match read(client, &link).await {
+            let fetched = match known.iter().find(|it| it.0 == link) {
+                Some((_, page)) => Ok(page.clone()),
+                None => read(client, &link).await,
+            };
+            let page = match fetched.map_err(|why| (why, headlines_of(&link, address, notices))) {
                 Ok(page) => page,
-                Err(unread) => {
-                    let doubt = (unread == Unread::Unanswered).then_some(link.number);
-                    history.in_doubt = history.in_doubt.max(doubt);
+                Err((Unread::Absent, Some(headlines))) if headlines.is_whole => {
+                    let Headlines { name, first, entries, .. } = headlines;
+                    self.gap = self.gap.max((first > from).then_some(first - 1));
+                    let earlier = (first > 1).then(|| link.clone());
+                    Page { name, first, entries, earlier, mirrored: None, merged: Vec::new() }
+                }
+                Err((why, headlines)) => {
+                    self.gap = self.gap.max(Some(link.number));
+                    let doubt = (why == Unread::Unanswered).then_some(link.number);
+                    self.in_doubt = self.in_doubt.max(doubt);
+                    headlines.inspect(|it| self.add(it.first, &it.entries));
                     // Followers go on from there too.
                     links.extend(mirrored.take_if(|it| it.number < link.number));
                     continue;
                 }
             };
-            for (number, entry) in page.numbered() {
-                if !history.at(number).any(|it| it.is_same(entry)) {
-                    let place = history.entries.partition_point(|it| it.0 <= number);
-                    history.entries.insert(place, (number, entry.clone()));
-                }
-            }
+            self.add(page.first, &page.entries);
             links.extend(page.merged.iter().cloned());
             links.extend(page.earlier.clone().filter(|_| page.first > from));
             mirrored = page.mirrored.clone().or(mirrored);
             if Some(&link) == pointer.newest.as_ref() {
-                history.newest = Some(page);
+                self.newest = Some(page.clone());
+            }
+            match page.earlier.as_ref() == Some(&link) {
+                true => links.extend(mirrored.take_if(|it| it.number < link.number)),
+                false => self.pages.push((link, page)),
             }
         }
-        let mut moved = history.entries.clone();
+        let mut moved = self.entries.clone();
         moved.retain(|(_, it)| it.moved_from.is_some());
-        history
-            .entries
-            .retain(|(at, old)| !moved.iter().any(|(to, it)| it.is_move_of(*to, old, *at)));
-        history
+        self.entries.retain(|(at, old)| !moved.iter().any(|(to, it)| it.is_move_of(*to, old, *at)));
+        self.versions = versions(&Vec::from_iter(self.entries.iter().map(|it| (it.0, &it.1))));
+        self.pointer = pointer.clone();
     }
 
-    /// The entries with this number.
-    pub(super) fn at(&self, number: u64) -> impl Iterator<Item = &Entry> {
+    /// The entries with this number, each with its place.
+    pub(super) fn at(&self, number: u64) -> impl Iterator<Item = (usize, &Entry)> {
         let from = self.entries.partition_point(|it| it.0 < number);
-        self.entries[from..].iter().take_while(move |it| it.0 == number).map(|it| &it.1)
+        (from..)
+            .zip(self.entries[from..].iter().take_while(move |it| it.0 == number).map(|it| &it.1))
     }
 
-    /// Whether it has every entry from number `from` on. A number may be left by one that has moved.
-    pub(super) fn is_whole_from(&self, from: u64) -> bool {
-        let is_left = |number| {
-            self.entries
-                .iter()
-                .any(|(to, it)| it.moved_from.is_some_and(|at| (at..*to).contains(&number)))
-        };
-        let last = self.pointer.last();
-        last.saturating_sub(from) <= (PAGES_MAX * PAGE_ENTRIES_MAX) as u64
-            && (from..=last).all(|it| self.at(it).next().is_some() || is_left(it))
-    }
-
-    /// Whether entry `number` is a correction that a later one of the same story has replaced.
-    pub(super) fn is_superseded(&self, number: u64) -> bool {
-        let original = self.original(number);
-        original != number
-            && self.entries.iter().any(|(it, _)| *it > number && self.original(*it) == original)
-    }
-
-    /// The lowest entry, of those not looked for, that may join correction `number` to a later one.
-    pub(super) fn missing_link(&self, number: u64) -> Option<u64> {
-        let corrections =
-            self.entries.iter().filter(|it| it.0 >= number && it.1.replaces.is_some());
-        let originals = BTreeSet::from_iter(corrections.map(|(it, _)| self.original(*it)));
-        let is_open = self.original(number) != number && !self.is_superseded(number);
-        // What the lowest corrects matters only once another has led below it.
-        let is_unread = |it: &u64| *it < self.from && self.at(*it).next().is_none();
-        originals.into_iter().skip(1).find(|it| is_open && is_unread(it))
-    }
-
-    /// The earliest known entry that `number` corrects, through any number of corrections.
-    fn original(&self, mut number: u64) -> u64 {
-        while let Some(old) = { self.at(number).find_map(|it| it.replaces) } {
-            number = old;
+    fn add(&mut self, first: u64, entries: &[Entry]) {
+        for (number, entry) in (first..).zip(entries) {
+            if !self.at(number).any(|(_, it)| it.is_same(entry)) {
+                let place = self.entries.partition_point(|it| it.0 <= number);
+                self.entries.insert(place, (number, entry.clone()));
+            }
         }
-        number
     }
+}
+
+fn headlines_of(link: &Link, address: &Address, notices: &[Notice]) -> Option<Headlines> {
+    let leads_there =
+        |it: &&Notice| it.open(address).is_ok_and(|it| it.newest.as_ref() == Some(link));
+    let mut all = notices.iter().filter(leads_there).filter_map(|it| it.headlines(address));
+    all.find(|it| it.last() == link.number)
 }
 
 async fn read(client: &Client, link: &Link) -> Result<Page, Unread> {

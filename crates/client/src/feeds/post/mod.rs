@@ -11,13 +11,14 @@ mod delivery;
 mod history;
 mod order;
 mod proposer;
+mod repeats;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use shelf_format::{
     FileKey,
-    feed::{COPIES_MAX, Entry, FeedId, FeedSecret, PAGE_ENTRIES_MAX, TITLE_BYTES_MAX},
+    feed::{COPIES_MAX, Entry, FeedId, FeedSecret, Label, PAGE_ENTRIES_MAX, TITLE_BYTES_MAX},
     printable::is_blank,
 };
 use shelf_net::wire;
@@ -28,18 +29,22 @@ use self::{
     history::History,
     proposer::{Base, Proposer},
 };
-pub use self::{closing::Closing, order::Preview};
+pub use self::{
+    closing::{Closing, Endorsed},
+    order::Preview,
+};
 use crate::{Client, FetchError, PublishError};
-/// A preview looks this far back for the entry that a post corrects.
-const SEARCHED_ENTRIES: u64 = 200;
+
+/// An owner is shown this many of the newest entries.
+const LISTED_ENTRIES: u64 = 200;
 
 /// An entry to add.
 #[derive(Clone)]
 pub struct Post {
     pub title: String,
     pub key: FileKey,
-    /// The number of an earlier entry that this one corrects.
-    pub replaces: Option<u64>,
+    /// The entry that this one corrects, which must be its story's newest version.
+    pub replaces: Option<Label>,
     /// With more than 1, the story is published again until it has so many independent copies.
     pub copies: usize,
 }
@@ -66,7 +71,30 @@ pub enum PostError {
     #[error("one step can add 1 to {PAGE_ENTRIES_MAX} entries")]
     Entries,
     #[error("the feed has no entry {0}")]
-    NoSuchEntry(u64),
+    NoSuchEntry(Label),
+    #[error(
+        "several entries have that number, so nothing was posted. Say which one this corrects: {}",
+        Vec::from_iter(.0.iter().map(|(label, title)| format!("{label} for \"{title}\""))).join(", or ")
+    )]
+    Shared(Vec<(Label, String)>),
+    #[error(
+        "entry {label} has been corrected already, so nothing was posted. The story's newest \
+         version is entry {newest}, \"{title}\". To change it, post a correction of entry {newest}"
+    )]
+    Outdated { label: Label, newest: Label, title: String },
+    #[error("one of these is entry {0} already, so nothing was posted")]
+    PartlyPosted(u64),
+    #[error(
+        "this is entry {0} already, but the feed has too many branches to confirm that. The next \
+         new post joins them"
+    )]
+    Tangled(u64),
+    #[error(
+        "some of the feed's entries up to number {0} cannot be read just now, so nothing was \
+         posted: this could repeat one, or undo a correction. Try again later. If they are lost \
+         and you know that this post is new, add --despite-gaps"
+    )]
+    Gap(u64),
     #[error(
         "this is entry {0} already, with fewer copies. To add copies, post it as a correction of \
          that entry"
@@ -76,7 +104,7 @@ pub enum PostError {
         "this is entry {number} already, and entry {by} corrects it, so nothing was posted. To \
          bring it back, post it as a correction of entry {by}"
     )]
-    Corrected { number: u64, by: u64 },
+    Corrected { number: u64, by: Label },
     #[error("the feed is closed. Create a new one")]
     Closed,
     #[error(
@@ -87,7 +115,7 @@ pub enum PostError {
     Newer,
     #[error("too few of the network's servers answer, so nothing was posted. Try again later")]
     NoQuorum,
-    #[error("the feed's latest entries cannot be read just now, so nothing was posted. Try again")]
+    #[error("the feed's latest entries cannot be read just now. Try again")]
     Unread,
     #[error("too many machines are posting to this feed, so nothing was posted. Try again")]
     Contended,
@@ -108,7 +136,8 @@ pub enum PostError {
     #[error("this network has no entries of the feed. Closing it all the same takes a pass")]
     Unknown,
     #[error(
-        "someone else with the feed's secret has just changed it. Look at it and close it again"
+        "another machine has posted to the feed or closed it since it was read. Close it again, to \
+         see what it holds now. If a thief keeps posting, name your last entry with --after"
     )]
     Changed,
     #[error("cannot read the story")]
@@ -136,11 +165,12 @@ impl Poster {
         secret: &FeedSecret,
         posts: Vec<Post>,
         may_stand_out: bool,
+        despite_gaps: bool,
     ) -> Result<Posted, PostError> {
         let client = self.client.standing_out(may_stand_out);
         let _pace = client.carrier().steady_pace();
-        let (mut attempts, base) = Attempts::begin(&client, secret, &posts).await?;
-        if attempts.find_own().is_none() {
+        let (mut attempts, base) = Attempts::begin(&client, secret, &posts, despite_gaps).await?;
+        if !attempts.is_repeat() {
             attempts.pay(&base).await?;
         }
         let mut turn = self.turn(secret).lock_owned().await;
@@ -160,20 +190,22 @@ impl Poster {
         &self,
         secret: &FeedSecret,
         post: &Post,
+        despite_gaps: bool,
     ) -> Result<Preview, PostError> {
         // The post that follows would come sooner if its preview did (R23).
         let _pace = self.client.carrier().steady_pace();
         let posts = std::slice::from_ref(post);
-        let (attempts, base) = Attempts::begin(&self.client, secret, posts).await?;
+        let (attempts, base) = Attempts::begin(&self.client, secret, posts, despite_gaps).await?;
         let mut preview = attempts.order(&base).await?.preview();
-        if attempts.find_own().is_some() {
+        if attempts.is_repeat() {
             preview.plan = Default::default();
         }
-        let pointer = &attempts.history.pointer;
-        if let Some(number) = post.replaces.filter(|it| pointer.last() - it < SEARCHED_ENTRIES) {
-            let history = History::read(&self.client, pointer, number).await;
-            preview.corrects = history.at(number).next().map(|entry| entry.title.clone());
-        }
+        let history = &attempts.history;
+        let label =
+            history.find(posts).map_or(post.replaces, |it| history.entries[it[0]].1.corrected());
+        let old =
+            history.entries.iter().find(|(at, it)| label.is_some_and(|own| own.fits(*at, it)));
+        (preview.corrects, preview.gap) = (old.map(|(_, it)| it.title.clone()), history.gap);
         Ok(preview)
     }
 
@@ -181,13 +213,19 @@ impl Poster {
         &self,
         secret: &FeedSecret,
     ) -> Result<Vec<(u64, Entry)>, PostError> {
-        let pointer = Base::of(secret, Delivery::new(&self.client, secret).peek().await?)?.pointer;
-        let from = pointer.last().saturating_sub(SEARCHED_ENTRIES) + 1;
-        let history = History::read(&self.client, &pointer, from).await;
-        if history.in_doubt.is_some() && history.newest.is_none() {
+        let base = Base::of(secret, Delivery::new(&self.client, secret).peek().await?)?;
+        let from = base.pointer.last().saturating_sub(LISTED_ENTRIES) + 1;
+        let mut history = History::default();
+        base.read(&self.client, secret, &mut history, from).await;
+        if history.gap.is_some() && history.newest.is_none() {
             return Err(PostError::Unread);
         }
-        Ok(history.entries.into_iter().filter(|(number, _)| *number >= from).collect())
+        let is_first = |at: usize, (number, entry): &(u64, Entry)| {
+            history.at(*number).all(|(other, it)| other >= at || !it.is_like(entry))
+        };
+        let listed =
+            history.entries.iter().enumerate().filter(|(at, it)| it.0 >= from && is_first(*at, it));
+        Ok(listed.map(|(_, it)| it.clone()).collect())
     }
 
     fn turn(&self, secret: &FeedSecret) -> PostLock {
@@ -212,20 +250,14 @@ impl Post {
         if (1..=COPIES_MAX).contains(&self.copies) { Ok(()) } else { Err(PostError::Copies) }
     }
 
-    /// Whether `entry` is all that this post asks for.
-    fn is_met_by(&self, entry: &Entry) -> bool {
-        self.repeats(entry) && entry.keys.len() >= self.copies
-    }
-
-    fn repeats(&self, entry: &Entry) -> bool {
-        entry.title.trim() == self.title.trim()
-            && (&entry.keys[0], entry.replaces) == (&self.key, self.replaces)
+    fn replaced_number(&self) -> Option<u64> {
+        self.replaces.map(|it| it.number)
     }
 }
 
 /// A name that the same posts to the same feed always get, and that only its secret can work out.
 fn poster_name(secret: &FeedSecret, posts: &[Post]) -> [u8; 16] {
-    let asked = posts.iter().map(|it| (&it.title, it.key.expose_text(), it.replaces));
+    let asked = posts.iter().map(|it| (&it.title, it.key.expose_text(), it.replaced_number()));
     let ticket = copies::ticket(secret, &wire::encode(&asked.collect::<Vec<_>>()), 1);
     *ticket.first_chunk().expect("a name is shorter")
 }

@@ -33,6 +33,8 @@ pub struct Preview {
     pub story: About,
     /// The title of the entry that it corrects, if that could be read.
     pub corrects: Option<String>,
+    /// Entries up to this number could not be read. See [`crate::Feeds::despite_gaps`].
+    pub gap: Option<u64>,
 }
 
 /// An order that the allowance covers in full. Dropping it keeps what it has paid for.
@@ -63,7 +65,12 @@ impl<'a> PlannedPosts<'a> {
 
     /// Of the first post, without the title that it corrects.
     pub(super) fn preview(self) -> Preview {
-        Preview { story: self.stories[0].about().clone(), corrects: None, plan: self.plan }
+        Preview {
+            story: self.stories[0].about().clone(),
+            corrects: None,
+            gap: None,
+            plan: self.plan,
+        }
     }
 
     pub(super) async fn place(self) -> Result<Placed<'a>, PostError> {

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, ops::Range, time::Duration};
 
 use shelf_format::{
-    feed::{FeedSecret, Notice, Page, Pointer},
+    feed::{FeedSecret, Notice, Page, Pointer, heads},
     layout::OpenError,
 };
 use shelf_net::{
@@ -12,7 +12,7 @@ use shelf_net::{
     time::{Instant, sleep},
 };
 
-use super::{PostError, delivery::Delivery, order::Placed};
+use super::{PostError, delivery::Delivery, history::History, order::Placed};
 use crate::Client;
 
 /// A poster gives up after so long in line. Only a page of many copies on a slow lane takes longer.
@@ -36,20 +36,38 @@ pub(super) struct Base {
 
 impl Base {
     /// `parents` are highest first.
-    pub(super) fn of(secret: &FeedSecret, parents: Vec<Notice>) -> Result<Self, PostError> {
+    pub(super) fn of(secret: &FeedSecret, mut parents: Vec<Notice>) -> Result<Self, PostError> {
         let open = |parent: &Notice| match parent.open(&secret.address()) {
             _ if parent.closed.is_some() => Err(PostError::Closed),
             Ok(pointer) if parent.round < u64::MAX => Ok(pointer),
             Err(OpenError::Newer) => Err(PostError::Newer),
             _ => Err(PostError::Spoiled),
         };
-        let pointer = Pointer::merging(parents.iter().map(open).collect::<Result<_, _>>()?);
+        let mut opened = parents.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+        let (mut pointer, least) = (Pointer::merging(opened.clone()), heads(&parents).len());
+        // A pin that finds no room stays with its signers, for the next post.
+        while !pointer.can_advance() && parents.len() > least {
+            parents.pop();
+            opened.pop();
+            pointer = Pointer::merging(opened.clone());
+        }
         if pointer.can_advance() { Ok(Self { parents, pointer }) } else { Err(PostError::Spoiled) }
+    }
+
+    /// Makes `history` that of this state, back to entry `from`.
+    pub(super) async fn read(
+        &self,
+        client: &Client,
+        secret: &FeedSecret,
+        history: &mut History,
+        from: u64,
+    ) {
+        history.read(client, &secret.address(), &self.parents, &self.pointer, from).await;
     }
 
     /// The shares of room that the feed has paid for.
     pub(super) fn shares(&self) -> u8 {
-        shelf_format::feed::heads(&self.parents).into_iter().map(Notice::shares).max().unwrap_or(0)
+        heads(&self.parents).into_iter().map(Notice::shares).max().unwrap_or(0)
     }
 }
 

@@ -15,13 +15,16 @@ use shelf_format::{
 use shelf_sdk::{Keeping, home::Home};
 
 use super::{ask, date};
-use crate::control::feeds::{FeedReply, FeedRequest, LOCKED, StoryRow};
+use crate::control::feeds::{FeedReply, FeedRequest, FollowRow, LOCKED, StoryRow};
 use crate::{
     commands::{HomeArg, keys},
     control::{self, UNEXPECTED},
 };
 
 const UNCONFIRMED: &str = "it may have newer entries, which your couriers are not passing on";
+const INCOMPLETE: &str = "some of its entries cannot be read just now, and may correct the others";
+/// So many fit in one request.
+const LISTED_AT_ONCE: usize = 10_000;
 
 #[derive(clap::Args)]
 pub struct ListArgs {
@@ -74,7 +77,8 @@ pub fn follows(args: ListArgs) -> Result<()> {
     for feed in &feeds {
         let notes = notes([
             feed.front_page.then_some("the network's front page"),
-            feed.checking.then_some("newest entries not read yet"),
+            (feed.checking && !feed.incomplete).then_some("newest entries not read yet"),
+            feed.incomplete.then_some(INCOMPLETE),
             (!feed.found && !feed.checking && !feed.unconfirmed)
                 .then_some("not found: no entry yet, or on another network"),
             feed.unconfirmed.then_some(UNCONFIRMED),
@@ -90,18 +94,37 @@ pub fn follows(args: ListArgs) -> Result<()> {
 pub fn stories(StoriesArgs { list: args, new }: StoriesArgs) -> Result<()> {
     let request = FeedRequest::Stories { only_new: new };
     let home = args.home.locate()?;
-    let FeedReply::Stories(stories, keeping) = ask(&home, request)? else { bail!(UNEXPECTED) };
+    // First, or a feed could catch up in between, and its short list would pass for whole.
     let FeedReply::Follows(feeds, _) = ask(&home, FeedRequest::Follows)? else { bail!(UNEXPECTED) };
-    for feed in feeds.iter().filter(|it| it.unconfirmed) {
-        eprintln!("warning: feed {}: {UNCONFIRMED}", feed.fingerprint);
-    }
+    let FeedReply::Stories(stories, listed, keeping) = ask(&home, request)? else {
+        bail!(UNEXPECTED)
+    };
+    warn_of_missing(&feeds);
     const NONE: &str = "No stories yet. `lanternshelf follows` lists the feeds that are followed.";
     let none = if new { "No new stories so far." } else { NONE };
     explain(keeping, (stories.is_empty() && !args.json).then_some(none));
     if args.json {
-        return write_json(&stories);
+        write_json(&stories)?;
+    } else {
+        stories.iter().try_for_each(|story| writeln!(io::stdout(), "{}", describe(story)))?;
     }
-    stories.iter().try_for_each(|story| Ok(writeln!(io::stdout(), "{}", describe(story))?))
+    io::stdout().flush()?;
+    let mut parts = listed.chunks(LISTED_AT_ONCE);
+    parts.try_for_each(|part| ask(&home, FeedRequest::Listed(part.to_vec())).map(drop))
+}
+
+fn warn_of_missing(feeds: &[FollowRow]) {
+    for feed in feeds {
+        let doubts =
+            [feed.unconfirmed.then_some(UNCONFIRMED), feed.incomplete.then_some(INCOMPLETE)];
+        doubts
+            .iter()
+            .flatten()
+            .for_each(|it| eprintln!("warning: feed {}: {it}", feed.fingerprint));
+    }
+    if feeds.iter().any(|it| it.checking && !it.unconfirmed && !it.incomplete) {
+        eprintln!("Some feeds are not yet read in full. `lanternshelf follows` says which.");
+    }
 }
 
 /// Says why a list is short: the rest is locked, or else it is `empty`.
@@ -129,11 +152,11 @@ fn describe(story: &StoryRow) -> String {
         story.disowned.then_some("DISOWNED by the feed's owner"),
         story.forked.then_some("FORKED: another entry has this number"),
     ]);
-    let StoryRow { fingerprint, number, key, .. } = story;
+    let StoryRow { fingerprint, label, key, .. } = story;
     let (date, size) = (date(story.edition), ByteSize(story.size).display().si());
     let (feed, title) = (printable(&story.feed), printable(&story.title));
     format!(
-        "{date}  {fingerprint} no. {number}  {size}, {notes}\n  Feed:  {feed}\n  Title: {title}\n  Key:   {}\n",
+        "{date}  {fingerprint} no. {label}  {size}, {notes}\n  Feed:  {feed}\n  Title: {title}\n  Key:   {}\n",
         **key
     )
 }

@@ -6,9 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use shelf_client::feeds::Closing;
+use shelf_client::feeds::{Closing, Endorsed};
 use shelf_format::{
-    feed::{Entry, FeedSecret},
+    feed::{FeedSecret, Label},
     printable::{printable, printable_path},
 };
 use shelf_net::lane::Lane;
@@ -45,9 +45,15 @@ pub enum Command {
         /// The title that followers see
         #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
         title: String,
-        /// The number of an earlier entry that this one corrects
+        /// The number of an earlier entry that this one corrects: its story's newest version. If
+        /// two entries share the number, the error says how to name each
         #[arg(long, value_name = "N")]
-        replaces: Option<u64>,
+        replaces: Option<Label>,
+        // Off, since it can bring a withdrawn story back. It gains posts to a feed that has lost a
+        // page for good (journal/one-identity-for-entries.md).
+        /// Post although some of the feed's entries cannot be read, so that a repeat may go unnoticed
+        #[arg(long)]
+        despite_gaps: bool,
         // One by default, since each copy costs the story's size again. Eight outlast an aimed
         // tenth of 1,000 servers with no spare copies: raise it for a story that must stay safe
         // unread in a full fleet (journal/spare-copies.md).
@@ -96,13 +102,23 @@ pub fn run(command: Command) -> Result<()> {
             write_address(&secret)
         }
         Command::Address(feed) => write_address(&feed.read()?),
-        Command::Post { home, feed, title, replaces, copies, dry_run, mut stand_out } => {
+        Command::Post {
+            home,
+            feed,
+            title,
+            replaces,
+            despite_gaps,
+            copies,
+            dry_run,
+            mut stand_out,
+        } => {
             let (home, feed) = (home.locate()?, feed.read()?.expose_text());
             check_client(&home)?;
             let key = keys::read_one()?.expose_text();
             if dry_run || control::status(&home)?.allowance.is_some() {
                 let (feed, title, key) = (feed.clone(), title.clone(), key.clone());
-                let preview = FeedRequest::Preview { feed, title, key, replaces, copies };
+                let preview =
+                    FeedRequest::Preview { feed, title, key, replaces, copies, despite_gaps };
                 let FeedReply::Preview { text, cost } = ask(&home, preview)? else {
                     bail!(UNEXPECTED)
                 };
@@ -111,7 +127,8 @@ pub fn run(command: Command) -> Result<()> {
                 }
                 stand_out = agree_to(&text, cost, stand_out)?;
             }
-            let post = FeedRequest::Post { feed, title, key, replaces, copies, stand_out };
+            let post =
+                FeedRequest::Post { feed, title, key, replaces, copies, despite_gaps, stand_out };
             let (number, edition) = posted(ask(&home, post)?)?;
             eprintln!("Saved. Its edition, from which followers see it, is {}.", date(edition));
             Ok(writeln!(io::stdout(), "{number}")?)
@@ -140,21 +157,27 @@ fn close(home: &Home, secret: &FeedSecret, trusted: Option<u64>, yes: bool) -> R
 }
 
 /// A thief can change an entry's story and keep its title, so each key is shown too.
-fn show_closing(closing: &Closing, endorsed: &[(u64, Entry)]) {
+fn show_closing(closing: &Closing, endorsed: &Endorsed) {
     let Closing { number, last, .. } = *closing;
     if number == 0 {
         return eprintln!("Closing withdraws every entry.");
     }
     eprintln!("Closing tells followers that these entries are yours:");
-    for (number, entry) in endorsed {
+    for (number, entry) in &endorsed.entries {
         let corrects = entry.replaces.map(|old| format!(" (corrects {old})")).unwrap_or_default();
         eprintln!("{number:>5}  {}  {}{corrects}", date(entry.edition), printable(&entry.title));
         entry.keys.iter().for_each(|key| eprintln!("       {}", *key.expose_text()));
     }
-    let unseen = number.min(last).saturating_sub(endorsed.len() as u64);
-    if unseen > 0 {
+    if let Some(gap) = endorsed.gap {
         eprintln!(
-            "warning: {unseen} more up to number {number} could not be read, and count as yours too"
+            "warning: more entries up to number {gap} could not be read, and count as yours too"
+        );
+    }
+    if endorsed.branches_left_out > 0 {
+        eprintln!(
+            "warning: a closing has no room for {} of the feed's branches, and disowns their \
+             entries. To keep them, post something new first",
+            endorsed.branches_left_out
         );
     }
     if number > last {

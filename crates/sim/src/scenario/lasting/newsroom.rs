@@ -188,7 +188,8 @@ impl Play<'_> {
         let endorsed: BTreeSet<_> = match self.is_calm.get() {
             true => ledger.borrow().titles_up_to(trusted.unwrap_or(u64::MAX)),
             false => {
-                feeds.endorsed(secret, &closing).await.into_iter().map(|it| it.1.title).collect()
+                let entries = feeds.endorsed(secret, &closing).await.entries;
+                entries.into_iter().map(|it| it.1.title).collect()
             }
         };
         self.stage.say(format!("a closing stands by {endorsed:?}"));

@@ -39,7 +39,11 @@ fn the_owner_can_close_a_feed_whatever_a_thief_has_done() {
         reader.follow(&feed);
         let key = owner.publish(&world, 1000).await;
         owner.post(&feed, "True", &key).await;
-        thief.feeds.post(&feed, Post { replaces: Some(1), ..post("False", &key) }).await.unwrap();
+        thief
+            .feeds
+            .post(&feed, Post { replaces: Some(1.into()), ..post("False", &key) })
+            .await
+            .unwrap();
         wait_for("both", 90 * SECOND, || reader.titles().len() == 2).await;
         assert_eq!(reader.feeds.stories()[1].replaced_by, Some(2));
 
@@ -134,7 +138,7 @@ fn closings_that_differ_disown_only_what_they_disagree_on_however_often_they_are
         for _ in 0..=CLOSINGS_MAX {
             let other = User::reader(&cluster).await;
             let closing = other.feeds.prepare_closing(&feed, None).await.unwrap();
-            assert_eq!(other.feeds.endorsed(&feed, &closing).await.len(), 21);
+            assert_eq!(other.feeds.endorsed(&feed, &closing).await.entries.len(), 21);
             assert_eq!(other.feeds.close_as(&feed, &closing).await.unwrap().number, 22);
             other.client.machine.kill();
         }
@@ -171,7 +175,8 @@ fn a_closing_needs_no_pass_and_endorses_only_what_was_shown() {
         }
 
         let closing = owner.feeds.prepare_closing(&feed, Some(30)).await.unwrap();
-        let shown = owner.feeds.endorsed(&feed, &closing).await.into_iter().map(|(_, it)| it.title);
+        let shown =
+            owner.feeds.endorsed(&feed, &closing).await.entries.into_iter().map(|(_, it)| it.title);
         assert!(shown.eq((0..30).map(|at| format!("True {at}"))));
         ByHand::new(&cluster, &feed).overwrite(&false_history(&thief, &key).await).await;
         assert_eq!(owner.feeds.close_as(&feed, &closing).await.unwrap().number, 30);
@@ -195,9 +200,34 @@ fn a_thiefs_closing_is_shown_to_the_owner_who_can_withdraw_it_all() {
         assert!(matches!(refused, Err(PostError::Changed)), "{refused:?}");
 
         let closing = owner.feeds.prepare_closing(&feed, None).await.unwrap();
-        assert_eq!(owner.feeds.endorsed(&feed, &closing).await[0].1.title, "False");
+        assert_eq!(owner.feeds.endorsed(&feed, &closing).await.entries[0].1.title, "False");
         assert_eq!(owner.feeds.close(&feed, Some(0)).await.unwrap().number, 0);
         assert_eq!(seen_by_newcomer(&cluster, &feed).await, []);
+    });
+}
+
+/// B1050. The closing sets out before, with or after the post's notice.
+#[test]
+fn a_closing_of_everything_and_a_post_that_it_has_not_seen_never_both_succeed() {
+    World::run(10, async |world| {
+        let cluster = start(&world, 12);
+        let (poster, owner) =
+            (User::reporter(&cluster, Lane::Desk).await, User::reader(&cluster).await);
+        let (key, mut winners) = (poster.publish(&world, 1000).await, BTreeSet::new());
+        for delay in (0..14).step_by(2) {
+            let feed = new_feed(&world, "Lantern");
+            poster.post(&feed, "First", &key).await;
+            let closing = owner.feeds.prepare_closing(&feed, None).await.unwrap();
+            let close = sleep(delay * SECOND).then(|()| owner.feeds.close_as(&feed, &closing));
+            winners.insert(
+                match futures::join!(close, poster.feeds.post(&feed, post("Late", &key))) {
+                    (Ok(_), Err(PostError::Closed)) => "closing",
+                    (Err(PostError::Changed), Ok(_)) => "post",
+                    both => panic!("after {delay} s: {both:?}"),
+                },
+            );
+        }
+        assert_eq!(winners.len(), 2);
     });
 }
 
@@ -227,7 +257,7 @@ fn a_closing_disowns_an_entry_that_it_does_not_lead_to() {
             let (key, hand) = (owner.publish(&world, 1000).await, ByHand::new(&cluster, &feed));
             owner.post(&feed, "True", &key).await;
             let truth = hand.look().await.unwrap()[0].open(&feed.address()).unwrap();
-            let closing = owner.feeds.prepare_closing(&feed, None).await.unwrap();
+            let closing = owner.feeds.prepare_closing(&feed, Some(1)).await.unwrap();
             hand.overwrite(&false_history(&owner, &key).await).await;
             sleep(2 * cluster.plan.grace).await;
             let reader = User::reader(&cluster).await;

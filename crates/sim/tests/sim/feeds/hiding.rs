@@ -15,7 +15,7 @@ use shelf_sim::world::Tap;
 use super::*;
 
 /// Every guard spoils the `chosen` items of its broadcast, on steady links that are made from now on.
-pub fn spoil(world: &World, chosen: fn(&Item) -> bool) -> Tap {
+pub fn spoil(world: &World, chosen: impl Fn(&Item) -> bool + Send + 'static) -> Tap {
     let mut links = BTreeMap::new();
     world.tap(move |packet| {
         if packet.purpose != Some(Purpose::ClientLink) {
@@ -118,7 +118,7 @@ fn couriers_that_stand_by_an_old_notice_hide_nothing_from_a_reader_who_comes_bac
         reporter.client.machine.kill();
         sleep(200 * SECOND).await;
         for (liars, has_index, is_kept) in [(3, false, true), (1, true, true), (4, true, false)] {
-            let _guards_lie = spoil(&world, if has_index { is_head } else { |_| true });
+            let _guards_lie = spoil(&world, move |it| !has_index || is_head(it));
             recruit(&cluster, liars, &[&old]);
             let reader = User::reader(&cluster).await;
             match is_kept {
@@ -231,8 +231,54 @@ fn a_feed_whose_news_waits_for_a_narrow_link_soon_stops_showing_as_up_to_date() 
             wait_for("an index", 91 * SECOND, || !reader.feeds.feeds()[0].unconfirmed).await;
             reader.client.machine.isolate();
             wait_for("a doubt", 91 * SECOND, || reader.feeds.feeds()[0].unconfirmed).await;
+            sleep(300 * SECOND).await;
+            assert!(reader.feeds.feeds()[0].unconfirmed, "B1041: the doubt has ended");
         };
         tokio::join!(biased; others, watching);
+    });
+}
+
+/// B620.
+#[test]
+fn a_reader_whose_clock_is_wrong_has_its_feeds_confirmed() {
+    crate::in_parallel([-86_400, -400, 280, 7200], |&seconds| {
+        World::run(9, async |world| {
+            let (cluster, feed) = (start(&world, 24), new_feed(&world, "Lantern"));
+            let reporter = User::reporter(&cluster, Lane::Desk).await;
+            post_old(&cluster, &reporter, &feed).await;
+            reporter.client.machine.kill();
+            let machine = world.machine(None);
+            machine.jump_clock(seconds);
+            let reader = cluster.start_client(machine, Lane::Reader, None);
+            let reader = User::of(reader, Settings::for_lane(Lane::Reader));
+            reader.follow(&feed);
+            // Later the reader sets it right.
+            for jump in [0, -seconds] {
+                reader.client.machine.jump_clock(jump);
+                sleep(240 * SECOND).await;
+                for _ in 0..70 {
+                    sleep(SECOND).await;
+                    assert!(!reader.feeds.feeds()[0].unconfirmed, "{seconds} s, {jump} s");
+                }
+            }
+        });
+    });
+}
+
+/// On `pocket`, mending paths can leave the broadcast no room for minutes.
+#[test]
+#[should_panic(expected = "B890:")]
+fn known_bug_b890_a_title_comes_in_time_although_the_broadcast_stalls() {
+    World::run(10, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let stalls_at = Instant::now() + 150 * SECOND;
+        let _stall = spoil(&world, move |_| Instant::now() >= stalls_at);
+        let user = User::reporter(&cluster, Lane::Desk).await;
+        let (_, key) = post_old(&cluster, &user, &feed).await;
+        user.follow(&feed);
+        tokio::time::sleep_until(stalls_at).await;
+        user.wait_for_edition(user.post(&feed, "New", &key).await).await;
+        wait_for("B890: the title", 78 * SECOND, || user.titles().len() == 2).await;
     });
 }
 

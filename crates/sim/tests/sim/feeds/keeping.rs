@@ -6,7 +6,7 @@ use shelf_client::feeds::{FOLLOWS_MAX, Settings, Snapshot, StoryName};
 use shelf_format::feed::FeedSecret;
 use shelf_net::lane::Lane;
 use shelf_server::steward::Order;
-use shelf_sim::{Cluster, World};
+use shelf_sim::{Cluster, ClusterSpec, World};
 use tokio::time::sleep;
 
 use super::{SECOND, User, new_feed, post, start, wait_for};
@@ -170,12 +170,34 @@ fn a_story_that_no_list_has_shown_is_new_after_any_number_of_restarts() {
             let (before, all) = (reader.feeds.snapshot(), reader.feeds.stories());
             reader.client.fetch_bytes(&all[1].key).await.unwrap();
             assert!(reader.feeds.snapshot() == before, "opening a story shows on the disk");
-            reader.feeds.mark_listed(listed.map(|at| &all[at]));
+            reader.feeds.mark_listed(listed.map(|at| all[at].id()));
             let (snapshot, kept) = (reader.feeds.snapshot(), stories(&reader));
             reader = User::reader(&cluster).await;
             reader.feeds.restore(snapshot, kept).unwrap();
             assert!(reader.feeds.stories().iter().map(|it| it.is_new).eq(new), "{new:?}");
         }
+    });
+}
+
+/// Requests that followed each start would show who follows what (R20).
+#[test]
+#[should_panic(expected = "B1244:")]
+fn known_bug_b1244_a_kept_feeds_story_comes_within_a_minute_of_a_start() {
+    World::run(6, async |world| {
+        let plan = ClusterSpec { grace: 600 * SECOND, ..ClusterSpec::default() };
+        let (cluster, mut kept) = (Cluster::start(&world, plan), Snapshot::default());
+        let reporter = User::reporter(&cluster, Lane::Reader).await;
+        let (key, feeds) =
+            (reporter.publish(&world, 100).await, [(); 3].map(|()| new_feed(&world, "A")));
+        for posted in
+            futures::future::join_all(feeds.iter().map(|it| reporter.post(it, "News", &key))).await
+        {
+            reporter.wait_for_edition(posted).await;
+        }
+        feeds.iter().for_each(|it| kept.follow(it.address(), None));
+        let reader = User::reader(&cluster).await;
+        reader.feeds.restore(kept, BTreeMap::new()).unwrap();
+        wait_for("B1244: the stories", (60 + 3 * 18) * SECOND, || reader.ready().len() == 3).await;
     });
 }
 

@@ -56,6 +56,13 @@ fn open_after_a_flood(count: usize) -> Vec<Outcome> {
     })
 }
 
+/// The holders have room for over 500.
+#[test]
+#[should_panic(expected = "K50:")]
+fn known_bug_k50_closed_feeds_give_their_room_back() {
+    assert!(open_after_a_flood(300) == [Outcome::Agreed; 300], "K50: the room is still taken");
+}
+
 #[test]
 fn a_pass_that_has_run_wild_leaves_room_for_the_feeds_of_others() {
     assert_eq!(open_after_a_flood(20), [Outcome::Agreed; 20]);

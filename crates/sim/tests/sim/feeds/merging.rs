@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use shelf_client::feeds::{Post, replacements};
-use shelf_format::feed::{Entry, Link, Page, Pointer};
+use shelf_client::feeds::{Post, PostError};
+use shelf_format::feed::{Entry, Link, Page, Pointer, versions};
 use shelf_net::errand::Refusal;
 use shelf_sim::{cluster::SimServer, world::Snapshot};
 
@@ -24,7 +24,7 @@ async fn listed_by_newcomer(cluster: &Cluster, feed: &FeedSecret, count: usize) 
 }
 
 /// Restarts `holders` with these disks of notices, and returns those that they had. Their blocks stay.
-fn swap_disks(holders: &[&SimServer], disks: Vec<Snapshot>) -> Vec<Snapshot> {
+pub fn swap_disks(holders: &[&SimServer], disks: Vec<Snapshot>) -> Vec<Snapshot> {
     holders.iter().for_each(|it| it.kill());
     let old = holders.iter().map(|it| it.notice_disk.snapshot()).collect();
     holders.iter().zip(disks).for_each(|(it, disk)| it.notice_disk.restore(disk));
@@ -51,7 +51,7 @@ fn two_branches_longer_than_a_page_are_both_listed_and_numbers_go_on_from_the_lo
             }
             if side == "There" {
                 // It is of the entry that this branch has under that number.
-                let correction = Post { replaces: Some(31), ..post("Right", &key) };
+                let correction = Post { replaces: Some(31.into()), ..post("Right", &key) };
                 reporter.feeds.post(&feed, correction).await.unwrap();
                 expected.retain(|it| it.0 != 32);
                 expected.extend(["Right", "Here 32"].map(|title| (32, title.into(), true)));
@@ -163,10 +163,10 @@ fn a_branch_is_still_found_after_further_posts() {
             assert_eq!(listed.iter().filter(|it| it.2).count(), 2);
             assert_eq!(reporter.feeds.own_entries(&feed).await.unwrap().len(), common + 5);
             for side in ["Here", "There"] {
-                reporter.post(&feed, side, &key).await;
+                // B550. Both were confirmed under that number.
+                assert_eq!(reporter.post(&feed, side, &key).await.number, common as u64 + 1);
             }
-            let listed = listed_by_newcomer(&cluster, &feed, common + 5).await;
-            assert!(listed.len() == common + 5 && listed.iter().all(|it| !it.2), "{listed:?}");
+            assert_eq!(listed_by_newcomer(&cluster, &feed, common + 5).await, listed);
         });
     }
 }
@@ -197,9 +197,16 @@ fn two_entries_with_one_number_are_each_marked_by_their_own_correction() {
     World::run(5, async |world| {
         let key = User::reporter(&start(&world, 12), Lane::Desk).await.publish(&world, 1).await;
         let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1);
-        let of =
-            |old| Entry { replaces: Some(1), replaced_mark: Some(entry(old).mark()), ..entry("") };
-        let entries = [entry("Here"), entry("There"), of("Here"), of("There"), of("There")];
+        let of = |old, new| Entry {
+            replaces: Some(1),
+            replaced_mark: Some(entry(old).mark()),
+            ..entry(new)
+        };
+        let entries =
+            [entry("Here"), entry("There"), of("Here", "A"), of("There", "A"), of("There", "B")];
+        let replacements = |all: &[(u64, &Entry)]| {
+            Vec::from_iter(versions(all).iter().map(|it| it.replaced_by.map(|at| all[at].0)))
+        };
         let numbered = Vec::from_iter([1, 1, 2, 3, 4].into_iter().zip(&entries));
         assert_eq!(replacements(&numbered), [Some(2), Some(4), None, Some(4), None]);
         let again = Entry { replaces: Some(2), ..entry("") };
@@ -255,6 +262,35 @@ fn a_follower_who_was_away_during_a_fork_finds_the_other_branch() {
         let back = User::reader(&cluster).await;
         back.feeds.restore(reader.feeds.snapshot(), Default::default()).unwrap();
         wait_for("every entry", 120 * SECOND, || back.titles().len() == 23).await;
+    });
+}
+
+/// B1242.
+#[test]
+fn repeats_that_keep_meeting_new_branches_do_not_spoil_the_feed() {
+    World::run(7, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        reporter.post(&feed, "Story", &key).await;
+        for (edition, holder) in (1..=24).zip(holders(&cluster).into_iter().cycle()) {
+            let entry = Entry::new(edition.to_string(), key.clone().into(), 1000);
+            let page = Page::after("Lantern", &Pointer::default(), None, &[entry]).encode();
+            let keys = reporter.client.publish_bytes("", page.into()).await.unwrap().into();
+            let pointer = Pointer::default().advanced(Link { number: 1, edition, keys });
+            give_pins(&cluster, holder, &[feed.notice(&[], edition, &pointer, None)]).await;
+            if edition % 3 == 0 {
+                let again = reporter.feeds.post(&feed, post("Story", &key)).await;
+                assert!(
+                    matches!(again, Ok(Posted { number: 1, .. }) | Err(PostError::Tangled(1))),
+                    "{again:?}"
+                );
+            }
+        }
+        for number in 2..5 {
+            assert_eq!(reporter.post(&feed, &format!("New {number}"), &key).await.number, number);
+        }
+        assert_eq!(listed_by_newcomer(&cluster, &feed, 28).await.len(), 28);
     });
 }
 

@@ -4,6 +4,7 @@ mod by_hand;
 mod censor;
 mod closing;
 mod crowd;
+mod desks;
 mod faults;
 mod few_operators;
 mod following;

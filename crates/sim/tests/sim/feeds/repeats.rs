@@ -15,7 +15,11 @@ use shelf_net::{
 use shelf_sim::{Cluster, World};
 use tokio::time::{Instant, sleep};
 
-use super::{SECOND, User, by_hand::tell, new_feed, post, start, wait_for};
+use super::{
+    SECOND, User,
+    by_hand::{ByHand, tell},
+    new_feed, post, start, wait_for,
+};
 
 /// Has every courier answer the errands that `refuses` picks with "busy".
 fn refuse(cluster: &Cluster, refuses: impl Fn(&Errand) -> bool + Clone + Send + Sync + 'static) {
@@ -48,37 +52,91 @@ fn a_repeat_waits_or_fails_while_the_feeds_page_cannot_be_read() {
     }
 }
 
+/// B52, B1020 and B1146.
 #[test]
-fn a_correction_that_was_superseded_is_no_repeat() {
+fn only_a_storys_newest_version_can_be_corrected_or_repeated() {
     World::run(2, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
-        let correct = async |title: &str, number| {
-            let correction = Post { replaces: Some(number), ..post(title, &key) };
-            reporter.feeds.post(&feed, correction).await.unwrap().number
+        let correct = async |title: &str, number: u64| {
+            let correction = Post { replaces: Some(number.into()), ..post(title, &key) };
+            match reporter.feeds.post(&feed, correction).await {
+                Err(
+                    PostError::Corrected { by: newest, .. } | PostError::Outdated { newest, .. },
+                ) => Err(newest.number),
+                posted => Ok(posted.unwrap().number),
+            }
         };
         reporter.post(&feed, "5 million", &key).await;
         reporter.post(&feed, "Other news", &key).await;
-        assert_eq!([correct("6 million", 1).await, correct("7 million", 1).await], [3, 4]);
-        assert_eq!([correct("6 million", 1).await, correct("6 million", 1).await], [5, 5]);
-        // A correction of a correction supersedes too, and one of another story does not.
-        assert_eq!([correct("8 million", 4).await, correct("6 million", 1).await], [6, 7]);
-        assert_eq!([correct("Better news", 2).await, correct("6 million", 1).await], [8, 7]);
+        assert_eq!([correct("6 million", 1).await, correct("7 million", 1).await], [Ok(3), Err(3)]);
+        assert_eq!([correct("7 million", 3).await, correct("6 million", 1).await], [Ok(4), Err(4)]);
+        assert_eq!([correct("6 million", 4).await, correct("6 million", 4).await], [Ok(5), Ok(5)]);
+        assert_eq!([correct("Better", 2).await, correct("6 million", 4).await], [Ok(6), Ok(5)]);
 
         // What joins two corrections may be pages back.
         for batch in 0..2 {
             let posts = (0..20).map(|at| post(&format!("Filler {batch}.{at}"), &key));
             reporter.feeds.post_all(&feed, posts.collect()).await.unwrap();
         }
-        assert_eq!([correct("9 million", 7).await, correct("Best news", 8).await], [49, 50]);
-        assert_eq!([correct("9 million", 7).await, correct("10 million", 3).await], [49, 51]);
-        assert_eq!(correct("9 million", 7).await, 52);
+        assert_eq!([correct("9 million", 5).await, correct("Best", 6).await], [Ok(47), Ok(48)]);
+        assert_eq!(
+            [correct("9 million", 5).await, correct("10 million", 3).await],
+            [Ok(47), Err(47)]
+        );
+        assert_eq!(reporter.post(&feed, "Filler 0.0", &key).await.number, 7);
+        for title in ["5 million", "7 million"] {
+            let again = reporter.feeds.post(&feed, post(title, &key)).await;
+            assert!(matches!(again, Err(PostError::Corrected { by, .. }) if by == 47.into()));
+        }
+    });
+}
+
+/// B1044 and B1049.
+#[test]
+fn a_lost_page_stops_posts_until_the_reporter_agrees_and_followers_say_that_they_lack_it() {
+    World::run(5, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        let posts = ["a", "b"].map(|it| post(&it.repeat(900), &key));
+        reporter.feeds.post_all(&feed, posts.to_vec()).await.unwrap();
+        let pointer = ByHand::new(&cluster, &feed).look().await.unwrap()[0].open(&feed.address());
+        let page = *pointer.unwrap().newest.unwrap().keys[0].root_span().stack.stripes();
+        for courier in cluster.house(House::Courier) {
+            courier.set_courier_lie(Some(Arc::new(move |honest, errand| match errand {
+                Errand::Read { stripes, .. } if stripes[..] == page => {
+                    async { Err(Refusal::NotFound) }.boxed()
+                }
+                errand => async move { honest.answer(errand).await }.boxed(),
+            })));
+        }
+        for post in [posts[0].clone(), post("New", &key)] {
+            assert!(matches!(reporter.feeds.post(&feed, post).await, Err(PostError::Gap(1))));
+        }
+        assert_eq!(reporter.post(&feed, &posts[1].title, &key).await.number, 2);
+        let posted = reporter.feeds.despite_gaps(true).post(&feed, post("New", &key)).await;
+        assert_eq!(posted.unwrap().number, 3);
+        reporter.follow(&feed);
+        sleep(200 * SECOND).await;
+        assert!(reporter.feeds.feeds().iter().all(|it| it.checking && it.incomplete));
     });
 }
 
 #[test]
 fn a_notice_that_was_never_confirmed_comes_back_beside_later_posts_and_hides_none() {
+    repeat_a_stranded_post(false);
+}
+
+/// Only the home of a failed post knows that it was never confirmed.
+#[test]
+#[should_panic(expected = "B1241:")]
+fn known_bug_b1241_it_gets_a_number_of_its_own_from_another_home_too() {
+    repeat_a_stranded_post(true);
+}
+
+fn repeat_a_stranded_post(is_elsewhere: bool) {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -123,9 +181,17 @@ fn a_notice_that_was_never_confirmed_comes_back_beside_later_posts_and_hides_non
                 .into()
         );
 
-        // Its repeat must not print the number that another post was given.
+        // B550. The confirmed one stays.
+        assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
+        // The other's repeat must not print the number that another post was given.
+        let home = if is_elsewhere {
+            User::reporter(&cluster, Lane::Desk).await
+        } else {
+            reporter.clone()
+        };
+        let id = if is_elsewhere { "B1241: " } else { "" };
         for _ in 0..2 {
-            assert_eq!(reporter.post(&feed, "Never confirmed", &key).await.number, 3);
+            assert_eq!(home.post(&feed, "Never confirmed", &key).await.number, 3, "{id}it stayed");
         }
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
         let mended = [
@@ -148,12 +214,16 @@ fn a_repeat_of_an_entry_that_stands_corrected_says_so() {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
-        let correct = |title, number| Post { replaces: Some(number), ..post(title, &key) };
+        let correct =
+            |title, number: u64| Post { replaces: Some(number.into()), ..post(title, &key) };
         reporter.post(&feed, "Noon", &key).await;
         reporter.feeds.post(&feed, correct("Midnight", 1)).await.unwrap();
         let previewed = reporter.feeds.preview_post(&feed, &post("Noon", &key)).await.map(drop);
         for answer in [previewed, reporter.feeds.post(&feed, post("Noon", &key)).await.map(drop)] {
-            assert!(matches!(answer, Err(PostError::Corrected { number: 1, by: 2 })), "{answer:?}");
+            assert!(
+                matches!(answer, Err(PostError::Corrected { number: 1, by }) if by == 2.into()),
+                "{answer:?}"
+            );
         }
         assert_eq!(reporter.feeds.post(&feed, correct("Noon", 2)).await.unwrap().number, 3);
     });

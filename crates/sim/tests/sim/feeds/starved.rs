@@ -130,6 +130,36 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
     });
 }
 
+/// B1022.
+#[test]
+fn a_story_gets_its_turns_beside_feeds_that_keep_posting_smaller_ones() {
+    crate::in_parallel([(100_000, 1), (1_200_000, 6)], |&(size, rounds)| {
+        World::run(4, async |world| {
+            let cluster = start(&world, 12);
+            let (reporter, reader) =
+                (User::reporter(&cluster, Lane::Desk).await, User::reader(&cluster).await);
+            let feeds = [(); 5].map(|()| new_feed(&world, "Lantern"));
+            feeds.iter().for_each(|feed| reader.follow(feed));
+            let chatter = async |feed| loop {
+                reporter.post(feed, "Small", &reporter.publish(&world, 10_000).await).await;
+                sleep(10 * SECOND).await;
+            };
+            let news = async {
+                let key = reporter.publish(&world, size).await;
+                sleep(40 * SECOND).await;
+                reader.wait_for_edition(reporter.post(&feeds[0], "Large", &key).await).await;
+                let is_ready = || reader.ready().iter().any(|it| it.key == key);
+                wait_for("the story", (60 + rounds * 5 * 18) * SECOND, is_ready).await;
+            };
+            tokio::select! {
+                biased;
+                _ = join_all(feeds[1..].iter().map(chatter)) => {}
+                () = news => {}
+            }
+        });
+    });
+}
+
 #[test]
 fn a_story_is_ready_in_time_while_fetches_fill_the_lane() {
     story_beside_a_fetch(200_000, false);
@@ -141,8 +171,7 @@ fn so_is_one_of_nearly_a_megabyte() {
 }
 
 #[test]
-#[should_panic(expected = "K27:")]
-fn known_bug_k27_so_is_one_on_the_front_page() {
+fn so_is_one_on_the_front_page() {
     story_beside_a_fetch(900_000, true);
 }
 
@@ -164,8 +193,7 @@ fn story_beside_a_fetch(size: usize, is_front_page: bool) {
         }
         assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
         assert_eq!(reader.titles(), ["News"]);
-        let id = if is_front_page { "K27: " } else { "" };
-        assert!(reader.ready().len() == 1, "{id}only its title has come");
+        assert!(reader.ready().len() == 1, "only its title has come");
     });
 }
 

@@ -279,7 +279,8 @@ fn a_post_that_cannot_be_afforded_spends_nothing() {
         feeds.post(&feed, post(&key, 3)).await.unwrap();
         assert_eq!(reporter.home.unspent(), 9);
 
-        let correction = feeds::Post { title: "Right".into(), replaces: Some(1), ..post(&key, 1) };
+        let correction =
+            feeds::Post { title: "Right".into(), replaces: Some(1.into()), ..post(&key, 1) };
         let preview = feeds.preview_post(&feed, &correction).await.unwrap();
         assert_eq!((&*preview.story.name, preview.corrects.as_deref()), ("file", Some("Story")));
         let due = reporter.due(&preview.plan).await;
@@ -381,7 +382,7 @@ fn a_post_that_is_repeated_with_more_copies_is_refused_unless_it_corrects_the_fi
         let repeated = feeds.post(&feed, post(&key, 2)).await;
         assert!(matches!(repeated, Err(feeds::PostError::FewerCopies(1))), "{repeated:?}");
         assert_eq!(reporter.home.unspent(), before);
-        let correction = feeds::Post { replaces: Some(1), ..post(&key, 2) };
+        let correction = feeds::Post { replaces: Some(1.into()), ..post(&key, 2) };
         assert_eq!(feeds.post(&feed, correction).await.unwrap().number, 2);
     });
 }

@@ -91,7 +91,7 @@ fn a_post_that_is_interrupted_at_any_point_and_repeated_is_one_entry_and_is_paid
         // Nor does another machine add it again.
         let other = feeds_of(&*cluster.client(Lane::Desk).await);
         assert_eq!(other.post(&feed, post("Story 3", &key)).await.unwrap().number, 3);
-        let correction = Post { replaces: Some(3), ..post("Story 3", &key) };
+        let correction = Post { replaces: Some(3.into()), ..post("Story 3", &key) };
         assert_eq!(other.post(&feed, correction).await.unwrap().number, 16);
     });
 }

@@ -1,0 +1,59 @@
+//! How people name an entry: by its number, and by its mark too where a fork has given two one number.
+
+use std::{fmt, str::FromStr};
+
+use data_encoding::HEXLOWER_PERMISSIVE as HEX;
+use serde::{Deserialize, Serialize};
+
+use super::Entry;
+
+/// See [`Entry::mark`].
+pub type Mark = [u8; 4];
+
+/// Written as `2`, or as `2-9f03c1aa`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Label {
+    pub number: u64,
+    pub mark: Option<Mark>,
+}
+
+/// A text is no label.
+#[derive(Debug, thiserror::Error)]
+#[error("an entry is named by its number, or like 2-9f03c1aa if two share that")]
+pub struct LabelError;
+
+impl Label {
+    /// Whether it can mean `entry`, which has `number`.
+    pub fn fits(&self, number: u64, entry: &Entry) -> bool {
+        self.number == number && self.mark.is_none_or(|it| it == entry.mark())
+    }
+
+    /// Whether both can mean one entry.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        self.number == other.number && self.mark.zip(other.mark).is_none_or(|(a, b)| a == b)
+    }
+}
+
+impl From<u64> for Label {
+    fn from(number: u64) -> Self {
+        Self { number, mark: None }
+    }
+}
+
+impl FromStr for Label {
+    type Err = LabelError;
+
+    fn from_str(text: &str) -> Result<Self, LabelError> {
+        let mut parts = text.trim().splitn(2, '-');
+        let number = parts.next().and_then(|it| it.parse().ok()).ok_or(LabelError)?;
+        let mark = |text: &str| HEX.decode(text.as_bytes()).ok()?.try_into().ok();
+        Ok(Self { number, mark: parts.next().map(|it| mark(it).ok_or(LabelError)).transpose()? })
+    }
+}
+
+impl fmt::Display for Label {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.number)?;
+        self.mark.iter().try_for_each(|mark| write!(f, "-{}", HEX.encode(mark)))
+    }
+}
