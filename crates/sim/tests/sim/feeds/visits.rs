@@ -114,7 +114,7 @@ fn a_new_home_has_ten_feeds_within_seconds_on_every_lane() {
         stand.post_news(10).await;
         stand.grow().await;
         for (lane, limits) in
-            [(Lane::Reader, [5.0, 25.0]), (Lane::Desk, [5.0, 25.0]), (Lane::Pocket, [5.0, 90.0])]
+            [(Lane::Reader, [5.0, 15.0]), (Lane::Desk, [5.0, 15.0]), (Lane::Pocket, [5.0, 90.0])]
         {
             let reader = stand.visitor(lane);
             stand.feeds.iter().for_each(|feed| reader.follow(feed));

@@ -281,12 +281,19 @@ fn nor_one_on_a_slower_or_a_faster_lane() {
 #[ignore = "a full-size measurement"]
 fn many_stays_on_busy_links_and_on_quiet_ones() {
     for (servers, visits, crowd) in
-        [(6, false, (24, 12)), (12, false, (24, 12)), (21, false, (24, 12)), (30, true, (8, 24))]
+        [(6, false, (24, 12)), (12, false, (24, 12)), (30, true, (8, 24))]
     {
         let aucs = scores(Game { servers, visits, crowd, ..READERS });
-        // With one tail on a link, a first scores 0.57 (B605).
-        assert!(servers == 21 || aucs.iter().all(|auc| auc.value <= 0.55));
+        assert!(aucs.iter().all(|auc| auc.value <= 0.55));
     }
+}
+
+#[test]
+#[ignore = "a full-size measurement"]
+#[should_panic(expected = "B605:")]
+fn known_bug_b605_a_first_tail_is_hidden_with_one_tail_on_a_link() {
+    let aucs = scores(Game { servers: 21, visits: false, crowd: (24, 12), ..READERS });
+    assert!(aucs.iter().all(|auc| auc.value <= 0.55), "B605: a first tail shows");
 }
 
 #[test]

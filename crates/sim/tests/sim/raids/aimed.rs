@@ -28,7 +28,7 @@ fn a_file_comes_while_its_holders_are_frozen_and_only_thanks_to_spare_copies() {
                     .for_each(|it| it.store().remove_spare(block.position()));
             }
             // The publisher's couriers still have the stripe in their caches.
-            working(&cluster).filter(|_| !has_spares).for_each(SimServer::restart);
+            working(&cluster).for_each(SimServer::restart);
             assert_eq!(file.wait(&cluster).await.is_some(), has_spares);
         });
     }

@@ -255,6 +255,16 @@ fn a_fast_lane_cannot_flood_the_depots() {
 
 #[test]
 fn a_load_goes_up_whole_where_parcels_are_refused_or_always_lost() {
+    a_load_goes_up_whole_within(200);
+}
+
+#[test]
+#[should_panic(expected = " s, 1 stores")]
+fn known_bug_b1401_it_does_so_within_160_seconds() {
+    a_load_goes_up_whole_within(160);
+}
+
+fn a_load_goes_up_whole_within(seconds_max: u64) {
     let lies: [fn(&Errand, bool) -> Option<Answer>; 4] = [
         |errand, _| (errand.kind() == "deposit").then_some(Err(Refusal::Malformed)),
         |errand, _| (errand.kind() == "assemble").then_some(Err(Refusal::Malformed)),
@@ -263,7 +273,7 @@ fn a_load_goes_up_whole_where_parcels_are_refused_or_always_lost() {
     ];
     for lie in lies {
         let (seconds, stores) = publish_despite(lie);
-        assert!(seconds < 200 && stores == 1, "{seconds} s, {stores} stores");
+        assert!(seconds < seconds_max && stores == 1, "{seconds} s, {stores} stores");
     }
 }
 

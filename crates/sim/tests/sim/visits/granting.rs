@@ -80,20 +80,38 @@ fn visits_cost_a_full_network_not_one_steady_reader() {
     assert!(steady < 70 && with_fast >= steady, "{steady}, {with_fast}");
 }
 
+/// Fifteen visitors at one guard, on servers of this `bandwidth`.
+async fn crowd(
+    world: &World,
+    bandwidth: u64,
+) -> (Cluster, Document, Vec<shelf_sim::cluster::SimClient>) {
+    let limits = Limits { bandwidth: Some(bandwidth), ..Limits::default() };
+    let plan = ClusterSpec { limits, ..ClusterSpec::default() };
+    let port = |index| (index % 3 == 0).then_some(bandwidth);
+    let cluster = Cluster::start_uneven(world, plan, port);
+    let (document, mut visitors) = (Document::publish(&cluster, 600_000).await, Vec::new());
+    for _ in 0..15 {
+        // With one secret, they all have one guard.
+        visitors.push(cluster.visitor(world.machine(None), Lane::Reader, None, [4; 32]));
+        sleep(seconds(0.2)).await;
+    }
+    sleep(until_mark(&cluster) + seconds(8.0)).await;
+    (cluster, document, visitors)
+}
+
+#[test]
+fn a_crowd_of_visitors_is_served_where_the_room_is_short() {
+    World::run(4, async |world| {
+        let (_cluster, document, visitors) = crowd(&world, 1_500_000).await;
+        let waits = join_all(visitors.iter().map(|it| document.wait(it))).await;
+        assert!(waits.iter().all(|it| *it < seconds(60.0)), "{waits:?}");
+    });
+}
+
 #[test]
 fn a_crowd_of_visitors_shares_the_room_and_all_of_their_links_carry_the_fetch() {
     World::run(4, async |world| {
-        let limits = Limits { bandwidth: Some(2_600_000), ..Limits::default() };
-        let plan = ClusterSpec { limits, ..ClusterSpec::default() };
-        let port = |index| (index % 3 == 0).then_some(2_600_000);
-        let cluster = Cluster::start_uneven(&world, plan, port);
-        let (document, mut visitors) = (Document::publish(&cluster, 600_000).await, Vec::new());
-        for _ in 0..15 {
-            // With one secret, they all have one guard.
-            visitors.push(cluster.visitor(world.machine(None), Lane::Reader, None, [4; 32]));
-            sleep(seconds(0.2)).await;
-        }
-        sleep(until_mark(&cluster) + seconds(8.0)).await;
+        let (_cluster, document, visitors) = crowd(&world, 2_600_000).await;
         assert!(visitors.iter().all(|it| step(it).is_some_and(|it| it != Lane::Sprint)));
         let slowest = visitors.iter().find(|it| step(it) == Some(Lane::Walk)).unwrap();
         let wait = document.wait(slowest).await;
