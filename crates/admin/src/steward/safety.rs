@@ -65,3 +65,20 @@ fn judge(tenth: Tenth, replies: &[Result<Option<u8>, CallError>]) -> Option<Stri
     };
     Some(format!("Losing a tenth of the servers could destroy files: {why}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{CallError::*, *};
+
+    #[test]
+    fn a_bounded_fleet_is_safe_only_once_its_large_holders_say_that_their_blocks_have_moved() {
+        let mut tenth = Tenth::default();
+        assert_eq!(judge(tenth, &[Err(Unsupported); 3]), None);
+        tenth.bound = Some(100);
+        let why = |replies: [_; 3]| judge(tenth, &replies).unwrap_or_default();
+        assert!(why([Ok(Some(0)), Ok(Some(0)), Err(Unsupported)]).contains("upgrade"));
+        assert!(why([Ok(Some(0)), Ok(Some(0)), Ok(Some(60))]).contains("20%"));
+        assert!(why([Ok(Some(0)), Ok(None), Err(TimedOut)]).contains("do not say"));
+        assert_eq!(why([Ok(Some(0)), Ok(Some(1)), Err(TimedOut)]), "");
+    }
+}

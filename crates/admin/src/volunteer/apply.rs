@@ -14,7 +14,7 @@ use shelf_server::steward::{
     Application, Correction, NOTE_BYTES_MAX, OPERATOR_BYTES_MAX, Progress, Request,
 };
 
-use super::{Folder, amounts::parse_size, check::Outsider, resize};
+use super::{Folder, ahead::Ahead, amounts::parse_size, check::Outsider, resize};
 
 /// A steward dials the server back before it answers.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -58,13 +58,14 @@ pub struct Args {
 pub async fn run(folder: &Folder, machine: &Machine, args: Args) -> Result<()> {
     let mut outsider = Outsider::connect(folder, machine).await?;
     let settings = &mut outsider.settings;
-    settings.address = args.address.or(settings.address);
+    let ahead = Ahead::new(folder, settings, args.address, args.capacity);
     let shrinks = args.capacity.is_some() && args.capacity < settings.capacity;
-    settings.capacity = args.capacity.or(settings.capacity);
+    ahead.apply_to(settings);
     settings.check()?;
     if shrinks {
         resize::plan(folder, settings)?;
     }
+    ahead.announce(folder)?;
     let is_correction =
         args.address.is_some() || args.capacity.is_some() || args.introduction.zone.is_some();
     send(folder, &outsider, args.introduction, is_correction).await

@@ -37,17 +37,27 @@ impl Folder {
         Self(path.into())
     }
 
-    /// Makes a new server with an empty store. The settings go last, and mark it as complete.
+    /// Makes a new server with an empty store, or the one that this identity has left. The settings
+    /// go last, and mark it as complete.
     pub fn create(&self, settings: &Settings, identity: &Identity) -> Result<()> {
         settings.check()?;
         self.ensure_unused()?;
         files::create_private_dir(&self.0)?;
-        self.create_store(settings, identity)?;
+        if self.has_own_store(settings, identity) {
+            self.open_store(settings, identity)?;
+        } else {
+            self.create_store(settings, identity)?;
+        }
         match self.kept_identity()? {
             None => files::write_identity(&self.file(IDENTITY), identity)?,
             Some(kept) => ensure!(kept.public() == identity.public(), "{IDENTITY} is another's"),
         }
         self.save_settings(settings)
+    }
+
+    pub(super) fn has_own_store(&self, settings: &Settings, identity: &Identity) -> bool {
+        let disk = FileDisk::inspect(&self.file(&settings.blocks));
+        disk.is_ok_and(|it| shelf_store::slots_on(&it, &StoreKey::derive(identity)).is_ok())
     }
 
     pub fn path(&self) -> &Path {
@@ -198,7 +208,11 @@ impl Folder {
         ensure_free_space(parent, size).with_context(failed)?;
         let disk = match FileDisk::create(&path, size) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                bail!("{}: the file exists. If an interrupted `init` left it, delete it", failed())
+                bail!(
+                    "{}: the file exists. To keep its blocks, put their identity.key into the folder. If an \
+                     interrupted `init` left it, delete it",
+                    failed()
+                )
             }
             disk => disk.with_context(failed)?,
         };
@@ -229,6 +243,9 @@ pub(super) fn explain(path: &Path, error: StoreError) -> anyhow::Error {
             format!("it is missing. Is its disk mounted? {IF_LOST}")
         }
         StoreError::Version(_) => format!("{error}. Upgrade the program"),
+        StoreError::Io(_) => {
+            format!("{error}. The blocks may be intact: check the disk, and try again")
+        }
         _ => format!("{error}. Is the right disk mounted? {IF_LOST}"),
     };
     anyhow!("cannot open the block store {}: {reason}", path.display())

@@ -80,6 +80,9 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
         files::create_private_dir(folder.path())?;
         files::write_public(&folder.network_path(), network.to_toml())?;
         match settings.capacity {
+            _ if folder.has_own_store(&settings, &identity) => {
+                eprintln!("It keeps its blocks too.")
+            }
             Some(_) => eprintln!("Filling {} with noise...", ByteSize(settings.store_bytes())),
             None => eprintln!("With no --capacity, this server can only be a guard."),
         }

@@ -1,5 +1,6 @@
 //! `lanternshelf server`: everything that a volunteer does.
 
+mod ahead;
 mod amounts;
 mod apply;
 mod audit;

@@ -209,6 +209,32 @@ fn a_missing_or_foreign_store_never_becomes_a_new_one() {
     volunteer.fails("reset", "would destroy 1 blocks");
 }
 
+/// B1323.
+#[test]
+fn a_server_that_is_made_again_with_its_key_keeps_its_blocks() {
+    let volunteer = Volunteer::new();
+    volunteer.plant(&Stripe::padded(&[], &[1; 32]));
+    fs::remove_file(volunteer.file("server.toml")).unwrap();
+    // A child that another test has forked may still have the lock.
+    eventually("it is made", || volunteer.attempt(&volunteer.init()).is_ok());
+    volunteer.fails("reset", "would destroy 1 blocks");
+}
+
+/// B1322.
+#[test]
+fn what_was_asked_for_ahead_stays_in_later_requests_until_it_is_withdrawn() {
+    let volunteer = Volunteer::new();
+    let asked = |words: &str| {
+        volunteer.fails(words, "reached 0 of 1");
+        let request = fs::read_to_string(volunteer.file("request.json")).unwrap();
+        ["127.0.0.9:9", ":9000000,"].map(|it| request.contains(it))
+    };
+    assert_eq!(asked("apply --address 127.0.0.9:9"), [true, false]);
+    assert_eq!(asked("apply --capacity 9000000"), [true, true]);
+    assert_eq!(asked("apply --zone heron"), [true, true]);
+    assert_eq!(asked(&format!("apply --address {}", volunteer.address)), [false, true]);
+}
+
 #[test]
 fn mistakes_are_named() {
     let volunteer = Volunteer::new();

@@ -162,10 +162,8 @@ impl Group {
         let holders = self.holders(block);
         let Some(&provers) = holders.first_chunk() else {
             // A block that only has to move must not take the turn or the room of one that is short.
-            let is_due = |it: &usize| matches!(self.candidates[*it].answer, Answer::NotAsked);
-            let unasked = Vec::from_iter((0..self.candidates.len()).filter(is_due));
-            if self.asks_all && !unasked.is_empty() {
-                return NextAction::Ask(unasked);
+            if self.asks_all && !self.unasked().is_empty() {
+                return NextAction::Ask(self.unasked());
             }
             // A receiver that hears of every source can pick one that is not busy.
             let awaiting = walk.expected.iter().filter(|it| says(it, Possession::Awaits));
@@ -212,6 +210,12 @@ impl Group {
         } else {
             NextAction::Offer(urgent, need)
         }
+    }
+
+    /// The candidates that have not been asked.
+    pub fn unasked(&self) -> Vec<usize> {
+        let is_due = |it: &usize| matches!(self.candidates[*it].answer, Answer::NotAsked);
+        (0..self.candidates.len()).filter(is_due).collect()
     }
 
     /// Whom to ask next about a block that may have no copy. Two that hold it are enough.

@@ -1,14 +1,19 @@
 //! Counts the copies that growth has left outside a block's rightful holders.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
+use shelf_format::BlockAddress;
 use shelf_net::placement::{COPIES, Placement};
 
 use crate::{
     displaced,
+    holder::calls::Get,
     repair::{
         Repair, each,
-        plan::{Candidate, Group, NextAction},
+        plan::{Answer, Candidate, Group, NextAction},
     },
 };
 
@@ -31,6 +36,45 @@ impl Repair {
             near.retain(|it| group.candidates.iter().all(|known| known.id != it.id()));
             group.candidates.extend(near.into_iter().map(Candidate::new));
         }
+    }
+
+    /// Those of the `lost` blocks that a server sends which their group has not asked. Its word would
+    /// not do, or two liars anywhere could keep a block from being decoded.
+    pub(super) async fn shown_elsewhere(
+        self: &Arc<Self>,
+        mut lost: Vec<(BlockAddress, &Group)>,
+    ) -> BTreeSet<BlockAddress> {
+        if lost.is_empty() {
+            return BTreeSet::new();
+        }
+        displaced::refresh(&self.node).await;
+        lost.sort_by_key(|(_, asked)| asked.positions[0]);
+        let roster = self.roster();
+        let further = |(_, asked): &(_, &Group)| {
+            let at = asked.positions[0];
+            let was_asked = |id| {
+                asked
+                    .candidates
+                    .iter()
+                    .any(|it| it.id == id && !matches!(it.answer, Answer::NotAsked))
+            };
+            let places = self.node.displaced.places(&roster, at).into_iter();
+            Group::new(at..=at, vec![at], places.filter(|it| !was_asked(it.id())))
+        };
+        let groups = lost.iter().map(further).collect();
+        let groups = self.survey(groups, |group, _| NextAction::Ask(group.unasked())).await;
+        let show = |(address, group): (BlockAddress, Group)| async move {
+            for holder in group.holders(0) {
+                let block =
+                    self.call(group.candidates[holder].id, &Get { address }).await.flatten();
+                if block.is_some_and(|it| it.address == address && it.check().is_ok()) {
+                    return Some(address);
+                }
+            }
+            None
+        };
+        let groups = Vec::from_iter(lost.iter().map(|it| it.0).zip(groups));
+        each(groups, show).await.into_iter().flatten().collect()
     }
 
     /// Has each fallback prove one block that is not urgent only because of its word.

@@ -94,13 +94,17 @@ impl Repair {
             let groups = self
                 .look_up_with_retiring(stripes.iter().copied().flat_map(columns).collect())
                 .await;
+            let is_gone = |(it, group): &(&BlockAddress, &Group)| {
+                is_lost(it, group)
+                    || lost.contains(it) && graces(it) > 0 && group.holders(0).len() == 1
+            };
+            let gone = BTreeMap::from_iter(groups.iter().filter(is_gone).map(|it| (*it.0, it.1)));
+            let shown = self.shown_elsewhere(Vec::from_iter(gone.clone())).await;
+            settled.extend(&shown);
             for stripe in stripes.iter().copied() {
-                let is_gone = |it: &BlockAddress| {
-                    let group = &groups[it];
-                    is_lost(it, group)
-                        || lost.contains(it) && graces(it) > 0 && group.holders(0).len() == 1
-                };
-                let gone: Vec<_> = columns(stripe).filter(is_gone).collect();
+                let gone = Vec::from_iter(
+                    columns(stripe).filter(|it| gone.contains_key(it) && !shown.contains(it)),
+                );
                 if gone.iter().filter(|it| !busy.contains(it)).count() > COLUMNS - DATA_COLUMNS {
                     // What is left of it stays (R6), since the missing servers may come back.
                     self.metrics.beyond_repair.inc();

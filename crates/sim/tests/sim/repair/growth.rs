@@ -136,5 +136,9 @@ fn a_loss_does_not_wait_behind_the_moves_of_a_growth() {
         // The missing copies take a founder 100 s, and the moves 720.
         sleep(Duration::from_secs(300)).await;
         assert_eq!(short_of_copies(&cluster), 0);
+        // A start checks the next column of every block, and few are where they belong.
+        cluster.servers[2].restart();
+        sleep(4 * PROMPT).await;
+        assert_eq!(cluster.metric("repair_stripes_"), 0.0, "decoded, or taken for lost");
     });
 }

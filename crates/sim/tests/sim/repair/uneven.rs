@@ -2,7 +2,11 @@
 
 use shelf_client::PublishError;
 use shelf_format::{PARITY_COLUMNS, Stripe};
-use shelf_net::{lane::Lane, rpc::Peers};
+use shelf_net::{
+    lane::Lane,
+    receipt::{Receipt, Shortfall, Stage, StripeReceipts},
+    rpc::Peers,
+};
 use shelf_server::repair::calls::AskExposure;
 
 use super::*;
@@ -89,6 +93,30 @@ fn what_has_no_room_to_move_keeps_its_copies_and_leaves_the_reserve_for_repair()
         assert!(matches!(cluster.publish(&"memo".into()).await, Err(PublishError::NetworkFull)));
         cluster.servers[2].kill();
         heals_within(&cluster, cluster.plan.grace + 4 * PROMPT).await;
+    });
+}
+
+#[test]
+fn a_stripe_that_only_the_largest_tenth_has_is_not_saved() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, uneven(30, 40));
+        let (stripe, mut receipts) = (cluster.seed_stripes[0], StripeReceipts::default());
+        let roster = cluster.network.directory().current();
+        for address in addresses(stripe) {
+            let is_exposed = usize::from(address.column) <= PARITY_COLUMNS;
+            for signer in
+                if is_exposed { largest_tenth(&cluster) } else { holders(&cluster, &address) }
+            {
+                receipts.add(
+                    address.column,
+                    Receipt::sign(&signer.identity, &address, &[0; 16], Stage::Sealed),
+                );
+            }
+        }
+        assert_eq!(
+            receipts.check(&stripe, &[0; 16], &roster, Stage::Sealed),
+            Err(Shortfall::Exposed)
+        );
     });
 }
 

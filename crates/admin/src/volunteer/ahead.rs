@@ -1,0 +1,71 @@
+//! An address or capacity that was asked for before `server.toml` has it.
+//!
+//! It stays in every later request, until that setting is edited or another value is asked for.
+
+use std::{fs, net::SocketAddr};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use shelf_runtime::files;
+
+use super::{Folder, Settings, amounts::exact_size};
+
+const AHEAD: &str = "ahead.json";
+const VERSION: u32 = 1;
+
+/// Each as the settings had it then, and as it was asked for.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Ahead {
+    address: Option<(SocketAddr, SocketAddr)>,
+    capacity: Option<(Option<u64>, u64)>,
+}
+
+impl Ahead {
+    /// What is asked for now, and what is still open from before.
+    pub fn new(
+        folder: &Folder,
+        settings: &Settings,
+        address: Option<SocketAddr>,
+        capacity: Option<u64>,
+    ) -> Self {
+        let (last, here) = (Self::read(folder), settings.public_address());
+        let address = address.or(last.address.filter(|it| it.0 == here).map(|it| it.1));
+        let capacity =
+            capacity.or(last.capacity.filter(|it| it.0 == settings.capacity).map(|it| it.1));
+        Self {
+            address: address.map(|it| (here, it)).filter(|(old, new)| old != new),
+            capacity: capacity
+                .map(|it| (settings.capacity, it))
+                .filter(|(old, new)| *old != Some(*new)),
+        }
+    }
+
+    pub fn apply_to(&self, settings: &mut Settings) {
+        settings.address = self.address.map(|it| it.1).or(settings.address);
+        settings.capacity = self.capacity.map(|it| it.1).or(settings.capacity);
+    }
+
+    /// Saves it, and tells the volunteer.
+    pub fn announce(&self, folder: &Folder) -> Result<()> {
+        if *self != Self::read(folder) {
+            files::write_secret(&folder.file(AHEAD), serde_json::to_vec(&(VERSION, self))?)?;
+        }
+        if let Some((old, new)) = self.address {
+            eprintln!("Asking to move to {new}. To withdraw that, give --address {old}.");
+        }
+        if let Some((_, new)) = self.capacity {
+            eprintln!(
+                "Asking ahead for a capacity of {}. --capacity changes that.",
+                exact_size(new)
+            );
+        }
+        Ok(())
+    }
+
+    fn read(folder: &Folder) -> Self {
+        match serde_json::from_slice(&fs::read(folder.file(AHEAD)).unwrap_or_default()) {
+            Ok((VERSION, ahead)) => ahead,
+            _ => Self::default(),
+        }
+    }
+}
