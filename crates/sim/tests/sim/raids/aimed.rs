@@ -1,7 +1,7 @@
 //! Someone with the key takes the public holders of one stripe.
 
 use shelf_net::errand::Errand;
-use shelf_server::steward::Order;
+use shelf_server::{holder::calls::Get, steward::Order};
 
 use super::*;
 
@@ -79,15 +79,43 @@ fn a_file_that_nobody_reads_gets_its_copies_back_once_its_holders_are_dropped_or
     }
 }
 
-#[test]
-fn a_read_that_is_cut_short_still_brings_the_block_within_reach_of_other_couriers() {
-    World::run(5, async |world| {
+/// Whether a second courier has the block at once, after the first one's read was cut short.
+fn is_within_reach(seed: u64, is_cut_at_the_fallbacks: bool) -> bool {
+    World::run(seed, async |world| {
         let (cluster, _, blocks) = raided(&world, spec(150), FATAL).await;
         let mut couriers = working(&cluster).filter_map(|it| it.with(|it| it.courier().clone()));
-        let read = Errand::Read { stripes: vec![blocks[0].stripe], column: 0, offset: 0, len: 9 };
-        assert!(timeout(MOMENT / 6, couriers.next().unwrap().answer(read.clone())).await.is_err());
+        let [first, second] = [(); 2].map(|()| couriers.next().unwrap());
+        let read =
+            |column| Errand::Read { stripes: vec![blocks[0].stripe], column, offset: 0, len: 9 };
+        let alive = BTreeSet::from_iter(working(&cluster).map(|it| it.machine.id()));
+        let gets = world.record(move |it| alive.contains(&it.to) && it.calls::<Get>().count() > 0);
+        let cut = async {
+            if !is_cut_at_the_fallbacks {
+                return sleep(MOMENT / 6).await;
+            }
+            while gets.take().is_empty() {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = first.answer(read(0)) => panic!("it was not cut short"),
+            () = cut => {}
+        }
         sleep(MINUTE / 2).await;
-        assert!(timeout(MOMENT, couriers.next().unwrap().answer(read)).await.unwrap().is_ok());
-        assert_eq!(cluster.metric("courier_searches"), 1.0);
-    });
+        let is_prompt = matches!(timeout(MOMENT, second.answer(read(0))).await, Ok(Ok(_)));
+        is_prompt && cluster.metric("courier_searches") == 1.0
+    })
+}
+
+#[test]
+fn a_read_that_is_cut_short_still_brings_the_block_within_reach_of_other_couriers() {
+    assert_eq!(crate::in_parallel([2, 3, 5], |seed| is_within_reach(*seed, true)), [true; 3]);
+}
+
+/// A courier that has measured no round trip may still be waiting for the three holders.
+#[test]
+#[should_panic(expected = "B1200:")]
+fn known_bug_b1200_so_does_a_couriers_very_first_read() {
+    assert!((1..=8).rev().all(|seed| is_within_reach(seed, false)), "B1200: no search began");
 }

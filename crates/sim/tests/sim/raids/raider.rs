@@ -271,7 +271,8 @@ fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
 #[test]
 fn the_raider_breaks_a_file_only_if_keepers_fail_to_pass_their_copies_on() {
     let came = crate::in_parallel([false, true], |&is_weak| {
-        run(Scene { is_weak, ..QUICK }, &[(Plan::Waves, 10_000)])[0]
+        // The weakness shows on most seeds, not all.
+        (1..=3).all(|seed| run(Scene { seed, is_weak, ..QUICK }, &[(Plan::Waves, 10_000)])[0])
     });
     assert_eq!(came, [true, false]);
 }
@@ -294,8 +295,12 @@ fn known_bug_b683_a_file_outlasts_a_raider_who_taps_its_public_holders_first() {
 #[test]
 #[should_panic(expected = "B684:")]
 fn known_bug_b684_a_file_comes_although_all_holders_of_a_stripe_deny_it() {
-    let came = run(QUICK, &[(Plan::Running(Manner::Denying, COLUMNS), 10_000)]);
-    assert!(came[0], "B684: the stripe looked made up");
+    // It shows on most seeds, not all.
+    let raid = [(Plan::Running(Manner::Denying, COLUMNS), 10_000)];
+    assert!(
+        (1..=4).all(|seed| run(Scene { seed, ..QUICK }, &raid)[0]),
+        "B684: the stripe looked made up"
+    );
 }
 
 #[test]
