@@ -14,7 +14,7 @@ from pathlib import Path
 
 from history import cases, evidence, machines, plants, record, stalls
 from history.judge import judge
-from history.nemesis import VERBS, names
+from history.nemesis import RAIDS, VERBS, names
 from history.nodes import Nodes
 from history.record import Recorder
 
@@ -42,8 +42,9 @@ def parse() -> argparse.Namespace:
     it = command("raids", "record and judge a test network under faults")
     it.add_argument("--servers", type=int, default=300)
     it.add_argument("--capacity", default="16MiB")
+    it.add_argument("--spread", type=int, default=4, help="how many times disks differ")
     it.add_argument("--faults", nargs="+", choices=VERBS, default=list(VERBS))
-    it.add_argument("--raids", type=int, default=5)
+    it.add_argument("--raids", type=int, default=len(RAIDS))
     it.add_argument("--lanes", nargs="+", default=LANES, help="one for each reader")
     it.add_argument(
         "--no-twins", action="store_true", help="leave out R7, which takes ten minutes"
@@ -74,7 +75,7 @@ def parse() -> argparse.Namespace:
     it.add_argument("network", type=Path)
     it.add_argument("--servers", type=int, required=True)
     it.add_argument("--at", type=int, required=True, help="the same Unix time on all")
-    it.add_argument("--raids", type=int, default=5)
+    it.add_argument("--raids", type=int, default=len(RAIDS))
     it.add_argument(
         "--spare", nargs="+", type=int, default=[], help="what `spared` prints"
     )
@@ -111,7 +112,8 @@ def main() -> None:
         sys.exit(f"{args.record} exists. Name a new file for the record")
     match args.command:
         case "raids":
-            plan = args.servers, args.capacity, args.faults, args.raids, args.lanes
+            fleet = args.servers, args.capacity, args.spread
+            plan = *fleet, args.faults, args.raids, args.lanes
             cases.raids(recorder, *plan, args.browsers, has_twins=not args.no_twins)
         case "ambush":
             cases.ambush(recorder, args.servers, LANES)

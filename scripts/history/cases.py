@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import product
 from pathlib import Path
+from statistics import fmean
 
 from testnet import Network, in_parallel, network, run
 
@@ -25,7 +26,7 @@ from history.nodes import TestNodes, favour
 from history.record import GRACE_SECONDS, STRIPE_BYTES, Recorder, read
 from history.siege import Siege
 from history.tap import Tap
-from history.timeline import Timeline
+from history.timeline import GUARDS, Timeline, house_of
 from history.visits import Visitor
 
 CALM_SECONDS = 6
@@ -53,10 +54,13 @@ def stage(
         stalls.watched(record),
         network(servers, *options, "--grace", f"{grace}s") as net,
     ):
-        shape = {"servers": servers, "slots": net.metrics([1])[0]["holder_slots"]}
+        holders = [it for it in range(servers) if house_of(str(it)) != GUARDS]
+        slots = [it["holder_slots"] for it in net.metrics(holders)]
         record.note(
             "plan",
-            **shape,
+            servers=servers,
+            slots=fmean(slots),
+            slots_of=dict(zip(map(str, holders), slots, strict=True)),
             grace=grace,
             zones=zones,
             promises=promises,
@@ -64,7 +68,10 @@ def stage(
         )
         load = Load(record, net.dir, net.folder)
         net.cleanup.callback(load.dismiss)
-        yield net, load
+        with running(
+            partial(evidence.read_after_keys, record, net.dir, load.documents)
+        ):
+            yield net, load
         load.read_back()
         evidence.note_stripes(record, net.dir, load.documents)
         evidence.read_disks(record, net.dir, "last")
@@ -123,6 +130,7 @@ def raids(
     record: Recorder,
     servers: int,
     capacity: str,
+    spread: int,
     kinds: list[str],
     count: int,
     lanes: list[str],
@@ -132,7 +140,8 @@ def raids(
 ) -> None:
     """Raids under load, then a blackout as a key is returned, then a loss with no reader."""
     promises = all_but(*SIEGE_ONLY, *["R7"] * (not has_twins))
-    with stage(record, promises, servers, "--capacity", capacity) as (net, load):
+    options = "--capacity", capacity, "--spread", spread
+    with stage(record, promises, servers, *options) as (net, load):
         nodes = TestNodes(net.dir, servers)
         if servers > EASY_SERVERS_MAX:
             job = partial(favour_all_but_servers, nodes, load)

@@ -7,6 +7,7 @@ import os
 import random
 import re
 import subprocess
+import threading
 import time
 import tomllib
 from pathlib import Path
@@ -22,6 +23,10 @@ SEARCHED_MAX = 100
 FOLDERS_AT_ONCE = 16
 # A guard states no capacity. It needs room for the roster and a log.
 GUARD_BYTES_MAX = 1 << 20
+# Readings that follow keys take at most this share of the time.
+READING_SHARE, KEY_POLL_SECONDS = 0.25, 0.1
+# Held while disks are read, made or erased.
+DISKS = threading.Lock()
 
 Disks = dict[str, dict[str, int]]
 
@@ -49,13 +54,26 @@ def read_disks(record: Recorder, network: Path, name: str, pause: float = 0) -> 
 
     Two cannot, if every machine has ended the first before any begins the second.
     """
-    start, folders = time.time(), server_folders(network)
-    disks: Disks = of_each(folders, "blocks")
-    time.sleep(pause)
-    for server, masks in of_each(folders, "blocks").items():
-        for stripe, mask in masks.items():
-            disks[server][stripe] = disks[server].get(stripe, 0) | mask
-    return record.note("reading", start, round=name, disks=disks)
+    with DISKS:
+        start, folders = time.time(), server_folders(network)
+        disks: Disks = of_each(folders, "blocks")
+        time.sleep(pause)
+        for server, masks in of_each(folders, "blocks").items():
+            for stripe, mask in masks.items():
+                disks[server][stripe] = disks[server].get(stripe, 0) | mask
+        return record.note("reading", start, round=name, disks=disks)
+
+
+def read_after_keys(
+    record: Recorder, network: Path, documents: list[Document], stop: threading.Event
+) -> None:
+    """Reads the disks whenever `documents` grows, before repair can make up for a missing copy."""
+    known = 0
+    while not stop.wait(KEY_POLL_SECONDS):
+        if len(documents) > known:
+            known = len(documents)
+            it = read_disks(record, network, f"after key {known}")
+            stop.wait((it["end"] - it["start"]) * (1 / READING_SHARE - 1))
 
 
 def stripes(network: Path, documents: list[Document]) -> list[list[str] | None]:

@@ -24,6 +24,10 @@ FOLLOWERS = [
 ]
 # This share of the posts is killed, within this time, and then repeated.
 INTERRUPTED_SHARE, INTERRUPTED_SECONDS = 0.2, 10
+# These shares correct the feed's newest entry, have copies, and are followed by a repeat.
+CORRECTING_SHARE, COPIED_SHARE, REPEATING_SHARE = 0.4, 0.2, 0.4
+# A repeat is of one of the feed's newest few entries.
+STORY_COPIES, RECENT_POSTS = 2, 4
 POST_REST_SECONDS, LOOK_SECONDS = 12, 1
 # A test network's editions are a grace period apart.
 EDITION_SECONDS = 20
@@ -33,6 +37,7 @@ class Feeds:
     def __init__(self, load: Load) -> None:
         self.load, self.record = load, load.record
         self.lists: dict[Client, list[Event]] = {}
+        self.confirmed: dict[str, list[Event]] = {it: [] for it in FEEDS}
         for feed in FEEDS:
             if not self.secret(feed).exists():
                 run(
@@ -52,6 +57,8 @@ class Feeds:
             def job(stop: threading.Event) -> None:
                 while not stop.wait(random.uniform(0, 2 * POST_REST_SECONDS)):
                     self.post(client, feed)
+                    if random.random() < REPEATING_SHARE:
+                        self.repeat(client, feed)
 
             return job
 
@@ -60,33 +67,49 @@ class Feeds:
     def post(self, client: Client, feed: str) -> None:
         """A new story, or a known file if the network has no room for one."""
         story = self.load.publish(client, SIZE_MIN) or self.load.documents[0]
-        title, left, start = (
-            f"{MARKER} {os.urandom(8).hex()}",
-            client.stripes_left(),
-            time.time(),
-        )
-        words = ["--home", client.home, "--feed", self.secret(feed), "--title", title]
+        numbers = [it["number"] for it in self.confirmed[feed]]
+        is_correction = numbers and random.random() < CORRECTING_SHARE
+        terms = {
+            "feed": feed,
+            "title": f"{MARKER} {os.urandom(8).hex()}",
+            "key": story.key,
+            "replaces": max(numbers) if is_correction else None,
+            "copies": STORY_COPIES if random.random() < COPIED_SHARE else 1,
+        }
+        if number := self.send(client, terms):
+            self.confirmed[feed].append({"number": number, "terms": terms})
+
+    def repeat(self, client: Client, feed: str) -> None:
+        """Runs the command of a confirmed post again, which may be another machine's."""
+        if recent := self.confirmed[feed][-RECENT_POSTS:]:
+            self.send(client, random.choice(recent)["terms"])
+
+    def send(self, client: Client, terms: Event) -> int | None:
+        left, start = client.stripes_left(), time.time()
+        words = ["--home", client.home, "--feed", self.secret(terms["feed"])]
+        for name in ["title", "replaces", "copies"]:
+            words += [f"--{name}", terms[name]] * (terms[name] is not None)
         is_interrupted = random.random() < INTERRUPTED_SHARE
         first = (
             random.uniform(0, INTERRUPTED_SECONDS) if is_interrupted else HUNG_SECONDS
         )
         for seconds in [first, HUNG_SECONDS]:
             output, error = attempt(
-                "feed", "post", *words, stdin=story.key, seconds=seconds
+                "feed", "post", *words, stdin=terms["key"], seconds=seconds
             )
             if error != "" or output or not is_interrupted:
                 break
+        number = int(output) if output.strip() else None
         self.record.note(
             "post",
             start,
             client=client.home.name,
-            feed=feed,
-            title=title,
-            key=story.key,
-            number=int(output) if output.strip() else None,
+            **terms,
+            number=number,
             error=None if output else error,
             charged=left - client.stripes_left(),
         )
+        return number
 
     def follow(self, lane: str, is_fast: bool) -> Job:
         return self.watch(self.load.must_join(lane, is_fast=is_fast))
@@ -116,6 +139,7 @@ class Feeds:
 
     def entries(self, client: Client) -> list[Event]:
         names = ["number", "title", "key", "edition", "ready", "forked"]
+        names += ["other_keys", "replaces", "replaced_by"]
         return [
             {"feed": row["feed"].removeprefix(f"{MARKER} ")}
             | {it: row[it] for it in names}

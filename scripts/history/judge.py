@@ -56,7 +56,7 @@ IDLE_SHARE_MIN = 0.05
 
 def saved(run: Timeline) -> Verdict:
     """P1: the first reading after a key finds 3 copies of each of its blocks."""
-    verdict, soonest = Verdict(), math.inf
+    verdict, lags = Verdict(), []
     for publish in run.events["publish"]:
         is_saved = publish["error"] is None
         is_plain = bool(publish["key"]) == is_saved and publish["error"] != ""
@@ -66,7 +66,7 @@ def saved(run: Timeline) -> Verdict:
         if reading is None or not run.stripes.get(key):
             verdict.require(False, f"its blocks were not found: {describe(publish)}")
             continue
-        soonest = min(soonest, reading.start - publish["end"])
+        lags.append(reading.start - publish["end"])
         erased = run.erased(publish["start"], reading.end)
         short = sum(
             len(reading.holders[block] | erased[block]) < COPIES
@@ -78,7 +78,7 @@ def saved(run: Timeline) -> Verdict:
     verdict.figures += [
         f"{len(run.saved)} keys from {len(run.events['publish'])} publishes",
         f"{blocks} blocks",
-        f"disks read {soonest:.1f} s after a key at the soonest",
+        f"disks read after a key (s: {spread(lags or [math.inf])})",
     ]
     return verdict
 
@@ -102,17 +102,22 @@ def timely(run: Timeline) -> Verdict:
     """P3: with at most a tenth or one zone at fault, transfers succeed and fetches end in time."""
     verdict = Verdict()
     covered = [it for it in run.events["fetch"] if run.is_covered(it)]
-    for fetch in covered:
-        lane_seconds = run.lane_seconds(fetch)
-        limit = FETCH_SECONDS_MAX - lane_seconds * (lane_seconds < FETCH_SECONDS_MAX)
-        verdict.require(run.added_wait(fetch) <= limit, f"late: {describe(fetch)}")
+    marks = judge_fast.visit_marks(run)
+    for fetch in run.events["fetch"]:
+        needed = judge_fast.seconds_needed(run, fetch, marks)
+        allowed = FETCH_SECONDS_MAX + needed * (needed >= FETCH_SECONDS_MAX)
+        is_answered = fetch["error"] is None or run.may_fail(fetch)
+        is_timely = is_answered and run.is_in_time(fetch, allowed)
+        verdict.require(is_timely, f"late: {describe(fetch)}")
     for key in run.saved.keys() - {it["key"] for it in covered}:
         verdict.require(False, f"never read back: {describe(run.saved[key])}")
-    for write in filter(run.is_covered, run.writes):
+    for write in run.writes:
         is_fine = (
             write["error"] is None
             or write.get("is_interrupted")
+            or run.may_fail(write)
             or is_rightly_full(run, write)
+            or judge_feeds.is_rightly_outdated(run, write)
             or judge_passes.is_rightly_unpaid(run, write)
         )
         verdict.require(is_fine, f"refused: {describe(write)}")
@@ -135,7 +140,13 @@ def timely(run: Timeline) -> Verdict:
         "with a zone lost": list(filter(run.meets_over_a_tenth, covered)),
     }
     for name, fetches in groups.items():
-        if waits := list(map(run.added_wait, fetches)):
+        waits = [
+            run.added_wait(it)
+            + run.lane_seconds(it)
+            - judge_fast.seconds_needed(run, it, marks)
+            for it in fetches
+        ]
+        if waits:
             verdict.figures.append(f"{len(waits)} {name} (added s: {spread(waits)})")
     if seconds := run.events["machine"]:
         busy = sum(it["idle"] < IDLE_SHARE_MIN for it in seconds) / len(seconds)
@@ -157,11 +168,17 @@ def is_rightly_full(run: Timeline, publish: Event) -> bool:
 
 
 def repaired(run: Timeline) -> Verdict:
-    """P4: in time after the last loss, a reading finds 3 copies on the servers that are left."""
+    """P4: 3 copies are back in time after each loss or wipe, and after the last they stay."""
     verdict, lost = Verdict(), run.lost
-    if not lost:
+    losses = sorted({*lost.values(), *(it["end"] for it in run.events["erased"])})
+    if not losses:
         return verdict
-    loss, seconds = max(lost.values()), math.inf
+    waits = [seconds_to_repair(run, it) for it in losses]
+    for loss, wait in zip(losses, waits, strict=True):
+        breach = f"the loss at {loss:.1f} took {wait:.0f} s to repair"
+        verdict.require(wait <= HEALING_SECONDS_MAX, breach)
+    verdict.figures.append(f"{len(losses)} losses and wipes (s: {spread(waits)})")
+    loss, seconds = losses[-1], math.inf
     for reading in reversed(run.readings):
         blocks = run.saved_blocks(reading.start)
         copies = (len(reading.holders[block] - lost.keys()) for block in blocks)
@@ -171,6 +188,17 @@ def repaired(run: Timeline) -> Verdict:
     verdict.require(seconds <= HEALING_SECONDS_MAX, "copies were not restored in time")
     verdict.figures.append(f"{len(lost)} servers lost, 3 copies within {seconds:.0f} s")
     return verdict
+
+
+def seconds_to_repair(run: Timeline, loss: float) -> float:
+    """Until every block that was saved by then has been seen on 3 servers that were left."""
+    short = run.saved_blocks(loss)
+    gone = {server for server, since in run.lost.items() if since <= loss}
+    for reading in (it for it in run.readings if it.start >= loss):
+        short = {it for it in short if len(reading.holders[it] - gone) < COPIES}
+        if not short:
+            return reading.end - loss
+    return math.inf
 
 
 def bare(run: Timeline) -> Verdict:
@@ -319,6 +347,9 @@ def kept(run: Timeline) -> Verdict:
         is_alive = seizure["status"] or seizure["server"] in run.lost
         has_failed = not is_alive or "panicked" in seizure["log"]
         verdict.require(not has_failed, f"server {seizure['server']} failed by itself")
+    for it in run.events["ended"]:
+        who = f"servers {it['servers']} and stewards {it['stewards']}"
+        verdict.require(False, f"{who} had ended by themselves at {it['start']:.1f}")
     for it in run.events["steward"]:
         verdict.require("panicked" not in it["log"], f"steward {it['steward']} failed")
     refused = [it for it in run.events["join"] if it["error"] is not None]

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from history.judge_links import is_quick
-from history.record import FAST_SECONDS, Event
+from history.record import FAST_SECONDS, LANE_RATES, MARK_SECONDS, VISIT_STEPS, Event
 from history.timeline import Timeline
 from history.verdict import Verdict, describe
 
@@ -204,12 +204,47 @@ def fast_bytes(run: Timeline, join: Event) -> int:
     return sum(sum(last[link][:2]) for link in filter(is_fast, last))
 
 
-def rare(run: Timeline) -> Verdict:
-    """R23: fast starts come only when they are due, end in time, and speed up no publish."""
-    verdict, homes = Verdict(), defaultdict(list)
+def joins_by_home(run: Timeline) -> dict[str, list[Event]]:
+    homes = defaultdict(list)
     for join in run.events["join"]:
         if join["error"] is None and join["lane"] in COST_BYTES:
             homes[join["owner"]].append(join)
+    return homes
+
+
+def has_ration(lane: str, spent: int, visits: int) -> bool:
+    """Whether a whole visit is surely left, after so many that took so many bytes."""
+    return spent <= (VISITS_A_DAY - 1 - visits * ROUNDING) * COST_BYTES[lane]
+
+
+def visit_marks(run: Timeline) -> dict[str, float]:
+    """When the timetable began for each client that had a visit, or was due one."""
+    marks = {}
+    for joins in joins_by_home(run).values():
+        spent = 0
+        for visits, join in enumerate(it for it in joins if it["is_fast"]):
+            cost = fast_bytes(run, join)
+            if cost or has_ration(join["lane"], spent, visits):
+                marks[join["client"]] = join["start"] - join["start"] % MARK_SECONDS
+            spent += cost
+    # With a pass, a visit carries only cover.
+    reporters = {it["client"] for it in run.writes}
+    return {name: it for name, it in marks.items() if name not in reporters}
+
+
+def seconds_needed(run: Timeline, fetch: Event, marks: dict[str, float]) -> float:
+    """What the file takes at the rates of its client's visit, and after that of its lane."""
+    lane, now, left = fetch["lane"], fetch["start"], run.saved[fetch["key"]]["size"]
+    if fetch["client"] in marks:
+        for until, rate in VISIT_STEPS[lane]:
+            seconds = min(left / rate, max(0, marks[fetch["client"]] + until - now))
+            now, left = now + seconds, left - seconds * rate
+    return float(now - fetch["start"] + left / LANE_RATES[lane])
+
+
+def rare(run: Timeline) -> Verdict:
+    """R23: fast starts come only when they are due, end in time, and speed up no publish."""
+    verdict, homes = Verdict(), joins_by_home(run)
     counts = [judge_home(run, joins, verdict) for joins in homes.values()]
     verdict.require(any(counts), "no fast start was seen")
     returns = sum(len(it) - 1 for it in homes.values())
@@ -251,7 +286,7 @@ def judge_home(run: Timeline, joins: list[Event], verdict: Verdict) -> int:
         cost = fast_bytes(run, join)
         is_cheap = cost <= whole * max(1, len(begins))
         verdict.require(is_cheap, f"a visit took {cost} B: {describe(join)}")
-        is_sure = spent[day] <= (VISITS_A_DAY - 1 - count * ROUNDING) * whole
+        is_sure = has_ration(join["lane"], spent[day], count)
         if begins and is_sure and run.is_calm(join["end"]):
             is_given = fast or was_fast_at_first(run, join)
             verdict.require(is_given, f"no visit was given: {describe(join)}")

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 from collections import defaultdict
 from itertools import combinations, pairwise
 
@@ -14,6 +15,7 @@ from history.verdict import Verdict, describe, spread
 FETCH_SECONDS_MAX = 60
 # Editions are a grace period apart. A post that might not be done by the next takes the one after.
 EDITION_SECONDS_MAX = 40
+OUTDATED_MESSAGE = re.compile("corrects it|has been corrected already")
 
 
 def seconds_allowed(lane: str, feeds: int) -> int:
@@ -29,8 +31,14 @@ def lists_by_client(run: Timeline) -> dict[str, list[Event]]:
 
 def faithful(run: Timeline) -> Verdict:
     """R18: posts get numbers in their order, and no follower sees one forged, lost or moved."""
-    verdict, posts = Verdict(), {it["title"]: it for it in run.events["post"]}
-    for post in posts.values():
+    verdict = Verdict()
+    # For each title, the try that was confirmed first, or else the last.
+    posts: dict[str, Event] = {}
+    for post in run.events["post"]:
+        if posts.get(post["title"], {}).get("number") is None:
+            posts[post["title"]] = post
+        else:
+            judge_repeat(run, post, posts[post["title"]]["number"], verdict)
         is_plain = (post["number"] is None) == bool(post["error"]) and post[
             "error"
         ] != ""
@@ -63,6 +71,43 @@ def faithful(run: Timeline) -> Verdict:
     return verdict
 
 
+def corrections(run: Timeline, post: Event, number: int) -> list[Event]:
+    """The other posts to its feed that correct this entry."""
+    return [
+        it
+        for it in run.events["post"]
+        if (it["feed"], it.get("replaces")) == (post["feed"], number)
+        and it["title"] != post["title"]
+    ]
+
+
+def is_rightly_outdated(run: Timeline, write: Event) -> bool:
+    """Whether a post was told, truly, that what it repeats or corrects has been corrected."""
+    if write["kind"] != "post" or not OUTDATED_MESSAGE.search(write["error"]):
+        return False
+    own = {it["number"] for it in run.events["post"] if it["title"] == write["title"]}
+    return any(
+        it["start"] < write["end"]
+        for number in {*own, write.get("replaces")}
+        if number is not None
+        for it in corrections(run, write, number)
+    )
+
+
+def judge_repeat(run: Timeline, repeat: Event, number: int, verdict: Verdict) -> None:
+    """It prints the entry's number again, unless a correction has replaced that entry."""
+    if repeat["number"] is not None:
+        what = f"a repeat of entry {number} printed {repeat['number']}"
+        verdict.require(repeat["number"] == number, f"{what}: {describe(repeat)}")
+        is_replaced = any(
+            it["number"] is not None and it["end"] < repeat["start"]
+            for it in corrections(run, repeat, number)
+        )
+        verdict.require(
+            not is_replaced, f"{what} after its correction: {describe(repeat)}"
+        )
+
+
 def judge_list(
     entries: list[Event], posts: dict[str, Event], where: str, verdict: Verdict
 ) -> None:
@@ -72,6 +117,7 @@ def judge_list(
     for entry in entries:
         post = posts.get(entry["title"], {})
         is_true = all(post.get(it) == entry[it] for it in ("feed", "key"))
+        is_true = is_true and post.get("replaces") == entry.get("replaces")
         is_true = is_true and post["number"] in (None, entry["number"])
         verdict.require(is_true, f"{where} lists what nobody posted: {entry}")
         if is_true:
@@ -89,6 +135,10 @@ def judge_list(
                 entry["number"] in unsure or not is_shared
             )
             verdict.require(is_fine, f"{where} has a fork at {feed} {entry['number']}")
+            if not is_shared:
+                is_replaced = any(it.get("replaces") == entry["number"] for it in its)
+                breach = f"{where} shows {feed} {entry['number']} beside its correction, unmarked"
+                verdict.require(entry.get("replaced_by") or not is_replaced, breach)
 
 
 def delivered(run: Timeline) -> Verdict:
@@ -96,7 +146,10 @@ def delivered(run: Timeline) -> Verdict:
     verdict, lists = Verdict(), lists_by_client(run)
     entries = (entry for it in run.events["stories"] for entry in it["entries"])
     editions = {it["title"]: it["edition"] for it in entries}
-    confirmed = [it for it in run.events["post"] if it["number"] is not None]
+    firsts: dict[str, Event] = {}
+    for post in (it for it in run.events["post"] if it["number"] is not None):
+        firsts.setdefault(post["title"], post)
+    confirmed = list(firsts.values())
     waits = defaultdict(list)
     for follow in run.events["follow"]:
         client, lane = follow["client"], follow["lane"]

@@ -24,9 +24,9 @@ def truthful(run: Timeline) -> Verdict:
             verdict.require(is_true, f"a wrong {ask['what']}: {describe(ask)}")
         else:
             verdict.require(ask["error"], f"no reason: {describe(ask)}")
-        if run.is_covered(ask):
-            is_timely = is_answer and ask["end"] - ask["start"] <= FETCH_SECONDS_MAX
-            verdict.require(is_timely, f"a late {ask['what']}: {describe(ask)}")
+        is_timely = run.is_in_time(ask, FETCH_SECONDS_MAX)
+        is_fine = is_timely and (is_answer or run.may_fail(ask))
+        verdict.require(is_fine, f"a late {ask['what']}: {describe(ask)}")
     for what in sorted({it["what"] for it in run.events["ask"]}):
         asks = [it for it in run.events["ask"] if it["what"] == what]
         waits = spread([it["end"] - it["start"] for it in asks])

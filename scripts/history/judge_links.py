@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
-from statistics import fmean, median, mode, pvariance
+from statistics import fmean, median, pvariance
 
 from history.record import Event
 from history.timeline import Timeline
@@ -24,10 +24,14 @@ RATE_TOLERANCE = 0.05
 LOOK_SECONDS_MAX = 0.2
 # A new link runs faster for this long. `judge_openings` checks when links open.
 OPENING_SECONDS = 2
+# At a change of guard both links run faster, within this time of the look that shows it.
+CHANGE_SECONDS = 3
 # One look's time holds under two of this lane's batches.
 POCKET_LOOKS = 5
 # The faults that hold up a guard's batches and leave its links open.
 HINDERING = {"slow", "freeze", "cut", "cut-in", "cut-out", "cut-one-way"}
+# A link that is silent for this long is closed.
+SILENCE_SECONDS = 6
 
 
 @dataclass(frozen=True)
@@ -40,8 +44,16 @@ class Window:
     rates: tuple[float, float]
     is_opening: bool
     span: tuple[float, float]
-    # The address that sent the most.
-    guard: str
+    # The bytes from each guard's address.
+    received: dict[str, int]
+
+    @property
+    def guard(self) -> str:
+        return max(self.received, key=lambda it: self.received[it])
+
+    @property
+    def silent(self) -> list[str]:
+        return [guard for guard, count in self.received.items() if not count]
 
 
 def steady(run: Timeline) -> Verdict:
@@ -53,7 +65,7 @@ def steady(run: Timeline) -> Verdict:
     }
     for transfer in run.events["fetch"] + run.events["ask"] + run.writes:
         transfers[transfer["client"]].append(transfer)
-    gaps = []
+    gaps = {}
     all_steps: dict[str, list[int]] = defaultdict(list)
     for client, series in samples.items():
         stride = POCKET_LOOKS if series[0]["lane"] == "pocket" else 1
@@ -61,51 +73,107 @@ def steady(run: Timeline) -> Verdict:
         # Guards' faults change the count of links too, but not whenever a transfer starts or ends.
         steps = [
             (new.links - old.links) * (new.is_busy - old.is_busy)
-            for old, new in pairwise(watched)
+            for old, new in pairwise(it for it in watched if not it.silent)
             if old.is_busy != new.is_busy
         ]
+        if own := judge_rates(run, client, watched, verdict):
+            gaps[client] = own
+        elif could_be_compared(run, series[::stride], transfers[client]):
+            verdict.require(False, f"{client} is never busy and idle with like links")
         if not steps:
             continue
         all_steps[f"the {series[0]['lane']} lane"] += steps
         is_calm = all(run.is_calm(it["start"]) for it in series)
         if is_calm or is_beyond_chance(steps):
             all_steps[client] = steps
-        usual = mode(it.links for it in watched)
-        settled = [it for it in watched if not (it.is_opening or is_hindered(run, it))]
-        sides = [
-            [it for it in settled if (it.links, it.is_busy) == (usual, is_busy)]
-            for is_busy in [True, False]
-        ]
-        if min(map(len, sides)) < WINDOWS_MIN:
-            continue
-        for way, name in enumerate(["sends", "receives"]):
-            one, other = (middle_mean(it.rates[way] for it in side) for side in sides)
-            gaps.append(abs(one - other) / max(one, other))
-            breach = f"{client} {name} {one:.0f} B/s busy and {other:.0f} idle"
-            verdict.require(gaps[-1] <= RATE_TOLERANCE, breach)
     for name, steps in all_steps.items():
         if abs(median(steps)) >= 1:
             verdict.require(False, f"{name} has links that follow demand")
     if gaps:
         verdict.figures += [
-            f"{len(gaps) // 2} clients",
-            f"busy and idle differ by at most {max(gaps[::2]):.1%} up",
-            f"{max(gaps[1::2]):.1%} down",
+            f"{len(gaps)} clients",
+            f"busy and idle differ by at most {max(max(it[::2]) for it in gaps.values()):.1%} up",
+            f"{max(max(it[1::2]) for it in gaps.values()):.1%} down",
         ]
     judge_openings(run, samples, transfers, verdict)
+    judge_redials(run, samples, verdict)
     return verdict
 
 
-def is_hindered(run: Timeline, window: Window) -> bool:
-    """Whether the test had slowed, frozen or cut off this client's active guard just then."""
-    guard, (start, end) = run.addresses.get(window.guard), window.span
-    return any(
-        guard in it["servers"]
-        and it["start"] < end
-        and start < run.mended(guard, it["start"])
-        for it in run.events["fault"]
-        if guard and it.get("what") in HINDERING
+def judge_rates(
+    run: Timeline, client: str, watched: list[Window], verdict: Verdict
+) -> list[float]:
+    """Returns the gaps between busy and idle, up and down by turns."""
+    settled = [it for it in watched if not (it.is_opening or is_hindered(run, it))]
+    changes = [
+        (old.span[1] - CHANGE_SECONDS, new.span[1] + CHANGE_SECONDS)
+        for old, new in pairwise(watched)
+        if old.guard != new.guard and has_cause(run, old, new)
+    ]
+    # A plain mean shows rare bursts, so it must leave out those of a change of guard.
+    unchanged = [
+        it
+        for it in settled
+        if not any(start < it.span[1] and it.span[0] < end for start, end in changes)
+        if not any(run.faults_at(guard, *it.span) & HINDERING for guard in it.received)
+    ]
+    return [
+        *compare(f"{client} usually", settled, middle_mean, verdict),
+        *compare(f"{client} on average", unchanged, fmean, verdict),
+    ]
+
+
+def has_cause(run: Timeline, old: Window, new: Window) -> bool:
+    """Whether servers were at fault, or it went back to a guard that had been."""
+    start, end = old.span[0], new.span[1]
+    return bool(
+        run.most_down({"start": start, "end": end}) or run.faults_at(new.guard, 0, end)
     )
+
+
+def compare(
+    who: str,
+    watched: list[Window],
+    average: Callable[[Iterable[float]], float],
+    verdict: Verdict,
+) -> Iterator[float]:
+    """Busy against idle, for each count of links."""
+    for links in {it.links for it in watched}:
+        sides = [
+            [it for it in watched if (it.links, it.is_busy) == (links, is_busy)]
+            for is_busy in [True, False]
+        ]
+        if min(map(len, sides)) < WINDOWS_MIN:
+            continue
+        for way, name in enumerate(["sends", "receives"]):
+            one, other = (average(it.rates[way] for it in side) for side in sides)
+            gap = abs(one - other) / max(one, other, 1)
+            breach = f"{who} {name} {one:.0f} B/s busy and {other:.0f} idle"
+            verdict.require(gap <= RATE_TOLERANCE, breach)
+            yield gap
+
+
+def could_be_compared(
+    run: Timeline, samples: list[Event], transfers: list[Event]
+) -> bool:
+    """Whether it was busy, and idle, for three times as long as is needed, with no fault near."""
+    shares = [
+        busy_share(old["start"], new["start"], transfers)
+        for old, new in pairwise(samples)
+        if run.is_calm(new["start"]) and not run.down_at(new["start"])
+    ]
+    return min(shares.count(0), sum(it > 0.5 for it in shares)) >= 3 * WINDOWS_MIN
+
+
+def is_hindered(run: Timeline, window: Window) -> bool:
+    """Whether the test had slowed, frozen or cut off its active guard, or one that was silent."""
+    guards = [window.guard, *window.silent]
+    return any(run.faults_at(it, *window.span) & HINDERING for it in guards)
+
+
+def busy_share(start: float, end: float, transfers: list[Event]) -> float:
+    overlaps = (min(it["end"], end) - max(it["start"], start) for it in transfers)
+    return float(sum(max(0, it) for it in overlaps) / (end - start))
 
 
 def is_quick(look: Event) -> bool:
@@ -120,7 +188,7 @@ def is_beyond_chance(steps: list[int]) -> bool:
 
 
 def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
-    """The busy and the idle ones, less those in which a guard is failing."""
+    """The busy and the idle ones, less those in which a link came or went."""
     opened = -math.inf
     for first, second in pairwise(samples):
         old, new = first["links"], second["links"]
@@ -130,19 +198,16 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
             continue
         if not old or old.keys() != new.keys():
             continue
-        if any(old[link][1] == new[link][1] for link in old):
-            continue
         start, end = ((it["start"] + it["end"]) / 2 for it in [first, second])
         up, down = (sum(new[it][way] - old[it][way] for it in old) for way in [0, 1])
-        overlaps = (min(it["end"], end) - max(it["start"], start) for it in transfers)
-        share = sum(max(0, it) for it in overlaps) / (end - start)
+        share = busy_share(start, end, transfers)
         if share == 0 or share > 0.5:
             rates = up / (end - start), down / (end - start)
             is_opening = first["start"] < opened + OPENING_SECONDS
-            _, link = max((new[it][1] - old[it][1], it) for it in old)
-            yield Window(
-                share > 0, len(old), rates, is_opening, (start, end), link.split()[1]
-            )
+            received: dict[str, int] = defaultdict(int)
+            for link in old:
+                received[link.split()[1]] += new[link][1] - old[link][1]
+            yield Window(share > 0, len(old), rates, is_opening, (start, end), received)
 
 
 def judge_openings(
@@ -163,11 +228,8 @@ def judge_openings(
             )
             looks[new["start"]].append((is_busy, len(opened)))
             if opened and is_busy and run.is_calm(new["start"]):
-                # A frozen guard's kernel takes each new try.
-                down = run.down_at(new["start"])
-                calm += sum(
-                    run.addresses.get(it.split()[1]) not in down for it in opened
-                )
+                # `judge_redials` counts the tries at a frozen guard.
+                calm += sum(not is_frozen(run, it, new) for it in opened)
         if calm > CALM_OPENINGS_MAX:
             verdict.require(False, f"{client} opened {calm} links during transfers")
     # A fault opens links and lengthens transfers, so compare clients within the same second.
@@ -184,6 +246,32 @@ def judge_openings(
     verdict.figures.append(figure)
     if deviation and abs(seen - expected) > DEVIATIONS_MAX * deviation:
         verdict.require(False, figure)
+
+
+def is_frozen(run: Timeline, link: str, look: Event) -> bool:
+    return "freeze" in run.faults_at(link.split()[1], look["start"], look["end"])
+
+
+def judge_redials(
+    run: Timeline, samples: dict[str, list[Event]], verdict: Verdict
+) -> None:
+    """A frozen guard's kernel takes each try, and the next must wait for that one's timeout."""
+    waits = []
+    for client, series in samples.items():
+        tried: dict[str, float] = {}
+        for old, new in pairwise(series):
+            opened = new["links"].keys() - old["links"].keys()
+            for guard in (it.split()[1] for it in opened if is_frozen(run, it, new)):
+                if guard in tried:
+                    waits.append(new["end"] - tried[guard])
+                    breach = f"{client} redialled a frozen guard within {waits[-1]:.1f} s, at {new['start']:.1f}"
+                    if waits[-1] < SILENCE_SECONDS:
+                        verdict.require(False, breach)
+                tried[guard] = old["start"]
+    if waits:
+        verdict.figures.append(
+            f"{len(waits)} redials of a frozen guard, the soonest within {min(waits):.0f} s"
+        )
 
 
 def middle_mean(values: Iterable[float]) -> float:

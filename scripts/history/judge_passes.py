@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from history.record import STRIPE_BYTES, Event
-from history.timeline import Timeline, stacks
+from history.timeline import GUARDS, Timeline, house_of, stacks
 from history.verdict import Verdict, describe
 
 # Faults after which a witness no longer knows which tokens were spent.
@@ -16,6 +17,9 @@ FORGETTING = {"wipe", "rollback"}
 LOST_SHARE_MAX = 0.1
 # With a tenth of the fleet down, under 1% of all tokens have too few witnesses.
 NARROW_LOST_SHARE_MAX = 0.01
+WITNESSES = 12
+# Losses beyond what the holders at fault explain, in standard deviations.
+DEVIATIONS_MAX = 4
 
 
 @dataclass(frozen=True)
@@ -26,6 +30,8 @@ class Loss:
     lost: int
     # Whether it met over a tenth of the servers at fault.
     is_wide: bool
+    # That one of its tokens had too few witnesses.
+    chance: float
 
 
 def is_rightly_unpaid(run: Timeline, write: Event) -> bool:
@@ -56,6 +62,27 @@ def disk_losses(run: Timeline, before: float) -> int:
         down += change
         count += change > 0 and down == run.plan["servers"] // 10 + 1
     return count
+
+
+def chance_unwitnessed(run: Timeline, write: Event) -> float:
+    """That half of a token's witnesses were at fault, at the worst time of this write."""
+
+    def holders(servers: Iterable[str]) -> int:
+        return sum(house_of(it) != GUARDS for it in servers)
+
+    times = (
+        start
+        for start, end, _ in run.spells
+        if start <= write["end"] and write["start"] < end
+    )
+    fleet = holders(map(str, range(run.plan["servers"])))
+    down = min(fleet, max((holders(run.down_at(it)) for it in times), default=0))
+    seats = min(WITNESSES, fleet)
+    ways = (
+        math.comb(down, it) * math.comb(fleet - down, seats - it)
+        for it in range(math.ceil(seats / 2), seats + 1)
+    )
+    return sum(ways) / math.comb(fleet, seats)
 
 
 def rationed(run: Timeline) -> Verdict:
@@ -110,7 +137,11 @@ def thrifty(run: Timeline) -> Verdict:
     narrow = [it for it in losses if not it.is_wide]
     lost, paid = sum(it.lost for it in narrow), sum(it.price for it in narrow)
     breach = f"{lost} of {paid} tokens were lost with at most a tenth down"
-    verdict.require(lost <= math.ceil(NARROW_LOST_SHARE_MAX * paid), breach)
+    expected = sum(it.price * it.chance for it in narrow)
+    explained = expected + DEVIATIONS_MAX * math.sqrt(expected)
+    verdict.require(
+        lost <= math.ceil(min(explained, NARROW_LOST_SHARE_MAX * paid)), breach
+    )
     for leave in (it for it in run.events["leave"] if it["client"] in owners):
         own = (it for it in run.writes if it["client"] == leave["client"])
         gone = owners[leave["client"]]["left"] - leave["left"]
@@ -125,11 +156,30 @@ def thrifty(run: Timeline) -> Verdict:
     return verdict
 
 
+def pays_for_room(run: Timeline, feed: str) -> Event | None:
+    """The one post that may have bought the room that a feed needs once it has copies."""
+    posts = [it for it in run.events["post"] if it["feed"] == feed]
+    since = min(
+        (it["start"] for it in posts if it.get("copies", 1) > 1), default=math.inf
+    )
+    founded = min(
+        (it["end"] for it in posts if it["number"] is not None), default=math.inf
+    )
+    dearer = (
+        it for it in posts if it["charged"] > stacks(it) + (it["start"] <= founded)
+    )
+    return next((it for it in dearer if it["end"] > since), None)
+
+
 def judge_tries(run: Timeline, tries: list[Event], verdict: Verdict) -> Loss:
     """All tries at one file or post cost what one does."""
-    first = tries[0]
+    done = next((at for at, it in enumerate(tries) if it["error"] is None), len(tries))
+    for it in tries[done + 1 :]:
+        verdict.require(not it["charged"], f"a repeat paid again: {describe(it)}")
+    first, tries = tries[0], tries[: done + 1]
     price, is_wide = stacks(first), any(map(run.meets_over_a_tenth, tries))
-    slack = math.ceil(LOST_SHARE_MAX * price) * any(map(run.most_down, tries))
+    chance = max(chance_unwitnessed(run, it) for it in tries)
+    slack = math.ceil(LOST_SHARE_MAX * price) * (chance > 0)
     if first["kind"] == "post":
         # A new feed costs one more.
         price += not any(
@@ -138,6 +188,7 @@ def judge_tries(run: Timeline, tries: list[Event], verdict: Verdict) -> Loss:
             and it["end"] < first["start"]
             for it in run.events["post"]
         )
+        price += first is pays_for_room(run, first["feed"])
         # A poster that loses its turn in an outage makes a second page.
         slack += is_wide
     else:
@@ -153,4 +204,4 @@ def judge_tries(run: Timeline, tries: list[Event], verdict: Verdict) -> Loss:
     verdict.require(charged <= price + slack, breach)
     if first["kind"] == "publish" and tries[-1]["key"]:
         verdict.require(charged >= price, breach)
-    return Loss(min(price, charged), max(0, charged - price), is_wide)
+    return Loss(min(price, charged), max(0, charged - price), is_wide, chance)

@@ -40,9 +40,9 @@ INTERRUPTED_SHARE, INTERRUPTED_SECONDS = 0.25, 3
 PASSES = {
     "newsroom": 2048,
     "desk": 512,
-    "post0": 128,
-    "post1": 128,
-    "post2": 128,
+    "post0": 256,
+    "post1": 256,
+    "post2": 256,
     "small": 12,
     "crashing": 256,
     "folders": 128,

@@ -27,8 +27,20 @@ VERBS = {
     "fill": ("fill", "drain"),
 }
 STEWARDS = [0, 1, 2]
-# The one house that is hit, the stewards at fault, and the seconds. The grace period is 20.
-RAIDS = [(None, 3, 12), (None, 1, 35), (0, 2, 12), (1, 0, 35), (2, 1, 35)]
+# A fetch that is held up for all of such a raid breaks P3.
+LONG_SECONDS = 80
+# The one house that is hit, the stewards at fault, and the seconds. The grace period is 20, but
+# with most stewards down no server is dropped.
+RAIDS = [
+    (None, 3, 12),
+    (None, 1, LONG_SECONDS),
+    (0, 2, 12),
+    (1, 0, LONG_SECONDS),
+    (2, 1, LONG_SECONDS),
+    (0, 3, LONG_SECONDS),
+    (1, 3, LONG_SECONDS),
+    (2, 3, LONG_SECONDS),
+]
 # Stewards are told never to put an old `passes.ledger` back.
 CHANGING_FILES = [
     "blocks",
@@ -97,21 +109,30 @@ class Nemesis:
             self.end(*fault)
 
     def start(self, kind: str, role: str, indexes: list[int]) -> None:
+        # Mending this fault would hide that a process had ended before it.
+        if ended := [it for it in indexes if not self.nodes.is_running(role, it)]:
+            self.record.note("ended", **names(role, ended))
+            self.nodes.act("restart", role, ended)
         self.record.note("fault", what=kind, **names(role, indexes))
         self.nodes.act(VERBS[kind][0], role, indexes)
 
     def end(self, kind: str, role: str, indexes: list[int]) -> None:
+        if kind in ("wipe", "rollback"):
+            with evidence.DISKS:
+                self.erase(kind, role, indexes)
+        self.nodes.act(VERBS[kind][1], role, indexes)
+        self.record.note("mend", **names(role, indexes))
+
+    def erase(self, kind: str, role: str, indexes: list[int]) -> None:
         folders = [Path(role, str(index)) for index in indexes]
-        if kind in ("wipe", "rollback") and role == "servers":
+        if role == "servers":
             disks = evidence.of_each([self.nodes.dir / it for it in folders], "blocks")
             self.record.note("erased", disks=disks)
         if kind == "wipe":
             self.nodes.act("wipe", role, indexes)
-        if kind == "rollback":
+        else:
             old = self.nodes.dir / "old"
             in_parallel(lambda it: copy_disk(old / it, self.nodes.dir / it), folders)
-        self.nodes.act(VERBS[kind][1], role, indexes)
-        self.record.note("mend", **names(role, indexes))
 
 
 def names(role: str, indexes: Iterable[int]) -> Event:

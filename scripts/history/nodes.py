@@ -46,6 +46,11 @@ class Nodes:
             raise RuntimeError(f"{folder} is not running")
         return pid
 
+    def is_running(self, role: str, index: int) -> bool:
+        with suppress(OSError, RuntimeError, ValueError):
+            return bool(self.pid(role, index))
+        return False
+
     def favour(self, index: int) -> None:
         favour(self.pid("servers", index))
 

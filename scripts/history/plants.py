@@ -7,7 +7,7 @@ from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 
-from history.judge import PROMISES
+from history.judge import FETCH_SECONDS_MAX, PROMISES
 from history.record import MARKER, Event, read
 from history.timeline import Timeline, house_of
 
@@ -73,6 +73,22 @@ def a_fetch_fails(run: Timeline) -> None:
     one(run, "fetch").update(error="no answer", sha256=None)
 
 
+@breaks("P3")
+def a_fetch_hangs_until_a_wide_outage(run: Timeline) -> None:
+    start, _ = run.disasters[0]
+    one(run, "fetch", lane="desk").update(start=start - 61, end=start + 0.1)
+
+
+@breaks("P3")
+def a_visitor_waits_for_the_steady_lane(run: Timeline) -> None:
+    large = [
+        it
+        for it in filter(run.is_covered, run.events["fetch"])
+        if it["client"] in run.fast and run.lane_seconds(it) > FETCH_SECONDS_MAX
+    ]
+    large[0]["end"] = large[0]["start"] + run.lane_seconds(large[0])
+
+
 @breaks("P4")
 def a_third_copy_is_never_made(run: Timeline) -> None:
     thin(run, run.events["reading"][1:], lambda it: it[:2])
@@ -83,18 +99,29 @@ def a_server_logs_a_stripe(run: Timeline) -> None:
     one(run, "seizure")["log"] += one(run, "stripes")["stripes"][0]
 
 
-@breaks("P6")
-def steady_readers_send_a_tenth_more_when_busy(run: Timeline) -> None:
+def inflate_when_busy(run: Timeline, share: Callable[[float], float]) -> None:
     def mark(client: str) -> None:
         own = [it for it in run.events["fetch"] if it["client"] == client]
         inflate(
             run.looks[client],
             0,
-            lambda at: 0.1 * any(it["start"] < at - 0.5 < it["end"] for it in own),
+            lambda at: (
+                share(at) * any(it["start"] < at - 0.5 < it["end"] for it in own)
+            ),
         )
 
     for client in run.looks.keys() - run.fast:
         mark(client)
+
+
+@breaks("P6")
+def steady_readers_send_a_tenth_more_when_busy(run: Timeline) -> None:
+    inflate_when_busy(run, lambda _: 0.1)
+
+
+@breaks("P6")
+def steady_readers_send_bursts_when_busy(run: Timeline) -> None:
+    inflate_when_busy(run, lambda at: 2 * (at % 10 < 1))
 
 
 @breaks("P7")
@@ -131,6 +158,14 @@ def a_block_is_in_one_house(run: Timeline) -> None:
 @breaks("R18")
 def an_entry_leads_to_another_story(run: Timeline) -> None:
     run.events["stories"][-1]["entries"][0]["key"] = "shelf1other"
+
+
+@breaks("R18")
+def a_repeat_prints_another_number(run: Timeline) -> None:
+    posts = [it for it in run.events["post"] if it["number"]]
+    titles = [it["title"] for it in posts]
+    repeats = [it for at, it in enumerate(posts) if it["title"] in titles[:at]]
+    repeats[0]["number"] += 100
 
 
 @breaks("R19")

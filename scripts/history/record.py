@@ -1,16 +1,16 @@
 """A record is JSON lines. Each event has a `kind`, and a `start` and `end` in Unix seconds.
 
 kind      other fields
-plan      servers, slots, grace, zones, promises: the size of the fleet and of each disk, and what the run is meant to test
+plan      servers, slots: of the mean disk, slots_of: each holder's, grace, zones, promises: what the run is meant to test
 join      client, lane, error, has_room, is_fast: it has --no-steady, owner: the same for all visits of one home
 twins     lane, idle, busy, until: two clients that started together, and are watched until then
 draw      client, pass, granted, left: its allowance in stripes, and is_thief if another home has the pass
 publish   client, name, size, sha256, key, error, quoted and charged: stripes of allowance, is_interrupted
 folder    key, texts: of each file in it
 ask       client, key, what: list, search or only, terms, output: for only, the file's SHA-256, error
-post      client, feed, title, key, number, error, charged: by all its tries
+post      client, feed, title, key, replaces, copies, number, error, charged: with a try that was killed. A repeat has the same title
 follow    client, lane, feeds
-stories   client, entries: feed, number, title, key, edition, ready and forked, newest first. Noted when they change
+stories   client, entries: feed, number, title, key, other_keys, edition, ready, forked, replaces and replaced_by, newest first. Noted when they change
 open      like fetch, of a story that was listed as ready
 offline   client, entries, sockets: what its home showed afterwards with --offline, and its count of connections
 leave     client, left: its allowance, leaks: the files of its home that hold a text, name, key or address
@@ -20,6 +20,7 @@ changes   client, counts: how often it says that it has left a guard, for each r
 machine   name, idle: the share of its processors, late: the longest that a sleeper overslept, dropped: packets
 fault     what, servers, stewards: they are at fault from `start`
 mend      servers, stewards: they are sound from `end`
+ended     servers, stewards: they were found not to be running, with no fault
 ambush    name, key: a fault aimed at this file's holders is in force from `end`
 aimed     key, taken: so many of this file's public holders were down meanwhile
 chore     client: what was restored or added, error: of its status in the end
@@ -52,6 +53,11 @@ LANE_RATES = {
     "desk": 512 << 10,
     "newsroom": 8 << 20,
     "archive": 96 << 20,
+}
+# The seconds after a visit's mark at which each step ends, and its file bytes a second.
+VISIT_STEPS = {
+    "reader": [(140, 864 << 10), (360, 320 << 10), (440, 96 << 10), (600, 48 << 10)],
+    "pocket": [(400, 18 << 10)],
 }
 # How long one feed's turn lasts, as docs/reference/feeds.md gives it.
 TURN_SECONDS = {"pocket": 105, "reader": 15, "desk": 30, "newsroom": 30}

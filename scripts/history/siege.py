@@ -65,10 +65,11 @@ class Siege:
         address = f"{ipaddress.ip_address(host) + step}:{int(port) + step}"
         folder = self.nodes.folder(role, index)
         options += ("--dir", folder, "--address", address, "--listen", address)
-        card = run(role.removesuffix("s"), "init", *options).split()
-        shutil.copy(self.net.dir / "network.toml", folder)
-        self.net.cleanup.callback(self.end, role, index)
-        nodes.start(folder)
+        with evidence.DISKS:
+            card = run(role.removesuffix("s"), "init", *options).split()
+            shutil.copy(self.net.dir / "network.toml", folder)
+            self.net.cleanup.callback(self.end, role, index)
+            nodes.start(folder)
         return card
 
     def end(self, role: str, index: int) -> None:

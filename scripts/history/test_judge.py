@@ -17,6 +17,7 @@ LINK = "192.0.2.1:50000 198.51.100.1:7400"
 GUARD = LINK.split()[1]
 FAST_LINK, FAST_RATE = "192.0.2.1:50002 198.51.100.1:7400", 350_000
 NO_ALLOWANCE = "the pass has 0 MiB of its allowance left"
+CORRECTED = "this is entry 1 already, and entry 2 corrects it"
 
 Record = dict[str, Event]
 
@@ -273,10 +274,12 @@ def theft(stripes: int, fault: str = "freeze") -> Record:
     return changed("outage", what=fault) | {"loot": loot}
 
 
-def retried(charged: int, at: float) -> Record:
+def retried(charged: int, at: float, down: str = "457") -> Record:
     """A file of one stripe is paid for and interrupted, and then interrupted again."""
+    record = changed("outage", servers=list(down))
+    record["mend"]["servers"] = list(down)
     fields = {"name": "again", "size": 1, "error": "killed", "is_interrupted": True}
-    return sound() | {
+    return record | {
         "try 1": publish(at, charged=1, **fields),
         "try 2": publish(at + 2, charged=charged, **fields),
     }
@@ -319,10 +322,15 @@ def fast_publish(seconds: float) -> Record:
     return sound() | {"fast": publish(1010, end=1010 + seconds, **fields)}
 
 
-def losing_tokens(files: int) -> Record:
-    """With a tenth down, each of these files of one stripe takes two tokens."""
+def losing_tokens(files: int, down: str = "1 7 8 10 11 13", others: int = 0) -> Record:
+    """With a tenth of 60 down, each of these files of one stripe takes two tokens."""
     fields = {"size": 1, "error": "killed", "is_interrupted": True, "charged": 2}
-    return sound() | {
+    record = changed("loss", servers=down.split())
+    record["plan"]["servers"] = 60
+    del record["failed fetch"]
+    for n in range(others):
+        record[f"other {n}"] = publish(50, name=f"other {n}", **fields | {"charged": 1})
+    return record | {
         f"lossy {n}": publish(210 + n, name=f"{n}", **fields) for n in range(files)
     }
 
@@ -354,13 +362,15 @@ def extra_link(is_open: Callable[[int], bool], *, faults: bool = False) -> Recor
                 counts["192.0.2.1:50001 198.51.100.2:7400"] = [at * 3400, at * 35000]
             record[f"links {client} {at}"] = look(client, at, counts)
     if faults:
-        record["raid"] = event("fault", 550, 550, servers=[])
+        record |= {
+            f"raid {at}": event("fault", at, at, servers=[]) for at in (495, 550)
+        }
     return record
 
 
 def one_client_with_extra_link(*seconds: range) -> Record:
     """Three fetch twice near a fault, which is four moments each. Only one has the link."""
-    record = sound() | {"raid": event("fault", 520, 520, servers=[])}
+    record = sound() | {"raid": event("fault", 500, 500, servers=[])}
     for client in "def":
         for start in [505, 525]:
             record[f"fetch {client} {start}"] = fetch(start, start + 6, client=client)
@@ -404,6 +414,43 @@ def hindered(server: str = "0", what: str = "slow", until: float = 28) -> Record
     }
 
 
+def second_client(counts: Callable[[int], dict[str, list[int]]]) -> Record:
+    """Idle for 40 s and then busy, with no fault near."""
+    looks = {f"d {at}": look("d", 3000 + at, counts(at)) for at in range(81)}
+    return without("loss") | looks | {"its fetch": fetch(3040, 3080.5, client="d")}
+
+
+def redialling(seconds: int, server: str = "6", what: str = "freeze") -> Record:
+    """Clients try server 6 again after so many seconds, busy or idle."""
+    return extra_link(lambda at: at % seconds == 2) | {
+        "frozen": event("fault", 410, 410, what=what, servers=[server]),
+        "thawed": event("mend", 700, 700, servers=[server]),
+    }
+
+
+def visiting(start: float, seconds: float) -> Record:
+    """A visit that began at 1000 fetches what the steady lane brings in 183 s."""
+    slow = fetch(start, start + seconds, client="b")
+    return changed("publish", size=6_000_000) | {"slow": slow}
+
+
+def unrepaired(until: float) -> Record:
+    return sound() | {
+        "healed": reading("short", until - 100, "124"),
+        "late": reading("healed", until, "1245"),
+    }
+
+
+def corrected(**repeat: Any) -> Record:
+    """Entry 2 corrects entry 1, whose command is then run again."""
+    both = entry(2, replaces=1), entry(1, replaced_by=2)
+    return changed("post 2", replaces=1) | {
+        "list 2": stories(18, *both),
+        "list 3": stories(390, *both),
+        "repeat": post(1, 12, charged=0, error=CORRECTED) | {"number": None} | repeat,
+    }
+
+
 def with_store(**fields: int) -> Record:
     return changed("seizure", store=sound()["seizure"]["store"] | fields)
 
@@ -431,6 +478,15 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "another error that says full": refused("the local disk is full", 270),
         "no allowance, with some left": refused(NO_ALLOWANCE, 270),
         "a post fails": changed("post 2", number=None, error="too few answer"),
+        "a fetch hangs, and then meets an outage": changed(
+            "failed fetch", start=5, end=100.1
+        ),
+        "a fetch hangs after an outage": sound() | {"hung": fetch(169, 231)},
+        "a post fails long after an outage": sound()
+        | {"post 3": post(3, 169, error="no answer") | {"number": None, "end": 231}},
+        "a visitor waits for the steady lane": visiting(1020, 61),
+        "a post is called corrected, and is not": sound()
+        | {"repeat": corrected()["repeat"]},
         "a file is never read": without("fetch", "work"),
     },
     "P4": {
@@ -438,6 +494,14 @@ DOCTORED: dict[str, dict[str, Record]] = {
         | {"healed": reading("healed", 300, "124")},
         "too late": sound() | {"healed": reading("healed", 2001, "1245")},
         "it does not last": sound() | {"last": reading("last", 350, "124")},
+        "an earlier loss waits for a later one": unrepaired(3200)
+        | {"second loss": event("fault", 3000, 3000, servers=["9"])},
+        "a wipe waits for a later loss": unrepaired(3200)
+        | {
+            "wipe": event("erased", 200, 200, disks={"2": {STRIPE: ALL}}),
+            "healed": reading("short", 2900, "14"),
+            "loss": event("fault", 3000, 3000, servers=["1"]),
+        },
         "nothing was lost": without("loss"),
     },
     "P5": {
@@ -456,6 +520,17 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "it gets less": sound() | links(lambda at: (3400, 35000 - 3500 * (at >= 20))),
         "it is silent when idle": sound()
         | links(lambda at: (3400 * (at >= 20), 35000 * (at >= 20))),
+        "it sends bursts": sound()
+        | links(lambda at: (34_000 if at >= 20 and at % 5 == 0 else 3400, 35000)),
+        "a second client hears nothing when idle": second_client(
+            lambda at: {LINK: [3400 * at, 35_000 * max(1, at - 39)]}
+        ),
+        "a second client keeps no link when idle": second_client(
+            lambda at: {LINK: [3400 * at, 35_000 * at]} if at >= 40 else {}
+        ),
+        "it redials a frozen guard before the timeout": redialling(4),
+        "it redials a sound guard": redialling(7, server="9"),
+        "it redials a guard whose disk is full": redialling(7, what="fill"),
         "it opens a link": one_more_link_when_busy(),
         "it opens one late": extra_link(lambda at: 3 <= at < 10),
         "it opens one briefly": extra_link(lambda at: at == 1),
@@ -477,6 +552,8 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "an admitted client is slowed": changed("fetch", end=45),
         "memory grows": changed("memory after", servers={"0": [7, 99 << 20]}),
         "a server has ended": changed("seizure", status=None),
+        "a server had ended before a restart": sound()
+        | {"ended": event("ended", 99, 99, servers=["4"], stewards=[])},
         "a server has panicked": changed("seizure", log="thread panicked at"),
         "a steward has panicked": changed("steward", log="thread panicked at"),
         "a server restarts": changed("memory after", servers={"0": [8, 20 << 20]}),
@@ -533,6 +610,14 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "an unmarked fork": overtaken(),
         "a later post has a lower number": changed("post 2", start=5, end=6),
         "two racing posts share a number": sound() | {"post 3": post(2, 9, title="t3")},
+        "a repeat prints another number": sound()
+        | {"earlier": post(7, 8, title="t2", charged=0)},
+        "a repeat is posted anew": sound()
+        | {"again": post(3, 12, title="t2", charged=0)},
+        "a corrected post is confirmed again": corrected(number=1, error=None),
+        "a correction is listed as news": changed("post 2", replaces=1),
+        "a corrected entry is listed as current": corrected()
+        | {"list 3": stories(390, entry(2, replaces=1), entry(1))},
         "a post hangs": changed("post 2", number=None, error=""),
         "nobody listed anything": without("list"),
     },
@@ -589,6 +674,15 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a second try pays again": retried(1, 50),
         "an outage takes many tokens": retried(2, 110),
         "small faults take many tokens": losing_tokens(2),
+        "a token is lost with most of its witnesses up": retried(1, 110, "45"),
+        "a token is lost while five holders are down": losing_tokens(
+            1, "1 7 8 10 11 12"
+        ),
+        "calm times make up for lost tokens": losing_tokens(2, others=200),
+        "a repeat pays, even in an outage": corrected(start=110, end=111, charged=1),
+        "copies cost too much": changed("post 2", copies=2, charged=5),
+        "room is bought twice": changed("post 2", copies=2, charged=4)
+        | {"post 3": post(3, 11, copies=2, charged=4)},
         "too low a cost is told": changed("publish", quoted=1, charged=1),
         "too high a cost is told": changed("publish", quoted=3),
         "it pays less than it was told": changed("publish", charged=1),
@@ -608,6 +702,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a file is denied": changed("no file", terms=["a.txt"]),
         "a removed file comes": changed("one file", terms=["d.txt"]),
         "a search fails": changed("words", output="", error="no answer"),
+        "a search hangs, and then meets an outage": changed("words", end=101),
         "a search is late": changed("words", end=71),
     },
     "AIMED": {
@@ -640,12 +735,40 @@ class JudgeTest(unittest.TestCase):
     def test_a_fault_may_meet_half_of_a_few_moments(self) -> None:
         self.assertEqual(broken(one_client_with_extra_link(range(525, 532))), [])
 
-    def test_only_a_guard_that_is_down_may_be_tried_again_and_again(self) -> None:
-        for server, expected in [("6", []), ("9", ["P6"])]:
-            record = extra_link(lambda at: at % 4 == 0)
-            record["frozen"] = event("fault", 410, 410, servers=[server])
-            record["thawed"] = event("mend", 700, 700, servers=[server])
-            self.assertEqual(broken(record), expected)
+    def test_a_frozen_guard_may_be_tried_again_after_each_timeout(self) -> None:
+        self.assertEqual(broken(redialling(7)), [])
+
+    def test_a_second_client_may_keep_its_rate(self) -> None:
+        record = second_client(lambda at: {LINK: [3400 * at, 35_000 * at]})
+        self.assertNotIn("P6", broken(record))
+
+    def test_only_a_fault_explains_the_burst_at_a_change_of_guard(self) -> None:
+        def counts(at: int) -> dict[str, list[int]]:
+            old, new, burst = min(at, 60), max(0, at - 60), 26_000 * (at > 60)
+            return {
+                LINK: [3400 * old + 200 * new, 35_000 * old + 200 * new],
+                "192.0.2.1:50001 198.51.100.2:7400": [
+                    200 * old + 3400 * new + burst,
+                    200 * old + 35_000 * new,
+                ],
+            }
+
+        record = second_client(counts)
+        self.assertIn("P6", broken(record))
+        record["raid"] = event("fault", 3059, 3059, what="kill", servers=["4"])
+        self.assertNotIn("P6", broken(record))
+
+    def test_a_fetch_has_a_minute_after_an_outage(self) -> None:
+        self.assertEqual(broken(sound() | {"slow": fetch(169, 230)}), [])
+
+    def test_a_visitor_is_held_to_the_steady_lane_only_after_its_visit(self) -> None:
+        self.assertNotIn("P3", broken(visiting(1020, 60)))
+        self.assertNotIn("P3", broken(visiting(1600, 200)))
+
+    def test_corrections_and_copies_may_be_posted(self) -> None:
+        self.assertEqual(broken(corrected()), [])
+        self.assertEqual(broken(sound() | {"again": post(2, 12, charged=0)}), [])
+        self.assertEqual(broken(changed("post 2", copies=2, charged=4)), [])
 
     def test_one_look_can_show_a_visit(self) -> None:
         for received, expected in [(FAST_RATE, []), (35000, ["R23"])]:

@@ -16,8 +16,11 @@ COLUMNS, COPIES, SEED_STRIPES = 24, 3, 16
 HOUSES, GUARDS = {0, 1, 2}, 0
 # The share of a disk that publishes may fill.
 PUBLISH_FILL = 0.8
-# For this long before and after a fault's or a mend's note, it may move a client's links.
-UNSETTLED_SECONDS = 60
+# For this long after a fault's or a mend's note, it may move a client's links. What was begun
+# just before the note may meet it too.
+UNSETTLED_SECONDS, LEAD_SECONDS = 60, 5
+# A transfer fails after so long without progress.
+PATIENCE_SECONDS = 60
 
 Block = tuple[str, int]
 Holders = dict[Block, set[str]]
@@ -43,8 +46,11 @@ def zone_of(server: str, zones: int) -> int:
 
 
 def stacks(write: Event) -> int:
-    """The new stripes of a post's page, or of a file that does not compress, with its index."""
-    size: int = write.get("size", 0)
+    """The new stripes of a post, or of a file that does not compress, with its index."""
+    if write.get("kind") == "post":
+        # Each copy has a page, and all but the first a story of one stripe.
+        return int(2 * write.get("copies", 1) - 1)
+    size: int = write["size"]
     return math.ceil((size * 1.002 + 200) / STRIPE_BYTES)
 
 
@@ -117,7 +123,10 @@ class Timeline:
             str(it) for it in range(self.plan["servers"]) if it % len(HOUSES) != GUARDS
         }
         down = self.down_at(publish["start"]) | self.down_at(publish["end"])
-        slots = len(servers - down) * math.floor(self.plan["slots"] * PUBLISH_FILL)
+        sizes, mean = self.plan.get("slots_of", {}), self.plan["slots"]
+        slots = sum(
+            math.floor(sizes.get(it, mean) * PUBLISH_FILL) for it in servers - down
+        )
         rivals = (
             it
             for it in self.writes
@@ -177,6 +186,17 @@ class Timeline:
             for start, end in self.disasters
         )
 
+    def may_fail(self, event: Event) -> bool:
+        """Whether a disaster met the last of its time, and so may be why it gave up."""
+        start = max(event["start"], event["end"] - PATIENCE_SECONDS)
+        return not self.is_covered(event | {"start": start})
+
+    def is_in_time(self, event: Event, seconds: float) -> bool:
+        """Whether it ended before it had had so many seconds in a row with no disaster."""
+        return bool(
+            event["end"] <= self.covered_since(event["start"], seconds) + seconds
+        )
+
     def covered_since(self, start: float, seconds: float) -> float:
         """The first time from `start` that begins so many seconds with no disaster."""
         for first, last in self.disasters:
@@ -186,7 +206,20 @@ class Timeline:
 
     def is_calm(self, time: float) -> bool:
         changes = self.events["fault"] + self.events["mend"]
-        return all(abs(time - it["start"]) > UNSETTLED_SECONDS for it in changes)
+        return not any(
+            -LEAD_SECONDS <= time - it["start"] <= UNSETTLED_SECONDS for it in changes
+        )
+
+    def faults_at(self, address: str, start: float, end: float) -> set[str]:
+        """The kinds of fault that the server with this address had in that time."""
+        server = self.addresses.get(address, "")
+        return {
+            it.get("what", "")
+            for it in self.events["fault"]
+            if server in it["servers"]
+            and it["start"] < end
+            and start < self.mended(server, it["start"])
+        }
 
     def erased(self, start: float, end: float) -> Holders:
         return holders_in(

@@ -9,12 +9,15 @@ import time
 from testnet import run
 
 from history.feeds import Feeds
-from history.load import Client, Load, running
+from history.load import LANE_SECONDS_MAX, Client, Load, running
+from history.record import LANE_RATES, VISIT_STEPS
 
 PASSPHRASE = "a passphrase for the history check"
 STAY_SECONDS = 10, 40
 # Two grace periods lie in between.
 AWAY_SECONDS = 5, 50
+# A large file takes at most so long on a visit, and on the steady lane if the visit fails.
+VISIT_SECONDS_MAX, STEADY_SECONDS_MAX = 20, 180
 
 
 class Visitor:
@@ -34,10 +37,21 @@ class Visitor:
         while not stop.wait(random.choice(AWAY_SECONDS)):
             if client := self.arrive():
                 self.unlock()
-                with running(feeds.watch(client), self.load.reader(client)):
-                    stop.wait(random.uniform(*STAY_SECONDS))
+                with running(feeds.watch(client)):
+                    self.fetch_large(client)
+                    with running(self.load.reader(client)):
+                        stop.wait(random.uniform(*STAY_SECONDS))
                 self.load.leave(client)
                 self.read_offline(feeds, client)
+
+    def fetch_large(self, client: Client) -> None:
+        """A file that a steady reader would not ask for, and the larger the likelier."""
+        steady, (_, fast) = LANE_RATES[self.lane], VISIT_STEPS[self.lane][0]
+        least = steady * LANE_SECONDS_MAX
+        most = min(fast * VISIT_SECONDS_MAX, steady * STEADY_SECONDS_MAX)
+        if large := [it for it in self.load.documents if least < it.size <= most]:
+            (chosen,) = random.choices(large, [it.size for it in large])
+            self.load.fetch(client, chosen)
 
     def unlock(self) -> None:
         run("keep", "--home", self.home, "--size", "8MiB", stdin=PASSPHRASE)
