@@ -26,3 +26,4 @@ A model of what reporters were told judges each answer and list by eight rules. 
 |---|---|---|
 | 0.6, with the checker's calls adapted | 24 | 24, and every rule at least once |
 | The first fix | 200 | 3, by editions (B1047) |
+| With each entry keeping its edition | Those 200, and 400 more | 0 |

@@ -2,7 +2,7 @@
 
 **Found by** a model tester, from reading.
 
-**How it would show.** Every post fails with "someone else with the feed's secret has made it unusable".
+**How it showed.** In the simulator, every post fails with "someone else with the feed's secret has made it unusable".
 
 **Cause.** A repeat has no page, so the branches that it merges stay in its notice. Past 20 links, no page can follow. A closing also dropped such links, as if a newest page led to them.
 
