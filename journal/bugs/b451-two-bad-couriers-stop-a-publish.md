@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. It looks like [K14](k52-what-stays-open.md) for publishes. Nothing is lost. No fix was tried.
 
-**Test.** `scenarios::known_bug_b451_…` runs that seed.
+**Test.** That seed now takes another course. `two_liars::b451_…` sets both faults by hand, on the couriers of a `desk` client's first two paths. It passes on eight seeds, in 6 to 25 s, so the failure has not been seen again.

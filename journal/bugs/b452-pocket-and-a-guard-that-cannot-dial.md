@@ -4,4 +4,4 @@
 
 **Cause.** Not traced. A guard is left only when five paths have failed ([K15](k38-guards-that-cannot-be-judged.md)), which is slow on that lane. No fix was tried.
 
-**Test.** `scenarios::known_bug_b452_…` runs that seed.
+**Test.** That seed now takes another course. `guard_changes::b452_…` sets the fault by hand, on eight seeds. A steady fetch takes 35 s and a visitor's about 10, so that fault alone does not break P3 today.

@@ -32,7 +32,8 @@ impl Browser {
             let url = self.directory.web_address(&to.id).ok_or(io::ErrorKind::NotFound)?;
             self.through("guard", &url.to_string(), to).await
         } else {
-            bridge::dial(&self.bridges, to.id, |url| self.through("bridge", url, to)).await
+            let through = |url| self.through("bridge", url, to);
+            bridge::dial(&self.bridges, to.id, &self.obstacles, through).await
         };
         self.obstacles.note(to.id, &outcome, self.bridges.is_empty());
         outcome

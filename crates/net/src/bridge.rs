@@ -1,6 +1,6 @@
 //! What a guard signs for a bridge: the line that readers are given, and the bridge's own ticket.
 
-use std::{fmt, io, time::Duration};
+use std::{fmt, io, pin::pin, time::Duration};
 
 use data_encoding::BASE32_NOPAD_NOCASE as LETTERS;
 use futures::{FutureExt, future::select_ok};
@@ -11,9 +11,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::{
     host::Stream,
     identity::{Identity, ServerId},
-    roster::{Directory, House},
+    obstacle::{Obstacle, Obstacles},
+    roster::{Directory, House, WebAddress},
     source::{Bridge, Source},
-    time::sleep,
+    time::{sleep, timeout},
     wire,
 };
 
@@ -26,6 +27,8 @@ const LINE_LABEL: &str = "lanternshelf 6 bridge line";
 const TICKET_LABEL: &str = "lanternshelf 6 bridge ticket";
 /// Each further bridge of a guard is tried this much later.
 const NEXT_AFTER: Duration = Duration::from_secs(1);
+/// A bridge that has not answered by then is named, while its dial goes on.
+const SILENT_AFTER: Duration = Duration::from_secs(7);
 /// Five bytes make eight letters.
 const GROUP: (usize, usize) = (5, 8);
 
@@ -114,14 +117,24 @@ impl fmt::Display for Line {
 }
 
 /// Tries `through` on the address of each of `lines` that leads to `guard`.
+/// Silence is noted in `obstacles`, since the caller gives up before any error comes.
 pub async fn dial<'a, T, F: Future<Output = io::Result<T>>>(
     lines: &'a [Line],
     guard: ServerId,
+    obstacles: &Obstacles,
     through: impl Fn(&'a str) -> F,
 ) -> io::Result<T> {
-    let tries =
-        lines.iter().filter(|line| line.guard == guard).map(|line| through(&line.url)).collect();
-    first_to_succeed(tries, NEXT_AFTER).await
+    let urls = || lines.iter().filter(|line| line.guard == guard).map(|line| &*line.url);
+    let sites = urls().filter_map(|url| Some(url.parse::<WebAddress>().ok()?.host().to_string()));
+    let sites = Vec::from_iter(sites).join(" or ");
+    let tries = urls().map(through).collect();
+    let mut dial = pin!(first_to_succeed(tries, NEXT_AFTER));
+    if let Ok(outcome) = timeout(SILENT_AFTER, &mut dial).await {
+        return outcome;
+    }
+    let silence = Obstacle::passing(format!("the bridge at {sites} does not answer"));
+    obstacles.note::<()>(guard, &Err(silence), false);
+    dial.await
 }
 
 /// Starts the tries `gap` apart, and gives the last error if all fail.
@@ -186,6 +199,15 @@ mod tests {
     fn line(number: u8) -> Line {
         let url = format!("wss://example.org/{}", "x".repeat(number.into()));
         Line::new(&Identity::from_seed([number; 32]), url)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn b1112_a_silent_bridge_is_named_though_its_dial_is_given_up() {
+        let (lines, obstacles) = ([line(3)], Obstacles::default());
+        let silent =
+            dial(&lines, lines[0].guard, &obstacles, |_| std::future::pending::<io::Result<()>>());
+        assert!(timeout(2 * SILENT_AFTER, silent).await.is_err());
+        assert_eq!(obstacles.list()[0].text, "the bridge at example.org does not answer");
     }
 
     #[test]

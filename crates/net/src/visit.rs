@@ -83,7 +83,10 @@ fn metered(beat: fn(Lane, Mode, Direction) -> Beat, lane: Lane, mode: Mode, time
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{lane::WARM_LINKS, link::schedule::opening_time};
+    use crate::{
+        lane::WARM_LINKS,
+        link::schedule::{opening_time, opening_time_in},
+    };
 
     #[test]
     fn ten_minutes_on_all_of_a_visitors_links_cost_no_more_than_is_promised() {
@@ -93,7 +96,9 @@ mod tests {
             };
             assert!(bytes_max(lane) + links(steady_bytes, LENGTH) <= promised, "{lane}");
 
-            let (mut from, mut whole) = (Duration::ZERO, links(opening_bytes, opening_time(lane)));
+            let opening = |mode| opening_bytes(lane, mode, opening_time_in(lane, mode));
+            let mut whole = opening(Mode::Active) + WARM_LINKS as u64 * opening(Mode::Warm);
+            let mut from = Duration::ZERO;
             for Step { lane, until } in steps(lane) {
                 whole +=
                     steady_bytes(lane, Mode::Active, until - std::mem::replace(&mut from, until));

@@ -75,7 +75,7 @@ impl GuardLink {
             schedule: Schedule::new(lane, Mode::Warm, now),
             awaits_opening: Some(now),
             should_hurry: false,
-            liveness: Liveness::new(lane, now),
+            liveness: Liveness::new(lane, round_trip, now),
             shortage: Shortage::new(lane),
             throughput: Throughput::new(lane, now),
             unjudged_bytes: 0,
@@ -148,8 +148,7 @@ impl GuardLink {
             guards.circuit_patience.observe(gap, now);
             guards.circuit_patience.limit(guards.round_trip)
         };
-        let timeout = timing::handshake_timeout(&self.schedule);
-        self.legs.judge(timeout, patience, &mut self.outbox, now);
+        self.legs.judge(&self.schedule, patience, &mut self.outbox, now);
         self.run_spares(now);
     }
 
@@ -361,6 +360,7 @@ impl Endpoint for GuardLink {
         let mut guards = self.shared.guards.lock();
         let round_trip = timing::round_trip_through(self.lane, self.round_trip);
         let (due_at, patience) = (self.liveness.due_at(), guards.link_patience.limit(round_trip));
+        let patience = patience.max(timing::patience_at(self.lane, self.round_trip));
         // Bytes behind a lost packet show that the guard still sends.
         let is_sending = now >= due_at + patience / 2 && stream.has_unread_bytes();
         let patience = if is_sending { timing::patience(self.lane).end } else { patience };

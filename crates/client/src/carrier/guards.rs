@@ -11,7 +11,12 @@ use std::{
     task::Poll,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered, task::AtomicWaker};
+use futures::{
+    StreamExt,
+    future::{AbortHandle, abortable},
+    stream::FuturesUnordered,
+    task::AtomicWaker,
+};
 use rand::Rng;
 use shelf_net::{
     entry,
@@ -33,7 +38,7 @@ use super::{
 /// `generation` is that of the roster that the list of guards was made from.
 pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
     let (mut links, mut steps_up_at) = (FuturesUnordered::new(), None);
-    let mut woke_at = shared.woke_at();
+    let (mut woke_at, mut handles) = (shared.woke_at(), Vec::<(Guard, AbortHandle)>::new());
     loop {
         let now = Instant::now();
         // The guards have hung up. Finding that out link by link would pass for their failure (R9).
@@ -55,25 +60,34 @@ pub async fn supervise(shared: Arc<Shared>, mut generation: u64) {
             *shared.step.lock() = lane;
             shared.guards.lock().change_lane(lane, now);
         }
-        let is_visiting = shared.is_visiting(woke_at, now);
+        let online_at = shared.guards.lock().online_at;
+        let is_visiting = shared.is_visiting(online_at.unwrap_or(now), now);
         let (dials, is_settled, was_alone) = {
             let mut guards = shared.guards.lock();
             guards.is_visiting = is_visiting;
             (guards.dial(now), guards.is_settled(now), guards.keeps_alone(now))
         };
-        links.extend(dials.into_iter().map(|guard| keep(&shared, guard)));
+        let is_over = |guard: &Guard| dials.contains(guard) || !shared.guards.lock().wants(guard);
+        handles.extract_if(.., |(guard, _)| is_over(guard)).for_each(|(_, it)| it.abort());
+        for guard in dials {
+            let (link, handle) = abortable(keep(&shared, guard));
+            links.push(link);
+            handles.push((guard, handle));
+        }
         let waking =
             poll_fn(|_| if shared.woke_at() == woke_at { Poll::Pending } else { Poll::Ready(()) });
         // The links are polled just before, so this sees at once what they have found.
-        let trouble =
-            poll_fn(|_| match was_alone && !shared.guards.lock().keeps_alone(Instant::now()) {
+        let trouble = poll_fn(|_| {
+            let guards = shared.guards.lock();
+            match guards.is_recall_due() || was_alone && !guards.keeps_alone(Instant::now()) {
                 true => Poll::Ready(()),
                 false => Poll::Pending,
-            });
+            }
+        });
         tokio::select! {
             biased;
             () = waking => {}
-            Some(()) = links.next() => {}
+            Some(_) = links.next() => {}
             () = trouble => {}
             () = sleep(REVIEW_INTERVAL[usize::from(is_settled)]) => {}
         }
@@ -86,7 +100,10 @@ pub fn renew(shared: &Shared, old: &[ServerId]) {
     let can_reach = |id: &_| !shared.by_web || shared.directory.web_address(id).is_some();
     let guards = match bridged.is_empty() {
         true => paths::renewed_among(old, secret, &roster, *lane, can_reach),
-        false => paths::guards_among(secret, &roster, *lane, |id| bridged.contains(id)),
+        // The reader chose these, so a blocker can steer it to no other (R9).
+        false => {
+            paths::guards_among(secret, &roster, *lane, bridged.len(), |id| bridged.contains(id))
+        }
     };
     shared.guards.lock().set_guards(guards, Instant::now());
 }

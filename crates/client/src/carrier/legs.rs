@@ -230,7 +230,7 @@ impl Legs {
     /// Closes the legs that have failed. One whose next tail has not come gives way to a spare.
     pub fn judge(
         &mut self,
-        timeout: Duration,
+        link: &Schedule,
         patience: Duration,
         outbox: &mut Outbox,
         now: Instant,
@@ -248,6 +248,7 @@ impl Legs {
             self.count(|it| it.is_spare() && is_roomy(it) && !self.slots.was_full(&it.path, now))
                 == 0
         };
+        let timeout = timing::handshake_timeout(link);
         let stays = |it: &Circuit| is_tight && it.lacked_room();
         self.close_where(outbox, now, true, |it| {
             let has_spare = (spares > 0 || has_any && !it.pulse.is_leg_alive()) && !stays(it);

@@ -8,11 +8,13 @@ use shelf_net::{
     time::Instant,
 };
 
-use super::timing::{self, LINK_ROUND_TRIP, LOSS_DELAY_MAX};
+use super::timing::{self, LINE_PAUSE, LINK_ROUND_TRIP, LOSS_DELAY_MAX};
 
 /// The times at which one link's batches are due.
 pub struct Liveness {
     lane: Lane,
+    /// What the guard gets to answer in.
+    round_trip: Duration,
     /// The longest time between the guard's batches in the link's mode.
     interval: Duration,
     due_at: Instant,
@@ -26,11 +28,12 @@ pub struct Liveness {
 
 impl Liveness {
     /// For a link that opens at `now`, and so is warm.
-    pub fn new(lane: Lane, now: Instant) -> Self {
+    pub fn new(lane: Lane, round_trip: Duration, now: Instant) -> Self {
         let interval = Beat::steady(lane, Mode::Warm, Direction::Down).tick;
         let due_at = now + interval;
         Self {
             lane,
+            round_trip: round_trip.clamp(LINK_ROUND_TRIP, LINE_PAUSE),
             interval,
             due_at,
             settled_at: now,
@@ -44,7 +47,7 @@ impl Liveness {
     pub fn set_mode(&mut self, mode: Mode, now: Instant) {
         self.mode = mode;
         self.interval = Beat::steady(self.lane, mode, Direction::Down).tick;
-        self.settled_at = now + LINK_ROUND_TRIP;
+        self.settled_at = now + self.round_trip;
         if mode == Mode::Active || self.due_at > now {
             (self.due_at, self.is_on_beat) = (self.settled_at + self.interval, false);
         }
@@ -52,7 +55,7 @@ impl Liveness {
 
     /// Notes that the guard is asked for a batch at once.
     pub fn pinged(&mut self, now: Instant) {
-        self.due_at = self.due_at.min(now + LINK_ROUND_TRIP);
+        self.due_at = self.due_at.min(now + self.round_trip);
     }
 
     /// Notes an arrival. Returns how late it was, if it belonged to an active link's beat.
@@ -94,7 +97,7 @@ mod tests {
     #[test]
     fn a_batch_is_due_a_tick_after_the_last_and_a_demoted_guard_still_owes_it() {
         let (start, ms) = (Instant::now(), Duration::from_millis);
-        let mut link = Liveness::new(Lane::Reader, start);
+        let mut link = Liveness::new(Lane::Reader, ms(20), start);
         link.set_mode(Mode::Active, start);
         assert_eq!(link.heard(start + ms(400)), None);
         assert_eq!(link.heard(start + ms(530)), Some(ms(30)));

@@ -17,7 +17,8 @@ pub const PATHS_PER_GUARD: usize = 6;
 /// Couriers that the tails on one path go to.
 pub const COURIERS_PER_PATH: usize = 6;
 
-const GUARDS: usize = 8;
+/// The length of the list of guards, unless bridges make it.
+pub const GUARDS: usize = 8;
 /// All that a guard can steer a visit to, by refusing the others.
 const MIDDLES_PER_VISIT: usize = 3;
 /// A guard's zone is avoided only if the couriers or ushers elsewhere are so many, and have this share
@@ -50,19 +51,21 @@ impl Path {
 
 /// The client's guards, best first. Silent ones keep their places.
 pub fn guards(secret: &[u8; 32], roster: &Roster, lane: Lane) -> Vec<Guard> {
-    guards_among(secret, roster, lane, |_| true)
+    guards_among(secret, roster, lane, GUARDS, |_| true)
 }
 
 /// The same for a client that can reach only some. Whoever lists them has no say in their order.
+/// It has `most` of them, unless the lane has many links.
 pub fn guards_among(
     secret: &[u8; 32],
     roster: &Roster,
     lane: Lane,
+    most: usize,
     can_reach: impl Fn(&ServerId) -> bool,
 ) -> Vec<Guard> {
     let mut ranked = race(secret, b"guard", roster, House::Guard);
     ranked.retain(|it| can_reach(&it.id()));
-    let count = if lane.links() > 1 { 2 * lane.links() } else { GUARDS.min(ranked.len()) };
+    let count = most.min(ranked.len()).max(if lane.links() > 1 { 2 * lane.links() } else { 0 });
     let repeats = (0..=u8::MAX).flat_map(|repeat| {
         ranked.iter().map(move |member| Guard { contact: member.contact, repeat })
     });
@@ -83,7 +86,7 @@ pub fn renewed_among(
     lane: Lane,
     can_reach: impl Fn(&ServerId) -> bool,
 ) -> Vec<Guard> {
-    let fresh = guards_among(secret, roster, lane, &can_reach);
+    let fresh = guards_among(secret, roster, lane, GUARDS, &can_reach);
     let mut list: Vec<Guard> = Vec::new();
     for member in old.iter().filter(|id| can_reach(id)).filter_map(|id| roster.admitted(id)) {
         let repeat = list.iter().filter(|it| it.contact.id == member.id()).count() as u8;

@@ -84,6 +84,12 @@ pub fn patience(lane: Lane) -> Range<Duration> {
     lane.longer_of(least, 1)..lane.longer_of(LINE_PAUSE, 4)
 }
 
+/// The least patience with a guard that is `link` away and back. TCP stalls for that long while it
+/// finds the line's rate, and after each loss.
+pub fn patience_at(lane: Lane, link: Duration) -> Duration {
+    (2 * link).min(patience(lane).end)
+}
+
 /// A delay is remembered for one to two of these.
 pub fn patience_memory(lane: Lane) -> Duration {
     lane.longer_of(MEMORY, 300)
@@ -115,8 +121,17 @@ pub fn throughput_period(lane: Lane) -> Duration {
 pub const DIAL_TIMEOUT: Duration = tenths(MEMORY, 5);
 /// What a dial takes at most on a line that works: TCP, TLS and the guard's word.
 pub const DIAL_TIME: Duration = tenths(LINK_ROUND_TRIP, 30);
-/// How long a dial holds up the guards after it in the list.
+/// How long a dial holds up the guards after it in the list, on an ordinary line.
 pub const DIAL_HEAD_START: Duration = tenths(LINK_ROUND_TRIP, 100);
+/// The same where the quickest dial took `dial_time`, and the list takes so many `rounds` to try.
+pub fn head_start(lane: Lane, dial_time: Duration, rounds: usize) -> Duration {
+    lane.longer_of(DIAL_HEAD_START, 4).max(2 * dial_time).min(MEMORY / rounds.max(1) as u32)
+}
+/// The same for a visitor's first dial, when it knows nothing of its line. A bridge behind HTTPS
+/// takes five round trips, and neither a browser nor Tor tells how far a dial has come.
+pub const LONE_HEAD_START: Duration = tenths(DIAL_TIMEOUT, 5);
+/// A guard that falls silent again this soon after a new connection cured that is left.
+pub const RECALL_INTERVAL: Duration = tenths(LINE_PAUSE, 50);
 /// The wait before a lost guard is dialled again. It doubles with each failure, three times.
 pub const REDIAL_AFTER: Duration = tenths(LINE_PAUSE, 5);
 /// How often the set of links is looked over, while one is missing and while none is.

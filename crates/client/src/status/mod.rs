@@ -251,7 +251,8 @@ impl Status {
             }
             Some(Outage::GuardsGone) => {
                 "offline: the guards in your network file have gone or changed, or something turns \
-                 connections to them away. Try later, or get a newer network file"
+                 connections to them away. Try later, or get a newer network file. Bridges, a \
+                 proxy or a new home also give this client other guards"
             }
             Some(Outage::OtherVersion) => {
                 "offline: the network's servers run another version of Lanternshelf, which this \
@@ -268,7 +269,9 @@ impl Status {
             }
             _ => {
                 "offline: no guard answers. If your connection works, the network may be blocked \
-                 here (use bridges, or a proxy such as Tor) or your network file may be too old"
+                 here (use bridges, or a proxy such as Tor) or your network file may be too old. \
+                 If all of this client's own guards are down, bridges, a proxy or a new home give \
+                 it others"
             }
         };
         // Lanternshelf does not mind a wrong clock, but Tor does.

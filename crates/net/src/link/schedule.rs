@@ -13,6 +13,11 @@ use crate::{
 
 /// While it opens, a slow link has room for one handshake in each of these.
 const HANDSHAKE_BEAT: Beat = Beat { tick: Duration::from_millis(100), bytes: 1300 };
+/// `pocket` must open on a line of 64 kbit/s. Its active link gets two handshakes a tick, and its
+/// warm links, which take longer, together less than the lane leaves of that line.
+const POCKET_OPENING_BYTES: usize = 2 * HANDSHAKE_BEAT.bytes;
+const POCKET_WARM_BEAT: Beat = Beat { tick: Lane::Pocket.tick(), bytes: 500 };
+const POCKET_WARM_TICKS: u32 = 40;
 /// What a visit's link has for headlines on each of those ticks, with a sixth more of its own rate.
 const HEADLINES_BYTES: usize = 3000;
 /// What TLS adds to a record, which holds 16 KiB at most.
@@ -47,6 +52,14 @@ pub fn opening_time(lane: Lane) -> Duration {
     lane.longer_of(Duration::from_secs(if lane.is_spare() { 12 } else { 2 }), 6)
 }
 
+/// The same for a link in `mode`.
+pub fn opening_time_in(lane: Lane, mode: Mode) -> Duration {
+    match (mode, lane) {
+        (Mode::Warm, Lane::Pocket) => POCKET_WARM_BEAT.tick * POCKET_WARM_TICKS,
+        _ => opening_time(lane),
+    }
+}
+
 /// For how long a link that has just become active can run one more circuit, in the room that
 /// opening gives it. That makes up for the time which the change of guard took.
 pub fn relief_time(lane: Lane) -> Duration {
@@ -70,9 +83,13 @@ impl Beat {
     /// The beat of a link's first [`opening_time`] in `mode`.
     pub const fn opening(lane: Lane, mode: Mode, direction: Direction) -> Self {
         let steady = Self::steady(lane, mode, direction);
-        match mode {
-            Mode::Warm => HANDSHAKE_BEAT,
-            Mode::Active => {
+        match (mode, lane) {
+            (Mode::Warm, Lane::Pocket) => POCKET_WARM_BEAT,
+            (Mode::Warm, _) => HANDSHAKE_BEAT,
+            (Mode::Active, Lane::Pocket) => {
+                Self { bytes: steady.bytes + POCKET_OPENING_BYTES, ..steady }
+            }
+            (Mode::Active, _) => {
                 let bytes = match (lane.is_spare(), direction) {
                     (false, _) if lane.is_fast() => 0,
                     // A visit's link has not been warm, so it has all of its legs to build.
@@ -97,7 +114,7 @@ impl Beat {
 impl Schedule {
     /// The schedule of a link that enters `mode` at `now`.
     pub fn new(lane: Lane, mode: Mode, now: Instant) -> Self {
-        Self { lane, mode, opening_until: Some(now + opening_time(lane)) }
+        Self { lane, mode, opening_until: Some(now + opening_time_in(lane, mode)) }
     }
 
     /// The mode that the link is in.

@@ -72,7 +72,7 @@ impl Reach {
             }
         } else {
             let through = |url| self.through_site(url, to, own.clone(), traffic.clone());
-            bridge::dial(&self.bridges, to.id, through).await
+            bridge::dial(&self.bridges, to.id, &self.obstacles, through).await
         };
         self.obstacles.note(to.id, &outcome, self.bridges.is_empty());
         outcome

@@ -98,7 +98,9 @@ impl ClientLink {
 
     fn in_mode(mode: Mode, relay: Arc<Relay>, port: Arc<Port>) -> Self {
         let (lane, now) = (port.lane, Instant::now());
-        let up_rate = Beat::opening(lane, Mode::Active, Direction::Up).rate();
+        // Clients of 0.6 open on `pocket` as fast as on `reader`.
+        let metered_as = if lane == Lane::Pocket { Lane::Reader } else { lane };
+        let up_rate = Beat::opening(metered_as, Mode::Active, Direction::Up).rate();
         let cursor = relay.node.bulletin.read().cursor();
         Self {
             broadcast: (cursor, Bytes::new()),

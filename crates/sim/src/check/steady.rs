@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use shelf_net::{
     host::Purpose,
     lane::{Direction, Lane},
-    link::schedule::{Beat, Mode, opening_time},
+    link::schedule::{Beat, Mode, opening_time, opening_time_in},
 };
 
 use super::{Verdict, visits};
@@ -41,6 +41,8 @@ struct Write {
     size: usize,
     /// When the link began to write this size.
     since: Duration,
+    /// Whether the link opened when warm links were due, and has only been warm.
+    warms_up: bool,
 }
 
 pub(super) struct Break {
@@ -77,16 +79,22 @@ impl Watch {
         let key = (packet.connection, packet.from_dialler);
         let last = self.last.get(&key).copied();
         let since = last.filter(|last| last.size == size).map_or(at, |last| last.since);
-        self.last.insert(key, Write { at, size, since });
+        let is_warm = |size| [beats[0].0.bytes, beats[0].1.bytes].contains(&size);
+        let is_active = beat.is_some() && !is_warm(size);
+        let is_due = || self.visits.warms_up(client, packet.at);
+        let warms_up = !is_active && last.map_or_else(is_due, |last| last.warms_up);
+        self.last.insert(key, Write { at, size, since, warms_up });
+        let opens_for =
+            |size| opening_time_in(lane, if is_warm(size) { Mode::Warm } else { Mode::Active });
         let ends_opening = |last: Write| {
             beats.iter().any(|(opening, steady)| {
                 (opening.bytes, steady.bytes) == (last.size, size)
                     && at == last.at + opening.tick
-                    && (at - last.since).abs_diff(opening_time(lane)) <= opening.tick
+                    && (at - last.since).abs_diff(opens_for(last.size)) <= opening.tick
             })
         };
         let is_overlong = |(opening, steady): &(Beat, Beat)| {
-            opening != steady && opening.bytes == size && at - since > opening_time(lane)
+            opening != steady && opening.bytes == size && at - since > opens_for(size)
         };
         let [change, fault] = [Excuse::GuardChange, Excuse::Fault].map(Some);
         let (needs, what) = match (last, beat) {
@@ -103,6 +111,9 @@ impl Watch {
                 (needs, format!("waited {:?}", at.saturating_sub(last.at)))
             }
         };
+        if needs == change && warms_up && is_due() {
+            return;
+        }
         let what = format!("a {lane} link of machine {}, {direction:?}, {what}", client.0);
         self.breaks.push(Break { client, at: packet.at, needs, what });
     }
@@ -113,7 +124,6 @@ impl Watch {
                 self.excuses.iter().filter(|(who, ..)| who.is_none_or(|id| id == it.client));
             it.needs.is_some_and(|needs| {
                 own.any(|(_, excuse, time)| *excuse >= needs && time.contains(&it.at))
-                    || needs == Excuse::GuardChange && self.visits.warms_up(it.client, it.at)
             })
         };
         let early_ends = self.visits.early_ends();

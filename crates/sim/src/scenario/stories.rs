@@ -148,7 +148,7 @@ async fn with_visitor(stage: &Stage, must: Must, plot: impl AsyncFnOnce(&SimClie
     // The visit of `reader` costs ten times as much to simulate, and needs a wide line.
     let is_reader = stage.has_wide_lines && rng.random_ratio(1, 6);
     let visitor = stage.visitor(if is_reader { Lane::Reader } else { Lane::Pocket }).await;
-    let stays = !is_reader && rng.random_ratio(1, 60);
+    let stays = !is_reader && rng.random_ratio(1, 20);
     let end = Instant::now() + if stays { visit::LENGTH + STARTING } else { Duration::ZERO };
     let is_over = Cell::new(false);
     let plot = async {

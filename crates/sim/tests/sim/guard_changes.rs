@@ -211,6 +211,27 @@ fn a_guard_that_denies_every_path_is_left() {
     }
 }
 
+#[test]
+fn b452_a_guard_that_cannot_dial_out_costs_a_pocket_fetch_under_a_minute() {
+    crate::in_parallel(0..8, |seed| {
+        World::run(*seed, async |world| {
+            let plan = ClusterSpec { servers: 30, grace: 900 * SECOND, ..ClusterSpec::default() };
+            let cluster = Cluster::start(&world, plan);
+            let key = cluster.publish(&world.random_bytes(16_000)).await.unwrap();
+            let client = match seed % 2 {
+                0 => cluster.client_on(world.machine(None), Lane::Pocket),
+                _ => cluster.visitor(world.machine(None), Lane::Pocket, None, [*seed as u8; 32]),
+            };
+            sleep(SECOND * (10 + 7 * *seed as u32)).await;
+            cluster.server(&client.carrier().paths()[0][0]).machine.cut_dials();
+            let began = Instant::now();
+            client.fetch_bytes(&key).await.unwrap();
+            println!("b452 {seed}: {:?}", began.elapsed());
+            assert!(began.elapsed() < 60 * SECOND, "{seed}: {:?}", began.elapsed());
+        })
+    });
+}
+
 /// Has what `from` picks reach `client` no faster than `share` of its link's rate, through one queue.
 fn narrow_line(
     world: &World,

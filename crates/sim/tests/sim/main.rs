@@ -14,6 +14,7 @@ mod holder;
 mod interruptions;
 mod one_way_cuts;
 mod passes;
+mod poor_lines;
 mod privacy;
 mod raids;
 mod relay;

@@ -9,7 +9,7 @@ use shelf_net::{
     identity::ServerId,
     lane::Lane,
 };
-use shelf_sim::{Cluster, ClusterSpec, World};
+use shelf_sim::{Cluster, ClusterSpec, World, scenario::CourierLie};
 use tokio::time::{sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -39,6 +39,27 @@ fn a_read_reaches_the_third_courier_whichever_it_is() {
             assert_eq!(fetched.unwrap().unwrap(), "memo");
         });
     }
+}
+
+#[test]
+fn b451_a_publish_outlasts_a_courier_that_cheats_and_one_that_dawdles() {
+    crate::in_parallel(0..8, |seed| {
+        World::run(*seed, async |world| {
+            let cluster =
+                Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
+            let client = cluster.client_on(world.machine(None), Lane::Desk);
+            let paths = client.paths_through(cluster.server(&client.carrier().guards()[0]));
+            let mut lies = [CourierLie::CheatsPublishers, CourierLie::Dawdles];
+            lies.rotate_left(*seed as usize % 2);
+            for (lie, path) in lies.into_iter().zip(paths) {
+                lie.start(cluster.server(&path.courier));
+            }
+            let content = world.random_bytes(300_000);
+            let key = client.publish_bytes("memo", content.clone()).await.expect("B451");
+            println!("b451 {seed}: {:?}", world.elapsed());
+            assert!(cluster.fetch(&key).await.unwrap() == content);
+        })
+    });
 }
 
 #[test]

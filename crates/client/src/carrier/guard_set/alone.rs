@@ -6,14 +6,20 @@
 use shelf_net::time::Instant;
 
 use super::{Connection, Entry, GuardSet, LinkRole};
-use crate::carrier::{paths::Guard, timing::UNFIT_FOR};
+use crate::carrier::{
+    paths::Guard,
+    timing::{LONE_HEAD_START, UNFIT_FOR},
+};
 
 impl GuardSet {
     /// Whether it should have no links but the active ones.
     pub fn keeps_alone(&self, now: Instant) -> bool {
         let is_well = |entry: &Entry| match &entry.state {
             Connection::Linked(link) if link.role == LinkRole::Active => {
-                link.is_sound() && entry.unfit.is_none_or(|(_, at)| now - at >= UNFIT_FOR)
+                let is_silent = link.health.silent && self.crowded_until <= Some(now);
+                !is_silent
+                    && !link.is_starved()
+                    && entry.unfit.is_none_or(|(_, at)| now - at >= UNFIT_FOR)
             }
             _ => true,
         };
@@ -33,11 +39,18 @@ impl GuardSet {
         let free = self.active_wanted.saturating_sub(self.links(LinkRole::Active).count());
         if free == 0 {
             self.links_mut(LinkRole::Warm).for_each(|it| it.set_role(LinkRole::Unneeded, now));
+            // A dial that met a pause of the line has shown that guard nothing yet.
+            let recalled = self.recalled(now);
+            for entry in self.entries.iter_mut().filter(|it| Some(it.guard) != recalled) {
+                if matches!(entry.state, Connection::Dialling { .. }) {
+                    entry.state = Connection::Down { retry_at: now };
+                }
+            }
         }
         let is_active = |it: &Entry| it.link().is_some_and(|link| link.role == LinkRole::Active);
         let best = self.entries.iter_mut().filter(|it| !is_active(it)).take(free);
         let dial = |entry: &mut Entry| {
-            entry.state = Connection::Dialling { since: now };
+            entry.state = Connection::Dialling { since: now, ahead_until: now + LONE_HEAD_START };
             entry.guard
         };
         best.filter(|it| matches!(it.state, Connection::Down { .. })).map(dial).collect()

@@ -5,6 +5,7 @@
 mod alone;
 mod changes;
 mod outage;
+mod recall;
 #[cfg(test)]
 mod tests;
 
@@ -18,18 +19,19 @@ use shelf_net::{
 };
 
 pub use self::changes::GuardChanges;
-use self::changes::Reason;
+use self::{changes::Reason, recall::Recall};
 use super::{
-    paths::Guard,
+    paths::{GUARDS, Guard},
     patience::Patience,
     timing::{
-        self, BUSY_FOR, DIAL_HEAD_START, DIAL_TIME, FIRST_CIRCUITS_TIME, LINE_PAUSE,
-        NO_CIRCUIT_TIMEOUT, REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR,
+        self, BUSY_FOR, DIAL_TIME, FIRST_CIRCUITS_TIME, LINE_PAUSE, NO_CIRCUIT_TIMEOUT,
+        REDIAL_AFTER, RETURN_AFTER, RETURN_AFTER_REFUSAL, SERVED_FOR,
     },
 };
 
 /// The client's guards, and the state of its link to each.
 pub struct GuardSet {
+    lane: Lane,
     active_wanted: usize,
     /// In the order of the guard list.
     entries: Vec<Entry>,
@@ -47,6 +49,12 @@ pub struct GuardSet {
     /// Whether all guards have been given another turn since then.
     has_started_over: bool,
     woke_at: Option<Instant>,
+    /// When a link first became active since the start, or the last sleep.
+    pub online_at: Option<Instant>,
+    /// The guard whose link last became active.
+    own: Option<Guard>,
+    recall: Option<Recall>,
+    recalled_at: Option<Instant>,
     /// The shortest of the circuits that last brought cells. A link that takes over has none yet.
     pub round_trip: Duration,
     /// For the batches of active links.
@@ -60,6 +68,8 @@ struct Entry {
     guard: Guard,
     state: Connection,
     failures: u32,
+    /// What its last dial that succeeded took.
+    dial_time: Option<Duration>,
     /// Why its last link or dial ended, and when.
     last_loss: Option<(Loss, Instant)>,
     /// Why it could not carry the lane over a link that stayed up, and when.
@@ -80,7 +90,7 @@ pub enum Loss {
 
 enum Connection {
     Down { retry_at: Instant },
-    Dialling { since: Instant },
+    Dialling { since: Instant, ahead_until: Instant },
     Linked(Link),
 }
 
@@ -131,6 +141,7 @@ impl LinkHealth {
 impl GuardSet {
     pub fn new(lane: Lane, now: Instant) -> Self {
         Self {
+            lane,
             active_wanted: lane.links(),
             entries: Vec::new(),
             refused_at: None,
@@ -141,6 +152,10 @@ impl GuardSet {
             served_at: None,
             has_started_over: false,
             woke_at: None,
+            online_at: None,
+            own: None,
+            recall: None,
+            recalled_at: None,
             round_trip: lane.shape().round_trip_max(),
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
@@ -158,6 +173,7 @@ impl GuardSet {
                     guard,
                     state: Connection::Down { retry_at: now },
                     failures: 0,
+                    dial_time: None,
                     last_loss: None,
                     unfit: None,
                 },
@@ -170,6 +186,9 @@ impl GuardSet {
 
     /// The guards to dial now: those that would be among the best few that work.
     pub fn dial(&mut self, now: Instant) -> Vec<Guard> {
+        if let Some(guard) = self.begin_recall(now) {
+            return vec![guard];
+        }
         let (mut hopeful, mut sound, mut dials) = (0, 0, Vec::new());
         let wanted = self.active_wanted + WARM_LINKS;
         if self.keeps_alone(now) {
@@ -183,10 +202,16 @@ impl GuardSet {
         // Silence may be a pause of our own line, from which the links recover one by one.
         let is_recovering = actives().any(|link| link.leave_at > Some(now));
         let silence_max = if is_in_need && !is_recovering { LINE_PAUSE } else { 2 * LINE_PAUSE };
+        let ahead_until = now + self.head_start();
+        // Otherwise second tries at the top of a long list would keep it from reaching the end.
+        let is_searching = self.entries.iter().all(|it| it.link().is_none())
+            && self.entries.iter().skip(GUARDS).any(Entry::is_untried);
         for entry in &mut self.entries {
+            let only_fails = entry.failures > 0 && entry.dial_time.is_none();
             match &mut entry.state {
+                Connection::Down { .. } if is_searching && only_fails => {}
                 Connection::Down { retry_at } if hopeful < wanted && *retry_at <= now => {
-                    entry.state = Connection::Dialling { since: now };
+                    entry.state = Connection::Dialling { since: now, ahead_until };
                     dials.push(entry.guard);
                     hopeful += 1;
                 }
@@ -217,7 +242,10 @@ impl GuardSet {
         if let Some(entry) = self.entry(guard) {
             let (role, health) = (LinkRole::Warm, LinkHealth::default());
             let asked_at = match entry.state {
-                Connection::Dialling { since } => now.min(since + DIAL_TIME),
+                Connection::Dialling { since, .. } => {
+                    entry.dial_time = Some(now - since);
+                    now.min(since + DIAL_TIME)
+                }
                 _ => now,
             };
             let link = Link {
@@ -237,6 +265,7 @@ impl GuardSet {
             };
             entry.state = Connection::Linked(link);
         }
+        self.end_recall(guard, now);
         self.assign_roles(now);
     }
 
@@ -249,6 +278,8 @@ impl GuardSet {
             self.changes.count(if loss == Loss::Full { Reason::Full } else { Reason::Closed });
         }
         let is_visiting = self.is_visiting;
+        // Dozens of blocked bridges are not worth a try every few seconds, while one works.
+        let can_wait = self.entries.len() > 2 * GUARDS && self.active().is_some();
         if let Some(entry) = self.entry(guard) {
             let role = entry.link().map(|link| link.role).filter(|_| is_visiting);
             if role == Some(LinkRole::Unneeded) {
@@ -256,7 +287,8 @@ impl GuardSet {
                 entry.state = Connection::Down { retry_at: now };
                 return;
             }
-            let delay = (REDIAL_AFTER * (1 << entry.failures.min(3))).mul_f64(1.0 + spread);
+            let doublings = if can_wait && entry.dial_time.is_none() { 6 } else { 3 };
+            let delay = (REDIAL_AFTER * (1 << entry.failures.min(doublings))).mul_f64(1.0 + spread);
             // A visitor has to dial anyway, and only the connection may have been dropped.
             let waits = (role, loss, entry.failures) != (Some(LinkRole::Active), Loss::Other, 0);
             entry.state = Connection::Down { retry_at: now + delay * waits.into() };
@@ -351,6 +383,11 @@ impl GuardSet {
         self.active().map(|(guard, _)| guard).or(guess)
     }
 
+    /// Whether a dial or a link to `guard` should go on.
+    pub fn wants(&mut self, guard: &Guard) -> bool {
+        self.entry(guard).is_some_and(|it| !matches!(it.state, Connection::Down { .. }))
+    }
+
     /// What a link should be doing.
     pub fn role(&mut self, guard: &Guard) -> LinkRole {
         self.entry(guard)
@@ -421,14 +458,21 @@ impl GuardSet {
     /// Starts afresh on `lane` with the same guards, once every link has been dropped.
     pub fn change_lane(&mut self, lane: Lane, now: Instant) {
         let guards = self.entries.iter().map(|entry| entry.guard).collect();
-        *self =
-            Self { changes: self.changes, is_visiting: self.is_visiting, ..Self::new(lane, now) };
+        let Self { changes, is_visiting, online_at, .. } = *self;
+        *self = Self { changes, is_visiting, online_at, ..Self::new(lane, now) };
         self.set_guards(guards, now);
     }
 
     /// Whether one had none in the last half minute.
     pub fn refused_lately(&self, now: Instant) -> bool {
         self.refused_at.is_some_and(|at| now - at < BUSY_FOR)
+    }
+
+    /// For how long a new dial holds up the guards after it in the list.
+    pub fn head_start(&self) -> Duration {
+        let quickest = self.entries.iter().filter_map(|it| it.dial_time).min();
+        let rounds = self.entries.len().div_ceil(self.active_wanted + WARM_LINKS);
+        timing::head_start(self.lane, quickest.unwrap_or_default(), rounds)
     }
 
     fn entry(&mut self, guard: &Guard) -> Option<&mut Entry> {
@@ -458,6 +502,7 @@ impl GuardSet {
     fn assign_roles(&mut self, now: Instant) {
         while self.links(LinkRole::Active).count() < self.active_wanted {
             let Some(rank) = self.next_to_promote(now) else { return };
+            self.plan_recall(rank, now);
             self.set_role(rank, LinkRole::Active, true, now);
         }
         while let Some((active, warm)) = self.next_to_swap(now) {
@@ -468,6 +513,7 @@ impl GuardSet {
                 }
                 _ => Reason::NoPaths,
             };
+            self.plan_recall(warm, now);
             let is_failover = reason != Reason::Returned;
             self.changes.count(reason);
             self.set_role(active, LinkRole::Warm, is_failover, now);
@@ -476,6 +522,10 @@ impl GuardSet {
     }
 
     fn set_role(&mut self, rank: usize, role: LinkRole, is_failover: bool, now: Instant) {
+        if role == LinkRole::Active {
+            self.own = Some(self.entries[rank].guard);
+            self.online_at.get_or_insert(now);
+        }
         if let Connection::Linked(link) = &mut self.entries[rank].state {
             link.set_role(role, now);
             link.is_failover = is_failover;
@@ -540,7 +590,11 @@ impl Entry {
     }
 
     fn has_head_start(&self, now: Instant) -> bool {
-        matches!(self.state, Connection::Dialling { since } if now - since < DIAL_HEAD_START)
+        matches!(self.state, Connection::Dialling { ahead_until, .. } if now < ahead_until)
+    }
+
+    fn is_untried(&self) -> bool {
+        matches!(self.state, Connection::Down { .. }) && self.last_loss.is_none()
     }
 
     fn link(&self) -> Option<&Link> {

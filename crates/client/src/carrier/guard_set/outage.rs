@@ -51,16 +51,10 @@ impl GuardSet {
     /// If `guard` is the first to answer after all had failed, our own line was to blame, and it is
     /// first only by chance. Then its link is not taken, and the best are dialled at once (R9).
     pub(super) fn starts_over(&mut self, guard: &Guard, now: Instant) -> bool {
-        let is_cut_off = |it: &Entry| {
-            it.failures > 0 && matches!(it.last_loss, Some((Loss::Other | Loss::Gone, _)))
-        };
-        // A visitor had only one link to lose, so it may not have come to the end of its list.
-        let better = self.entries.iter().take_while(|it| it.guard != *guard);
-        let is_late = self.is_visiting && better.filter(|it| is_cut_off(it)).count() > WARM_LINKS;
         let starts_over = !self.has_started_over
             && self.entries.iter().all(|it| it.link().is_none())
             && self.entries.first().is_some_and(is_cut_off)
-            && self.entries[1..].iter().any(|it| it.guard == *guard && (is_late || is_cut_off(it)));
+            && self.entries[1..].iter().any(|it| it.guard == *guard && is_cut_off(it));
         self.has_started_over |= starts_over;
         for entry in self.entries.iter_mut().filter(|it| starts_over && is_cut_off(it)) {
             entry.failures = 0;
@@ -70,4 +64,13 @@ impl GuardSet {
         }
         starts_over
     }
+
+    /// Whether more guards have failed than are dialled at once, which points to our own line.
+    pub(super) fn is_widely_cut_off(&self) -> bool {
+        self.entries.iter().filter(|it| is_cut_off(it)).count() > WARM_LINKS
+    }
+}
+
+fn is_cut_off(entry: &Entry) -> bool {
+    entry.failures > 0 && matches!(entry.last_loss, Some((Loss::Other | Loss::Gone, _)))
 }

@@ -44,7 +44,7 @@ fn a_slow_dial_holds_up_worse_guards_only_briefly() {
     let (mut guards, now) = dialling();
     guards.linked(&guard(1), Arc::default(), now);
     assert!(guards.dial(now + SECOND).is_empty() && active(&mut guards).is_empty());
-    assert_eq!(guards.dial(now + DIAL_HEAD_START), [3, 4].map(guard));
+    assert_eq!(guards.dial(now + timing::DIAL_HEAD_START), [3, 4].map(guard));
     assert_eq!(active(&mut guards), [1]);
 }
 

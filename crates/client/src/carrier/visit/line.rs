@@ -9,6 +9,8 @@ use shelf_net::{
 };
 
 const WINDOW: Duration = Duration::from_secs(1);
+/// On a long line a window has this many round trips, in each of which TCP doubles its rate.
+const ROUND_TRIPS: u32 = 3;
 /// A window is short if less than this share of its batches got through, either way.
 const ENOUGH: f64 = 0.85;
 /// Short windows in a row that end a step: before the line has once kept up, and after.
@@ -19,6 +21,7 @@ const RAMP: f64 = 2.5;
 /// Counts in ticks, so that time for which the client did not run is not held against the line.
 pub struct LineMonitor {
     lane: Lane,
+    window: Duration,
     ticks: u32,
     batches_sent: u32,
     bytes: usize,
@@ -28,10 +31,11 @@ pub struct LineMonitor {
 }
 
 impl LineMonitor {
-    pub fn new(lane: Lane) -> Self {
+    pub fn new(lane: Lane, round_trip: Duration) -> Self {
         let (ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows) =
             Default::default();
-        Self { lane, ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows }
+        let window = WINDOW.max(round_trip * ROUND_TRIPS);
+        Self { lane, window, ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows }
     }
 
     pub fn sent_batch(&mut self) {
@@ -45,7 +49,7 @@ impl LineMonitor {
     /// Call it on each tick, before that tick's batch.
     pub fn tick(&mut self) {
         let beat = Beat::steady(self.lane, Mode::Active, Direction::Down);
-        if beat.tick * self.ticks >= WINDOW {
+        if beat.tick * self.ticks >= self.window {
             let batches = (self.bytes / beat.bytes).min(self.batches_sent as usize);
             let is_ramping =
                 self.last_bytes > 0 && self.bytes as f64 > self.last_bytes as f64 * RAMP;
@@ -76,7 +80,8 @@ impl LineMonitor {
             return Some(self.lane);
         }
         let lower = || self.lane.and_below().skip(1);
-        let needs = |lane: &Lane| lane.link_rate(Direction::Down) as f64 * WINDOW.as_secs_f64();
+        let needs =
+            |lane: &Lane| lane.link_rate(Direction::Down) as f64 * self.window.as_secs_f64();
         lower().find(|lane| needs(lane) * ENOUGH <= self.last_bytes as f64).or(lower().last())
     }
 }
@@ -87,7 +92,12 @@ mod tests {
 
     /// The lane that fits after seconds in which the line brings so many kilobytes.
     fn after(lane: Lane, seconds: &[usize]) -> Option<Lane> {
-        let (mut line, ticks) = (LineMonitor::new(lane), lane.ticks_in(WINDOW) as usize);
+        on_line(lane, Duration::ZERO, seconds)
+    }
+
+    fn on_line(lane: Lane, round_trip: Duration, seconds: &[usize]) -> Option<Lane> {
+        let (mut line, ticks) =
+            (LineMonitor::new(lane, round_trip), lane.ticks_in(WINDOW) as usize);
         for kilobytes in seconds.iter().flat_map(|second| vec![second; ticks]) {
             line.tick();
             line.sent_batch();
@@ -95,6 +105,15 @@ mod tests {
         }
         line.tick();
         line.lane_that_fits()
+    }
+
+    #[test]
+    fn b1420_a_slow_start_on_a_long_line_is_no_slow_line() {
+        let doubling = [14, 28, 56, 112, 224, 448, 896, 1792, 1792, 1792];
+        for seconds in 1..=doubling.len() {
+            assert_eq!(on_line(Lane::Sprint, WINDOW, &doubling[..seconds]), Some(Lane::Sprint));
+        }
+        assert_eq!(on_line(Lane::Sprint, WINDOW, &[430; 6]), Some(Lane::Jog));
     }
 
     #[test]

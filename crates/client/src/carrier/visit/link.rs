@@ -1,6 +1,6 @@
 //! The client's end of a visit's link. Its running legs share a middle, and all their tails are brief.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use shelf_net::{
     host::Stream,
@@ -10,6 +10,7 @@ use shelf_net::{
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
         schedule::{Mode, Schedule},
     },
+    roster::House,
     time::Instant,
 };
 
@@ -22,7 +23,7 @@ use crate::carrier::{
     paths::{Guard, PATHS_PER_GUARD, Path},
     patience::Patience,
     pipe::CircuitRole,
-    timing::{DEAD_AFTER, LINE_PAUSE, OVERTAKE_AFTER, STANDBYS_WITHIN},
+    timing::{DEAD_AFTER, LINE_PAUSE, LINK_ROUND_TRIP, OVERTAKE_AFTER, STANDBYS_WITHIN},
 };
 
 /// The pace of new legs, and how many may get ahead of it. A guard ends a link that asks for more.
@@ -59,6 +60,10 @@ pub struct VisitLink {
     ushers: Ushers,
     /// For how long, in the guard's batches, new legs have had no answer and no other leg a cell.
     unanswered_for: Option<Duration>,
+    /// When it last had a leg that a middle had answered, or else when it opened.
+    had_middle_at: Instant,
+    /// How long the guard took to grant it.
+    round_trip: Duration,
 }
 
 impl VisitLink {
@@ -67,10 +72,12 @@ impl VisitLink {
         shared: Arc<Shared>,
         guard: Guard,
         lane: Lane,
+        round_trip: Duration,
         takes_over: bool,
         ushers: Ushers,
     ) -> Self {
         let (now, mut legs) = (Instant::now(), Legs::new(shared.clone(), guard, lane));
+        let round_trip = round_trip.min(LINE_PAUSE);
         if takes_over {
             legs.hurry(now);
         }
@@ -82,13 +89,15 @@ impl VisitLink {
             lane,
             schedule: Schedule::new(lane, Mode::Active, now),
             outbox: Outbox::default(),
-            line: LineMonitor::new(lane),
+            line: LineMonitor::new(lane, round_trip),
             patience: Patience::new(lane, now),
             overtaken_at: None,
             takes_over_until: now + STANDBYS_WITHIN * u32::from(takes_over),
             unjudged_bytes: 0,
             ushers,
             unanswered_for: None,
+            had_middle_at: now,
+            round_trip,
         }
     }
 
@@ -167,10 +176,23 @@ impl VisitLink {
                 || failed >= self.legs.slots.iter().count().min(PATHS_PER_GUARD))
     }
 
-    /// Whether to look for ushers behind another guard. No middle or courier can cause that (R8).
-    pub fn lacks_ushers(&self) -> bool {
+    /// Whether to look for paths behind another guard. No courier can cause that (R8).
+    pub fn leads_nowhere(&self) -> bool {
+        let longest = self.lane.shape().round_trip_max();
+        let longest = longest + 2 * self.round_trip.saturating_sub(LINK_ROUND_TRIP);
         self.ushers != Ushers::Awaited
-            && self.unanswered_for > Some(self.lane.shape().round_trip_max())
+            && (self.unanswered_for > Some(longest)
+                || self.have_middles_failed_since(self.had_middle_at + longest))
+    }
+
+    /// Whether each of its middles has, for another reason than room, and the network has others.
+    fn have_middles_failed_since(&self, moment: Instant) -> bool {
+        let slots = || self.legs.slots.iter();
+        let failed = slots().filter(|it| it.failed_at > Some(moment) && it.full_until < moment);
+        let failed = BTreeSet::from_iter(failed.map(|it| it.path.middle));
+        !failed.is_empty()
+            && slots().all(|it| failed.contains(&it.path.middle))
+            && self.shared.directory.current().house(House::Middle).len() > failed.len()
     }
 
     /// Ages the legs by the guard's batches that have come, so that none is blamed for the
@@ -187,7 +209,7 @@ impl VisitLink {
         self.patience.observe(self.legs.age(time, &self.outbox), now);
         let round_trip = self.legs.circuits.values().filter_map(Circuit::round_trip).min();
         let patience = self.patience.limit(round_trip.unwrap_or(longest));
-        self.legs.judge(longest, patience, &mut self.outbox, now);
+        self.legs.judge(&self.schedule, patience, &mut self.outbox, now);
     }
 }
 
@@ -206,7 +228,10 @@ impl Endpoint for VisitLink {
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         self.line.tick();
-        if self.line.is_too_slow() || self.lacks_ushers() {
+        if self.legs.count(Circuit::has_middle) > 0 {
+            self.had_middle_at = now;
+        }
+        if self.line.is_too_slow() || self.leads_nowhere() {
             return Err(LinkError::Unused);
         }
         if silence >= DEAD_AFTER {

@@ -40,10 +40,8 @@ const BREAKS_MAX: u32 = 3;
 /// A running client begins another visit after so many grace periods without a link.
 const ABSENCE_GRACES: u32 = 2;
 
-/// A visit tries so many other guards if its own reaches no usher.
+/// A visit tries so many other guards if its own reaches no usher or no middle.
 const DETOURS_MAX: usize = 2;
-/// Stewards sign hourly, so a guard that brings only older lists may be withholding the news.
-const LISTS_AGE_MAX: Duration = Duration::from_secs(3 * 3600);
 
 /// A visit that a guard has granted, and that is running now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +84,7 @@ struct Visit<'a> {
 /// Why a link ended without breaking.
 enum End {
     StepDown,
-    NoUsher,
+    NoPath,
 }
 
 /// Goes on while the machine sleeps, which timers do not.
@@ -201,6 +199,7 @@ impl<'a> Visit<'a> {
             last = tokio::select! {
                 biased;
                 _ = next_guard(shared, Some(guard)) => None,
+                () = recalled(shared, asked_at) => None,
                 () = self.run_with(guard) => {
                     shared.visit.lock().set_running(None);
                     shared.mailbox.await_visit(None);
@@ -250,10 +249,10 @@ impl<'a> Visit<'a> {
         let (mut breaks, mut via, mut ushers) = (0, guard, Ushers::Expected);
         while let Some(step) = self.step().filter(|_| breaks < BREAKS_MAX) {
             let end = self.link(via, step.lane, ushers).await;
-            match end.or_else(|error| if via == guard { Err(error) } else { Ok(End::NoUsher) }) {
+            match end.or_else(|error| if via == guard { Err(error) } else { Ok(End::NoPath) }) {
                 Ok(End::StepDown) => {}
-                // Each guard has other ushers. The steady circuits have none.
-                Ok(End::NoUsher) => {
+                // Each guard has other ushers and middles. The steady circuits have no usher.
+                Ok(End::NoPath) => {
                     (via, ushers) =
                         detours.next().map_or((guard, Ushers::Awaited), |it| (it, Ushers::Sought));
                     self.shared.await_visit(step.lane);
@@ -280,10 +279,14 @@ impl<'a> Visit<'a> {
         let shared = self.shared;
         let dial = async {
             let mut stream = shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
-            entry::visit(&mut *stream, asked, self.age()).await.map(|welcome| (stream, welcome))
+            let asked_at = Instant::now();
+            let welcome = entry::visit(&mut *stream, asked, self.age()).await?;
+            Ok::<_, LinkError>((stream, welcome, asked_at.elapsed()))
         };
-        let patience = if ushers == Ushers::Sought { VISIT_GAP_MAX / 2 } else { DIAL_TIMEOUT };
-        let (mut stream, welcome) = timeout(patience, dial).await.map_err(io::Error::from)??;
+        let detour = (VISIT_GAP_MAX / 2).max(shared.guards.lock().head_start());
+        let patience = if ushers == Ushers::Sought { detour } else { DIAL_TIMEOUT };
+        let (mut stream, welcome, round_trip) =
+            timeout(patience, dial).await.map_err(io::Error::from)??;
         let (lane, now) = (welcome.lane, Instant::now());
         self.origin.get_or_insert_with(|| {
             shared.visit.lock().marked_at = Some(now + MARK.saturating_sub(welcome.since_mark));
@@ -303,8 +306,8 @@ impl<'a> Visit<'a> {
         let takes_over = self.guard.replace(guard).is_some_and(|last| last != guard)
             && ushers == Ushers::Expected
             && shared.guards.lock().was_served_within(VISIT_GAP_MAX, now);
-        let (mut end, waker) =
-            (VisitLink::new(shared.clone(), guard, lane, takes_over, ushers), AtomicWaker::new());
+        let mut end = VisitLink::new(shared.clone(), guard, lane, round_trip, takes_over, ushers);
+        let waker = AtomicWaker::new();
         let until = end_of(steps(shared.lane).find(|step| step.lane == lane));
         let error = tokio::select! {
             biased;
@@ -314,7 +317,7 @@ impl<'a> Visit<'a> {
         self.lane = match error {
             // The step is over, or the guard needs the room, or the line is too slow.
             None | Some(LinkError::Refused) => lane.lower(),
-            Some(LinkError::Unused) if end.lacks_ushers() => return Ok(End::NoUsher),
+            Some(LinkError::Unused) if end.leads_nowhere() => return Ok(End::NoPath),
             Some(LinkError::Unused) => end.lane_that_fits(),
             Some(error) => return Err(error),
         };
@@ -338,6 +341,13 @@ async fn next_guard(shared: &Shared, last: Option<Guard>) -> Guard {
     }
 }
 
+/// Waits until the steady link has needed a new connection since `moment`. So does a visit's, then.
+async fn recalled(shared: &Shared, moment: Instant) {
+    while !shared.guards.lock().has_recalled_since(moment) {
+        sleep(2 * READY_POLL).await;
+    }
+}
+
 impl Stopwatch {
     fn start(shared: &Shared, first_reading: Duration) -> Self {
         let slept_before = shared.host.platform().time_asleep();
@@ -352,11 +362,10 @@ impl Stopwatch {
 
 impl Shared {
     /// Whether a visit may be on, or about to begin. It ends on a mark, which does not date its start.
-    pub(super) fn is_visiting(&self, woke_at: Instant, now: Instant) -> bool {
-        let are_lists_old = self.host.unix_time() > self.directory.signed_at() + LISTS_AGE_MAX;
-        let (state, length) = (self.visit.lock(), if are_lists_old { 4 * MARK } else { WARM_FROM });
-        state.record.is_some() && now < woke_at + VISIT_GAP_MAX
-            || state.marked_at.is_some_and(|at| now + MARK < at + length)
+    pub(super) fn is_visiting(&self, online_at: Instant, now: Instant) -> bool {
+        let state = self.visit.lock();
+        state.record.is_some() && now < online_at + VISIT_GAP_MAX
+            || state.marked_at.is_some_and(|at| now + MARK < at + WARM_FROM)
     }
 
     /// Charges a visit for a batch of any of the client's links, if that is opening or the first.

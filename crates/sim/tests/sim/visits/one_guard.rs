@@ -2,9 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use shelf_net::visit::{LENGTH, MARK, WARM_FROM};
+use shelf_client::carrier::{Carrier, Settings};
+use shelf_net::{
+    identity::ServerId,
+    roster::House,
+    visit::{LENGTH, MARK, WARM_FROM},
+};
 use shelf_sim::ClusterSpec;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::*;
 
@@ -42,15 +47,156 @@ fn b801_a_visitor_has_one_guard_at_a_time_until_its_visit_is_over() {
     });
 }
 
-/// The client's clock runs ahead, which looks the same as a guard that withholds the roster.
 #[test]
-fn a_visitor_whose_lists_stay_old_asks_other_guards() {
+fn b1167_a_fast_clock_shows_a_visitor_to_no_other_guard() {
     World::run(2, async |world| {
         let (cluster, machine) =
             (Cluster::start(&world, ClusterSpec::default()), world.machine(None));
         machine.jump_clock(4 * 3600);
         let client = cluster.visitor(machine, Lane::Pocket, None, [1; 32]);
-        assert_eq!(guards_in(&world, &client, 3 * MARK).await, 1);
-        assert_eq!(guards_in(&world, &client, 2 * MARK).await, 3);
+        assert_eq!(guards_in(&world, &client, 8 * MARK).await, 1);
+    });
+}
+
+fn start(world: &World) -> Cluster {
+    let grace = seconds(900.0);
+    Cluster::start(world, ClusterSpec { servers: 30, grace, ..ClusterSpec::default() })
+}
+
+fn guard_of(client: &SimClient) -> ServerId {
+    client.carrier().paths()[0][0]
+}
+
+#[test]
+fn b1113_a_long_line_shows_a_visitor_to_one_guard() {
+    crate::in_parallel([0.6, 1.2], |round_trip| {
+        World::run(3, async |world| {
+            let (cluster, machine) = (start(&world), world.machine(None));
+            let (me, one_way, mut seen) =
+                (machine.id(), seconds(round_trip / 2.0), BTreeSet::new());
+            let _line = world.tap(move |it| {
+                if it.from == me || it.to == me {
+                    // The first write stands for the handshakes of TCP and TLS too.
+                    it.delay = one_way * if seen.insert(it.connection) { 5 } else { 1 };
+                }
+            });
+            let client = cluster.visitor(machine, Lane::Reader, None, [1; 32]);
+            assert_eq!(guards_in(&world, &client, MARK).await, 1, "{round_trip}");
+            assert_eq!(client.carrier().down_rate(), Lane::Sprint.down_rate());
+        })
+    });
+}
+
+#[test]
+fn b1116_a_visitor_that_wakes_before_its_line_keeps_its_guard() {
+    crate::in_parallel([2.0, 3.5, 5.2, 8.1, 9.7, 12.4, 17.0, 31.0], |late| {
+        World::run(4, async |world| {
+            let cluster = start(&world);
+            let client = visit(&cluster, Lane::Pocket).await;
+            let guard = guard_of(&client);
+            client.machine.pause();
+            client.machine.isolate();
+            sleep(MARK).await;
+            client.machine.resume();
+            sleep(seconds(*late)).await;
+            client.machine.heal();
+            sleep(MARK).await;
+            assert_eq!(guard_of(&client), guard, "{late}");
+        })
+    });
+}
+
+#[test]
+fn b1116_a_visitor_with_a_new_address_keeps_its_guard() {
+    World::run(5, async |world| {
+        let cluster = start(&world);
+        go_wide(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        let (guard, me) = (guard_of(&client), client.machine.id());
+        let sent = world.record(move |it| it.from == me);
+        sleep(seconds(2.0)).await;
+        let old = BTreeSet::from_iter(sent.take().iter().map(|it| it.connection));
+        let _lost = world.tap(move |it| it.delay = LENGTH * old.contains(&it.connection).into());
+        sleep(seconds(6.0)).await;
+        assert_eq!(guard_of(&client), guard);
+        assert_eq!(client.carrier().visit_circuits()[0].path()[0], guard);
+        assert_eq!(client.carrier().guard_changes(), Default::default());
+    });
+}
+
+#[test]
+#[should_panic(expected = "B843:")]
+fn known_bug_b843_a_pause_of_its_line_shows_a_visitor_to_no_other_guard() {
+    World::run(6, async |world| {
+        let cluster = start(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        sleep(seconds(5.0)).await;
+        let (me, until) = (client.machine.id(), world.elapsed() + seconds(1.5));
+        let _pause = world.tap(move |it| {
+            it.delay = until.saturating_sub(it.at) * (it.from == me || it.to == me).into();
+        });
+        assert_eq!(guards_in(&world, &client, seconds(5.0)).await, 1, "B843: it dialled others");
+    });
+}
+
+#[test]
+fn b1166_middles_that_restart_do_not_clog_a_pocket_visit() {
+    World::run(7, async |world| {
+        let cluster = start(&world);
+        let client = visit(&cluster, Lane::Pocket).await;
+        sleep(MARK).await;
+        let me = client.machine.id();
+        let sent = world.record(move |it| it.from == me);
+        for middle in cluster.house(House::Middle) {
+            middle.restart();
+            sleep(seconds(2.0)).await;
+        }
+        sleep(16 * MARK).await;
+        assert_eq!(BTreeSet::from_iter(sent.take().iter().map(|it| it.connection)).len(), 2);
+        assert!(client.carrier().visit_for_fetches().is_some());
+    });
+}
+
+#[test]
+fn b1021_a_visit_outlasts_its_three_middles() {
+    crate::in_parallel([true, false], |is_killed| {
+        World::run(8, async |world| {
+            let cluster = start(&world);
+            let document = Document::publish(&cluster, MIB).await;
+            let client = visit(&cluster, Lane::Reader).await;
+            let guard = guard_of(&client);
+            for _ in 0..3 {
+                sleep(seconds(6.0)).await;
+                let middle =
+                    &cluster.server(&client.carrier().visit_circuits()[0].path()[1]).machine;
+                if *is_killed { middle.kill() } else { middle.pause() }
+            }
+            let wait = document.wait(&client).await;
+            assert!(wait < seconds(22.0), "{wait:?}, where the steady lane takes 32 s");
+            assert_eq!(guard_of(&client), guard);
+        })
+    });
+}
+
+#[test]
+fn b1111_the_last_of_64_bridges_is_found_within_a_minute() {
+    World::run(9, async |world| {
+        let plan = ClusterSpec {
+            servers: 192,
+            seed_stripes: 0,
+            slots: 4,
+            grace: LENGTH,
+            ..ClusterSpec::default()
+        };
+        let cluster = Cluster::start(&world, plan);
+        let bridged = Vec::from_iter(cluster.house(House::Guard).map(|it| it.id()));
+        let steady = Settings::new(Lane::Pocket, cluster.network.directory(), [9; 32]);
+        let settings = Settings { bridged, fast_record: Some(Default::default()), ..steady };
+        let machine = world.machine(None);
+        let carrier = Carrier::start(machine.host(), settings);
+        let guards = carrier.guards();
+        assert_eq!(guards.len(), 64);
+        guards[..63].iter().for_each(|it| world.cut(&machine, &cluster.server(it).machine));
+        assert!(timeout(seconds(55.0), carrier.ready()).await.is_ok());
     });
 }

@@ -1,0 +1,75 @@
+//! A visitor stays with the guard that takes over, so it makes sure that its own has failed.
+//!
+//! Silence may come from a sleep, a late Wi-Fi or a new address. Once another guard's answer shows
+//! that the line works, its own is dialled afresh, and gets its place back if it answers promptly.
+
+use shelf_net::time::Instant;
+
+use super::{Connection, GuardChanges, GuardSet, LinkRole, Loss};
+use crate::carrier::{paths::Guard, timing::RECALL_INTERVAL};
+
+/// One more dial of a guard that has just been left.
+#[derive(Clone, Copy)]
+pub struct Recall {
+    guard: Guard,
+    /// By when it must answer, once it has been dialled.
+    until: Option<Instant>,
+    /// As they were before it was left.
+    changes: GuardChanges,
+}
+
+impl GuardSet {
+    /// Whether [`Self::dial`] has a guard to dial afresh.
+    pub fn is_recall_due(&self) -> bool {
+        self.recall.is_some_and(|it| it.until.is_none())
+    }
+
+    /// Whether a guard has got its place back since `moment`. Older connections to it are dead then.
+    pub fn has_recalled_since(&self, moment: Instant) -> bool {
+        self.recalled_at > Some(moment)
+    }
+
+    /// Notes that the link of `rival` is about to become active.
+    pub(super) fn plan_recall(&mut self, rival: usize, now: Instant) {
+        let rank = self.entries.iter().position(|it| Some(it.guard) == self.own).unwrap_or(0);
+        let own = &self.entries[rank];
+        let is_in_doubt = match (&own.state, own.last_loss) {
+            (Connection::Linked(link), _) => link.health.silent,
+            (_, Some((Loss::Full | Loss::OtherVersion, _))) => false,
+            // A guard that keeps hanging up has had its second chance.
+            (Connection::Down { .. }, _) => self.own.is_none() || self.is_widely_cut_off(),
+            (Connection::Dialling { .. }, _) => true,
+        };
+        let may_recall = self.is_visiting
+            && self.active_wanted == 1
+            && self.recalled_at.is_none_or(|at| now - at >= RECALL_INTERVAL);
+        let recall = Recall { guard: own.guard, until: None, changes: self.changes };
+        self.recall = (may_recall && rank != rival && is_in_doubt).then_some(recall);
+    }
+
+    /// The guard to dial afresh, in place of whatever link or dial it has.
+    pub(super) fn begin_recall(&mut self, now: Instant) -> Option<Guard> {
+        let ahead_until = now + self.head_start();
+        let recall = self.recall.as_mut().filter(|it| it.until.is_none())?;
+        recall.until = Some(ahead_until);
+        let guard = recall.guard;
+        self.entry(&guard)?.state = Connection::Dialling { since: now, ahead_until };
+        Some(guard)
+    }
+
+    /// The guard that would get its place back if it answered `now`.
+    pub(super) fn recalled(&self, now: Instant) -> Option<Guard> {
+        self.recall.filter(|it| it.until > Some(now)).map(|it| it.guard)
+    }
+
+    /// Gives `guard`, which has just answered, its place back if it was recalled.
+    pub(super) fn end_recall(&mut self, guard: &Guard, now: Instant) -> Option<()> {
+        self.recalled(now).filter(|it| it == guard)?;
+        let own = self.entries.iter().position(|it| it.guard == *guard)?;
+        let (rival, _) = self.links(LinkRole::Active).next()?;
+        (self.changes, self.recalled_at) = (self.recall.take()?.changes, Some(now));
+        self.set_role(rival, LinkRole::Warm, true, now);
+        self.set_role(own, LinkRole::Active, true, now);
+        Some(())
+    }
+}

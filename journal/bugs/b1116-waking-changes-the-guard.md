@@ -1,0 +1,11 @@
+# B1116: waking before the Wi-Fi, or a new address, changes the guard
+
+**Found by** a model tester: 12 of 12 wakes, and 8 of 8 new addresses.
+
+**Cause.** The first dial to get through won, while the visitor's own guard was judged by a dead connection or by a dial that waited for TCP's next try.
+
+**Fix.** `guard_set/recall.rs`. When another guard takes over, the line is known to work. The old guard is dialled afresh, and gets its place back if it answers within the head start. That replaces the visitor's own case in `starts_over`. A client that wakes also keeps to one guard until it is online, however long that takes.
+
+**What failed.** Holding the other guard back until that dial had failed cost every real failover a dial: a megabyte with a frozen guard took 5.33 s, against a limit of 5. Allowing one recall a minute failed `b710_a_locked_screen…`.
+
+**Test.** See the two `visits::one_guard::b1116_…`.
