@@ -30,7 +30,7 @@ from bridges import (
 )
 from browsing.browser import CHROMIUM_FLAGS, NARROW, Tab, browser, query, wait_for
 from browsing.desk import NEWEST
-from browsing.visitor import STORED, answer_if_asked, build_site, open_held
+from browsing.visitor import SETTINGS, STORED, answer_if_asked, build_site, open_held
 from testnet import Client, Document, Network, in_parallel, network
 
 SAVED = "handed to your browser"
@@ -114,10 +114,7 @@ class Checks:
         self.url = serve_site(net)
 
     def linked(self, column: int = OWN_ADDRESS) -> set[int]:
-        """The ports of the guards' sites that have a connection open.
-
-        Caddy's own sockets are IPv6, so its ports show only as a peer's address.
-        """
+        """The ports of the guards' sites that have a connection open."""
         rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
         site = bytes(map(int, reversed(SITE.split(".")))).hex().upper()
         ends = {row[column] for row in rows if row[3] == "01"}
@@ -125,7 +122,14 @@ class Checks:
 
     def load(self, tab: Tab, url: str) -> None:
         tab.go("about:blank")
-        wait_for(lambda: not self.linked(), "leaving the page ends its links")
+        # Firefox keeps an unused connection to a site that offers HTTP/2, as Caddy does.
+        behind_nginx = set(self.ports[1::2])
+        wait_for(
+            lambda: (
+                not (self.linked() & behind_nginx or self.net.totals()["client_links"])
+            ),
+            "leaving the page ends its links",
+        )
         tab.go(url)
 
     def stored(self, tab: Tab) -> dict[str, bytes]:
@@ -168,20 +172,21 @@ class Checks:
             self.load(tab, (self.net.folder / "site/lanternshelf.html").as_uri())
             tab.shows("#sealing")
             tab.value(f"{query('#seal')}.value = {passphrase!r}")
-            is_first = passphrase and not self.stored(tab)
             tab.click("#metered")
-            if is_first:
-                tab.shows("#question", "nothing under a passphrase")
+            if passphrase and outcome == "Connected":
+                tab.shows("#question", "no bridges under that passphrase")
                 tab.click("#question-yes")
             tab.shows("body", outcome)
             return self.stored(tab)
 
-        demand(not answer("", "Connected"), "a file on the disk keeps nothing unasked")
+        answer("", "Connected")
+        demand(not tab.value(STORED), "a file on the disk keeps nothing unasked")
         first = answer("caf\u00e9 by the harbour", "Connected")
         demand(
             not self.names_a_guard(first["guards"]),
             "under a passphrase, guards are sealed",
         )
+        demand(SETTINGS not in tab.value(STORED), "the file stores no plain settings")
         answer("another passphrase", "not the passphrase")
         again = answer("cafe\u0301 by the harbour", "Connected")
         demand(again["salt"] == first["salt"], "only that passphrase brings them back")

@@ -6,6 +6,8 @@
 
 **Cause.** Clearing a store only adds marks to its log.
 
-**Fix.** The database is deleted as well.
+**Tried, and undone.** Deleting the database. My test passed, but only because Chromium had compressed the line into another file, where a tester found it whole. It also caused B1500.
 
-**Tests.** `erasing_stops_the_other_tabs` searches the profile.
+**Left to try.** Keep the records in a storage bucket, or under a key in a file of the origin's, and delete that. Until then the page says that only the browser's own clearing removes every trace.
+
+**Test.** `known_bug_b1343_erasing_leaves_a_bridge_in_chromiums_files`.

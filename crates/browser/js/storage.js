@@ -24,7 +24,11 @@ export async function update(name, change) {
 }
 
 // It writes nothing, and gives none if it cannot read.
-export const storedBridges = async () => (!isLocal && (await exchange(SETTINGS, () => undefined).catch(() => null))?.bridges) || "";
+export async function storedBridges() {
+  let stored;
+  if (!isLocal) await transact((store) => (stored = store.get(SETTINGS)), "readonly").catch(() => (stored = null));
+  return stored?.result?.bridges ?? "";
+}
 
 export const remove = (name) => transact((store) => store.delete(name));
 
@@ -46,8 +50,6 @@ export async function hasSealed() {
 export async function forget() {
   memory.clear();
   await transact((store) => store.clear());
-  // Until then, the browser's files still hold what was cleared.
-  await new Promise((onsuccess, fail) => Object.assign(indexedDB.deleteDatabase(DATABASE), { onsuccess, onerror: fail }));
 }
 
 const asBytes = (value) => (value instanceof Uint8Array ? value : new Uint8Array());
@@ -83,14 +85,14 @@ async function access(name, isSealed, change) {
 }
 
 // It connects each time, since clearing the site's data closes a connection for good.
-async function transact(work) {
+async function transact(work, mode = "readwrite") {
   const database = await new Promise((resolve, reject) => {
     const opening = indexedDB.open(DATABASE, 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
     opening.onsuccess = () => resolve(opening.result);
     opening.onerror = () => reject(opening.error);
   });
-  const transaction = database.transaction(STORE, "readwrite", { durability: "strict" });
+  const transaction = database.transaction(STORE, mode, { durability: "strict" });
   database.close();
   await new Promise((resolve, reject) => {
     transaction.oncomplete = resolve;

@@ -31,10 +31,10 @@ export function serve(page, wasm, beforeStart) {
     lanes: () => wasm.lanes(),
     "bridge-lines": ({ text }) => wasm.bridgeLines(text),
     "hang-up": hangUp,
-    async start({ lane, steady, bridges, areBridgesNew, passphrase }) {
+    async start({ lane, steady, bridges, areBridgesNew, needsBridges, passphrase }) {
       hangUp();
       await beforeStart(bridges);
-      reader = await wasm.Reader.start(lane, steady, bridges, areBridgesNew, passphrase, follows);
+      reader = await wasm.Reader.start(lane, steady, bridges, areBridgesNew, needsBridges, passphrase, follows);
       starts++;
       onStart();
       return { bridges: reader.bridges() };

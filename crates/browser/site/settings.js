@@ -15,17 +15,21 @@ import { isFromDisk } from "./parts.js";
 import { answerHere, call } from "./transport.js";
 
 const LANES = { metered: "pocket", unmetered: "reader" };
+/** As src/start.rs says it. */
+const NO_BRIDGES = "no bridges are kept";
 const DIRECT = "whoever watches your connection will see you connect to Lanternshelf's public servers.";
 const UNSEALED = ["Connect without your passphrase?", { yes: "Connect directly", no: "Enter it" }, `It keeps your guards and any bridges. Without it, ${DIRECT}`];
-const NONE_SEALED = ["Connect without bridges?", { yes: "Connect directly", no: "Not now" }, `This browser has nothing under a passphrase yet, or has lost it. Unless you paste bridges, ${DIRECT}`];
+const NONE_SEALED = ["Connect without bridges?", { yes: "Connect directly", no: "Not now" }, `This browser has no bridges under that passphrase. Unless you paste bridges, ${DIRECT}`];
 
-/** A message says only what has happened: "bridges" have been set, or all is "erased". */
+/** A message says that all is "erased", or that bridges are set. On the disk it lacks them, since other files can listen. */
 const otherTabs = new BroadcastChannel("bridges");
 
 /** This tab's own. Other tabs change the stored ones too, so only what the reader changes is written. */
 let settings = { lane: LANES.unmetered, steady: false, bridges: "", isAnswered: false };
 /** Whether the reader has chosen bridges, or none, since the last start. */
 let areBridgesNew = false;
+/** Whether a start must fail, rather than connect directly. */
+let needsBridges = false;
 let isRunning = false;
 let onStarted;
 let lastChange = Promise.resolve();
@@ -81,7 +85,7 @@ function show() {
 async function start(wanted) {
   ensureUnlocked();
   isRunning = false;
-  settings = { ...wanted, ...(await call("start", { ...wanted, areBridgesNew, passphrase: byId("seal").value || null })) };
+  settings = { ...wanted, ...(await call("start", { ...wanted, areBridgesNew, needsBridges, passphrase: byId("seal").value || null })) };
   isRunning = true;
   onStarted();
   refresh();
@@ -95,7 +99,7 @@ const inTurn = (work) => (lastChange = lastChange.then(work, work));
 
 const change = (changes) => inTurn(() => apply(changes));
 
-/** If the client fails to start, nothing is remembered and nothing is connected. */
+/** If the client fails to start, nothing new is remembered and nothing is connected. */
 async function apply(changes) {
   const differs = ["lane", "steady", "bridges"].some((name) => name in changes && changes[name] !== settings[name]);
   if (isRunning && differs && hasUnfinishedSaves() && !(await ask("Connect anew?", { yes: "Connect anew", no: "Not now" }, "Unfinished saves are lost."))) {
@@ -104,6 +108,8 @@ async function apply(changes) {
   }
   const wanted = { ...settings, bridges: (!areBridgesNew && (await recall())?.bridges) || settings.bridges, ...changes };
   areBridgesNew ||= "bridges" in changes;
+  // Whatever becomes of these bridges, the next load must not go by an answer from before them.
+  if (changes.bridges) await update(SETTINGS, (stored) => stored && { ...stored, isAnswered: false }).catch(() => {});
   try {
     if (isRunning ? differs || wanted.bridges !== settings.bridges : wanted.isAnswered) await start(wanted);
     else settings = wanted;
@@ -140,19 +146,18 @@ export function stop(last) {
 
 export function erase() {
   otherTabs.postMessage("erased");
-  return stop(() => forget().then(() => "what this page had stored is erased", () => "the browser refused to erase it. Clear this site's data in its settings"));
+  return stop(() => forget().then(() => "what this page had stored is erased. To remove its traces from the disk, also clear this site's data in the browser's settings", () => "the browser refused to erase it. Clear this site's data in its settings"));
 }
 
 answerHere("bridges", async ({ text }) => {
   const lines = await call("bridge-lines", { text });
   await change({ bridges: lines.join("\n") });
-  if (lines.length > 0) otherTabs.postMessage("bridges");
+  if (lines.length > 0) otherTabs.postMessage({ bridges: !isFromDisk && settings.bridges });
   return lines.length;
 });
 
-/** Says whether this tab now has the stored bridges. */
-async function takeStoredBridges() {
-  const bridges = (await recall())?.bridges;
+/** Says whether this tab now has them. */
+async function takeBridges(bridges) {
   if (!bridges) return false;
   areBridgesNew = false;
   if (!isRunning) settings.bridges = bridges;
@@ -165,20 +170,23 @@ otherTabs.onmessage = async ({ data }) => {
   if (data === "erased") return stop(() => "what this page had stored was erased in another tab, so this one has stopped");
   // The other tab tells its reader that they connect only through those bridges.
   if (isRunning) byId("question").close();
-  if (!(await inTurn(takeStoredBridges).catch(() => false))) stop(() => "you set bridges in another tab, so this one has stopped, and so have its saves");
+  if (!(await inTurn(() => takeBridges(data?.bridges)).catch(() => false))) stop(() => "you set bridges in another tab, so this one has stopped, and so have its saves");
 };
 
 /** On the disk, the passphrase that is given, or left out, may not bring the bridges that the reader expects. */
-async function mayConnect() {
-  if (!isFromDisk || isRunning || settings.bridges || areBridgesNew) return true;
-  const [isGiven, isKept] = [Boolean(byId("seal").value), await hasSealed()];
-  return isGiven === isKept || ask(...(isKept ? UNSEALED : NONE_SEALED));
-}
-
 async function answer(lane) {
   await usePastedBridges();
-  if (!(await mayConnect())) return byId("seal").focus();
-  await change({ lane, ...answered() });
+  const [hasNone, isGiven] = [isFromDisk && !isRunning && !settings.bridges && !areBridgesNew, Boolean(byId("seal").value)];
+  if (hasNone && !isGiven && (await hasSealed()) && !(await ask(...UNSEALED))) return byId("seal").focus();
+  const connect = (mustBeBridged) =>
+    inTurn(() => {
+      needsBridges = mustBeBridged;
+      return apply({ lane, ...answered() }).finally(() => (needsBridges = false));
+    });
+  await connect(hasNone && isGiven).catch(async (error) => {
+    if (error.message !== NO_BRIDGES) throw error;
+    if (await ask(...NONE_SEALED)) await connect(false);
+  });
 }
 
 for (const [id, lane] of Object.entries(LANES)) byId(id).onclick = () => attempt("welcome-error", () => answer(lane));

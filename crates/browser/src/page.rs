@@ -82,14 +82,22 @@ impl Reader {
         steady: bool,
         bridges: String,
         are_bridges_new: bool,
+        needs_bridges: bool,
         passphrase: Option<String>,
         follows: String,
     ) -> Result<Reader, JsError> {
         let (lane, passphrase) = (lane.parse()?, passphrase.map(Into::into));
         let bridges = overview::bridges_in(&bridges);
         let bridges = bridges.map_err(|error| JsError::new(&format!("{error:#}")))?;
-        let running =
-            crate::start(Choices { lane, steady, bridges, are_bridges_new, passphrase }).await?;
+        let running = crate::start(Choices {
+            lane,
+            steady,
+            bridges,
+            are_bridges_new,
+            needs_bridges,
+            passphrase,
+        })
+        .await?;
         let bridged = !running.bridges.is_empty();
         let (client, obstacles) = (running.client.clone(), running.obstacles.clone());
         let feeds = Feeds::start(&client, feeds::Settings::for_lane(lane));

@@ -44,6 +44,8 @@ pub struct Choices {
     pub bridges: Vec<Line>,
     /// Whether the reader has just chosen them. If not, any that the passphrase keeps are newer.
     pub are_bridges_new: bool,
+    /// Whether to fail, rather than connect directly.
+    pub needs_bridges: bool,
     /// Seals what is kept. Without one, a page that was opened from the disk keeps nothing.
     pub passphrase: Option<Zeroizing<String>>,
 }
@@ -65,6 +67,8 @@ pub enum StartError {
     NoWebAddress,
     #[error("none of these bridges leads to a guard of this network")]
     ForeignBridges,
+    #[error("no bridges are kept")]
+    NoBridges,
     #[error("the passphrase needs at least {PASSPHRASE_CHARS_MIN} characters")]
     ShortPassphrase,
     #[error("that is not the passphrase that this browser's guards are kept under")]
@@ -78,7 +82,7 @@ pub enum StartError {
 }
 
 pub async fn start(choices: Choices) -> Result<Running, StartError> {
-    let Choices { lane, steady, bridges, are_bridges_new, passphrase } = choices;
+    let Choices { lane, steady, bridges, are_bridges_new, needs_bridges, passphrase } = choices;
     let mut file = NetworkFile::parse(&network_file())?;
     let storage =
         Storage::open(&file.network.id, passphrase.as_deref().map(String::as_str)).await?;
@@ -93,6 +97,9 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
         }
         _ => bridges,
     };
+    if needs_bridges && bridges.is_empty() {
+        return Err(StartError::NoBridges);
+    }
     let (directory, obstacles) = (file.directory(), Obstacles::default());
     let (roster, bridged) = (directory.current(), Vec::from_iter(bridges.iter().map(Line::guard)));
     let mut guards = roster.admitted_in(House::Guard).iter().map(|guard| guard.id());

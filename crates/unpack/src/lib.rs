@@ -5,12 +5,14 @@
 
 mod base64;
 mod lzma;
+mod names;
 mod parts;
 mod secrets;
 mod seven_zip;
 mod sought;
 mod window;
 
+pub use names::for_each_name;
 pub use parts::{for_each_part, may_have_parts};
 use secrets::ReadWith;
 pub use secrets::{FIRST_BYTES, GAVE_UP, packs_secret};

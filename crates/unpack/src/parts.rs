@@ -42,7 +42,7 @@ pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &mut dyn Read);
 type Unpack = fn(&mut Window, Lookback, Visit) -> io::Result<()>;
 
 /// No two marks start with one byte, which is given first.
-const KINDS: [(&[u8], &str, Unpack); 12] = [
+const KINDS: [(&[u8], &str, Unpack); 13] = [
     (b"P", r"PK\x03\x04", zip_member),
     (b"u", r"ustar[\x00 ]", tar_member),
     (b"\x1f", r"\x1f\x8b\x08[\x00-\x1f]", |from, _, visit| pass(MultiGzDecoder::new(from), visit)),
@@ -55,20 +55,22 @@ const KINDS: [(&[u8], &str, Unpack); 12] = [
     (b"s", r"stream\r?\n[\x08\x18\x28\x38\x48\x58\x68\x78]", pdf_stream),
     (b"Cc", r"(?i:content-transfer-encoding:[ \t]{0,8}base64)", attachment),
     (b";", r"(?i:;base64,)", data_address),
+    (b"A", r"ACK\x00\x00\x00[\x02\x03]", git_pack),
 ];
 
 static MARKS: LazyLock<Regex> = LazyLock::new(|| pattern(&KINDS.map(|kind| kind.1).join("|")));
 static EMPTY_LINE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\n\r?\n"));
 
-fn pattern(shape: &str) -> Regex {
+pub(crate) fn pattern(shape: &str) -> Regex {
     RegexBuilder::new(shape).unicode(false).build().expect("the tests compile every pattern")
 }
 
 /// Whether [`for_each_part`] would try to unpack anything in `bytes`.
 pub fn may_have_parts(bytes: &[u8]) -> bool {
-    MARKS.is_match(bytes) || is_zlib(bytes) || bytes.starts_with(b"PACK")
+    MARKS.is_match(bytes) || is_zlib(bytes)
 }
 
+/// That mark comes by chance everywhere, so it counts only at the start, as in an object of Git.
 fn is_zlib(start: &[u8]) -> bool {
     matches!(start, [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..])
 }
@@ -80,7 +82,7 @@ fn is_zlib(start: &[u8]) -> bool {
 pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) -> bool {
     let lookback = if depth <= OUTER_DEPTH_MAX { OUTER_LOOKBACK } else { INNER_LOOKBACK };
     let (mut window, mut has_opened_all) = (Window::new(stream), true);
-    if git_objects(&mut window, visit).is_err() {
+    if is_zlib(window.peek(2)) && pass(ZlibDecoder::new(&mut window), visit).is_err() {
         window.go_to(0);
     }
     while window.find(&MARKS).is_some() {
@@ -213,10 +215,8 @@ fn data_address(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> 
     pass_and_step_back(Pieces::new(|| base64::next_piece(from)), visit)
 }
 
-/// A loose object, or a pack. The mark of zlib comes by chance everywhere, so only a stream's start
-/// is tried. A difference from another object is searched as it is stored.
-fn git_objects(from: &mut Window, visit: Visit) -> io::Result<()> {
-    const PACK_HEADER_BYTES: usize = 12;
+/// A difference from another object is searched as it is stored.
+fn git_pack(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     const BY_OFFSET: u8 = 6;
     const BY_NAME: u8 = 7;
     // Skips a number of any length, and gives its first byte.
@@ -228,21 +228,17 @@ fn git_objects(from: &mut Window, visit: Visit) -> io::Result<()> {
         }
         io::Result::Ok(first)
     };
-    match *from.peek(PACK_HEADER_BYTES) {
-        ref start if is_zlib(start) => pass(ZlibDecoder::new(from), visit),
-        [b'P', b'A', b'C', b'K', 0, 0, 0, 2 | 3, a, b, c, d, ..] => {
-            from.consume(PACK_HEADER_BYTES);
-            (0..u32::from_be_bytes([a, b, c, d])).try_for_each(|_| {
-                match number(from)? >> 4 & 7 {
-                    BY_OFFSET => drop(number(from)?),
-                    BY_NAME => from.read_exact(&mut [0; 20])?,
-                    _ => {}
-                }
-                pass(ZlibDecoder::new(&mut *from), visit)
-            })
+    let mut header = [0; 11];
+    from.read_exact(&mut header)?;
+    let [.., a, b, c, d] = header;
+    (0..u32::from_be_bytes([a, b, c, d])).try_for_each(|_| {
+        match number(from)? >> 4 & 7 {
+            BY_OFFSET => drop(number(from)?),
+            BY_NAME => from.read_exact(&mut [0; 20])?,
+            _ => {}
         }
-        _ => Ok(()),
-    }
+        pass(ZlibDecoder::new(&mut *from), visit)
+    })
 }
 
 /// Asks a decompressor nothing after its end or its first error.

@@ -122,7 +122,7 @@ fn a_secret_is_found_in_an_object_of_git() {
     // A pack, in which it follows a blob and a difference of each kind.
     let other = b"\x78\x9c\x4b\x04\x00\x00\x62\x00\x62";
     let start = [
-        b"PACK\0\0\0\x02\0\0\0\x04\x31",
+        b"# v2 git bundle\n\nPACK\0\0\0\x02\0\0\0\x04\x31",
         &other[..],
         b"\x61\x80\x01",
         other,

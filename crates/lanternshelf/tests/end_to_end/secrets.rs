@@ -142,7 +142,11 @@ fn an_exclusion_that_cannot_apply_stops_the_publish() {
     let client = net.newcomer("home");
     let inner = zipped(&[("sources/Ö.jpg", b"a face")]);
     client.write("leak/a.zip", zipped(&[("memo.txt", b"text"), ("b.zip", &inner)]));
-    client.write("leak/c.rar", "opaque");
+    client.write("leak/c.rar", "Rar!");
+    client.write("leak/2020.txt", "text");
+    client.write("cut/a", &inner[..inner.len() - 30]);
+    client.write("deep/a.zip", (0..4).fold(inner, |it, _| zipped(&[("b.zip", &it)])));
+    client.shell("mkdir tar; tar -czf tar/a.tgz ./leak").ok();
     client.write("leak/A.jpg", "a face");
     for (source, pattern, file) in [
         ("leak/a.zip", "memo.txt", "a.zip"),
@@ -150,11 +154,14 @@ fn an_exclusion_that_cannot_apply_stops_the_publish() {
         ("leak", "?.jpg", "a.zip"),
         ("leak --no-index", "sources", "a.zip"),
         ("leak", "*.rar/names/*", "c.rar"),
+        ("cut", "sources", "cut/a"),
+        ("deep", "sources", "a.zip"),
+        ("tar", "2020.*", "a.tgz"),
     ] {
         let publish = client.run(&format!("publish --dry-run {source} --exclude {pattern}"));
         publish.fails_with(&["cannot leave out", pattern, file]);
     }
-    let said = client.run("publish --dry-run leak --exclude /?.jpg --exclude */drafts").ok();
+    let said = client.run("publish --dry-run leak --exclude /?.jpg --exclude 202*/drafts").ok();
     assert!(said.contains("A.jpg (excluded)"), "{said}");
 }
 

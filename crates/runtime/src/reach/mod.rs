@@ -100,16 +100,19 @@ impl Reach {
         {
             return Ok(tcp);
         }
-        let SocketAddr::V4(to) = address else {
-            return Err(io::ErrorKind::NetworkUnreachable.into());
-        };
+        let SocketAddr::V4(to) = address else { return connect_directly(home, address).await };
         let translated = (nat64::translate(*to.ip()).await, to.port()).into();
-        connect_directly(None, translated).await.map_err(|error| match error.kind() {
-            io::ErrorKind::ConnectionRefused => error,
-            _ => Obstacle::passing(
-                "this computer has no route to IPv4 addresses, directly or through NAT64",
-            ),
-        })
+        let is_unreached = |error: &io::Error| error.kind() != io::ErrorKind::ConnectionRefused;
+        // An odd route may work after all.
+        for (home, address) in [(None, translated), (home, address)] {
+            let outcome = connect_directly(home, address).await;
+            if !outcome.as_ref().is_err_and(is_unreached) {
+                return outcome;
+            }
+        }
+        Err(Obstacle::passing(
+            "this computer has no route to IPv4 addresses, directly or through NAT64",
+        ))
     }
 
     async fn connect_to_name(&self, host: &str, port: u16) -> io::Result<TcpStream> {

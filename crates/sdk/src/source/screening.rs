@@ -4,8 +4,12 @@ use std::{ops::ControlFlow, path::Path};
 
 use shelf_document::{Extracted, Kind, Parser};
 use shelf_format::secrets::Search;
+use shelf_unpack::for_each_name;
 
 use super::{Excludes, Source, SourceError, file::Snapshot, open_surveyed, unreadable};
+
+/// Folders around one member. It bounds the work on a forged name.
+const DEPTH_MAX: usize = 256;
 
 /// Follows what is extracted from one file.
 pub(super) struct Screening<'a> {
@@ -15,6 +19,9 @@ pub(super) struct Screening<'a> {
     keys: Option<Search>,
     excludes: Option<&'a Excludes>,
     fitting: Option<&'a str>,
+    /// The attachment or member that is being told of.
+    inner: Option<String>,
+    is_unread: bool,
 }
 
 impl Source {
@@ -43,22 +50,44 @@ impl<'a> Screening<'a> {
         let keys = (!matches!(kind, Some(Kind::Text | Kind::Csv))).then(|| Search::new(true));
         let excludes = source.folder().map(|survey| &survey.choice.excludes);
         let excludes = excludes.filter(|it| it.patterns().next().is_some());
-        Self { source, path, keys, excludes, fitting: None }
+        Self { source, path, keys, excludes, fitting: None, inner: None, is_unread: false }
     }
 
     pub(super) fn take(&mut self, told: &Extracted) {
         if let (Some(search), Extracted::Text(text)) = (&mut self.keys, told) {
             search.push(text.as_bytes());
         }
-        if let (Some(excludes), None, Extracted::Inner(inner)) = (self.excludes, self.fitting, told)
-        {
-            let inner = self.path.join(inner);
-            let mut entries = inner.ancestors().take_while(|it| *it != self.path);
-            self.fitting = entries.find_map(|it| excludes.fitting(&self.source.path, it).pop());
+        let Some(excludes) = self.excludes else { return };
+        match (told, &self.inner) {
+            (Extracted::Inner(inner), _) => {
+                self.try_patterns(inner);
+                self.inner = Some(inner.clone());
+            }
+            (Extracted::Missing, None) => self.is_unread = true,
+            // It may hold any name.
+            (Extracted::Missing, Some(inner)) if inner.to_ascii_lowercase().ends_with(".zip") => {
+                let fits_anywhere = |it: &&str| !it.contains('/') || it.starts_with("**");
+                self.fitting = self.fitting.or(excludes.patterns().find(fits_anywhere));
+            }
+            _ => {}
         }
     }
 
-    pub(super) fn finish(self) -> Result<(), SourceError> {
+    fn try_patterns(&mut self, inner: &str) {
+        let (Some(excludes), None) = (self.excludes, self.fitting) else { return };
+        let names = inner.split(['/', '\\']).filter(|it| !["", "."].contains(it));
+        let inner = names.fold(self.path.to_owned(), |path, name| path.join(name));
+        let mut entries = inner.ancestors().take_while(|it| *it != self.path).take(DEPTH_MAX);
+        self.fitting = entries.find_map(|it| excludes.fitting(&self.source.path, it).pop());
+    }
+
+    pub(super) fn finish(mut self) -> Result<(), SourceError> {
+        // An office file is a zip too, but nobody means its parts.
+        let is_document = Kind::of(self.path.as_os_str().as_encoded_bytes()).is_some();
+        if self.is_unread && !is_document {
+            let mut file = open_surveyed(self.path).map_err(unreadable(self.path))?;
+            for_each_name(&mut file, &mut |name| self.try_patterns(&String::from_utf8_lossy(name)));
+        }
         if let Some(pattern) = self.fitting {
             return Err(SourceError::ExcludeInside {
                 pattern: pattern.into(),

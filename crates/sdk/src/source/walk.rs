@@ -3,11 +3,12 @@
 use std::{
     collections::BTreeMap,
     ffi::OsStr,
-    io,
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
 use shelf_client::PUBLISH_BYTES_MAX;
+use shelf_document::Kind;
 use shelf_format::{
     cores,
     folder::{ENTRIES_MAX, Entry, FolderError, Manifest},
@@ -135,11 +136,13 @@ impl Survey {
     /// Goes by the patterns alone, so it holds for archives of any kind.
     fn refuse_excludes_inside_files(&self, root: &Path) -> Result<(), SourceError> {
         let entries = self.manifest.entries();
-        for pattern in self.idle_excludes(root) {
+        for pattern in self.choice.excludes.patterns() {
             for start in Excludes::on_the_way_of(pattern) {
                 let files = (0..entries.len()).filter(|index| entries[*index].size().is_some());
                 let mut paths = files.map(|index| self.path(root, index));
-                if let Some(path) = paths.find(|it| !start.fitting(root, it).is_empty()) {
+                if let Some(path) =
+                    paths.find(|it| !start.fitting(root, it).is_empty() && is_archive(it))
+                {
                     return Err(SourceError::ExcludeInside { pattern: pattern.into(), path });
                 }
             }
@@ -294,6 +297,14 @@ pub(super) fn on_all_cores<T: Sync, R: Send + Sync>(
         results.push(result?);
     }
     Ok(results)
+}
+
+fn is_archive(path: &Path) -> bool {
+    let mut start = Vec::new();
+    let _ = super::open_surveyed(path).and_then(|it| it.take(512).read_to_end(&mut start));
+    start.starts_with(b"Rar!")
+        || shelf_unpack::may_have_parts(&start)
+            && Kind::of(path.as_os_str().as_encoded_bytes()).is_none()
 }
 
 /// Name by name, since not every Windows path takes `/`.

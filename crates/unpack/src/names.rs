@@ -1,0 +1,57 @@
+//! The names in a zip or a tar, by their members' own headers. So a damaged archive gives them too.
+
+use std::{
+    io::{BufRead, Read},
+    sync::LazyLock,
+};
+
+use flate2::bufread::MultiGzDecoder;
+use regex::bytes::Regex;
+
+use crate::{parts::pattern, window::Window};
+
+const ZIP_HEADER_BYTES: usize = 30;
+const NAME_BYTES_MAX: u64 = 64 << 10;
+
+/// It unpacks nothing but a gzip around a tar, and gives no name for any other kind of stream.
+pub fn for_each_name(stream: &mut dyn Read, take: &mut dyn FnMut(&[u8])) {
+    let mut window = Window::new(stream);
+    match window.peek(4) {
+        [b'P', b'K', 3, 4, ..] => in_zip(&mut window, take),
+        [0x1f, 0x8b, ..] => in_tar(MultiGzDecoder::new(window), take),
+        _ => in_tar(window, take),
+    }
+}
+
+fn in_zip(window: &mut Window, take: &mut dyn FnMut(&[u8])) {
+    static MARK: LazyLock<Regex> = LazyLock::new(|| pattern(r"PK\x03\x04"));
+    while let Some(mark_bytes) = window.find(&MARK) {
+        if let Some(&[.., low, high, _, _]) =
+            window.peek(ZIP_HEADER_BYTES).first_chunk::<ZIP_HEADER_BYTES>()
+        {
+            let end = ZIP_HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
+            window.peek(end).get(ZIP_HEADER_BYTES..end).into_iter().for_each(&mut *take);
+        }
+        window.consume(mark_bytes);
+    }
+}
+
+fn in_tar(stream: impl Read, take: &mut dyn FnMut(&[u8])) {
+    let mut archive = tar::Archive::new(stream);
+    // Raw entries keep the library from loading a long name, of any size, into memory.
+    let members = archive.entries().into_iter().flat_map(|it| it.raw(true));
+    for member in members.map_while(Result::ok) {
+        let (kind, mut text) = (member.header().entry_type(), Vec::new());
+        if !kind.is_gnu_longname() && !kind.is_pax_local_extensions() {
+            take(&member.header().path_bytes());
+        } else if member.take(NAME_BYTES_MAX).read_to_end(&mut text).is_err() {
+            return;
+        } else if kind.is_gnu_longname() {
+            take(text.strip_suffix(&[0]).unwrap_or(&text));
+        } else {
+            let paths =
+                tar::PaxExtensions::new(&text).flatten().filter(|it| it.key_bytes() == b"path");
+            paths.for_each(|it| take(it.value_bytes()));
+        }
+    }
+}
