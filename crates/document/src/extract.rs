@@ -18,7 +18,7 @@ use crate::{
     office, read_whole,
     rereading::Rereader,
     sheets,
-    wrapping::{Unwrapper, page_text},
+    wrapping::{Pages, Unwrapper},
 };
 
 /// How many mails and zips may lie inside each other.
@@ -142,10 +142,12 @@ impl Extraction<'_> {
                 coverage
             }
             Kind::Sheets => sheets::search(&read_whole(file)?, 0, &mut |it| self.text(it))?,
-            Kind::Pdf => Coverage::whole_if(
-                shelf_pdf::read_whole(read_whole(file)?, |page| self.text(&page_text(page)))
-                    .map_err(|_| Error::Damaged)?,
-            ),
+            Kind::Pdf => {
+                let mut pages = Pages::default();
+                let read =
+                    shelf_pdf::read_whole(read_whole(file)?, |it| self.text(&pages.text(it)));
+                Coverage::whole_if(read.map_err(|_| Error::Damaged)?)
+            }
         })
     }
 

@@ -30,8 +30,13 @@ pub enum Gap {
 #[derive(Clone, Copy)]
 pub enum Step {
     Table,
+    /// A group of rows starts or ends. No cell reaches out of one.
+    Group,
     Row,
-    Cell { columns: usize, rows: usize },
+    Cell {
+        columns: usize,
+        rows: usize,
+    },
     End,
 }
 
@@ -113,6 +118,7 @@ impl Flow {
     pub fn step(&mut self, step: Step) {
         match (step, self.tables.last_mut()) {
             (Step::Table, _) if self.is_shown => self.tables.push(Grid::default()),
+            (Step::Group, Some(grid)) => (grid.is_in_row, grid.free_from) = (false, Vec::new()),
             (Step::Row, Some(grid)) => grid.is_in_row = false,
             (Step::Cell { columns, rows }, Some(_)) => return self.cell(columns, rows),
             (Step::Cell { .. }, None) => return self.gap(Gap::Tab),

@@ -4,8 +4,10 @@ use std::borrow::Cow;
 
 const RAISABLE: &str = "0123456789abcdefghijklmnoprstuvwxyz+-−–=()";
 const RAISED: &str = "⁰¹²³⁴⁵⁶⁷⁸⁹ᵃᵇᶜᵈᵉᶠᵍʰⁱʲᵏˡᵐⁿᵒᵖʳˢᵗᵘᵛʷˣʸᶻ⁺⁻⁻⁻⁼⁽⁾";
-const LOWERABLE: &str = "0123456789";
-const LOWERED: &str = "₀₁₂₃₄₅₆₇₈₉";
+const LOWERABLE: &str = "0123456789aehijklmnoprstuvx";
+const LOWERED: &str = "₀₁₂₃₄₅₆₇₈₉ₐₑₕᵢⱼₖₗₘₙₒₚᵣₛₜᵤᵥₓ";
+/// Matches what [`Level::spell`] puts in brackets.
+pub const BRACKETED: &str = r"(?:\^\(|₍)([^()₍₎\n]*)[)₎]";
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Level {
@@ -25,19 +27,34 @@ impl Level {
         }
     }
 
-    /// Whether Unicode lacks one of the letters.
-    pub fn cannot_spell(self, text: &str) -> bool {
-        self == Self::Raised
-            && text.chars().any(|it| it.is_alphanumeric() && !RAISABLE.contains(it))
+    /// By its number in their binary files.
+    pub fn numbered(number: usize) -> Self {
+        [Self::Line, Self::Raised, Self::Lowered].get(number).copied().unwrap_or_default()
     }
 
+    /// Of text that is moved up by so many points. Less than these only evens out a line.
+    pub fn moved(points: f64) -> Self {
+        match points {
+            1.5.. => Self::Raised,
+            ..=-1.5 => Self::Lowered,
+            _ => Self::Line,
+        }
+    }
+
+    pub fn or(self, other: Self) -> Self {
+        if self == Self::Line { other } else { self }
+    }
+
+    /// In brackets, if Unicode lacks one of the letters.
     pub fn spell(self, text: &str) -> Cow<'_, str> {
-        let (from, to) = match self {
+        let (from, to, [open, close]) = match self {
             Self::Line => return text.into(),
-            _ if self.cannot_spell(text) => return format!("^({text})").into(),
-            Self::Raised => (RAISABLE, RAISED),
-            Self::Lowered => (LOWERABLE, LOWERED),
+            Self::Raised => (RAISABLE, RAISED, ["^(", ")"]),
+            Self::Lowered => (LOWERABLE, LOWERED, ["₍", "₎"]),
         };
+        if text.chars().any(|it| it.is_alphanumeric() && !from.contains(it)) {
+            return [open, text, close].concat().into();
+        }
         let moved =
             |it| from.chars().zip(to.chars()).find(|pair| pair.0 == it).map_or(it, |pair| pair.1);
         text.chars().map(moved).collect()

@@ -56,7 +56,12 @@ impl Rereader {
     pub fn finish(&mut self, tell: &mut dyn FnMut(&str)) -> bool {
         let window = std::mem::take(&mut self.window);
         let layers = std::iter::successors(decoded(&window), |text| decoded(text)).take(LAYERS_MAX);
-        layers.chain(without_marks(&window)).inspect(|text| tell(text)).count() > 0
+        layers
+            .chain(without_marks(&window))
+            .chain(without_brackets(&window))
+            .inspect(|text| tell(text))
+            .count()
+            > 0
     }
 }
 
@@ -90,6 +95,12 @@ fn without_marks(text: &str) -> Option<String> {
         let marks = MARKS.find_iter(passage).map(|it| it.as_str());
         Vec::from_iter(MARKS.split(passage).chain(marks)).join("…")
     })
+}
+
+/// The passages with raised or lowered letters in brackets, which are joined to their words.
+fn without_brackets(text: &str) -> Option<String> {
+    static MARKS: LazyLock<Regex> = LazyLock::new(|| pattern(level::BRACKETED));
+    passages(text, &MARKS, |passage| MARKS.replace_all(passage, "$1").into())
 }
 
 /// The passages around `signs` that `change` changes, each after a line break.

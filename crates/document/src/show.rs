@@ -73,7 +73,7 @@ impl Sink for Book<'_> {
 
     fn cells(&mut self, rows: Range<usize>, columns: Range<usize>, cell: &Cell) {
         let Some(table) = self.tables.last_mut().filter(|_| !columns.is_empty()) else { return };
-        let bytes = cell.others.iter().chain([&cell.shown]).map(String::len).sum();
+        let bytes = cell.others.iter().chain([cell.preview()]).map(String::len).sum();
         for (row, column) in rows.flat_map(|row| columns.clone().map(move |column| (row, column))) {
             let (height, width) = (table.rows.len(), table.rows.get(row).map_or(0, Vec::len));
             let empty = row.saturating_sub(height).saturating_add(column.saturating_sub(width));
@@ -82,7 +82,7 @@ impl Sink for Book<'_> {
             }
             table.rows.resize(height.max(row + 1), Vec::new());
             table.rows[row].resize(width.max(column + 1), String::new());
-            table.rows[row][column].clone_from(&cell.shown);
+            table.rows[row][column].clone_from(cell.preview());
             if !cell.others.is_empty() {
                 table.spellings.push((row, column, cell.others.clone()));
             }
@@ -91,10 +91,10 @@ impl Sink for Book<'_> {
 
     fn note(&mut self, label: &str, text: &Cell) {
         if let Some(table) = self.tables.last_mut()
-            && !text.shown.trim().is_empty()
-            && self.room.take(1, text.shown.len())
+            && !text.preview().trim().is_empty()
+            && self.room.take(1, text.preview().len())
         {
-            table.notes.push((label.into(), text.shown.clone()));
+            table.notes.push((label.into(), text.preview().clone()));
         }
     }
 

@@ -71,7 +71,8 @@ fn a_save_undoes_the_encoding_strictly_or_names_the_cause() {
     for (encoding, written, expected) in [
         ("quoted-printable", "250000=", Ok("250000")),
         ("Quoted-Printable", "a=3d= \r\nb \r\nc\n", Ok("a=b \r\nc\n")),
-        ("base64 (by the gateway)", "MjUw\r\nMDA", Ok("25000")),
+        ("base64 (by the gateway)", "MjUw\r\nMDA=", Ok("25000")),
+        ("base64", "MjUw\r\nMDA", Err(Flaw::BadEncoding)),
         ("base64;", "MjUwMDA=\r\n", Ok("25000")),
         ("x-uuencode", "begin 644 a\r\n%,C4P,#``\r\n`\r\nend\r\n", Ok("25000")),
         ("uuencode", "begin 644 a\n#80\n\nend", Ok("a\0\0")),
@@ -91,6 +92,18 @@ fn a_save_undoes_the_encoding_strictly_or_names_the_cause() {
     }
     let piece = with_file("message/partial; number=1", "7bit", b"abc");
     assert_eq!(saved(&piece, "a.txt"), Err(Error::Attachment(Flaw::Elsewhere)));
+}
+
+#[test]
+fn base64_that_lost_up_to_three_characters_is_not_saved() {
+    for length in 90..93 {
+        let written = data_encoding::BASE64.encode(&Vec::from_iter(0..length));
+        for (at, lost) in (0..written.len() - 2).flat_map(|at| [(at, 1), (at, 2), (at, 3)]) {
+            let damaged = [&written[..at], &written[at + lost..]].concat();
+            let mail = with_file("application/octet-stream", "base64", damaged.as_bytes());
+            assert_eq!(saved(&mail, "a.txt"), Err(Error::Attachment(Flaw::BadEncoding)));
+        }
+    }
 }
 
 #[test]

@@ -135,6 +135,78 @@ fn no_note_or_box_hides_a_word_or_cuts_a_phrase() {
 }
 
 #[test]
+fn a_word_that_is_hyphenated_at_the_end_of_a_page_is_found() {
+    for (first, second) in ('a'..='d').flat_map(|first| ('k'..='p').map(move |it| (first, it))) {
+        saved("wrapped.pdf").is_whole_with(&[&format!("international{first}{second}")]);
+    }
+}
+
+#[test]
+fn text_is_marked_however_it_was_moved_struck_or_hidden() {
+    for name in ["marks.docx", "marks.odt", "marks.doc"] {
+        let text = saved(name).text();
+        let start = "Paid 10⁶ to Orlov² and 10³ to Sidorovₐ or Petrov₍b₎.\n[struck out: Void]\n";
+        assert!(text.starts_with(start) && text.contains("* Bo[footnote 1]"), "{name}: {text:?}");
+        saved(name).is_whole_with(&["Orlov and", "Sidorov or", "Petrov", "Petrovb", "Star"]);
+    }
+    let text = saved("marks.odt").text();
+    assert!(text.contains("\n[hidden: She knew.]\n[hidden: Clause]\nEnd"), "{text:?}");
+    saved("marks.odt").is_whole_with(&["She knew", "Clause"]);
+    let micro = "<w:body><w:r><w:rPr><w:rFonts w:ascii='Symbol'/></w:rPr><w:t>5 m</w:t></w:r>";
+    assert!(saved("marks.docx").with(BODY, "<w:body>", micro).text().starts_with("5 μ"));
+    let page = "<style:drawing-page-properties presentation:background-visible";
+    let hidden = page.replace(' ', " presentation:visibility='hidden' ");
+    assert!(
+        saved("talk.odp")
+            .with("content.xml", page, &hidden)
+            .text()
+            .starts_with("[slide 1, hidden]")
+    );
+    let shape = "<p:nvSpPr><p:cNvPr";
+    let talk =
+        saved("talk.pptx").with("ppt/slides/slide1.xml", shape, &format!("{shape} hidden='1'"));
+    assert!(talk.text().starts_with("[slide 1]\n[hidden: It cost"));
+}
+
+#[test]
+fn struck_text_in_a_cell_is_marked_and_joins_no_word() {
+    for name in ["struck.xlsx", "struck.xls", "struck.ods"] {
+        let cells = ["[struck out: 900]500", "900500", "[struck out: 9000]", "[struck out: Orlov]"];
+        assert_eq!(saved(name).tables()[0].rows, [cells], "{name}");
+        saved(name).is_whole_with(&["900", "500", "9000 Orlov"]);
+        assert!(!saved(name).searched().0.contains("struck"), "{name}");
+    }
+}
+
+#[test]
+fn styles_in_html_do_what_tags_do() {
+    for (html, shown, found) in [
+        ("Orlov<span style='Vertical-Align: super'>2</span> 5", "Orlov² 5", "Orlov 5"),
+        ("10<i style='position:relative;top:-.5em'>6</i>", "10⁶", "10"),
+        ("<b style='text-decoration:line-through'>9<b>0</b>0</b>50", "[struck out: 900]50", "50"),
+        ("<span style='display:block'>Anna</span>Berg", "Anna\nBerg", "Berg"),
+        ("Or<span style='display:none!important'>x</span>lov", "Or[hidden: x]lov", "Orlov"),
+        ("<p hidden>Anna<p>Berg", "[hidden: Anna]\nBerg", "Anna"),
+        ("<div style='display:flex'><b>Anna</b><b>Berg</b></div>", "Anna Berg", "Berg"),
+        ("<style>.a,i.up{vertical-align:super}</style>10<i class='b up'>6</i>", "10⁶", "10"),
+        ("<style>@media print{.a{}.b{display:none}}</style><p class=b>Berg", "Berg", "Berg"),
+        ("<span class=unknown>Anna</span>Berg", "AnnaBerg", "Anna Berg"),
+        ("<p><s>Anna<p>Berg</s> Cy", "[struck out: Anna]\n[struck out: Berg] Cy", "Berg Cy"),
+        ("<a style='vertical-align:top;font-size:12px'>106</a>", "106", "106"),
+        ("To<input value=Orlov>", "To Orlov", "Orlov"),
+        (
+            "<table><tr><td rowspan=3>a<td>b<tbody><tr><td>c<td>d</table>",
+            "\x1ca\tb\nc\td\x1d",
+            "c d",
+        ),
+    ] {
+        let file = File("a.html", html.into());
+        assert_eq!(file.text(), shown);
+        file.is_whole_with(&[found]);
+    }
+}
+
+#[test]
 fn slides_keep_their_tables_notes_and_raised_digits() {
     for name in TALKS {
         saved(name).is_whole_with(&["Halloran", "Owed", "francs"]);
@@ -191,6 +263,23 @@ fn no_format_turns_a_number_into_another() {
         ("20240301", "yyyy-mm-dd", "20240301", "20240301"),
         ("-241", "yyyy-mm-dd", "1899-05-03", "1899"),
         ("45352.333333", "d mmm yyyy hh:mm:ss", "1 Mar 2024 08:00:00", "2024-03-01 08:00:00"),
+        ("45352.4201388889", "hh:mm dd.mm.yyyy", "10:05 01.03.2024", "2024-03-01"),
+        ("45352.4201388889", "h:mm AM/PM m/d/yyyy", "10:05 AM 3/1/2024", "2024-03-01"),
+        ("45352.4201388889", "hh:mm:ss mmmm d", "10:05:00 March 1", "2024-03-01"),
+        ("-1500", "0&quot;,-&quot;;[Red]0&quot;,-&quot;", "-1500,-", "1500"),
+        ("-15", r"0 \(EUR\);[Red]0 \(EUR\)", "-15 (EUR)", "15"),
+        ("45352.4201388889", "ss:mm", "00:05", "2024-03-01"),
+        ("-15", "0;(0)", "(15)", "15"),
+        ("-15", "0;0-", "15-", "15"),
+        ("4711", "&quot;INV&quot;General", "INV4711", "4711"),
+        ("-47.5", r"\$General\ net", "-$47.5 net", "47.5"),
+        ("1", "#,##0.-", "1.-", "1"),
+        ("1234567890123", "0", "1234567890123", "1234567890123"),
+        ("999999999999999", "0.00", "999999999999999.00", "999999999999999"),
+        ("1500", "0,", "2", "1500"),
+        ("999", "0,", "1", "999"),
+        ("2.5", "# ?/?", "2 1/2", "2.5"),
+        ("12345", "0.00E+00", "1.23E+04", "12345"),
         ("1.5", "[h]:mm", "36:00", "36:00:00"),
     ] {
         let file = saved("fees.xlsx").with("xl/styles.xml", "0000000000", format).with(
@@ -201,6 +290,12 @@ fn no_format_turns_a_number_into_another() {
         assert_eq!(file.tables()[0].rows[3][2], shown);
         file.is_whole_with(&[shown, found]);
     }
+    let eighths = saved("fees.xlsx").with("xl/styles.xml", "0000000000", "?/8").with(
+        SHEET,
+        "532013000",
+        "5551234567",
+    );
+    assert!(eighths.tables()[0].rows[3][2] == "5551234567" && eighths.is_counted_and_warned_of());
     let german = saved("fees.xlsx").with("xl/styles.xml", "0000000000", "[$-407]mmmm").with(
         SHEET,
         "532013000",
@@ -273,6 +368,18 @@ fn a_text_file_of_cells_keeps_its_rows_and_columns() {
     assert_eq!(rows("a.TSV", "1,5\n2,5"), [["1,5"], ["2,5"]]);
     assert_eq!(rows("a.csv", "1,5;2,5"), [["1,5", "2,5"]]);
     assert_eq!(rows("a.csv", "1,a|b,c"), [["1", "a|b", "c"]]);
+    assert_eq!(rows("a.csv", "Ann,paid; late,5"), [["Ann", "paid; late", "5"]]);
+    assert_eq!(
+        rows("a.csv", "\"a,\n\"\"b\",\"Roe, Bo\" Ltd,"),
+        [["a,\n\"b", "\"Roe, Bo\" Ltd", ""]]
+    );
+    assert_eq!(rows("a.tsv", "a\t\"b\nc\"\t1"), [["a", "b\nc", "1"]]);
+    for (name, gap, last) in
+        [("a.tsv", "\t", "24\" screen"), ("a.tsv", "\t", "24\""), ("a.csv", ",", "24\" screen")]
+    {
+        let cells = [["Ann", "\"Big", "100"], ["Cy", last, "300"], ["\"Alfa\" LLC", "\"", "5"]];
+        assert_eq!(rows(name, &cells.map(|it| it.join(gap)).join("\n")), cells);
+    }
     for text in ["a,b\n\nc,d\n", "a,b\r\n\r\nc,d\r\n"] {
         assert_eq!(rows("a.csv", text), [&["a", "b"][..], &[], &["c", "d"]]);
     }

@@ -63,12 +63,13 @@ pub fn base64(body: &[u8], end: End) -> Decoded<'static> {
     let count = text.iter().take_while(|it| it.is_ascii_alphanumeric() || b"+/".contains(it));
     let count = count.count();
     let (digits, rest) = text.split_at(count - usize::from(count % 4 == 1));
-    // Only padding shows that the digits have come to their end.
-    let is_padded = digits.len() % 4 != 0 && rest.starts_with(b"=");
+    // A digit that is lost shifts all later bytes, and only the length shows it.
+    let fits = text.len().is_multiple_of(4) && rest.iter().all(|byte| *byte == b'=');
     let flaw = match end {
-        End::Missing if !is_padded => Some(Flaw::Cut),
-        End::Mail if count == text.len() && count % 4 != 0 => Some(Flaw::Cut),
-        _ => rest.iter().any(|byte| *byte != b'=').then_some(Flaw::BadEncoding),
+        // Only padding shows that the digits have come to their end.
+        End::Missing if !fits || count % 4 == 0 => Some(Flaw::Cut),
+        End::Mail if !fits && count == text.len() => Some(Flaw::Cut),
+        _ => (!fits).then_some(Flaw::BadEncoding),
     };
     match DIGITS.decode(digits) {
         Ok(bytes) => (bytes.into(), flaw),

@@ -7,6 +7,9 @@ use crate::{
     level::Level,
 };
 
+/// A note with its author's own mark, such as a star. It takes no number from the others.
+pub const MARKED_NOTE: &str = "marked note";
+
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Look {
     pub level: Level,
@@ -23,7 +26,7 @@ impl Look {
         Self { is_spare: true, ..Self::default() }
     }
 
-    fn remark(self) -> &'static str {
+    pub fn remark(self) -> &'static str {
         match self {
             Self { is_deleted: true, .. } => "[deleted: ",
             Self { is_hidden: true, .. } => "[hidden: ",
@@ -145,6 +148,11 @@ impl Draft {
         self.write(Reading::Shown)
     }
 
+    /// With gaps in the place of our marks.
+    pub fn unmarked(&self) -> String {
+        self.write(Reading::Apart)
+    }
+
     /// The accepted text, and then each paragraph that reads otherwise with its unseen words.
     pub fn searched(&self) -> String {
         let accepted = self.write(Reading::Accepted);
@@ -195,7 +203,6 @@ impl Draft {
                         flow.write(&format!(" {text} "))
                     }
                     Reading::Original if look.is_inserted => {}
-                    Reading::WithHidden if look.level.cannot_spell(text) => flow.write(text),
                     _ => flow.write(&look.level.spell(text)),
                 },
                 Piece::Mark(mark) if flow.is_shown => flow.write(mark),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::{
     centimetres,
-    draft::{Draft, Look},
+    draft::{Draft, Look, MARKED_NOTE},
     lists::{Counter, LEVELS},
     odf_styles::{OUTLINE, Styles},
     package::{Package, ending, holds_no_text},
@@ -171,6 +171,12 @@ impl<'a, 'p> Walk<'a, 'p> {
             "change-end" => _ = self.changes.remove(id),
             "change-info" | "desc" => self.aside(element, Look::spare(), "note"),
             "title" if !self.is_in_paragraph => self.aside(element, Look::spare(), "note"),
+            "note"
+                if let Some(mark) = element.at("note-citation").and_then(|it| it.get("label")) =>
+            {
+                self.aside(element, look, MARKED_NOTE);
+                self.draft.text(mark, Look { level: Level::Raised, ..look });
+            }
             "note" if element.get("note-class") == Some("endnote") => {
                 self.aside(element, look, "endnote")
             }
@@ -180,7 +186,7 @@ impl<'a, 'p> Walk<'a, 'p> {
             "ruby-text" => self.aside(element, look, "reading"),
             "master-page" => self.master_page(element),
             "page" => {
-                self.draft.slide(false);
+                self.draft.slide(self.styles.hides_slide(element));
                 self.content(element, look);
             }
             // A drawing is no part of the sentence that it is tied to.

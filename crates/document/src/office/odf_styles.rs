@@ -11,12 +11,13 @@ use crate::level::Level;
 
 /// Stands for the list that numbers the headings. No style's name has a space.
 pub const OUTLINE: &str = "the outline";
+const FAMILIES: [&str; 4] = ["paragraph", "text", "table-cell", "drawing-page"];
 const PARENTS_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Styles {
-    /// Those of paragraphs, and those of the text in them.
-    texts: [HashMap<String, Style>; 2],
+    /// By [`FAMILIES`].
+    texts: [HashMap<String, Style>; FAMILIES.len()],
     lists: HashMap<String, [Numbering; LEVELS]>,
 }
 
@@ -31,9 +32,8 @@ impl Styles {
     pub fn learn(&mut self, styles: &Element) {
         for style in styles.children() {
             let name = style.get("name").unwrap_or_default().into();
-            match (&*style.name, style.get("family")) {
-                ("style", Some("paragraph")) => drop(self.texts[0].insert(name, Style::of(style))),
-                ("style", Some("text")) => drop(self.texts[1].insert(name, Style::of(style))),
+            match (&*style.name, FAMILIES.iter().position(|it| style.get("family") == Some(it))) {
+                ("style", Some(family)) => drop(self.texts[family].insert(name, Style::of(style))),
                 ("list-style", _) => drop(self.lists.insert(name, levels(style))),
                 ("outline-style", _) => drop(self.lists.insert(OUTLINE.into(), levels(style))),
                 _ => {}
@@ -47,13 +47,32 @@ impl Styles {
 
     /// The look of `element`, inside text that has `look`.
     pub fn look_of(&self, element: &Element, mut look: Look) -> Look {
-        look.is_hidden |= element.name == "section" && element.get("display") == Some("none");
+        // The program stores what each condition came to.
+        let is_off = |it: &Element| it.get("is-hidden") == Some("true");
+        look.is_hidden |=
+            is_off(element) || element.name == "section" && element.get("display") == Some("none");
         let family = match &*element.name {
-            "p" | "h" => &self.texts[0],
-            "span" | "a" => &self.texts[1],
+            "p" | "h" => 0,
+            "span" | "a" => 1,
             _ => return look,
         };
-        let own = element.get("style-name").and_then(|name| family.get(name));
+        let spans = element.all("span").flat_map(Element::children);
+        look.is_hidden |=
+            element.children().chain(spans).any(|it| it.name == "hidden-paragraph" && is_off(it));
+        self.styled(family, element.get("style-name"), look)
+    }
+
+    pub fn look_of_cell(&self, style: Option<&str>) -> Look {
+        self.styled(2, style, Look::default())
+    }
+
+    pub fn hides_slide(&self, slide: &Element) -> bool {
+        self.styled(3, slide.get("style-name"), Look::default()).is_hidden
+    }
+
+    fn styled(&self, family: usize, style: Option<&str>, mut look: Look) -> Look {
+        let family = &self.texts[family];
+        let own = style.and_then(|name| family.get(name));
         let chain =
             || std::iter::successors(own, |it| family.get(it.parent.as_ref()?)).take(PARENTS_MAX);
         look.level = chain().find_map(|it| it.level).unwrap_or(look.level);
@@ -71,11 +90,14 @@ impl Style {
             _ if position.starts_with('0') => Level::Line,
             _ => Level::Raised,
         };
+        let visibility = style.at("drawing-page-properties").and_then(|it| it.get("visibility"));
         Self {
             parent: style.get("parent-style-name").map(String::from),
             level: setting("text-position").map(level),
-            is_hidden: setting("display").map(|it| it == "none"),
-            is_struck: setting("text-line-through-style").map(|it| it != "none"),
+            is_hidden: setting("display").or(visibility).map(|it| matches!(it, "none" | "hidden")),
+            is_struck: setting("text-line-through-style")
+                .or(setting("text-line-through-type"))
+                .map(|it| it != "none"),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{
     centimetres,
-    draft::{Draft, Look},
+    draft::{Draft, Look, MARKED_NOTE},
     package::Package,
     word_styles::Styles,
     xml::{Element, Node},
@@ -111,6 +111,12 @@ impl<'a, 'p> Walk<'a, 'p> {
             "ins" | "moveTo" => look.is_inserted = true,
             "tr" => look.is_deleted |= element.at("trPr/del").is_some(),
             "p" | "r" | "fld" => look = self.styles.look_of(element, look),
+            "sp" | "grpSp" | "graphicFrame" => {
+                // Only on a slide. A sheet also says it of a button that it draws in another way.
+                let about = element.children().find(|it| it.at("nvPr").is_some());
+                let hidden = about.and_then(|it| it.at("cNvPr")?.get("hidden"));
+                look.is_hidden |= matches!(hidden, Some("1" | "true"));
+            }
             "sup" => look.level = Level::Raised,
             "sub" => look.level = Level::Lowered,
             "buBlip" | "numPicBullet" => self.area = Some(0.0),
@@ -130,7 +136,27 @@ impl<'a, 'p> Walk<'a, 'p> {
             "tab" | "ptab" => self.draft.text("\t", look),
             "br" | "cr" => self.draft.text("\n", look),
             "noBreakHyphen" => self.draft.text("-", look),
-            "sym" => self.draft.text(&symbol(element).unwrap_or('□').to_string(), look),
+            "sym" => {
+                let code = element.get("char").and_then(|it| u32::from_str_radix(it, 16).ok());
+                let sign = code.and_then(|code| symbol(element.get("font")?, code));
+                self.draft.text(&sign.unwrap_or('□').to_string(), look);
+            }
+            "r" if element.at("rPr/rFonts").and_then(|it| it.get("ascii")) == Some("Symbol") => {
+                let drawn = |it: char| match it {
+                    '!'..='\u{ff}' | '\u{f021}'..='\u{f0ff}' => {
+                        symbol("Symbol", it.into()).unwrap_or(it)
+                    }
+                    _ => it,
+                };
+                for child in element.children() {
+                    match &*child.name {
+                        "t" => self
+                            .draft
+                            .text(&String::from_iter(child.text().chars().map(drawn)), look),
+                        _ => self.element(child, look),
+                    }
+                }
+            }
             "instrText" | "delInstrText" => self.instruction += &element.text(),
             "fldChar" => self.field(element, look),
             "tbl" | "tr" | "tc" => self.table_part(element, look),
@@ -269,7 +295,8 @@ impl<'a, 'p> Walk<'a, 'p> {
         if let Some(author) = note.get("author").filter(|it| !it.is_empty()) {
             self.draft.line(&format!("({author})"), Look::default());
         }
-        self.draft.make_note(place, kind);
+        let is_marked = matches!(reference.get("customMarkFollows"), Some("1" | "true" | "on"));
+        self.draft.make_note(place, if is_marked { MARKED_NOTE } else { kind });
     }
 }
 
@@ -280,9 +307,8 @@ pub fn shown_instruction(instruction: &str) -> String {
     if is_shown { format!("{{{rest}}}") } else { String::new() }
 }
 
-fn symbol(element: &Element) -> Option<char> {
-    let code = u32::from_str_radix(element.get("char")?, 16).ok()?;
-    match (element.get("font")?, (code & 0xff) as u8) {
+fn symbol(font: &str, code: u32) -> Option<char> {
+    match (font, (code & 0xff) as u8) {
         ("Symbol", code @ (b'A'..=b'Z' | b'a'..=b'z')) => {
             GREEK[usize::from(code > b'Z')].chars().nth(usize::from(code % 32 - 1))
         }

@@ -11,6 +11,7 @@ use crate::level::Level;
 
 /// How many styles may be based on each other.
 const BASES_MAX: usize = 16;
+const POINTS_PER_CM: f64 = 72.0 / 2.54;
 
 #[derive(Default)]
 pub struct Styles<'a> {
@@ -40,6 +41,7 @@ impl<'a> Styles<'a> {
     /// The look of a paragraph or a run, inside text that has `look`.
     pub fn look_of(&self, element: &Element, mut look: Look) -> Look {
         let styles = self.chain(element.value("rPr/rStyle").or(element.value("pPr/pStyle")));
+        let mut moved = Level::Line;
         for settings in styles.into_iter().rev().chain([element]).flat_map(|it| it.all("rPr")) {
             for setting in settings.children() {
                 let value = setting.get("val").unwrap_or_default();
@@ -48,6 +50,11 @@ impl<'a> Styles<'a> {
                     "vanish" => look.is_hidden = is_on,
                     "strike" | "dstrike" => {
                         look.is_struck = is_on || look.is_struck && setting.name == "dstrike"
+                    }
+                    "position" => {
+                        let measure = || Some(super::centimetres(value)? * POINTS_PER_CM);
+                        let points = value.parse().ok().map(|halves: f64| halves / 2.0);
+                        moved = Level::moved(points.or_else(measure).unwrap_or(0.0));
                     }
                     "vertAlign" => look.level = Level::named(value),
                     _ => {}
@@ -61,7 +68,7 @@ impl<'a> Styles<'a> {
                 _ => {}
             }
         }
-        look
+        Look { level: look.level.or(moved), ..look }
     }
 
     /// The number or bullet before the next paragraph.

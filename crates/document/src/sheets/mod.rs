@@ -1,7 +1,10 @@
 //! Spreadsheets: each cell at its address, as it is shown and as it is stored.
 
+mod codes;
+mod fonts;
 mod numbers;
 mod ods;
+mod proof;
 mod xls;
 mod xlsb;
 mod xlsx;
@@ -16,16 +19,22 @@ use crate::{
 /// A row's text is passed on once it is this long.
 const TEXT_BYTES: usize = 128 << 10;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Cell {
     pub shown: String,
     /// Its other spellings, from the stored one on. Each is searched.
     pub others: Vec<String>,
+    /// With marks such as `[struck out: …]`, which are not searched.
+    marked: Option<String>,
 }
 
 impl Cell {
+    pub fn preview(&self) -> &String {
+        self.marked.as_ref().unwrap_or(&self.shown)
+    }
+
     fn of(shown: impl Into<String>) -> Self {
-        Self { shown: shown.into(), others: Vec::new() }
+        Self { shown: shown.into(), ..Self::default() }
     }
 
     fn of_truth(is_true: bool) -> Self {
@@ -136,7 +145,7 @@ impl Sink for Lines<'_> {
     }
 
     fn note(&mut self, _: &str, text: &Cell) {
-        // The last spelling has none of our marks.
+        // The last spelling has each reading.
         self.spare(text.others.last().unwrap_or(&text.shown));
     }
 
@@ -150,7 +159,11 @@ impl Sink for Lines<'_> {
 
 impl From<Draft> for Cell {
     fn from(draft: Draft) -> Self {
-        Self::of(draft.shown()).or(draft.searched())
+        let cell = Self::of(draft.unmarked()).or(draft.searched());
+        Self {
+            marked: Some(draft.shown()).filter(|it| *it != cell.shown && !it.trim().is_empty()),
+            ..cell
+        }
     }
 }
 

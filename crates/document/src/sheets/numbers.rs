@@ -3,11 +3,15 @@
 use std::collections::HashMap;
 
 use ssfmt::{
-    DateSystem, FormatOptions, NumberFormat, Section,
+    DateSystem, FormatOptions, NumberFormat,
     ast::{DatePart, FormatPart},
 };
 
-use super::Cell;
+use super::{
+    Cell,
+    codes::{self, GENERAL, built_in},
+    proof::{Bare, signs},
+};
 use crate::Coverage;
 
 const DAY_SECONDS: f64 = 86_400.0;
@@ -26,6 +30,7 @@ pub struct Formats {
 
 struct Format {
     parsed: NumberFormat,
+    bare: Bare,
     /// Each country's computers write such a date in their own way.
     is_local: bool,
     /// It has another language's names, digits or calendar.
@@ -54,26 +59,39 @@ impl Formats {
             self.coverage = Coverage::Partial;
             return Cell::of(stored);
         };
-        let spell =
-            |number| Some(format.parsed.try_format(number, &self.options).ok()?.trim().to_owned());
+        let spell = |number: f64| {
+            let shown = format.parsed.try_format(number, &self.options).ok()?;
+            Some(match shown.contains(GENERAL) {
+                true => shown.trim().replace(GENERAL, stored.trim_start_matches('-')),
+                false => shown.trim().to_owned(),
+            })
+        };
         let parts = || format.parsed.sections().iter().flat_map(|it| &it.parts);
-        if parts().all(|it| matches!(it, FormatPart::GeneralNumber | FormatPart::TextPlaceholder)) {
+        let is_general = |it: &FormatPart| matches!(it, FormatPart::Literal(it) | FormatPart::EscapedLiteral(it) if it == GENERAL);
+        if parts().all(|it| is_general(it) || *it == FormatPart::TextPlaceholder) {
             return Cell::of(stored);
         }
         self.coverage &= Coverage::whole_if(!format.is_foreign);
         if !format.parsed.is_date_format() {
             // 2.175 is stored as a little less, but is rounded up.
-            let nudged =
-                if number.fract() == 0.0 { number } else { number * (1.0 + 2.0 * f64::EPSILON) };
-            let shown = (number.abs() < 1e15).then(|| spell(nudged)).flatten();
-            let shown = shown.filter(|it| is_true(it, number, &format.parsed));
+            let nudged = number * (1.0 + 2.0 * f64::EPSILON);
+            // The library cuts a whole number off where it should round it to thousands.
+            let is_exact =
+                number.fract() == 0.0 && number % 500.0 != 0.0 || format.parsed.has_condition();
+            let mut tries = if is_exact { [number, nudged] } else { [nudged, number] }.into_iter();
+            let shown = tries
+                .find(|it| it.abs() < 1e15 && format.bare.spells(*it, &self.options))
+                .and_then(spell);
             self.coverage &= Coverage::whole_if(shown.is_some());
             let shown = shown.unwrap_or_default();
             let ungrouped =
                 if shown.contains('.') { shown.replace(',', "") } else { String::new() };
             // The page has no colours, which may be all that tells a debt.
+            let is_signed = || {
+                shown.starts_with('-') || signs(&shown) > signs(&spell(-number).unwrap_or_default())
+            };
             let shown = match (number < 0.0, shown.contains(|it| matches!(it, '1'..='9'))) {
-                (true, true) if !shown.contains(['-', '−', '(']) => format!("-{shown}"),
+                (true, true) if !is_signed() => format!("-{shown}"),
                 (true, false) if shown.contains('0') => shown.trim_start_matches('-').into(),
                 _ => shown,
             };
@@ -114,20 +132,21 @@ impl Formats {
         let format = self.styles.get(style).and_then(|id| self.formats[id].as_ref());
         let section = format.and_then(|it| it.parsed.sections().last());
         let Some(section) = section.filter(|it| it.has_text_placeholder()) else { return cell };
-        let parts = section.parts.iter().map(|part| match part {
-            FormatPart::TextPlaceholder => &*cell.shown,
-            FormatPart::Literal(words) | FormatPart::EscapedLiteral(words) => words,
-            _ => "",
-        });
-        Cell { shown: parts.collect(), others: cell.others }.or(cell.shown)
+        let around = |text: &str| {
+            String::from_iter(section.parts.iter().map(|part| match part {
+                FormatPart::TextPlaceholder => text,
+                FormatPart::Literal(words) | FormatPart::EscapedLiteral(words) => words,
+                _ => "",
+            }))
+        };
+        let marked = cell.marked.as_deref().map(around);
+        Cell { shown: around(&cell.shown), others: cell.others, marked }.or(cell.shown)
     }
 }
 
 impl Format {
     fn of(code: &str, is_local: bool) -> Option<Self> {
-        let parsed =
-            NumberFormat::parse(&with_units_quoted(if code.is_empty() { "General" } else { code }))
-                .ok()?;
+        let parsed = codes::parse(if code.is_empty() { "General" } else { code })?;
         let parts = || parsed.sections().iter().flat_map(|it| &it.parts);
         let locale = parts()
             .find_map(|it| if let FormatPart::Locale(it) = it { it.lcid } else { None })
@@ -143,62 +162,13 @@ impl Format {
         let is_foreign = locale > 0xffff
             || has_names && !matches!(locale & 0x3ff, 0 | 9)
             || ["Num", "]g", "]e"].iter().any(|it| code.contains(it));
-        Some(Self { is_local: is_local || locale == 0xf800, is_foreign, parsed })
+        Some(Self {
+            is_local: is_local || locale == 0xf800,
+            is_foreign,
+            bare: Bare::of(&parsed),
+            parsed,
+        })
     }
-}
-
-fn built_in(id: usize) -> Option<&'static str> {
-    // The sign of a currency is the reader's own, so the file does not say which.
-    Some(match id {
-        5 | 6 | 41 | 42 => "#,##0;(#,##0)",
-        7 | 8 | 43 | 44 => "#,##0.00;(#,##0.00)",
-        14 => "m/d/yyyy",
-        22 => "m/d/yyyy h:mm",
-        23..=26 => "General",
-        27..=31 | 34..=36 | 50..=58 => "[$-30411]yyyy/m/d",
-        32 | 33 => "h:mm:ss",
-        47 => "mm:ss.0",
-        _ => ssfmt::format_code_from_id(id.try_into().ok()?)?,
-    })
-}
-
-/// The letters in `0.00 USD` are a unit, though `S` and `D` alone would stand for a second and a day.
-fn with_units_quoted(code: &str) -> String {
-    use std::sync::LazyLock;
-    static TOKENS: LazyLock<regex::Regex> = LazyLock::new(|| {
-        crate::escapes::pattern(
-            r#"(?s)"[^"]*"|\[[^\]]*\](?:\.0+)?|[\\_*].|(?i-u:general|e[+-]|s[.,]0+)|."#,
-        )
-    });
-    let tokens = Vec::from_iter(TOKENS.find_iter(code).map(|it| it.as_str()));
-    let sections = tokens.split_inclusive(|it| *it == ";").flat_map(|section| {
-        let is_number = section
-            .iter()
-            .any(|it| matches!(*it, "0" | "#" | "?") || it.eq_ignore_ascii_case("general"));
-        section.iter().map(move |token| match token.as_bytes() {
-            [letter] if is_number && letter.is_ascii_alphabetic() => format!("\"{token}\""),
-            _ => token.to_string(),
-        })
-    });
-    sections.collect()
-}
-
-/// Whether `shown` has the digits of `number`, however it is rounded, scaled and punctuated.
-fn is_true(shown: &str, number: f64, format: &NumberFormat) -> bool {
-    let has_own_digits = |section: &Section| {
-        section.parts.iter().any(|part| match part {
-            FormatPart::Literal(it) | FormatPart::EscapedLiteral(it) => {
-                it.contains(|it: char| it.is_ascii_digit())
-            }
-            other => matches!(other, FormatPart::Fraction { .. } | FormatPart::Scientific { .. }),
-        })
-    };
-    let digits = String::from_iter(shown.chars().filter(char::is_ascii_digit));
-    let Ok(digits) = digits.parse::<f64>() else { return true };
-    format.sections().iter().any(has_own_digits)
-        || (-12..=30).any(|power| {
-            (number.abs() * 10_f64.powi(power) - digits).abs() <= 0.5001 + digits * 1e-14
-        })
 }
 
 fn is_time(part: DatePart) -> bool {

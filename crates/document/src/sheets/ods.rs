@@ -17,11 +17,14 @@ use crate::{
     },
 };
 
+const CELL_STYLE: &str = "default-cell-style-name";
+
 pub fn read(package: &mut Package, sink: &mut dyn Sink) -> Result {
     let (styles, shared) = shared_styles(package);
     let pages = shared.all("master-styles").flat_map(Element::children);
     let pages = pages.filter_map(|it| Some((it.get("name")?, it))).collect();
-    let mut book = Book { styles, sheet_styles: HashMap::new(), pages, row: None, sink };
+    let mut book =
+        Book { styles, sheet_styles: HashMap::new(), pages, columns: Vec::new(), row: None, sink };
     package.stream("content.xml", |package, xml, _| book.content(package, xml));
     let rest = book.draft_of(package, [&shared]);
     book.sink.spare(&rest.searched());
@@ -33,6 +36,8 @@ struct Book<'a> {
     /// By name, whether each hides its sheet, and the name of its page.
     sheet_styles: HashMap<String, (bool, String)>,
     pages: HashMap<&'a str, &'a Element>,
+    /// Where each run of this sheet's columns ends, and the style of its cells.
+    columns: Vec<(usize, Option<String>)>,
     /// The next, once a sheet has begun.
     row: Option<usize>,
     sink: &'a mut dyn Sink,
@@ -45,10 +50,24 @@ impl Book<'_> {
                 "table" => {
                     self.sheet(package, &child);
                     self.row = Some(0);
+                    self.columns.clear();
                     self.content(package, xml);
                 }
-                "body" | "spreadsheet" | "table-rows" | "table-header-rows" | "table-row-group" => {
-                    self.content(package, xml)
+                "body"
+                | "spreadsheet"
+                | "table-rows"
+                | "table-header-rows"
+                | "table-row-group"
+                | "table-columns"
+                | "table-header-columns"
+                | "table-column-group" => self.content(package, xml),
+                "table-column" => {
+                    let (column, start) =
+                        (xml.fill(child), self.columns.last().map_or(0, |it| it.0));
+                    let end =
+                        start.saturating_add(column.number("number-columns-repeated").unwrap_or(1));
+                    self.columns.push((end, column.get(CELL_STYLE).map(String::from)));
+                    self.sink.spare(&column.text());
                 }
                 "table-row" => self.row(package, &xml.fill(child)),
                 "shapes" => self.drawings(package, [&xml.fill(child)]),
@@ -88,7 +107,13 @@ impl Book<'_> {
         for cell in row.children() {
             columns = span(columns.end, cell.number("number-columns-repeated"));
             let is_text = |it: &&Element| matches!(&*it.name, "p" | "h" | "list");
-            let text = Cell::from(self.draft_of(package, cell.children().filter(is_text)));
+            let column = self.columns.get(self.columns.partition_point(|it| it.0 <= columns.start));
+            let style = cell.get("style-name").or(row.get(CELL_STYLE));
+            let look = self.styles.look_of_cell(style.or_else(|| column?.1.as_deref()));
+            let mut draft = Draft::default();
+            let mut walk = Walk::new(package, &mut draft, &self.styles);
+            cell.children().filter(is_text).for_each(|it| walk.element(it, look));
+            let text = Cell::from(draft);
             let value = value(cell, text.shown.is_empty());
             // No formula is run, so one with no stored result shows as itself.
             let formula = cell.get("formula").filter(|_| value.is_none() && cell.at("p").is_none());

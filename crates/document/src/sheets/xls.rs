@@ -8,12 +8,13 @@ use std::{
 use office_oxide::xls::{CellValue, XlsDocument};
 
 use super::{
-    Cell, MARGIN, Sink, TEXT_BOX, margin,
+    Cell, MARGIN, Sink, TEXT_BOX,
+    fonts::Fonts,
+    margin,
     numbers::{Formats, stored},
 };
 use crate::{
     Coverage, Error, Result,
-    level::Level,
     office::{
         binary,
         records::{self, narrow_text, number, wide_text},
@@ -40,12 +41,12 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
                     .get(row)
                     .and_then(|it| it.get(column))
                     .map_or(0, |it| usize::from(*it));
+                let string = rest.strings.get(&(at + 1, row, column)).copied();
+                let in_fonts = |cell| rest.fonts.apply(cell, style, string);
                 let cell = match value {
-                    CellValue::Number(number) => formats.number(*number, style),
-                    CellValue::String(text) => {
-                        formats.text(Cell::of(rest.raised.get(text).unwrap_or(text)), style)
-                    }
-                    other => Cell::of(other.as_text()),
+                    CellValue::Number(number) => in_fonts(formats.number(*number, style)),
+                    CellValue::String(text) => formats.text(in_fonts(Cell::of(text)), style),
+                    other => in_fonts(Cell::of(other.as_text())),
                 };
                 sink.cell(row, column, &cell);
             }
@@ -84,10 +85,9 @@ struct Rest {
     is_from_1904: bool,
     styles: Vec<usize>,
     codes: HashMap<usize, String>,
-    /// By font.
-    levels: Vec<Level>,
-    /// How to spell the strings that have raised or lowered letters.
-    raised: HashMap<String, String>,
+    fonts: Fonts,
+    /// By part, row and column, the numbers of the strings that have fonts of their own.
+    strings: HashMap<(usize, usize, usize), usize>,
     /// How many parts of the stream are open, and how many outermost ones have ended.
     depth: usize,
     parts: usize,
@@ -125,17 +125,31 @@ impl Rest {
                 self.parts += usize::from(self.depth == 0);
             }
             (0x22, _) => self.is_from_1904 = record.number(2)? == 1,
-            (0xe0, _) => self.styles.push(record.skip(2)?.number(2)?),
+            (0xe0, _) => {
+                self.fonts.of_styles.push(record.number(2)?);
+                self.styles.push(record.number(2)?);
+            }
             (0x41e, false) => drop(self.codes.insert(record.number(2)?, record.string()?)),
             (0x41e, true) => {
                 drop(self.codes.insert(record.number(2)?, narrow_text(record.skip(1)?.0.last()?)))
             }
-            (0x31, _) => self.levels.push(match record.skip(8)?.number(2)? {
-                1 => Level::Raised,
-                2 => Level::Lowered,
-                _ => Level::Line,
-            }),
-            (0xfc, _) if self.levels.iter().any(|it| *it != Level::Line) => self.strings(record)?,
+            (0x31, _) => {
+                // No font has the number 4.
+                if self.fonts.looks.len() == 4 {
+                    self.fonts.add(0, 0);
+                }
+                self.fonts.add(record.skip(2)?.number(2)?, record.skip(4)?.number(2)?);
+            }
+            (0xfc, _) if self.fonts.change_sense => self.strings(record)?,
+            (0xfd, _) => {
+                let place = (self.parts, record.number(2)?, record.number(2)?);
+                let string = record.skip(2)?.number(4)?;
+                if self.fonts.of_strings.contains_key(&string) {
+                    self.strings.insert(place, string);
+                }
+            }
+            // Excel 95's text in several fonts.
+            (0xd6, _) if self.fonts.change_sense => return None,
             // Headers and footers, and then those of even and first pages.
             (0x14 | 0x15, _) if record.0[0].is_empty() => {}
             (0x14 | 0x15, false) => {
@@ -197,33 +211,18 @@ impl Rest {
     }
 
     fn strings(&mut self, mut record: Record) -> Option<()> {
-        let mut plain = Vec::new();
-        for _ in 0..record.skip(4)?.number(4)? {
+        for string in 0..record.skip(4)?.number(4)? {
             let (length, flags) = (record.number(2)?, record.number(1)?);
             let runs = if flags & 8 == 0 { 0 } else { record.number(2)? };
             let reading_bytes = if flags & 4 == 0 { 0 } else { record.number(4)? };
-            let text = record.letters(length, flags)?;
-            let units = Vec::from_iter(text.encode_utf16());
-            let (mut spelled, mut start, mut level) = (String::new(), 0, Level::Line);
-            for run in 0..=runs {
-                let (end, font) = if run < runs {
-                    (record.number(2)?.min(units.len()), record.number(2)?)
-                } else {
-                    (units.len(), 0)
-                };
-                spelled += &level.spell(&String::from_utf16_lossy(units.get(start..end)?));
-                // No font has the number 4.
-                (start, level) = (end, *self.levels.get(font - usize::from(font > 4))?);
+            record.letters(length, flags)?;
+            for _ in 0..runs {
+                let run = (record.number(2)?, record.number(2)?);
+                self.fonts.of_strings.entry(string).or_default().push(run);
             }
             record.skip(reading_bytes)?;
-            if spelled == text
-                || self.raised.insert(text.clone(), spelled.clone()).is_some_and(|it| it != spelled)
-            {
-                plain.push(text);
-            }
         }
-        // The library does not say which of two strings with the same letters a cell has.
-        (plain.iter().filter_map(|it| self.raised.remove(it)).count() == 0).then_some(())
+        Some(())
     }
 }
 

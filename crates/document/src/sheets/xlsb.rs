@@ -5,7 +5,9 @@ use std::io::Cursor;
 use office_oxide::xlsx::{CellValue, SheetState, XlsxDocument};
 
 use super::{
-    Cell, Sink, margin,
+    Cell, Sink,
+    fonts::Fonts,
+    margin,
     numbers::{Formats, plain_date},
 };
 use crate::{
@@ -26,26 +28,7 @@ pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result 
         .flat_map(|it| &it.number_formats)
         .map(|(id, code)| (*id as usize, code.clone()));
     let mut formats = Formats::new(styles.collect(), &codes.collect(), book.workbook.date1904);
-    let mut cells = 0_i64;
-    for sheet in &book.worksheets {
-        sink.sheet(&sheet.name, sheet.state != SheetState::Visible);
-        for it in sheet.rows.iter().flat_map(|it| &it.cells) {
-            let style = it.style_index.unwrap_or(0) as usize;
-            let cell = match &it.value {
-                CellValue::Empty => continue,
-                CellValue::Number(number) => formats.number(*number, style),
-                CellValue::String(text) | CellValue::Error(text) => Cell::of(text),
-                CellValue::SharedString(index) => match book.shared_strings.get(*index) {
-                    Some(text) => formats.text(Cell::of(text), style),
-                    None => continue,
-                },
-                CellValue::Boolean(is_true) => Cell::of_truth(*is_true),
-                CellValue::Date(date) => Cell::of(plain_date(&date.to_iso_string())),
-            };
-            cells += 1;
-            sink.cell(it.reference.row as usize, it.reference.col as usize, &cell);
-        }
-    }
+    let (mut cells, mut fonts) = (0_i64, Fonts::default());
     const KNOWN: [&str; 7] = [
         "workbook.",
         "styles.",
@@ -59,21 +42,60 @@ pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result 
         let name = path.strip_prefix("xl/").filter(|it| it.ends_with(".bin"));
         if name.is_some_and(|name| KNOWN.iter().any(|it| name.starts_with(it))) {
             package.read(&path, |_, bytes| {
-                Coverage::whole_if(records(bytes, &mut cells, sink).is_some())
+                Coverage::whole_if(records(bytes, &mut cells, &mut fonts, sink).is_some())
             });
+        }
+    }
+    for sheet in &book.worksheets {
+        sink.sheet(&sheet.name, sheet.state != SheetState::Visible);
+        for it in sheet.rows.iter().flat_map(|it| &it.cells) {
+            let style = it.style_index.unwrap_or(0) as usize;
+            let in_font = |cell| fonts.apply(cell, style, None);
+            let cell = match &it.value {
+                CellValue::Empty => continue,
+                CellValue::Number(number) => in_font(formats.number(*number, style)),
+                CellValue::String(text) | CellValue::Error(text) => in_font(Cell::of(text)),
+                CellValue::SharedString(index) => {
+                    let Some(text) = book.shared_strings.get(*index) else { continue };
+                    formats.text(fonts.apply(Cell::of(text), style, Some(*index as usize)), style)
+                }
+                CellValue::Boolean(is_true) => in_font(Cell::of_truth(*is_true)),
+                CellValue::Date(date) => in_font(Cell::of(plain_date(&date.to_iso_string()))),
+            };
+            cells += 1;
+            sink.cell(it.reference.row as usize, it.reference.col as usize, &cell);
         }
     }
     package.note(formats.coverage & Coverage::whole_if(cells == 0));
     Ok(())
 }
 
-/// Tells a part's comments, headers and footers, and takes its cells off the count.
-fn records(mut bytes: &[u8], cells: &mut i64, sink: &mut dyn Sink) -> Option<()> {
+/// Tells a part's comments, headers and footers, notes its fonts, and takes its cells off the count.
+fn records(
+    mut bytes: &[u8],
+    cells: &mut i64,
+    fonts: &mut Fonts,
+    sink: &mut dyn Sink,
+) -> Option<()> {
+    let mut string = 0;
     while !bytes.is_empty() {
         let (kind, length) = (short_number(&mut bytes)?, short_number(&mut bytes)?);
         let body = bytes.split_off(..length)?;
         match kind {
             2..=11 | 13..=18 | 62 => *cells -= 1,
+            19 => {
+                if body.first()? & 1 != 0 {
+                    let rest = body.get(5..)?.get(number(body, 1, 4)?.checked_mul(2)?..)?;
+                    let runs = rest.get(4..)?.chunks(4).take(number(rest, 0, 4)?);
+                    let runs = runs.map(|it| number(it, 0, 2).zip(number(it, 2, 2)));
+                    fonts.of_strings.insert(string, runs.collect::<Option<_>>()?);
+                }
+                string += 1;
+            }
+            43 => fonts.add(number(body, 2, 2)?, number(body, 6, 2)?),
+            47 => fonts.of_styles.push(number(body, 4, 2)?),
+            // The styles of cells start here, after the named ones.
+            617 => fonts.of_styles.clear(),
             479 => strings(body.get(2..)?).for_each(|it| sink.spare(&margin(&it).shown)),
             632 => sink.spare(&strings(body).next()?),
             637 => sink.spare(&strings(body.get(1..)?).next()?),

@@ -6,7 +6,9 @@ use office_oxide::xlsx::CellRef;
 use regex::{Captures, Regex};
 
 use super::{
-    Cell, MARGIN, Sink, TEXT_BOX, margin,
+    Cell, MARGIN, Sink, TEXT_BOX,
+    fonts::Run,
+    margin,
     numbers::{Formats, plain_date},
 };
 use crate::{
@@ -38,7 +40,11 @@ pub fn read(package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
             }
         });
     }
-    let mut book = Book { strings, formats: formats(&root, &styles), sink };
+    let list = |name| styles.all(name).flat_map(Element::children);
+    let fonts = Vec::from_iter(list("fonts").map(look_of));
+    let looks = list("cellXfs").map(|it| fonts.get(it.number("fontId").unwrap_or(0_usize)));
+    let looks = looks.map(|it| it.copied().unwrap_or_default()).collect();
+    let mut book = Book { strings, looks, formats: formats(&root, &styles), sink };
     let by_id = HashMap::<_, _>::from_iter(relations.iter().map(|it| (Some(&*it.id), &it.path)));
     for sheet in sheets.children() {
         let is_hidden = sheet.get("state").is_some_and(|it| it != "visible");
@@ -48,7 +54,7 @@ pub fn read(package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
             _ => package.note(Coverage::Partial),
         }
     }
-    book.strings.iter().filter(|it| !it.1).for_each(|it| book.sink.spare(&it.0.shown));
+    book.strings.iter().filter(|it| !it.1).for_each(|it| book.sink.spare(&it.0.0.shown));
     book.spare(package, &root);
     package.note(book.formats.coverage);
     Ok(())
@@ -66,7 +72,9 @@ fn formats(book: &Element, styles: &Element) -> Formats {
 
 struct Book<'a> {
     /// Each with whether a cell has used it.
-    strings: Vec<(Cell, bool)>,
+    strings: Vec<((Cell, Vec<Run>), bool)>,
+    /// By style.
+    looks: Vec<Look>,
     formats: Formats,
     sink: &'a mut dyn Sink,
 }
@@ -104,7 +112,12 @@ impl Book<'_> {
                 for child in part.children().flat_map(Element::children) {
                     match child.get("ref").and_then(address).zip(child.at("text")) {
                         Some(((row, column), text)) => {
-                            self.sink.comment(row, column, &Cell::of(string(text).shown))
+                            let (cell, runs) = string(text);
+                            self.sink.comment(
+                                row,
+                                column,
+                                &Cell::of(cell.shown).in_fonts(Look::default(), &runs),
+                            )
                         }
                         None => self.spare(package, child),
                     }
@@ -132,42 +145,50 @@ impl Book<'_> {
     }
 
     fn cell(&mut self, cell: &Element) -> Option<Cell> {
-        let style = cell.number("s").unwrap_or(0);
+        let style = cell.number("s").unwrap_or(0_usize);
+        let look = self.looks.get(style).copied().unwrap_or_default();
+        let text = |(cell, runs): (Cell, Vec<Run>)| {
+            Some(self.formats.text(cell.in_fonts(look, &runs), style))
+        };
         if let Some(inline) = cell.at("is") {
-            return Some(self.formats.text(string(inline), style));
+            return text(string(inline));
         }
         let stored = cell.at("v").map(Element::text);
-        Some(match (cell.get("t").unwrap_or("n"), stored.as_deref().unwrap_or_default().trim()) {
-            ("str", text) if stored.is_some() => {
-                self.formats.text(Cell::of(unescaped(text)), style)
-            }
-            // No formula is run, so one with no stored result shows as itself.
-            (_, "") => match cell.at("f").map(Element::text) {
-                Some(formula) => {
-                    self.formats.coverage = Coverage::Partial;
-                    let formula =
-                        if formula.is_empty() { "…" } else { formula.trim_start_matches('=') };
-                    Cell::of(format!("={formula}"))
+        let value =
+            match (cell.get("t").unwrap_or("n"), stored.as_deref().unwrap_or_default().trim()) {
+                ("str", words) if stored.is_some() => {
+                    return text((Cell::of(unescaped(words)), Vec::new()));
                 }
-                None => Cell::default(),
-            },
-            ("s", index) => {
-                let (Cell { shown, others }, is_used) =
-                    self.strings.get_mut(index.parse::<usize>().ok()?)?;
-                *is_used = true;
-                self.formats.text(Cell { shown: shown.clone(), others: others.clone() }, style)
-            }
-            ("b", value) => Cell::of_truth(!matches!(value, "0" | "false")),
-            ("d", date) => Cell::of(plain_date(date)),
-            (kind, value) => match value.parse() {
-                // A long number of an account may have more digits than a spreadsheet keeps.
-                Ok(number) if kind == "n" && value.len() > 15 && !value.contains('.') => {
-                    self.formats.number(number, style).or(value.into())
+                // No formula is run, so one with no stored result shows as itself.
+                (_, "") => match cell.at("f").map(Element::text) {
+                    Some(formula) => {
+                        self.formats.coverage = Coverage::Partial;
+                        let formula = if formula.is_empty() {
+                            "…"
+                        } else {
+                            formula.trim_start_matches('=')
+                        };
+                        Cell::of(format!("={formula}"))
+                    }
+                    None => Cell::default(),
+                },
+                ("s", index) => {
+                    let (string, is_used) = self.strings.get_mut(index.parse::<usize>().ok()?)?;
+                    *is_used = true;
+                    return text(string.clone());
                 }
-                Ok(number) if kind == "n" => self.formats.number(number, style),
-                _ => Cell::of(value),
-            },
-        })
+                ("b", value) => Cell::of_truth(!matches!(value, "0" | "false")),
+                ("d", date) => Cell::of(plain_date(date)),
+                (kind, value) => match value.parse() {
+                    // A long number of an account may have more digits than a spreadsheet keeps.
+                    Ok(number) if kind == "n" && value.len() > 15 && !value.contains('.') => {
+                        self.formats.number(number, style).or(value.into())
+                    }
+                    Ok(number) if kind == "n" => self.formats.number(number, style),
+                    _ => Cell::of(value),
+                },
+            };
+        Some(value.in_fonts(look, &[]))
     }
 
     fn spare(&mut self, package: &mut Package, element: &Element) {
@@ -186,19 +207,30 @@ fn address(name: &str) -> Option<(usize, usize)> {
 }
 
 /// Its other spelling is the reading of Japanese.
-fn string(item: &Element) -> Cell {
+fn string(item: &Element) -> (Cell, Vec<Run>) {
     let (mut text, mut reading) = (String::new(), String::new());
+    let (mut runs, mut units) = (Vec::new(), 0);
     for child in item.children() {
         let words = unescaped(&child.at("t").unwrap_or(child).text());
-        match &*child.name {
-            "rPh" => reading += &words,
-            _ => {
-                text +=
-                    &Level::named(child.value("rPr/vertAlign").unwrap_or_default()).spell(&words)
-            }
+        if child.name == "rPh" {
+            reading += &words;
+            continue;
         }
+        runs.extend((child.name == "r").then(|| (units, child.at("rPr").map(look_of))));
+        units += words.encode_utf16().count();
+        text += &words;
     }
-    Cell::of(if text.is_empty() { item.text() } else { text }).or(reading)
+    (Cell::of(if text.is_empty() { item.text() } else { text }).or(reading), runs)
+}
+
+fn look_of(font: &Element) -> Look {
+    Look {
+        level: Level::named(font.value("vertAlign").unwrap_or_default()),
+        is_struck: font
+            .at("strike")
+            .is_some_and(|it| !matches!(it.get("val"), Some("0" | "false"))),
+        ..Look::default()
+    }
 }
 
 /// Excel writes a control character as `_x000D_`.

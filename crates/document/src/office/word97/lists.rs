@@ -2,18 +2,14 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::runs::each_setting;
+use super::{looks::Styles, runs::each_setting};
 use crate::office::{
     lists::{Counter, LEVELS, Numbering},
     records::{number, wide_text},
 };
 
-const BASES_MAX: usize = 16;
-
 #[derive(Default)]
-pub struct Lists<'a> {
-    /// Each one's base, and its settings for paragraphs.
-    styles: Vec<Option<(usize, &'a [u8])>>,
+pub struct Lists {
     /// By id. Lists of one kind are counted together.
     kinds: HashMap<usize, ([Numbering; LEVELS], Counter)>,
     lists: Vec<List>,
@@ -26,15 +22,10 @@ struct List {
     restarts: [Option<u32>; LEVELS],
 }
 
-impl<'a> Lists<'a> {
+impl Lists {
     /// `kinds` runs on to the end of its stream, since their levels follow them.
-    pub fn read(styles: &'a [u8], kinds: &[u8], lists: &[u8]) -> Option<Self> {
+    pub fn read(kinds: &[u8], lists: &[u8]) -> Option<Self> {
         let mut all = Self::default();
-        let (mut rest, head_bytes) =
-            (styles.get(2 + number(styles, 0, 2)?..)?, number(styles, 4, 2)?);
-        while let Some(style) = number(rest, 0, 2).and_then(|length| rest.split_off(..2 + length)) {
-            all.styles.push(paragraph_style(&style[2..], head_bytes));
-        }
         let (heads, mut rest) = kinds.get(2..)?.split_at_checked(28 * number(kinds, 0, 2)?)?;
         for head in heads.chunks(28) {
             let mut levels = <[Numbering; LEVELS]>::default();
@@ -68,13 +59,13 @@ impl<'a> Lists<'a> {
     }
 
     /// What goes before the next paragraph, from the number of its style and then its settings.
-    pub fn label(&mut self, paragraph: &[u8]) -> Option<String> {
-        let own = (number(paragraph, 0, 2)?, &paragraph[2..]);
+    pub fn label(&mut self, styles: &Styles, paragraph: &[u8]) -> Option<String> {
+        let (style, own) = (number(paragraph, 0, 2), paragraph.get(2..)?);
         let setting = |code| {
-            let mut chain =
-                std::iter::successors(Some(own), |it| *self.styles.get(it.0)?).take(BASES_MAX);
-            chain
-                .find_map(|it| each_setting(it.1).find(|it| it.0 == code))
+            [own]
+                .into_iter()
+                .chain(styles.chain(style).map(|it| it.of_paragraph))
+                .find_map(|it| each_setting(it).find(|it| it.0 == code))
                 .and_then(|it| number(it.1, 0, it.1.len()))
         };
         let (id, level) = (setting(0x460b)?.checked_sub(1)?, setting(0x260a).unwrap_or(0));
@@ -82,12 +73,6 @@ impl<'a> Lists<'a> {
         let restart = list.restarts.get(level)?.filter(|_| self.begun.insert((id, level)));
         Some(self.kinds.get_mut(&list.kind)?.1.next(&list.levels, level, restart))
     }
-}
-
-fn paragraph_style(style: &[u8], head_bytes: usize) -> Option<(usize, &[u8])> {
-    let base = number(style, 2, 2).filter(|it| it & 0xf == 1)? >> 4;
-    let after_name = style.get(head_bytes + 4 + 2 * number(style, head_bytes, 2)?..)?;
-    Some((base, after_name.get(4..2 + number(after_name, 0, 2)?)?))
 }
 
 fn level(rest: &mut &[u8]) -> Option<Numbering> {

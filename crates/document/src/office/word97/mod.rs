@@ -2,23 +2,22 @@
 
 mod forms;
 mod lists;
+mod looks;
 mod runs;
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range};
 
 use lists::Lists;
+use looks::Styles;
 use runs::{Runs, each_setting, runs, settings};
 
 use super::{
     binary::Streams,
-    draft::{Draft, Look},
+    draft::{Draft, Look, MARKED_NOTE},
     ooxml::shown_instruction,
     records::{self, number},
 };
-use crate::{
-    flow::{Gap, Step},
-    level::Level,
-};
+use crate::flow::{Gap, Step};
 
 /// Places in the file's list of tables.
 const STYLES: usize = 1;
@@ -57,7 +56,8 @@ pub fn read(streams: &mut Streams) -> Option<Draft> {
     let data = streams.open_stream("Data").unwrap_or_default();
     let kinds = tables.get(number(&main, 0x9a + 8 * LIST_KINDS, 4)?..).unwrap_or_default();
     let mut file = File {
-        lists: Lists::read(table(STYLES)?, kinds, table(LISTS)?).unwrap_or_default().into(),
+        styles: Styles::read(table(STYLES)?).unwrap_or_default(),
+        lists: Lists::read(kinds, table(LISTS)?).unwrap_or_default().into(),
         letters: letters(&main, table(PIECES)?)?,
         looks: runs(&main, table(LOOKS)?, false)?,
         paragraphs: runs(&main, table(PARAGRAPHS)?, true)?,
@@ -107,7 +107,8 @@ pub fn read(streams: &mut Streams) -> Option<Draft> {
 struct File<'a> {
     /// In UTF-16, each with its place in the main stream.
     letters: Vec<(u16, u32)>,
-    lists: RefCell<Lists<'a>>,
+    styles: Styles<'a>,
+    lists: RefCell<Lists>,
     data: &'a [u8],
     looks: Runs<'a>,
     paragraphs: Runs<'a>,
@@ -194,9 +195,12 @@ impl File<'_> {
         fields: &mut Vec<bool>,
         draft: &mut Draft,
     ) -> Option<()> {
-        if let Some((_, mark)) = self.letters[letters.clone()].last()
-            && !self.look(*mark).is_deleted
-            && let Some(label) = self.lists.borrow_mut().label(settings(&self.paragraphs, *mark))
+        let Some((_, mark)) = self.letters[letters.clone()].last() else { return Some(()) };
+        let paragraph = settings(&self.paragraphs, *mark);
+        let mut own = settings(&self.looks, *mark);
+        let mut look = self.styles.look(paragraph, own);
+        if !look.is_deleted
+            && let Some(label) = self.lists.borrow_mut().label(&self.styles, paragraph)
         {
             draft.text(&label, Look::default());
             draft.gap(Gap::Space);
@@ -205,7 +209,10 @@ impl File<'_> {
         let mut instruction = Vec::new();
         for at in letters {
             let (letter, place) = self.letters[at];
-            let (look, note) = (self.look(place), self.notes.binary_search_by_key(&at, |it| it.0));
+            if std::mem::replace(&mut own, settings(&self.looks, place)) != own {
+                look = self.styles.look(paragraph, own);
+            }
+            let note = self.notes.binary_search_by_key(&at, |it| it.0);
             if look != run_look || note.is_ok() {
                 draft.text(&String::from_utf16_lossy(&std::mem::take(&mut run)), run_look);
                 run_look = look;
@@ -213,14 +220,15 @@ impl File<'_> {
             if let Ok(note) = note {
                 let ((_, kind, text), place) = (&self.notes[note], draft.place());
                 self.story(text.clone(), draft)?;
-                draft.make_note(place, kind);
+                let is_marked = letter >= 0x20 && kind.ends_with("note");
+                draft.make_note(place, if is_marked { MARKED_NOTE } else { kind });
             }
             if matches!(letter, 0x13..=0x15) {
                 let words =
                     shown_instruction(&String::from_utf16_lossy(&std::mem::take(&mut instruction)));
                 run.extend(words.encode_utf16());
             }
-            let setting = |code| each_setting(settings(&self.looks, place)).find(|it| it.0 == code);
+            let setting = |code| each_setting(own).find(|it| it.0 == code);
             match letter {
                 0x01 if fields.last() == Some(&true)
                     && let Some((_, at)) = setting(0x6a03)
@@ -245,23 +253,6 @@ impl File<'_> {
         }
         draft.text(&String::from_utf16_lossy(&run), run_look);
         Some(())
-    }
-
-    fn look(&self, place: u32) -> Look {
-        let mut look = Look::default();
-        for (code, value) in each_setting(settings(&self.looks, place)) {
-            let is_on = matches!(value, [1 | 0x81]);
-            match (code, value) {
-                (0x0800, _) => look.is_deleted = is_on,
-                (0x0801, _) => look.is_inserted = is_on,
-                (0x0837 | 0x2a53, _) => look.is_struck |= is_on,
-                (0x083c, _) => look.is_hidden = is_on,
-                (0x2a48, [1]) => look.level = Level::Raised,
-                (0x2a48, [2]) => look.level = Level::Lowered,
-                _ => {}
-            }
-        }
-        look
     }
 }
 

@@ -2,6 +2,10 @@
 //!
 //! It builds no tree, so its time and memory do not depend on the nesting.
 
+mod css;
+mod open;
+mod seams;
+
 use std::cell::RefCell;
 
 use html5ever::tokenizer::{
@@ -9,10 +13,11 @@ use html5ever::tokenizer::{
     states::RawKind,
 };
 
-use crate::{
-    flow::{Flow, Gap, Step},
-    level::Level,
-};
+use self::{open::Open, seams::Seams};
+use crate::flow::{Flow, Gap, Step};
+
+/// No more of one style sheet is read.
+const SHEET_BYTES_MAX: usize = 4 << 20;
 
 /// Takes markup in pieces.
 pub struct Stripper {
@@ -38,6 +43,8 @@ impl Stripper {
         self.tokenizer.end();
         let mut state = self.tokenizer.sink.0.take();
         state.end_line();
+        state.gap(Gap::Line);
+        state.tell_seams();
         state.flow.finish()
     }
 }
@@ -48,7 +55,7 @@ pub fn text_of(markup: &str) -> String {
     stripper.push(markup) + &stripper.finish()
 }
 
-/// With its tables, and with a remark where it is struck out.
+/// With its tables, and with a remark where it is struck out or hidden.
 pub fn shown_text_of(markup: &str) -> String {
     let mut stripper = Stripper::new(true);
     stripper.push(markup) + &stripper.finish()
@@ -61,10 +68,11 @@ struct State {
     flow: Flow,
     is_in_code: bool,
     is_preformatted: bool,
-    level: Level,
-    /// How many open tags strike the text out.
-    strikes: usize,
-    is_in_remark: bool,
+    /// The style sheet that is being read.
+    sheet: Option<String>,
+    open: Open,
+    seams: Seams,
+    remark: &'static str,
     /// How this line's Japanese is spoken. That follows the line, so that it cuts no word.
     readings: String,
     is_in_reading: bool,
@@ -82,14 +90,18 @@ impl TokenSink for Sink {
         let mut state = self.0.borrow_mut();
         match token {
             Token::TagToken(tag) => return state.tag(&tag),
-            Token::CharacterTokens(_) if state.is_in_code => {}
+            Token::CharacterTokens(text) if state.is_in_code => {
+                if let Some(sheet) = state.sheet.as_mut().filter(|it| it.len() < SHEET_BYTES_MAX) {
+                    *sheet += &text;
+                }
+            }
             Token::CharacterTokens(text) if state.is_in_reading => state.readings += &text,
             Token::CharacterTokens(text) if state.is_preformatted => state.write(&text),
             Token::CharacterTokens(text) => {
                 for part in text.split_inclusive(|it: char| it.is_ascii_whitespace()) {
                     let word = part.trim_ascii_end();
                     state.write(word);
-                    state.flow.gap(match &part[word.len()..] {
+                    state.gap(match &part[word.len()..] {
                         "" => Gap::None,
                         "\n" => Gap::Wrap,
                         _ => Gap::Space,
@@ -104,22 +116,42 @@ impl TokenSink for Sink {
 
 impl State {
     fn write(&mut self, word: &str) {
-        if self.strikes > 0 && self.flow.is_shown && !self.is_in_remark && !word.is_empty() {
-            self.is_in_remark = true;
-            self.flow.write("[struck out: ");
+        if word.is_empty() {
+            return;
         }
-        self.flow.write(&self.level.spell(word));
+        if self.seams.is_full() {
+            self.tell_seams();
+        }
+        let look = self.open.look();
+        let word = look.level.spell(word);
+        if !self.flow.is_shown {
+            self.seams.write(&word, look);
+        } else if self.remark.is_empty() {
+            self.remark = look.remark();
+            self.flow.write(self.remark);
+        }
+        self.flow.write(&word);
+    }
+
+    fn gap(&mut self, gap: Gap) {
+        self.flow.gap(gap);
+        self.seams.gap(gap);
+    }
+
+    fn tell_seams(&mut self) {
+        self.flow.write(&std::mem::take(&mut self.seams.waiting));
+        self.flow.gap(Gap::Line);
     }
 
     fn end_remark(&mut self) {
-        if std::mem::take(&mut self.is_in_remark) {
+        if !std::mem::take(&mut self.remark).is_empty() {
             self.flow.close_remark();
         }
     }
 
     fn end_line(&mut self) {
         self.end_remark();
-        (self.level, self.is_in_reading) = (Level::Line, false);
+        self.is_in_reading = false;
         if !self.readings.is_empty() {
             self.flow.gap(Gap::Apart);
             self.flow.write(&format!("({})", std::mem::take(&mut self.readings)));
@@ -128,15 +160,26 @@ impl State {
 
     fn tag(&mut self, tag: &Tag) -> TokenSinkResult<()> {
         let (name, opens) = (&*tag.name, tag.kind == TagKind::StartTag && !tag.self_closing);
-        if gap_at(name) >= Gap::Tab {
+        let edge =
+            if tag.kind == TagKind::StartTag { self.open.start(tag) } else { self.open.end(name) };
+        if edge.gap >= Gap::Tab {
             self.end_line();
+        } else if self.open.look().remark() != self.remark {
+            self.end_remark();
         }
-        self.flow.gap(gap_at(name));
+        if edge.is_doubtful {
+            self.flow.gap(edge.gap);
+            self.seams.seam();
+        } else {
+            self.gap(edge.gap);
+        }
         self.is_in_code = opens && matches!(name, "script" | "style" | "rp");
-        let span = |name: &str| {
-            let attribute = tag.attrs.iter().find(|it| &*it.name.local == name);
-            attribute.and_then(|it| it.value.trim().parse().ok()).unwrap_or(1)
-        };
+        if let Some(sheet) =
+            std::mem::replace(&mut self.sheet, (opens && name == "style").then(String::new))
+        {
+            self.open.sheet.learn(&sheet);
+        }
+        let span = |name| attribute(tag, name).and_then(|it| it.trim().parse().ok()).unwrap_or(1);
         match name {
             "table" if !tag.self_closing => {
                 self.flow.step(if opens { Step::Table } else { Step::End })
@@ -146,13 +189,16 @@ impl State {
                 let rows = Some(span("rowspan")).filter(|it| *it > 0).unwrap_or(usize::MAX);
                 self.flow.step(Step::Cell { columns: span("colspan"), rows });
             }
-            "sup" if opens => self.level = Level::Raised,
-            "sub" if opens => self.level = Level::Lowered,
-            "sup" | "sub" => self.level = Level::Line,
-            "del" | "s" | "strike" if opens => self.strikes += 1,
-            "del" | "s" | "strike" => {
-                self.strikes = self.strikes.saturating_sub(1);
-                self.end_remark();
+            "thead" | "tbody" | "tfoot" => self.flow.step(Step::Group),
+            "input" => {
+                let kind = attribute(tag, "type").unwrap_or_default().to_ascii_lowercase();
+                self.write(match &*kind {
+                    "hidden" | "password" => "",
+                    "checkbox" | "radio" if attribute(tag, "checked").is_some() => "☒",
+                    "checkbox" | "radio" => "☐",
+                    _ => attribute(tag, "value").unwrap_or_default(),
+                });
+                self.gap(Gap::Apart);
             }
             "rt" | "rb" | "ruby" => self.is_in_reading = opens && name == "rt",
             "pre" => self.is_preformatted = opens,
@@ -165,15 +211,6 @@ impl State {
     }
 }
 
-/// A word may run on through the tags that only change its look.
-fn gap_at(name: &str) -> Gap {
-    match name {
-        "a" | "abbr" | "acronym" | "b" | "bdi" | "bdo" | "big" | "cite" | "code" | "data"
-        | "dfn" | "em" | "font" | "i" | "kbd" | "mark" | "nobr" | "s" | "samp" | "small"
-        | "span" | "strike" | "strong" | "sub" | "time" | "tt" | "u" | "var" | "wbr" | "rb"
-        | "rp" | "rt" | "rtc" | "ruby" | "sup" => Gap::None,
-        "del" | "img" | "ins" | "label" | "q" => Gap::Apart,
-        "td" | "th" => Gap::Tab,
-        _ => Gap::Line,
-    }
+fn attribute<'a>(tag: &'a Tag, name: &str) -> Option<&'a str> {
+    tag.attrs.iter().find(|it| &*it.name.local == name).map(|it| &*it.value)
 }

@@ -1,0 +1,55 @@
+//! What a font does to the sense of a cell: it strikes text out, raises it or lowers it.
+
+use std::collections::HashMap;
+
+use super::Cell;
+use crate::{
+    level::Level,
+    office::draft::{Draft, Look},
+};
+
+/// Where a text changes its font, in units of UTF-16, and the look from there on if it is not the cell's.
+pub type Run = (usize, Option<Look>);
+
+/// Those of a binary workbook.
+#[derive(Default)]
+pub struct Fonts {
+    pub looks: Vec<Look>,
+    /// Whether any of them does.
+    pub change_sense: bool,
+    /// Each style's font.
+    pub of_styles: Vec<usize>,
+    /// By a shared string's number, where each of its fonts starts.
+    pub of_strings: HashMap<usize, Vec<(usize, usize)>>,
+}
+
+impl Fonts {
+    pub fn add(&mut self, flags: usize, level: usize) {
+        let level = Level::numbered(level);
+        self.looks.push(Look { level, is_struck: flags & 8 != 0, ..Look::default() });
+        self.change_sense |= self.looks.last() != Some(&Look::default());
+    }
+
+    pub fn apply(&self, cell: Cell, style: usize, string: Option<usize>) -> Cell {
+        let look = |font: &usize| self.looks.get(*font).copied();
+        let runs = string.and_then(|it| self.of_strings.get(&it)).into_iter().flatten();
+        let runs = Vec::from_iter(runs.map(|(start, font)| (*start, look(font))));
+        cell.in_fonts(self.of_styles.get(style).and_then(look).unwrap_or_default(), &runs)
+    }
+}
+
+impl Cell {
+    pub(super) fn in_fonts(self, own: Look, runs: &[Run]) -> Self {
+        if runs.iter().filter_map(|it| it.1).chain([own]).all(|it| it == Look::default()) {
+            return self;
+        }
+        let units = Vec::from_iter(self.shown.encode_utf16());
+        let (mut draft, mut start, mut look) = (Draft::default(), 0, own);
+        for (end, next) in runs.iter().chain([&(units.len(), None)]) {
+            let end = (*end).clamp(start, units.len());
+            draft.text(&String::from_utf16_lossy(&units[start..end]), look);
+            (start, look) = (end, next.unwrap_or(own));
+        }
+        self.others.into_iter().fold(draft.into(), Self::or)
+    }
+}
