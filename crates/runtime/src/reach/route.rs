@@ -12,7 +12,8 @@ pub(super) fn has_route(to: SocketAddr) -> bool {
         if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((any, 0));
     let source = socket.and_then(|it| it.connect(to).and_then(|()| it.local_addr()));
-    leads_to(to.ip(), source.map(|it| it.ip()))
+    // Only UDP can reach a multicast address.
+    !to.ip().is_multicast() && leads_to(to.ip(), source.map(|it| it.ip()))
 }
 
 fn leads_to(to: IpAddr, source: io::Result<IpAddr>) -> bool {
