@@ -6,7 +6,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 from history.judge_links import is_quick
 from history.record import FAST_SECONDS, LANE_RATES, MARK_SECONDS, VISIT_STEPS, Event
@@ -22,6 +22,9 @@ BUSY_SHARE_MIN = 0.9
 CAUSE_SECONDS = 4
 # A link that receives this much in two seconds in a row is a fast one. An opening brings under half.
 FAST_BYTES = {"reader": 100_000, "pocket": 40_000}
+# Only the opening of a `pocket` visit is that fast. The rest of it is like a steady link's
+# opening, but keeps that rate for many more seconds in a row.
+STROLL_BYTES, STROLL_SECONDS = 15_000, 15
 # Between the first link and the first look, and between the last tick and the next look.
 EDGE_SECONDS = 2
 VISITS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 5, 2, 24 * 3600
@@ -168,12 +171,18 @@ def is_evened_out(two: list[Second], others: list[Second]) -> bool:
 
 def fast_seconds(run: Timeline, join: Event) -> list[Second]:
     """Only on `reader` and `pocket` does a fast link stand out by its rate."""
-    limit = FAST_BYTES[join["lane"]]
-    pairs = pairwise(seconds_of(run.looks[join["client"]]))
-    fast = (
-        it for it in pairs if all(s.largest[1] > limit * (s.end - s.start) for s in it)
-    )
-    return list(dict.fromkeys(second for pair in fast for second in pair))
+    seconds = seconds_of(run.looks[join["client"]])
+    fast = rows_above(seconds, FAST_BYTES[join["lane"]], 2)
+    if join["lane"] == "pocket":
+        fast += rows_above(seconds, STROLL_BYTES, STROLL_SECONDS)
+    return list(dict.fromkeys(fast))
+
+
+def rows_above(seconds: list[Second], rate: int, length: int) -> list[Second]:
+    """Those in which a link passed this rate, at least so many times in a row."""
+    groups = groupby(seconds, lambda it: it.largest[1] > rate * (it.end - it.start))
+    rows = (list(row) for is_above, row in groups if is_above)
+    return [it for row in rows if len(row) >= length for it in row]
 
 
 def was_fast_at_first(run: Timeline, join: Event) -> bool:

@@ -310,6 +310,14 @@ def returning(stay: int, *are_fast: bool) -> Record:
     return record
 
 
+def strolling(seconds: int, rate: int) -> Record:
+    """A `pocket` visit whose opening was over before the first look."""
+    record = visit("w", 3000, seconds, fast_for(seconds, rate), lane="pocket")
+    for at in range(seconds):
+        record[f"watch w {at}"]["links"][LINK] = [at * 550, at * 4400, 0]
+    return sound() | record
+
+
 def fast_publish(seconds: float) -> Record:
     """The steady lane needs 10 s to send it."""
     fields = {
@@ -662,6 +670,7 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "one is due and does not come": returning(10, True, False),
         "a steady client has one": changed("join i", is_fast=False),
         "one lasts too long": with_twins(fast_for(604), fast_for(604)),
+        "a pocket one lasts too long": strolling(620, 16_000),
         "one costs too much": with_twins(*[fast_for(600, 380_000)] * 2),
         "one has two links": two_fast_links(),
         "a publish is faster": fast_publish(9),
@@ -774,6 +783,10 @@ class JudgeTest(unittest.TestCase):
         for received, expected in [(FAST_RATE, []), (35000, ["R23"])]:
             record = sound() | visit("brief", 2000, 1, fast_for(1, received))
             self.assertEqual(broken(record), expected)
+
+    def test_a_pocket_visit_shows_after_its_opening(self) -> None:
+        self.assertEqual(broken(strolling(100, 19_600)), [])
+        self.assertEqual(broken(strolling(100, 4400)), ["R23"])
 
     def test_a_full_network_may_say_so(self) -> None:
         self.assertEqual(broken(refused("the network is full", 270)), [])
