@@ -159,8 +159,8 @@ fn idle_pocket_clients_take_no_relay_past_its_bandwidth() {
 
 /// Has 36 readers fetch a megabyte each, all different. Returns their shares of the lane, least
 /// first, and the blocks that holders served for each one that was needed.
-fn on_different_files(bandwidth: u64) -> (Vec<f64>, f64) {
-    World::run(3, async |world| {
+fn on_different_files(seed: u64, bandwidth: u64) -> (Vec<f64>, f64) {
+    World::run(seed, async |world| {
         let (cluster, files) = capped(&world, bandwidth, &[1_000_000; 36]).await;
         let readers = readers(&cluster, 36).await;
         let before = cluster.metric("holder_served_blocks");
@@ -172,20 +172,23 @@ fn on_different_files(bandwidth: u64) -> (Vec<f64>, f64) {
 
 #[test]
 fn overload_does_not_feed_itself_with_reads_that_are_asked_twice() {
-    let (shares, served) = on_different_files(400_000);
+    let (shares, served) = on_different_files(3, 400_000);
     assert!(served < 1.4 && shares[0] >= 0.4, "{served}");
 }
 
 #[test]
 #[should_panic(expected = "B590:")]
 fn known_bug_b590_overloaded_holders_leave_every_reader_nearly_half_of_its_lane() {
-    let (shares, _) = on_different_files(400_000);
-    assert!(shares[0] >= 0.45, "B590: a reader got {:.2} of its lane", shares[0]);
+    // About one seed in four hides it.
+    for seed in 3..=8 {
+        let (shares, _) = on_different_files(seed, 400_000);
+        assert!(shares[0] >= 0.45, "B590: a reader got {:.2} of its lane", shares[0]);
+    }
 }
 
 #[test]
 #[should_panic(expected = "B42:")]
 fn known_bug_b42_readers_keep_their_lanes_on_ports_with_little_to_spare() {
-    let (shares, _) = on_different_files(480_000);
+    let (shares, _) = on_different_files(3, 480_000);
     assert!(shares[0] >= 0.9, "B42: a reader got {:.2} of its lane", shares[0]);
 }

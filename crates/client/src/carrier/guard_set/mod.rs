@@ -282,6 +282,7 @@ impl GuardSet {
         let can_wait = self.entries.len() > 2 * GUARDS && self.active().is_some();
         if let Some(entry) = self.entry(guard) {
             let role = entry.link().map(|link| link.role).filter(|_| is_visiting);
+            let has_failed = entry.link().is_none_or(|link| link.role != LinkRole::Unneeded);
             if role == Some(LinkRole::Unneeded) {
                 // We hung up, and may need it again at any moment.
                 entry.state = Connection::Down { retry_at: now };
@@ -293,7 +294,10 @@ impl GuardSet {
             let waits = (role, loss, entry.failures) != (Some(LinkRole::Active), Loss::Other, 0);
             entry.state = Connection::Down { retry_at: now + delay * waits.into() };
             entry.failures += 1;
-            entry.last_loss = Some((loss, now));
+            // A guard that we hung up on is still worth a try before a lower lane.
+            if has_failed || loss == Loss::Full {
+                entry.last_loss = Some((loss, now));
+            }
         }
         self.assign_roles(now);
     }

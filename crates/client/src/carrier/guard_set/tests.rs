@@ -215,3 +215,17 @@ fn a_client_that_finds_every_guard_unfit_tries_its_warm_ones_once_and_stays() {
     }
     assert_eq!(guards.changes, GuardChanges { silent: 2, ..GuardChanges::default() });
 }
+
+#[test]
+fn b1201_a_guard_that_was_only_let_go_still_gets_its_turn_before_a_lower_lane() {
+    let (mut guards, start) = settled();
+    (3..5).for_each(|rank| link(&mut guards, rank, start));
+    assert!(guards.dial(start).is_empty());
+    for rank in 3..5 {
+        assert_eq!(guards.role(&guard(rank)), LinkRole::Unneeded);
+        guards.lost(&guard(rank), Loss::Other, 0.0, start);
+    }
+    (0..3).for_each(|rank| guards.refused(&guard(rank), start));
+    assert!(!guards.should_step_down(start + FIRST_CIRCUITS_TIME));
+    assert!(guards.should_step_down(start + 2 * FIRST_CIRCUITS_TIME));
+}
