@@ -2,6 +2,7 @@
 //!
 //! Points are laid out for every admitted server, and silent ones are skipped during a lookup. So
 //! a raid rebuilds nothing; only admitting or revoking a server does, in that one house.
+//! The exception is a loss of so many large holders that the rest need a lower bound.
 //! A holder has no more points than [`Tenth::bound`], and keeps the first of them if that falls.
 
 use std::{
@@ -35,6 +36,8 @@ const _: () = assert!(2 * SERVERS_MAX <= 1 << OWNER_BITS);
 pub struct Ring {
     circles: [Circle; 3],
     tenth: Tenth,
+    /// The same if no server were silent.
+    tenth_of_admitted: Tenth,
     unbounded: Option<Box<Ring>>,
 }
 
@@ -53,8 +56,8 @@ pub(crate) struct Admitted {
     /// The most points that one of them has here.
     bound: u16,
     points: OnceLock<Points>,
-    /// The same servers under the latest bound, so that those points too are laid out once.
-    bounded: Mutex<Option<Arc<Admitted>>>,
+    /// The same servers under the two latest bounds, so that those points too are laid out once.
+    bounded: Mutex<[Option<Arc<Admitted>>; 2]>,
 }
 
 struct Points {
@@ -67,16 +70,20 @@ struct Points {
 impl Ring {
     pub(crate) fn new(admitted: [Arc<Admitted>; 3], is_present: impl Fn(&Member) -> bool) -> Self {
         let tenth = Tenth::of(admitted.each_ref().map(|it| it.members()));
-        Self::under(tenth, admitted, &is_present)
+        let present = admitted
+            .each_ref()
+            .map(|it| Vec::from_iter(it.members.iter().copied().filter(&is_present)));
+        let tenths = [tenth.among(present.each_ref().map(Vec::as_slice)), tenth];
+        Self::under(tenths, admitted, &is_present)
     }
 
     fn under(
-        tenth: Tenth,
+        [tenth, tenth_of_admitted]: [Tenth; 2],
         mut admitted: [Arc<Admitted>; 3],
         is_present: &dyn Fn(&Member) -> bool,
     ) -> Self {
         let unbounded = tenth.bound.map(|bound| {
-            let whole = Self::under(Tenth::default(), admitted.clone(), is_present);
+            let whole = Self::under(Default::default(), admitted.clone(), is_present);
             for house in HOLDER_HOUSES.map(House::index) {
                 admitted[house] = admitted[house].bounded(bound);
             }
@@ -87,12 +94,21 @@ impl Ring {
             let present_count = present.iter().filter(|present| **present).count();
             Circle { admitted, present, present_count }
         });
-        Self { circles, tenth, unbounded }
+        Self { circles, tenth, tenth_of_admitted, unbounded }
     }
 
     /// The ring as it would be if no server were silent.
     pub fn of_admitted(&self) -> Self {
-        Self::under(self.tenth, House::ALL.map(|it| self.admitted(it).clone()), &|_| true)
+        Self::under([self.tenth_of_admitted; 2], self.houses(), &|_| true)
+    }
+
+    /// The same points, as one server sees them. Only the stewards' word moves the bound.
+    pub(crate) fn with_only(&self, is_present: impl Fn(&Member) -> bool) -> Self {
+        Self::under([self.tenth, self.tenth_of_admitted], self.houses(), &is_present)
+    }
+
+    fn houses(&self) -> [Arc<Admitted>; 3] {
+        House::ALL.map(|it| self.admitted(it).clone())
     }
 
     pub fn tenth(&self) -> Tenth {
@@ -221,11 +237,20 @@ impl PartialEq for Circle {
 
 impl Admitted {
     pub(crate) fn new(network_id: [u8; 32], members: Vec<Member>) -> Self {
-        Self { network_id, members, bound: u16::MAX, points: OnceLock::new(), bounded: None.into() }
+        Self {
+            network_id,
+            members,
+            bound: u16::MAX,
+            points: OnceLock::new(),
+            bounded: Mutex::default(),
+        }
     }
 
     fn bounded(&self, bound: u16) -> Arc<Self> {
-        let mut last = self.bounded.lock();
+        let [last, other] = &mut *self.bounded.lock();
+        if last.as_ref().is_some_and(|it| it.bound != bound) {
+            std::mem::swap(last, other);
+        }
         last.take_if(|it| it.bound != bound);
         let anew = || Arc::new(Self { bound, ..Self::new(self.network_id, self.members.clone()) });
         last.get_or_insert_with(anew).clone()

@@ -1,6 +1,6 @@
 //! Keeps any tenth of the servers from having so much of the ring that its loss destroys files (P3).
 //!
-//! Points follow disks, up to a bound that follows the admitted fleet. All of it is worked out in
+//! Points follow disks, up to a bound that follows the fleet. All of it is worked out in
 //! whole numbers, so that every machine gets the same ring.
 
 use std::cmp::Reverse;
@@ -15,6 +15,8 @@ pub const MILLION: u64 = 1_000_000;
 /// Of a million blocks, how many may have every copy on one tenth of the servers. A stripe outlasts
 /// the loss of eight blocks, so that tenth destroys about one stripe in 10^11.
 pub const EXPOSED_MAX: u64 = 12_500;
+/// Silent servers lower the bound only past this, so that everyday outages move no other blocks.
+const EXPOSED_IN_OUTAGE_MAX: u64 = 2 * EXPOSED_MAX;
 /// A bound has this many significant bits, so that few admissions change it.
 const BOUND_BITS: u32 = 4;
 
@@ -36,11 +38,23 @@ type Rank = (u16, ServerId);
 impl Tenth {
     /// For these admitted servers, by house.
     pub fn of(houses: [&[Member]; 3]) -> Self {
+        Self::default().fitted_to(houses, EXPOSED_MAX)
+    }
+
+    /// For those of them that are present, since repair gathers every copy there. The bound never
+    /// rises, as the others may return.
+    pub fn among(self, present: [&[Member]; 3]) -> Self {
+        let fitted = self.fitted_to(present, EXPOSED_IN_OUTAGE_MAX);
+        if fitted.bound == self.bound { Self { exposed: self.exposed, ..fitted } } else { fitted }
+    }
+
+    /// Lowers the bound, if it leaves more than `tolerated` exposed.
+    fn fitted_to(self, houses: [&[Member]; 3], tolerated: u64) -> Self {
         let holders = HOLDER_HOUSES.map(|it| houses[it.index()]);
         let mut ranks = Vec::from_iter(holders.iter().copied().flatten().map(rank));
         let count = (houses.iter().map(|it| it.len()).sum::<usize>() / 10).min(ranks.len());
         if count < COPIES {
-            return Self::default();
+            return self;
         }
         ranks.sort_unstable_by_key(|it| Reverse(*it));
         let points = holders.map(|house| {
@@ -49,13 +63,14 @@ impl Tenth {
             points
         });
         // Once three quarters of the holders are alike, going lower would only cost room.
-        let (largest, floor) = (ranks[0].0, ranks[ranks.len() * 3 / 4].0);
-        let mut bound = largest;
-        while bound > floor && exposed(&points, count, bound) > EXPOSED_MAX {
+        let floor = ranks[ranks.len() * 3 / 4].0;
+        let largest = ranks[0].0.min(self.bound.unwrap_or(u16::MAX));
+        let (mut bound, is_too_high) = (largest, exposed(&points, count, largest) > tolerated);
+        while is_too_high && bound > floor && exposed(&points, count, bound) > EXPOSED_MAX {
             bound = step_down(bound).max(floor);
         }
         Self {
-            bound: (bound < largest).then_some(bound),
+            bound: (bound < largest).then_some(bound).or(self.bound),
             exposed: exposed(&points, count, bound),
             last: Some(ranks[count - 1]),
             median: ranks[ranks.len() / 2].0,

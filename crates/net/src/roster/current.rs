@@ -81,7 +81,7 @@ impl Roster {
             token_keys: self.token_keys.clone(),
             absent: self.absent.clone(),
             table: self.table.clone(),
-            ring: Ring::new(House::ALL.map(|house| self.ring.admitted(house).clone()), stays),
+            ring: self.ring.with_only(stays),
         }
     }
 

@@ -83,6 +83,29 @@ fn what_0_6_left_on_the_largest_tenth_moves_and_the_stewards_see_when() {
 }
 
 #[test]
+fn b1580_once_most_large_holders_have_died_the_rest_cannot_destroy_a_file() {
+    crate::in_parallel([(36, 9, 3), (72, 18, 6)], |&(servers, large, left)| {
+        World::run(6, async |world| {
+            let plan = ClusterSpec { large: Some((large, 32)), ..uneven(servers, 100) };
+            let cluster = settled(&world, plan).await;
+            let all = all_holders(&cluster);
+            let (last, dying) = all[..large].split_at(left);
+            for pair in dying.chunks(2) {
+                pair.iter().for_each(|it| it.kill());
+                heals_within(&cluster, cluster.plan.grace + 4 * PROMPT).await;
+            }
+            sleep(cluster.plan.grace + 4 * PROMPT).await;
+            assert_in_place(&cluster);
+            let key = cluster.publish(&"memo".into()).await.unwrap();
+            last.iter().for_each(|it| it.kill());
+            let lost = |it| addresses(it).filter(|it| holders(&cluster, it).is_empty()).count();
+            assert!(cluster.seed_stripes.iter().all(|it| lost(*it) <= PARITY_COLUMNS / 2));
+            assert_eq!(cluster.client(Lane::Desk).await.fetch_bytes(&key).await.unwrap(), "memo");
+        });
+    });
+}
+
+#[test]
 fn what_has_no_room_to_move_keeps_its_copies_and_leaves_the_reserve_for_repair() {
     World::run(3, async |world| {
         let cluster = upgraded_with(80, Cluster::start(&world, uneven(90, 40)));
