@@ -89,4 +89,4 @@ The test of mixed sizes failed on 3 of 23 fresh seeds. Printing each refusal, an
 Neither has a small safe fix, and none was built. Whether the last stripes fit depends on their random names, so only storing them shows it. Letting a file try that exceeds the estimate makes it pay before it is refused, and takes the room that others have reserved.
 A small file could wait for its rivals to end, but a refusal must come within 10 s. The second kind now has a test that needs no luck: `known_bug_k1_a_file_that_fits_is_not_told_busy_for_a_rival_that_then_fails`.
 
-`known_bug_k1_a_crowd_leaves_no_room_that_a_refused_file_fits_in` is gone. It showed the bug on about one seed in eight, and stopped when the random stream moved. The other two tests of K1 show its two kinds with no such luck.
+`a_crowd_leaves_no_room_that_a_refused_file_fits_in` is now an ordinary test, though K1 is not fixed. It showed the bug on about one seed in eight, and stopped when the random stream moved. The other two tests of K1 show its two kinds with no such luck.

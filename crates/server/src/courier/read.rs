@@ -1,6 +1,6 @@
 //! Reads for clients: the XOR of a stack's blocks, through the cache.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
@@ -60,16 +60,15 @@ impl Reader {
     }
 
     async fn block(&self, address: BlockAddress) -> Result<Bytes, Refusal> {
-        let mut search = Search::new(&self.gatherer, Some(&self.cache), address);
-        let block = match search.first().await {
-            Some(block) => block,
-            // Boxed, so that the usual read does not carry the state of the rare one.
-            None => {
-                let recovery = self.recover(address, search).boxed();
-                self.gatherer.see_through(&self.cache, address.stripe, recovery).await?
+        let read = pin!(async {
+            let mut search = Search::new(&self.gatherer, Some(&self.cache), address);
+            match search.first().await {
+                Some(block) => Ok(block),
+                // Boxed, so that the usual read does not carry the state of the rare one.
+                None => self.recover(address, search).boxed().await,
             }
-        };
-        Ok(block.into_inner().data)
+        });
+        Ok(self.gatherer.see_through(&self.cache, address, read).await?.into_inner().data)
     }
 
     /// Tries the first fallbacks, then parity, then the deepest fallbacks.

@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use super::{cache::Cache, gather::Gatherer};
+use super::{cache::Cache, gather::Gatherer, search::Search};
 use crate::{
     expiring::Expiring,
     known::columns,
@@ -91,27 +91,35 @@ impl Rescues {
 }
 
 impl Gatherer {
-    /// Runs `recovery`, and rebuilds the stripe if that is dropped half way. A short circuit ends
-    /// before its courier can tell that a search is needed.
+    /// Runs `read`, and goes on with it if it is dropped half way. A short circuit ends before its
+    /// courier can tell that a search is needed.
     pub(super) async fn see_through<T>(
         &self,
         cache: &Arc<Cache>,
-        stripe: StripeName,
-        recovery: impl Future<Output = T>,
+        address: BlockAddress,
+        read: impl Future<Output = T>,
     ) -> T {
-        let ((done, outcome), gatherer, cache) = (oneshot::channel(), self.clone(), cache.clone());
+        let (done, outcome) = oneshot::channel();
         if spares::can_hide(&self.node.directory.current()) {
+            let (gatherer, cache) = (self.clone(), cache.clone());
             self.node.host.spawn(Pool::Work, async move {
-                let stats = &gatherer.stats;
-                if outcome.await.is_err()
-                    && !stats.is_surely_crowded()
-                    && stats.rescues.abandoned.admits(stripe)
-                {
-                    let _ = gatherer.enough(stripe, Some(&cache), Vec::new()).boxed().await;
+                if outcome.await.is_err() {
+                    gatherer.take_up(&cache, address).boxed().await;
                 }
             });
         }
-        recovery.inspect(|_| _ = done.send(())).await
+        read.inspect(|_| _ = done.send(())).await
+    }
+
+    /// Most reads that are dropped would have succeeded. Those must not use up the ration.
+    async fn take_up(&self, cache: &Arc<Cache>, address: BlockAddress) {
+        if !cache.will_have(address).await
+            && !self.stats.is_surely_crowded()
+            && Search::new(self, Some(cache), address).first().await.is_none()
+            && self.stats.rescues.abandoned.admits(address.stripe)
+        {
+            let _ = self.enough(address.stripe, Some(cache), Vec::new()).await;
+        }
     }
 
     /// Starts or joins the search for the columns that `found` lacks, unless too many are running.

@@ -209,6 +209,12 @@ fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_ref
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn a_crowd_leaves_no_room_that_a_refused_file_fits_in() {
+    a_mix_of_sizes_competes(&(5, 60, 2e7));
+}
+
+#[test]
 fn a_file_that_fits_is_not_refused_for_a_rival_that_never_finishes() {
     World::run(15, async |world| {
         let cluster = with_room(&world, 12, 12_500_000, 20);

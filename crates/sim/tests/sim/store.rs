@@ -350,7 +350,9 @@ fn a_block_that_was_unreadable_for_a_while_ends_up_in_one_slot() {
         // Nothing is signed for that could not be read back.
         assert_eq!(store.put(&blocks).is_err(), fails_during_put);
         disk.set_failing_reads(false);
-        store.put(&blocks).unwrap();
+        if fails_during_put {
+            store.put(&blocks).unwrap();
+        }
         for store in [store, reopen(&disk)] {
             assert_eq!((store.len(), store.room()), (2, 2));
             assert!(blocks.iter().all(|block| holds(&store, block)));

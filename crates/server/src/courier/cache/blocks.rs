@@ -8,7 +8,7 @@ use futures::{
 };
 use lru::LruCache;
 use parking_lot::Mutex;
-use shelf_format::{BLOCK_BYTES, BlockAddress, CheckedBlock};
+use shelf_format::{BLOCK_BYTES, BlockAddress, CheckedBlock, signing::PublicKey};
 use shelf_net::{
     host::{Host, Pool},
     identity::ServerId,
@@ -91,6 +91,11 @@ impl Blocks {
         drop(state);
         self.host.spawn(Pool::Work, coming.clone().map(drop));
         Lookup::Miss(coming)
+    }
+
+    pub fn loads_of(&self, address: BlockAddress) -> Vec<Coming> {
+        let [first, last] = [0, u8::MAX].map(|byte| (address, ServerId(PublicKey([byte; 32]))));
+        self.state.lock().loading.range(first..=last).map(|(_, it)| it.clone()).collect()
     }
 
     pub fn put(&self, block: CheckedBlock) {

@@ -8,8 +8,9 @@ mod blocks;
 mod lag;
 mod warm;
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock};
 use shelf_net::{
@@ -105,6 +106,12 @@ impl Cache {
             from.node.spare_reads.note_reply(is_late);
         }
         loaded
+    }
+
+    /// Whether the block is here, or a load that has begun brings it.
+    pub async fn will_have(&self, address: BlockAddress) -> bool {
+        let loads = FuturesUnordered::from_iter(self.blocks.loads_of(address));
+        self.blocks.get(&address).is_some() || loads.any(|it| ready(it.is_ok())).await
     }
 
     /// The block at `address`, from enough of its siblings. Readers share the decoding.

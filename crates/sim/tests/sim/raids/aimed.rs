@@ -110,12 +110,14 @@ fn is_within_reach(seed: u64, is_cut_at_the_fallbacks: bool) -> bool {
 
 #[test]
 fn a_read_that_is_cut_short_still_brings_the_block_within_reach_of_other_couriers() {
-    assert_eq!(crate::in_parallel([2, 3, 5], |seed| is_within_reach(*seed, true)), [true; 3]);
+    assert_eq!(crate::in_parallel([1, 2, 3, 4, 5], |seed| is_within_reach(*seed, true)), [true; 5]);
 }
 
 /// A courier that has measured no round trip may still be waiting for the three holders.
 #[test]
-#[should_panic(expected = "B1200:")]
-fn known_bug_b1200_so_does_a_couriers_very_first_read() {
-    assert!((1..=8).rev().all(|seed| is_within_reach(seed, false)), "B1200: no search began");
+fn b1200_so_does_a_couriers_very_first_read() {
+    assert_eq!(
+        crate::in_parallel([1, 2, 3, 4, 5, 6, 7, 8], |seed| is_within_reach(*seed, false)),
+        [true; 8]
+    );
 }
