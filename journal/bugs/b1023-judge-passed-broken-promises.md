@@ -25,7 +25,7 @@ The page said that a thief may spend again after servers were merely away (W23).
 
 **B1442, found on the way.** R23 reported a `pocket` start with no visit, while its link ran at 20 kB/s for six minutes. The judge knew such a visit only by its opening, at over 40 kB/s, and the first look came 21 s late. It now also takes 15 s in a row above 15 kB/s. That may be the unexplained miss of the check of 0.6, whose record was not looked at.
 
-**What it found.** B1020 six times in one run before its fix, and never after. B890. B1440: after each post with copies, a feed pays again for room that it has had. B1441: a refused correction's error holds a title.
+**What it found.** B1020 six times in one run before its fix, and never after. B890. B1440: after each post with copies, a feed pays again for room that it has had. B1441: a refused correction's error holds a title. B1443: after the fix that keeps a visitor to its guard, it stayed with a slowed one until its fetch failed. That took a raid of over 60 s.
 
 **Left.** Raids are random, so they seldom take one visitor's three middles (B1021). A `pocket` visit is held to 600 s, not to its own 400.
 
