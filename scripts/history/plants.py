@@ -171,7 +171,7 @@ def a_repeat_prints_another_number(run: Timeline) -> None:
 @breaks("R19")
 def a_post_reaches_nobody(run: Timeline) -> None:
     # A later one might not be overdue when its followers stop.
-    title = [it["title"] for it in run.events["post"] if it["number"]].pop(0)
+    title = next(it["title"] for it in run.events["post"] if it["number"])
     for it in run.events["stories"]:
         it["entries"] = [entry for entry in it["entries"] if entry["title"] != title]
 
