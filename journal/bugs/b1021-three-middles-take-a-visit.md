@@ -1,16 +1,15 @@
-# B1021: three dead middles take a whole visit
+# B1021: three dead middles take a whole visit (open)
 
 **Found by** a model tester: with 3 of 60 servers down, 6 MB took 194 s.
 
 **Cause.** A guard and a day fix three middles, and only silent ushers led to another guard.
 
-**Fix.** When no leg has had a middle for 3 s, and each middle has failed after that for another reason than room, the visit takes the same detour as for ushers. The same fetch took 13 s.
+**Tried, and taken out.** The visit took the same detour as for ushers, once each of its middles had failed after 3 s with no leg. The same fetch then took 13 to 15 s. But R8 says that no middle's refusal changes a visit's link.
 
-| Option | Cost |
+| Option | Why not |
 |---|---|
-| Six middles | A guard that breaks legs finds one of a spying tenth 47% of the time, not 27% (R9) |
-| **The detour** | Three middles together, 1 in 1,000 for that tenth, can show a visitor to its next guard. R8 now says so |
+| That detour | Three middles together, 1 in 1,000 for a spying tenth, could show a visitor to its next guard (R8) |
+| Six middles | A guard that breaks legs would find one of that tenth 47% of the time, not 27% (R9). Calculated |
+| Replace a middle on the stewards' word | That is today's rule, and takes a grace period. A quicker list of suspects was not tried |
 
-Nine dead middles can still take a visit.
-
-**Test.** See `visits::one_guard::b1021_…`.
+**Test.** See `visits::one_guard::known_bug_b1021_…`.

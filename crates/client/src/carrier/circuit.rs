@@ -132,11 +132,6 @@ impl Circuit {
         }
     }
 
-    /// Whether its middle has answered.
-    pub fn has_middle(&self) -> bool {
-        self.leg.is_built()
-    }
-
     /// Whether it could run, and get a tail on the next beat.
     pub fn is_built(&self) -> bool {
         self.leg.is_built() && self.running.is_none() && !self.pulse.is_stalled

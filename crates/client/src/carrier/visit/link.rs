@@ -1,6 +1,6 @@
 //! The client's end of a visit's link. Its running legs share a middle, and all their tails are brief.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
     host::Stream,
@@ -10,7 +10,6 @@ use shelf_net::{
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
         schedule::{Mode, Schedule},
     },
-    roster::House,
     time::Instant,
 };
 
@@ -60,8 +59,6 @@ pub struct VisitLink {
     ushers: Ushers,
     /// For how long, in the guard's batches, new legs have had no answer and no other leg a cell.
     unanswered_for: Option<Duration>,
-    /// When it last had a leg that a middle had answered, or else when it opened.
-    had_middle_at: Instant,
     /// How long the guard took to grant it.
     round_trip: Duration,
 }
@@ -96,7 +93,6 @@ impl VisitLink {
             unjudged_bytes: 0,
             ushers,
             unanswered_for: None,
-            had_middle_at: now,
             round_trip,
         }
     }
@@ -176,23 +172,11 @@ impl VisitLink {
                 || failed >= self.legs.slots.iter().count().min(PATHS_PER_GUARD))
     }
 
-    /// Whether to look for paths behind another guard. No courier can cause that (R8).
-    pub fn leads_nowhere(&self) -> bool {
+    /// Whether to look for ushers behind another guard. No middle or courier can cause that (R8).
+    pub fn lacks_ushers(&self) -> bool {
         let longest = self.lane.shape().round_trip_max();
         let longest = longest + 2 * self.round_trip.saturating_sub(LINK_ROUND_TRIP);
-        self.ushers != Ushers::Awaited
-            && (self.unanswered_for > Some(longest)
-                || self.have_middles_failed_since(self.had_middle_at + longest))
-    }
-
-    /// Whether each of its middles has, for another reason than room, and the network has others.
-    fn have_middles_failed_since(&self, moment: Instant) -> bool {
-        let slots = || self.legs.slots.iter();
-        let failed = slots().filter(|it| it.failed_at > Some(moment) && it.full_until < moment);
-        let failed = BTreeSet::from_iter(failed.map(|it| it.path.middle));
-        !failed.is_empty()
-            && slots().all(|it| failed.contains(&it.path.middle))
-            && self.shared.directory.current().house(House::Middle).len() > failed.len()
+        self.ushers != Ushers::Awaited && self.unanswered_for > Some(longest)
     }
 
     /// Ages the legs by the guard's batches that have come, so that none is blamed for the
@@ -228,10 +212,7 @@ impl Endpoint for VisitLink {
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         self.line.tick();
-        if self.legs.count(Circuit::has_middle) > 0 {
-            self.had_middle_at = now;
-        }
-        if self.line.is_too_slow() || self.leads_nowhere() {
+        if self.line.is_too_slow() || self.lacks_ushers() {
             return Err(LinkError::Unused);
         }
         if silence >= DEAD_AFTER {

@@ -40,7 +40,7 @@ const BREAKS_MAX: u32 = 3;
 /// A running client begins another visit after so many grace periods without a link.
 const ABSENCE_GRACES: u32 = 2;
 
-/// A visit tries so many other guards if its own reaches no usher or no middle.
+/// A visit tries so many other guards if its own reaches no usher.
 const DETOURS_MAX: usize = 2;
 
 /// A visit that a guard has granted, and that is running now.
@@ -84,7 +84,7 @@ struct Visit<'a> {
 /// Why a link ended without breaking.
 enum End {
     StepDown,
-    NoPath,
+    NoUsher,
 }
 
 /// Goes on while the machine sleeps, which timers do not.
@@ -249,10 +249,10 @@ impl<'a> Visit<'a> {
         let (mut breaks, mut via, mut ushers) = (0, guard, Ushers::Expected);
         while let Some(step) = self.step().filter(|_| breaks < BREAKS_MAX) {
             let end = self.link(via, step.lane, ushers).await;
-            match end.or_else(|error| if via == guard { Err(error) } else { Ok(End::NoPath) }) {
+            match end.or_else(|error| if via == guard { Err(error) } else { Ok(End::NoUsher) }) {
                 Ok(End::StepDown) => {}
-                // Each guard has other ushers and middles. The steady circuits have no usher.
-                Ok(End::NoPath) => {
+                // Each guard has other ushers. The steady circuits have none.
+                Ok(End::NoUsher) => {
                     (via, ushers) =
                         detours.next().map_or((guard, Ushers::Awaited), |it| (it, Ushers::Sought));
                     self.shared.await_visit(step.lane);
@@ -317,7 +317,7 @@ impl<'a> Visit<'a> {
         self.lane = match error {
             // The step is over, or the guard needs the room, or the line is too slow.
             None | Some(LinkError::Refused) => lane.lower(),
-            Some(LinkError::Unused) if end.leads_nowhere() => return Ok(End::NoPath),
+            Some(LinkError::Unused) if end.lacks_ushers() => return Ok(End::NoUsher),
             Some(LinkError::Unused) => end.lane_that_fits(),
             Some(error) => return Err(error),
         };

@@ -141,25 +141,28 @@ fn known_bug_b843_a_pause_of_its_line_shows_a_visitor_to_no_other_guard() {
 
 #[test]
 fn b1166_middles_that_restart_do_not_clog_a_pocket_visit() {
-    World::run(7, async |world| {
-        let cluster = start(&world);
-        let client = visit(&cluster, Lane::Pocket).await;
-        sleep(MARK).await;
-        let me = client.machine.id();
-        let sent = world.record(move |it| it.from == me);
-        for middle in cluster.house(House::Middle) {
-            middle.restart();
-            sleep(seconds(2.0)).await;
-        }
-        sleep(16 * MARK).await;
-        assert_eq!(BTreeSet::from_iter(sent.take().iter().map(|it| it.connection)).len(), 2);
-        assert!(client.carrier().visit_for_fetches().is_some());
+    crate::in_parallel(0..4, |seed| {
+        World::run(*seed, async |world| {
+            let cluster = start(&world);
+            let client = visit(&cluster, Lane::Pocket).await;
+            sleep(MARK).await;
+            let me = client.machine.id();
+            let asked = world.record(move |it| it.from == me && it.visit_asked().is_some());
+            for _ in 0..=*seed {
+                cluster.house(House::Middle).for_each(|it| it.restart());
+                sleep(MARK).await;
+            }
+            sleep(14 * MARK).await;
+            assert_eq!(asked.take().len(), 0, "{seed}: its link opened again");
+            assert!(client.carrier().visit_circuits().len() >= 2, "{seed}");
+        })
     });
 }
 
 #[test]
-fn b1021_a_visit_outlasts_its_three_middles() {
-    crate::in_parallel([true, false], |is_killed| {
+#[should_panic(expected = "B1021:")]
+fn known_bug_b1021_a_visit_outlasts_its_three_middles() {
+    let waits = crate::in_parallel([true, false], |is_killed| {
         World::run(8, async |world| {
             let cluster = start(&world);
             let document = Document::publish(&cluster, MIB).await;
@@ -172,10 +175,11 @@ fn b1021_a_visit_outlasts_its_three_middles() {
                 if *is_killed { middle.kill() } else { middle.pause() }
             }
             let wait = document.wait(&client).await;
-            assert!(wait < seconds(22.0), "{wait:?}, where the steady lane takes 32 s");
             assert_eq!(guard_of(&client), guard);
+            wait
         })
     });
+    assert!(waits.iter().all(|it| *it < seconds(22.0)), "B1021: the steady lane took {waits:?}");
 }
 
 #[test]
