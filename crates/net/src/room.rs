@@ -75,9 +75,12 @@ struct HouseRoom {
 }
 
 impl Slots {
+    /// From a holder that retires or cannot write. No other has more free slots than usable ones.
+    pub const CLOSED: Self = Self { free: 1, usable: 0 };
+
     /// The same, as if nothing were being uploaded.
     pub fn without_uploads(self) -> Self {
-        Self { free: self.usable, ..self }
+        if self == Self::CLOSED { self } else { Self { free: self.usable, ..self } }
     }
 }
 
@@ -98,12 +101,14 @@ impl Vacancy {
     /// Scales the answers of some holders to the whole ring.
     pub fn of(roster: &Roster, answers: &[(Member, Slots)]) -> Self {
         let points = holders(roster).map(|it| u64::from(on_ring(roster, it).points)).sum();
-        let answers = &Vec::from_iter(answers.iter().map(|it| (on_ring(roster, &it.0), it.1)));
+        let all = &Vec::from_iter(answers.iter().map(|it| (on_ring(roster, &it.0), it.1)));
+        // A closed holder adds no room, but does not show that the ring is filling.
+        let answers = &Vec::from_iter(all.iter().copied().filter(|it| it.1 != Slots::CLOSED));
         let houses = HouseRoom::all(roster, answers);
         let fitting = |count: fn(&Slots) -> u64| {
             let limits = houses.iter().map(|house| house.stripes(count));
             let limits = limits.chain([stripes_well_placed(roster, answers, points, count)]);
-            limits.fold(stripes(roster, answers, count), u32::min)
+            limits.fold(stripes(roster, all, count), u32::min)
         };
         let (usable, free) = (fitting(|it| it.usable), fitting(|it| it.free.min(it.usable)));
         let is_tight = 4 * full(answers) > answers.len()

@@ -45,11 +45,21 @@ impl Ahead {
         settings.capacity = self.capacity.map(|it| it.1).or(settings.capacity);
     }
 
-    /// Saves it, and tells the volunteer.
-    pub fn announce(&self, folder: &Folder) -> Result<()> {
+    /// Drops what `settings` have overtaken, or going back to the old value would revive it.
+    pub fn settle(folder: &Folder, settings: &Settings) -> Result<()> {
+        Self::new(folder, settings, None, None).save(folder)
+    }
+
+    fn save(&self, folder: &Folder) -> Result<()> {
         if *self != Self::read(folder) {
             files::write_secret(&folder.file(AHEAD), serde_json::to_vec(&(VERSION, self))?)?;
         }
+        Ok(())
+    }
+
+    /// Saves it, and tells the volunteer.
+    pub fn announce(&self, folder: &Folder) -> Result<()> {
+        self.save(folder)?;
         if let Some((old, new)) = self.address {
             eprintln!("Asking to move to {new}. To withdraw that, give --address {old}.");
         }

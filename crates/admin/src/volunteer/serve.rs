@@ -41,6 +41,9 @@ pub fn run(folder: &Folder) -> Result<()> {
     let _claim = unless_unwritable(process::PidFile::claim(folder.path()))?;
     unless_unwritable(logging::use_file(&folder.log_path(), settings.log_level))?;
     files::remove_drafts(folder.path());
+    if let Err(error) = super::ahead::Ahead::settle(folder, &settings) {
+        log::warn!("a finished request to the stewards is still noted: {error:#}");
+    }
     shelf_format::forgo_large_tables();
     let identity = Arc::new(folder.identity()?);
     let directory = folder.directory(&settings)?;

@@ -233,6 +233,15 @@ fn what_was_asked_for_ahead_stays_in_later_requests_until_it_is_withdrawn() {
     assert_eq!(asked("apply --capacity 9000000"), [true, true]);
     assert_eq!(asked("apply --zone heron"), [true, true]);
     assert_eq!(asked(&format!("apply --address {}", volunteer.address)), [false, true]);
+
+    // B1581. It is started with the new capacity, and later goes back. With no store, that start ends.
+    let old = Folder::new(volunteer.file("")).settings().unwrap().capacity.unwrap();
+    volunteer.set_capacity(9_000_000);
+    fs::rename(volunteer.file("blocks"), volunteer.file("aside")).unwrap();
+    volunteer.fails("run", "blocks");
+    fs::rename(volunteer.file("aside"), volunteer.file("blocks")).unwrap();
+    volunteer.set_capacity(old);
+    assert_eq!(asked("apply"), [false, false]);
 }
 
 #[test]

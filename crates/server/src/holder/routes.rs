@@ -52,9 +52,9 @@ impl Holder {
         router
             .route::<AskToWriteBack>(move |peer, call| ready(holder.allow_write_back(peer, call)));
         let holder = self.clone();
-        router.route_unless_busy::<Spare, _>(move |_, Spare| ready(holder.spare()));
+        router.route::<Spare>(move |_, Spare| ready(holder.spare()));
         let holder = self.clone();
-        router.route_unless_busy::<SignedSpare, _>(move |_, call| ready(holder.signed_spare(call)));
+        router.route::<SignedSpare>(move |_, call| ready(holder.signed_spare(call)));
         let holder = self.clone();
         router.route::<ReserveRoom>(move |_, call| ready(holder.reserve_room(call)));
         let holder = self.clone();
@@ -197,22 +197,22 @@ impl Holder {
             && self.write_backs.lock().grant(peer, position)
     }
 
-    /// A holder that retires or cannot write is not full, and says nothing.
-    fn spare(&self) -> Result<Slots, Busy> {
-        self.takes_writes().then_some(()).ok_or(Busy)?;
+    fn spare(&self) -> Slots {
+        if !self.takes_writes() {
+            return Slots::CLOSED;
+        }
         let round = |slots: usize| {
             let dropped = (usize::BITS - slots.leading_zeros()).saturating_sub(ROOM_BITS);
             (slots >> dropped << dropped) as u64
         };
         let usable = self.room(Space::Open);
         let free = usable.saturating_sub(self.unsaved.lock().under_way(Instant::now()));
-        Ok(Slots { free: round(free), usable: round(usable) })
+        Slots { free: round(free), usable: round(usable) }
     }
 
-    fn signed_spare(&self, SignedSpare(nonce): SignedSpare) -> Result<[SignedSlots; 2], Busy> {
-        let slots = self.spare()?;
-        let sign = |it| SignedSlots::new(&self.node.identity, it, &nonce);
-        Ok([slots.without_uploads(), slots].map(sign))
+    fn signed_spare(&self, SignedSpare(nonce): SignedSpare) -> [SignedSlots; 2] {
+        let slots = self.spare();
+        [slots.without_uploads(), slots].map(|it| SignedSlots::new(&self.node.identity, it, &nonce))
     }
 
     fn reserve_room(

@@ -321,6 +321,20 @@ fn a_network_with_room_is_not_called_full_while_many_holders_retire() {
     });
 }
 
+/// B1582. Or a publish would pay, and only then hear "full".
+#[test]
+fn retiring_holders_are_not_credited_with_room() {
+    World::run(19, async |world| {
+        let cluster = with_room(&world, 12, 40 * MB, 20);
+        let before = measure(&cluster).await.usable;
+        let holders = cluster.servers.iter().filter(|it| it.member.house != House::Guard);
+        holders.take(2).for_each(|it| _ = it.with(|server| server.retire()));
+        let after = measure(&cluster).await.usable;
+        // A courier does not wait for the last answers, so it may hear only one of the two.
+        assert!(after > before / 2 && after <= before * 7 / 8, "{after} of {before}");
+    });
+}
+
 /// B580. A courier may leave out the holders that are slow, or that it chooses to.
 #[test]
 fn an_operator_that_is_not_heard_is_not_taken_for_full() {
