@@ -17,6 +17,16 @@
 - A second correction must name the first, and not the original.
 - A post reads up to 1,000 entries in place of 20. By calculation that is 50 pages or more in place of one or two, once for the preview and once for the post. Its time was not measured.
 
+## Labels and doubt
+
+A tester then found four bugs in feeds that the checker never makes: B1540 and B1542 to B1544. `versions` mixed places, entries and stories in one pass. It now settles which places are one entry, then which entries are one story, and then each story's current version. Three property tests each try 1,000 tangled feeds.
+
+| For two entries with one number, title and key | Finding |
+|---|---|
+| Make every mark cover what is corrected | Stored marks and 0.6's followers would no longer fit |
+| Take them for one entry | It joins two stories, and correcting one withdraws the other |
+| **A second mark, for those entries only** | Chosen. No format changes |
+
 ## The checker
 
 `feeds::desks` runs the real clients and servers. Two desks post, correct, repeat any earlier command and close, while holders' notices are swapped between two sets of disks and couriers deny pages. A kept and a new follower visit for 1 to 64 s.

@@ -163,7 +163,7 @@ fn view(Row { story, earlier, correction, .. }: &Row, room: &Room) -> Value {
     let (fingerprint, file) = (story.address.fingerprint(), HEXLOWER.encode(&file));
     json!({
         // A forked feed has two stories under one number.
-        "id": format!("{fingerprint} {} {file} {}", story.number, story.title),
+        "id": format!("{fingerprint} {} {file} {}", story.label(), story.title),
         "feed": printable(&story.feed), "fingerprint": fingerprint, "keys": keys(story),
         "number": story.number, "title": printable(&story.title), "size": story.size,
         "edition": story.edition, "replaces": story.replaces,

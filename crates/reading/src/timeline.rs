@@ -162,6 +162,22 @@ mod tests {
         assert!(rows(&stories)[0].matches(&Words::of("title1")));
     }
 
+    /// B1542.
+    #[test]
+    fn a_correction_of_a_shared_number_hides_no_earlier_version() {
+        let forked = feed(1, &[(1, None), (2, Some(1)), (2, None), (3, Some(2))]);
+        assert_eq!(numbers(&forked), [vec![3, 2, 2, 1], vec![2], vec![2]]);
+    }
+
+    /// Version 0.6 and forks leave such feeds.
+    #[test]
+    fn the_first_of_two_corrections_of_one_entry_is_shown_as_corrected_by_the_second() {
+        let stories = feed(1, &[(1, None), (2, Some(1)), (3, Some(1))]);
+        let [row] = &rows(&stories)[..] else { panic!("it is one story") };
+        let by = |it| Row::of_version(it, Some(row.story)).correction.map(|it| it.number);
+        assert_eq!(Vec::from_iter(row.versions().map(by)), [None, Some(3), Some(3)]);
+    }
+
     /// B1048.
     #[test]
     fn stories_that_share_a_number_keep_their_own_rows() {

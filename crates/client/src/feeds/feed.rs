@@ -384,7 +384,7 @@ impl Feed {
         entries.next().is_some_and(|first| entries.any(|it| !it.is_like(first)))
     }
 
-    fn versions(&self, number: u64) -> impl Iterator<Item = (&Place, &Item)> {
+    pub(super) fn versions(&self, number: u64) -> impl Iterator<Item = (&Place, &Item)> {
         self.items.range((number, 0)..=(number, u8::MAX))
     }
 

@@ -167,7 +167,7 @@ impl Library {
     pub(super) fn mark_listed(&mut self, EntryId(address, number, mark): EntryId) {
         let Some(feed) = self.feeds.get_mut(&address) else { return };
         for (_, item) in feed.items.range_mut((number, 0)..=(number, u8::MAX)) {
-            item.is_listed |= item.entry.mark() == mark;
+            item.is_listed |= super::Label { number, mark: Some(mark) }.fits(number, &item.entry);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use shelf_format::{
     FileKey,
-    feed::{Version, versions},
+    feed::{Label, Version, versions},
 };
 
 use super::{
@@ -36,6 +36,8 @@ impl Feed {
             }
             let version: Option<Version> =
                 standing.binary_search(&place).ok().map(|at| versions[at]);
+            let label =
+                Label::among(number, &items[0].entry, self.versions(number).map(|it| &it.1.entry));
             key.is_none_or(|key| keys.contains(key)).then(|| Story {
                 feed: self.name.clone().unwrap_or_default(),
                 address: self.address.clone(),
@@ -59,7 +61,7 @@ impl Feed {
                     .map(|at| all[standing[at]].number),
                 disowned: is_disowned,
                 forked: self.is_shared(number),
-                mark: item.entry.mark(),
+                mark: label.mark.unwrap_or_else(|| item.entry.mark()),
                 place,
                 current: version.map_or(place, |it| standing[it.current]),
             })

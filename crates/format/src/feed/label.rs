@@ -23,9 +23,19 @@ pub struct Label {
 pub struct LabelError;
 
 impl Label {
+    /// The plainest one that tells `entry` from the others among `all` that have its `number`.
+    pub fn among<'a>(number: u64, entry: &Entry, all: impl Iterator<Item = &'a Entry>) -> Self {
+        let mut others = all.filter(|it| !it.is_like(entry)).peekable();
+        let is_twin = |it: &Entry| it.title == entry.title && it.keys[0] == entry.keys[0];
+        let is_shared = others.peek().is_some();
+        let mark = || if others.any(is_twin) { entry.full_mark() } else { entry.mark() };
+        Self { number, mark: is_shared.then(mark) }
+    }
+
     /// Whether it can mean `entry`, which has `number`.
     pub fn fits(&self, number: u64, entry: &Entry) -> bool {
-        self.number == number && self.mark.is_none_or(|it| it == entry.mark())
+        self.number == number
+            && self.mark.is_none_or(|it| it == entry.mark() || it == entry.full_mark())
     }
 
     /// Whether both can mean one entry.

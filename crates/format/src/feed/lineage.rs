@@ -55,6 +55,13 @@ impl Lineage {
         this
     }
 
+    /// For a closing. One that names nothing holds for any state, so zeros stand for an empty feed.
+    pub(super) fn only_after(seen: &[Notice]) -> Self {
+        let mut this = Self::after(seen);
+        this.recent.extend(seen.is_empty().then(Name::default));
+        this
+    }
+
     fn names(&self, notice: &Notice) -> bool {
         let name = notice.name();
         self.recent.contains(&name) || self.older.contains(&name)

@@ -126,7 +126,7 @@ impl FeedSecret {
 
     /// Makes `closing` one that seats refuse if the feed has a post that is not among `seen`.
     pub fn only_after(&self, seen: &[Notice], closing: Notice) -> Notice {
-        let form = Form::Second { lineage: Lineage::after(seen), headlines: Bytes::new() };
+        let form = Form::Second { lineage: Lineage::only_after(seen), headlines: Bytes::new() };
         self.signed(Notice { form, ..closing })
     }
 

@@ -257,6 +257,13 @@ impl Entry {
         *hash.first_chunk().expect("a hash has 32 bytes")
     }
 
+    /// Tells it even from one with the same number, title and key, which corrects another entry.
+    pub(super) fn full_mark(&self) -> Mark {
+        let hash =
+            hashing::Label::EntryMark.hash(&[&encode(&(self.mark(), self.size, self.corrected()))]);
+        *hash.first_chunk().expect("a hash has 32 bytes")
+    }
+
     pub(super) fn date(&mut self, edition: u64) {
         self.edition = if self.edition == 0 { edition } else { self.edition };
     }

@@ -2,7 +2,8 @@
 //!
 //! An entry is known by its title, its first key and the entry that it corrects. Its number is only
 //! a label: a fork can give two entries one number, or one entry two. A story is an entry, its
-//! corrections and theirs. Of those that nothing corrects, the one of the latest edition is current.
+//! corrections and theirs. Of those that nothing corrects, the one that was first posted last is
+//! current. So a repeat changes nothing.
 
 use std::collections::BTreeMap;
 
@@ -16,77 +17,124 @@ pub struct Version {
     pub label: Label,
     /// Its own latest correction, or else the version that has overtaken it.
     pub replaced_by: Option<usize>,
-    /// The newest version of its story, which may be itself.
+    /// The version that readers are led to, which may be itself. Nothing replaces that one.
     pub current: usize,
-    /// It is replaced only by a correction that does not say which entry of this number it means.
-    pub is_in_doubt: bool,
+    /// Set if `current` may be of another story, since a correction did not say which entry of a
+    /// number it meant. It is the last version that is surely of this story, and can be corrected.
+    pub last_sure: Option<usize>,
 }
 
 /// What an entry corrects.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Target {
-    Nothing,
+    Written(Option<Label>),
     /// By the first place that has it.
     Entry(usize),
-    Missing(Label),
-    Unclear(Label),
+}
+
+/// Which places hold one entry, and which entries make one story. Each goes by its first place.
+struct Relations {
+    /// For each place, its entry.
+    same: Vec<usize>,
+    /// For each entry, its story.
+    story: Vec<usize>,
+    /// Each entry once, with those that it may correct, which come before it.
+    targets: Vec<(usize, Vec<usize>)>,
 }
 
 /// One for each of `entries`, whose numbers never fall.
 pub fn versions(entries: &[(u64, &Entry)]) -> Vec<Version> {
-    let (count, marks) = (entries.len(), Vec::from_iter(entries.iter().map(|it| it.1.mark())));
-    let keep_latest = |slot: &mut Option<usize>, at: usize| {
-        let age = |it: &usize| (entries[*it].1.edition, entries[*it].0, marks[*it]);
-        *slot = slot.iter().copied().chain([at]).max_by_key(age);
-    };
-    let moved = Vec::from_iter((0..count).filter(|at| entries[*at].1.moved_from.is_some()));
-    // So each comes after the one that it corrects.
-    let mut order = Vec::from_iter(0..count);
-    order.sort_by_key(|at| entries[*at].1.moved_from.unwrap_or(u64::MAX).min(entries[*at].0));
-
-    // For each place, the first that has the same entry, and the first that has the same story.
-    let (mut same, mut story) = (vec![0; count], vec![0; count]);
-    let (mut known, mut missing) = (BTreeMap::new(), BTreeMap::new());
-    let (mut corrected_by, mut doubted_by) = (vec![None; count], vec![None; count]);
-    for &at in &order {
-        let entry = entries[at].1;
-        let mut meant = Vec::from_iter(meant_by(entry, entries, &moved).iter().map(|it| same[*it]));
-        meant.sort_unstable();
-        meant.dedup();
-        let target = match (entry.corrected(), &meant[..]) {
-            (None, _) => Target::Nothing,
-            (Some(label), []) => Target::Missing(label),
-            (Some(_), [old]) => Target::Entry(*old),
-            (Some(label), _) => Target::Unclear(label),
-        };
-        let content = [&entry.keys[0].body()[..], entry.title.trim().as_bytes()];
-        same[at] = *known.entry((hashing::Label::EntryMark.hash(&content), target)).or_insert(at);
-        story[at] = match target {
-            Target::Entry(old) => story[old],
-            Target::Missing(label) => *missing.entry(label).or_insert(at),
-            Target::Nothing | Target::Unclear(_) => same[at],
-        };
-        let by = if meant.len() == 1 { &mut corrected_by } else { &mut doubted_by };
-        meant.iter().for_each(|old| keep_latest(&mut by[*old], at));
+    let (count, Relations { same, story, targets }) = (entries.len(), Relations::of(entries));
+    let mut by_age = Vec::from_iter(0..count);
+    by_age.sort_by_cached_key(|at| {
+        let (number, entry) = entries[*at];
+        (entry.edition, number, entry.mark(), entry.full_mark())
+    });
+    // An entry is as old as its first appearance, and is shown at its last.
+    let (mut rank, mut shown) = (vec![usize::MAX; count], vec![0; count]);
+    for (age, at) in by_age.into_iter().enumerate() {
+        (rank[same[at]], shown[same[at]]) = (rank[same[at]].min(age), at);
     }
-    let mut newest = vec![None; count];
-    for at in (0..count).filter(|at| corrected_by[same[*at]].is_none()) {
-        keep_latest(&mut newest[story[at]], at);
+    let keep_latest = |slot: &mut Option<usize>, entry: usize| {
+        *slot = slot.iter().copied().chain([entry]).max_by_key(|it| rank[*it]);
+    };
+
+    // Backwards, so that all that corrects an entry is settled before it.
+    let [mut corrected_by, mut doubted_by, mut newest] = [(); 3].map(|()| vec![None; count]);
+    let mut current = vec![0; count];
+    for &(entry, ref meant) in targets.iter().rev() {
+        for &old in meant {
+            let by = if story[old] == story[entry] { &mut corrected_by } else { &mut doubted_by };
+            keep_latest(&mut by[old], entry);
+        }
+        if corrected_by[entry].is_none() {
+            keep_latest(&mut newest[story[entry]], entry);
+        }
+        if let Some(own) = newest[entry] {
+            current[entry] = doubted_by[own].map_or(own, |by| current[story[by]]);
+        }
     }
 
     let version = |at: usize| {
-        let ((number, entry), own) = (entries[at], newest[story[at]].unwrap_or(at));
-        let sure = corrected_by[same[at]].or((same[own] != same[at]).then_some(own));
-        let unsure = doubted_by[same[at]].filter(|_| sure.is_none());
-        let is_shared = numbered(entries, number).any(|it| !entries[it].1.is_like(entry));
+        let (number, entry) = (entries[at].0, same[at]);
+        let (own, current) = (newest[story[entry]].unwrap_or(entry), current[story[entry]]);
+        let overtaken_by = (own != entry).then_some(own);
+        let rivals = entries[numbered(entries, number)].iter().map(|it| it.1);
         Version {
-            label: Label { number, mark: is_shared.then_some(marks[at]) },
-            replaced_by: sure.or(unsure),
-            current: unsure.and_then(|by| newest[story[by]]).unwrap_or(own),
-            is_in_doubt: unsure.is_some(),
+            label: Label::among(number, entries[at].1, rivals),
+            replaced_by: corrected_by[entry]
+                .or(overtaken_by)
+                .or(doubted_by[entry])
+                .map(|it| shown[it]),
+            current: shown[current],
+            last_sure: (own != current).then(|| overtaken_by.map_or(at, |it| shown[it])),
         }
     };
     (0..count).map(version).collect()
+}
+
+impl Relations {
+    fn of(entries: &[(u64, &Entry)]) -> Self {
+        let count = entries.len();
+        let moved = Vec::from_iter((0..count).filter(|at| entries[*at].1.moved_from.is_some()));
+        // So each comes after the one that it corrects.
+        let mut order = Vec::from_iter(0..count);
+        order.sort_by_key(|at| entries[*at].1.moved_from.unwrap_or(u64::MAX).min(entries[*at].0));
+
+        let (mut same, mut story, mut targets) = (vec![None; count], vec![0; count], Vec::new());
+        let (mut known, mut missing) = (BTreeMap::new(), BTreeMap::new());
+        for at in order {
+            let entry = entries[at].1;
+            let places = meant_by(entry, entries, &moved);
+            let mut meant: Vec<usize> = places.iter().filter_map(|it| same[*it]).collect();
+            meant.sort_unstable();
+            meant.dedup();
+            let content = [&entry.keys[0].body()[..], entry.title.trim().as_bytes()];
+            let content = hashing::Label::EntryMark.hash(&content);
+            // The same words are the same entry, even if a fork has since given them more meanings.
+            let written = Target::Written(entry.corrected());
+            let mut readings =
+                [written].into_iter().chain(meant.iter().map(|it| Target::Entry(*it)));
+            let first = readings.find_map(|it| known.get(&(content, it)).copied()).unwrap_or(at);
+            same[at] = Some(first);
+            known.insert((content, written), first);
+            if first != at {
+                continue;
+            }
+            if let [old] = meant[..] {
+                known.insert((content, Target::Entry(old)), at);
+            }
+            story[at] = match (entry.corrected(), &meant[..]) {
+                (Some(label), []) => *missing.entry(label).or_insert(at),
+                (_, [old, rest @ ..]) if rest.iter().all(|it| story[*it] == story[*old]) => {
+                    story[*old]
+                }
+                _ => at,
+            };
+            targets.push((at, meant));
+        }
+        Self { same: same.into_iter().flatten().collect(), story, targets }
+    }
 }
 
 /// The places of the entries that `correction` may mean.

@@ -141,7 +141,7 @@ impl<'a> Attempts<'a> {
             }
         } else {
             for (entry, old) in entries.iter_mut().zip(self.history.check_new(self.posts)?) {
-                entry.replaced_mark = old.map(Entry::mark).or(entry.replaced_mark);
+                entry.replaced_mark = entry.replaced_mark.or(old.map(Entry::mark));
             }
         }
         // If the newest page cannot be found, the new one only links to it. Otherwise whoever

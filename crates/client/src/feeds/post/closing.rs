@@ -118,13 +118,14 @@ impl Closing {
     ) -> Result<Posted, PostError> {
         let (editions, contents) = (delivery.editions, self.contents(secret).0);
         // A repeat keeps the content of the closing before it, so that the two cannot disagree.
-        let own = |moment| match (editions.next(moment), self.earlier()) {
-            (edition, _) if self.number == 0 => secret.closing(edition, 0, &Pointer::default()),
-            (edition, Some(earlier)) => secret.closing_like(edition, self.number, earlier),
-            (edition, None) => {
-                let closing = secret.closing(edition, self.number, &contents[0]);
-                if self.is_of_all { secret.only_after(&self.seen, closing) } else { closing }
-            }
+        let own = |moment| {
+            let closing = match (editions.next(moment), self.earlier()) {
+                (edition, _) if self.number == 0 => secret.closing(edition, 0, &Pointer::default()),
+                (edition, Some(earlier)) => secret.closing_like(edition, self.number, earlier),
+                (edition, None) => secret.closing(edition, self.number, &contents[0]),
+            };
+            let is_bound = self.is_of_all && self.earlier().is_none();
+            if is_bound { secret.only_after(&self.seen, closing) } else { closing }
         };
         // Seats check this too, but a single one that lags would let the closing in.
         if self.is_of_all && delivery.peek().await?.iter().any(|it| own(0).has_missed(it)) {

@@ -105,6 +105,12 @@ pub enum PostError {
          bring it back, post it as a correction of entry {by}"
     )]
     Corrected { number: u64, by: Label },
+    #[error(
+        "entry {label} is shown as corrected by entry {by}, \"{title}\", which may be of another \
+         story, so nothing was posted. If it is the same story, correct entry {by}. If not, post \
+         this as a correction of entry {own}"
+    )]
+    MaybeCorrected { label: Label, by: Label, title: String, own: Label },
     #[error("the feed is closed. Create a new one")]
     Closed,
     #[error(

@@ -1,7 +1,7 @@
 //! Whether a feed has some posts already, and whether it may take them if not.
 
 use shelf_format::{
-    feed::{Entry, Label},
+    feed::{Entry, Label, Version},
     printable::printable,
 };
 
@@ -28,12 +28,26 @@ impl History {
     pub(super) fn check_standing(&self, places: &[usize]) -> Result<(), PostError> {
         let mut versions = places.iter().map(|at| self.versions[*at]);
         match versions.find(|it| it.replaced_by.is_some() && !places.contains(&it.current)) {
-            Some(old) => Err(PostError::Corrected {
+            Some(old) => Err(self.doubt(old).unwrap_or(PostError::Corrected {
                 number: old.label.number,
                 by: self.versions[old.current].label,
-            }),
+            })),
             None => Ok(()),
         }
+    }
+
+    /// The refusal for `old`, if a correction of its current version could withdraw another story.
+    fn doubt(&self, old: Version) -> Option<PostError> {
+        old.last_sure.map(|own| PostError::MaybeCorrected {
+            label: old.label,
+            by: self.versions[old.current].label,
+            title: self.title(old.current),
+            own: self.versions[own].label,
+        })
+    }
+
+    fn title(&self, at: usize) -> String {
+        printable(&self.entries[at].1.title)
     }
 
     /// Refuses new `posts` unless each is new, and corrects nothing or one current entry. Gives the
@@ -57,22 +71,21 @@ impl History {
     fn current(&self, label: Label) -> Result<Option<&Entry>, PostError> {
         let mut meant =
             Vec::from_iter(self.at(label.number).filter(|(_, it)| label.fits(label.number, it)));
-        meant.sort_by_cached_key(|(_, it)| it.mark());
-        meant.dedup_by_key(|(_, it)| it.mark());
-        let title = |at: usize| printable(&self.entries[at].1.title);
+        meant.sort_by_key(|(at, _)| self.versions[*at].label);
+        meant.dedup_by_key(|(at, _)| self.versions[*at].label);
         match meant[..] {
             [] if (1..=self.gap.unwrap_or(0)).contains(&label.number) => Ok(None),
             [] => Err(PostError::NoSuchEntry(label)),
             [(at, entry)] => match self.versions[at] {
-                old if old.replaced_by.is_none() || old.is_in_doubt => Ok(Some(entry)),
-                old => Err(PostError::Outdated {
+                old if old.replaced_by.is_none() || old.last_sure == Some(at) => Ok(Some(entry)),
+                old => Err(self.doubt(old).unwrap_or(PostError::Outdated {
                     label,
                     newest: self.versions[old.current].label,
-                    title: title(old.current),
-                }),
+                    title: self.title(old.current),
+                })),
             },
             _ => {
-                let choice = |&(at, _): &(usize, _)| (self.versions[at].label, title(at));
+                let choice = |&(at, _): &(usize, _)| (self.versions[at].label, self.title(at));
                 Err(PostError::Shared(meant.iter().map(choice).collect()))
             }
         }

@@ -280,3 +280,24 @@ fn a_closing_disowns_an_entry_that_it_does_not_lead_to() {
         });
     }
 }
+
+/// B1541.
+#[test]
+fn a_closing_that_read_an_empty_feed_fails_once_it_has_a_post() {
+    World::run(11, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let owner = User::reporter(&cluster, Lane::Desk).await;
+        let key = owner.publish(&world, 1000).await;
+        let closing = owner.feeds.prepare_closing(&feed, None).await.unwrap();
+        owner.post(&feed, "First", &key).await;
+        let refused = owner.feeds.close_as(&feed, &closing).await;
+        assert!(matches!(refused, Err(PostError::Changed)), "{refused:?}");
+        // The seats refuse it too.
+        let late = |edition| {
+            Step::Close(feed.only_after(&[], feed.closing(edition, 0, &Pointer::default())))
+        };
+        assert_eq!(ByHand::new(&cluster, &feed).put(late).await, Ok(Outcome::Refused));
+        assert_eq!(owner.feeds.close(&feed, None).await.unwrap().number, 1);
+        assert_eq!(owner.feeds.close(&new_feed(&world, "Empty"), None).await.unwrap().number, 0);
+    });
+}

@@ -209,6 +209,12 @@ fn two_entries_with_one_number_are_each_marked_by_their_own_correction() {
         };
         let numbered = Vec::from_iter([1, 1, 2, 3, 4].into_iter().zip(&entries));
         assert_eq!(replacements(&numbered), [Some(2), Some(4), None, Some(4), None]);
+        // The same correction twice is one entry, which stands under both numbers.
+        let twice = [&numbered[..4], &[(4, &entries[3])]].concat();
+        assert_eq!(replacements(&twice), [Some(2), Some(4), None, None, None]);
+        // B1544.
+        let late = [&numbered[..], &[(5, &entries[3])]].concat();
+        assert_eq!(replacements(&late), [Some(2), Some(4), None, Some(4), None, Some(4)]);
         let again = Entry { replaces: Some(2), ..entry("") };
         let chain = [(1, &entries[0]), (2, &entries[2]), (3, &again)];
         assert_eq!(replacements(&chain), [Some(2), Some(3), None]);

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use shelf_client::feeds::{Post, PostError};
+use shelf_format::feed::{Entry, Link, Page, Pointer};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
@@ -226,5 +227,52 @@ fn a_repeat_of_an_entry_that_stands_corrected_says_so() {
             );
         }
         assert_eq!(reporter.feeds.post(&feed, correct("Noon", 2)).await.unwrap().number, 3);
+    });
+}
+
+/// B1540 and B1543. Entry 2 of each branch has the same text, and entry 3 fits both.
+#[test]
+fn entries_that_differ_only_in_what_they_correct_are_corrected_one_at_a_time() {
+    World::run(6, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        reporter.post(&feed, "Bank", &key).await;
+        let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1000);
+        let of = |number, old, new| Entry {
+            replaces: Some(number),
+            replaced_mark: Some(entry(old).mark()),
+            ..entry(new)
+        };
+        let mut branches = Vec::new();
+        for first in ["Bank", "Army"] {
+            let entries = [entry(first), of(1, first, "Fix"), of(2, "Fix", "Unclear")];
+            let page = Page::after("Lantern", &Pointer::default(), None, &entries).encode();
+            let keys = reporter.client.publish_bytes("", page.into()).await.unwrap().into();
+            branches.push(Pointer::default().advanced(Link { number: 3, edition: 1, keys }));
+        }
+        ByHand::new(&cluster, &feed).overwrite(&Pointer::merging(branches)).await;
+        sleep(2 * cluster.plan.grace).await;
+
+        let correct = async |title: &str, label| {
+            reporter.feeds.post(&feed, Post { replaces: Some(label), ..post(title, &key) }).await
+        };
+        let shared = correct("Back", 2.into()).await;
+        let Err(PostError::Shared(choices)) = shared else { panic!("{shared:?}") };
+        let again = reporter.feeds.post(&feed, post("Army", &key)).await;
+        let Err(PostError::MaybeCorrected { own, .. }) = again else { panic!("{again:?}") };
+        for _ in 0..2 {
+            assert_eq!(correct("Back", own).await.unwrap().number, 4);
+        }
+        let stale = correct("Stale", own).await;
+        assert!(matches!(stale, Err(PostError::Outdated { newest, .. }) if newest == 4.into()));
+
+        reporter.follow(&feed);
+        wait_for("the entries", 200 * SECOND, || reporter.titles().len() == 6).await;
+        let stories = reporter.feeds.stories();
+        let labels = stories.iter().filter(|it| it.number == 2).map(|it| it.label());
+        assert!(BTreeSet::from_iter(labels).into_iter().eq(choices.iter().map(|it| it.0)));
+        let standing = stories.iter().filter(|it| it.replaced_by.is_none());
+        assert_eq!(Vec::from_iter(standing.map(|it| it.title.as_str())), ["Back", "Unclear"]);
     });
 }

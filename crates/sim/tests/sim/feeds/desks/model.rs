@@ -149,7 +149,8 @@ impl Model {
     fn current(&self, command: Command, entries: &BTreeSet<Told>) -> Command {
         let first = |it| std::iter::successors(Some(it), |it| self.targets[*it]).last();
         let stands = |it| entries.iter().all(|other| self.targets[other.command] != Some(it));
-        let mut all = entries.iter().map(|it| it.command);
+        let is_first = |it: &&Told| entries.range(..**it).all(|old| old.command != it.command);
+        let mut all = entries.iter().filter(is_first).map(|it| it.command);
         all.rfind(|it| first(*it) == first(command) && stands(*it)).unwrap_or(command)
     }
 }
