@@ -8,4 +8,6 @@
 
 **What failed.** Holding the other guard back until that dial had failed cost every real failover a dial: a megabyte with a frozen guard took 5.33 s, against a limit of 5. Allowing one recall a minute failed `b710_a_locked_screen…`.
 
-**Test.** See the two `visits::one_guard::b1116_…`.
+**Undone for a new address,** since that part caused [B1601](b1601-return-to-a-stalling-guard.md).
+
+**Tests.** `visits::one_guard::b1116_…` and `known_bug_b1116_…`.

@@ -45,7 +45,7 @@ impl GuardSet {
     /// Starts afresh after a sleep, once every link has been dropped.
     pub fn wake(&mut self, lane: Lane, now: Instant) {
         self.change_lane(lane, now);
-        self.woke_at = Some(now);
+        (self.woke_at, self.online_at) = (Some(now), None);
     }
 
     /// If `guard` is the first to answer after all had failed, our own line was to blame, and it is

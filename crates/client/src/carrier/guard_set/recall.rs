@@ -1,6 +1,6 @@
 //! A visitor stays with the guard that takes over, so it makes sure that its own has failed.
 //!
-//! Silence may come from a sleep, a late Wi-Fi or a new address. Once another guard's answer shows
+//! Silence may come from a sleep, a late Wi-Fi or a dead line. Once another guard's answer shows
 //! that the line works, its own is dialled afresh, and gets its place back if it answers promptly.
 
 use shelf_net::time::Instant;
@@ -36,11 +36,11 @@ impl GuardSet {
         let is_in_doubt = match (&own.state, own.last_loss) {
             (Connection::Linked(link), _) => link.health.silent,
             (_, Some((Loss::Full | Loss::OtherVersion, _))) => false,
-            // A guard that keeps hanging up has had its second chance.
-            (Connection::Down { .. }, _) => self.own.is_none() || self.is_widely_cut_off(),
-            (Connection::Dialling { .. }, _) => true,
+            (Connection::Down { .. } | Connection::Dialling { .. }, _) => true,
         };
+        // A guard that stalls or crawls can still answer a dial, so its silence alone earns none.
         let may_recall = self.is_visiting
+            && (self.own.is_none() || self.is_widely_cut_off())
             && self.active_wanted == 1
             && self.recalled_at.is_none_or(|at| now - at >= RECALL_INTERVAL);
         let recall = Recall { guard: own.guard, until: None, changes: self.changes };

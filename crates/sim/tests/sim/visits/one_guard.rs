@@ -1,7 +1,8 @@
 //! A visitor shows itself to other guards only when it needs one, or its visit is over (B801).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use parking_lot::Mutex;
 use shelf_client::carrier::{Carrier, Settings};
 use shelf_net::{
     identity::ServerId,
@@ -107,7 +108,29 @@ fn b1116_a_visitor_that_wakes_before_its_line_keeps_its_guard() {
 }
 
 #[test]
-fn b1116_a_visitor_with_a_new_address_keeps_its_guard() {
+fn b1601_a_guard_whose_link_stalls_is_left_although_it_answers_dials() {
+    World::run(5, async |world| {
+        let cluster = start(&world);
+        go_wide(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        let (guard, me) = (guard_of(&client), client.machine.id());
+        let (stalling, first_seen) =
+            (cluster.server(&guard).machine.id(), Mutex::new(BTreeMap::new()));
+        let _stalls = world.tap(move |it| {
+            if (it.from, it.to) == (stalling, me) {
+                let age =
+                    first_seen.lock().entry(it.connection).or_insert_with(Instant::now).elapsed();
+                it.delay = LENGTH * (age > seconds(12.0)).into();
+            }
+        });
+        sleep(seconds(40.0)).await;
+        assert_ne!(guard_of(&client), guard);
+    });
+}
+
+#[test]
+#[should_panic(expected = "B1116:")]
+fn known_bug_b1116_a_visitor_with_a_new_address_keeps_its_guard() {
     World::run(5, async |world| {
         let cluster = start(&world);
         go_wide(&world);
@@ -118,7 +141,7 @@ fn b1116_a_visitor_with_a_new_address_keeps_its_guard() {
         let old = BTreeSet::from_iter(sent.take().iter().map(|it| it.connection));
         let _lost = world.tap(move |it| it.delay = LENGTH * old.contains(&it.connection).into());
         sleep(seconds(6.0)).await;
-        assert_eq!(guard_of(&client), guard);
+        assert_eq!(guard_of(&client), guard, "B1116: it has another guard");
         assert_eq!(client.carrier().visit_circuits()[0].path()[0], guard);
         assert_eq!(client.carrier().guard_changes(), Default::default());
     });

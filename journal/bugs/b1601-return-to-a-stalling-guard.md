@@ -1,0 +1,13 @@
+# B1601, B1443: a visitor went back to a guard that stalls or crawls
+
+**Found by** a model tester of the fix for B1116, and by the judge.
+
+**How it showed.** Fetches that took 0.6 a few seconds failed, though every other guard worked.
+
+**Cause.** One answered dial won a guard its place back. That takes alive for working, and lets a guard hold on to a visitor (R9).
+
+**Fix.** A guard is dialled again only when something points to our own line: a start, a sleep, or several guards failing. So a new address changes the guard again, as in 0.6. A wake now also forgets when the client was last online, which the tester had read as the cause of a wake that dialled three guards (B1600, seen once, with no test).
+
+**Not traced.** Why a visitor that is on a crawling guard with no path does not leave it. It may still get there at a start.
+
+**Tests.** `b1601_a_guard_whose_link_stalls_is_left_although_it_answers_dials`.
