@@ -26,6 +26,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [zones](zones.md): No hosting company has all copies of a block, or the seats that a quorum needs.
 - [repair-by-danger](repair-by-danger.md): Last copies are repaired while the stewards wait, and publishes go on (B517, B630).
 - [changing-in-place](changing-in-place.md): Resize and move a server without handing its blocks over.
+- [largest-tenth](largest-tenth.md): A bound on ring points that follows the fleet (B1002).
+- [whole-needs-proof](whole-needs-proof.md): A file is fully indexed only with proof.
 
 ## Links and circuits
 
@@ -115,6 +117,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [the-page-by-paths](the-page-by-paths.md): B518, B519, B520, B670: folders, links and documents in the page.
 - [the-page-in-a-browser](the-page-in-a-browser.md): B720, B721: one set of handlers for the local page and the site, its size, and saving.
 - [trying-the-site](trying-the-site.md): B810 to B819: ways in which a reader with bridges still connected directly, and other finds.
+- [one-identity-for-entries](one-identity-for-entries.md): An entry has one identity, and stories are worked out once.
 
 ## Stewards
 
@@ -150,6 +153,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [measurements-0.4](measurements-0.4.md): The figures of 0.4.
 - [measurements-0.6](measurements-0.6.md): Every run behind the figures of 0.6, beside 0.5, Tor and Tahoe-LAFS.
 - [scenarios-that-post](scenarios-that-post.md): Scenarios that post, pay and decide.
+- [public-mail-and-zips](public-mail-and-zips.md): Public mail and zips, against Python.
 
 ## Bugs
 

@@ -354,3 +354,146 @@ One file for each: who found it, its cause, the fix and its cost.
 - [b704-late-index-and-shared-tails](b704-late-index-and-shared-tails.md): B704, B705: a late index, and a tail with a feed and a key.
 - [b591-old-proofs](b591-old-proofs.md): B591, B823: a surplus copy went on old proofs, and why a grown store still shows its later blocks.
 - [b820-hints-and-bills](b820-hints-and-bills.md): B820 to B826: hints left by a resize, traffic that was not billed, and words that search missed.
+- [B534](b534-hidden-edit.md): an edit that kept size and time was noticed only at the end
+- [B550](b550-repeat-moves-confirmed-entry.md): a repeat moved a confirmed entry
+- [B570](b570-a-stop-can-lapse.md): a stop could lapse
+- [B571](b571-withdrawn-vote-replaces-a-decision.md): a vote that was taken back could replace a decision
+- [B572](b572-old-ledger-signs-twice.md): an older copy of a ledger signed a slot again
+- [B573](b573-stop-lost-in-the-upgrade.md): a steward that was lost before the upgrade took its stops along
+- [B620](b620-wrong-clock.md): a wrong clock left feeds unconfirmed
+- [B781](b781-old-key-goes-unasked.md): `--yes` published an earlier edition's key
+- [B782](b782-deleted-word-in-doc.md): a deleted word in a .doc runs into its replacement
+- [B784](b784-renamed-folder-shifts-numbers.md): a renamed folder pays for most of the index, if files also come or go
+- [B840](b840-full-while-retiring.md): a network with room was called full while many holders retired
+- [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open)
+- [B920](b920-rarer-escapes.md): search misses words beside rarer escapes, or split by tags in JSON
+- [B922](b922-tab-check-waited-for-nothing.md): the tab's check waited for nothing, and its Caddy listened everywhere
+- [B1000](b1000-read-errors.md): a passing spell of read errors hid a full holder's blocks until it restarted
+- [B1001](b1001-slow-disks.md): two disks that wrote slowly held repair past 30 minutes
+- [B1002](b1002-largest-tenth.md): where disks differed much, losing the largest tenth destroyed files
+- [B1003](b1003-two-large-operators.md): beside two large operators, one retirement failed publishes and never ended
+- [B1004](b1004-one-bad-route.md): with no route between two holders, the same blocks were sent without end
+- [B1020](b1020-repeat-undoes-correction.md): repeating a correction undid the later one
+- [B1021](b1021-three-middles-take-a-visit.md): three dead middles take a whole visit (open)
+- [B1022](b1022-small-stories-starve-larger.md): small stories starved a larger one
+- [B1023](b1023-judge-passed-broken-promises.md): the judge passed records that break a promise
+- [B1040](b1040-short-start-ends-new.md): stories that no list had shown were never New
+- [B1041](b1041-warning-ends-while-cut-off.md): a cut-off follower stopped saying `unconfirmed`
+- [B1042](b1042-same-post-from-two-homes.md): the same post from two homes moved a confirmed entry
+- [B1043](b1043-repeat-hides-branch.md): after a fork, a repeat hid the other branch
+- [B1044](b1044-repeat-during-outage.md): a repeat was posted again while a page was out of reach
+- [B1045](b1045-correction-of-shared-number.md): a correction marked both entries with its number
+- [B1046](b1046-repeat-after-fork.md): a repeat undid a correction if its number was shared
+- [B1047](b1047-earlier-correction-wins.md): after a fork, an earlier correction replaced a later one
+- [B1048](b1048-page-joins-stories.md): the page folded two stories into one
+- [B1049](b1049-gap-shows-as-up-to-date.md): a follower that could not read a page showed no sign of it
+- [B1050](b1050-closing-hides-entries.md): a closing stood by an unlisted entry, or dropped a confirmed one
+- [B1060](b1060-upgrade-undoes-decisions.md): the upgrade from 0.5 undid a revocation and a retirement
+- [B1061](b1061-unfinished-change-freezes-stewards.md): an unfinished change of stewards ended all decisions
+- [B1062](b1062-replacement-doubles-allowance.md): replacing a steward gave out an allowance twice
+- [B1063](b1063-old-tokens-spoilt-by-a-change.md): tokens from 0.5 were spoilt by a change of stewards
+- [B1064](b1064-old-tokens-stand-out.md): every token from 0.5 stood out after the upgrade
+- [B1065](b1065-withdrawn-after-upgrade.md): a change that was withdrawn after the upgrade took effect
+- [B1066](b1066-full-disk-loses-queue.md): a first start with a full disk lost a steward's queue
+- [B1067](b1067-status-passes-a-full-steward.md): `steward status` passed while a steward's disk was full
+- [B1080, B1131, B1180, B1181 (also B1130, B1160)](b1080-exact-attachments.md): attachments were saved with other bytes
+- [B1081, B1182, B1187, and the mail in B1191, B1084 and B920](b1081-words-in-mail.md): words were missed or hidden
+- [B1082](b1082-sheets-comments-and-dates.md): search misses a sheet's dates, comments and boxes (also B1140, and the office files of B1191)
+- [B1083](b1083-files-inside-documents.md): files inside a PDF or a Word file are neither searched nor counted
+- [B1084](b1084-japanese.md): search misses Japanese in ISO-2022-JP, or with readings
+- [B1085, B1086, B1220](b1085-crashes.md): a link or a folder ended the reader's client
+- [B1087](b1087-exclude-bytes.md): `--exclude` missed letters outside ASCII, and was ignored for a zip
+- [B1088](b1088-edition-pays-for-all.md): an edition pays for the whole folder again
+- [B1089, B1161](b1089-cut-zips.md): a cut zip opened as a zip inside it
+- [B1090](b1090-file-taken-for-folder.md): a zip's file was saved as an empty folder
+- [B1092](b1092-one-ticket-for-all-selections.md): another selection of a folder erased its paid work or its key
+- [B1093](b1093-restored-home-on-a-slow-lane.md): a restored home got no tokens on `reader`
+- [B1095](b1095-link-paths.md): commands dropped a link's path
+- [B1096](b1096-failed-list-ends-new.md): a list that could not be written ended New
+- [B1110](b1110-start-stays-direct.md): `client start --bridges` succeeded while the client stayed directly connected
+- [B1111](b1111-only-eight-bridges-are-tried.md): only eight guards' bridges are tried
+- [B1112](b1112-a-silent-bridge-is-not-named.md): a bridge whose packets are dropped is never named
+- [B1113](b1113-a-long-line-dials-many-guards.md): a long line shows a visitor to four to seven guards
+- [B1115, B1163](b1115-dead-ipv4-route.md): NAT64 was never tried beside a dead IPv4 route
+- [B1116](b1116-waking-changes-the-guard.md): waking before the Wi-Fi, or a new address, changes the guard
+- [B1117, B1114](b1117-pocket-on-a-narrow-line.md): `pocket` cannot open its links on a narrow line
+- [B1118](b1118-wrong-clock-stops-bridges.md): with a wrong clock, no bridge behind HTTPS worked
+- [B1132](b1132-erase-undone.md): a second tab undid "Erase that"
+- [B1133](b1133-older-tab-writes-back.md): an older tab brought back replaced bridges
+- [B1141](b1141-cells-lose-format-and-address.md): cells lose their format and address
+- [B1142](b1142-figure-under-wrong-heading.md): a table puts a figure under the wrong heading
+- [B1143](b1143-footnotes-pass-for-text.md): footnotes pass for text, and 10⁶ reads 106
+- [B1146](b1146-stale-correction.md): a correction from a second tab undid another
+- [B1147](b1147-mark-all-as-read.md): stories were New again after "Mark all as read"
+- [B1148](b1148-draft-and-summary-lost.md): a draft or a summary was lost in silence
+- [B1149](b1149-no-file-of-that-name.md): looking for a name says "0 files"
+- [B1162](b1162-nginx-error-page.md): nginx logged a bridge's readers
+- [B1165](b1165-what-libraries-skip.md): search misses a lost page, XFA and CDATA
+- [B1166, B921](b1166-a-visit-clogs-itself.md): a `pocket` visit clogs itself with handshakes
+- [B1167, B921](b1167-a-fast-clock-dials-other-guards.md): a wrong clock shows a visitor to more guards
+- [B1168](b1168-no-proxy-star.md): `NO_PROXY=*` turned off the check for a proxy
+- [B1169, B813, B712](b1169-browser-forgets-bridges.md): a browser that lost or could not store its bridges connected directly
+- [B1183](b1183-sheet-shows-other-values.md): a sheet shows other values than it has (also B1164)
+- [B1184](b1184-words-in-pdfs.md): search misses words that a PDF plainly shows
+- [B1185](b1185-stamped-scan.md): a stamped scan counts as fully indexed
+- [B1186](b1186-odt-opens-with-deleted-text.md): an .odt shows deleted text as its opening words (also B1145)
+- [B1188, B1094, B1091](b1188-mailboxes.md): large mailboxes did not open, or were fetched for each message
+- [B1189](b1189-numbers-as-shown.md): search misses numbers as a sheet shows them
+- [B1190](b1190-tsv-split-at-commas.md): a .tsv is split at its commas
+- [B1200](b1200-cut-before-the-search.md): a read that was cut while it waited for its three holders started no search
+- [B1201](b1201-pocket-before-every-guard-was-tried.md): a reader fell to `pocket` though two guards had not been tried
+- [B1223](b1223-odd-attachments.md): words in and about odd attachments were missed in silence
+- [B1240](b1240-failed-forget.md): after a failed `keep --forget`, nothing was saved any more
+- [B1242](b1242-repeats-spoil-a-feed.md): repeats could spoil a feed for good
+- [B1260](b1260-ppt-table-with-merged-cells.md): a .ppt's table with merged cells shows as a list (open)
+- [B1280](b1280-row-goes-back-after-a-kill.md): a steward that was killed showed an older roster
+- [B1281](b1281-backup-after-a-change-of-stewards.md): a restored home lost its allowance after a change of stewards
+- [B1282](b1282-two-of-four.md): two stewards cannot go on if the third is lost with a fourth that they agreed on (open)
+- [B1283](b1283-handed-over-table-is-lost.md): the table that a change hands over could be lost with one steward
+- [B1284](b1284-token-pays-while-keepers-are-away.md): a token pays again while all who keep it are away (open)
+- [B1320](b1320-growth-starves-repair.md): after a large growth, real losses waited behind blocks that only had to move
+- [B1321](b1321-read-only-retirement.md): a retirement from a read-only disk counted down 64 blocks every few minutes
+- [B1322](b1322-asked-ahead-forgotten.md): `server apply` said "approved" of a move that it no longer asked for
+- [B1323](b1323-init-refuses-own-store.md): `init` advised deleting a server's own intact store
+- [B1340, B1344](b1340-site-zips.md): the site's zip swapped names, and a save from a zip started over
+- [B1341](b1341-thawed-tab.md): a thawed tab connected directly after bridges were set in another
+- [B1342](b1342-firefox-delays-redials.md): firefox delays redials (open)
+- [B1343](b1343-erase-leaves-line.md): "Erase that" left a bridge's line on the disk
+- [B1345](b1345-false-index.md): a forged index gave false hits, and a search that did not end
+- [B1346](b1346-answer-from-wifi.md): an answer given on Wi-Fi also counted on a cellular line
+- [B1400](b1400-way-in-three-files.md): a kill between two writes left a home that connects directly
+- [B1401](b1401-whole-load-is-late.md): a load whose parcels are refused goes up 5 s late (open)
+- [B1420](b1420-slow-start-passes-for-a-slow-line.md): a long line passes for a slow one (VIS1)
+- [B1440](b1440-feed-buys-room-again.md): feed buys room again (open)
+- [B1441](b1441-title-in-an-error.md): title in an error (open)
+- [B1500](b1500-erase-hangs.md): "Erase that" hung beside a frozen tab
+- [B1501](b1501-route-guess-was-final.md): a working line "had no route"
+- [B1502, B1505, B1506](b1502-more-ways-to-a-direct-tab.md): three more ways to a direct connection in a browser
+- [B1503](b1503-exclusion-in-unlisted-archive.md): `--exclude` still let a member of an archive out
+- [B1504](b1504-git-bundle.md): a pass or key in a Git bundle was published
+- [B1507](b1507-nginx-own-404.md): nginx answers a bridge's path with its built-in page (open)
+- [B1520](b1520-month-shown-as-minute.md): a date shows its minute as its month
+- [B1521](b1521-base64-lost-characters.md): base 64 that lost characters is saved as garbage
+- [B1522](b1522-hyphen-at-page-end.md): a word hyphenated at a page's end is missed
+- [B1523](b1523-raised-by-amount.md): digits raised by a set amount show flat
+- [B1524](b1524-css-in-mail.md): styles in HTML are ignored
+- [B1525](b1525-red-debt-shown-positive.md): a red debt shows as positive
+- [B1526](b1526-general-after-words.md): a number vanishes after a format's words
+- [B1527](b1527-struck-cells.md): struck text in cells has no mark
+- [B1528](b1528-stray-quote-swallows-rows.md): a stray quote swallows rows
+- [B1529](b1529-hidden-by-condition.md): text hidden by a condition shows as ordinary
+- [B1540](b1540-one-label-for-two-entries.md): two entries had one label
+- [B1541](b1541-closing-of-an-empty-feed.md): a closing of an empty feed disowned its first post
+- [B1542](b1542-page-hid-a-first-version.md): the page hid a story's first version
+- [B1543](b1543-advice-withdrew-another-story.md): an error's advice withdrew another story
+- [B1544](b1544-stored-repeat-overtook-a-correction.md): a stored repeat overtook a later correction
+- [B1560](b1560-withdrawal-strands-a-pledge.md): withdrawal strands a pledge (open)
+- [B1561, B1564](b1561-backup-after-lowering.md): backup after lowering (open)
+- [B1562](b1562-former-steward-is-no-help.md): former steward is no help (open)
+- [B1563](b1563-stuck-replace-stays-stuck.md): stuck replace stays stuck (open)
+- [B1580](b1580-dead-servers-lift-the-bound.md): dead servers lifted the bound on ring points
+- [B1581](b1581-finished-request-revived.md): a finished move or shrink came back to life
+- [B1582](b1582-closed-holders-had-room.md): beside retiring holders, a publish paid and then heard "full"
+- [B1583](b1583-busy-while-large-holders-retire.md): busy while large holders retire (open)
+- [B1601, B1443](b1601-return-to-a-stalling-guard.md): a visitor went back to a guard that stalls or crawls
+- [B1602](b1602-judge-weaker-in-two-places.md): judge weaker in two places (open)
