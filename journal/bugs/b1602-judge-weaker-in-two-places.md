@@ -6,4 +6,6 @@
 
 **Cause, from reading.** `is_rightly_outdated` counts failed corrections, P4's last check starts at the last wipe, and `OPENING_SECONDS` is still 2.
 
-No fix has been tried, and it has no test yet.
+**Fix.** Only a confirmed correction excuses a refusal, and copies must also last from the last loss to a late wipe. The false alarm is still open, with no test.
+
+**Tests.** `test_a_refused_correction_excuses_no_other` and `test_a_late_wipe_hides_no_earlier_lack_of_copies`.

@@ -167,6 +167,18 @@ def is_rightly_full(run: Timeline, publish: Event) -> bool:
     )
 
 
+def seconds_until_lasting(run: Timeline, loss: float, until: float) -> float:
+    """From `loss` to the reading from which every one before `until` has 3 copies."""
+    seconds, lost = math.inf, run.lost.keys()
+    for reading in reversed([it for it in run.readings if it.end < until]):
+        blocks = run.saved_blocks(reading.start)
+        copies = (len(reading.holders[block] - lost) for block in blocks)
+        if reading.start < loss or min(copies, default=0) < COPIES:
+            break
+        seconds = reading.end - loss
+    return seconds
+
+
 def repaired(run: Timeline) -> Verdict:
     """P4: 3 copies are back in time after each loss or wipe, and after the last they stay."""
     verdict, lost = Verdict(), run.lost
@@ -178,13 +190,13 @@ def repaired(run: Timeline) -> Verdict:
         breach = f"the loss at {loss:.1f} took {wait:.0f} s to repair"
         verdict.require(wait <= HEALING_SECONDS_MAX, breach)
     verdict.figures.append(f"{len(losses)} losses and wipes (s: {spread(waits)})")
-    loss, seconds = losses[-1], math.inf
-    for reading in reversed(run.readings):
-        blocks = run.saved_blocks(reading.start)
-        copies = (len(reading.holders[block] - lost.keys()) for block in blocks)
-        if reading.start < loss or min(copies, default=0) < COPIES:
-            break
-        seconds = reading.end - loss
+    spans = [(losses[-1], math.inf)]
+    # A wipe long afterwards does not hide what lacked since the last loss.
+    last = max(lost.values(), default=math.inf)
+    wipes = [it for it in losses if it > last]
+    if wipes and wipes[0] - last > HEALING_SECONDS_MAX:
+        spans.append((last, wipes[0]))
+    seconds = max(seconds_until_lasting(run, *it) for it in spans)
     verdict.require(seconds <= HEALING_SECONDS_MAX, "copies were not restored in time")
     verdict.figures.append(f"{len(lost)} servers lost, 3 copies within {seconds:.0f} s")
     return verdict

@@ -87,7 +87,7 @@ def is_rightly_outdated(run: Timeline, write: Event) -> bool:
         return False
     own = {it["number"] for it in run.events["post"] if it["title"] == write["title"]}
     return any(
-        it["start"] < write["end"]
+        it["start"] < write["end"] and it["number"] is not None
         for number in {*own, write.get("replaces")}
         if number is not None
         for it in corrections(run, write, number)

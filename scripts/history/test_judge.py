@@ -779,6 +779,21 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(broken(sound() | {"again": post(2, 12, charged=0)}), [])
         self.assertEqual(broken(changed("post 2", copies=2, charged=4)), [])
 
+    def test_a_refused_correction_excuses_no_other(self) -> None:
+        error = "entry 1 has been corrected already"
+        refused = {"number": None, "error": error, "charged": 0, "replaces": 1}
+        record = sound() | {"x": post(3, 20) | refused, "y": post(4, 20.5) | refused}
+        self.assertIn("P3", broken(record))
+
+    def test_a_late_wipe_hides_no_earlier_lack_of_copies(self) -> None:
+        record = sound() | {
+            "a": reading("a", 350, "124"),
+            "wipe": event("erased", 3000, 3000, disks={"8": {}}),
+            "b": reading("b", 3100, "124"),
+            "c": reading("c", 3200, "1245"),
+        }
+        self.assertIn("P4", broken(record))
+
     def test_one_look_can_show_a_visit(self) -> None:
         for received, expected in [(FAST_RATE, []), (35000, ["R23"])]:
             record = sound() | visit("brief", 2000, 1, fast_for(1, received))
