@@ -12,29 +12,55 @@ pub fn csv_rows<'a>(name: &str, text: &'a str) -> impl Iterator<Item = Vec<Strin
         [b's', b'e', b'p', b'=', separator, b'\r', b'\n', rest @ ..]
         | [b's', b'e', b'p', b'=', separator, b'\r' | b'\n', rest @ ..] => (rest, *separator),
         text if name.to_ascii_lowercase().ends_with(".tsv") => (text, b'\t'),
-        text => {
-            // Of equals the last counts, since commas are also found within names and numbers.
-            let best =
-                b"|,;\t".iter().max_by_key(|it| (evenness(text, **it), !is_prose(text, **it)));
-            (text, *best.filter(|it| evenness(text, **it) > 0).unwrap_or(&b','))
-        }
+        text => (text, separator(text)),
     };
     rows(text, separator)
 }
 
-/// How many of the first rows `separator` splits into the same number of cells.
-fn evenness(text: &[u8], separator: u8) -> usize {
-    let mut counts = BTreeMap::new();
-    for row in rows(text, separator).take(SAMPLE_ROWS).filter(|row| row.len() > 1) {
-        *counts.entry(row.len()).or_insert(0) += 1;
+fn separator(text: &[u8]) -> u8 {
+    let all = b"|,;\t".map(|it| (it, Evidence::of(text, it)));
+    match Vec::from_iter(all.iter().filter(|it| it.1.splits_header))[..] {
+        [(only, evidence)] if evidence.even == evidence.rows => *only,
+        // Of equals the last counts, since commas are also found within names and numbers.
+        _ => {
+            let used = all.iter().filter(|it| it.1.split > 0);
+            used.max_by_key(|(_, it)| it.split + it.even + it.telling).map_or(b',', |it| it.0)
+        }
     }
-    counts.into_values().max().unwrap_or_default()
 }
 
-/// Whether a space follows each, as in a sentence.
-fn is_prose(text: &[u8], separator: u8) -> bool {
-    let mut sample = rows(text, separator).take(SAMPLE_ROWS);
-    separator != b'\t' && sample.all(|row| row.iter().skip(1).all(|it| it.starts_with(' ')))
+/// What speaks for a separator, in counts of the first rows that are not blank.
+struct Evidence {
+    rows: usize,
+    splits_header: bool,
+    split: usize,
+    /// Split into the same number of cells.
+    even: usize,
+    /// Split at a place where no sentence or number would have it.
+    telling: usize,
+}
+
+impl Evidence {
+    fn of(text: &[u8], separator: u8) -> Self {
+        let sample = rows(text, separator).filter(|row| !row.is_empty());
+        let sample = Vec::from_iter(sample.take(SAMPLE_ROWS));
+        let mut counts = BTreeMap::new();
+        for row in sample.iter().filter(|row| row.len() > 1) {
+            *counts.entry(row.len()).or_insert(0) += 1;
+        }
+        let is_telling = |[before, after]: &[String; 2]| {
+            let is_in_number =
+                before.ends_with(char::is_numeric) && after.starts_with(char::is_numeric);
+            separator == b'\t' || !(after.starts_with(' ') || separator == b',' && is_in_number)
+        };
+        Self {
+            rows: sample.len(),
+            splits_header: sample.first().is_some_and(|row| row.len() > 1),
+            split: counts.values().sum(),
+            even: counts.into_values().max().unwrap_or_default(),
+            telling: sample.iter().filter(|row| row.array_windows().any(is_telling)).count(),
+        }
+    }
 }
 
 fn rows(mut rest: &[u8], separator: u8) -> impl Iterator<Item = Vec<String>> {

@@ -306,6 +306,99 @@ fn no_format_turns_a_number_into_another() {
     assert!(formula.tables()[0].rows[3][2] == "=B2*C2" && formula.is_counted_and_warned_of());
 }
 
+fn formatted(stored: f64, format: &str) -> File {
+    saved("fees.xlsx").with("xl/styles.xml", "0000000000", &format.replace('"', "&quot;")).with(
+        SHEET,
+        "532013000",
+        &stored.to_string(),
+    )
+}
+
+#[test]
+fn an_amount_and_its_currency_are_each_found() {
+    for (format, shown) in [
+        (r#"_-"CHF"* #,##0.00_-"#, "CHF 4,711.00"),
+        ("[$CHF ]#,##0.00", "CHF 4,711.00"),
+        ("#,##0.00[$ CHF-807]", "4,711.00 CHF"),
+        (r#"#,##0.00_ "CHF""#, "4,711.00 CHF"),
+        (r##""CHF"#,##0.00"##, "CHF4,711.00"),
+    ] {
+        assert_eq!(formatted(4711.0, format).tables()[0].rows[3][2], shown);
+        formatted(4711.0, format).is_whole_with(&[shown, "CHF", "4,711.00", "4711.00"]);
+    }
+    saved("fees.ods").with("content.xml", "594.70 USD", "594.70USD").is_whole_with(&["USD"]);
+}
+
+#[test]
+fn a_fraction_of_a_second_carries() {
+    for (seconds, format, shown) in [
+        (119.97, "mm:ss.0", "02:00.0"),
+        (119.5, "mm:ss.0", "01:59.5"),
+        (3599.996, "[h]:mm:ss.00", "1:00:00.00"),
+        (3599.6, "[h]:mm:ss.0", "0:59:59.6"),
+        (59.6, "[m]:ss.0", "0:59.6"),
+        (1.6, "[s].00", "1.60"),
+        (1.007, "ss.000", "01.007"),
+        (45_353.0 * 86_400.0 - 0.02, "yyyy-mm-dd hh:mm:ss.0", "2024-03-02 00:00:00.0"),
+    ] {
+        assert_eq!(formatted(seconds / 86_400.0, format).tables()[0].rows[3][2], shown);
+    }
+}
+
+#[test]
+fn a_language_is_known_by_its_name_too() {
+    assert_eq!(formatted(45352.0, "[$-de-DE]mmmm").tables()[0].rows[3][2], "2024-03-01");
+    assert_eq!(formatted(45352.0, "[$-en-US]mmmm").tables()[0].rows[3][2], "March");
+}
+
+#[test]
+fn a_sum_that_was_never_computed_does_not_show_as_zero() {
+    let sum = saved("fees.xlsx").with(SHEET, "<v>532013000</v>", "<f>B2+C2</f><v>0</v>");
+    sum.is_whole_with(&["0000000000"]);
+    let sum = sum.with("xl/workbook.xml", "<calcPr", "<calcPr fullCalcOnLoad='1'");
+    assert!(sum.tables()[0].rows[3][2] == "=B2+C2" && sum.is_counted_and_warned_of());
+}
+
+#[test]
+fn a_number_whose_format_hangs_on_a_condition_shows_as_stored() {
+    let listed = saved("rates.ods").with("content.xml", "<style:map", "<style:other");
+    let styled = saved("rates.ods").with("content.xml", "calcext:apply-style-name", "other");
+    // LibreOffice leaves the format out of this rule's record, so `0.00` is put in.
+    let mut old = saved("rates.xls");
+    let rule = old.1.windows(4).position(|it| it == b"\xb1\x01\x1a\0").unwrap();
+    old.1[rule + 6..][..12].copy_from_slice(&[12, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 2]);
+    saved("rates.xls").is_whole_with(&["USD 471"]);
+    for file in [saved("rates.xlsx"), listed, styled, old] {
+        assert_eq!(file.tables()[0].rows, [["471", "USD 472", "USD 473", "Paris"]], "{}", file.0);
+        assert!(file.is_counted_and_warned_of(), "{}", file.0);
+    }
+    assert!(saved("rates.xlsx").searched().0.contains("EUR 471"));
+    let with_rule = |areas: &str, format: &str| {
+        let rule = format!("<cfRule><dxf><numFmt formatCode='{format}'/></dxf></cfRule>");
+        let rules =
+            format!("<conditionalFormatting>{rule}<sqref>{areas}</sqref></conditionalFormatting>");
+        saved("fees.xlsx").with(SHEET, "</worksheet>", &format!("<ext>{rules}</ext></worksheet>"))
+    };
+    with_rule("C4", "0000000000").is_whole_with(&["0532013000"]);
+    for areas in ["C4", "A1:D9", "C:C", &("A1 ".repeat(300) + "C4 A1")] {
+        assert_eq!(with_rule(areas, "0.0").tables()[0].rows[3][2], "532013000");
+    }
+}
+
+#[test]
+fn short_rows_do_not_make_a_separator_of_a_decimal_comma() {
+    for gap in [";", "\t", "|"] {
+        for start in ["", "Datum;Text;Betrag\n", "Auszug, Mai\n\nDatum;Text;Betrag\n"] {
+            let rows = "1.03.2024;Miete;-801,50\n".repeat(20);
+            let text = format!("{start}{rows}Alt;20000,00\nNeu;3780,00\nFrei,fest;1\n");
+            let rows = File("a.csv", text.replace(';', gap).into()).tables().remove(0).rows;
+            assert_eq!(rows[5], ["1.03.2024", "Miete", "-801,50"]);
+        }
+    }
+    let lists = File("a.csv", format!("id,parts\n{}", "1,2;3\n".repeat(20)).into());
+    assert_eq!(lists.tables()[0].rows[1], ["1", "2;3"]);
+}
+
 #[test]
 fn a_part_that_nobody_knows_is_read_or_else_counted() {
     for name in ["report.docx", "report.odt", "fees.xlsx", "fees.ods", "talk.pptx", "talk.odp"] {

@@ -19,6 +19,8 @@ pub struct Styles {
     /// By [`FAMILIES`].
     texts: [HashMap<String, Style>; FAMILIES.len()],
     lists: HashMap<String, [Numbering; LEVELS]>,
+    /// Cells' styles, by the names that people see.
+    names: HashMap<String, String>,
 }
 
 struct Style {
@@ -26,12 +28,19 @@ struct Style {
     level: Option<Level>,
     is_hidden: Option<bool>,
     is_struck: Option<bool>,
+    /// The name of its format for numbers.
+    format: Option<String>,
+    /// The styles that conditions put in its place.
+    changes: Vec<String>,
 }
 
 impl Styles {
     pub fn learn(&mut self, styles: &Element) {
         for style in styles.children() {
-            let name = style.get("name").unwrap_or_default().into();
+            let name = String::from(style.get("name").unwrap_or_default());
+            if style.get("family") == Some("table-cell") {
+                self.names.extend(style.get("display-name").map(|it| (it.into(), name.clone())));
+            }
             match (&*style.name, FAMILIES.iter().position(|it| style.get("family") == Some(it))) {
                 ("style", Some(family)) => drop(self.texts[family].insert(name, Style::of(style))),
                 ("list-style", _) => drop(self.lists.insert(name, levels(style))),
@@ -70,11 +79,25 @@ impl Styles {
         self.styled(3, slide.get("style-name"), Look::default()).is_hidden
     }
 
-    fn styled(&self, family: usize, style: Option<&str>, mut look: Look) -> Look {
+    pub fn format_of_cell(&self, style: Option<&str>) -> Option<&str> {
+        let style = style.map(|it| self.names.get(it).map_or(it, String::as_str));
+        self.chain(2, style).find_map(|it| it.format.as_deref())
+    }
+
+    /// Those that the conditions in a cell's style may give it.
+    pub fn other_formats(&self, style: Option<&str>) -> impl Iterator<Item = &str> {
+        let changes = self.chain(2, style).flat_map(|it| &it.changes);
+        changes.filter_map(|it| self.format_of_cell(Some(it)))
+    }
+
+    fn chain(&self, family: usize, style: Option<&str>) -> impl Iterator<Item = &Style> + use<'_> {
         let family = &self.texts[family];
         let own = style.and_then(|name| family.get(name));
-        let chain =
-            || std::iter::successors(own, |it| family.get(it.parent.as_ref()?)).take(PARENTS_MAX);
+        std::iter::successors(own, |it| family.get(it.parent.as_ref()?)).take(PARENTS_MAX)
+    }
+
+    fn styled(&self, family: usize, style: Option<&str>, mut look: Look) -> Look {
+        let chain = || self.chain(family, style);
         look.level = chain().find_map(|it| it.level).unwrap_or(look.level);
         look.is_hidden = chain().find_map(|it| it.is_hidden).unwrap_or(look.is_hidden);
         look.is_struck = chain().find_map(|it| it.is_struck).unwrap_or(look.is_struck);
@@ -93,6 +116,11 @@ impl Style {
         let visibility = style.at("drawing-page-properties").and_then(|it| it.get("visibility"));
         Self {
             parent: style.get("parent-style-name").map(String::from),
+            format: style.get("data-style-name").map(String::from),
+            changes: style
+                .all("map")
+                .filter_map(|it| Some(it.get("apply-style-name")?.into()))
+                .collect(),
             level: setting("text-position").map(level),
             is_hidden: setting("display").or(visibility).map(|it| matches!(it, "none" | "hidden")),
             is_struck: setting("text-line-through-style")

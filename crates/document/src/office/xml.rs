@@ -61,6 +61,7 @@ impl Element {
 }
 
 /// Reads up to the end, or up to the first fault.
+#[derive(Clone)]
 pub struct Xml<'a> {
     reader: Reader<&'a [u8]>,
     depth: usize,
@@ -101,6 +102,21 @@ impl<'a> Xml<'a> {
         }
         element.nodes.shrink_to_fit();
         element
+    }
+
+    /// Whether `text` is anywhere in what has not been read.
+    pub fn has_ahead(&self, text: &str) -> bool {
+        String::from_utf8_lossy(self.reader.get_ref()).contains(text)
+    }
+
+    /// Tells each element of this name that is still to come in the current one, at any depth.
+    pub fn look_ahead(&self, name: &str, mut tell: impl FnMut(Element)) {
+        let mut xml = self.clone();
+        while xml.depth >= self.depth.max(1) && !xml.is_over {
+            if let Some(element) = xml.enter().filter(|it| it.name == name) {
+                tell(xml.fill(element));
+            }
+        }
     }
 
     fn next(&mut self) -> Option<Node> {

@@ -10,6 +10,8 @@ use ssfmt::{
 
 /// Stands for `General`, which the library drops or moves if it has words around it.
 pub const GENERAL: &str = "\u{fdd0}";
+/// Stands for a digit of a second's fraction, which the library rounds with no carry.
+pub const TICK: &str = "\u{fdd1}";
 
 pub fn built_in(id: usize) -> Option<&'static str> {
     // The sign of a currency is the reader's own, so the file does not say which.
@@ -39,6 +41,11 @@ pub fn parse(code: &str) -> Option<NumberFormat> {
     let mut lengths = tokens.iter().filter(|it| it.starts_with(['m', 'M'])).map(String::len);
     for section in &mut sections {
         tell_months_from_minutes(&mut section.parts, &mut lengths)?;
+        for part in &mut section.parts {
+            if let FormatPart::DatePart(DatePart::SubSecond(places)) = part {
+                *part = FormatPart::Literal(TICK.repeat((*places).into()));
+            }
+        }
         // The library drops a point with no digit after it, which makes a debt of `1.-`.
         let last = section.parts.iter_mut().rfind(|it| it.is_numeric_part());
         if let Some(point @ FormatPart::DecimalPoint) = last {
@@ -57,9 +64,31 @@ fn with_words_quoted(section: &[&str]) -> Vec<String> {
         _ if is_number && token.bytes().all(|it| it.is_ascii_alphabetic()) => {
             format!("\"{token}\"")
         }
+        _ if is_gap(token) => "\" \"".into(),
+        _ if let Some(inner) = token.strip_prefix("[$").and_then(|it| it.split_once(']')) => {
+            let (currency, locale) = inner.0.split_once('-').unwrap_or((inner.0, "0"));
+            let currency = String::from_iter(currency.chars().flat_map(|it| ['\\', it]));
+            format!("[$-{}]{currency}{}", locale_number(locale), inner.1)
+        }
         _ => token.to_string(),
     };
-    section.iter().map(quoted).collect()
+    section.iter().skip_while(|it| is_gap(it)).map(quoted).collect()
+}
+
+/// Room as wide as a letter, or as what is left of the cell.
+fn is_gap(token: &str) -> bool {
+    token.starts_with(['_', '*'])
+}
+
+/// Newer files name a locale as in `de-DE`, with its calendar and digits after a comma.
+fn locale_number(locale: &str) -> &str {
+    match locale {
+        _ if locale.bytes().all(|it| it.is_ascii_hexdigit()) => locale,
+        _ if locale.contains(',') => "10001",
+        "x-sysdate" => "F800",
+        _ if locale.starts_with("x-") || locale.starts_with("en") => "0",
+        _ => "1",
+    }
 }
 
 /// An `m` is a minute after an hour, before a second, or in `ss:mm`. `lengths` has each run of them.

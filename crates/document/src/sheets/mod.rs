@@ -1,6 +1,7 @@
 //! Spreadsheets: each cell at its address, as it is shown and as it is stored.
 
 mod codes;
+mod conditions;
 mod fonts;
 mod numbers;
 mod ods;

@@ -9,14 +9,19 @@ use ssfmt::{
 
 use super::{
     Cell,
-    codes::{self, GENERAL, built_in},
-    proof::{Bare, signs},
+    codes::{self, GENERAL, TICK, built_in},
+    conditions::Conditions,
+    proof::{Bare, has_words, signs},
 };
 use crate::Coverage;
 
 const DAY_SECONDS: f64 = 86_400.0;
 /// From day 0 of each calendar to 1970.
 const EPOCH_DAYS: [f64; 2] = [25_569.0, 24_107.0];
+/// How many of a cell's conditional formats are searched.
+const SPELLINGS_MAX: usize = 8;
+/// A stored date has no more digits of a second.
+const PLACES_MAX: usize = 5;
 
 /// A workbook's formats, by the numbers of its cells' styles.
 pub struct Formats {
@@ -26,6 +31,8 @@ pub struct Formats {
     options: FormatOptions,
     /// Whether each number so far was spelled as a spreadsheet program does.
     pub coverage: Coverage,
+    /// Of the sheet that is being read, with styles from [`Self::add`].
+    pub conditions: Conditions<usize>,
 }
 
 struct Format {
@@ -47,10 +54,46 @@ impl Formats {
         }
         let date_system = if is_from_1904 { DateSystem::Date1904 } else { DateSystem::Date1900 };
         let options = FormatOptions { date_system, ..FormatOptions::default() };
-        Self { styles, formats, is_from_1904, options, coverage: Coverage::Whole }
+        Self {
+            styles,
+            formats,
+            is_from_1904,
+            options,
+            coverage: Coverage::Whole,
+            conditions: Conditions::default(),
+        }
     }
 
-    pub fn number(&mut self, number: f64, style: usize) -> Cell {
+    /// A new style, for a condition's format.
+    pub fn add(&mut self, code: &str) -> usize {
+        let id = usize::MAX - self.styles.len();
+        self.formats.insert(id, Format::of(code, false));
+        self.styles.push(id);
+        self.styles.len() - 1
+    }
+
+    /// Where a condition may change its spelling, the stored value shows.
+    pub fn number(&mut self, number: f64, style: usize, (row, column): (usize, usize)) -> Cell {
+        let own = self.spelled(number, style);
+        let styles = self.conditions.within(&(row..row.saturating_add(1)), &(column..column + 1));
+        let others = Vec::from_iter(styles.iter().map(|it| it.map(|it| self.spelled(number, it))));
+        if others.iter().all(|it| it.as_ref().is_some_and(|it| it.shown == own.shown)) {
+            return own;
+        }
+        self.coverage = Coverage::Partial;
+        let mut known = styles.into_iter().flatten().chain([style]);
+        let is_date = known.all(|it| self.format(it).is_some_and(Format::has_day));
+        let date = date((number * DAY_SECONDS).round(), self.is_from_1904).filter(|_| is_date);
+        let plain = Cell::of(date.unwrap_or(stored(number)));
+        let spellings = [own].into_iter().chain(others.into_iter().flatten().take(SPELLINGS_MAX));
+        spellings.fold(plain, |cell, it| cell.or(apart(&it.shown)))
+    }
+
+    fn format(&self, style: usize) -> Option<&Format> {
+        self.formats[self.styles.get(style)?].as_ref()
+    }
+
+    fn spelled(&mut self, number: f64, style: usize) -> Cell {
         let stored = stored(number);
         let Some(format) = self.styles.get(style).map(|id| &self.formats[id]) else {
             return Cell::of(stored);
@@ -67,7 +110,7 @@ impl Formats {
             })
         };
         let parts = || format.parsed.sections().iter().flat_map(|it| &it.parts);
-        let is_general = |it: &FormatPart| matches!(it, FormatPart::Literal(it) | FormatPart::EscapedLiteral(it) if it == GENERAL);
+        let is_general = |it: &FormatPart| matches!(it, FormatPart::Literal(it) | FormatPart::EscapedLiteral(it) if matches!(it.trim(), GENERAL | ""));
         if parts().all(|it| is_general(it) || *it == FormatPart::TextPlaceholder) {
             return Cell::of(stored);
         }
@@ -81,7 +124,7 @@ impl Formats {
             let mut tries = if is_exact { [number, nudged] } else { [nudged, number] }.into_iter();
             let shown = tries
                 .find(|it| it.abs() < 1e15 && format.bare.spells(*it, &self.options))
-                .and_then(spell);
+                .and_then(|it| spell(it).filter(|shown| has_words(&format.parsed, it, shown)));
             self.coverage &= Coverage::whole_if(shown.is_some());
             let shown = shown.unwrap_or_default();
             let ungrouped =
@@ -95,31 +138,40 @@ impl Formats {
                 (true, false) if shown.contains('0') => shown.trim_start_matches('-').into(),
                 _ => shown,
             };
-            return Cell::of(shown).or(stored).or(ungrouped);
+            let parted = [apart(&shown), apart(&ungrouped)];
+            return parted.into_iter().fold(Cell::of(shown).or(stored).or(ungrouped), Cell::or);
         }
-        // A stored time is seldom exact, and is never meant to be rounded down.
-        let has_fractions =
-            parts().any(|it| matches!(it, FormatPart::DatePart(DatePart::SubSecond(_))));
-        let seconds = (number * DAY_SECONDS).round();
-        let days = if has_fractions {
-            number
-        } else {
-            (seconds + 0.01_f64.copysign(number)) / DAY_SECONDS
+        let places = parts().map(|it| match it {
+            FormatPart::Literal(it) => it.matches(TICK).count(),
+            _ => 0,
+        });
+        let places = places.max().unwrap_or(0).min(PLACES_MAX);
+        let spell = |days: f64| {
+            let scale = 10_f64.powi(places as i32);
+            let ticks = (days * DAY_SECONDS * scale).round();
+            // A stored time is seldom exact, and is never meant to be rounded down.
+            let shown = spell(((ticks / scale).trunc() + 0.01_f64.copysign(days)) / DAY_SECONDS)?;
+            let digits = format!("{:0places$}", (ticks.abs() % scale) as u64);
+            let mut digits = digits.chars();
+            let filled = |it| if TICK.contains(it) { digits.next().unwrap_or('0') } else { it };
+            Some(String::from_iter(shown.chars().map(filled)))
         };
-        let has_day = parts().any(|it| matches!(it, FormatPart::DatePart(part) if !is_time(*part)));
-        if !has_day && number.abs() < 1e6 {
+        let seconds = (number * DAY_SECONDS).round();
+        if !format.has_day() && number.abs() < 1e6 {
             let sign = if number < 0.0 { "-" } else { "" };
             let whole = seconds.abs() as u64;
             let time =
                 format!("{sign}{:02}:{:02}:{:02}", whole / 3600, whole / 60 % 60, whole % 60);
             let is_span = number < 1.0 || parts().any(|it| matches!(it, FormatPart::Elapsed(_)));
             let plain = if is_span { Some(time) } else { date(seconds, self.is_from_1904) };
-            let shown = spell(days.abs()).map(|it| format!("{sign}{it}"));
+            let shown = spell(number.abs()).map(|it| format!("{sign}{it}"));
             return Cell::of(shown.unwrap_or_default()).or(plain.unwrap_or(stored));
         }
         let Some(date) = date(seconds, self.is_from_1904) else { return Cell::of(stored) };
-        let shown =
-            (number >= 1.0 || self.is_from_1904).then(|| spell(days)).flatten().unwrap_or_default();
+        let shown = (number >= 1.0 || self.is_from_1904)
+            .then(|| spell(number))
+            .flatten()
+            .unwrap_or_default();
         if format.is_local || format.is_foreign {
             Cell::of(date).or(shown)
         } else {
@@ -129,8 +181,7 @@ impl Formats {
 
     /// A format may put words around a text too.
     pub fn text(&self, cell: Cell, style: usize) -> Cell {
-        let format = self.styles.get(style).and_then(|id| self.formats[id].as_ref());
-        let section = format.and_then(|it| it.parsed.sections().last());
+        let section = self.format(style).and_then(|it| it.parsed.sections().last());
         let Some(section) = section.filter(|it| it.has_text_placeholder()) else { return cell };
         let around = |text: &str| {
             String::from_iter(section.parts.iter().map(|part| match part {
@@ -139,12 +190,20 @@ impl Formats {
                 _ => "",
             }))
         };
+        if around("").trim().is_empty() {
+            return cell;
+        }
         let marked = cell.marked.as_deref().map(around);
         Cell { shown: around(&cell.shown), others: cell.others, marked }.or(cell.shown)
     }
 }
 
 impl Format {
+    fn has_day(&self) -> bool {
+        let mut parts = self.parsed.sections().iter().flat_map(|it| &it.parts);
+        parts.any(|it| matches!(it, FormatPart::DatePart(part) if !is_time(*part)))
+    }
+
     fn of(code: &str, is_local: bool) -> Option<Self> {
         let parsed = codes::parse(if code.is_empty() { "General" } else { code })?;
         let parts = || parsed.sections().iter().flat_map(|it| &it.parts);
@@ -173,7 +232,22 @@ impl Format {
 
 fn is_time(part: DatePart) -> bool {
     use DatePart::*;
-    matches!(part, Hour | Hour2 | Minute | Minute2 | Second | Second2 | SubSecond(_))
+    matches!(part, Hour | Hour2 | Minute | Minute2 | Second | Second2)
+}
+
+/// With a space between an amount and its unit, since `CHF471` is one word to a search.
+pub fn apart(shown: &str) -> String {
+    let mut text = String::new();
+    for (at, next) in shown.char_indices() {
+        let is_power = matches!(shown.as_bytes()[at..], [b'E' | b'e', b'+' | b'-', ..]);
+        if next.is_ascii_digit() && text.ends_with(char::is_alphabetic)
+            || next.is_alphabetic() && !is_power && text.ends_with(|it: char| it.is_ascii_digit())
+        {
+            text.push(' ');
+        }
+        text.push(next);
+    }
+    text
 }
 
 /// Spreadsheets keep 15 digits, which hides the error of a sum such as 0.1 + 0.2.

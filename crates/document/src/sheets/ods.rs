@@ -1,10 +1,11 @@
 //! OpenDocument's spreadsheets, which store each cell's text as it was shown.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
 
 use super::{
     Cell, MARGIN, Sink, TEXT_BOX,
-    numbers::{plain_date, stored},
+    conditions::{Conditions, area},
+    numbers::{apart, plain_date, stored},
 };
 use crate::{
     Coverage, Error, Result,
@@ -17,15 +18,26 @@ use crate::{
     },
 };
 
+const CONDITIONS: &str = "conditional-format";
 const CELL_STYLE: &str = "default-cell-style-name";
 
 pub fn read(package: &mut Package, sink: &mut dyn Sink) -> Result {
     let (styles, shared) = shared_styles(package);
     let pages = shared.all("master-styles").flat_map(Element::children);
     let pages = pages.filter_map(|it| Some((it.get("name")?, it))).collect();
-    let mut book =
-        Book { styles, sheet_styles: HashMap::new(), pages, columns: Vec::new(), row: None, sink };
-    package.stream("content.xml", |package, xml, _| book.content(package, xml));
+    let mut book = Book {
+        styles,
+        sheet_styles: HashMap::new(),
+        pages,
+        columns: Vec::new(),
+        row: None,
+        conditions: None,
+        sink,
+    };
+    package.stream("content.xml", |package, xml, _| {
+        book.conditions = xml.has_ahead(CONDITIONS).then(Conditions::default);
+        book.content(package, xml);
+    });
     let rest = book.draft_of(package, [&shared]);
     book.sink.spare(&rest.searched());
     book.row.map(drop).ok_or(Error::Damaged)
@@ -40,6 +52,8 @@ struct Book<'a> {
     columns: Vec<(usize, Option<String>)>,
     /// The next, once a sheet has begun.
     row: Option<usize>,
+    /// This sheet's, by their formats' names, if the file has any.
+    conditions: Option<Conditions<String>>,
     sink: &'a mut dyn Sink,
 }
 
@@ -49,6 +63,9 @@ impl Book<'_> {
             match &*child.name {
                 "table" => {
                     self.sheet(package, &child);
+                    if let Some(it) = &mut self.conditions {
+                        *it = conditions(xml, &self.styles);
+                    }
                     self.row = Some(0);
                     self.columns.clear();
                     self.content(package, xml);
@@ -109,17 +126,27 @@ impl Book<'_> {
             let is_text = |it: &&Element| matches!(&*it.name, "p" | "h" | "list");
             let column = self.columns.get(self.columns.partition_point(|it| it.0 <= columns.start));
             let style = cell.get("style-name").or(row.get(CELL_STYLE));
-            let look = self.styles.look_of_cell(style.or_else(|| column?.1.as_deref()));
+            let style = style.or_else(|| column?.1.as_deref());
+            let look = self.styles.look_of_cell(style);
             let mut draft = Draft::default();
             let mut walk = Walk::new(package, &mut draft, &self.styles);
             cell.children().filter(is_text).for_each(|it| walk.element(it, look));
-            let text = Cell::from(draft);
+            let mut text = Cell::from(draft);
             let value = value(cell, text.shown.is_empty());
+            let parted = cell.get("value").map(|_| apart(&text.shown));
+            // The stored text takes no heed of conditions.
+            if let Some(value) = value.as_ref().filter(|_| cell.get("string-value").is_none())
+                && self.may_change(style, &rows, &columns)
+            {
+                package.note(Coverage::Partial);
+                text = Cell::of(value).or(text.shown).in_fonts(look, &[]);
+            }
             // No formula is run, so one with no stored result shows as itself.
             let formula = cell.get("formula").filter(|_| value.is_none() && cell.at("p").is_none());
             package.note(Coverage::whole_if(formula.is_none()));
             let text = text
-                .or(value.unwrap_or(formula.unwrap_or_default().trim_start_matches("of:").into()));
+                .or(value.unwrap_or(formula.unwrap_or_default().trim_start_matches("of:").into()))
+                .or(parted.unwrap_or_default());
             if !text.shown.is_empty() {
                 self.sink.cells(rows.clone(), columns.clone(), &text);
             }
@@ -134,6 +161,14 @@ impl Book<'_> {
             }
         }
         self.row = Some(rows.end);
+    }
+
+    /// Whether a condition may give these cells another format than their style's.
+    fn may_change(&self, style: Option<&str>, rows: &Range<usize>, columns: &Range<usize>) -> bool {
+        let is_other = |format: &str| Some(format) != self.styles.format_of_cell(style);
+        let mut formats = self.conditions.iter().flat_map(|it| it.within(rows, columns));
+        formats.any(|it| it.as_deref().is_none_or(is_other))
+            || self.styles.other_formats(style).any(is_other)
     }
 
     fn drawings(&mut self, package: &mut Package, elements: [&Element; 1]) {
@@ -151,6 +186,20 @@ impl Book<'_> {
         elements.into_iter().for_each(|it| walk.element(it, Look::default()));
         draft
     }
+}
+
+/// LibreOffice lists them after a sheet's cells.
+fn conditions(sheet: &Xml, styles: &OdfStyles) -> Conditions<String> {
+    let mut conditions = Conditions::default();
+    sheet.look_ahead(CONDITIONS, |rules| {
+        let applied = rules.children().map(|it| it.get("apply-style-name").or(it.get("style")));
+        let formats = applied.filter_map(|it| styles.format_of_cell(it)).map(|it| Some(it.into()));
+        // A sheet's name is in quotes if it has a space.
+        let names = rules.get("target-range-address").unwrap_or_default();
+        let names = String::from_iter(names.split('\'').step_by(2));
+        conditions.add(&Vec::from_iter(names.split(' ').map(area)), &Vec::from_iter(formats));
+    });
+    conditions
 }
 
 fn value(cell: &Element, is_blank: bool) -> Option<String> {

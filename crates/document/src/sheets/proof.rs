@@ -2,6 +2,8 @@
 
 use ssfmt::{FormatOptions, NumberFormat, Section, ast::FormatPart};
 
+use super::codes::GENERAL;
+
 /// Spreadsheets keep no more.
 const DIGITS_MAX: usize = 15;
 
@@ -24,7 +26,8 @@ impl Bare {
 
     /// Whether what the library makes of `number` is right to its last digit.
     pub fn spells(&self, number: f64, options: &FormatOptions) -> bool {
-        let (Some(section), Ok(shown)) = (self.section(number), self.0.try_format(number, options))
+        let (Some(section), Ok(shown)) =
+            (section(&self.0, number), self.0.try_format(number, options))
         else {
             return false;
         };
@@ -51,17 +54,30 @@ impl Bare {
         };
         read.is_some_and(|(value, step)| (value - meant).abs() <= 0.5001 * step + meant * 1e-14)
     }
+}
 
-    fn section(&self, number: f64) -> Option<&Section> {
-        let all = self.0.sections();
-        if all.iter().any(|it| it.condition.is_some()) {
-            return all
-                .iter()
-                .find(|it| it.condition.is_none_or(|it| it.evaluate(number)))
-                .or(all.last());
-        }
-        all.get(if number == 0.0 { 2 } else { usize::from(number < 0.0) }).or(all.first())
+/// Whether `shown` has all the letters and currency signs that the format puts around `number`.
+pub fn has_words(format: &NumberFormat, number: f64, shown: &str) -> bool {
+    let parts = section(format, number).into_iter().flat_map(|it| &it.parts);
+    let words = parts.flat_map(|part| match part {
+        FormatPart::Literal(words) | FormatPart::EscapedLiteral(words) => words.chars(),
+        _ => "".chars(),
+    });
+    let mut shown = shown.chars();
+    words
+        .filter(|it| (it.is_alphabetic() || *it == '$' || !it.is_ascii()) && !it.is_whitespace())
+        .all(|letter| GENERAL.contains(letter) || shown.any(|it| it == letter))
+}
+
+fn section(format: &NumberFormat, number: f64) -> Option<&Section> {
+    let all = format.sections();
+    if all.iter().any(|it| it.condition.is_some()) {
+        return all
+            .iter()
+            .find(|it| it.condition.is_none_or(|it| it.evaluate(number)))
+            .or(all.last());
     }
+    all.get(if number == 0.0 { 2 } else { usize::from(number < 0.0) }).or(all.first())
 }
 
 /// How many signs of a debt it has. The dash in `15,-` and the brackets in `15 (EUR)` are none.

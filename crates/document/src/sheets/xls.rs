@@ -9,6 +9,8 @@ use office_oxide::xls::{CellValue, XlsDocument};
 
 use super::{
     Cell, MARGIN, Sink, TEXT_BOX,
+    codes::built_in,
+    conditions::{Area, Conditions},
     fonts::Fonts,
     margin,
     numbers::{Formats, stored},
@@ -32,7 +34,13 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
     coverage &= rest.read(stream.as_deref().unwrap_or(bytes));
     let mut formats = Formats::new(rest.styles, &rest.codes, rest.is_from_1904);
     let mut notes = rest.notes.iter().peekable();
+    let mut conditions = rest.conditions.iter().peekable();
     for (at, sheet) in book.sheets.iter().enumerate() {
+        formats.conditions = Conditions::default();
+        while let Some((_, areas, codes)) = conditions.next_if(|it| it.0 <= at + 1) {
+            let styles = Vec::from_iter(codes.iter().map(|it| Some(formats.add(it.as_ref()?))));
+            formats.conditions.add(areas, &styles);
+        }
         sink.sheet(&sheet.name, sheet.hidden);
         for (row, values) in sheet.rows.iter().enumerate() {
             for (column, value) in values.iter().enumerate() {
@@ -44,7 +52,9 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
                 let string = rest.strings.get(&(at + 1, row, column)).copied();
                 let in_fonts = |cell| rest.fonts.apply(cell, style, string);
                 let cell = match value {
-                    CellValue::Number(number) => in_fonts(formats.number(*number, style)),
+                    CellValue::Number(number) => {
+                        in_fonts(formats.number(*number, style, (row, column)))
+                    }
                     CellValue::String(text) => formats.text(in_fonts(Cell::of(text)), style),
                     other => in_fonts(Cell::of(other.as_text())),
                 };
@@ -93,6 +103,8 @@ struct Rest {
     parts: usize,
     /// Each one's part, label and text.
     notes: Vec<(usize, &'static str, String)>,
+    /// Each group's part, areas and formats of numbers.
+    conditions: Vec<(usize, Vec<Area>, Vec<Option<String>>)>,
     texts: Vec<String>,
     drawings: Vec<u8>,
 }
@@ -148,6 +160,24 @@ impl Rest {
                     self.strings.insert(place, string);
                 }
             }
+            // Groups of conditions, as Excel 97 and 2007 write them, and then their rules.
+            (0x1b0 | 0x879, _) => {
+                let count = record.skip(if kind == 0x1b0 { 12 } else { 24 })?.number(2)?;
+                let areas = (0..count).map(|_| record.area()).collect::<Option<_>>()?;
+                self.conditions.push((self.parts, areas, Vec::new()));
+            }
+            (0x87b, _) => {
+                self.conditions.push((self.parts, vec![record.skip(4)?.area()?], Vec::new()));
+                let has_change = record.number(4)? == 0 && record.skip(9)?.number(1)? != 0;
+                if has_change && record.number(4)? > 0 {
+                    self.change(record)?;
+                }
+            }
+            (0x1b1, _) => {
+                record.skip(6)?;
+                self.change(record)?;
+            }
+            (0x87a, _) if record.skip(18)?.number(4)? > 0 => self.change(record)?,
             // Excel 95's text in several fonts.
             (0xd6, _) if self.fonts.change_sense => return None,
             // Headers and footers, and then those of even and first pages.
@@ -210,6 +240,20 @@ impl Rest {
         Some(())
     }
 
+    /// Notes the format of numbers that a condition sets, if any.
+    fn change(&mut self, mut record: Record) -> Option<()> {
+        if record.number(4)? & 1 << 25 != 0 {
+            let code = if record.number(2)? & 1 == 0 {
+                let id = record.skip(1)?.number(1)?;
+                self.codes.get(&id).cloned().or(built_in(id).map(String::from))
+            } else {
+                record.skip(2)?.string()
+            };
+            self.conditions.last_mut()?.2.push(code);
+        }
+        Some(())
+    }
+
     fn strings(&mut self, mut record: Record) -> Option<()> {
         for string in 0..record.skip(4)?.number(4)? {
             let (length, flags) = (record.number(2)?, record.number(1)?);
@@ -237,6 +281,10 @@ impl Record<'_> {
     fn number(&mut self, width: usize) -> Option<usize> {
         while self.0.pop_if(|it| it.is_empty()).is_some() {}
         number(self.0.last_mut()?.split_off(..width)?, 0, width)
+    }
+
+    fn area(&mut self) -> Option<Area> {
+        Some([self.number(2)?, self.number(2)?, self.number(2)?, self.number(2)?])
     }
 
     fn string(&mut self) -> Option<String> {

@@ -6,6 +6,7 @@ use office_oxide::xlsx::{CellValue, SheetState, XlsxDocument};
 
 use super::{
     Cell, Sink,
+    conditions::Area,
     fonts::Fonts,
     margin,
     numbers::{Formats, plain_date},
@@ -28,7 +29,7 @@ pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result 
         .flat_map(|it| &it.number_formats)
         .map(|(id, code)| (*id as usize, code.clone()));
     let mut formats = Formats::new(styles.collect(), &codes.collect(), book.workbook.date1904);
-    let (mut cells, mut fonts) = (0_i64, Fonts::default());
+    let (mut cells, mut fonts, mut rules) = (0_i64, Fonts::default(), Rules::default());
     const KNOWN: [&str; 7] = [
         "workbook.",
         "styles.",
@@ -42,18 +43,27 @@ pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result 
         let name = path.strip_prefix("xl/").filter(|it| it.ends_with(".bin"));
         if name.is_some_and(|name| KNOWN.iter().any(|it| name.starts_with(it))) {
             package.read(&path, |_, bytes| {
-                Coverage::whole_if(records(bytes, &mut cells, &mut fonts, sink).is_some())
+                Coverage::whole_if(
+                    records(bytes, &mut cells, &mut fonts, &mut rules, sink).is_some(),
+                )
             });
+        }
+    }
+    // The library does not say which part a sheet came from, so each rule counts for all sheets.
+    for (areas, changes) in &rules.groups {
+        if changes.iter().any(|it| rules.sets_format.get(*it) == Some(&true)) {
+            formats.conditions.add(areas, &[None]);
         }
     }
     for sheet in &book.worksheets {
         sink.sheet(&sheet.name, sheet.state != SheetState::Visible);
         for it in sheet.rows.iter().flat_map(|it| &it.cells) {
             let style = it.style_index.unwrap_or(0) as usize;
+            let place = (it.reference.row as usize, it.reference.col as usize);
             let in_font = |cell| fonts.apply(cell, style, None);
             let cell = match &it.value {
                 CellValue::Empty => continue,
-                CellValue::Number(number) => in_font(formats.number(*number, style)),
+                CellValue::Number(number) => in_font(formats.number(*number, style, place)),
                 CellValue::String(text) | CellValue::Error(text) => in_font(Cell::of(text)),
                 CellValue::SharedString(index) => {
                     let Some(text) = book.shared_strings.get(*index) else { continue };
@@ -63,18 +73,28 @@ pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result 
                 CellValue::Date(date) => in_font(Cell::of(plain_date(&date.to_iso_string()))),
             };
             cells += 1;
-            sink.cell(it.reference.row as usize, it.reference.col as usize, &cell);
+            sink.cell(place.0, place.1, &cell);
         }
     }
     package.note(formats.coverage & Coverage::whole_if(cells == 0));
     Ok(())
 }
 
-/// Tells a part's comments, headers and footers, notes its fonts, and takes its cells off the count.
+/// Conditional formats.
+#[derive(Default)]
+struct Rules {
+    /// Each one's areas, and the numbers of the changes that it may make.
+    groups: Vec<(Vec<Area>, Vec<usize>)>,
+    /// By change.
+    sets_format: Vec<bool>,
+}
+
+/// Tells a part's comments and margins, notes its fonts and rules, and takes its cells off the count.
 fn records(
     mut bytes: &[u8],
     cells: &mut i64,
     fonts: &mut Fonts,
+    rules: &mut Rules,
     sink: &mut dyn Sink,
 ) -> Option<()> {
     let mut string = 0;
@@ -96,6 +116,17 @@ fn records(
             47 => fonts.of_styles.push(number(body, 4, 2)?),
             // The styles of cells start here, after the named ones.
             617 => fonts.of_styles.clear(),
+            461 => {
+                let area = |it| [0, 4, 8, 12].map(|at| number(it, at, 4).unwrap_or(0));
+                rules.groups.push((body.get(12..)?.chunks(16).map(area).collect(), Vec::new()));
+            }
+            463 => rules.groups.last_mut()?.1.push(number(body, 8, 4)?),
+            507 => {
+                let next = |at: &usize| Some(at + number(body, at + 2, 2)?.max(4));
+                let mut settings = std::iter::successors(Some(6), next);
+                let is_format = |at| matches!(number(body, at, 2), Some(0x26 | 0x29));
+                rules.sets_format.push(settings.any(is_format));
+            }
             479 => strings(body.get(2..)?).for_each(|it| sink.spare(&margin(&it).shown)),
             632 => sink.spare(&strings(body).next()?),
             637 => sink.spare(&strings(body.get(1..)?).next()?),

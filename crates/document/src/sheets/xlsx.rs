@@ -7,6 +7,8 @@ use regex::{Captures, Regex};
 
 use super::{
     Cell, MARGIN, Sink, TEXT_BOX,
+    codes::built_in,
+    conditions::{Conditions, area},
     fonts::Run,
     margin,
     numbers::{Formats, plain_date},
@@ -18,7 +20,7 @@ use crate::{
         draft::{Draft, Look},
         ooxml::Walk,
         package::Package,
-        xml::Element,
+        xml::{Element, Xml},
     },
 };
 
@@ -44,7 +46,11 @@ pub fn read(package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
     let fonts = Vec::from_iter(list("fonts").map(look_of));
     let looks = list("cellXfs").map(|it| fonts.get(it.number("fontId").unwrap_or(0_usize)));
     let looks = looks.map(|it| it.copied().unwrap_or_default()).collect();
-    let mut book = Book { strings, looks, formats: formats(&root, &styles), sink };
+    let mut formats = formats(&root, &styles);
+    let changes = list("dxfs").map(|it| changed_style(it, &mut formats)).collect();
+    let is_uncomputed =
+        root.all("calcPr").any(|it| matches!(it.get("fullCalcOnLoad"), Some("1" | "true")));
+    let mut book = Book { strings, looks, formats, changes, is_uncomputed, sink };
     let by_id = HashMap::<_, _>::from_iter(relations.iter().map(|it| (Some(&*it.id), &it.path)));
     for sheet in sheets.children() {
         let is_hidden = sheet.get("state").is_some_and(|it| it != "visible");
@@ -70,18 +76,50 @@ fn formats(book: &Element, styles: &Element) -> Formats {
     Formats::new(used.collect(), &codes.collect(), is_from_1904)
 }
 
+/// The style for a condition's `change`, if that sets a number's format.
+fn changed_style(change: &Element, formats: &mut Formats) -> Option<usize> {
+    let format = change.at("numFmt")?;
+    Some(formats.add(format.get("formatCode").or_else(|| built_in(format.number("numFmtId")?))?))
+}
+
 struct Book<'a> {
     /// Each with whether a cell has used it.
     strings: Vec<((Cell, Vec<Run>), bool)>,
     /// By style.
     looks: Vec<Look>,
     formats: Formats,
+    /// What conditions refer to.
+    changes: Vec<Option<usize>>,
+    /// Its writer ran no formula, and may have stored 0 for each.
+    is_uncomputed: bool,
     sink: &'a mut dyn Sink,
 }
 
 impl Book<'_> {
+    /// They follow the cells.
+    fn conditions(&mut self, sheet: &Xml) -> Conditions<usize> {
+        let mut conditions = Conditions::default();
+        if sheet.has_ahead(if self.changes.iter().any(Option::is_some) {
+            "cfRule"
+        } else {
+            "numFmt"
+        }) {
+            sheet.look_ahead("conditionalFormatting", |rules| {
+                let styles = rules.all("cfRule").filter_map(|rule| match rule.at("dxf") {
+                    Some(change) => changed_style(change, &mut self.formats),
+                    None => *self.changes.get(rule.number::<usize>("dxfId")?)?,
+                });
+                let names = rules.at("sqref").map(Element::text).unwrap_or_default();
+                let areas = rules.get("sqref").unwrap_or(&names).split_whitespace().map(area);
+                conditions.add(&Vec::from_iter(areas), &Vec::from_iter(styles.map(Some)));
+            });
+        }
+        conditions
+    }
+
     fn sheet(&mut self, package: &mut Package, path: &str) {
         package.stream(path, |package, xml, _| {
+            self.formats.conditions = self.conditions(xml);
             while let Some(child) = xml.enter() {
                 match &*child.name {
                     "sheetData" => {
@@ -134,7 +172,7 @@ impl Book<'_> {
                 continue;
             }
             let (row, column) = child.get("r").and_then(address).unwrap_or((number, next));
-            match self.cell(child) {
+            match self.cell(child, (row, column)) {
                 Some(cell) => self.sink.cell(row, column, &cell),
                 None => package.note(Coverage::Partial),
             }
@@ -144,7 +182,7 @@ impl Book<'_> {
         }
     }
 
-    fn cell(&mut self, cell: &Element) -> Option<Cell> {
+    fn cell(&mut self, cell: &Element, place: (usize, usize)) -> Option<Cell> {
         let style = cell.number("s").unwrap_or(0_usize);
         let look = self.looks.get(style).copied().unwrap_or_default();
         let text = |(cell, runs): (Cell, Vec<Run>)| {
@@ -153,7 +191,8 @@ impl Book<'_> {
         if let Some(inline) = cell.at("is") {
             return text(string(inline));
         }
-        let stored = cell.at("v").map(Element::text);
+        let is_stand_in = |it: &String| self.is_uncomputed && it == "0" && cell.at("f").is_some();
+        let stored = cell.at("v").map(Element::text).filter(|it| !is_stand_in(it));
         let value =
             match (cell.get("t").unwrap_or("n"), stored.as_deref().unwrap_or_default().trim()) {
                 ("str", words) if stored.is_some() => {
@@ -182,9 +221,9 @@ impl Book<'_> {
                 (kind, value) => match value.parse() {
                     // A long number of an account may have more digits than a spreadsheet keeps.
                     Ok(number) if kind == "n" && value.len() > 15 && !value.contains('.') => {
-                        self.formats.number(number, style).or(value.into())
+                        self.formats.number(number, style, place).or(value.into())
                     }
-                    Ok(number) if kind == "n" => self.formats.number(number, style),
+                    Ok(number) if kind == "n" => self.formats.number(number, style, place),
                     _ => Cell::of(value),
                 },
             };
