@@ -8,6 +8,10 @@
 
 **Fix.** The headers of such a zip or tar are searched for names. A zip inside another that cannot be listed stops any pattern that could reach into it. A path through an archive is refused even if the pattern also fits a loose file.
 
-**Left.** A bare name inside 7z, RAR, or a tar that is not plain or gzip is not seen. Those decompressors run only in the confined worker, which reports no names.
+That left a bare name inside 7z, RAR, or a tar that is not plain or gzip. Those decompressors run only in the confined worker, which reports no names.
 
-**Tests.** `an_exclusion_that_cannot_apply_stops_the_publish`.
+**Second fix.** The default is turned round: any archive that was not listed may hold any name, at any depth. It is known by its ending, or by the mark of 7z or RAR. A pattern that starts with `/` says that the archive may go whole.
+
+**Cost.** `--exclude '*.log'` beside a 7z now fails until it is written `'/**/*.log'`.
+
+**Tests.** `an_exclusion_that_cannot_apply_stops_the_publish` and `secrets::b1503_…`.

@@ -12,7 +12,7 @@ mod seven_zip;
 mod sought;
 mod window;
 
-pub use names::for_each_name;
+pub use names::{for_each_name, is_archive_name};
 pub use parts::{for_each_part, may_have_parts};
 use secrets::ReadWith;
 pub use secrets::{FIRST_BYTES, GAVE_UP, packs_secret};

@@ -13,14 +13,33 @@ use crate::{parts::pattern, window::Window};
 const ZIP_HEADER_BYTES: usize = 30;
 const NAME_BYTES_MAX: u64 = 64 << 10;
 
-/// It unpacks nothing but a gzip around a tar, and gives no name for any other kind of stream.
-pub fn for_each_name(stream: &mut dyn Read, take: &mut dyn FnMut(&[u8])) {
-    let mut window = Window::new(stream);
-    match window.peek(4) {
+/// Whether a file of this name would hold other files.
+pub fn is_archive_name(name: &str) -> bool {
+    static ENDING: LazyLock<Regex> = LazyLock::new(|| {
+        pattern(concat!(
+            r"(?i)\.(?:(?:zipx?|7z|rar)(?:\.[0-9]+)?|tar(?:\.(?:gz|bz2?|xz|zstd?|lz(?:4|ma|o)?|z))?",
+            r"|t(?:gz|bz2?|xz|lz|zst)|cab|cpio|iso|dmg|wim|lzh|arj)$",
+        ))
+    });
+    ENDING.is_match(name.as_bytes())
+}
+
+/// Gives the names in the file `name`, and says whether it can hide no others. It unpacks nothing
+/// but a gzip around a tar.
+pub fn for_each_name(name: &str, stream: &mut dyn Read, take: &mut dyn FnMut(&str)) -> bool {
+    let (mut window, mut has_all) = (Window::new(stream), None);
+    let take = &mut |name: &[u8]| {
+        let name = String::from_utf8_lossy(name);
+        *has_all.get_or_insert(true) &= !is_archive_name(&name);
+        take(&name);
+    };
+    match window.peek(5) {
+        [b'7', b'z', 0xbc, 0xaf, ..] | [b'R', b'a', b'r', b'!', 0x1a, ..] => return false,
         [b'P', b'K', 3, 4, ..] => in_zip(&mut window, take),
         [0x1f, 0x8b, ..] => in_tar(MultiGzDecoder::new(window), take),
         _ => in_tar(window, take),
     }
+    has_all.unwrap_or(!is_archive_name(name))
 }
 
 fn in_zip(window: &mut Window, take: &mut dyn FnMut(&[u8])) {

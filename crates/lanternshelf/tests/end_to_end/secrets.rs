@@ -166,6 +166,30 @@ fn an_exclusion_that_cannot_apply_stops_the_publish() {
 }
 
 #[test]
+fn b1503_a_bare_pattern_does_not_pass_over_an_archive_that_cannot_be_listed() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    let seven = b"7z\xbc\xaf\x27\x1c\x00\x04";
+    client.write("plain/a.7Z", seven);
+    client.write("unnamed/a.001", seven);
+    client.write("rar/a.rar", b"Rar!\x1a\x07\x01\x00");
+    client.write("xz/a.tar.xz", b"\xfd7zXZ\x00");
+    client.write("zipped/a.zip", zipped(&[("b.7z", seven)]));
+    client.shell("mkdir tar; tar -cf tar/a.tar zipped").ok();
+    for folder in ["plain", "unnamed", "rar", "xz", "zipped", "tar"] {
+        client.write(&format!("{folder}/old/names.txt"), "Ada");
+        let publish = || client.run("publish --dry-run").arg(folder);
+        publish().flag("--exclude", "names.*").fails_with(&["cannot be listed", "/**/names.*"]);
+        let said = publish().flag("--exclude", "/**/names.*").ok();
+        assert!(said.contains("names.txt (excluded)"), "{said}");
+    }
+    client.shell("rm xz/a.tar.xz; tar -czf xz/a.tgz rar/old").ok();
+    client.write("xz/b.log", "text");
+    client.write("xz/note.xz", b"\xfd7zXZ\x00");
+    client.run("publish --dry-run xz --exclude b.log").ok();
+}
+
+#[test]
 fn a_secret_is_refused_in_a_part_that_is_too_large_for_memory() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

@@ -40,7 +40,8 @@ pub enum SourceError {
     /// The search for secrets broke off, or the source unpacks to too much.
     #[error(
         "{} could not be searched to its end for Lanternshelf's own secrets, so there is no key. \
-         Try again, with a file if this was a pipe, or unpack it and publish what it holds",
+         It may hold a damaged archive: unpack it, and publish what it holds. Or try again, with \
+         a file if this was a pipe",
         printable_path(.0)
     )]
     Unsearched(PathBuf),
@@ -85,6 +86,16 @@ pub enum SourceError {
         printable_path(path)
     )]
     ExcludeInside { pattern: String, path: PathBuf },
+    /// A pattern could fit a name in an archive whose names are not known.
+    #[error(
+        "the pattern \"{pattern}\" cannot leave out what may be inside {}, which is or holds an \
+         archive that cannot be listed. Unpack it, or leave it out. To send it whole, write the \
+         pattern as \"/**/{}\"",
+        printable_path(path),
+        printable(.pattern.trim_start_matches("**/")),
+        pattern = printable(.pattern)
+    )]
+    ExcludeUnlisted { pattern: String, path: PathBuf },
     /// Something other than a folder was given a base.
     #[error("only a folder can be a new edition of another. Publish this without a base")]
     NoEditions,

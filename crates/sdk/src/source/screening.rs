@@ -4,7 +4,7 @@ use std::{ops::ControlFlow, path::Path};
 
 use shelf_document::{Extracted, Kind, Parser};
 use shelf_format::secrets::Search;
-use shelf_unpack::for_each_name;
+use shelf_unpack::{for_each_name, is_archive_name};
 
 use super::{Excludes, Source, SourceError, file::Snapshot, open_surveyed, unreadable};
 
@@ -22,6 +22,8 @@ pub(super) struct Screening<'a> {
     /// The attachment or member that is being told of.
     inner: Option<String>,
     is_unread: bool,
+    /// Whether it is or holds an archive that may have any name in it.
+    has_unlisted: bool,
 }
 
 impl Source {
@@ -50,7 +52,16 @@ impl<'a> Screening<'a> {
         let keys = (!matches!(kind, Some(Kind::Text | Kind::Csv))).then(|| Search::new(true));
         let excludes = source.folder().map(|survey| &survey.choice.excludes);
         let excludes = excludes.filter(|it| it.patterns().next().is_some());
-        Self { source, path, keys, excludes, fitting: None, inner: None, is_unread: false }
+        Self {
+            source,
+            path,
+            keys,
+            excludes,
+            fitting: None,
+            inner: None,
+            is_unread: false,
+            has_unlisted: false,
+        }
     }
 
     pub(super) fn take(&mut self, told: &Extracted) {
@@ -64,11 +75,7 @@ impl<'a> Screening<'a> {
                 self.inner = Some(inner.clone());
             }
             (Extracted::Missing, None) => self.is_unread = true,
-            // It may hold any name.
-            (Extracted::Missing, Some(inner)) if inner.to_ascii_lowercase().ends_with(".zip") => {
-                let fits_anywhere = |it: &&str| !it.contains('/') || it.starts_with("**");
-                self.fitting = self.fitting.or(excludes.patterns().find(fits_anywhere));
-            }
+            (Extracted::Missing, Some(inner)) => self.has_unlisted |= is_archive_name(inner),
             _ => {}
         }
     }
@@ -86,10 +93,21 @@ impl<'a> Screening<'a> {
         let is_document = Kind::of(self.path.as_os_str().as_encoded_bytes()).is_some();
         if self.is_unread && !is_document {
             let mut file = open_surveyed(self.path).map_err(unreadable(self.path))?;
-            for_each_name(&mut file, &mut |name| self.try_patterns(&String::from_utf8_lossy(name)));
+            let name = self.path.to_string_lossy();
+            let has_all = for_each_name(&name, &mut file, &mut |name| self.try_patterns(name));
+            self.has_unlisted |= !has_all;
         }
         if let Some(pattern) = self.fitting {
             return Err(SourceError::ExcludeInside {
+                pattern: pattern.into(),
+                path: self.path.into(),
+            });
+        }
+        let mut patterns = self.excludes.iter().flat_map(|it| it.patterns());
+        if self.has_unlisted
+            && let Some(pattern) = patterns.find(|it| !it.contains('/') || it.starts_with("**"))
+        {
+            return Err(SourceError::ExcludeUnlisted {
                 pattern: pattern.into(),
                 path: self.path.into(),
             });
