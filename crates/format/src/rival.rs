@@ -14,6 +14,8 @@ const SHARED_CHARS: usize = 5;
 const BLANK: char = '-';
 /// Of a word that begins with the prefix.
 const STUMP_CHARS_MIN: usize = 6;
+/// So many are in a given key by chance once in five billion tries.
+const SURE_CHARS: usize = 8;
 /// Of a word with no prefix. Ids that are shorter often keep to the alphabet by chance.
 const WORD_CHARS_MIN: usize = 30;
 /// Of letters that may be spread over many words: after the prefix, and with none.
@@ -43,7 +45,7 @@ pub(crate) fn is_in(text: &str, start: &str, whole: &str) -> bool {
     let has_word = words.iter().any(|(word, letters)| {
         let left;
         (left, rest) = rest.split_at(letters.len());
-        is_stump(left, start) || is_bare(word, letters, left)
+        is_stump(letters, start, whole) || is_bare(word, letters, left)
     });
     let (prefixed, bare) = SPREAD_CHARS_MIN;
     // A stump of the whole key may be followed by any text, so a rival must differ at once.
@@ -89,9 +91,16 @@ fn blank(letters: &[u8], known: &BTreeSet<&[u8]>, start: &str) -> Zeroizing<Vec<
 }
 
 /// Whether a word has the prefix and then letters of another key, however few.
-fn is_stump(foreign: &str, start: &str) -> bool {
-    foreign.split(start).skip(1).any(|body| {
+///
+/// Blanking by chance would leave too few, so this looks at the letters themselves.
+fn is_stump(letters: &str, start: &str, whole: &str) -> bool {
+    let (own, end) = (&whole[start.len()..], &whole[whole.len() - SHARED_CHARS..]);
+    let goes_on_as_whole =
+        |it: &str| it.starts_with(end) || it.get(..SURE_CHARS).is_some_and(|it| own.contains(it));
+    letters.split(start).skip(1).any(|body| {
         body.get(..STUMP_CHARS_MIN).is_some_and(|it| it.starts_with('q') && it.chars().all(is_data))
+            && !body.starts_with(&own[..SHARED_CHARS])
+            && !(0..STUMP_CHARS_MIN).any(|at| goes_on_as_whole(&body[at..]))
     })
 }
 

@@ -268,12 +268,21 @@ fn remnants(text: &str) -> [String; 13] {
 fn no_remnant_of_another_key_is_passed_over() {
     // One shelf gives each file other stripes.
     let mut shelf = Shelf::default();
-    let mut publish = |salt| {
+    check_remnants(|salt| shelf.publish(salt, "memo", b"text"));
+}
+
+#[test]
+fn no_remnant_of_an_older_key_is_passed_over() {
+    let mut shelf = Shelf::default();
+    check_remnants(|salt| {
         shelf.write_v1(
             v1::Writer::new([salt; 32], "memo".into(), Kind::File),
             [&b"text"[..]].into_iter(),
         )
-    };
+    });
+}
+
+fn check_remnants(mut publish: impl FnMut(u8) -> FileKey) {
     let key = publish(0);
     let text = key.expose_text().to_string();
     for salt in 1..100 {
