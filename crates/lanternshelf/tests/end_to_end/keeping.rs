@@ -299,13 +299,17 @@ fn a_client_that_was_started_offline_refuses_a_post_in_words() {
 }
 
 #[test]
-#[should_panic(expected = "B414:")]
-fn known_bug_b414_a_passphrase_with_a_tab_is_the_same_from_a_pipe_and_a_terminal() {
+fn b414_a_passphrase_with_a_tab_is_the_same_from_a_pipe_and_a_terminal() {
     let (net, passphrase) = (Net::shared(), "correct horse\tbattery");
     let reader = net.reader("--offline");
     reader.run("keep --size 0").input(passphrase).ok();
     let shown = type_at_prompt(&reader, "shelf keep", "Passphrase: ", || (), passphrase);
-    assert!(!shown.contains("wrong"), "B414: {shown}");
+    assert!(shown.contains("Follows are kept"), "{shown}");
+    reader.run("keep").input(passphrase).ok();
+
+    // Version 0.6 wrote this, with the tab from a pipe.
+    restart_with_follows(&reader, include_bytes!("stored/tabbed-kept-follows"));
+    reader.run("keep").input(passphrase).ok();
 }
 
 #[test]

@@ -59,7 +59,18 @@ pub(super) fn public_key(home: &Home) -> io::Result<Option<Vec<u8>>> {
 
 impl FollowsFile {
     /// Opens the home's file, or starts a new one if it has none. Nothing is written.
+    ///
+    /// A prompt drops control characters, so they count for nothing. Up to 0.6, a pipe's did.
     pub(super) fn open(home: &Home, passphrase: &str) -> Result<(Self, Snapshot), KeepError> {
+        let mut typed = Zeroizing::new(passphrase.to_owned());
+        typed.retain(|it| !it.is_control());
+        match Self::open_with(home, &typed) {
+            Err(KeepError::Wrong) if *typed != passphrase => Self::open_with(home, passphrase),
+            opened => opened,
+        }
+    }
+
+    fn open_with(home: &Home, passphrase: &str) -> Result<(Self, Snapshot), KeepError> {
         let mut file = match fs::read(home.follows_path()) {
             Ok(file) => Zeroizing::new(file),
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(file_error(error)),
