@@ -138,6 +138,11 @@ pub fn identity(file: &File) -> io::Result<u64> {
     Ok(file.metadata()?.ino())
 }
 
+/// When anything about a file last changed. No program can set that back.
+pub fn touched(_: &Path, found: &Metadata) -> i64 {
+    found.ctime().wrapping_mul(1_000_000_000).wrapping_add(found.ctime_nsec())
+}
+
 /// Whether the disk of `file` gives it a new [`identity`] at each mount.
 pub fn is_renumbered(file: &File) -> bool {
     /// Linux's numbers for FAT, exFAT and FUSE.

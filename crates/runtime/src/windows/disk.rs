@@ -5,7 +5,7 @@ use std::{
     fs::{File, Metadata, OpenOptions},
     io,
     os::windows::{
-        fs::{FileExt, MetadataExt},
+        fs::{FileExt, MetadataExt, OpenOptionsExt},
         io::AsRawHandle,
     },
     path::Path,
@@ -15,8 +15,9 @@ use std::{
 use windows_sys::Win32::{
     Foundation::{ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED, ERROR_SHARING_VIOLATION},
     Storage::FileSystem::{
-        CreateDirectoryW, FILE_ATTRIBUTE_HIDDEN, GetDiskFreeSpaceExW,
-        GetVolumeInformationByHandleW, MOVEFILE_WRITE_THROUGH, MoveFileExW,
+        CreateDirectoryW, FILE_ATTRIBUTE_HIDDEN, FILE_BASIC_INFO, FileBasicInfo,
+        GetDiskFreeSpaceExW, GetFileInformationByHandleEx, GetVolumeInformationByHandleW,
+        MOVEFILE_WRITE_THROUGH, MoveFileExW,
     },
     System::SystemServices::FILE_NAMED_STREAMS,
 };
@@ -154,6 +155,20 @@ pub fn bytes_held(file: &Metadata) -> u64 {
 
 pub fn identity(file: &File) -> io::Result<u64> {
     Ok(file.metadata()?.creation_time())
+}
+
+/// It is 0 on a disk that keeps no such time, as FAT does not.
+pub fn touched(path: &Path, _: &Metadata) -> i64 {
+    let mut info = FILE_BASIC_INFO::default();
+    // With no access asked for, a file opens although another program is writing it.
+    if let Ok(file) = File::options().access_mode(0).open(path) {
+        let (handle, size) = (file.as_raw_handle(), size_of_val(&info) as u32);
+        // SAFETY: the handle is open, and `info` is the type of that class, with that size.
+        unsafe {
+            GetFileInformationByHandleEx(handle, FileBasicInfo, (&raw mut info).cast(), size)
+        };
+    }
+    info.ChangeTime
 }
 
 pub fn is_renumbered(_: &File) -> bool {

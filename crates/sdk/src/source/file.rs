@@ -9,7 +9,7 @@ use std::{
 };
 
 use shelf_format::secrets::Search;
-use shelf_runtime::disk::{identity, is_renumbered, open_regular};
+use shelf_runtime::disk::{identity, is_renumbered, open_regular, touched};
 
 use super::{CHUNK_BYTES, SourceError, unreadable};
 
@@ -39,17 +39,6 @@ pub(super) fn origin(created: NonZeroU64, number: u64) -> Origin {
 pub(super) fn created(found: &Metadata) -> Option<NonZeroU64> {
     let created = found.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
     NonZeroU64::new(created.as_nanos().try_into().ok()?).filter(|it| it.get() % 1_000_000 != 0)
-}
-
-/// When anything about a file last changed. No program can set that back. Only Unix tells it.
-pub(super) fn touched(_found: &Metadata) -> i64 {
-    #[cfg(unix)]
-    {
-        use std::os::unix::fs::MetadataExt;
-        _found.ctime().wrapping_mul(1_000_000_000).wrapping_add(_found.ctime_nsec())
-    }
-    #[cfg(not(unix))]
-    0
 }
 
 pub(super) fn is_gone(error: &io::Error) -> bool {
@@ -93,7 +82,7 @@ impl Snapshot {
         Ok(Self {
             size: found.len(),
             modified,
-            touched: touched(&found),
+            touched: touched(path, &found),
             identity,
             is_renumbered,
             holds_key,

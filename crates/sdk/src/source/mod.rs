@@ -284,8 +284,12 @@ impl Source {
         self.snapshots().try_for_each(|(path, file)| match path.metadata() {
             Err(error) if file::is_gone(&error) => Err(SourceError::Removed(path)),
             Ok(found) if !file.looks_like(Ok(found.clone())) => Err(SourceError::Changed(path)),
-            Ok(found) if file::touched(&found) != *compared.get(&path).unwrap_or(&file.touched) => {
-                compared.insert(path.clone(), file::touched(&found));
+            Ok(found) => {
+                let touched = shelf_runtime::disk::touched(&path, &found);
+                if touched == *compared.get(&path).unwrap_or(&file.touched) {
+                    return Ok(());
+                }
+                compared.insert(path.clone(), touched);
                 file.compare(&path)
             }
             _ => Ok(()),
@@ -331,7 +335,6 @@ fn unreadable(path: &Path) -> impl Fn(io::Error) -> SourceError {
 mod watch_tests {
     use super::*;
 
-    #[cfg(unix)]
     #[test]
     fn an_edit_that_keeps_size_and_time_is_seen_at_once_and_a_change_of_mode_is_none() {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -339,10 +342,12 @@ mod watch_tests {
         let (source, old) =
             (Source::survey(file.path(), false).unwrap(), file.path().metadata().unwrap());
         let mut compared = BTreeMap::new();
+        let touched =
+            || shelf_runtime::disk::touched(file.path(), &file.path().metadata().unwrap());
         for (text, is_change) in [("names Ada", false), ("names XXX", true)] {
-            let before = file::touched(&file.path().metadata().unwrap());
+            let before = touched();
             // The kernel's clock for files is coarse.
-            while file::touched(&file.path().metadata().unwrap()) == before {
+            while touched() == before {
                 std::fs::write(&file, text).unwrap();
                 file.as_file().set_modified(old.modified().unwrap()).unwrap();
                 file.as_file().set_permissions(old.permissions()).unwrap();
