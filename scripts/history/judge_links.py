@@ -23,7 +23,7 @@ RATE_TOLERANCE = 0.05
 # A slower look at the counters does not say when they were read.
 LOOK_SECONDS_MAX = 0.2
 # A new link runs faster for this long. `judge_openings` checks when links open.
-OPENING_SECONDS = 2
+OPENING_SECONDS, POCKET_OPENING_SECONDS = 2, 25
 # At a change of guard both links run faster, within this time of the look that shows it.
 CHANGE_SECONDS = 3
 # One look's time holds under two of this lane's batches.
@@ -42,7 +42,7 @@ class Window:
     links: int
     # Bytes a second, up and down.
     rates: tuple[float, float]
-    is_opening: bool
+    since_opening: float
     span: tuple[float, float]
     # The bytes from each guard's address.
     received: dict[str, int]
@@ -104,16 +104,23 @@ def judge_rates(
     run: Timeline, client: str, watched: list[Window], verdict: Verdict
 ) -> list[float]:
     """Returns the gaps between busy and idle, up and down by turns."""
-    settled = [it for it in watched if not (it.is_opening or is_hindered(run, it))]
+    settled = [
+        it
+        for it in watched
+        if it.since_opening >= OPENING_SECONDS and not is_hindered(run, it)
+    ]
+    is_pocket = run.looks[client][0]["lane"] == "pocket"
     changes = [
         (old.span[1] - CHANGE_SECONDS, new.span[1] + CHANGE_SECONDS)
         for old, new in pairwise(watched)
         if old.guard != new.guard and has_cause(run, old, new)
     ]
-    # A plain mean shows rare bursts, so it must leave out those of a change of guard.
+    # A plain mean shows rare bursts, so it must leave out those of a change of guard, and
+    # the long opening of pocket's warm links.
     unchanged = [
         it
         for it in settled
+        if not is_pocket or it.since_opening >= POCKET_OPENING_SECONDS
         if not any(start < it.span[1] and it.span[0] < end for start, end in changes)
         if not any(run.faults_at(guard, *it.span) & HINDERING for guard in it.received)
     ]
@@ -203,11 +210,11 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
         share = busy_share(start, end, transfers)
         if share == 0 or share > 0.5:
             rates = up / (end - start), down / (end - start)
-            is_opening = first["start"] < opened + OPENING_SECONDS
+            age = first["start"] - opened
             received: dict[str, int] = defaultdict(int)
             for link in old:
                 received[link.split()[1]] += new[link][1] - old[link][1]
-            yield Window(share > 0, len(old), rates, is_opening, (start, end), received)
+            yield Window(share > 0, len(old), rates, age, (start, end), received)
 
 
 def judge_openings(
