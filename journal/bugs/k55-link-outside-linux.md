@@ -4,3 +4,5 @@
 On macOS the link is already kept out of the process list.
 
 **Test.** `known_bug_k55_a_stranger_is_refused_on_a_system_without_linuxs_tables`.
+
+PAGE2 promises this check on Linux only, so it is now a limit in the page's reference, and not a known issue.

@@ -10,7 +10,7 @@ const PLAN_HINT: &str = "As a bandwidth, write a plan's traffic like \"2TB/month
 
 /// A number of bytes, such as `500 GB` or `64MiB`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
-    let size = text.trim().parse::<ByteSize>().map(|size| size.0);
+    let size = text.replace(char::is_whitespace, " ").parse::<ByteSize>().map(|size| size.0);
     size.map_err(|_| format!("{text:?} is not a size. Write it like \"500 GB\" or \"64 MiB\""))
 }
 
@@ -142,6 +142,15 @@ mod tests {
         }
         assert_eq!(parse_stored_rate("12 MB"), Ok(12_000_000));
         assert_eq!(parse_stored_rate("16000000 Mbit/s"), Ok(2_000_000_000_000));
+    }
+
+    #[test]
+    fn any_kind_of_space_may_stand_before_a_unit() {
+        for space in ['\u{a0}', '\u{202f}', '\u{2009}', '\u{3000}'] {
+            assert_eq!(parse_size(&format!("64{space}MiB{space}")), Ok(64 << 20));
+            assert_eq!(parse_rate(&format!("8{space}Mbit/s")), Ok(1_000_000));
+            assert!(parse_size(&format!("1{space}500{space}GB")).is_err());
+        }
     }
 
     #[test]

@@ -115,7 +115,9 @@ fn a_killed_benchmark_takes_its_servers_with_it() {
 fn an_interrupted_up_leaves_no_node_running() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path().join("net");
-    let mut up = Command::new(env!("CARGO_BIN_EXE_lanternshelf"));
+    // Under `nohup`, it would inherit that the signal is ignored.
+    let mut up = Command::new("env");
+    up.args(["--default-signal=HUP", env!("CARGO_BIN_EXE_lanternshelf")]);
     up.args(["testnet", "up", "--servers", "12", "--capacity", "16MiB", "--dir"]).arg(&dir);
     let mut up = up.spawn().unwrap();
     let running = |net: &Testnet| net.plan.nodes().filter_map(|node| net.pid(node)).count();
