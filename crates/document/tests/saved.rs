@@ -216,9 +216,9 @@ fn slides_keep_their_tables_notes_and_raised_digits() {
 }
 
 #[test]
-#[should_panic(expected = "B1260")]
-fn known_bug_b1260_a_table_with_merged_cells_in_an_old_presentation_keeps_its_columns() {
-    assert!(has_the_table(&saved("talk.ppt.gz").text()), "B1260");
+fn b1260_a_table_with_merged_cells_in_an_old_presentation_keeps_its_columns() {
+    let text = saved("talk.ppt.gz").text();
+    assert!(has_the_table(&text), "{text:?}");
 }
 
 #[test]

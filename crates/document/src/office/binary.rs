@@ -36,10 +36,11 @@ pub fn read(bytes: &[u8], draft: &mut Draft) -> Result<Coverage> {
     // The library's one call for all formats starts a thread, which a confined process cannot.
     let Ok(file) = DocDocument::from_reader(Cursor::new(bytes)) else {
         let deck = PptDocument::from_reader(Cursor::new(bytes)).map_err(|_| Error::Damaged)?;
-        slides97::write(&deck, draft);
-        properties(deck.summary_properties()).for_each(|it| draft.spare(it));
         let all = streams.and_then(|mut it| it.open_stream("PowerPoint Document").ok());
-        coverage &= records::texts(&all.ok_or(Error::Damaged)?, &mut |it| draft.spare(it));
+        let all = all.ok_or(Error::Damaged)?;
+        slides97::write(&deck, &all, draft);
+        properties(deck.summary_properties()).for_each(|it| draft.spare(it));
+        coverage &= records::texts(&all, &mut |it| draft.spare(it));
         let is_sound = deck.text_complete() && deck.warnings().is_empty();
         return Ok(coverage & pictures(deck.images()) & Coverage::whole_if(is_sound));
     };

@@ -2,6 +2,7 @@
 
 pub mod binary;
 pub mod draft;
+mod grids97;
 mod lists;
 pub mod odf;
 mod odf_styles;

@@ -2,16 +2,20 @@
 
 use office_oxide::ppt::{PptDocument, TextRun, TextType};
 
-use super::draft::{Draft, Look};
+use super::{
+    draft::{Draft, Look},
+    grids97::Grids,
+};
 use crate::{
     flow::{Gap, Step},
     level::Level,
 };
 
-pub fn write(deck: &PptDocument, draft: &mut Draft) {
+pub fn write(deck: &PptDocument, records: &[u8], draft: &mut Draft) {
+    let grids = Grids::of(records);
     for slide in &deck.slides {
         draft.slide(slide.hidden);
-        slide.text_runs.iter().for_each(|it| write_run(it, draft));
+        write_runs(&slide.text_runs, &grids, draft);
         for table in &slide.tables {
             draft.step(Step::Table, Look::default());
             for row in &table.rows {
@@ -23,6 +27,26 @@ pub fn write(deck: &PptDocument, draft: &mut Draft) {
             }
             draft.step(Step::End, Look::default());
         }
+    }
+}
+
+fn write_runs(runs: &[TextRun], grids: &Grids, draft: &mut Draft) {
+    let runs = Vec::from_iter(runs.iter().filter(|it| !it.text.trim().is_empty()));
+    let mut runs = runs.iter();
+    while runs.len() > 0 {
+        let Some(grid) = grids.at(runs.as_slice()) else {
+            runs.next().inspect(|it| write_run(it, draft));
+            continue;
+        };
+        draft.step(Step::Table, Look::default());
+        for row in grid {
+            draft.step(Step::Row, Look::default());
+            for cell in row {
+                draft.step(Step::Cell { columns: cell.columns, rows: cell.rows }, Look::default());
+                runs.by_ref().take(cell.has_text.into()).for_each(|it| write_run(it, draft));
+            }
+        }
+        draft.step(Step::End, Look::default());
     }
 }
 

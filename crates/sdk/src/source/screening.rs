@@ -68,7 +68,9 @@ impl<'a> Screening<'a> {
         if let (Some(search), Extracted::Text(text)) = (&mut self.keys, told) {
             search.push(text.as_bytes());
         }
-        let Some(excludes) = self.excludes else { return };
+        if self.excludes.is_none() {
+            return;
+        }
         match (told, &self.inner) {
             (Extracted::Inner(inner), _) => {
                 self.try_patterns(inner);
