@@ -8,6 +8,9 @@
 
 **Tried, and undone.** Deleting the database. My test passed, but only because Chromium had compressed the line into another file, where a tester found it whole. It also caused B1500.
 
-**Left to try.** Keep the records in a storage bucket, or under a key in a file of the origin's, and delete that. Until then the page says that only the browser's own clearing removes every trace.
+**Fix.** Where the browser has storage buckets, as Chromium does, the database lies in one, and erasing deletes the bucket's folder. What 0.6 stored is moved there.
+Sealing the records under a key in a file was not tried: the browser's ciphers cannot be awaited inside a transaction.
 
-**Test.** `known_bug_b1343_erasing_leaves_a_bridge_in_chromiums_files`.
+**Limits.** What 0.6 wrote stays in the old log, and a deleted file stays on the disk until it is overwritten. The page still says to clear the site's data too.
+
+**Tests.** `erasing_leaves_no_bridge_in_chromiums_files`, which looks for pieces of the line and was an expected failure, and `bridges_that_version_0_6_stored_are_used`.

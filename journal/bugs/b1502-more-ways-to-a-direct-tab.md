@@ -8,6 +8,6 @@
 
 **Fix.** A passphrase that brings no bridges always asks. The stored answer is withdrawn before new bridges are tried. On the site, the message to other tabs carries the lines.
 
-**Left.** With the storage cleared, a waking tab can still dial once before it handles the message.
+With the storage cleared, a waking tab could still dial once before its page handled the message. So the worker that dials now listens for it too.
 
-**Tests.** `tab.py check`, `after_refused_bridges_it_asks_again`, `a_tab_takes_anothers_bridges_without_the_storage`.
+**Tests.** `tab.py check`, `nor_does_one_whose_page_is_late_with_the_news`, `after_refused_bridges_it_asks_again`, `a_tab_takes_anothers_bridges_without_the_storage`.

@@ -1,4 +1,4 @@
-# B1507: nginx answers a bridge's path with its built-in page (open)
+# B1507: nginx answers a bridge's path with its built-in page (a limit)
 
 **Found by** a model tester of the fix for B1162.
 

@@ -33,8 +33,17 @@ CALL = """new Promise((resolve) => {{
 }})"""
 SETTINGS = "settings 1"
 # All that the browser keeps for the page, by name.
-STORED = """new Promise((resolve) => {
-  const opening = indexedDB.open("lanternshelf");
+# Where the page keeps its database.
+FACTORY = """const bucket = location.protocol !== "file:" && navigator.storageBuckets?.open("lanternshelf");
+  const factory = (await bucket)?.indexedDB ?? indexedDB;"""
+
+
+def with_factory(script: str) -> str:
+    return f"new Promise(async (resolve) => {{ {FACTORY} {script} }})"
+
+
+STORED = with_factory("""
+  const opening = factory.open("lanternshelf");
   opening.onupgradeneeded = () => (opening.transaction.abort(), resolve({}));
   opening.onerror = (event) => event.preventDefault();
   opening.onsuccess = () => {
@@ -45,7 +54,7 @@ STORED = """new Promise((resolve) => {
     values.onsuccess = () => resolve(Object.fromEntries(names.result.map(entry)));
     opening.result.close();
   };
-})"""
+""")
 
 
 class Site(ThreadingHTTPServer):

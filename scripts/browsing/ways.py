@@ -15,26 +15,32 @@ from .visitor import (
     SETTINGS,
     STORED,
     Visitor,
+    answer_if_asked,
     at_site,
     is_in_profile,
     linked,
     open_held,
+    with_factory,
 )
 
 # As when the reader, or the browser, clears the site's data.
-CLEARED = """new Promise((resolve) => {
-  const clearing = indexedDB.deleteDatabase("lanternshelf");
+CLEARED = with_factory("""
+  const clearing = factory.deleteDatabase("lanternshelf");
   clearing.onsuccess = () => resolve(true);
   clearing.onblocked = () => setTimeout(resolve, 20_000, false);
-})"""
+""")
 FULL_DISK = (
     "void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })"
 )
-STORE_BRIDGES = """new Promise((resolve) => (indexedDB.open("lanternshelf").onsuccess = ({target: {result}}) => {
-  const writing = result.transaction("kept", "readwrite");
-  writing.objectStore("kept").put({bridges: %s}, "settings 1");
-  writing.oncomplete = () => resolve(result.close() ?? null);
-}))"""
+STORE_BRIDGES = with_factory("""
+  const opening = factory.open("lanternshelf");
+  opening.onupgradeneeded = () => opening.result.createObjectStore("kept");
+  opening.onsuccess = () => {
+    const writing = opening.result.transaction("kept", "readwrite");
+    writing.objectStore("kept").put({bridges: %s}, "settings 1");
+    writing.oncomplete = () => resolve(opening.result.close() ?? null);
+  };
+""")
 # Several times what a client takes to find its guard again.
 REDIAL_S = 20
 ASKS = "Nothing connects until you answer"
@@ -191,18 +197,36 @@ def after_bridges_that_could_not_be_stored_it_asks_again(desk: Visitor) -> None:
     desk.tidy()
 
 
-@at_site
-def a_tab_that_has_not_heard_of_new_bridges_dials_no_guard(desk: Visitor) -> None:
-    """As when it thaws: its links are gone, and the other tab's message has yet to come."""
+def stays_offline_once_cut_off(desk: Visitor) -> None:
     guards = range(0, desk.net.size, 3)
-    desk.tab.value(STORE_BRIDGES % "'another tab has set these'")
     desk.net.fault("kill", guards)
     desk.net.fault("restart", guards)
     desk.net.client("reader").run("client", "stop")
     time.sleep(REDIAL_S)
     assert "Connected" not in desk.tab.text("#connection")
+
+
+@at_site
+def a_tab_that_has_not_heard_of_new_bridges_dials_no_guard(desk: Visitor) -> None:
+    """As when it thaws: its links are gone, and the other tab's message has yet to come."""
+    desk.tab.value(STORE_BRIDGES % "'another tab has set these'")
+    stays_offline_once_cut_off(desk)
     desk.tab.value(STORE_BRIDGES % "''")
     desk.tab.shows("#connection", "Connected")
+
+
+@at_site
+def nor_does_one_whose_page_is_late_with_the_news(desk: Visitor) -> None:
+    """The storage has no bridges, and the client thaws before the page does."""
+    script = b"<script>Object.defineProperty(BroadcastChannel.prototype, 'onmessage', {set() {}})</script>"
+    page = (desk.site.folder / "index.html").read_bytes()
+    desk.site.once["/late"] = page.replace(b"<head>", b"<head>" + script, 1)
+    desk.visit(desk.origin + "/late")
+    answer_if_asked(desk.tab)
+    desk.tab.shows("#connection", "Connected")
+    desk.tab.value("new BroadcastChannel('bridges').postMessage({bridges: 'these'})")
+    stays_offline_once_cut_off(desk)
+    desk.tidy()
 
 
 @at_site
@@ -222,14 +246,28 @@ def it_asks_again_on_a_cellular_line(desk: Visitor) -> None:
 
 
 @at_site
-def known_bug_b1343_erasing_leaves_a_bridge_in_chromiums_files(desk: Visitor) -> None:
+def erasing_leaves_no_bridge_in_chromiums_files(desk: Visitor) -> None:
+    if desk.tab.driver.name != "chrome":
+        return
     line = use_bridge(desk, 2)
+    # A compressed file would still have some of these pieces.
+    pieces = "\n".join(line[at : at + 12] for at in range(20, len(line) - 12, 6))
+    assert is_in_profile(desk, pieces)
     erase(desk.tab)
-    if desk.tab.driver.name == "chrome":
-        assert is_in_profile(desk, line), (
-            "B1343 may be fixed. Look in compressed files too"
-        )
+    wait_for(lambda: not is_in_profile(desk, pieces), "the bridge has left the disk")
     desk.tidy()
+
+
+@at_site
+def bridges_that_version_0_6_stored_are_used(desk: Visitor) -> None:
+    line = (desk.net.dir / "bridges.txt").read_text().split()[0]
+    erase(desk.tab)
+    desk.tab.value(STORE_BRIDGES.replace("factory.open", "indexedDB.open") % repr(line))
+    desk.tidy()
+    assert desk.call("state")["bridged"]
+    erase(desk.tab)
+    desk.tidy()
+    assert not desk.call("state")["bridged"]
 
 
 @at_site
@@ -262,6 +300,7 @@ SUITES = [
         [
             after_refused_bridges_it_asks_again,
             a_tab_that_has_not_heard_of_new_bridges_dials_no_guard,
+            nor_does_one_whose_page_is_late_with_the_news,
         ],
         has_own_network=True,
         is_at_site=True,
@@ -269,7 +308,8 @@ SUITES = [
     Suite(
         "desk",
         [
-            known_bug_b1343_erasing_leaves_a_bridge_in_chromiums_files,
+            erasing_leaves_no_bridge_in_chromiums_files,
+            bridges_that_version_0_6_stored_are_used,
             a_tab_takes_anothers_bridges_without_the_storage,
             pasted_bridges_are_used_at_once_and_remembered,
             an_older_tab_brings_back_no_replaced_bridge,

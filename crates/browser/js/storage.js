@@ -49,8 +49,25 @@ export async function hasSealed() {
 // Erases everything, a lost passphrase's records too. Stop the client first.
 export async function forget() {
   memory.clear();
-  await transact((store) => store.clear());
+  await clear(indexedDB);
+  await buckets()?.delete(DATABASE);
 }
+
+// Version 0.6 used no bucket. A tab of that version may still run, and only its bridges count then.
+export async function moveIntoBucket() {
+  if (!buckets() || !(await indexedDB.databases()).some(({ name }) => name === DATABASE)) return;
+  let names, values;
+  await transact((store) => ([names, values] = [store.getAllKeys(), store.getAll()]), "readonly", indexedDB);
+  for (const [at, old] of values.result.entries()) {
+    await exchange(names.result[at], (value) => (value === undefined || old.bridges ? old : undefined));
+  }
+  await clear(indexedDB);
+}
+
+// Chromium's log keeps what a database has dropped, but a bucket's files go with it.
+const buckets = () => (isLocal ? undefined : navigator.storageBuckets);
+
+const clear = (factory) => transact((store) => store.clear(), "readwrite", factory);
 
 const asBytes = (value) => (value instanceof Uint8Array ? value : new Uint8Array());
 
@@ -85,9 +102,10 @@ async function access(name, isSealed, change) {
 }
 
 // It connects each time, since clearing the site's data closes a connection for good.
-async function transact(work, mode = "readwrite") {
+async function transact(work, mode = "readwrite", factory = undefined) {
+  factory ??= (await buckets()?.open(DATABASE))?.indexedDB ?? indexedDB;
   const database = await new Promise((resolve, reject) => {
-    const opening = indexedDB.open(DATABASE, 1);
+    const opening = factory.open(DATABASE, 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
     opening.onsuccess = () => resolve(opening.result);
     opening.onerror = () => reject(opening.error);

@@ -21,12 +21,15 @@ onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pac
   setLocal(isLocal);
   let known = [];
   const dialling = new Set();
-  // A tab that was frozen may dial before it hears that another has set bridges.
+  // A tab that was frozen may dial before its page hears that another has set bridges.
+  new BroadcastChannel("bridges").onmessage = ({ data }) => {
+    if (data?.bridges && !known.includes(data.bridges)) known = [];
+  };
   const open = async (id, url) => {
     dialling.add(id);
-    const isOutdated = !known.includes(await storedBridges());
+    const stored = await storedBridges();
     if (!dialling.delete(id)) return;
-    if (isOutdated) wasm.socketClosed(id);
+    if (!known.includes(stored)) wasm.socketClosed(id);
     else pacer.postMessage({ id, url });
   };
   globalThis.lantern = {

@@ -9,7 +9,7 @@ import { ask } from "../../web/assets/question.js";
 import { hourlyBytes } from "../../web/assets/reader.js";
 import { refresh, state } from "../../web/assets/state.js";
 import { attempt, byId, make, setText } from "../../web/assets/view.js";
-import { SETTINGS, forget, hasSealed, remove, update } from "../js/storage.js";
+import { SETTINGS, forget, hasSealed, moveIntoBucket, remove, update } from "../js/storage.js";
 import { hold, takeHeld } from "./holding.js";
 import { isFromDisk } from "./parts.js";
 import { answerHere, call } from "./transport.js";
@@ -47,7 +47,7 @@ export async function beginReading() {
 }
 
 /** It writes the record back, since one that cannot be changed may lack the reader's last word. */
-const recall = () => update(SETTINGS, (stored) => stored).catch(() => undefined);
+const recall = () => moveIntoBucket().then(() => update(SETTINGS, (stored) => stored)).catch(() => undefined);
 
 async function restore() {
   settings = { ...settings, ...(await recall()) };
