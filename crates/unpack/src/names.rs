@@ -1,6 +1,7 @@
 //! The names in a zip or a tar, by their members' own headers. So a damaged archive gives them too.
 
 use std::{
+    borrow::Cow,
     io::{BufRead, Read},
     sync::LazyLock,
 };
@@ -17,8 +18,9 @@ const NAME_BYTES_MAX: u64 = 64 << 10;
 pub fn is_archive_name(name: &str) -> bool {
     static ENDING: LazyLock<Regex> = LazyLock::new(|| {
         pattern(concat!(
-            r"(?i)\.(?:(?:zipx?|7z|rar)(?:\.[0-9]+)?|tar(?:\.(?:gz|bz2?|xz|zstd?|lz(?:4|ma|o)?|z))?",
-            r"|t(?:gz|bz2?|xz|lz|zst)|cab|cpio|iso|dmg|wim|lzh|arj)$",
+            r"(?i)\.(?:(?:zipx?|7z|rar)(?:\.[0-9]+)?|t(?:ar|gz|bz2?|xz|lz|zst)",
+            r"|(?:tar|zip|7z|rar|mbox|eml)\.(?:gz|bz2?|xz|zstd?|lz(?:4|ma|o)?|z)",
+            r"|cab|cpio|iso|dmg|wim|lzh|arj|emlx|msg|pst|ost|olm)$",
         ))
     });
     ENDING.is_match(name.as_bytes())
@@ -30,7 +32,7 @@ pub fn for_each_name(name: &str, stream: &mut dyn Read, take: &mut dyn FnMut(&st
     let (mut window, mut has_all) = (Window::new(stream), None);
     let take = &mut |name: &[u8]| {
         let name = String::from_utf8_lossy(name);
-        *has_all.get_or_insert(true) &= !is_archive_name(&name);
+        *has_all.get_or_insert(true) &= !is_archive_name(&name) && matches!(name, Cow::Borrowed(_));
         take(&name);
     };
     match window.peek(5) {

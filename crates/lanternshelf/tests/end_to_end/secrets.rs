@@ -166,6 +166,24 @@ fn an_exclusion_that_cannot_apply_stops_the_publish() {
 }
 
 #[test]
+fn b1730_a_pattern_fits_a_member_whose_name_is_in_a_code_page() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    for (name, stored) in
+        [("Иван", b"\x88\xa2\xa0\xad"), ("Børg", b"B\x9brg"), ("山田", b"\x8eR\x93c")]
+    {
+        let mut zip = zipped(&[("XXXX.txt", b"a source")]);
+        while let Some(at) = zip.windows(4).position(|it| it == b"XXXX") {
+            zip[at..at + 4].copy_from_slice(stored);
+        }
+        client.write("leak/a.zip", zip);
+        let publish = |name| client.run(&format!("publish --dry-run leak --exclude {name}.txt"));
+        publish(name).fails_with(&["cannot leave out", "a.zip"]);
+        publish("Олег").ok();
+    }
+}
+
+#[test]
 fn b1503_a_bare_pattern_does_not_pass_over_an_archive_that_cannot_be_listed() {
     let net = Net::shared();
     let client = net.newcomer("home");
@@ -176,7 +194,10 @@ fn b1503_a_bare_pattern_does_not_pass_over_an_archive_that_cannot_be_listed() {
     client.write("xz/a.tar.xz", b"\xfd7zXZ\x00");
     client.write("zipped/a.zip", zipped(&[("b.7z", seven)]));
     client.shell("mkdir tar; tar -cf tar/a.tar zipped").ok();
-    for folder in ["plain", "unnamed", "rar", "xz", "zipped", "tar"] {
+    client.write("gzip/a.zip", zipped(&[("names.txt", b"Ada")]));
+    client.shell("gzip gzip/a.zip").ok();
+    client.write("apple/1.emlx", "12\nSubject: Hi\n");
+    for folder in ["plain", "unnamed", "rar", "xz", "zipped", "tar", "gzip", "apple"] {
         client.write(&format!("{folder}/old/names.txt"), "Ada");
         let publish = || client.run("publish --dry-run").arg(folder);
         publish().flag("--exclude", "names.*").fails_with(&["cannot be listed", "/**/names.*"]);

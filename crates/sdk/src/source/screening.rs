@@ -74,6 +74,8 @@ impl<'a> Screening<'a> {
         match (told, &self.inner) {
             (Extracted::Inner(inner), _) => {
                 self.try_patterns(inner);
+                shelf_zip::other_spellings(inner).for_each(|it| self.try_patterns(&it));
+                self.has_unlisted |= is_never_listed(inner);
                 self.inner = Some(inner.clone());
             }
             (Extracted::Missing, None) => self.is_unread = true,
@@ -93,9 +95,9 @@ impl<'a> Screening<'a> {
     pub(super) fn finish(mut self) -> Result<(), SourceError> {
         // An office file is a zip too, but nobody means its parts.
         let is_document = Kind::of(self.path.as_os_str().as_encoded_bytes()).is_some();
-        if self.is_unread && !is_document {
+        let name = self.path.to_string_lossy();
+        if self.is_unread && !is_document || self.excludes.is_some() && is_never_listed(&name) {
             let mut file = open_surveyed(self.path).map_err(unreadable(self.path))?;
-            let name = self.path.to_string_lossy();
             let has_all = for_each_name(&name, &mut file, &mut |name| self.try_patterns(name));
             self.has_unlisted |= !has_all;
         }
@@ -120,4 +122,9 @@ impl<'a> Screening<'a> {
             Ok(())
         }
     }
+}
+
+/// Of archives, the index opens only zips.
+fn is_never_listed(name: &str) -> bool {
+    is_archive_name(name) && !name.to_ascii_lowercase().ends_with(".zip")
 }
