@@ -15,10 +15,12 @@ use crate::{
     kind::START_BYTES,
     mail::{Mail, messages},
     markup::Stripper,
-    office, read_whole,
+    office,
+    pages::Pages,
+    read_whole,
     rereading::Rereader,
     sheets,
-    wrapping::{Pages, Unwrapper},
+    wrapping::Unwrapper,
 };
 
 /// How many mails and zips may lie inside each other.
@@ -146,6 +148,7 @@ impl Extraction<'_> {
                 let mut pages = Pages::default();
                 let read =
                     shelf_pdf::read_whole(read_whole(file)?, |it| self.text(&pages.text(it)));
+                self.text(&pages.finish());
                 Coverage::whole_if(read.map_err(|_| Error::Damaged)?)
             }
         })

@@ -3,7 +3,7 @@
 //! A table that is shown lies between [`TABLE`] and [`TABLE_END`], and the page draws it. There a
 //! tab ends each cell, a line break ends each row, and U+2028 ends a line within a cell.
 
-use crate::wrapping::runs_on;
+use crate::{office::draft::Look, wrapping::runs_on};
 
 const TABLE: char = '\u{1c}';
 const TABLE_END: char = '\u{1d}';
@@ -88,6 +88,11 @@ impl Flow {
     }
 
     pub fn write(&mut self, words: &str) {
+        self.write_as(words, Look::default());
+    }
+
+    /// Text that is only searched gets the tags of its `look`, for snippets.
+    pub fn write_as(&mut self, words: &str, look: Look) {
         if words.is_empty() {
             return;
         }
@@ -105,7 +110,8 @@ impl Flow {
         };
         self.last = words.chars().next_back();
         if !self.is_shown {
-            return self.text.extend([gap, words]);
+            self.text += gap;
+            return look.tag(words, &mut self.text);
         }
         self.text.extend(gap.chars().chain(words.chars()).map(|it| match it {
             TABLE | TABLE_END | WIDER => ' ',

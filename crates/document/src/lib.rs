@@ -13,6 +13,7 @@ mod level;
 mod mail;
 mod markup;
 mod office;
+mod pages;
 mod rereading;
 mod sheets;
 mod show;

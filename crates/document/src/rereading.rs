@@ -7,6 +7,7 @@
 use std::{ops::Range, sync::LazyLock};
 
 use regex::{Captures, Regex};
+use shelf_format::passages::BREAK_LINE;
 
 use crate::{
     escapes::{BACKSLASHES, REFERENCES, decode, pattern},
@@ -43,7 +44,7 @@ impl Rereader {
             let end = gap_before(&self.window, self.window.len() - CONTEXT_BYTES);
             let end = self.window[end..].to_owned();
             if self.finish(tell) {
-                tell("\n");
+                tell(BREAK_LINE);
                 tell(&end);
             }
             (self.window, piece) = (end, rest);
@@ -103,7 +104,7 @@ fn without_brackets(text: &str) -> Option<String> {
     passages(text, &MARKS, |passage| MARKS.replace_all(passage, "$1").into())
 }
 
-/// The passages around `signs` that `change` changes, each after a line break.
+/// The passages around `signs` that `change` changes, each after a break.
 fn passages(text: &str, signs: &Regex, change: impl Fn(&str) -> String) -> Option<String> {
     let mut places = Vec::<Range<usize>>::new();
     for sign in signs.find_iter(text) {
@@ -118,7 +119,7 @@ fn passages(text: &str, signs: &Regex, change: impl Fn(&str) -> String) -> Optio
         let passage = &text[start..gap_after(text, end + CONTEXT_BYTES)];
         let changed = change(passage);
         if changed != passage {
-            all.extend(["\n", &changed]);
+            all.extend([BREAK_LINE, &changed]);
         }
     }
     Some(all).filter(|all| !all.is_empty())

@@ -9,6 +9,7 @@ use std::{
 use data_encoding::BASE64_MIME;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use shelf_document::{Document, Error, Extracted, Parser, SHOWN_CELLS_MAX, Shown};
+use shelf_format::passages::{BREAK_LINE, DELETED, END, HIDDEN, OMITTED};
 
 const IVAN: &[u8] = b"\xc8\xe2\xe0\xed";
 
@@ -191,7 +192,8 @@ fn word_is_text_and_sheets_are_tables() {
         zip(&[("content.xml", b"<text:p>Off<text:span>shore</text:span><text:s/>it</text:p>")]);
     assert_eq!(texts("a.odt", &odt)[""].0, "Offshore it");
     assert_eq!(rows("a.xlsx", &xlsx()), [["Ann", "", "0.3", "2024-03-01"]]);
-    assert_eq!(texts("a.xlsx", &xlsx())[""].0, "Fees\nAnn\t0.3\t2024-03-01\nAnn\t0.3\t3/1/2024\n");
+    let passages = ["Fees\nAnn\t0.3\t2024-03-01\n", "Ann\t0.3\t3/1/2024", ""];
+    assert_eq!(texts("a.xlsx", &xlsx())[""].0, passages.join(BREAK_LINE));
     for csv in [
         "name,sum\nAnn,\"1,5\"\n",
         "\u{feff}name;sum\r\nAnn;1,5\r\n",
@@ -339,7 +341,12 @@ fn a_long_text_that_is_read_both_ways_has_no_phrase_cut() {
     let phrases = BTreeSet::from_iter(words.windows(3).map(|it| it.join(" ") + " "));
     let names = [r"M\u00fcller", "Müller"];
     assert!((0..149_999).all(|it| names.iter().all(|name| phrases.contains(&row(it, name)))));
-    assert!(words.iter().all(|word| names.contains(word) || word.parse::<u32>().is_ok()));
+    assert!(
+        words
+            .iter()
+            .filter(|it| **it != BREAK_LINE.trim())
+            .all(|word| names.contains(word) || word.parse::<u32>().is_ok())
+    );
 }
 
 #[test]
@@ -349,9 +356,11 @@ fn deleted_and_hidden_words_are_searched_and_are_marked_where_they_stand() {
          <w:ins><w:r><w:t>yth</w:t></w:r></w:ins></w:p><w:p><w:r><w:t>today</w:t></w:r></w:p>\
          <w:p><w:r><w:t>in:</w:t></w:r><w:r><w:rPr><w:vanish/></w:rPr><w:t>cash</w:t></w:r></w:p>",
     );
-    let (accepted, unseen) =
-        ("Pay Smyth\ntoday\nin:", "\nin:cash\nPay Smith & Co\nPay Sm ith & Co yth\nin: cash");
-    assert_eq!(texts("a.docx", &file)[""], ([accepted, unseen].concat(), true));
+    let passages = format!(
+        "Pay Smyth\ntoday\nin:|in:{HIDDEN}cash{END}|Pay Sm{DELETED}ith & Co{END}{OMITTED}|\
+         Pay Sm {DELETED}ith & Co{END} yth|in: {HIDDEN}cash{END}|"
+    );
+    assert_eq!(texts("a.docx", &file)[""], (passages.replace('|', BREAK_LINE), true));
     let shown = "Pay Sm[deleted: ith & Co][inserted: yth]\ntoday\nin:[hidden: cash]".into();
     assert_eq!(show("a.docx", &file).document, Document::Text(shown));
 }

@@ -13,6 +13,7 @@ pub mod layout;
 mod letters;
 mod merkle;
 pub mod pass;
+pub mod passages;
 mod pasted;
 pub mod printable;
 pub mod ranged;

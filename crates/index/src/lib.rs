@@ -19,15 +19,17 @@ mod matcher;
 mod paths;
 mod query;
 mod reader;
+mod snippet;
 mod sorter;
 mod table;
 mod words;
 
 pub use builder::{Builder, Counts, FileText};
-pub use matcher::{Matcher, Snippet};
+pub use matcher::Matcher;
 pub use paths::Numbers;
 pub use query::{Query, QueryError};
 pub use reader::Index;
+pub use snippet::Snippet;
 pub use sorter::Scratch;
 
 /// The most files with text, counting those inside zips and mail.

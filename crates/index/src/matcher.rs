@@ -2,28 +2,17 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use serde::{Deserialize, Serialize};
-use shelf_format::printable::is_unprintable;
+use shelf_format::passages::{BREAK, remark_after};
 
 use crate::{
-    Query,
+    Query, Snippet,
     query::WORDS_MAX,
+    snippet::Remark,
     words::{Splitter, Word},
 };
 
 /// How much text is kept on either side of the place that is being read.
 const CONTEXT_BYTES: usize = 4096;
-const BEFORE_CHARS: usize = 50;
-const MATCHED_CHARS: usize = 300;
-const AFTER_CHARS: usize = 90;
-
-/// A match with the text around it, on one line and with no control codes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Snippet {
-    pub text: String,
-    /// In bytes of `text`.
-    pub matched: Range<usize>,
-}
 
 /// Takes text in pieces, and keeps little of it.
 pub struct Matcher<'a> {
@@ -32,6 +21,8 @@ pub struct Matcher<'a> {
     /// The latest text, or that around the match that is shown, and its offset.
     context: String,
     context_start: u64,
+    /// The remark that holds there.
+    remark: Remark,
 }
 
 struct Phrases<'a> {
@@ -60,7 +51,13 @@ impl<'a> Matcher<'a> {
             longest: (0..count).rev().max_by_key(length).unwrap_or(0),
             shown: None,
         };
-        Self { splitter: Splitter::default(), phrases, context: String::new(), context_start: 0 }
+        Self {
+            splitter: Splitter::default(),
+            phrases,
+            context: String::new(),
+            context_start: 0,
+            remark: None,
+        }
     }
 
     pub fn push(&mut self, mut text: &str) {
@@ -69,13 +66,18 @@ impl<'a> Matcher<'a> {
             if self.phrases.shown.is_none() {
                 let old = self.context.len().saturating_sub(CONTEXT_BYTES);
                 let old = self.context.floor_char_boundary(old);
-                self.context.drain(..old);
+                self.remark = self.context.drain(..old).fold(self.remark, remark_after);
                 self.context_start += old as u64;
             }
             if !self.has_context() {
                 self.context.push_str(piece);
             }
-            self.splitter.push(piece, &mut |word| self.phrases.take(word));
+            for passage in piece.split_inclusive(BREAK) {
+                self.splitter.push(passage, &mut |word| self.phrases.take(word));
+                if passage.ends_with(BREAK) {
+                    self.phrases.progress.fill(0);
+                }
+            }
             text = rest;
         }
     }
@@ -96,14 +98,9 @@ impl<'a> Matcher<'a> {
         let shown = self.phrases.shown.filter(|_| self.phrases.lacking == 0)?;
         let [start, end] =
             [shown.start, shown.end].map(|it| it.saturating_sub(self.context_start) as usize);
-        let before = one_line(self.context[..start].chars().rev(), BEFORE_CHARS);
-        let before = String::from_iter(before.trim_end().chars().rev());
-        let matched = one_line(self.context[start..end].chars(), MATCHED_CHARS);
-        let after = one_line(self.context[end..].chars(), AFTER_CHARS);
-        Some(Snippet {
-            matched: before.len()..before.len() + matched.len(),
-            text: before + &matched + after.trim_end(),
-        })
+        let (before, rest) = self.context.split_at(start);
+        let (matched, after) = rest.split_at(end - start);
+        Some(Snippet::of([before, matched, after], self.remark))
     }
 }
 
@@ -127,24 +124,4 @@ impl Phrases<'_> {
             }
         }
     }
-}
-
-/// Up to `most` characters, with one space for each gap. If there are more, it ends at a gap nearby.
-fn one_line(characters: impl Iterator<Item = char>, most: usize) -> String {
-    let mut line = Vec::new();
-    for character in characters {
-        if line.len() == most {
-            let gap = line.iter().rposition(|it| *it == ' ').filter(|at| *at > most / 2);
-            line.splice(gap.unwrap_or(most).., ['…']);
-            break;
-        } else if !character.is_whitespace()
-            && character != '\u{200b}'
-            && !is_unprintable(character)
-        {
-            line.push(character);
-        } else if line.last() != Some(&' ') {
-            line.push(' ');
-        }
-    }
-    line.into_iter().collect()
 }

@@ -10,6 +10,7 @@ use hayro::{
     },
     kurbo::{Point, Rect},
 };
+use shelf_format::passages::BREAK_LINE;
 
 use crate::{Error, Text, Transcriber, annotations, content, fields, text};
 
@@ -59,7 +60,7 @@ fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> (String, b
     let read = if are_letters_known(&read) { read } else { transcriber.guess(page) };
     let text = text::readings(&fields::with_values(read.words, stale));
     let notes = annotations::notes(page, false).0;
-    (notes.iter().fold(text, |text, note| text + "\n" + &note.text), is_whole)
+    (notes.iter().fold(text, |text, note| text + BREAK_LINE + &note.text), is_whole)
 }
 
 fn are_letters_known(read: &Text) -> bool {
@@ -141,6 +142,7 @@ fn strings(pdf: &Pdf, catalog: &Dict<'_>, take: &mut impl FnMut(&str)) -> bool {
 
 fn with_new_lines(text: &str, other: &str) -> String {
     let known = HashSet::<_>::from_iter(text.lines());
-    Vec::from_iter([text].into_iter().chain(other.lines().filter(|it| !known.contains(it))))
-        .join("\n")
+    let lines = Vec::from_iter(other.lines());
+    let new = lines.split(|it| known.contains(it)).filter(|it| !it.is_empty());
+    new.fold(text.into(), |text: String, lines| text + BREAK_LINE + &lines.join("\n"))
 }

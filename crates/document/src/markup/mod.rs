@@ -12,6 +12,7 @@ use html5ever::tokenizer::{
     BufferQueue, Tag, TagKind, Token, TokenSink, TokenSinkResult, Tokenizer, TokenizerOpts,
     states::RawKind,
 };
+use shelf_format::passages::BREAK_LINE;
 
 use self::{open::Open, seams::Seams};
 use crate::flow::{Flow, Gap, Step};
@@ -130,7 +131,7 @@ impl State {
             self.remark = look.remark();
             self.flow.write(self.remark);
         }
-        self.flow.write(&word);
+        self.flow.write_as(&word, look);
     }
 
     fn gap(&mut self, gap: Gap) {
@@ -139,7 +140,9 @@ impl State {
     }
 
     fn tell_seams(&mut self) {
-        self.flow.write(&std::mem::take(&mut self.seams.waiting));
+        if !self.seams.waiting.is_empty() {
+            self.flow.write(&(std::mem::take(&mut self.seams.waiting) + BREAK_LINE));
+        }
         self.flow.gap(Gap::Line);
     }
 

@@ -2,6 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
+use shelf_format::passages::{self, BREAK_LINE, DELETED, END, HIDDEN, OMITTED, STRUCK};
+
 use crate::{
     flow::{Flow, Gap, Step},
     level::Level,
@@ -27,13 +29,21 @@ impl Look {
     }
 
     pub fn remark(self) -> &'static str {
-        match self {
-            Self { is_deleted: true, .. } => "[deleted: ",
-            Self { is_hidden: true, .. } => "[hidden: ",
-            Self { is_struck: true, .. } => "[struck out: ",
-            Self { is_inserted: true, .. } => "[inserted: ",
-            _ => "",
-        }
+        let otherwise = if self.is_inserted { "[inserted: " } else { "" };
+        self.mark().and_then(passages::remark).unwrap_or(otherwise)
+    }
+
+    /// Adds `words` to a text that is searched.
+    pub fn tag(self, words: &str, text: &mut String) {
+        text.extend(self.mark());
+        *text += words;
+        text.extend(self.mark().and(Some(END)));
+    }
+
+    fn mark(self) -> Option<char> {
+        let marks =
+            [(self.is_deleted, DELETED), (self.is_hidden, HIDDEN), (self.is_struck, STRUCK)];
+        marks.into_iter().find_map(|(holds, mark)| holds.then_some(mark))
     }
 }
 
@@ -55,6 +65,8 @@ enum Reading {
     Original,
     /// All of it, with a gap at each note and at each end of what is deleted or hidden.
     Apart,
+    /// The same, with no tags.
+    Unmarked,
 }
 
 #[derive(Default)]
@@ -150,7 +162,7 @@ impl Draft {
 
     /// With gaps in the place of our marks.
     pub fn unmarked(&self) -> String {
-        self.write(Reading::Apart)
+        self.write(Reading::Unmarked)
     }
 
     /// The accepted text, and then each paragraph that reads otherwise with its unseen words.
@@ -166,9 +178,14 @@ impl Draft {
         let others =
             [Reading::WithHidden, Reading::Original, Reading::Apart].map(|it| self.write(it));
         let mut known = HashSet::<_>::from_iter(accepted.lines().chain([""]));
-        let new = others.iter().flat_map(|it| it.lines()).filter(|line| known.insert(line));
-        let new = String::from_iter(new.flat_map(|line| ["\n", line]));
-        accepted + &new
+        let mut new = String::new();
+        for other in &others {
+            let lines = Vec::from_iter(other.lines());
+            let passages = lines.split(|line| !known.insert(*line)).filter(|it| !it.is_empty());
+            passages.for_each(|it| new.extend([BREAK_LINE, &it.join("\n")]));
+        }
+        let end = if new.is_empty() { "" } else { BREAK_LINE };
+        accepted + &new + end
     }
 
     fn pieces(&self) -> impl Iterator<Item = &Piece> {
@@ -192,18 +209,22 @@ impl Draft {
             match piece {
                 Piece::Text(text, look) => match reading {
                     Reading::Shown | Reading::Accepted if look.is_spare => {}
-                    Reading::Shown | Reading::Apart => {
+                    Reading::Shown | Reading::Unmarked => {
                         set_remark(&mut flow, look.remark());
                         flow.write(&look.level.spell(text));
+                    }
+                    Reading::Apart => {
+                        set_remark(&mut flow, look.remark());
+                        flow.write_as(&look.level.spell(text), *look);
                     }
                     Reading::Accepted if look.is_hidden => {}
                     Reading::Accepted | Reading::WithHidden if look.is_deleted => {}
                     // What one person put in and another took out is no part of the words around it.
                     Reading::Original if look.is_inserted && look.is_deleted => {
-                        flow.write(&format!(" {text} "))
+                        flow.write_as(&format!(" {text} "), *look)
                     }
-                    Reading::Original if look.is_inserted => {}
-                    _ => flow.write(&look.level.spell(text)),
+                    Reading::Original if look.is_inserted => flow.write(&OMITTED.to_string()),
+                    _ => flow.write_as(&look.level.spell(text), *look),
                 },
                 Piece::Mark(mark) if flow.is_shown => flow.write(mark),
                 Piece::Mark(_) if reading == Reading::Apart => flow.gap(Gap::Apart),

@@ -12,6 +12,8 @@ mod xlsx;
 
 use std::ops::Range;
 
+use shelf_format::passages::BREAK_LINE;
+
 use crate::{
     Coverage, Result,
     office::{draft::Draft, odf, package::Package, parts},
@@ -119,7 +121,9 @@ struct Lines<'a> {
 impl Lines<'_> {
     fn end_row(&mut self) {
         self.text.extend(self.place.take().map(|_| '\n'));
-        self.text.extend(self.others.drain(..).map(|line| line + "\n"));
+        // A snippet must not pass another spelling off as the next row.
+        self.text.extend(self.others.first().map(|_| BREAK_LINE));
+        self.text.extend(self.others.drain(..).map(|line| line + BREAK_LINE));
         if self.text.len() > TEXT_BYTES {
             (self.tell)(&std::mem::take(&mut self.text));
         }

@@ -1,6 +1,9 @@
 //! From placed letters to words, in the order of reading. Gaps are in units of the font's size.
 
-use std::{collections::HashSet, ptr};
+use std::{
+    collections::{HashMap, HashSet},
+    ptr,
+};
 
 use hayro::kurbo::{Point, Vec2};
 use unicode_bidi::{BidiClass, Level, ParagraphBidiInfo, bidi_class};
@@ -19,12 +22,14 @@ const STEP_BACK_MAX: f64 = 1.5;
 const THIN_GAP: f64 = 0.09;
 /// A gap up to this may be the spacing of a heading's letters.
 const WIDE_SPACING: f64 = 0.8;
+/// How far a shadow, or the second stroke of a bold letter, lies from the first.
+const COPY_SHIFT_MAX: f64 = 0.15;
 
 pub fn words(mut letters: Vec<Letter>) -> Vec<Word> {
     letters.retain(|letter| letter.place.is_finite() && letter.place.determinant() != 0.0);
     let mut words = Vec::<Word>::new();
     for line in letters.chunk_by(|a, b| step(a, b).y.abs() <= LINE_GAP) {
-        let mut line: Vec<_> = line.iter().collect();
+        let mut line = without_copies(line);
         let is_mixed = line.iter().any(|letter| is_right_to_left(&letter.text));
         if is_mixed {
             // Programs draw such a line from either end, or word by word. A mark goes by its middle.
@@ -87,6 +92,22 @@ pub fn words(mut letters: Vec<Letter>) -> Vec<Word> {
         }
     }
     words
+}
+
+/// Drops each letter that is drawn over itself. `line` is not empty.
+fn without_copies(line: &[Letter]) -> Vec<&Letter> {
+    let (inverse, mut drawn) = (line[0].place.inverse(), HashMap::<_, &Letter>::new());
+    let is_copy = |first: &Letter, second: &Letter| {
+        let shift = first.place.inverse() * second.place * Point::ZERO;
+        shift.x.abs() < COPY_SHIFT_MAX.min(first.width / 2.0) && shift.y.abs() < COPY_SHIFT_MAX
+    };
+    Vec::from_iter(line.iter().filter(|&letter| {
+        let slot = ((inverse * letter.place * Point::ZERO).x / COPY_SHIFT_MAX) as i32;
+        let key = |step: i32| (&*letter.text, letter.is_invisible, slot.saturating_add(step));
+        let is_new = !(-1..=1).filter_map(|it| drawn.get(&key(it))).any(|it| is_copy(it, letter));
+        drawn.extend(is_new.then(|| (key(0), letter)));
+        is_new
+    }))
 }
 
 /// Whether `mark` is raised or lowered beside `letter`.

@@ -1,5 +1,7 @@
 //! Where a page leaves it open whether a word ends, a search gets that passage each way.
 
+use shelf_format::passages::BREAK_LINE;
+
 use super::Word;
 
 /// How many words a passage has on either side, for the sake of phrases.
@@ -48,7 +50,7 @@ pub fn readings(words: &[Word]) -> String {
             let end = ((at + CONTEXT_WORDS).max(told.saturating_sub(1))..words.len())
                 .find(is_end)
                 .map_or(words.len(), |it| it + 1);
-            text.extend((start > told || told == 0).then_some("\n\n"));
+            text.extend((start > told || told == 0).then_some(BREAK_LINE));
             text.extend(other[start..end].iter().map(String::as_str));
             told = end;
         }
@@ -71,7 +73,7 @@ fn with_initials(words: &[Word], spelled: &[String]) -> impl Iterator<Item = Str
                 && (0.0..initial.size).contains(&up)
         })?;
         Some(format!(
-            "\n\n{}{}",
+            "{BREAK_LINE}{}{}",
             initial.text.trim(),
             spelled[at..words.len().min(at + CONTEXT_WORDS)].concat()
         ))

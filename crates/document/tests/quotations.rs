@@ -1,0 +1,117 @@
+//! What a search finds in a document, and quotes from it.
+
+use std::{io::Cursor, ops::ControlFlow};
+
+use shelf_document::{Extracted, Parser};
+use shelf_index::{Matcher, Query};
+
+/// The snippet, with its match between `<` and `>`.
+fn quoted(name: &str, file: &[u8], phrase: &str) -> Option<String> {
+    let query = format!("\"{phrase}\"").parse::<Query>().unwrap();
+    let mut matcher = Matcher::new(&query);
+    let take = &mut |told| {
+        let Extracted::Text(text) = told else { panic!("{name} is not whole") };
+        matcher.push(&text);
+        ControlFlow::Continue(())
+    };
+    Parser::unconfined().extract(name, Cursor::new(file), take).unwrap();
+    let mut snippet = matcher.finish()?;
+    snippet.text.insert(snippet.matched.end, '>');
+    snippet.text.insert(snippet.matched.start, '<');
+    Some(snippet.text)
+}
+
+fn drawn(pages: &[String]) -> Vec<u8> {
+    let kids = String::from_iter((0..pages.len()).map(|at| format!("{} 0 R ", 10 + at)));
+    let mut file = format!(
+        "%PDF-1.7\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n\
+         2 0 obj<</Type/Pages/Kids[{kids}]/Count {}/MediaBox[0 0 600 800]>>endobj\n\
+         3 0 obj<</Type/Font/Subtype/Type1/BaseFont/Courier>>endobj\n",
+        pages.len()
+    );
+    for (at, page) in pages.iter().enumerate() {
+        let (number, stream, length) = (10 + at, 50 + at, page.len());
+        file += &format!(
+            "{number} 0 obj<</Type/Page/Parent 2 0 R/Resources<</Font<</F 3 0 R>>>>\
+             /Contents {stream} 0 R>>endobj\n\
+             {stream} 0 obj<</Length {length}>>stream\n{page}\nendstream endobj\n"
+        );
+    }
+    (file + "trailer<</Root 1 0 R>>").into()
+}
+
+fn typeset(pages: &[&str]) -> Vec<u8> {
+    let page =
+        |it: &&str| format!("BT /F 12 Tf 14 TL 50 700 Td ({})' ET", it.replace('\n', ")' ("));
+    drawn(&Vec::from_iter(pages.iter().map(page)))
+}
+
+#[test]
+fn b1720_no_phrase_or_snippet_runs_from_one_reading_into_another() {
+    let pdf = typeset(&[
+        "The in-\nvestigators found that the minister\nwas innocent. It was his driver who\n\
+         took the bribes from an off-\nshore company.",
+    ]);
+    let html = "<p>The <b class=a>mini</b><i style=a>ster</i><p>was innocent. His driver\
+        <p><span style=a>to</span>ok the bribes";
+    let far = "and so on ".repeat(200);
+    let log = format!("took the bribes, said M%C3%BCller, {far} and not the M%C3%BC minister");
+    for (name, file) in
+        [("a.pdf", &pdf[..]), ("a.html", html.as_bytes()), ("a.log", log.as_bytes())]
+    {
+        assert_eq!(quoted(name, file, "minister took the bribes"), None, "{name}");
+        assert!(!quoted(name, file, "took the bribes").unwrap().contains("minister <"), "{name}");
+    }
+    assert!(quoted("a.pdf", &pdf, "offshore").unwrap().contains("driver who took"));
+}
+
+#[test]
+fn b1721_a_phrase_is_found_over_several_line_ends() {
+    for (page, phrase) in [
+        ("Then the gov-\nernment paid an off-\nshore firm.", "government paid an offshore"),
+        ("Then the gov-\nernment paid an\noffshore firm.", "government paid an offshore"),
+        ("Then the gov-\nernment paid a well-\nknown firm.", "government paid a well-known"),
+    ] {
+        assert!(quoted("a.pdf", &typeset(&[page]), phrase).is_some(), "{page}");
+    }
+}
+
+#[test]
+fn b1722_a_phrase_is_found_over_margins_and_over_nothing_else() {
+    for pages in [
+        ["Not Berg\nIt went to Viktor\n1", "Orlov in May\nand June\n2"],
+        [
+            "Report\nNot Berg\nIt went to Viktor\nPage 7 of 9",
+            "Report\nOrlov in May\nand June\nPage 8 of 9",
+        ],
+        ["Not Berg\nIt went to Vik-\nii", "2 Findings\ntor Orlov in May\nand June"],
+    ] {
+        let find = |phrase| quoted("a.pdf", &typeset(&pages), phrase);
+        assert!(find("to Viktor Orlov").is_some(), "{pages:?}");
+        assert_eq!([find("Berg Orlov"), find("Viktor and June")], [None, None]);
+    }
+}
+
+#[test]
+fn b1724_a_snippet_marks_what_is_struck_or_deleted() {
+    let long = format!("<p><del>{} pay Orlov</del> Berg", "a ".repeat(9000));
+    for (html, phrase, end) in [
+        ("Berg got <s>900</s>500 euros", "Berg", "<Berg> got [struck out: 900]500 euros"),
+        ("Pay <del>Orlov and</del> Berg", "Berg", "Pay [struck out: Orlov and] <Berg>"),
+        (&long, "Orlov", "a pay <Orlov>] Berg"),
+    ] {
+        let snippet = quoted("a.html", html.as_bytes(), phrase).unwrap();
+        assert!(snippet.ends_with(end), "{snippet}");
+    }
+    let snippet = quoted("a.docx", include_bytes!("saved/report.docx"), "minister").unwrap();
+    assert!(snippet.starts_with("[deleted: The <minister>]"), "{snippet}");
+}
+
+#[test]
+fn b1734_a_letter_that_is_drawn_twice_counts_once() {
+    let letters = "Allen".char_indices().flat_map(|(at, letter)| {
+        [0.0, 0.3]
+            .map(|it| format!("BT /F 12 Tf {} 700 Td ({letter}) Tj ET ", 7.2 * at as f64 + it))
+    });
+    assert_eq!(quoted("a.pdf", &drawn(&[letters.collect()]), "Allen").unwrap(), "<Allen>");
+}
