@@ -4,6 +4,7 @@ use shelf_format::signing::PublicKey;
 use shelf_net::identity::Contact;
 
 use super::*;
+use crate::carrier::timing::{self, FIRST_CIRCUITS_TIME, RETURN_AFTER};
 
 const SOUND: LinkHealth = LinkHealth { silent: false, circuits: CIRCUITS_PER_LINK };
 const SILENT: LinkHealth = LinkHealth { silent: true, ..SOUND };
