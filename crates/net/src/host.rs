@@ -53,6 +53,12 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
         false
     }
 
+    /// Whether the other machine has acknowledged nothing for `span`. One whose program is frozen
+    /// still does. `None` if the system will not say, or a proxy answers in its place.
+    fn is_unacknowledged_for(&self, _span: Duration) -> Option<bool> {
+        None
+    }
+
     /// Has a real stream send batches of `from_bytes` or more at random moments after their tick,
     /// so that the machine's other work does not show in when they leave.
     fn hold_batches(&mut self, _from_bytes: usize) {}
@@ -82,6 +88,10 @@ impl<S: Stream + ?Sized> Stream for Box<S> {
 
     fn has_unread_bytes(&self) -> bool {
         (**self).has_unread_bytes()
+    }
+
+    fn is_unacknowledged_for(&self, span: Duration) -> Option<bool> {
+        (**self).is_unacknowledged_for(span)
     }
 
     fn hold_batches(&mut self, from_bytes: usize) {

@@ -69,6 +69,7 @@ pub(super) struct Socket {
     /// Only under a monthly limit.
     tab: Option<Box<Tab>>,
     bytes_read: u64,
+    is_to_proxy: bool,
 }
 
 struct Held {
@@ -96,6 +97,7 @@ impl Socket {
             ahead,
             tab,
             bytes_read: 0,
+            is_to_proxy: false,
         })
     }
 
@@ -103,6 +105,12 @@ impl Socket {
     pub(super) fn relayed(tcp: TcpStream, traffic: Traffic) -> io::Result<Self> {
         let mut socket = Self::new(tcp, traffic)?;
         socket.tab = socket.traffic.quota().map(|quota| Tab::new(quota.clone()).into());
+        Ok(socket)
+    }
+
+    pub(super) fn dialled(tcp: TcpStream, traffic: Traffic, is_to_proxy: bool) -> io::Result<Self> {
+        let mut socket = Self::new(tcp, traffic)?;
+        socket.is_to_proxy = is_to_proxy;
         Ok(socket)
     }
 
@@ -217,6 +225,11 @@ impl Stream for Socket {
 
     fn has_unread_bytes(&self) -> bool {
         self.tcp.as_ref().is_some_and(window::has_unread_bytes)
+    }
+
+    fn is_unacknowledged_for(&self, span: Duration) -> Option<bool> {
+        let tcp = self.tcp.as_ref().filter(|_| !self.is_to_proxy)?;
+        Some(window::since_acknowledged(tcp)? >= span)
     }
 
     fn hold_batches(&mut self, from_bytes: usize) {

@@ -34,6 +34,8 @@ const ROOMY_LEGS: u64 = 40;
 pub struct Legs {
     pub circuits: BTreeMap<CircuitId, Circuit>,
     pub slots: Slots,
+    /// Those of a visit's paths that it keeps for when all others have failed.
+    fallbacks: Vec<Path>,
     shared: Arc<Shared>,
     guard: Guard,
     lane: Lane,
@@ -50,10 +52,11 @@ pub struct Legs {
 
 impl Legs {
     pub fn new(shared: Arc<Shared>, guard: Guard, lane: Lane) -> Self {
-        let (circuits, slots, couriers, drawn_for, batches) = Default::default();
+        let (circuits, slots, fallbacks, couriers, drawn_for, batches) = Default::default();
         Self {
             circuits,
             slots,
+            fallbacks,
             shared,
             guard,
             lane,
@@ -75,8 +78,12 @@ impl Legs {
             return;
         }
         let roster = directory.current();
-        let draw = if self.lane.is_spare() { paths::of_visit } else { paths::paths };
-        let today = draw(secret, &roster, &self.guard, day);
+        let today = if self.lane.is_spare() {
+            self.fallbacks = paths::fallbacks(secret, &roster, &self.guard, day);
+            [paths::of_visit(secret, &roster, &self.guard, day), self.fallbacks.clone()].concat()
+        } else {
+            paths::paths(secret, &roster, &self.guard, day)
+        };
         self.couriers.draw(&self.shared, (&self.guard, self.lane), day, &today);
         for path in &today {
             // A leg is still good if only its path's first courier has changed.
@@ -95,6 +102,16 @@ impl Legs {
 
     pub fn count(&self, test: impl Fn(&Circuit) -> bool) -> usize {
         self.circuits.values().filter(|circuit| test(circuit)).count()
+    }
+
+    /// A fallback waits until every other path has failed, and not for lack of room.
+    pub fn may_build(&self, path: &Path, now: Instant) -> bool {
+        let is_own = |path: &Path| !self.fallbacks.contains(path);
+        let mut own = self.slots.iter().filter(|it| is_own(&it.path));
+        is_own(path)
+            || self.count(|it| it.is_running() && it.path.has_leg_of(path)) > 0
+            || own.all(|it| it.failures > 0 && it.full_until <= now)
+                && self.count(|it| is_own(&it.path) && (it.is_built() || it.is_running())) == 0
     }
 
     pub fn build(&mut self, path: Path, outbox: &mut Outbox) {

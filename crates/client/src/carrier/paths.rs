@@ -168,20 +168,46 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
 /// The same for a visit: any middles, each behind an usher of its own, and with paths for a link's
 /// running legs and a spare. Their couriers only tell the paths apart, since each tail's is drawn anew.
 pub fn of_visit(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
+    let (ushers, middles) = visit_relays(secret, roster, guard, day);
+    ushered(roster, &ushers, &middles)
+}
+
+/// What a visit tries once all of those have failed: the middles of the steady paths. Its fetches
+/// would go to them anyway, so whoever forces the failures gets no further choice (R9).
+pub fn fallbacks(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
+    let (ushers, own) = visit_relays(secret, roster, guard, day);
+    let mut seen = BTreeSet::from_iter(own);
+    let middles = paths(secret, roster, guard, day).into_iter().map(|path| path.middle);
+    ushered(roster, &ushers, &Vec::from_iter(middles.filter(|it| seen.insert(*it))))
+}
+
+/// A visit's ushers and middles.
+fn visit_relays(
+    secret: &[u8; 32],
+    roster: &Roster,
+    guard: &Guard,
+    day: u64,
+) -> (Vec<Member>, Vec<ServerId>) {
     let draw = [b"visit", &path_draw(guard, day)[..]].concat();
     let [guards, middles] = [House::Guard, House::Middle].map(|house| {
         let ranked = race(secret, &draw, roster, house).into_iter();
         Vec::from_iter(ranked.filter(|it| roster.member(&it.id()).is_some()))
     });
-    let ushers = ushers(guards, roster, guard);
+    (
+        ushers(guards, roster, guard),
+        middles.iter().take(MIDDLES_PER_VISIT).map(Member::id).collect(),
+    )
+}
+
+fn ushered(roster: &Roster, ushers: &[Member], middles: &[ServerId]) -> Vec<Path> {
     let (couriers, mut paths) = (roster.admitted_in(House::Courier), Vec::new());
     // The second round gives each middle another's usher, or three failures could leave no path.
     for round in 0..ushers.len().clamp(1, 2) {
-        for (rank, middle) in middles.iter().take(MIDDLES_PER_VISIT).enumerate() {
+        for (rank, &middle) in middles.iter().enumerate() {
             let usher = ushers.iter().cycle().nth(rank + round).map(Member::id);
             for (leg, courier) in couriers.iter().take(CIRCUITS_PER_LINK + 1).enumerate() {
                 let is_later = round > 0 || rank + leg > CIRCUITS_PER_LINK;
-                paths.push((is_later, Path { usher, middle: middle.id(), courier: courier.id() }));
+                paths.push((is_later, Path { usher, middle, courier: courier.id() }));
             }
         }
     }

@@ -27,6 +27,10 @@ macro_rules! pass_down {
             $below.has_unread_bytes()
         }
 
+        fn is_unacknowledged_for(&$this, span: std::time::Duration) -> Option<bool> {
+            $below.is_unacknowledged_for(span)
+        }
+
         fn expect_rate(&mut $this, rate: u64) {
             $below_mut.expect_rate(rate);
         }

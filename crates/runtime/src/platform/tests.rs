@@ -113,6 +113,23 @@ fn a_stream_tells_whether_bytes_wait_in_the_system() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_peer_that_reads_nothing_still_acknowledges() {
+    on_a_server(|machine, server, contact| async move {
+        let client = machine.client_host(local());
+        let mut near = client.dial(&contact, Purpose::Calls).await.unwrap();
+        let (_far, span) = (server.accept().await.unwrap(), Duration::from_millis(300));
+        while near.is_unacknowledged_for(span) != Some(true) {
+            tokio::time::sleep(span).await;
+        }
+        while near.is_unacknowledged_for(span) != Some(false) {
+            near.write_u8(7).await.unwrap();
+            tokio::time::sleep(span / 10).await;
+        }
+    });
+}
+
+#[test]
 fn held_batches_cross_whole_while_their_size_changes_and_the_end_is_seen() {
     on_a_server(|machine, server, contact| async move {
         let near = machine.client_host(local()).dial(&contact, Purpose::Calls).await.unwrap();

@@ -67,7 +67,9 @@ impl Reach {
             let other =
                 self.directory.as_ref().and_then(|it| it.current().admitted(&to.id)?.other_address);
             match self.connect(home, to.address, other).await {
-                Ok(tcp) => tls::dial(&to, own, Socket::new(tcp, traffic)?).await,
+                Ok(tcp) => {
+                    tls::dial(&to, own, Socket::dialled(tcp, traffic, self.proxy.is_some())?).await
+                }
                 Err(error) => Err(error),
             }
         } else {

@@ -47,7 +47,7 @@ impl Reach {
         };
         let host = url.host().unwrap_or_default();
         let tcp = self.connect_to_name(host, url.port_u16().unwrap_or(usual_port)).await?;
-        let socket = Socket::new(tcp, traffic)?;
+        let socket = Socket::dialled(tcp, traffic, self.proxy.is_some())?;
         if is_plain {
             return Ok(tls::dial(&to, own, WebSocket::open(url, socket).await?).await);
         }

@@ -54,6 +54,10 @@ pub(crate) mod window {
         false
     }
 
+    pub(crate) fn since_acknowledged(_: &TcpStream) -> Option<std::time::Duration> {
+        None
+    }
+
     pub(crate) fn has_unsent_bytes(_: &TcpStream) -> bool {
         false
     }

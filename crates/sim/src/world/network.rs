@@ -300,6 +300,16 @@ impl Network {
             .is_some_and(|connection| connection.pipes[end.other().side()].has_arrivals())
     }
 
+    /// For an end that has heard nothing lately. What holds the peer's bytes holds its acknowledgements.
+    pub fn is_unacknowledged(&self, end: End) -> bool {
+        self.connections.get(&end.connection).is_none_or(|connection| {
+            !connection.pipes[end.other().side()].is_empty()
+                || self.is_stalled(end)
+                || self.is_stalled(end.other())
+                || self.power(self.route(end).1) == Power::Off
+        })
+    }
+
     pub fn finish(&mut self, end: End) {
         if open(&mut self.connections, end).is_some() {
             self.push(end, Duration::ZERO, Segment::Finish);

@@ -38,6 +38,10 @@ impl Stream for SimStream {
     fn has_unread_bytes(&self) -> bool {
         self.world.0.network.lock().has_unread_bytes(self.end)
     }
+
+    fn is_unacknowledged_for(&self, _: Duration) -> Option<bool> {
+        Some(self.world.0.network.lock().is_unacknowledged(self.end))
+    }
 }
 
 impl AsyncRead for SimStream {

@@ -88,6 +88,7 @@ impl GuardSet {
                 heard: None,
                 overdue_since: None,
                 leave_at: None,
+                is_unacknowledged: Some(false),
                 should_ping: false,
                 waker,
             };

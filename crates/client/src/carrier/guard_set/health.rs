@@ -13,6 +13,7 @@ impl GuardSet {
     pub fn heard(&mut self, guard: &Guard, now: Instant) {
         let Some(link) = self.link_mut(guard) else { return };
         (link.heard, link.overdue_since, link.leave_at) = (Some(now), None, None);
+        link.is_unacknowledged = Some(false);
         if link.role != LinkRole::Warm {
             return;
         }
@@ -43,6 +44,22 @@ impl GuardSet {
             self.assign_roles(now);
         }
         leave_at
+    }
+
+    /// Notes what the system says of an overdue link. After a pause, acknowledgements can come well
+    /// before the batches that are sent again, so they change nothing.
+    pub fn note_acknowledgements(&mut self, guard: &Guard, are_missing: Option<bool>) {
+        if let Some(link) = self.link_mut(guard).filter(|it| it.is_unacknowledged != Some(true)) {
+            link.is_unacknowledged = are_missing;
+        }
+    }
+
+    /// Whether the line may be to blame for an overdue batch. A visitor that cannot tell assumes
+    /// so, since it would show itself to other guards by asking them.
+    pub fn may_be_held_up(&mut self, guard: &Guard) -> bool {
+        let is_visiting = self.is_visiting;
+        let active = self.link_mut(guard).filter(|link| link.role == LinkRole::Active);
+        active.is_some_and(|link| link.is_unacknowledged.unwrap_or(is_visiting))
     }
 
     /// Whether the link should ping its guard now. True once for each request.

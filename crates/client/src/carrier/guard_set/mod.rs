@@ -114,6 +114,8 @@ struct Link {
     overdue_since: Option<Instant>,
     /// From when it may be left for that. Set once another link shows that our own line works.
     leave_at: Option<Instant>,
+    /// Whether its packets have gone unacknowledged since it was last heard, if the system tells.
+    is_unacknowledged: Option<bool>,
     should_ping: bool,
     waker: Arc<AtomicWaker>,
 }

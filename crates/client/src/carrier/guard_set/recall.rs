@@ -1,12 +1,16 @@
 //! A visitor stays with the guard that takes over, so it makes sure that its own has failed.
 //!
-//! Silence may come from a sleep, a late Wi-Fi or a dead line. Once another guard's answer shows
-//! that the line works, its own is dialled afresh, and gets its place back if it answers promptly.
+//! Silence may come from a sleep, a late Wi-Fi, a new address or a dead line. Once another guard's
+//! answer shows that the line works, its own is dialled afresh, and gets its place back if it
+//! answers promptly.
 
 use shelf_net::time::Instant;
 
 use super::{Connection, GuardChanges, GuardSet, LinkRole, Loss};
-use crate::carrier::{paths::Guard, timing::RECALL_INTERVAL};
+use crate::carrier::{
+    paths::Guard,
+    timing::{RECALL_INTERVAL, RETURN_AFTER},
+};
 
 /// One more dial of a guard that has just been left.
 #[derive(Clone, Copy)]
@@ -39,10 +43,13 @@ impl GuardSet {
             (Connection::Down { .. } | Connection::Dialling { .. }, _) => true,
         };
         // A guard that stalls or crawls can still answer a dial, so its silence alone earns none.
+        // It can feign a dead connection, so that earns no more returns than a steady client makes.
+        let has_waited = |span| self.recalled_at.is_none_or(|at| now - at >= span);
+        let is_dead = own.link().is_some_and(|link| link.is_unacknowledged == Some(true));
+        let is_our_fault = self.own.is_none() || self.is_widely_cut_off();
         let may_recall = self.is_visiting
-            && (self.own.is_none() || self.is_widely_cut_off())
             && self.active_wanted == 1
-            && self.recalled_at.is_none_or(|at| now - at >= RECALL_INTERVAL);
+            && (is_our_fault && has_waited(RECALL_INTERVAL) || is_dead && has_waited(RETURN_AFTER));
         let recall = Recall { guard: own.guard, until: None, changes: self.changes };
         self.recall = (may_recall && rank != rival && is_in_doubt).then_some(recall);
     }

@@ -106,6 +106,7 @@ impl VisitLink {
     fn next_path(&self, now: Instant) -> Option<Path> {
         let is_free = |path| self.legs.count(|it| it.path == path) == 0;
         let due = self.legs.slots.iter().filter(|it| it.retry_at <= now && is_free(it.path));
+        let due = due.filter(|it| self.legs.may_build(&it.path, now));
         due.min_by_key(|it| (!self.legs.may_run(&it.path), it.failures)).map(|slot| slot.path)
     }
 

@@ -4,7 +4,7 @@
 //! then waits for a read or a write (`__tcp_ack_snd_check`). So between those, the window's limit
 //! is kept a little lower. Where that has no effect the link still works.
 
-use std::os::fd::AsRawFd;
+use std::{os::fd::AsRawFd, time::Duration};
 
 use libc::c_int;
 use tokio::net::TcpStream;
@@ -57,6 +57,11 @@ pub(crate) fn has_unread_bytes(tcp: &TcpStream) -> bool {
         libc::getsockopt(tcp.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, value, &raw mut size)
     };
     held > 0
+}
+
+pub(crate) fn since_acknowledged(tcp: &TcpStream) -> Option<Duration> {
+    let info = info(tcp);
+    (info.tcpi_state != 0).then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))
 }
 
 pub(crate) fn has_unsent_bytes(tcp: &TcpStream) -> bool {

@@ -129,8 +129,47 @@ fn b1601_a_guard_whose_link_stalls_is_left_although_it_answers_dials() {
 }
 
 #[test]
-#[should_panic(expected = "B1116:")]
-fn known_bug_b1116_a_visitor_with_a_new_address_keeps_its_guard() {
+fn b1880_a_guard_that_crawls_from_the_start_is_left() {
+    let cases =
+        [Lane::Reader, Lane::Pocket].map(|lane| [0.05, 0.15, 0.3, 0.6].map(|it| (lane, it)));
+    let waits = crate::in_parallel(cases.concat(), |&(lane, share)| {
+        World::run(5, async |world| {
+            let cluster = start(&world);
+            let key = cluster.publish(&world.random_bytes(8 * lane.down_rate() as usize)).await;
+            let client = cluster.visitor(world.machine(None), lane, None, [1; 32]);
+            let guard = &cluster.server(&client.carrier().guards()[0]).machine;
+            let (key, began) = (key.unwrap(), Instant::now());
+            let crawl = async {
+                loop {
+                    sleep(seconds(share)).await;
+                    guard.pause();
+                    sleep(seconds(1.0 - share)).await;
+                    guard.resume();
+                }
+            };
+            let fetches = async {
+                let mut longest = Duration::ZERO;
+                while began.elapsed() < 6 * MARK {
+                    let asked_at = Instant::now();
+                    let has_failed = client.fetch_bytes(&key).await.is_err();
+                    longest = longest.max(if has_failed { LENGTH } else { asked_at.elapsed() });
+                    sleep(seconds(5.0)).await;
+                }
+                println!(
+                    "{lane} {share} {longest:?} {:?} {:?}",
+                    client.carrier().guard_changes(),
+                    step(&client)
+                );
+                longest
+            };
+            tokio::select! { biased; () = crawl => unreachable!(), longest = fetches => longest }
+        })
+    });
+    assert!(waits.iter().all(|it| *it < seconds(60.0)), "{waits:?}");
+}
+
+#[test]
+fn b1116_a_visitor_with_a_new_address_keeps_its_guard() {
     World::run(5, async |world| {
         let cluster = start(&world);
         go_wide(&world);
@@ -148,8 +187,7 @@ fn known_bug_b1116_a_visitor_with_a_new_address_keeps_its_guard() {
 }
 
 #[test]
-#[should_panic(expected = "B843:")]
-fn known_bug_b843_a_pause_of_its_line_shows_a_visitor_to_no_other_guard() {
+fn b843_a_pause_of_its_line_shows_a_visitor_to_no_other_guard() {
     World::run(6, async |world| {
         let cluster = start(&world);
         let client = visit(&cluster, Lane::Reader).await;
@@ -183,14 +221,14 @@ fn b1166_middles_that_restart_do_not_clog_a_pocket_visit() {
 }
 
 #[test]
-#[should_panic(expected = "B1021:")]
-fn known_bug_b1021_a_visit_outlasts_its_three_middles() {
+fn b1021_a_visit_outlasts_its_three_middles() {
     let waits = crate::in_parallel([true, false], |is_killed| {
         World::run(8, async |world| {
             let cluster = start(&world);
             let document = Document::publish(&cluster, MIB).await;
             let client = visit(&cluster, Lane::Reader).await;
-            let guard = guard_of(&client);
+            let (guard, me) = (guard_of(&client), client.machine.id());
+            let asked = world.record(move |it| it.from == me && it.visit_asked().is_some());
             for _ in 0..3 {
                 sleep(seconds(6.0)).await;
                 let middle =
@@ -198,10 +236,14 @@ fn known_bug_b1021_a_visit_outlasts_its_three_middles() {
                 if *is_killed { middle.kill() } else { middle.pause() }
             }
             let wait = document.wait(&client).await;
-            assert_eq!(guard_of(&client), guard);
+            assert_eq!((guard_of(&client), asked.take().len()), (guard, 0), "a link changed (R8)");
+            let middle = client.carrier().visit_circuits()[0].path()[1];
+            let steady = client.paths_through(cluster.server(&guard));
+            assert!(steady.iter().any(|it| it.middle == middle), "a new middle was drawn (R9)");
             wait
         })
     });
+    println!("{waits:?}");
     assert!(waits.iter().all(|it| *it < seconds(22.0)), "B1021: the steady lane took {waits:?}");
 }
 
