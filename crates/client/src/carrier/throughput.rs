@@ -1,8 +1,9 @@
 //! Tells when a guard that answers in time still cannot carry the lane.
 //!
 //! Its batches then queue on its line, the delay closes the circuits' windows, and padding keeps the
-//! queue full. So it takes both signs: batches that keep falling behind, which no middle or courier
-//! can cause, and cells missing from them. Both are the same busy or idle (R7).
+//! queue full. Or it lacks processor time, and skips ticks. So it takes both signs: batches that keep
+//! falling behind, which no middle or courier can cause, and missing cells. Both are the same busy
+//! or idle (R7).
 
 use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
@@ -14,9 +15,11 @@ use super::timing;
 /// One pause can span two periods.
 const BEHIND_MIN: u32 = 3;
 const LEAN_MIN: u32 = 2;
-/// A period is lean if its batches held less than this share of their cells.
+/// A period is lean if it brought less than this share of the lane's cells.
 const LEAN_BELOW: f64 = 0.85;
 const EMPTY_MIN: u32 = 2;
+/// No pause that a link survives takes half of two periods.
+const CRAWLING_MIN: u32 = 2;
 
 /// What an active link has brought lately.
 pub struct Throughput {
@@ -29,11 +32,22 @@ pub struct Throughput {
     lean: u32,
     /// Periods in a row with no cell at all.
     empty: u32,
+    /// And with under half of their batches.
+    crawling: u32,
 }
 
 impl Throughput {
     pub fn new(lane: Lane, now: Instant) -> Self {
-        Self { lane, period_start: now, bytes: 0, cells: 0, behind: 0, lean: 0, empty: 0 }
+        Self {
+            lane,
+            period_start: now,
+            bytes: 0,
+            cells: 0,
+            behind: 0,
+            lean: 0,
+            empty: 0,
+            crawling: 0,
+        }
     }
 
     pub fn count_bytes(&mut self, count: usize) {
@@ -52,14 +66,18 @@ impl Throughput {
             return false;
         }
         let batches = self.bytes as f64 / lane.batch_bytes(Direction::Down) as f64;
-        let is_lean = (self.cells as f64) < batches * CIRCUITS_PER_LINK as f64 * LEAN_BELOW;
-        let (behind, lean) = match elapsed.div_duration_f64(lane.tick()) - batches >= 0.5 {
+        let ticks = elapsed.div_duration_f64(lane.tick());
+        let is_lean = (self.cells as f64) < ticks * CIRCUITS_PER_LINK as f64 * LEAN_BELOW;
+        let crawling = if batches < ticks / 2.0 { self.crawling + 1 } else { 0 };
+        let (behind, lean) = match ticks - batches >= 0.5 {
             true => (BEHIND_MIN.min(self.behind + 1), LEAN_MIN.min(self.lean + u32::from(is_lean))),
             false => (self.behind.saturating_sub(1), self.lean.saturating_sub(1)),
         };
         let empty = if self.cells == 0 { self.empty + 1 } else { 0 };
-        *self = Self { behind, lean, empty, ..Self::new(lane, now) };
-        behind == BEHIND_MIN && lean == LEAN_MIN || lacks_room && empty >= EMPTY_MIN
+        *self = Self { behind, lean, empty, crawling, ..Self::new(lane, now) };
+        behind == BEHIND_MIN && lean == LEAN_MIN
+            || crawling >= CRAWLING_MIN
+            || lacks_room && empty >= EMPTY_MIN
     }
 }
 
@@ -85,6 +103,8 @@ mod tests {
         assert_eq!(verdict(&[(72, 144); 50], false), None);
         assert_eq!(verdict(&[(80, 0); 50], false), None);
         assert_eq!(verdict(&[(70, 90), (70, 90), (80, 160), (80, 160)].repeat(9), false), None);
+        assert_eq!(verdict(&[(48, 96); 3], false), Some(2));
+        assert_eq!(verdict(&[(24, 48); 3], false), Some(1));
         assert_eq!(verdict(&[(80, 0); 2], true), Some(1));
     }
 }

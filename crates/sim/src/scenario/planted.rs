@@ -45,6 +45,8 @@ pub enum Bug {
     Truncates,
     /// After the first publish, holders' answers to reads come 70 seconds late.
     SlowReads,
+    /// The same from 15 seconds into the run.
+    SlowReadsLater,
     /// Repair never gets a block across.
     NeverRepairs,
     /// Every server notes a stripe's name in the padding of its spare header.
@@ -94,10 +96,11 @@ struct NeverSyncs(Arc<SimDisk>);
 struct NotesName(Arc<SimDisk>, [u8; 32]);
 
 impl Bug {
-    pub const ALL: [(Self, Promise); 12] = [
+    pub const ALL: [(Self, Promise); 13] = [
         (Self::SkipsSync, Promise::P1),
         (Self::Truncates, Promise::P2),
         (Self::SlowReads, Promise::P3),
+        (Self::SlowReadsLater, Promise::P3),
         (Self::NeverRepairs, Promise::P4),
         (Self::NotesNames, Promise::P5),
         (Self::LateWhenBusy, Promise::P6),
@@ -149,11 +152,12 @@ impl Bug {
             Self::Evicts => {
                 drop(middle.machine.spawn(evict(cluster.servers.clone(), cluster.seed_stripes[0])))
             }
-            Self::SlowReads => {
-                let mut slow_from = Duration::MAX;
+            Self::SlowReads | Self::SlowReadsLater => {
+                let is_timed = self == Self::SlowReadsLater;
+                let mut slow_from = if is_timed { Duration::from_secs(15) } else { Duration::MAX };
                 return Some(world.tap(move |packet| {
                     // A publish may still read randomizers after its first stripe is saved.
-                    if is_call::<Confirm>(packet) {
+                    if is_call::<Confirm>(packet) && !is_timed {
                         slow_from = slow_from.min(packet.at + Duration::from_secs(3));
                     }
                     if is_call::<Get>(packet) && packet.at >= slow_from {

@@ -95,6 +95,32 @@ fn nor_does_it_change_a_visitors_guard() {
     });
 }
 
+/// A dial that begins as the pause ends is prompt, while the old connection waits for TCP's next try.
+#[test]
+fn b1881_nor_does_a_pause_that_ends_just_as_other_guards_are_dialled() {
+    World::run(1, async |world| {
+        let cluster = start(&world, 80);
+        let tries = (24..=44u8).step_by(2).map(async |tenths| {
+            let client = cluster.visitor(world.machine(None), Lane::Pocket, None, [tenths; 32]);
+            sleep(8 * SECOND).await;
+            let (me, mut old) = (client.machine.id(), BTreeSet::new());
+            let start = world.elapsed() + SECOND;
+            let _hold = world.tap(move |it| {
+                if it.at < start {
+                    old.insert(it.connection);
+                } else if it.from == me || it.to == me {
+                    let backoff = SECOND * 7 / 10 * old.contains(&it.connection).into();
+                    it.delay =
+                        (start + SECOND / 10 * tenths.into() + backoff).saturating_sub(it.at);
+                }
+            });
+            sleep(9 * SECOND).await;
+            assert_eq!(client.carrier().paths()[0][0], client.carrier().guards()[0], "{tenths}");
+        });
+        join_all(tries).await;
+    });
+}
+
 /// A phone freezes the page, may drop its sockets, and may take a while to find its network again.
 #[test]
 fn b710_a_locked_screen_changes_no_guard_and_costs_a_fetch_only_seconds() {

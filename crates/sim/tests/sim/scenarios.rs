@@ -3,11 +3,16 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use shelf_net::{
+    lane::{Direction, Lane},
+    link::schedule::{Beat, Mode},
+    visit::{LENGTH, MARK, WARM_FROM},
+};
 use shelf_server::Server;
 
 use shelf_sim::{
-    Cluster, ClusterSpec, Conditions, World,
-    check::{Promise, kept, reclaimed, saved},
+    Cluster, ClusterSpec, Conditions, Packet, World,
+    check::{Promise, kept, reclaimed, saved, steady},
     cluster::{SimServer, addresses},
     scenario::{Bug, FIRST_LASTING_SEED, FIRST_PARTIAL_SEED, FIRST_UNEVEN_SEED, Scenario, Story},
 };
@@ -99,6 +104,47 @@ fn each_invariant_of_feeds_repair_tokens_and_stewards_catches_its_planted_bug() 
         let is_found = |promise: &Promise| found.iter().any(|it| it.promise == *promise);
         assert!(promises.iter().all(is_found), "{bug:?} gave only {found:?}");
     });
+}
+
+#[test]
+fn the_moment_for_warm_links_excuses_nothing_but_their_opening() {
+    let lane = Lane::Pocket;
+    let (me, packets) = World::run(1, async |world| {
+        let (cluster, machine) =
+            (Cluster::start(&world, ClusterSpec::default()), world.machine(None));
+        let me = machine.id();
+        let seen = world.record(move |it| it.from == me || it.to == me);
+        let _visitor = cluster.visitor(machine, lane, None, [1; 32]);
+        sleep(WARM_FROM + MARK).await;
+        (me, seen.take())
+    });
+    let [warm, active] =
+        [Mode::Warm, Mode::Active].map(|mode| Beat::steady(lane, mode, Direction::Up).bytes);
+    let last = |size, before| {
+        packets[..before].iter().rposition(|it| it.from == me && it.bytes.len() == size).unwrap()
+    };
+    let opened = packets
+        .iter()
+        .position(|it| it.at > LENGTH && it.from == me && it.bytes.len() == warm)
+        .unwrap();
+    // The record up to the first warm batch, and then one more write on the link of a packet.
+    let verdict = |planted: Option<(usize, usize)>| {
+        let mut watch = steady::Watch::default();
+        watch.add(me, lane);
+        watch.excuse(None, steady::Excuse::Fault, Duration::ZERO..MARK);
+        packets[..=opened].iter().for_each(|it| watch.see(it));
+        if let Some((link, size)) = planted {
+            watch.see(&Packet {
+                at: packets[opened].at,
+                bytes: vec![0; size],
+                ..packets[link].clone()
+            });
+        }
+        watch.check()
+    };
+    assert_eq!(verdict(None), Ok(()));
+    assert!(verdict(Some((last(active, opened), warm))).is_err(), "the active link went warm");
+    assert!(verdict(Some((opened, active))).is_err(), "a warm link went active");
 }
 
 #[test]

@@ -45,11 +45,12 @@ impl GuardSet {
         // A guard that stalls or crawls can still answer a dial, so its silence alone earns none.
         // It can feign a dead connection, so that earns no more returns than a steady client makes.
         let has_waited = |span| self.recalled_at.is_none_or(|at| now - at >= span);
-        let is_dead = own.link().is_some_and(|link| link.is_unacknowledged == Some(true));
+        let may_be_dead = own.link().is_some_and(|link| link.is_unacknowledged != Some(false));
         let is_our_fault = self.own.is_none() || self.is_widely_cut_off();
         let may_recall = self.is_visiting
             && self.active_wanted == 1
-            && (is_our_fault && has_waited(RECALL_INTERVAL) || is_dead && has_waited(RETURN_AFTER));
+            && (is_our_fault && has_waited(RECALL_INTERVAL)
+                || may_be_dead && has_waited(RETURN_AFTER));
         let recall = Recall { guard: own.guard, until: None, changes: self.changes };
         self.recall = (may_recall && rank != rival && is_in_doubt).then_some(recall);
     }

@@ -202,7 +202,9 @@ fn b843_a_pause_of_its_line_shows_a_visitor_to_no_other_guard() {
 
 #[test]
 fn b1166_middles_that_restart_do_not_clog_a_pocket_visit() {
-    crate::in_parallel(0..4, |seed| {
+    // Whether the middle that runs restarts, and whether the others do.
+    let cases = [(0, [false, true]), (1, [true, false]), (2, [true; 2]), (3, [true; 2])];
+    crate::in_parallel(cases, |(seed, restarts)| {
         World::run(*seed, async |world| {
             let cluster = start(&world);
             let client = visit(&cluster, Lane::Pocket).await;
@@ -210,7 +212,13 @@ fn b1166_middles_that_restart_do_not_clog_a_pocket_visit() {
             let me = client.machine.id();
             let asked = world.record(move |it| it.from == me && it.visit_asked().is_some());
             for _ in 0..=*seed {
-                cluster.house(House::Middle).for_each(|it| it.restart());
+                let running = client.carrier().visit_circuits().first().map(|it| it.path()[1]);
+                for middle in cluster.house(House::Middle) {
+                    if restarts[usize::from(Some(middle.id()) != running)] {
+                        middle.kill();
+                        middle.restart();
+                    }
+                }
                 sleep(MARK).await;
             }
             sleep(14 * MARK).await;
