@@ -8,7 +8,8 @@ use shelf_net::{
     link::{
         Endpoint, LinkError, Outbox,
         frame::{
-            Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT, OPENS_WITH_RELIEF,
+            CircuitId, Frame, Kind, MODE_ACTIVE, MODE_FAILOVER, MODE_WARM, NO_CIRCUIT,
+            OPENS_WITH_RELIEF,
         },
         schedule::{Mode, Schedule},
     },
@@ -172,7 +173,18 @@ impl GuardLink {
                 0 => CircuitRole::LongLived,
                 _ => CircuitRole::ShortLived,
             };
+            self.rank(id, role, now);
             self.legs.run(id, role, &mut self.outbox, now);
+        }
+    }
+
+    /// Tells a fast leg's middle if it may give way to another, or is in need of that.
+    fn rank(&mut self, id: CircuitId, role: CircuitRole, now: Instant) {
+        let guards = self.shared.guards.lock();
+        let is_stranded = guards.is_shut_out(now) && guards.was_served_within(Duration::MAX, now);
+        let is_first = role == CircuitRole::LongLived;
+        if self.lane.is_fast() && (is_stranded || !is_first) {
+            self.outbox.push(Kind::Rank, id, &[&[is_first.into()]]);
         }
     }
 

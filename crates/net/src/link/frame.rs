@@ -60,6 +60,9 @@ pub enum Kind {
     Ping,
     /// Middle to courier: leave out so many cells. One byte.
     Skip,
+    /// Up, just before a `Run` on a fast lane. One byte: 1 if its client has lost all of its legs
+    /// and finds no room, or 0 for a second leg, which may be ended to make room for such a one.
+    Rank,
     /// Guard to client: a piece of an [item](crate::broadcast::Item), after a byte of flags.
     Broadcast = 20,
 }
@@ -98,7 +101,7 @@ impl Kind {
         use Kind::*;
         let kinds =
             [Cell, Create, Note, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Skip];
-        kinds.into_iter().chain([Broadcast]).find(|kind| *kind as u8 == byte)
+        kinds.into_iter().chain([Rank, Broadcast]).find(|kind| *kind as u8 == byte)
     }
 }
 

@@ -369,7 +369,7 @@ impl Endpoint for ClientLink {
             {
                 return Err(LinkError::Violation);
             }
-            Kind::Cell | Kind::Note | Kind::Run | Kind::Close => {
+            Kind::Cell | Kind::Note | Kind::Rank | Kind::Run | Kind::Close => {
                 if let Some(hop) = self.port.hop(frame.circuit) {
                     hop.forward(now, frame);
                 }

@@ -166,6 +166,7 @@ impl Hop {
                 *notes_due = NOTES_DUE_MAX.min(*notes_due + NOTES_PER_NOTE);
                 onward.send(Kind::Note, frame.body);
             }
+            (Kind::Rank, None) => onward.send(Kind::Rank, &[frame.flag().into()]),
             (Kind::Run, None) => {
                 onward.send(Kind::Run, &[]);
                 let slots = [self.back.port.add_running(), onward.port.add_running()];

@@ -53,6 +53,8 @@ struct State {
     running: Option<(RunningSlot, Meter)>,
     /// For the leg and its tails together.
     grant: Option<Grant>,
+    /// Whether it is to be listed as a second leg, once it runs.
+    is_second: bool,
     tails: BTreeMap<TailId, (Outlet, Option<RunningSlot>)>,
     backlog: Backlog,
     /// When the task will wake by itself.
@@ -89,6 +91,7 @@ impl Junction {
             back: Some(back),
             running: None,
             grant: None,
+            is_second: false,
             tails: BTreeMap::new(),
             backlog: relay.admission.backlog.for_link(),
             wakes_at: None,
@@ -130,11 +133,21 @@ impl Junction {
     }
 
     /// Handles a frame from the guard.
-    pub fn forward(&self, relay: &Relay, now: Instant, frame: Frame<'_>) {
+    pub fn forward(self: &Arc<Self>, relay: &Relay, lane: Lane, now: Instant, frame: Frame<'_>) {
+        while frame.kind == Kind::Rank
+            && frame.flag()
+            && !relay.has_room(lane, lane.middle_rate())
+            && let Some(other) = relay.second_legs.take_newest(lane)
+        {
+            other.with(now, |state, time| state.end_leg(time, End::NoRoom));
+        }
         self.with(now, |state, time| {
             state
                 .try_forward(relay, now, time, frame)
                 .unwrap_or_else(|end| state.end_leg(time, end));
+            if state.running.is_some() && std::mem::take(&mut state.is_second) {
+                relay.second_legs.add(lane, self);
+            }
         });
     }
 
@@ -218,6 +231,7 @@ impl State {
         match (frame.kind, &self.grant) {
             (_, Some(grant)) if grant.is_revoked() => return Err(End::NoRoom),
             (Kind::Note, _) => self.anchor.handle_note(time, frame.body)?,
+            (Kind::Rank, None) => self.is_second = port.lane.is_fast() && !frame.flag(),
             (Kind::Run, None) => {
                 self.grant = Some(relay.reserve(port.lane, port.lane.middle_rate())?);
                 self.running = Some((port.add_running(), Meter::new(now)));

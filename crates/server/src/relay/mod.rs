@@ -16,6 +16,7 @@ mod port;
 mod queue;
 mod relay_link;
 mod roster_feed;
+mod second_legs;
 mod sources;
 mod spare;
 mod usher;
@@ -47,6 +48,7 @@ use self::{
     pace::Stretch,
     port::{End, Port},
     relay_link::RelayLink,
+    second_legs::SecondLegs,
 };
 use crate::Node;
 
@@ -64,6 +66,7 @@ pub struct Relay {
     admission: Admission,
     entrance: Entrance,
     clock: Clock,
+    second_legs: SecondLegs,
     /// Each lane has links of its own, so that a reader's cell never queues behind a video.
     onward: Mutex<BTreeMap<(ServerId, Lane), Arc<Port>>>,
 }
@@ -78,6 +81,7 @@ impl Relay {
             courier,
             admission,
             entrance: Entrance::new(registry),
+            second_legs: SecondLegs::default(),
             onward: Mutex::default(),
         })
     }

@@ -109,7 +109,9 @@ impl Endpoint for RelayLink {
                 _ => Junction::create(relay, &self.port, frame),
             },
             (Some(_), Some(Passage::Hop(hop))) => hop.forward(now, frame),
-            (Some(relay), Some(Passage::Leg(junction))) => junction.forward(relay, now, frame),
+            (Some(relay), Some(Passage::Leg(junction))) => {
+                junction.forward(relay, self.port.lane, now, frame)
+            }
             (None, Some(Passage::Tail(junction, tail))) => junction.backward(tail, now, frame),
             (None, Some(Passage::Hop(hop))) => hop.backward(now, frame),
             // It crossed a `Close` on the way.

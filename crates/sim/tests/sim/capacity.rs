@@ -193,8 +193,7 @@ fn a_crowd_that_arrives_at_once_sends_its_guards_no_more_than_their_ports_take()
 
 /// Each middle has room for one `desk` circuit, and those that are left could give everyone one.
 #[test]
-#[should_panic(expected = "B159:")]
-fn known_bug_b159_every_admitted_reporter_keeps_a_circuit_when_a_tenth_of_a_full_network_fails() {
+fn b159_every_admitted_reporter_keeps_a_circuit_when_a_tenth_of_a_full_network_fails() {
     World::run(1, async |world| {
         let cluster = fleet(&world, 30, 1_500_000, 1.0);
         let mut desks = Vec::new();
