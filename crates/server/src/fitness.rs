@@ -120,7 +120,7 @@ impl Fitness {
                 let tried = holders(LARGE_FLEET_TRIED);
                 let needed = tried.len() / if is_proved { 2 } else { 3 };
                 !is_proved && self.reaches_any(first).await
-                    || self.reaches(tried, needed).await
+                    || reaches(&self.node, tried, needed).await
                     || self.reaches_any(caller.into_iter().collect()).await
             };
             let is_connected =
@@ -139,17 +139,7 @@ impl Fitness {
     }
 
     async fn reaches_any(&self, peers: Vec<Contact>) -> bool {
-        self.reaches(peers, 1).await
-    }
-
-    /// It dials afresh, since an old connection may outlive a new firewall rule.
-    async fn reaches(&self, peers: Vec<Contact>, needed: usize) -> bool {
-        let network = self.node.directory.network();
-        let peers = peers.iter().filter(|peer| network.may_dial(peer.address));
-        let dials: FuturesUnordered<_> =
-            peers.map(|peer| self.node.host.dial(peer, Purpose::Calls)).collect();
-        let reached = dials.filter(|dialled| ready(dialled.is_ok())).take(needed).count();
-        timeout(DIAL_TIMEOUT, reached).await == Ok(needed)
+        reaches(&self.node, peers, 1).await
     }
 
     fn set_cut_off(&self, is_cut_off: bool) {
@@ -160,4 +150,14 @@ impl Fitness {
             _ => {}
         }
     }
+}
+
+/// It dials afresh, since an old connection may outlive a new firewall rule.
+pub(crate) async fn reaches(node: &Node, peers: Vec<Contact>, needed: usize) -> bool {
+    let network = node.directory.network();
+    let peers = peers.iter().filter(|peer| network.may_dial(peer.address));
+    let dials: FuturesUnordered<_> =
+        peers.map(|peer| node.host.dial(peer, Purpose::Calls)).collect();
+    let reached = dials.filter(|dialled| ready(dialled.is_ok())).take(needed).count();
+    timeout(DIAL_TIMEOUT, reached).await == Ok(needed)
 }

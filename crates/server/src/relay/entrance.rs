@@ -82,7 +82,7 @@ impl Relay {
         mut stream: Box<dyn Stream>,
         source: Source,
     ) -> io::Result<()> {
-        if self.house() != Some(House::Guard) {
+        if self.house() != Some(House::Guard) || self.outreach.is_cut_off() {
             return Ok(());
         }
         let byte = read_first_byte(&mut stream).await?;

@@ -11,6 +11,7 @@ mod headroom;
 mod hop;
 mod junction;
 mod meter;
+mod outreach;
 mod pace;
 mod port;
 mod queue;
@@ -30,7 +31,7 @@ use shelf_net::{
     host::{FAST_BATCH_BYTES, Pool, Purpose, Stream},
     identity::{Contact, ServerId},
     lane::Lane,
-    link,
+    link::{self, LinkError},
     roster::{House, Roster},
 };
 use tokio::{
@@ -45,6 +46,7 @@ use self::{
     courier_link::CourierLink,
     entrance::Entrance,
     junction::Clock,
+    outreach::Outreach,
     pace::Stretch,
     port::{End, Port},
     relay_link::RelayLink,
@@ -66,6 +68,7 @@ pub struct Relay {
     admission: Admission,
     entrance: Entrance,
     clock: Clock,
+    outreach: Outreach,
     second_legs: SecondLegs,
     /// Each lane has links of its own, so that a reader's cell never queues behind a video.
     onward: Mutex<BTreeMap<(ServerId, Lane), Arc<Port>>>,
@@ -81,6 +84,7 @@ impl Relay {
             courier,
             admission,
             entrance: Entrance::new(registry),
+            outreach: Outreach::default(),
             second_legs: SecondLegs::default(),
             onward: Mutex::default(),
         })
@@ -164,20 +168,20 @@ impl Relay {
             hold_from(RELAYS_HOLD_FROM, port.lane, &mut *stream);
             io::Result::Ok(stream)
         };
+        let is_guard = self.house() == Some(House::Guard);
+        let mut has_failed = true;
         if let Ok(Ok(stream)) = timeout(DIAL_TIMEOUT, dial).await {
-            let stretch = match self.house() {
-                Some(House::Guard) => Stretch::Leg,
-                _ => Stretch::Tail,
-            };
-            link::run(
-                stream,
-                &mut RelayLink::outbound(&self.node, port.clone(), stretch),
-                &port.waker,
-            )
-            .await;
+            let _counted = self.outreach.count_link();
+            let stretch = if is_guard { Stretch::Leg } else { Stretch::Tail };
+            let mut end = RelayLink::outbound(&self.node, port.clone(), stretch);
+            has_failed =
+                matches!(link::run(stream, &mut end, &port.waker).await, LinkError::Silent);
         }
         self.onward.lock().remove(&(contact.id, port.lane));
         port.close();
+        if is_guard && has_failed {
+            self.outreach.probe(&self.node).await;
+        }
     }
 }
 

@@ -232,6 +232,33 @@ fn b452_a_guard_that_cannot_dial_out_costs_a_pocket_fetch_under_a_minute() {
     });
 }
 
+#[test]
+fn b452_nor_do_a_tenth_of_the_servers_that_are_its_first_guards() {
+    let cases = [30, 60]
+        .map(|servers| [(0, false), (0, true), (30, false), (30, true)].map(|it| (servers, it)));
+    crate::in_parallel(cases.concat(), |&(servers, (age, visits))| {
+        World::run(1, async |world| {
+            world.set_conditions(Conditions { delay: SECOND / 25, ..Conditions::default() });
+            let plan = ClusterSpec { servers, grace: 900 * SECOND, ..ClusterSpec::default() };
+            let cluster = Cluster::start(&world, plan);
+            let key = cluster.publish(&world.random_bytes(16_000)).await.unwrap();
+            let client = match visits {
+                true => cluster.visitor(world.machine(None), Lane::Pocket, None, [1; 32]),
+                false => cluster.start_client(world.machine(None), Lane::Pocket, None),
+            };
+            sleep(age * SECOND).await;
+            let guards = &client.carrier().guards()[..servers / 10];
+            guards.iter().for_each(|it| cluster.server(it).machine.cut_dials());
+            let fetched = timeout(60 * SECOND, client.fetch_bytes(&key)).await;
+            assert!(fetched.is_ok_and(|it| it.is_ok()), "{servers} servers, {age} s, {visits}");
+
+            cluster.server(&guards[0]).machine.heal();
+            sleep(150 * SECOND * u32::from(!visits)).await;
+            assert!(visits || client.carrier().paths()[0][0] == guards[0], "it never went back");
+        })
+    });
+}
+
 /// Has what `from` picks reach `client` no faster than `share` of its link's rate, through one queue.
 fn narrow_line(
     world: &World,

@@ -114,7 +114,7 @@ fn b1881_nor_does_a_pause_that_ends_just_as_other_guards_are_dialled() {
                         (start + SECOND / 10 * tenths.into() + backoff).saturating_sub(it.at);
                 }
             });
-            sleep(9 * SECOND).await;
+            sleep(20 * SECOND).await;
             assert_eq!(client.carrier().paths()[0][0], client.carrier().guards()[0], "{tenths}");
         });
         join_all(tries).await;

@@ -121,3 +121,38 @@ fn a_fetch_at_launch_waits_for_the_visits_tails_even_if_the_steady_ones_come_fir
         assert!(!client.carrier().visit_circuits().is_empty());
     });
 }
+
+/// A change of guard takes some of the visit's bytes (NET3), which the scenarios' P6 does not know.
+#[test]
+#[should_panic(expected = "B1882:")]
+fn known_bug_b1882_a_pocket_visit_has_its_whole_length_after_changes_of_guard() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 21, ..ClusterSpec::default() });
+        let document = Document::publish(&cluster, 100_000).await;
+        let twins =
+            [(); 2].map(|()| cluster.visitor(world.machine(None), Lane::Pocket, None, [1; 32]));
+        let busy = async {
+            loop {
+                document.wait(&twins[0]).await;
+            }
+        };
+        let ends = async {
+            for guard in &twins[0].carrier().guards()[..2] {
+                sleep(MARK).await;
+                cluster.server(guard).kill();
+            }
+            sleep(MARK).await;
+            let lost = twins.iter().map(async |twin| {
+                let visit = twin.carrier().visit().unwrap();
+                while step(twin).is_some() {
+                    sleep(seconds(0.5)).await;
+                }
+                visit.time_left()
+            });
+            futures::future::join_all(lost).await
+        };
+        let lost = tokio::select! { biased; () = busy => unreachable!(), lost = ends => lost };
+        assert!(lost[0].abs_diff(lost[1]) <= seconds(0.6), "demand showed: {lost:?}");
+        assert!(lost[0] < seconds(1.0), "B1882: both lost {lost:?}");
+    });
+}

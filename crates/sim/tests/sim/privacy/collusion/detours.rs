@@ -91,6 +91,12 @@ fn b802_neither_one_failure_nor_that_of_all_ushers_takes_a_visitors_reads_round_
 }
 
 #[test]
+#[should_panic(expected = "B802:")]
+fn known_bug_b802_a_reader_with_a_pass_has_an_usher() {
+    assert_eq!(steady_fetches(1, Case::Pass)[0], 0, "B802: it read on steady circuits");
+}
+
+#[test]
 fn b803_ushers_avoid_their_guards_zone_and_do_not_all_share_another() {
     World::run(1, async |world| {
         let spec = ClusterSpec { servers: 54, zones: Some(3), ..ClusterSpec::default() };
