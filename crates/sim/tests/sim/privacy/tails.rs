@@ -304,6 +304,13 @@ fn it_can_tell_tails_that_begin_at_once_or_end_with_their_client() {
 }
 
 #[test]
+#[should_panic(expected = "B111:")]
+fn known_bug_b111_a_tail_that_takes_over_from_a_failed_guard_is_hidden() {
+    let [first, _] = scores(Game { crowd: (12, 1), leak: Leak::BeginsAtOnce, ..READERS });
+    assert!(first.is_at_most(0.55), "B111: it begins off the beat");
+}
+
+#[test]
 fn nor_by_counting_on_links_with_three_tails() {
     assert!(scores(Game { servers: 12, ..READERS }).iter().all(|auc| auc.is_at_most(0.55)));
 }

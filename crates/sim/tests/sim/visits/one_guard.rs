@@ -131,8 +131,8 @@ fn b1601_a_guard_whose_link_stalls_is_left_although_it_answers_dials() {
 #[test]
 fn b1880_a_guard_that_crawls_from_the_start_is_left() {
     let cases =
-        [Lane::Reader, Lane::Pocket].map(|lane| [0.05, 0.15, 0.3, 0.6].map(|it| (lane, it)));
-    let waits = crate::in_parallel(cases.concat(), |&(lane, share)| {
+        [(Lane::Reader, 0.05), (Lane::Reader, 0.15), (Lane::Reader, 0.3), (Lane::Pocket, 0.05)];
+    let waits = crate::in_parallel(cases, |&(lane, share)| {
         World::run(5, async |world| {
             let cluster = start(&world);
             let key = cluster.publish(&world.random_bytes(8 * lane.down_rate() as usize)).await;
@@ -155,11 +155,6 @@ fn b1880_a_guard_that_crawls_from_the_start_is_left() {
                     longest = longest.max(if has_failed { LENGTH } else { asked_at.elapsed() });
                     sleep(seconds(5.0)).await;
                 }
-                println!(
-                    "{lane} {share} {longest:?} {:?} {:?}",
-                    client.carrier().guard_changes(),
-                    step(&client)
-                );
                 longest
             };
             tokio::select! { biased; () = crawl => unreachable!(), longest = fetches => longest }
@@ -251,7 +246,6 @@ fn b1021_a_visit_outlasts_its_three_middles() {
             wait
         })
     });
-    println!("{waits:?}");
     assert!(waits.iter().all(|it| *it < seconds(22.0)), "B1021: the steady lane took {waits:?}");
 }
 

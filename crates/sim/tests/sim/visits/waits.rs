@@ -152,6 +152,30 @@ fn a_slow_line_finds_its_step_within_seconds_and_keeps_its_guard() {
 }
 
 #[test]
+fn b880_only_a_starved_guard_lowers_a_visits_step_and_the_client_says_so() {
+    crate::in_parallel([None, Some(House::Middle), Some(House::Guard)], |starved| {
+        World::run(5, async |world| {
+            let cluster = start(&world);
+            let client = cluster.visitor(world.machine(None), Lane::Reader, None, [1; 32]);
+            let machines = match starved {
+                Some(house) => cluster.house(*house).map(|it| &it.machine).collect(),
+                None => vec![&client.machine],
+            };
+            for _ in 0..12 {
+                sleep(seconds(0.12)).await;
+                machines.iter().for_each(|it| it.pause());
+                sleep(seconds(0.28)).await;
+                machines.iter().for_each(|it| it.resume());
+            }
+            sleep(seconds(10.0)).await;
+            let lane = step(&client).unwrap();
+            assert_eq!(lane != Lane::Sprint, *starved == Some(House::Guard), "{starved:?}: {lane}");
+            assert!(client.carrier().down_rate() <= lane.down_rate() + Lane::Reader.down_rate());
+        })
+    });
+}
+
+#[test]
 fn key_circuits_move_to_the_paths_of_a_newer_roster() {
     World::run(6, async |world| {
         let plan = ClusterSpec { servers: 12, newcomers: 12, ..ClusterSpec::default() };

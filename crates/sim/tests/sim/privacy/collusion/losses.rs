@@ -83,3 +83,11 @@ fn lost_packets_mark_a_visit_for_its_guard_and_courier() {
         assert!(own > 1.5 * strangers, "{own}, {strangers}");
     }
 }
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+#[should_panic(expected = "B800:")]
+fn known_bug_b800_lost_packets_tell_a_guard_no_more_than_a_stranger() {
+    let [own, strangers] = play(Lane::Pocket, 0.005);
+    assert!(own <= 1.5 * strangers, "B800: {own} against {strangers}");
+}
