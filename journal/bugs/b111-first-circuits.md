@@ -53,3 +53,16 @@ For that it gives about 13 candidates among 2 million clients, and under one amo
 Another design was not built: running clients could rehearse a start about twice an hour, with six new circuits and the checklists. By calculation that hides a follower's start among 18 at full size, at no wait. It does little for a visitor, whose fetch begins with the real start.
 
 **Tests.** `privacy::starts::the_circuits_of_a_start_or_a_change_of_guard_are_all_gone_within_minutes`, and for what is left, `known_bug_b111_a_courier_cannot_tell_when_a_steady_client_started`.
+
+## A change of guard that waits for the beat was tried
+
+Tails now begin on a beat, except the standbys that take over. We made a steady link that takes over wait for the beat too. With `raid_wait`, 60 readers on 60 servers at 80 ms, and three seeds:
+
+| Added wait, seconds | Standbys | The beat |
+|---|---|---|
+| Guard frozen, median | 1.10 | 3.17 |
+| All fetches, p99 | 1.55 | 4.09 |
+
+Couriers could then no longer tell an idle client's first tail after the change: 0.47, against over 0.9. Still it was not kept. A busy client's courier still sees its reads stop, and the next sees them asked again, so by reasoning the change stays dated to within a beat for just the readers who matter.
+
+**Test.** `privacy::tails::known_bug_b111_…` takes the place of the one above.

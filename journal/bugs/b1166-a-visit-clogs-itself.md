@@ -8,4 +8,4 @@
 
 **Wrong guess.** That a slow middle was taken for a dead usher.
 
-**Test.** See `visits::one_guard::b1166_…`, but it passes without the fix too. Restarting only the spares' middles may be what it lacks. On 0.6 with only this change and that for B1167, seeds 1100601549 and 1100600336 pass, and without them they fail.
+**Test.** `visits::one_guard::b1166_…`. Its first version restarted every middle, and passed without the fix. With only the running middle or only the others, 8 of 8 runs fail without it, and none with it. On 0.6 with only this change and that for B1167, seeds 1100601549 and 1100600336 pass, and without them they fail.

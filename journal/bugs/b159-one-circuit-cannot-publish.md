@@ -24,10 +24,15 @@ The first version put first whichever fetch had read least. It passed the test, 
 
 *Test.* `slow_lanes::a_small_pocket_fetch_takes_under_a_minute_beside_many_large_ones`.
 
-## A reporter with no circuit (open)
+## A reporter with no circuit
 
 Five reporters fill ten middles that carry one `desk` circuit each. When both of one's middles fail, the other four keep two circuits each, and it has none.
-It could be served only if a middle took room from a client that has two. But no middle may know which circuits share a client, and the client may not change lane by itself (R8).
-So it is told that the network is busy, as P7 allows. The test is `capacity::known_bug_b159_every_admitted_reporter_keeps_a_circuit_when_a_tenth_of_a_full_network_fails`.
+We first thought that it could not be served, since no middle may know which circuits share a client. But a middle need only know that a leg is a second one, which the length of its tails shows anyway.
+
+*Fix.* On fast lanes a `Rank` frame marks the short-lived leg. A client that was once served, and has now been refused for 6 s with no cell, marks its first leg as in need. A full middle then ends its newest second leg (`relay/second_legs.rs`).
+
+*Cost.* One new frame, which 0.6 ignores. The other reporter keeps half of its lane. An altered client can falsely claim the need, as it could already claim a failed guard to push fast lanes out.
+
+*Test.* `capacity::b159_…`, which was expected to fail until now.
 
 Checking the three partners against R9 found [B280](b280-lone-courier-redraws.md).

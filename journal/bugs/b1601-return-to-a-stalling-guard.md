@@ -8,6 +8,6 @@
 
 **Fix.** A guard is dialled again only when something points to our own line: a start, a sleep, or several guards failing. So a new address changes the guard again, as in 0.6. A wake now also forgets when the client was last online, which the tester had read as the cause of a wake that dialled three guards (B1600, seen once, with no test).
 
-**Not traced.** Why a visitor that is on a crawling guard with no path does not leave it. It may still get there at a start.
+Why a client on a crawling guard never left it is [B1880](b1880-a-crawling-guard-is-kept.md).
 
 **Tests.** `b1601_a_guard_whose_link_stalls_is_left_although_it_answers_dials`.

@@ -1,9 +1,15 @@
-# B843: a pause of its line shows a visitor to two more guards (open)
+# B843: a pause of its line shows a visitor to two more guards (open past 2 s)
 
 **Found by** reading, when visitors were kept to one guard.
 
-**Cause.** A frozen guard and a paused line look the same until some other server answers.
+**How it showed.** After 0.2 to 0.4 s of silence a visitor dialled two other guards, and a line that queued packets delivered those dials.
 
-**Fix.** Only in part. Dials that are still waiting are dropped when the guard is heard again, and patience follows the round trip. A line that queues packets through its pause still delivers those dials. Waiting out a pause of 2 s first would add about 1.6 s to every failover, by calculation, which the 5 s for a megabyte has no room for.
+**Cause.** A frozen guard and a paused line were taken to look the same. They do not: the machine of a frozen program still acknowledges packets.
 
-**Test.** See `visits::one_guard::known_bug_b843_…`.
+**Fix.** When a batch is overdue, the client asks the system when an acknowledgement last came (`TCP_INFO`). If none has, the guard gets the longest patience, 2 s or 2.5 s on `pocket`. So does a visitor's guard wherever the system cannot tell. That verdict holds until the next batch, since after a pause acknowledgements can come first.
+
+**Cost.** A guard that is unplugged or cut off is left up to 1.8 s later. In a browser, behind a proxy or outside Linux, so is a visitor's frozen guard. One that stalls again and again for under 2 s is left there only [by its throughput](b1880-a-crawling-guard-is-kept.md), when the visit has stepped down.
+
+**What is left cannot be fixed.** Until a pause ends, the client has the same packets, none, as if its guard were unplugged. P3 needs it to dial others in that case, and VIS5 forbids it in this one. A longer wait only moves the limit.
+
+**Tests.** `visits::one_guard::b843_…`, and `known_bug_b843_…` for a longer pause.

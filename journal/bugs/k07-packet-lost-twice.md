@@ -18,3 +18,8 @@ On real TCP, with one packet dropped for 0.55 s by a firewall rule, the old prog
 
 **Found later** by a tester of the fix, a model: it does nothing on `pocket`. TCP resends before the next tick there, so no later packet arrives to show that the guard lives. Ten of ten clients left a sound guard after three losses of one packet.
 The simulator has no congestion window, so its `pocket` cases pass and say nothing about this. `known_bug_k7_a_guard_is_kept_when_nothing_shows_behind_…` holds the later packets back, as TCP or a proxy would.
+
+## Bursts, and `pocket`
+
+A burst does not look just like a frozen guard after all: it takes the acknowledgements too. [B843's fix](b843-a-pause-dials-other-guards.md) uses that, and both tests now pass as `guard_changes::k7_…`.
+A steady client behind a proxy or outside Linux has no such sign, and stays as it was. The simulator has no such client.
