@@ -121,9 +121,9 @@ def check(arguments: argparse.Namespace) -> None:
 
     def run_suite(name: str, suite: Suite) -> int:
         cases = [it for it in suite.cases if arguments.only in it.__name__]
-        if not cases:
+        if not cases or suite.is_slow and not arguments.only:
             return 0
-        own = network(12, "--capacity", "24MiB")
+        own = network(12, "--capacity", "24MiB", "--bridges", 1)
         with ExitStack() as cleanup:
             with starts_at_once:
                 used = cleanup.enter_context(own) if suite.has_own_network else net

@@ -188,3 +188,5 @@ class Suite:
     # For cases that break a part of it.
     has_own_network: bool = False
     is_at_site: bool = False
+    # It takes minutes, and runs only when a case is named.
+    is_slow: bool = False

@@ -5,6 +5,7 @@ from __future__ import annotations
 import base64
 import os
 from pathlib import Path
+from unittest.mock import patch
 
 from testnet import CommandError, run
 
@@ -86,6 +87,17 @@ def a_file_edited_while_it_goes_up_can_be_reviewed_again(desk: Desk) -> None:
     desk.tab.shows("#summary", "8 bytes")
 
 
+def a_click_lands_although_a_warning_moves_its_target(desk: Desk) -> None:
+    tab, aim = desk.tab, desk.tab.aim
+    before = aim("#publish-tab")
+    with desk.cut_off():
+        wait_for(lambda: abs(aim("#publish-tab")[1] - before[1]) > 25, "it has moved")
+        points = iter([before])
+        with patch.object(tab, "aim", lambda it: next(points, None) or aim(it)):
+            tab.click("#publish-tab")
+        tab.shows("#choose")
+
+
 def stopping_asks_and_loses_no_key(desk: Desk) -> None:
     tab = desk.tab
     desk.review(desk.write("late.txt", b"the last word"))
@@ -140,6 +152,7 @@ SUITES = [
         [
             a_link_works_once_and_keys_are_kept_nowhere,
             a_file_edited_while_it_goes_up_can_be_reviewed_again,
+            a_click_lands_although_a_warning_moves_its_target,
             stopping_asks_and_loses_no_key,
         ],
         can_be_cut=True,

@@ -59,6 +59,17 @@ def a_link_shows_its_file_and_save_leaves_no_other_copy(desk: Visitor) -> None:
 
 
 @at_site
+def known_bug_b721_a_kill_would_leave_chromiums_copy_of_a_save(desk: Visitor) -> None:
+    if desk.tab.driver.name != "chrome":
+        return
+    mark, content = spooled()
+    desk.look_up(desk.publish(desk.write("spooled.bin", content)))
+    desk.start("#save")
+    wait_for(lambda: is_in_profile(desk, mark), "a copy is there. B721 may be fixed")
+    desk.await_download(set())
+
+
+@at_site
 def a_link_waits_after_each_start_until_the_crowd_hides_it(desk: Visitor) -> None:
     tab, page = desk.tab, (desk.site.folder / "index.html").read_bytes()
     script = f"<head><script>{STILL_CLOCK_AND_CROWD}</script>"
@@ -328,6 +339,7 @@ SUITES = [
         "desk",
         [
             a_link_shows_its_file_and_save_leaves_no_other_copy,
+            known_bug_b721_a_kill_would_leave_chromiums_copy_of_a_save,
             a_link_waits_after_each_start_until_the_crowd_hides_it,
             the_single_file_reads_and_saves_from_the_disk,
             without_webassembly_it_says_what_to_do,

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import base64
+import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from testnet import network
+from testnet import network, run
 
 from . import articles, stories
 from .browser import NARROW, WIDE, Tab, wait_for
@@ -294,7 +296,34 @@ def a_tab_takes_anothers_bridges_without_the_storage(desk: Visitor) -> None:
     desk.tidy()
 
 
+@at_site
+def known_bug_b1342_firefox_comes_back_late_to_its_one_bridge(desk: Visitor) -> None:
+    if desk.tab.driver.name != "firefox":
+        return
+    line = base64.b32decode(use_bridge(desk, 0).split(":")[1], casefold=True)
+    address = re.findall(rb"ws://[!-~]+", line)[-1].decode()
+    dial = f"new Promise((end) => (new WebSocket({address!r}).onclose = () => end(1)))"
+    run("testnet", "fault", "--dir", desk.net.dir, "--bridges", "kill", 0)
+    # As the client's own dials do in a long outage, this runs up the browser's delay.
+    waited = 0.0
+    while waited < 30:
+        start = time.monotonic()
+        desk.tab.value(dial)
+        waited = time.monotonic() - start
+    run("testnet", "fault", "--dir", desk.net.dir, "--bridges", "restart", 0)
+    back = time.monotonic()
+    desk.tab.shows("#connection", "Connected")
+    assert time.monotonic() - back > 16, "B1342 may be fixed"
+
+
 SUITES = [
+    Suite(
+        "reader",
+        [known_bug_b1342_firefox_comes_back_late_to_its_one_bridge],
+        is_slow=True,
+        has_own_network=True,
+        is_at_site=True,
+    ),
     Suite(
         "desk",
         [
