@@ -7,7 +7,8 @@ use crate::{
     SHOWN_CELLS_MAX, Shown, Table, decode,
     escapes::has_encoded_part,
     mail::{Mail, messages},
-    markup, office,
+    markup,
+    office::{self, draft::NOT_SHOWN},
     sheets::{self, Cell, Sink},
     tables,
 };
@@ -45,8 +46,9 @@ pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
         }
         Kind::Word => {
             let (draft, coverage) = office::read(bytes, 0)?;
-            room.is_cut = coverage.is_partial();
-            Document::Text(room.text(&draft.shown()))
+            let text = draft.shown();
+            room.is_cut = coverage.is_partial() || text.contains(NOT_SHOWN);
+            Document::Text(room.text(&text))
         }
         Kind::Sheets => {
             let mut book = Book { tables: Vec::new(), room: &mut room };
@@ -90,6 +92,7 @@ impl Sink for Book<'_> {
     }
 
     fn note(&mut self, label: &str, text: &Cell) {
+        self.room.is_cut |= text.preview().contains(NOT_SHOWN);
         if let Some(table) = self.tables.last_mut()
             && !text.preview().trim().is_empty()
             && self.room.take(1, text.preview().len())

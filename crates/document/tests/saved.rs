@@ -70,7 +70,11 @@ impl File {
     }
 
     fn is_counted_and_warned_of(&self) -> bool {
-        !self.searched().1 && Parser::unconfined().show(self.0, &self.1).unwrap().is_cut
+        !self.searched().1 && self.is_warned_of()
+    }
+
+    fn is_warned_of(&self) -> bool {
+        Parser::unconfined().show(self.0, &self.1).unwrap().is_cut
     }
 
     fn text(&self) -> String {
@@ -109,6 +113,78 @@ fn a_document_marks_deletions_notes_and_raised_digits_where_they_stand() {
         assert!(text.contains("\nIn Vaduz.\n"), "{name}: {text:?}");
         assert!(text.replace('\t', "").contains("\n[footnote 1] Unconfirmed"), "{name}: {text:?}");
     }
+}
+
+#[test]
+fn a_note_has_the_number_that_its_document_gives_it() {
+    for name in ["notes.docx", "notes.odt", "notes.doc"] {
+        let text = saved(name).text();
+        assert!(
+            text.starts_with("A[footnote 41] B[endnote C]\nC D[footnote 43]"),
+            "{name}: {text:?}"
+        );
+    }
+    let with = |restart: &str| {
+        let restart = format!("<w:footnotePr><w:numRestart w:val='{restart}'/>");
+        let file = saved("notes.docx").with(BODY, "<w:footnotePr>", &restart);
+        let first =
+            "<w:pPr><w:sectPr><w:footnotePr><w:numStart w:val='7'/></w:footnotePr></w:sectPr>";
+        file.with(BODY, "<w:pPr>", first).text()
+    };
+    assert!(with("eachSect").starts_with("A[footnote 7] B[endnote C]\nC D[footnote 42]"));
+    assert!(with("eachPage").contains("D[footnote #3]"));
+}
+
+#[test]
+fn a_form_shows_what_was_filled_in() {
+    let form = "<office:forms><form:form><form:text form:id='a' form:value='Name' form:current-value='Orlov'/>\
+        <form:checkbox form:id='b' form:label='Paid' form:current-state='checked'/>\
+        <form:radio form:id='c' form:label='Cash'/><form:radio form:id='f' form:selected='true'/>\
+        <form:listbox form:id='d'><form:option form:label='Bern'/>\
+        <form:option form:label='Zug' form:current-selected='true'/></form:listbox>\
+        <form:grid form:id='e'/></form:form></office:forms><text:sequence-decls";
+    let shown = |ids: &str| {
+        let places =
+            String::from_iter(ids.chars().map(|it| {
+                format!("<draw:control text:anchor-type='as-char' draw:control='{it}'/>")
+            }));
+        let file = saved("report.odt").with("content.xml", "<text:sequence-decls", form);
+        file.with("content.xml", "Nobody", &format!("Owner:{places}"))
+    };
+    let text = shown("abcd").text();
+    assert!(text.contains("Owner: Orlov ☒ Paid ☐ Cash Zug knew"), "{text:?}");
+    assert!(!shown("abcd").is_warned_of() && shown("e").is_warned_of());
+    assert!(shown("f").text().contains("Owner:[object, not shown]"));
+}
+
+#[test]
+fn a_chart_that_is_left_out_is_marked_and_warned_of() {
+    let (chart, object) = ("<c:chart r:id='c'/>", "<draw:frame><draw:object/></draw:frame>");
+    for (name, part, end, new) in [
+        ("talk.pptx", "ppt/slides/slide1.xml", "</p:spTree>", chart),
+        ("report.docx", BODY, "</w:body>", chart),
+        ("fees.xlsx", "xl/drawings/drawing1.xml", "</xdr:wsDr>", chart),
+        ("talk.odp", "content.xml", "</draw:page>", object),
+        ("fees.ods", "content.xml", "</table:table-cell>", object),
+    ] {
+        let file = saved(name).with(part, end, &format!("{new}{end}"));
+        assert!(file.is_warned_of() && !saved(name).is_warned_of(), "{name}");
+        assert!(!file.searched().0.contains("not shown"), "{name}");
+    }
+}
+
+#[test]
+fn a_slide_keeps_the_numbers_of_its_list() {
+    let item = |level: u8, scheme: &str| {
+        format!(
+            "<a:p><a:pPr lvl='{level}'><a:buAutoNum {scheme}/></a:pPr><a:r><a:t>Pay</a:t></a:r></a:p>"
+        )
+    };
+    let (outer, inner) =
+        (item(0, "type='arabicPeriod' startAt='4'"), item(1, "type='alphaLcParenR'"));
+    let list = format!("<p:txBody>{outer}{inner}{outer}{inner}</p:txBody><p:txBody>{outer}");
+    let text = saved("talk.pptx").with("ppt/slides/slide1.xml", "<p:txBody>", &list).text();
+    assert!(text.contains("4. Pay\na) Pay\n5. Pay\na) Pay\n4. Pay"), "{text:?}");
 }
 
 #[test]

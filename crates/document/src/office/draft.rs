@@ -11,6 +11,8 @@ use crate::{
 
 /// A note with its author's own mark, such as a star. It takes no number from the others.
 pub const MARKED_NOTE: &str = "marked note";
+/// Ends the mark for something that a preview leaves out.
+pub const NOT_SHOWN: &str = ", not shown]";
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Look {
@@ -106,6 +108,11 @@ impl Draft {
         self.body.extend([Piece::Gap(Gap::Line), Piece::Mark(mark)]);
     }
 
+    /// Marks the place of a chart or the like.
+    pub fn omit(&mut self, kind: &str, look: Look) {
+        self.body.extend((!look.is_spare).then(|| Piece::Mark(format!("[{kind}{NOT_SHOWN}"))));
+    }
+
     fn count(&mut self, kind: &'static str) -> usize {
         *self.counts.entry(kind).and_modify(|it| *it += 1).or_insert(1)
     }
@@ -135,7 +142,18 @@ impl Draft {
 
     /// Moves what was written since `place` to the end, under a numbered label that it gives.
     pub fn set_aside(&mut self, place: usize, kind: &'static str) -> Option<String> {
-        let label = self.shows_text_since(place).then(|| format!("[{kind} {}]", self.count(kind)));
+        self.set_aside_as(place, kind, None)
+    }
+
+    fn set_aside_as(
+        &mut self,
+        place: usize,
+        kind: &'static str,
+        number: Option<String>,
+    ) -> Option<String> {
+        let label = self
+            .shows_text_since(place)
+            .then(|| format!("[{kind} {}]", number.unwrap_or(self.count(kind).to_string())));
         self.asides.push(Piece::Gap(Gap::Line));
         self.asides.extend(label.clone().map(Piece::Mark));
         self.asides.push(Piece::Gap(Gap::Space));
@@ -147,7 +165,12 @@ impl Draft {
 
     /// The same, and the label also stays where the text stood.
     pub fn make_note(&mut self, place: usize, kind: &'static str) {
-        let label = self.set_aside(place, kind);
+        self.make_numbered_note(place, kind, None);
+    }
+
+    /// With the document's own `number` for it, if that is known.
+    pub fn make_numbered_note(&mut self, place: usize, kind: &'static str, number: Option<String>) {
+        let label = self.set_aside_as(place, kind, number);
         self.body.extend(label.map(Piece::Mark));
     }
 

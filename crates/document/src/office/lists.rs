@@ -36,7 +36,7 @@ impl Counter {
     }
 }
 
-fn spelled(number: u32, digits: &str) -> String {
+pub fn spelled(number: u32, digits: &str) -> String {
     const ROMAN: [(u32, &str); 13] = [
         (1000, "m"),
         (900, "cm"),

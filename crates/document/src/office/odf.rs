@@ -45,6 +45,7 @@ pub fn read(package: &mut Package, draft: &mut Draft) -> Result {
         return Err(Error::Damaged);
     }
     content.children().for_each(|it| styles.learn(it));
+    styles.learn_forms(&content);
     let mut walk = Walk::new(package, draft, &styles);
     walk.element(&content, Look::default());
     for deletion in std::mem::take(&mut walk.deletions).into_values() {
@@ -145,6 +146,17 @@ impl<'a, 'p> Walk<'a, 'p> {
             "number" | "note-citation" => self.draft.spare(&element.text()),
             _ if name.ends_with("-style")
                 && element.at("text").or(element.at("currency-symbol")).is_some() => {}
+            "control" | "object" | "object-ole" | "plugin" | "applet" | "floating-frame" => {
+                match element.get("control").and_then(|id| self.styles.field(id)) {
+                    Some(shown) => {
+                        self.draft.gap(if self.is_in_paragraph { Gap::Space } else { Gap::Line });
+                        self.draft.text(shown.trim_end(), look);
+                        self.draft.gap(Gap::Apart);
+                    }
+                    None => self.draft.omit("object", look),
+                }
+                self.aside(element, Look::spare(), "note");
+            }
             "binary-data" => self.package.note(Coverage::Partial),
             "s" => self.draft.text(" ", look),
             "tab" => self.draft.text("\t", look),
@@ -241,7 +253,9 @@ impl<'a, 'p> Walk<'a, 'p> {
         (self.is_in_paragraph, self.list) = (false, None);
         self.content(element, Look { level: Level::Line, ..look });
         (self.is_in_paragraph, self.list, self.counter) = around;
-        self.draft.make_note(place, kind);
+        let number = element.at("note-citation").map(|it| it.text().trim().to_owned());
+        let number = number.filter(|it| !it.is_empty() && kind != MARKED_NOTE);
+        self.draft.make_numbered_note(place, kind, number);
     }
 
     fn master_page(&mut self, page: &'a Element) {

@@ -19,6 +19,8 @@ pub struct Styles {
     /// By [`FAMILIES`].
     texts: [HashMap<String, Style>; FAMILIES.len()],
     lists: HashMap<String, [Numbering; LEVELS]>,
+    /// What each field of a form shows, by id.
+    fields: HashMap<String, String>,
     /// Cells' styles, by the names that people see.
     names: HashMap<String, String>,
 }
@@ -48,6 +50,14 @@ impl Styles {
                 _ => {}
             }
         }
+    }
+
+    pub fn learn_forms(&mut self, element: &Element) {
+        super::odf_forms::learn(element, &mut self.fields);
+    }
+
+    pub fn field(&self, id: &str) -> Option<&String> {
+        self.fields.get(id)
     }
 
     pub fn list(&self, name: &str) -> Option<&[Numbering; LEVELS]> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::{
     centimetres,
     draft::{Draft, Look, MARKED_NOTE},
+    notes::Numbers,
     package::Package,
     word_styles::Styles,
     xml::{Element, Node},
@@ -88,6 +89,7 @@ pub struct Walk<'a, 'p> {
     pub styles: Styles<'a>,
     /// By kind and id, the footnotes, endnotes and comments that nothing has referred to yet.
     pub notes: BTreeMap<(String, String), &'a Element>,
+    pub numbers: Numbers,
     /// In cm², of the outermost drawing around this place.
     pub area: Option<f64>,
     /// The instruction of the field that is being read.
@@ -98,8 +100,17 @@ pub struct Walk<'a, 'p> {
 
 impl<'a, 'p> Walk<'a, 'p> {
     pub fn new(package: &'a mut Package<'p>, draft: &'a mut Draft) -> Self {
-        let (styles, notes, instruction) = Default::default();
-        Self { package, draft, styles, notes, area: None, instruction, follows_initial: false }
+        let (styles, notes, numbers, instruction) = Default::default();
+        Self {
+            package,
+            draft,
+            styles,
+            notes,
+            numbers,
+            area: None,
+            instruction,
+            follows_initial: false,
+        }
     }
 
     pub fn element(&mut self, element: &Element, mut look: Look) {
@@ -117,8 +128,11 @@ impl<'a, 'p> Walk<'a, 'p> {
                 let hidden = about.and_then(|it| it.at("cNvPr")?.get("hidden"));
                 look.is_hidden |= matches!(hidden, Some("1" | "true"));
             }
+            "txBody" => self.styles.end_slide_list(),
             "sup" => look.level = Level::Raised,
             "sub" => look.level = Level::Lowered,
+            "chart" if element.get("id").is_some() => self.draft.omit("chart", look),
+            "oleObj" | "OLEObject" | "control" | "contentPart" => self.draft.omit("object", look),
             "buBlip" | "numPicBullet" => self.area = Some(0.0),
             "blip" | "imagedata" | "fill" | "picture"
                 if element.get("embed").or(element.get("id")).is_some() =>
@@ -248,6 +262,9 @@ impl<'a, 'p> Walk<'a, 'p> {
             self.draft.gap(Gap::Space);
         }
         self.content(paragraph, look);
+        if paragraph.at("pPr/sectPr").is_some() {
+            self.numbers.end_section();
+        }
         let initial = paragraph.at("pPr/framePr").and_then(|it| it.get("dropCap"));
         self.follows_initial = initial.is_some_and(|it| it != "none");
         self.draft.gap(if self.follows_initial { Gap::None } else { Gap::Line });
@@ -296,7 +313,8 @@ impl<'a, 'p> Walk<'a, 'p> {
             self.draft.line(&format!("({author})"), Look::default());
         }
         let is_marked = matches!(reference.get("customMarkFollows"), Some("1" | "true" | "on"));
-        self.draft.make_note(place, if is_marked { MARKED_NOTE } else { kind });
+        let kind = if is_marked { MARKED_NOTE } else { kind };
+        self.draft.make_numbered_note(place, kind, self.numbers.next(kind));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::{
     draft::{Draft, Look},
+    notes,
     ooxml::Walk,
     package::{Package, ending},
     xml::{Element, Node},
@@ -37,6 +38,19 @@ pub fn read(package: &mut Package, draft: &mut Draft) -> Result {
                     aside(&mut walk, other, None);
                 }
             }
+        }
+        // A section's settings follow its text. A note with a type is only a line above the others.
+        if walk
+            .notes
+            .values()
+            .any(|it| it.name.ends_with("note") && it.get("type").is_none_or(|it| it == "normal"))
+        {
+            let settings =
+                relations.iter().find(|it| it.kind == "settings" && walk.package.has(&it.path));
+            let settings = settings.map(|it| walk.package.tree(&it.path)).unwrap_or_default();
+            xml.look_ahead("sectPr", |it| {
+                walk.numbers.sections.push_back(notes::rules(&it, &settings))
+            });
         }
         // The body may be long, so only one of its paragraphs or tables is held at a time.
         while let Some(child) = xml.enter() {

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::{
     draft::Look,
-    lists::{Counter, LEVELS, Numbering},
+    lists::{Counter, LEVELS, Numbering, spelled},
     xml::Element,
 };
 use crate::level::Level;
@@ -21,6 +21,8 @@ pub struct Styles<'a> {
     kinds: HashMap<&'a str, &'a Element>,
     counters: HashMap<&'a str, Counter>,
     begun: HashSet<(&'a str, usize)>,
+    /// By level, the scheme and start of a slide's last item, and its number.
+    slide_list: [Option<((String, u32), u32)>; LEVELS],
 }
 
 impl<'a> Styles<'a> {
@@ -71,8 +73,47 @@ impl<'a> Styles<'a> {
         Look { level: look.level.or(moved), ..look }
     }
 
+    pub fn end_slide_list(&mut self) {
+        self.slide_list = Default::default();
+    }
+
+    /// On a slide, each paragraph names a scheme such as `alphaLcParenR`.
+    fn slide_label(&mut self, paragraph: &Element) -> Option<String> {
+        paragraph.at("r").or(paragraph.at("fld"))?;
+        let level =
+            paragraph.at("pPr").and_then(|it| it.number("lvl")).unwrap_or(0).min(LEVELS - 1);
+        let last = self.slide_list[level].take();
+        self.slide_list[level..].fill(None);
+        let own = paragraph.at("pPr/buAutoNum")?;
+        let (scheme, start) = (own.get("type")?, own.number("startAt").unwrap_or(1));
+        let list = (scheme.to_owned(), start);
+        let number = last.filter(|it| it.0 == list).map_or(start, |it| it.1.saturating_add(1));
+        self.slide_list[level] = Some((list, number));
+        let (digits, signs) = scheme.split_at(scheme.find('P').unwrap_or(0));
+        let number = spelled(
+            number,
+            match digits {
+                "arabic" => "1",
+                "alphaLc" => "lowerLetter",
+                "alphaUc" => "upperLetter",
+                "romanLc" => "i",
+                "romanUc" => "I",
+                _ => "other",
+            },
+        );
+        Some(match signs {
+            "ParenBoth" => format!("({number})"),
+            "ParenR" => format!("{number})"),
+            "Period" => format!("{number}."),
+            _ => number,
+        })
+    }
+
     /// The number or bullet before the next paragraph.
     pub fn label(&mut self, paragraph: &Element) -> Option<String> {
+        if let Some(label) = self.slide_label(paragraph) {
+            return Some(label);
+        }
         let styles = self.chain(paragraph.value("pPr/pStyle"));
         let setting =
             |path| [paragraph].into_iter().chain(styles.clone()).find_map(|it| it.value(path));

@@ -99,6 +99,7 @@ impl Book<'_> {
                         ))
                     }));
                     self.styles.learn(&child);
+                    self.styles.learn_forms(&child);
                     let draft = self.draft_of(package, [&child]);
                     self.sink.spare(&draft.searched());
                 }

@@ -19,6 +19,7 @@ use crate::{
     Coverage, Error, Result,
     office::{
         binary,
+        draft::NOT_SHOWN,
         records::{self, narrow_text, number, wide_text},
     },
 };
@@ -196,6 +197,7 @@ impl Rest {
                     self.notes.push((self.parts, MARGIN, margin(&record.string()?).shown));
                 }
             }
+            (0x1002, _) => self.notes.push((self.parts, TEXT_BOX, format!("[chart{NOT_SHOWN}"))),
             // A text box.
             (0x1b6, _) => {
                 let (length, looks) = (record.skip(10)?.number(2)?, record.number(2)?);

@@ -75,20 +75,23 @@ impl Lists {
     }
 }
 
+/// The name that Word's XML has for this kind of digits.
+pub fn digits(code: usize) -> &'static str {
+    match code {
+        0..=4 => ["decimal", "upperRoman", "lowerRoman", "upperLetter", "lowerLetter"][code],
+        22 => "decimalZero",
+        23 => "bullet",
+        255 => "none",
+        _ => "other",
+    }
+}
+
 fn level(rest: &mut &[u8]) -> Option<Numbering> {
     let head = rest.split_off(..28)?;
     rest.split_off(..usize::from(head[24]) + usize::from(head[25]))?;
     let length = number(rest.split_off(..2)?, 0, 2)?;
     let coded = wide_text(rest.split_off(..2 * length)?);
-    let digits = match head[4] {
-        code @ 0..=4 => {
-            ["decimal", "upperRoman", "lowerRoman", "upperLetter", "lowerLetter"][usize::from(code)]
-        }
-        22 => "decimalZero",
-        23 => "bullet",
-        255 => "none",
-        _ => "other",
-    };
+    let digits = digits(head[4].into());
     let pattern =
         coded.chars().map(|it| if it < '\t' { format!("%{}", it as u8 + 1) } else { it.into() });
     let pattern = if digits == "bullet" { "•".into() } else { pattern.collect() };

@@ -4,6 +4,7 @@ mod forms;
 mod lists;
 mod looks;
 mod runs;
+mod sections;
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range};
 
@@ -21,8 +22,10 @@ use crate::flow::{Gap, Step};
 
 /// Places in the file's list of tables.
 const STYLES: usize = 1;
+const SECTIONS: usize = 6;
 const LOOKS: usize = 12;
 const PARAGRAPHS: usize = 13;
+const SETTINGS: usize = 31;
 const PIECES: usize = 33;
 const DRAWINGS: usize = 50;
 const LIST_KINDS: usize = 73;
@@ -62,6 +65,7 @@ pub fn read(streams: &mut Streams) -> Option<Draft> {
         looks: runs(&main, table(LOOKS)?, false)?,
         paragraphs: runs(&main, table(PARAGRAPHS)?, true)?,
         notes: Vec::new(),
+        numbers: Vec::new(),
         data: &data,
     };
     // The settings of a wide table's row lie in a stream of their own.
@@ -81,6 +85,8 @@ pub fn read(streams: &mut Streams) -> Option<Draft> {
                 let next =
                     start.checked_add(number(texts, 4 * note + 4, 4)?).filter(|it| *it >= noted)?;
                 let mark = number(marks, 4 * note, 4).filter(|it| body.contains(it))?;
+                let is_marked = file.letters.get(mark)?.0 >= 0x20 && kind.ends_with("note");
+                let kind = if is_marked { MARKED_NOTE } else { kind };
                 file.notes.push((mark, kind, std::mem::replace(&mut noted, next)..next));
             }
         }
@@ -88,6 +94,9 @@ pub fn read(streams: &mut Streams) -> Option<Draft> {
         start = end;
     }
     file.notes.sort_by_key(|it| it.0);
+    let notes = file.notes.iter().map(|it| (it.0, it.1));
+    let [shared, sections] = [SETTINGS, SECTIONS].map(|it| table(it).unwrap_or_default());
+    file.numbers = sections::note_numbers(&main, shared, sections, notes);
     let mut draft = Draft::default();
     file.story(body, &mut draft)?;
     for (kind, story) in others {
@@ -114,6 +123,8 @@ struct File<'a> {
     paragraphs: Runs<'a>,
     /// The place of each one's mark, its kind, and its text.
     notes: Vec<(usize, &'static str, Range<usize>)>,
+    /// By note.
+    numbers: Vec<Option<String>>,
 }
 
 #[derive(Default)]
@@ -220,8 +231,7 @@ impl File<'_> {
             if let Ok(note) = note {
                 let ((_, kind, text), place) = (&self.notes[note], draft.place());
                 self.story(text.clone(), draft)?;
-                let is_marked = letter >= 0x20 && kind.ends_with("note");
-                draft.make_note(place, if is_marked { MARKED_NOTE } else { kind });
+                draft.make_numbered_note(place, kind, self.numbers[note].clone());
             }
             if matches!(letter, 0x13..=0x15) {
                 let words =
