@@ -128,6 +128,28 @@ def a_pdf_is_searched_only_where_it_has_arrived(desk: Desk) -> None:
     at_page(tab, 27)
 
 
+def a_pdf_is_searched_as_its_folder_is(desk: Desk) -> None:
+    lines = [
+        "(Paid to Khodor-) Tj 0 -300 Td (1) Tj",
+        "(kovsky and Viktor) Tj 0 -300 Td (2) Tj",
+        "(Orlov. The minister) Tj /F 14 Tf 9 Ts (7) Tj /F 24 Tf 0 Ts ( took money) Tj",
+    ]
+    pages = [f"BT /F 24 Tf 60 340 Td {it} ET".encode() for it in lines]
+    read(desk, pdf(pages))
+    for words, page in [
+        ("Khodorkovsky", 2),
+        ("minister took money", 3),
+        ("Paid to", 1),
+        ("Viktor Orlov", 3),
+    ]:
+        find(desk.tab, words, f"Match 1 of 1, on page {page}.")
+        at_page(desk.tab, page)
+    find(desk.tab, "Berg", "No match.")
+    assert desk.tab.text(FOUND) == "No match."
+    read(desk, pdf([page_saying("DOC-000123") + scanned_page(600, 400)]))
+    find(desk.tab, "Berg", "No match. 1 page may have text that cannot be searched")
+
+
 def a_story_that_is_ready_is_searched_whole(desk: Desk) -> None:
     feed = Feed(desk, "Court Watch")
     key = desk.publish(desk.write("ruling.pdf", pdf(sheets(12, 20_000))))
@@ -245,6 +267,7 @@ SUITES = [
         [
             a_pdf_turns_by_keyboard_and_from_its_foot,
             a_pdf_is_searched_only_where_it_has_arrived,
+            a_pdf_is_searched_as_its_folder_is,
             a_story_that_is_ready_is_searched_whole,
             a_pdfs_text_is_selected_where_it_is_drawn,
             a_pdf_zooms_and_a_scan_shows_every_pixel,

@@ -148,7 +148,7 @@ impl Extraction<'_> {
                 let mut pages = Pages::default();
                 let read =
                     shelf_pdf::read_whole(read_whole(file)?, |it| self.text(&pages.text(it)));
-                self.text(&pages.finish());
+                self.text(&pages.finish().concat());
                 Coverage::whole_if(read.map_err(|_| Error::Damaged)?)
             }
         })

@@ -1,6 +1,6 @@
 //! Mends the words and phrases that typesetting has split.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use shelf_format::passages::{BREAK, BREAK_LINE};
 
@@ -70,8 +70,8 @@ impl Pages {
         text + BREAK_LINE
     }
 
-    /// The passages that go from one page to the next, with their margins and without.
-    pub fn finish(self) -> String {
+    /// For each page's end, the passages that go on to the next, with their margins and without.
+    pub fn finish(self) -> Vec<String> {
         let wording = |line: &str| String::from_iter(line.matches(char::is_alphabetic));
         let mut pages = HashMap::<_, (usize, usize)>::new();
         for (page, ends) in self.ends.iter().enumerate() {
@@ -86,7 +86,7 @@ impl Pages {
                 || wording.trim_matches(['i', 'v', 'x']).is_empty()
                 || [words.next(), words.next_back()].contains(&Some(&number))
         };
-        let mut text = String::new();
+        let mut texts = Vec::new();
         for (page, [[_, last], [first, _]]) in self.ends.array_windows().enumerate() {
             let footer = last.iter().rev().take(MARGIN_LINES).take_while(|it| is_margin(it, page));
             let header = first.iter().take(MARGIN_LINES).take_while(|it| is_margin(it, page + 1));
@@ -101,15 +101,28 @@ impl Pages {
                 passages.extend([true, false].map(|all| mended(&lines, |_| all)));
             }
             passages.dedup();
-            text.extend(passages.iter().flat_map(|it| [it, BREAK_LINE]));
+            texts.push(passages.iter().flat_map(|it| [it, BREAK_LINE]).collect());
         }
-        text
+        texts
     }
 
     fn keep(&mut self, line: &str) {
         self.halves.drain(..self.halves.len().saturating_sub(TRIES_MAX - 1));
         self.halves.push(Half { line: line.into(), tries: 0, is_carried: false });
     }
+}
+
+/// For each of some pages in a row, its own passages and those that start on an earlier page.
+pub fn passages_by_page(pages: &[&str]) -> Vec<[Vec<String>; 2]> {
+    let split = |text: &str| BTreeSet::from_iter(text.split(BREAK).map(|it| it.trim().to_owned()));
+    let mut all = Pages::default();
+    let texts = Vec::from_iter(pages.iter().map(|it| all.text(it)));
+    let starts = [String::new()].into_iter().chain(all.finish());
+    Vec::from_iter(pages.iter().zip(texts).zip(starts).map(|((page, text), start)| {
+        let own = split(&Pages::default().text(page));
+        let carried = &split(&(text + &start)) - &own;
+        [own, carried].map(Vec::from_iter)
+    }))
 }
 
 /// Joins `lines`, and the word that each chosen one hyphenates.

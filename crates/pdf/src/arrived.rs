@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use hayro::hayro_syntax::page::Page;
 use serde::{Deserialize, Serialize};
 use web_time::Instant;
 
 use crate::{
-    Error, Transcriber, annotations,
+    Error, Transcriber,
     excerpt::{Excerpt, Fetch, without_waiting},
-    fields,
     render::with_page,
-    text,
+    whole::{PageText, text_of},
 };
 
 /// A long document is read in several goes, so that a page can be drawn between them.
@@ -22,8 +20,8 @@ const TEXT_BYTES_MAX: usize = 2 << 20;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Texts {
     /// Each page's index, and its words and notes.
-    pub pages: Vec<(u32, String)>,
-    /// Where to go on, unless the last page was reached.
+    pub pages: Vec<(u32, PageText)>,
+    /// Where to go on, unless the end was reached. That page is read again, since a phrase may run on.
     pub next: Option<u32>,
 }
 
@@ -56,27 +54,20 @@ pub async fn read_from(mut excerpt: Excerpt<'_>, from: u32) -> Texts {
     .await
 }
 
-async fn collect(from: u32, mut read: impl AsyncFnMut(u32) -> Result<String, Error>) -> Texts {
+async fn collect(from: u32, mut read: impl AsyncFnMut(u32) -> Result<PageText, Error>) -> Texts {
     let (start, mut pages, mut bytes) = (Instant::now(), Vec::new(), 0);
     for index in from..u32::MAX {
         match read(index).await {
             Ok(text) => {
-                bytes += text.len();
+                bytes += text.shown.len() + text.readings.len();
                 pages.push((index, text));
             }
             Err(Error::NoSuchPage) => break,
             Err(_) => {}
         }
-        if start.elapsed() > TIME_MAX || bytes > TEXT_BYTES_MAX {
-            return Texts { pages, next: Some(index + 1) };
+        if index > from && (start.elapsed() > TIME_MAX || bytes > TEXT_BYTES_MAX) {
+            return Texts { pages, next: Some(index) };
         }
     }
     Texts { pages, next: None }
-}
-
-/// A page's words and notes.
-fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> String {
-    let stale = fields::stale(page, transcriber);
-    let text = text::joined(&fields::with_values(transcriber.page(page).words, stale));
-    annotations::notes(page, false).0.iter().fold(text, |text, note| text + "\n" + &note.text)
 }

@@ -36,7 +36,7 @@ pub use self::{
     render::{WIDTH_MAX, draw},
     strings::decode_string,
     text::{Text, Transcriber, Word},
-    whole::read_whole,
+    whole::{PageText, read_whole},
     worker::{WORKER_COMMAND, Worker, serve, work},
 };
 

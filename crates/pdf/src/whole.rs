@@ -10,6 +10,7 @@ use hayro::{
     },
     kurbo::{Point, Rect},
 };
+use serde::{Deserialize, Serialize};
 use shelf_format::passages::BREAK_LINE;
 
 use crate::{Error, Text, Transcriber, annotations, content, fields, text};
@@ -36,31 +37,51 @@ pub fn read_whole(file: Vec<u8>, mut take: impl FnMut(&str)) -> Result<bool, Err
     let mut is_whole = count == Some(pdf.pages().len()) && !holds_files(&catalog);
     let (mut transcriber, mut has_text) = (Transcriber::default(), false);
     for page in pdf.pages().iter() {
-        let (mut text, is_page_whole) = text_of(page, &mut transcriber);
-        if catalog.contains_key("OCProperties") {
-            let all = transcriber.content(page.page_stream().unwrap_or_default(), page.resources());
-            is_whole &= are_letters_known(&all);
-            text = with_new_lines(&text, &text::readings(&all.words));
-        }
-        is_whole &= is_page_whole && are_parts_known(page) && !content::is_broken(page);
-        has_text |= !text.is_empty();
-        take(&text);
+        let text = text_of(page, &mut transcriber);
+        is_whole &= text.is_whole;
+        has_text |= !text.readings.is_empty();
+        take(&text.readings);
     }
     Ok(strings(&pdf, &catalog, &mut take) && is_whole && has_text)
 }
 
-/// A page's words and notes, and whether what it draws has no others.
-fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> (String, bool) {
+/// A page's words and notes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PageText {
+    /// As they are shown.
+    pub shown: String,
+    /// Each way to read them, as passages for a search.
+    pub readings: String,
+    /// Whether the page is proven to have no others.
+    pub is_whole: bool,
+}
+
+pub fn text_of<'a>(page: &Page<'a>, transcriber: &mut Transcriber<'a>) -> PageText {
     let stale = fields::stale(page, transcriber);
     let read = transcriber.page(page);
     let has_outlines = read.curves > CURVES_MAX || read.curves > 0 && read.words.is_empty();
-    let is_whole = are_letters_known(&read)
+    let mut is_whole = are_letters_known(&read)
+        && are_parts_known(page)
+        && !content::is_broken(page)
         && !has_outlines
         && read.pictures.iter().all(|it| is_written_on(*it, &read));
-    let read = if are_letters_known(&read) { read } else { transcriber.guess(page) };
-    let text = text::readings(&fields::with_values(read.words, stale));
+    let is_guessed = !are_letters_known(&read);
+    let mut words = fields::with_values(read.words, stale);
     let notes = annotations::notes(page, false).0;
-    (notes.iter().fold(text, |text, note| text + BREAK_LINE + &note.text), is_whole)
+    let with_notes = |text: String, gap| notes.iter().fold(text, |text, it| text + gap + &it.text);
+    let shown = with_notes(text::joined(&words), "\n");
+    if is_guessed {
+        let stale = fields::stale(page, transcriber);
+        words = fields::with_values(transcriber.guess(page).words, stale);
+    }
+    let mut readings = with_notes(text::readings(&words), BREAK_LINE);
+    let catalog = page.xref().get::<Dict<'_>>(page.xref().root_id());
+    if catalog.is_some_and(|it| it.contains_key("OCProperties")) {
+        let all = transcriber.content(page.page_stream().unwrap_or_default(), page.resources());
+        is_whole &= are_letters_known(&all);
+        readings = with_new_lines(&readings, &text::readings(&all.words));
+    }
+    PageText { shown, readings, is_whole }
 }
 
 fn are_letters_known(read: &Text) -> bool {

@@ -131,8 +131,15 @@ pub async fn texts(room: Arc<Room>, searched: Searched) -> Answer {
         step = worker.supply(pieces.unwrap_or_default()).await?;
     }
     let Demand::Read(mut texts) = step else { return Err(Error::Damaged.into()) };
-    texts.pages.iter_mut().for_each(|(_, text)| clean(text));
-    Ok(json!(texts))
+    texts.pages.iter_mut().flat_map(|(_, it)| [&mut it.shown, &mut it.readings]).for_each(clean);
+    let pages = texts.pages.chunk_by(|a, b| b.0.checked_sub(a.0) == Some(1)).flat_map(|run| {
+        let readings = Vec::from_iter(run.iter().map(|it| &*it.1.readings));
+        run.iter().zip(shelf_document::passages_by_page(&readings))
+    });
+    let pages = pages.map(|((index, text), [readings, carried])| {
+        json!([index, text.shown, { "readings": readings, "carried": carried, "isWhole": text.is_whole }])
+    });
+    Ok(json!({ "pages": Vec::from_iter(pages), "next": texts.next }))
 }
 
 fn describe(index: u32, mut page: Page) -> Value {

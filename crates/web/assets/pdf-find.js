@@ -7,6 +7,8 @@ import { latest, make, setText } from "./view.js";
 
 /** The most text of one document that is kept, in characters. */
 const KEPT_MAX = 30_000_000;
+/** Stands in a passage for the footer and header that it passes over. */
+const MARGINS = "\n…\n";
 /** Letters that Unicode does not take apart, or that people type otherwise. */
 const PLAIN = { ł: "l", ø: "o", đ: "d", ı: "i", ß: "ss", ς: "σ", ی: "ي", ک: "ك", "’": "'", "‘": "'", "“": '"', "”": '"' };
 
@@ -38,6 +40,8 @@ export function finder(file, turnTo, closed) {
   const nextSearch = latest();
   /** Folded, by page. */
   const texts = new Map();
+  /** By page, what the folder's search knows too: other `readings`, passages `carried` over from earlier pages, and `isWhole`. */
+  const extras = new Map();
   let keptLength = 0;
   /** Whether more of the file may have arrived since the client was asked. */
   let isStale = true;
@@ -54,12 +58,38 @@ export function finder(file, turnTo, closed) {
     keptLength += text.length;
   }
 
+  function keepExtras(page, { readings, carried, isWhole }) {
+    if (keptLength > KEPT_MAX) return;
+    const known = extras.get(page) ?? { readings: new Set(), carried: new Set() };
+    for (const [kept, passages] of [[known.readings, readings], [known.carried, carried]]) {
+      for (const passage of passages.map((it) => fold(it.replace(MARGINS, "\n")))) {
+        if (kept.has(passage) || texts.get(page).startsWith(passage)) continue;
+        kept.add(passage);
+        keptLength += passage.length;
+      }
+    }
+    extras.set(page, { ...known, isWhole });
+  }
+
+  const isIn = (page, kind) => [...(extras.get(page)?.[kind] ?? [])].some((passage) => passage.includes(words));
+
+  /** Other readings repeat the text, so they give a page one match, and only if it has no other. */
+  function matchesOn(page) {
+    const plain = offsetsIn(texts.get(page), words).map((_, nth) => ({ page, nth }));
+    if (plain.length > 0) return plain;
+    const runsOn = isIn(page, "carried") && !texts.get(page - 1)?.includes(words) && !isIn(page - 1, "readings");
+    return runsOn || isIn(page, "readings") ? [{ page, nth: 0 }] : [];
+  }
+
   async function readArrived(whole, signal) {
     for (let from = 0; isStale && from !== null && keptLength <= KEPT_MAX; ) {
       setText(status, `Searching from page ${number(from + 1)}…`);
       const answer = call("pdf-texts", { item, entry, from, whole }, { signal });
       const { pages, next } = await (whole && from === 0 ? whileArriving(file, status, answer) : answer);
-      for (const [index, text] of pages) keep(index + 1, text);
+      for (const [index, text, more] of pages) {
+        keep(index + 1, text);
+        keepExtras(index + 1, more);
+      }
       from = next;
     }
     isStale = false;
@@ -84,7 +114,7 @@ export function finder(file, turnTo, closed) {
       trouble = ` ${sentence(`the search broke off: ${error.message}`)}`;
     }
     const pages = [...texts.keys()].sort((a, b) => a - b);
-    const matches = pages.flatMap((page) => offsetsIn(texts.get(page), words).map((_, nth) => ({ page, nth })));
+    const matches = pages.flatMap(matchesOn);
     // Goes on from the chosen match, or else starts at the page in view.
     const current = matches.findIndex(({ page, nth }) => page === shown.page && page === chosen?.page && nth === chosen.nth);
     const ahead = Math.max(0, matches.findIndex(({ page }) => page >= shown.page));
@@ -101,7 +131,9 @@ export function finder(file, turnTo, closed) {
   function scope() {
     const blank = [...texts.values()].filter((text) => !text.trim()).length;
     const partial = texts.size < shown.count ? ` Searched only what ${isWhole ? "could be read" : "has arrived"}: ${number(texts.size)} of ${counted(shown.count, "page")}.` : "";
-    return partial + (blank > 0 ? ` ${counted(blank, "page has", "pages have")} no text to search.` : "");
+    const unproven = [...texts].filter(([page, text]) => text.trim() && !extras.get(page)?.isWhole).length;
+    const doubt = unproven > 0 ? ` ${counted(unproven, "page")} may have text that cannot be searched, such as a scan.` : "";
+    return partial + doubt + (blank > 0 ? ` ${counted(blank, "page has", "pages have")} no text to search.` : "");
   }
 
   /** Marks the matches on the page in view, and says whether it has scrolled to the chosen one. */
