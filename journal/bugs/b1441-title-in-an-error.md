@@ -1,9 +1,11 @@
-# B1441: title in an error (open)
+# B1441: an error held another entry's title
 
 **Found by** a model tester, on real processes.
 
-**How it shows.** A refused correction's error holds another entry's title.
+**How it showed.** A refused correction's error quoted the newest version's title, against R15.
 
-**Cause, from reading.** `PostError::Outdated`, `Shared` and `MaybeCorrected` print titles, against R15 as the judge reads it.
+**Cause.** Three errors used titles to say which entry they meant. Two entries with one title could not even be told apart by that.
 
-No fix has been tried, and it has no test yet.
+**Fix.** They give labels. The choices for a shared number also say what each corrects, and a preview shows the title.
+
+**Tests.** `feeds::repeats::entries_that_differ_only_…`, and the page's `a_stale_correction_is_refused_…`.

@@ -256,7 +256,8 @@ def a_stale_correction_is_refused_and_its_draft_is_guarded(desk: Desk) -> None:
         tab.fill(f"#post-{field}", text)
     tab.click("#send-post")
     tab.click("#question-yes")
-    tab.shows("#post-error", 'entry 2, "3 million"')
+    tab.shows("#post-error", "newest version is entry 2.")
+    assert "million" not in tab.text("#post-error")
     assert not tab.value(may_leave)
 
 

@@ -221,9 +221,10 @@ impl Feed {
             if let Some(headlines) = headlines {
                 self.add_headlines(headlines, head.edition, heard_at);
             }
+            let mirrored = pointer.mirrored.clone().filter(|it| it.number != pointer.last());
             self.want(pointer.newest, reason, closer);
             self.want(pointer.merged, Reason::Merged, closer);
-            self.want(pointer.mirrored, Reason::Mirrored, closer);
+            self.want(mirrored, Reason::Mirrored, closer);
         }
         if self.unread.iter().any(|it| it.reason == Reason::Newest) {
             self.heard_at = self.heard_at.or(heard_at);
@@ -272,9 +273,11 @@ impl Feed {
         };
         if let Some(place) = { self.versions(number).find(|it| is_it(it.1)).map(|it| *it.0) } {
             let item = self.items.get_mut(&place)?;
+            item.entry.take_mark_from(&entry);
             if item.is_headline && !is_headline {
                 item.copies.add_keys(&entry.keys);
-                (item.entry, item.is_headline) = (entry, false);
+                item.entry = Entry { replaced_mark: item.entry.replaced_mark, ..entry };
+                item.is_headline = false;
             }
             return Some(item);
         }

@@ -34,8 +34,7 @@ impl Label {
 
     /// Whether it can mean `entry`, which has `number`.
     pub fn fits(&self, number: u64, entry: &Entry) -> bool {
-        self.number == number
-            && self.mark.is_none_or(|it| it == entry.mark() || it == entry.full_mark())
+        self.number == number && self.mark.is_none_or(|it| entry.answers_to(it))
     }
 
     /// Whether both can mean one entry.

@@ -79,7 +79,8 @@ pub struct Page {
 pub struct Pointer {
     /// `None` for a feed that was closed before its first entry.
     pub newest: Option<Link>,
-    /// The latest page that has several copies, unless that is `newest`.
+    /// The latest page that has several copies, unless that is `newest`. Then this is its first
+    /// copy again, which keeps the room for the next page's link paid for.
     pub mirrored: Option<Link>,
     /// The pages of other branches, until a page links to them.
     pub merged: Vec<Link>,
@@ -125,7 +126,10 @@ impl Pointer {
 
     /// The pointer to `page`, which was made [after](Page::after) this one.
     pub fn advanced(&self, page: Link) -> Self {
-        let mirrored = self.latest_mirrored().filter(|_| page.keys.len() == 1).cloned();
+        let mirrored = match page.keys.len() {
+            1 => self.latest_mirrored().cloned(),
+            _ => Some(Link { keys: page.keys[0].clone().into(), ..page }),
+        };
         Self { newest: Some(page), mirrored, merged: Vec::new() }
     }
 
@@ -236,6 +240,12 @@ impl Entry {
         self.is_like(other) && self.keys == other.keys
     }
 
+    /// For two that are [alike](Self::is_like), of which version 0.6 may have stored one without
+    /// its target's mark. What is kept of them must not depend on which was read first.
+    pub fn take_mark_from(&mut self, other: &Self) {
+        self.replaced_mark = self.replaced_mark.or(other.replaced_mark);
+    }
+
     /// Whether this, as entry `number`, is where `old` has moved to from `old_number`.
     pub fn is_move_of(&self, number: u64, old: &Self, old_number: u64) -> bool {
         self.has_left(old_number, number) && self.is_like(old)
@@ -259,8 +269,17 @@ impl Entry {
 
     /// Tells it even from one with the same number, title and key, which corrects another entry.
     pub(super) fn full_mark(&self) -> Mark {
-        let hash =
-            hashing::Label::EntryMark.hash(&[&encode(&(self.mark(), self.size, self.corrected()))]);
+        self.mark_as_correction_of(self.corrected())
+    }
+
+    /// Whether a poster can have meant it by `mark`, even one that read it without its target's.
+    pub(super) fn answers_to(&self, mark: Mark) -> bool {
+        let mut targets = [self.corrected(), self.replaces.map(Label::from)].into_iter();
+        mark == self.mark() || targets.any(|it| mark == self.mark_as_correction_of(it))
+    }
+
+    fn mark_as_correction_of(&self, target: Option<Label>) -> Mark {
+        let hash = hashing::Label::EntryMark.hash(&[&encode(&(self.mark(), self.size, target))]);
         *hash.first_chunk().expect("a hash has 32 bytes")
     }
 

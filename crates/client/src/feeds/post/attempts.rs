@@ -176,9 +176,8 @@ impl<'a> Attempts<'a> {
             if let Some(places) = own.as_ref().filter(|_| !is_own_work) {
                 self.history.check_standing(places)?;
             }
-            // Only an entry with a higher number can replace one that corrects nothing.
-            let is_plain = |at: &usize| self.history.entries[*at].1.replaces.is_none();
-            let matters_from = first.filter(|_| own.iter().flatten().all(is_plain)).or(Some(0));
+            // After a fork, any entry but a feed's first can be a correction of this one.
+            let matters_from = Some(first.map_or(0, |it| it.min(2)));
             let is_in_doubt = self.history.in_doubt >= matters_from;
             if is_in_doubt && self.client.carrier().awake_since(started) < PAGE_PATIENCE {
                 sleep(PAGE_RETRY).await;

@@ -110,7 +110,10 @@ impl History {
 
     fn add(&mut self, first: u64, entries: &[Entry]) {
         for (number, entry) in (first..).zip(entries) {
-            if !self.at(number).any(|(_, it)| it.is_same(entry)) {
+            let known = self.at(number).find(|(_, it)| it.is_same(entry)).map(|(at, _)| at);
+            if let Some(at) = known {
+                self.entries[at].1.take_mark_from(entry);
+            } else {
                 let place = self.entries.partition_point(|it| it.0 <= number);
                 self.entries.insert(place, (number, entry.clone()));
             }

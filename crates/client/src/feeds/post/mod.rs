@@ -72,16 +72,18 @@ pub enum PostError {
     Entries,
     #[error("the feed has no entry {0}")]
     NoSuchEntry(Label),
+    /// Each one's label, and what it corrects. No error holds a title (R15).
     #[error(
-        "several entries have that number, so nothing was posted. Say which one this corrects: {}",
-        Vec::from_iter(.0.iter().map(|(label, title)| format!("{label} for \"{title}\""))).join(", or ")
+        "several entries have that number, so nothing was posted. Say which one this corrects: \
+         {}. A preview, as with --dry-run, shows the chosen one's title",
+        Vec::from_iter(.0.iter().map(choice)).join(", or ")
     )]
-    Shared(Vec<(Label, String)>),
+    Shared(Vec<(Label, Option<Label>)>),
     #[error(
         "entry {label} has been corrected already, so nothing was posted. The story's newest \
-         version is entry {newest}, \"{title}\". To change it, post a correction of entry {newest}"
+         version is entry {newest}. To change it, post a correction of entry {newest}"
     )]
-    Outdated { label: Label, newest: Label, title: String },
+    Outdated { label: Label, newest: Label },
     #[error("one of these is entry {0} already, so nothing was posted")]
     PartlyPosted(u64),
     #[error(
@@ -106,11 +108,11 @@ pub enum PostError {
     )]
     Corrected { number: u64, by: Label },
     #[error(
-        "entry {label} is shown as corrected by entry {by}, \"{title}\", which may be of another \
-         story, so nothing was posted. If it is the same story, correct entry {by}. If not, post \
-         this as a correction of entry {own}"
+        "entry {label} is shown as corrected by entry {by}, which may be of another story, so \
+         nothing was posted. If it is the same story, correct entry {by}. If not, post this as a \
+         correction of entry {own}"
     )]
-    MaybeCorrected { label: Label, by: Label, title: String, own: Label },
+    MaybeCorrected { label: Label, by: Label, own: Label },
     #[error("the feed is closed. Create a new one")]
     Closed,
     #[error(
@@ -259,6 +261,10 @@ impl Post {
     fn replaced_number(&self) -> Option<u64> {
         self.replaces.map(|it| it.number)
     }
+}
+
+fn choice((label, corrected): &(Label, Option<Label>)) -> String {
+    corrected.map_or(label.to_string(), |old| format!("{label} (a correction of {old})"))
 }
 
 /// A name that the same posts to the same feed always get, and that only its secret can work out.

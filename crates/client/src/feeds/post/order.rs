@@ -90,8 +90,8 @@ impl Placed<'_> {
         try_join_all(copies).await
     }
 
-    /// Refuses to go on if the posts cost more after `base` than was planned, as they do
-    /// after another machine's post with more copies.
+    /// Refuses to go on if the posts cost more after `base` than was planned, as posts with copies
+    /// do after another machine's with more than the feed has had.
     pub(super) fn check_cost(&self, base: &Base) -> Result<(), PostError> {
         let PlannedPosts { client, secret, posts, for_feed, .. } = self.order;
         let (pages, needed) = needs(secret, posts, base)?;

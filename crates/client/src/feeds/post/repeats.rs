@@ -1,9 +1,6 @@
 //! Whether a feed has some posts already, and whether it may take them if not.
 
-use shelf_format::{
-    feed::{Entry, Label, Version},
-    printable::printable,
-};
+use shelf_format::feed::{Entry, Label, Version};
 
 use super::{Post, PostError, Posted, history::History};
 
@@ -41,13 +38,8 @@ impl History {
         old.last_sure.map(|own| PostError::MaybeCorrected {
             label: old.label,
             by: self.versions[old.current].label,
-            title: self.title(old.current),
             own: self.versions[own].label,
         })
-    }
-
-    fn title(&self, at: usize) -> String {
-        printable(&self.entries[at].1.title)
     }
 
     /// Refuses new `posts` unless each is new, and corrects nothing or one current entry. Gives the
@@ -81,11 +73,11 @@ impl History {
                 old => Err(self.doubt(old).unwrap_or(PostError::Outdated {
                     label,
                     newest: self.versions[old.current].label,
-                    title: self.title(old.current),
                 })),
             },
             _ => {
-                let choice = |&(at, _): &(usize, _)| (self.versions[at].label, self.title(at));
+                let choice =
+                    |&(at, it): &(usize, &Entry)| (self.versions[at].label, it.corrected());
                 Err(PostError::Shared(meant.iter().map(choice).collect()))
             }
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use shelf_client::feeds::{Post, PostError};
-use shelf_format::feed::{Entry, Link, Page, Pointer};
+use shelf_format::feed::{Entry, Label, Link, Notice, Page, Pointer};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     SECOND, User,
-    by_hand::{ByHand, tell},
+    by_hand::{ByHand, holders, on_disk, tell},
+    merging::swap_disks,
     new_feed, post, start, wait_for,
 };
 
@@ -32,6 +33,26 @@ fn refuse(cluster: &Cluster, refuses: impl Fn(&Errand) -> bool + Clone + Send + 
                 .boxed()
         })));
     }
+}
+
+/// Has every courier say that the newest page of `pointer` is gone.
+fn lose_page(cluster: &Cluster, pointer: &Pointer) {
+    let page = *pointer.newest.as_ref().unwrap().keys[0].root_span().stack.stripes();
+    for courier in cluster.house(House::Courier) {
+        courier.set_courier_lie(Some(Arc::new(move |honest, errand| match errand {
+            Errand::Read { stripes, .. } if stripes[..] == page => {
+                async { Err(Refusal::NotFound) }.boxed()
+            }
+            errand => async move { honest.answer(errand).await }.boxed(),
+        })));
+    }
+}
+
+/// Publishes a branch that has only `entries`.
+async fn branch(reporter: &User, entries: &[Entry]) -> Pointer {
+    let page = Page::after("Lantern", &Pointer::default(), None, entries);
+    let keys = reporter.client.publish_bytes("", page.encode().into()).await.unwrap().into();
+    Pointer::default().advanced(Link { number: page.last(), edition: 1, keys })
 }
 
 #[test]
@@ -104,15 +125,7 @@ fn a_lost_page_stops_posts_until_the_reporter_agrees_and_followers_say_that_they
         let posts = ["a", "b"].map(|it| post(&it.repeat(900), &key));
         reporter.feeds.post_all(&feed, posts.to_vec()).await.unwrap();
         let pointer = ByHand::new(&cluster, &feed).look().await.unwrap()[0].open(&feed.address());
-        let page = *pointer.unwrap().newest.unwrap().keys[0].root_span().stack.stripes();
-        for courier in cluster.house(House::Courier) {
-            courier.set_courier_lie(Some(Arc::new(move |honest, errand| match errand {
-                Errand::Read { stripes, .. } if stripes[..] == page => {
-                    async { Err(Refusal::NotFound) }.boxed()
-                }
-                errand => async move { honest.answer(errand).await }.boxed(),
-            })));
-        }
+        lose_page(&cluster, &pointer.unwrap());
         for post in [posts[0].clone(), post("New", &key)] {
             assert!(matches!(reporter.feeds.post(&feed, post).await, Err(PostError::Gap(1))));
         }
@@ -127,17 +140,60 @@ fn a_lost_page_stops_posts_until_the_reporter_agrees_and_followers_say_that_they
 
 #[test]
 fn a_notice_that_was_never_confirmed_comes_back_beside_later_posts_and_hides_none() {
-    repeat_a_stranded_post(false);
+    repeat_a_stranded_post(Repeat::AtHome);
 }
 
-/// Only the home of a failed post knows that it was never confirmed.
+/// Only the home of a failed post knows that it was never confirmed. The next test shows why.
 #[test]
 #[should_panic(expected = "B1241:")]
 fn known_bug_b1241_it_gets_a_number_of_its_own_from_another_home_too() {
-    repeat_a_stranded_post(true);
+    repeat_a_stranded_post(Repeat::Elsewhere);
 }
 
-fn repeat_a_stranded_post(is_elsewhere: bool) {
+/// The holders end up as they do there, and yet this entry was confirmed, so it must not move.
+#[test]
+fn a_confirmed_entry_that_comes_back_like_a_stranded_one_keeps_its_number() {
+    World::run(3, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let (reporter, all) = (User::reporter(&cluster, Lane::Desk).await, holders(&cluster));
+        let key = reporter.publish(&world, 1000).await;
+        reporter.post(&feed, "First", &key).await;
+        let disks = all.iter().map(|it| it.notice_disk.snapshot()).collect();
+        assert_eq!(reporter.post(&feed, "Confirmed", &key).await.number, 2);
+        let notice = ByHand::new(&cluster, &feed).look().await.unwrap().remove(0);
+        swap_disks(&all, disks);
+        sleep(120 * SECOND).await;
+        assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
+        bring_back(&cluster, &notice).await;
+        let other = User::reporter(&cluster, Lane::Desk).await;
+        assert_eq!(other.post(&feed, "Confirmed", &key).await.number, 2);
+    });
+}
+
+/// Nothing that is stored tells the first home that another has had the entry confirmed.
+#[test]
+#[should_panic(expected = "B1843:")]
+fn known_bug_b1843_it_keeps_the_number_that_another_home_was_given() {
+    repeat_a_stranded_post(Repeat::ElsewhereFirst);
+}
+
+#[derive(PartialEq)]
+enum Repeat {
+    AtHome,
+    Elsewhere,
+    ElsewhereFirst,
+}
+
+/// Afterwards every holder has `notice` as a head that it has not signed for.
+async fn bring_back(cluster: &Cluster, notice: &Notice) {
+    tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, notice).await;
+    sleep(40 * SECOND).await;
+    for holder in holders(cluster) {
+        assert!(on_disk(holder).iter().any(|it| it.notice == *notice && it.is_head && !it.is_pin));
+    }
+}
+
+fn repeat_a_stranded_post(repeat: Repeat) {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -165,8 +221,7 @@ fn repeat_a_stranded_post(is_elsewhere: bool) {
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
 
         let notice = stranded.lock().take().unwrap();
-        tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, &notice).await;
-        sleep(40 * SECOND).await;
+        bring_back(&cluster, &notice).await;
         let reader = User::reader(&cluster).await;
         reader.follow(&feed);
         let listed = || {
@@ -185,12 +240,15 @@ fn repeat_a_stranded_post(is_elsewhere: bool) {
         // B550. The confirmed one stays.
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
         // The other's repeat must not print the number that another post was given.
-        let home = if is_elsewhere {
-            User::reporter(&cluster, Lane::Desk).await
-        } else {
-            reporter.clone()
+        let (home, id) = match repeat {
+            Repeat::AtHome => (reporter.clone(), ""),
+            _ => (User::reporter(&cluster, Lane::Desk).await, "B1241: "),
         };
-        let id = if is_elsewhere { "B1241: " } else { "" };
+        if repeat == Repeat::ElsewhereFirst {
+            let given = home.post(&feed, "Never confirmed", &key).await.number;
+            let again = reporter.post(&feed, "Never confirmed", &key).await.number;
+            return assert_eq!(again, given, "B1843: it moved");
+        }
         for _ in 0..2 {
             assert_eq!(home.post(&feed, "Never confirmed", &key).await.number, 3, "{id}it stayed");
         }
@@ -247,9 +305,7 @@ fn entries_that_differ_only_in_what_they_correct_are_corrected_one_at_a_time() {
         let mut branches = Vec::new();
         for first in ["Bank", "Army"] {
             let entries = [entry(first), of(1, first, "Fix"), of(2, "Fix", "Unclear")];
-            let page = Page::after("Lantern", &Pointer::default(), None, &entries).encode();
-            let keys = reporter.client.publish_bytes("", page.into()).await.unwrap().into();
-            branches.push(Pointer::default().advanced(Link { number: 3, edition: 1, keys }));
+            branches.push(branch(&reporter, &entries).await);
         }
         ByHand::new(&cluster, &feed).overwrite(&Pointer::merging(branches)).await;
         sleep(2 * cluster.plan.grace).await;
@@ -257,14 +313,23 @@ fn entries_that_differ_only_in_what_they_correct_are_corrected_one_at_a_time() {
         let correct = async |title: &str, label| {
             reporter.feeds.post(&feed, Post { replaces: Some(label), ..post(title, &key) }).await
         };
-        let shared = correct("Back", 2.into()).await;
+        // B1441.
+        let untitled = |outcome: Result<_, PostError>| {
+            outcome.inspect_err(|error| {
+                let (text, titles) = (format!("{error} {error:?}"), ["Fix", "Unclear", "Back"]);
+                assert!(!titles.iter().any(|it| text.contains(it)), "{text}");
+            })
+        };
+        let shared = untitled(correct("Back", 2.into()).await);
         let Err(PostError::Shared(choices)) = shared else { panic!("{shared:?}") };
-        let again = reporter.feeds.post(&feed, post("Army", &key)).await;
+        let targets = ["Bank", "Army"].map(|first| of(1, first, "Fix").corrected());
+        assert_eq!(BTreeSet::from_iter(choices.iter().map(|it| it.1)), targets.into());
+        let again = untitled(reporter.feeds.post(&feed, post("Army", &key)).await);
         let Err(PostError::MaybeCorrected { own, .. }) = again else { panic!("{again:?}") };
         for _ in 0..2 {
             assert_eq!(correct("Back", own).await.unwrap().number, 4);
         }
-        let stale = correct("Stale", own).await;
+        let stale = untitled(correct("Stale", own).await);
         assert!(matches!(stale, Err(PostError::Outdated { newest, .. }) if newest == 4.into()));
 
         reporter.follow(&feed);
@@ -274,5 +339,63 @@ fn entries_that_differ_only_in_what_they_correct_are_corrected_one_at_a_time() {
         assert!(BTreeSet::from_iter(labels).into_iter().eq(choices.iter().map(|it| it.0)));
         let standing = stories.iter().filter(|it| it.replaced_by.is_none());
         assert_eq!(Vec::from_iter(standing.map(|it| it.title.as_str())), ["Back", "Unclear"]);
+    });
+}
+
+/// B1841. A shorter branch has the same entry, and its correction.
+#[test]
+fn a_repeat_is_not_called_current_while_a_page_with_lower_numbers_is_lost() {
+    World::run(7, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1000);
+        let replaced_mark = Some(entry("Wrong").mark());
+        let corrected =
+            [entry("Wrong"), Entry { replaces: Some(1), replaced_mark, ..entry("Right") }];
+        let short = branch(&reporter, &corrected).await;
+        let long = branch(&reporter, &["One", "Two", "Wrong"].map(entry)).await;
+        ByHand::new(&cluster, &feed).overwrite(&Pointer::merging(vec![long, short.clone()])).await;
+        let again = reporter.feeds.post(&feed, post("Wrong", &key)).await;
+        assert!(matches!(again, Err(PostError::Corrected { .. })), "{again:?}");
+        lose_page(&cluster, &short);
+        let again = reporter.feeds.post(&feed, post("Wrong", &key)).await;
+        assert!(matches!(again, Err(PostError::Gap(2))), "{again:?}");
+    });
+}
+
+/// B1842. Version 0.6 stored one correction with and without its target's mark, and a third branch
+/// has its text as a new story. The reporter corrects it while only one of the two can be seen.
+#[test]
+fn a_correction_finds_its_entry_whichever_stored_form_of_that_is_read_first() {
+    crate::in_parallel([(0, 0), (0, 1), (1, 0), (1, 1)], |&(seen, read_first)| {
+        World::run(8, async |world| {
+            let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+            let (reporter, hand) =
+                (User::reporter(&cluster, Lane::Desk).await, ByHand::new(&cluster, &feed));
+            let key = reporter.publish(&world, 1000).await;
+            let entry = |title: &str| Entry::new(title.into(), key.clone().into(), 1000);
+            let forms = [None, Some(entry("Bank").mark())].map(|replaced_mark| Entry {
+                replaces: Some(1),
+                replaced_mark,
+                ..entry("Fix")
+            });
+            let replaced_mark = Label::among(2, &forms[seen], [entry("Fix")].iter()).mark;
+            let last = Entry { replaces: Some(2), replaced_mark, ..entry("Last") };
+            let branches = vec![
+                branch(&reporter, &[entry("Bank"), forms[read_first].clone(), last]).await,
+                branch(&reporter, &[entry("Bank"), forms[1 - read_first].clone()]).await,
+                branch(&reporter, &[entry("Bank"), entry("Fix")]).await,
+            ];
+            hand.overwrite(&Pointer::merging(branches)).await;
+            sleep(2 * cluster.plan.grace).await;
+            reporter.follow(&feed);
+            wait_for("every page", 300 * SECOND, || !reporter.feeds.feeds()[0].checking).await;
+            let standing =
+                reporter.feeds.stories().into_iter().filter(|it| it.replaced_by.is_none());
+            assert_eq!(Vec::from_iter(standing.map(|it| it.title)), ["Last", "Fix"]);
+            let again = reporter.feeds.post(&feed, post("Bank", &key)).await;
+            assert!(matches!(again, Err(PostError::Corrected { by, .. }) if by == 3.into()));
+        });
     });
 }

@@ -332,14 +332,14 @@ impl Checkpoints for NeverRemoved {
 fn a_post_that_got_in_as_it_was_killed_is_repeated_free_and_leaves_no_checkpoint() {
     World::run(9, async |world| {
         let cluster = patient(&world, 12);
-        // The story, its copy, two pages and one share of room.
-        let reporter = Reporter::new(&cluster, 5).await;
+        // The story, its copy, two pages and two shares of room.
+        let reporter = Reporter::new(&cluster, 6).await;
         let key = reporter.home.memo(&cluster).await.unwrap();
         let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
         let kept = NeverRemoved(reporter.checkpoints.clone());
         reporter.home.client.keep_checkpoints_in(Arc::new(kept));
         reporter.feeds().post(&feed, post(&key, 2)).await.unwrap();
-        assert_eq!((reporter.home.unspent(), reporter.checkpoints.count()), (0, 4));
+        assert_eq!((reporter.home.unspent(), reporter.checkpoints.count()), (0, 5));
 
         let reporter = reporter.restart(&cluster).await;
         assert_eq!(reporter.feeds().post(&feed, post(&key, 2)).await.unwrap().number, 1);

@@ -102,10 +102,28 @@ fn a_memo_that_is_tried_while_half_the_holders_are_down_costs_one_token() {
 }
 
 #[test]
-fn a_post_that_has_become_dearer_while_it_waited_is_refused_before_it_pays() {
+fn a_post_that_has_become_dearer_while_it_waited_is_refused_before_it_pays_for_a_page() {
+    // The one token is for its story's copy, which the repeat uses.
+    assert_eq!(post_behind_one_with_twice_the_copies(2), (None, 4, 1));
+}
+
+/// B1840.
+#[test]
+fn a_plain_post_costs_what_was_said_behind_another_machines_with_copies() {
+    assert_eq!(post_behind_one_with_twice_the_copies(1), (Some(3), 1, 1));
+}
+
+#[test]
+#[should_panic(expected = "B1840:")]
+fn known_bug_b1840_so_does_one_with_fewer_copies() {
+    assert_eq!(post_behind_one_with_twice_the_copies(2), (Some(3), 4, 4), "B1840: it failed");
+}
+
+/// The number that its first try got, the tokens that were said to be due, and those that it paid.
+fn post_behind_one_with_twice_the_copies(copies: usize) -> (Option<u64>, u32, u32) {
     World::run(5, async |world| {
         let cluster = patient(&world, 12);
-        let [ahead, behind] = [Reporter::new(&cluster, 9).await, Reporter::new(&cluster, 9).await];
+        let [ahead, behind] = [Reporter::new(&cluster, 12).await, Reporter::new(&cluster, 9).await];
         let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
         let key = ahead.home.memo(&cluster).await.unwrap();
         let titled =
@@ -115,14 +133,35 @@ fn a_post_that_has_become_dearer_while_it_waited_is_refused_before_it_pays() {
 
         // The second machine reads the feed once the first has the turn and has paid for a page.
         let late = async {
-            ahead.home.wallet().wait_for(|it| it.unspent <= 4).await;
-            let preview = second.preview_post(&feed, &titled("Three", 1)).await.unwrap();
-            (behind.due(&preview.plan).await, second.post(&feed, titled("Three", 1)).await)
+            ahead.home.wallet().wait_for(|it| it.unspent as usize <= 9 - 2 * copies).await;
+            let preview = second.preview_post(&feed, &titled("Three", copies)).await.unwrap();
+            (behind.due(&preview.plan).await, second.post(&feed, titled("Three", copies)).await)
         };
-        let (mirrored, (due, posted)) = tokio::join!(first.post(&feed, titled("Two", 2)), late);
-        assert_eq!((mirrored.unwrap().number, due, behind.home.unspent()), (2, 1, 9));
-        assert!(posted.unwrap_err().to_string().contains("costs more"));
-        assert_eq!(second.post(&feed, titled("Three", 1)).await.unwrap().number, 3);
+        let (mirrored, (due, posted)) =
+            tokio::join!(first.post(&feed, titled("Two", 2 * copies)), late);
+        assert_eq!(mirrored.unwrap().number, 2);
+        let paid = 9 - behind.home.unspent();
+        let posted = posted.inspect_err(|it| assert!(it.to_string().contains("costs more")));
+        assert_eq!(second.post(&feed, titled("Three", copies)).await.unwrap().number, 3);
+        (posted.ok().map(|it| it.number), due, paid)
+    })
+}
+
+/// B1440.
+#[test]
+fn posts_with_and_without_copies_buy_the_feeds_room_once() {
+    World::run(5, async |world| {
+        let cluster = patient(&world, 12);
+        let reporter = Reporter::new(&cluster, 16).await;
+        let key = reporter.home.memo(&cluster).await.unwrap();
+        let (feeds, feed) = (reporter.feeds(), FeedSecret::new([1; 32], "Lantern").unwrap());
+        let mut paid = Vec::new();
+        for (at, copies) in [1, 2, 1, 2, 1].into_iter().enumerate() {
+            let (before, title) = (reporter.home.unspent(), at.to_string());
+            feeds.post(&feed, feeds::Post { title, ..post(&key, copies) }).await.unwrap();
+            paid.push(before - reporter.home.unspent());
+        }
+        assert_eq!(paid, [2, 4, 1, 3, 1]);
     });
 }
 
