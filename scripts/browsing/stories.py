@@ -147,6 +147,48 @@ def stories_arrive_with_their_source_and_corrections(desk: Desk) -> None:
     tab.shows("#no-feeds")
 
 
+def a_second_correction_of_one_entry_replaces_the_first(desk: Desk) -> None:
+    """A poster makes one only if the holders have lost the first, so they are rolled back."""
+    net, tab = desk.net, desk.tab
+    desk.publisher = net.client("newsroom").home
+    feed, holders = Feed(desk, "Harbour Post"), [it for it in range(net.size) if it % 3]
+    key = feed.post("Four ships", "There were four ships.")
+    files = [net.server_dir(it) / "notices" for it in holders]
+    net.fault("pause", holders)
+    backups = {it: it.read_bytes() for it in files}
+    net.fault("resume", holders)
+    feed.post("Five ships", "There were five ships.", "--replaces", 1)
+    feed.follow()
+    await_titles(desk, "Five ships")
+    desk.look_up(key)
+    tab.click("#item-posts button")
+    tab.shows("#viewer pre", "five ships")
+
+    net.fault("kill", holders)
+    for file, content in backups.items():
+        file.write_bytes(content)
+    net.fault("restart", holders)
+    feed.post("Calm seas", "No wind.")
+    six = feed.post("Six shps", "There were six ships.", "--replaces", 1)
+    tab.shows("#item-posts", "Corrected by no. 3: Six shps")
+    tab.click("#item-posts button")
+    tab.shows("#viewer pre", "six ships")
+    feed.command("post", "--title", "Six ships", "--replaces", 3, stdin=six)
+    tab.shows("#item-posts", "No. 3 was the same file, under the title “Six shps”")
+    assert "Corrected by" not in tab.text("#item-posts")
+    tab.click("#stories-tab")
+    await_titles(desk, "Six ships", "Calm seas", "Five ships")
+    tab.shows(row("Five ships"), "Corrected by no. 4")
+    tab.shows(row("Six ships"), "Read")
+
+    feed.command("close", "--after", 1, "--yes")
+    titles = {"Six ships", "Six shps", "Calm seas", "Five ships", "Four ships"}
+    wait_for(lambda: set(tab.texts("#timeline .title")) == titles, "every version")
+    shown = [it for it in tab.texts("#timeline .title") if it != "Calm seas"]
+    assert shown == ["Six ships", "Six shps", "Five ships", "Four ships"]
+    assert tab.text("#timeline").count("does not stand by") == 4
+
+
 def one_timeline_is_searched_and_marks_what_is_new_or_read(desk: Desk) -> None:
     tab, port, court = desk.tab, Feed(desk, "Port News"), Feed(desk, "Court Watch")
     strike, ruling, quay = "Strike in Łódź", "The ruling", "The quay"
@@ -431,6 +473,11 @@ def fill_room(desk: Desk) -> None:
 
 
 SUITES = [
+    Suite(
+        "desk",
+        [a_second_correction_of_one_entry_replaces_the_first],
+        has_own_network=True,
+    ),
     Suite("reader", [a_story_on_its_way_shows_progress_and_can_be_cancelled]),
     Suite("desk", [a_reporter_makes_a_feed_and_is_steered_before_posting]),
     *(
