@@ -12,6 +12,16 @@
 
 **Cost.** A guard and four lying couriers can now pass an old index off as fresh.
 
-**Still open.** The index of 50,000 feeds takes half an hour to reach a steady link.
-
 **Test.** `feeds::hiding::a_reader_whose_clock_is_wrong_…`.
+
+## A large index
+
+The index of 50,000 feeds takes half an hour to reach a steady link, or hours on `pocket`. A visit brings it in seconds, but that one expired five minutes after the visit.
+
+**Fix.** From a link's second round on, its guard sends the seals even if rows are still to come. If they do not fit the link's own rows, the client tries those of its last good index, and goes on from them. The seals decide, so nothing more is trusted.
+
+**Cost.** About 700 bytes a minute on such a link. It needs a guard of 0.7. Clients of 0.6 ignore seals that do not fit.
+
+**What is left.** A client that makes no visit must get 250 KB through its padding. Meanwhile it says `unconfirmed`, which is true, and looks its feeds up. That is now a limit in feeds.md. Nothing was run with 50,000 feeds on real processes.
+
+**Tests.** `feeds::hiding::feeds_stay_confirmed_after_a_visit_…` and the bulletin's `a_link_that_needs_hours_…`. The first passed without the fix at first, since warm links that opened after the visit brought its few rows.

@@ -59,3 +59,14 @@ The same rule now holds for the long-lived circuit, while a short-lived one is f
 So the story can still be late. No value between the two was tried, and nothing was run on real processes.
 
 **Test.** `feeds::starved::so_is_one_on_the_front_page`.
+
+## The values between
+
+| Shared for | Seeds | 1 MiB beside three stories (limit 60 s) | 900 kB beside a fetch (limit 78 s) |
+|---|---|---|---|
+| **384 KiB** | 12 | 51.8 to 57.0 s | 66.7 to 73.8 s |
+| 448 KiB | 12 | 51.8 to 57.0 s | 68.1 to 75.3 s |
+| 512 KiB | 12 | 51.2 to 55.3 s | 68.1 to 76.5 s |
+| **384 KiB** | 24 others | 51.8 to 56.9 s | 64.5 to 74.6 s |
+
+The seed that had been late at 512 KiB no longer was, since other changes had moved the random stream. 384 KiB leaves both 3 s. All of this is in the simulator.

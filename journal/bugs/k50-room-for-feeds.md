@@ -26,3 +26,16 @@ So a pass that has run wild leaves room for the others, and no notice is dropped
 **What is left.** The first 80% is still not freed. The count is in memory, so a pass that is not retired gets another part whenever most acceptors have restarted. A pass can also fill the reserve on purpose, by growing its feeds to eleven shares.
 
 **Tests.** `feeds::limits::one_pass_cannot_take_the_room_for_feeds_for_good`, and `known_bug_k50_…` beside it for the rest.
+
+## Feeds that grow: tried and undone
+
+A pass is stopped at 70% of the room, but its feeds can still grow. In the simulator, one that opened up to 320 short feeds and closed each with a long pointer left no room for any other.
+
+| A feed counts against its pass as | That flood | Usual feeds of one pass |
+|---|---|---|
+| **Its present size** | Takes all the room | 249 |
+| The 2,100 bytes that it can reach unpaid | Leaves room | 77 |
+
+All reporters' passes count as one, so the second would turn a network's 50,000 feeds into about 15,000. The two halves of FEED18 cannot both hold against a pass that sets out to do this, while a closing is free and stands by every branch (FEED9).
+
+**Test.** `feeds::limits::known_bug_k50_feeds_that_grow_…`.

@@ -12,3 +12,9 @@ Found by reading the code. It needs a post to be interrupted after its page is p
 A page with no number and no link, both moved to the notice or to a later page, would do. That is a new format for followers.
 
 **Test.** `passes::paying::setbacks::known_bug_k62_…`.
+
+## Tried again, now that feeds merge
+
+The page's ticket was made the same for every number, so that the repeat would find its token. The post then failed with "other content": the token is bound to the first page's stripe at its witnesses, and they must refuse a second (R22). Undone.
+
+Merging would let the first page be announced as a branch. But it has the winner's number, so two confirmed entries would share that with no server at fault (FEED4). Followers of 0.6 refuse a page under any other number.

@@ -49,7 +49,7 @@ pub enum Item {
     Remove(Rows),
     /// The link fell too far behind, and gets the index anew.
     Clear,
-    /// The signatures of this hour's panel on the rows so far.
+    /// The signatures of this hour's panel on the present rows. A slow link may not have all yet.
     Seals {
         hour: u64,
         seals: Vec<Seal>,
@@ -215,6 +215,10 @@ impl Index {
         sound.sort_by_key(|seal| std::cmp::Reverse(seal.time));
         let differences = sound.iter().map(|seal| seal.differences.iter().collect()).collect();
         Some(Self { time: sound.get(most - 1)?.time, rows: rows.into(), differences, most })
+    }
+
+    pub fn rows(&self) -> &[Row] {
+        &self.rows
     }
 
     /// Judges the `known` state of a feed, with its edition.

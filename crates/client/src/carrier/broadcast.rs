@@ -189,10 +189,14 @@ async fn read(
             {
                 rests_until = Instant::now() + ROUND / 60;
                 let panel = panel(&directory.current(), &guard, hour);
-                let Some(new) = Index::check(rows.iter().copied().collect(), &seals, &panel, now)
-                else {
-                    continue;
-                };
+                let check = |rows| Index::check(rows, &seals, &panel, now);
+                // A slow link goes on from the rows that a faster one has brought.
+                let new = check(rows.iter().copied().collect()).or_else(|| {
+                    let other = heard.lock().index.clone()?;
+                    check(other.rows().to_vec())
+                        .inspect(|it| rows = it.rows().iter().copied().collect())
+                });
+                let Some(new) = new else { continue };
                 let Heard { index, indexed_at, .. } = &mut *heard.lock();
                 let old_time = index.as_ref().map(|old| old.time);
                 if old_time < Some(new.time) {

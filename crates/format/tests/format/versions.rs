@@ -56,6 +56,11 @@ fn a_correction_with_no_mark_means_both_entries_unless_something_tells_them_apar
     assert_eq!(standing(feed(&[bank, of_two("Fix"), army])), ["Army", "Fix"]);
     assert_eq!(standing(feed(&[bank, army, of_two("Bank")])), ["Army", "Bank"]);
     assert_eq!(standing(feed(&[bank, army, of_two("Fix")])), ["Fix"]);
+    // Each may be of its own story, so neither may withdraw the other.
+    assert_eq!(
+        standing(feed(&[bank, army, of_two("Fix"), (4, "Also", Some((2, "")))])),
+        ["Fix", "Also"]
+    );
     let mended = [bank, army, of_two("Fix"), (4, "Army", Some((2, "Army")))];
     assert_eq!(standing(feed(&mended)), ["Fix", "Army"]);
 }

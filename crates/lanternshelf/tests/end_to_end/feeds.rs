@@ -152,7 +152,9 @@ fn mistakes_are_named_and_lose_nothing() {
     post(&reporter, &feed, "Title", &address).fails_with(&["key"]);
     post(&reporter, &feed, &"x".repeat(1001), &key).fails_with(&["title"]);
     post(&reporter, &feed, "\u{200b}\u{3164}", &key).fails_with(&["title"]);
-    post(&reporter, &feed, "Title", &key).flag("--replaces", "1").fails_with(&["no entry 1"]);
+    post(&reporter, &feed, "Title", &key)
+        .flag("--replaces", "1")
+        .fails_with(&["no entry 1 on the servers that answer"]);
     post(&reporter, &feed, "Title", &key).flag("--copies", "25").fails_with(&["copies"]);
     post(&reporter, &net.dir().join("publish.pass"), "Title", &key).fails_with(&["secret"]);
     reporter.run("publish --yes").arg(&feed).fails_with(&["secret"]);

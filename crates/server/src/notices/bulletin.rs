@@ -53,6 +53,8 @@ pub(crate) struct Cursor {
     /// The rows from this on.
     rows: Option<Row>,
     round: u64,
+    /// The round in which the link began.
+    first_round: u64,
     /// How many more bytes have gone to heads than to the index, while both had some waiting.
     lead: isize,
 }
@@ -99,6 +101,7 @@ impl Bulletin {
             changes: self.changes.end,
             rows: Some(0),
             round: 0,
+            first_round: self.seals.0,
             lead: 0,
         }
     }
@@ -144,13 +147,15 @@ impl Bulletin {
         if let Some(change) = self.changes.read(&mut cursor.changes) {
             return Some(change.clone());
         }
-        if let Some(from) = cursor.rows.take()
+        // A slow link gets seals before it has all rows, since its client may have those from a visit.
+        let (round, seals) = &self.seals;
+        if (cursor.round == *round || *round < cursor.first_round + 2)
+            && let Some(from) = cursor.rows.take()
             && let rest @ [_, ..] = &self.rows[self.rows.partition_point(|it| *it < from)..]
         {
             cursor.rows = rest.get(ROWS_PER_ITEM).copied();
             return Some(encode(&Item::Add(Rows::new(rest.iter().copied().take(ROWS_PER_ITEM)))));
         }
-        let (round, seals) = &self.seals;
         (std::mem::replace(&mut cursor.round, *round) != *round).then(|| seals.clone())
     }
 }
@@ -192,8 +197,21 @@ mod tests {
 
     use super::*;
 
+    /// B620.
     #[test]
-    fn a_link_of_any_speed_has_the_signed_rows_whenever_seals_come() {
+    fn a_link_that_needs_hours_for_the_rows_gets_seals_meanwhile() {
+        let (mut bulletin, rows) = (Bulletin::default(), Arc::from_iter(0..50_000));
+        let mut cursor = bulletin.cursor();
+        let seals = [(); 4].map(|()| {
+            bulletin.set_index(Arc::clone(&rows), Vec::new(), 0, Vec::new());
+            let items = std::iter::from_fn(|| bulletin.next(&mut cursor, Instant::now())).take(3);
+            items.filter(|it| matches!(wire::decode(it), Ok(Item::Seals { .. }))).count()
+        });
+        assert_eq!(seals, [0, 1, 1, 1]);
+    }
+
+    #[test]
+    fn a_link_of_any_speed_has_or_awaits_the_signed_rows_whenever_seals_come() {
         let (mut rng, mut bulletin) = (StdRng::seed_from_u64(1), Bulletin::default());
         let mut rows = BTreeSet::from_iter((0..1000).map(|_| rng.random_range(0..3000)));
         // Each has its cursor, its rows, and how often it was sent seals and was cleared.
@@ -206,14 +224,15 @@ mod tests {
             bulletin.set_index(new[..].into(), differences(&bulletin.rows, &new), 0, Vec::new());
             let speeds = [100, 4, if (20..1400).contains(&round) { 0 } else { 4 }];
             for ((cursor, has, counts), speed) in links.iter_mut().zip(speeds) {
-                for item in std::iter::from_fn(|| bulletin.next(cursor, Instant::now())).take(speed)
-                {
+                for _ in 0..speed {
+                    let Some(item) = bulletin.next(cursor, Instant::now()) else { break };
+                    let to_come = cursor.rows.into_iter().flat_map(|from| rows.range(from..));
                     match wire::decode(&item).unwrap() {
                         Item::Add(some) => has.extend(some.iter()),
                         Item::Remove(some) => some.iter().for_each(|it| _ = has.remove(&it)),
                         Item::Clear => (*has, counts[1]) = (BTreeSet::new(), counts[1] + 1),
                         _ if *has == rows => counts[0] += 1,
-                        _ => panic!("other rows in round {round}"),
+                        _ => assert_eq!(&*has | &to_come.copied().collect(), rows, "round {round}"),
                     }
                 }
             }

@@ -258,7 +258,10 @@ impl Load {
     pub fn has_room_for_fetch(&self, read: u64) -> bool {
         let ahead = timing::lane_ahead(self.lane) / (1 + u32::from(self.is_pace_steady));
         // Short-lived circuits lose time at each change, so a fetch leaves less to them alone.
-        let shared = BESIDE_NEWS_BYTES * (1 + u64::from(self.pipe.role == CircuitRole::LongLived));
+        let shared = match self.pipe.role {
+            CircuitRole::LongLived => BESIDE_NEWS_BYTES * 3 / 2,
+            _ => BESIDE_NEWS_BYTES,
+        };
         (!self.brings_news || read < shared)
             && (self.flows() <= FEW_FLOWS
                 || self.fetching < self.lane.circuit_bytes_in(Direction::Down, ahead))

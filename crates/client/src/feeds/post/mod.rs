@@ -70,7 +70,7 @@ pub enum PostError {
     Copies,
     #[error("one step can add 1 to {PAGE_ENTRIES_MAX} entries")]
     Entries,
-    #[error("the feed has no entry {0}")]
+    #[error("the feed has no entry {0} on the servers that answer. If it was confirmed, try later")]
     NoSuchEntry(Label),
     /// Each one's label, and what it corrects. No error holds a title (R15).
     #[error(

@@ -341,3 +341,17 @@ fn newcomers_that_take_most_of_a_feeds_seats_do_not_vote_before_they_know_it() {
         assert!(holders.filter(|it| it.metric("feeds") == 0.0).count() <= 4);
     });
 }
+
+/// If half of the seats could confirm a post, one courier could have each half confirm another.
+#[test]
+#[should_panic(expected = "B1845:")]
+fn known_bug_b1845_a_post_is_confirmed_while_half_of_the_holders_are_silent() {
+    World::run(1, async |world| {
+        let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        super::by_hand::holders(&cluster)[6..].iter().for_each(|it| it.kill());
+        let posted = reporter.feeds.post(&feed, post("News", &key)).await;
+        assert!(!matches!(posted, Err(PostError::NoQuorum)), "B1845: they are no quorum");
+    });
+}

@@ -265,6 +265,29 @@ fn a_reader_whose_clock_is_wrong_has_its_feeds_confirmed() {
     });
 }
 
+/// B620. Its steady link never gets the index whole, as among 50,000 feeds.
+#[test]
+fn feeds_stay_confirmed_after_a_visit_whose_link_alone_has_brought_the_rows() {
+    World::run(11, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Reader).await;
+        let (_, key) = post_old(&cluster, &reporter, &feed).await;
+        sleep(90 * SECOND).await;
+        let first_rows_until = Instant::now() + 700 * SECOND;
+        let _lost = spoil(&world, move |it| {
+            matches!(it, Item::Add(_)) && Instant::now() < first_rows_until
+        });
+        let reader = cluster.visitor(world.machine(None), Lane::Pocket, None, [1; 32]);
+        let reader = User::of(reader, Settings::for_lane(Lane::Pocket));
+        reader.follow(&feed);
+        sleep(700 * SECOND).await;
+        reporter.post(&feed, "New", &key).await;
+        sleep(200 * SECOND).await;
+        assert_eq!(reader.titles(), ["New", "Old"]);
+        assert!(!reader.feeds.feeds()[0].unconfirmed);
+    });
+}
+
 /// On `pocket`, mending paths can leave the broadcast no room for minutes.
 #[test]
 #[should_panic(expected = "B890:")]

@@ -1,14 +1,20 @@
 //! The room for feeds.
 
 use futures::future::join_all;
-use shelf_format::{Pass, feed::Pointer};
-use shelf_net::proposals::{Outcome, Step};
+use shelf_format::{
+    Pass,
+    feed::{Keys, Link, Pointer},
+};
+use shelf_net::{
+    lane::Lane,
+    proposals::{Outcome, Step},
+};
 use shelf_server::steward::Order;
 use shelf_sim::World;
 use tokio::time::sleep;
 
 use super::{
-    SECOND,
+    SECOND, User,
     by_hand::{ByHand, announce},
     new_feed, start,
 };
@@ -66,4 +72,35 @@ fn known_bug_k50_closed_feeds_give_their_room_back() {
 #[test]
 fn a_pass_that_has_run_wild_leaves_room_for_the_feeds_of_others() {
     assert_eq!(open_after_a_flood(20), [Outcome::Agreed; 20]);
+}
+
+/// No pass pays for a closing, which must have room for eight branches.
+#[test]
+#[should_panic(expected = "K50:")]
+fn known_bug_k50_feeds_that_grow_leave_room_for_those_of_others() {
+    World::run(2, async |world| {
+        let (cluster, other) = (start(&world, 12), Pass::from_seed([9; 32]));
+        let key = User::reporter(&cluster, Lane::Desk).await.publish(&world, 1).await;
+        let keys = Keys::new(vec![key; 10]).unwrap();
+        let long = Pointer::default().advanced(Link { number: 1, edition: 1, keys });
+        let feeds = Vec::from_iter((0..321).map(|_| new_feed(&world, "Junk")));
+        let open = async |feed, pass| {
+            let mut hand = ByHand::through(&cluster, feed, &cluster.servers[2]);
+            hand.pass = pass;
+            hand.put(|edition| announce(feed.notice(&[], edition, &Pointer::default(), None))).await
+        };
+        for some in feeds[1..].chunks(64) {
+            join_all(some.iter().map(|feed| open(feed, &cluster.pass))).await;
+        }
+        for some in feeds[1..].chunks(64) {
+            join_all(some.iter().map(async |feed| {
+                let hand = ByHand::through(&cluster, feed, &cluster.servers[2]);
+                hand.put(|edition| Step::Close(feed.closing(edition, 1, &long))).await
+            }))
+            .await;
+        }
+        cluster.order(Order::AcceptPass { key: other.key(), replace: true }).await;
+        sleep(2 * cluster.plan.grace).await;
+        assert_ne!(open(&feeds[0], &other).await.unwrap(), Outcome::Full, "K50: it took all");
+    });
 }

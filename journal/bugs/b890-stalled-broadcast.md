@@ -1,0 +1,25 @@
+# B890: titles are minutes late while the broadcast stalls (open)
+
+**Found by** the history check, on `pocket` under raids.
+
+**How it showed.** Titles came up to 425 s after their edition, where 270 are allowed.
+
+**Cause.** Handshakes and roster updates go before the broadcast, and can leave it no room for minutes. The follower calls the feed unconfirmed after 90 s, but asks nobody until its index is 300 s old.
+
+**Tried.** Once the index is late and circuits work, it vouches for nothing, so each feed is looked up after a random wait. That wait starts anew after an outage, so a lookup does not date the client's return.
+
+In the simulator, a tenth of 60 servers died every 35 s. Eight `pocket` clients followed three feeds, on two seeds.
+
+| 240 titles | Median | Nine in ten | Slowest | Over 270 s |
+|---|---|---|---|---|
+| Before | 41 and 48 s | 202 and 207 s | 332 s | 3 |
+| After | 30 and 36 s | 129 and 142 s | 262 s | 0 |
+
+**Why it was undone.** `feeds::hiding::a_feed_whose_news_waits_for_a_narrow_link_…` then failed: a feed still showed as up to date 91 s after an edition.
+By reading, that weakness is older, and the change only moved the timing. An index is late 90 s after it *came*, and on a narrow link it can come well after it was signed. The next try should first count from the signing, by the difference between two indexes' times, which needs no right clock.
+
+It also showed couriers a reader's feeds after a stall of 90 s, in place of 300. And a post 200 s into a stall was still late, since a feed rests once its couriers have been asked.
+
+**Turned down.** A share of the batch for the broadcast: it would slow the mending of paths, which fetches wait for.
+
+**Test.** `feeds::hiding::known_bug_b890_…`.
