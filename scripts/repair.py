@@ -8,6 +8,9 @@ other builds. It needs Python 3.11.
   capped-even, capped-holders, capped-house, capped-wipe
         6 of 60 servers are lost at random, among holders or in one house, or one is wiped. A holder
         may move its own data in 2 hours. Each takes half an hour and 4 GB in TMPDIR.
+  visited
+        3 of 30 servers are lost, all holders, while visitors keep fetching. Disks and ports are in
+        the full fleet's proportion, in a fifth of the time. It takes 15 minutes and 8 GB in TMPDIR.
   storm, thrice
         A tenth is lost while 1,000 readers fetch, or three times in a row.
   disks, refill
@@ -26,14 +29,19 @@ import argparse
 import json
 import os
 import random
+import re
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
+import tempfile
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -45,14 +53,18 @@ from testnet import (
     CommandError,
     Load,
     Network,
+    continued,
     in_parallel,
     load,
     network,
+    run,
 )
 
 MB = 1_000_000
 # 11 million blocks, with a quarter of 1 Gbit/s.
 SECONDS_FOR_ONE_DISK = 11_500
+# 400 GB, with all of 1 Gbit/s.
+PORT_SECONDS_FOR_ONE_DISK = 3_200
 P4_SECONDS = 30 * 60
 GRACE_SECONDS = 20
 PROMPT_SECONDS = 15
@@ -144,6 +156,73 @@ def capped(loss: str) -> None:
         )
         report_load(record)
         report_all_read(net)
+
+
+@contextmanager
+def filled(servers: int, sizes: list[int], *options: object) -> Iterator[Network]:
+    """A network that keeps to its narrow ports only once it has these files."""
+    with tempfile.TemporaryDirectory(prefix="shelf") as name:
+        folder = Path(name)
+        # It is founded, but has no room for the fast lane that seeds it.
+        with suppress(CommandError):
+            run(
+                "testnet", "up", "--dir", folder / "net", "--servers", servers, *options
+            )
+        texts = {it: it.read_text() for it in folder.glob("net/servers/*/server.toml")}
+        for path, text in texts.items():
+            path.write_text(re.sub(r"(?m)^bandwidth = .*", "", text))
+        with continued(folder) as net:
+            net.fill(sizes)
+            for path, text in texts.items():
+                path.write_text(text)
+            net.fault("kill", range(servers))
+            net.fault("restart", range(servers))
+            yield net
+
+
+def visited() -> None:
+    """Loses a tenth of the servers, all holders, while visits want every port."""
+    scale, port, visitors, stay = 5, 400_000, 15, 100
+    options = ["--bandwidth", port, "--capacity", "400MB", "--grace", "60s"]
+    fetches: list[tuple[float, float, str]] = []
+    stop = threading.Event()
+
+    def visit(turn: int) -> None:
+        stop.wait(turn * stay / visitors)
+        while not stop.is_set():
+            with net.reader() as client:
+                end = time.monotonic() + stay
+                while not stop.wait(2) and (began := time.monotonic()) < end:
+                    outcome = client.fetch(random.choice(net.documents[-60:]))
+                    fetches.append((began, time.monotonic() - began, outcome))
+
+    def report_visits(when: str, since: float) -> None:
+        waits = [wait for began, wait, _ in fetches if began >= since]
+        outcomes = Counter(outcome for began, _, outcome in fetches if began >= since)
+        report(
+            f"{when}: {dict(outcomes)}; 300 KB took a median of "
+            f"{statistics.median(waits):.1f} s, and at most {max(waits):.1f}",
+            ok=set(outcomes) == {"exact"} and max(waits) < 60,
+        )
+
+    # Two thirds are holders, and a byte of a file takes 4.5 on disk.
+    data = 20 * port * PORT_SECONDS_FOR_ONE_DISK / scale / 4.5
+    sizes = [20 * MB] * round(data / 20.7 / MB) + [300_000] * 60
+    with filled(30, sizes, *options) as net, ThreadPoolExecutor(visitors) as pool:
+        each = net.census()["copies"] * BLOCK_BYTES / len(holders(net))
+        print(f"a port moves its disk in {scale} times {each / port:.0f} s", flush=True)
+        running = [pool.submit(visit, turn) for turn in range(visitors)]
+        try:
+            time.sleep(stay + 40)
+            start = time.monotonic()
+            report_visits("before", start - 40)
+            net.fault("kill", random.sample(holders(net), 3))
+            report_healing(net, "3 holders lost", start, P4_SECONDS / scale, poll=5)
+        finally:
+            stop.set()
+        for job in running:
+            job.result()
+        report_visits("during repair", start + 300 / scale)
 
 
 def storm() -> None:
@@ -411,6 +490,7 @@ def scale(servers: int) -> None:
 CASES: dict[str, Callable[[], None]] = {
     **{f"capped-{loss}": partial(capped, loss) for loss in LOSSES},
     **{f"scale-{servers}": partial(scale, servers) for servers in (100, 300, 1000)},
+    "visited": visited,
     **{case.__name__: case for case in (storm, thrice, disks, full, outage, refill)},
 }
 

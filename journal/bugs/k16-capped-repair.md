@@ -40,3 +40,28 @@ After the second loss 504 copies were missing. In the 1,500 s after the grace pe
 
 **Left.** Repair does not come ahead of visits. If a holder took its loans back, guards would go on granting them, and visitors would lose their circuits just when a tenth has failed. Guards must lend less first, and they cannot see how much there is to repair.
 A volunteer's own `repair_rate` still binds, and the stewards do not learn it.
+
+## Ahead of visits
+
+**Fix** (`repair/rate.rs`). Each server works out from the roster which share of the ring has gone in the last 25 minutes. A holder takes the rate that ends its part in 20, from what lanes and reads leave, and promises only what that rate can fetch.
+A guard asks nine holders how full they are, in percents that are renewed hourly, and lends that much less from its next mark. Holders take no loan back, so no visitor loses a circuit. Nothing that repair or a reader does enters a link's rate.
+`steward status` asks 64 holders the same, with the rate that their volunteers and steady lanes leave, and fails if the largest tenth would take over 30 minutes. It does not know of reads.
+
+**Not built.** Guards that ask for repair's backlog: reads slow it, so lending would follow demand. Guards that take every disk for full: one loss would end all visits of a young network.
+
+**Cost.** Visits get less for all 25 minutes, even if repair ends sooner, or if the holder had retired. Call 182 is new.
+
+Each run loses 3 holders of 30 servers, with disks and ports in the target's proportion. Times are at full size.
+
+| Build | Simulator, idle ports of 30 KB/s | `repair.py visited`, in a fifth of the time | Its visitors' 300 KB: median, worst, failed |
+|---|---|---|---|
+| Before the loss | | | 5 s, 11 s, 0 |
+| Reads keep only a tenth of the port | 29 minutes | 41 minutes | 10 s, 186 s, 2 of 304 |
+
+The real runs shared 19 cores with a load of 130 to 270, so they overstate by an unknown amount. In them steady lanes take a quarter of each port, and reads nearly another.
+
+**What failed.** The first build starved reads, and its last blocks waited at the holders with the most lanes. The second took each block of repair that left a second late for a burst of reads.
+
+**Left.** Where steady lanes and reads take half of each port, the rest is too little, and neither may give way (R7, P3). A volunteer's own limit binds too.
+
+**Tests.** `repair_comes_ahead_of_visits_whatever_they_fetch`, in which 81 blocks stay short without the fix, `a_loss_takes_nothing_from_visits_while_disks_are_nearly_empty`, and the unit test in `repair_time.rs`.

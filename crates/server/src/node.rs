@@ -1,6 +1,9 @@
 //! What the parts of one server share.
 
-use std::sync::{Arc, OnceLock, Weak, atomic::AtomicBool};
+use std::sync::{
+    Arc, OnceLock, Weak,
+    atomic::{AtomicBool, AtomicU64},
+};
 
 use prometheus_client::metrics::gauge::Gauge;
 use shelf_net::{
@@ -27,6 +30,8 @@ const OPENING_PERCENT: u64 = 5;
 const REPAIR_PERCENT: u64 = 25;
 /// What repair may take of a port that is otherwise idle.
 const REPAIR_PERCENT_MAX: u64 = 70;
+/// What repair leaves to other calls, however few there are.
+const READ_PERCENT: u64 = 10;
 const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
 /// What lanes and calls may take together, while lanes leave some of their share to calls.
 /// The rest covers the bursts that the throttle allows.
@@ -44,6 +49,8 @@ pub struct Node {
     /// Whether it is a courier that can call too few holders to take circuits.
     pub(crate) is_cut_off: AtomicBool,
     pub(crate) lane_rates: LaneRates,
+    /// What a guard reckons that a holder with the usual points must send for repair each second.
+    pub(crate) usual_repair_need: AtomicU64,
     pub(crate) spare_reads: Arc<SpareReads>,
     /// Holds all calls, outgoing and answered, to [`Limits::call_rate`].
     pub(crate) throttle: Throttle,
@@ -108,6 +115,7 @@ impl Node {
             circuits: Gauge::default(),
             is_cut_off: AtomicBool::new(false),
             lane_rates,
+            usual_repair_need: AtomicU64::new(0),
             spare_reads: Arc::default(),
             throttle,
             notices: OnceLock::new(),
@@ -174,12 +182,25 @@ impl Limits {
         self.share(REPAIR_PERCENT).into_iter().chain(self.repair_rate).min()
     }
 
-    /// What repair may take of `bandwidth` beside these lanes and other calls, which can still double.
-    pub fn repair_rate_beside(&self, lane_rate: u64, call_rate: u64) -> Option<u64> {
-        let left =
-            self.call_rate(lane_rate)?.saturating_sub(2 * call_rate + self.spare_copy_budget()?);
+    /// What repair may take of `bandwidth` beside these lanes: its `need` if the mean of the
+    /// other calls can still grow by a quarter, and more if their peak can double.
+    pub fn repair_rate_beside(
+        &self,
+        lane_rate: u64,
+        [mean, peak]: [u64; 2],
+        need: u64,
+    ) -> Option<u64> {
+        let all = self.call_rate(lane_rate)?;
+        let left = all.saturating_sub(2 * peak + self.spare_copy_budget()?);
+        let needed = need.min(all.saturating_sub(self.share(READ_PERCENT)?.max(mean / 4 * 5)));
         let most = self.share(REPAIR_PERCENT_MAX).into_iter().chain(self.repair_rate).min()?;
-        self.repair_budget().max(Some(left.min(most)))
+        self.repair_budget().max(Some(left.max(needed).min(most)))
+    }
+
+    /// What visits leave of a holder's lane budget, so that repair has its `need`. A third more is
+    /// for the reads, which repair's own quarter usually carries.
+    pub(crate) fn kept_for_repair(&self, need: u64) -> u64 {
+        self.share(REPAIR_PERCENT).map_or(0, |own| (need.saturating_sub(own) / 3).saturating_mul(4))
     }
 
     /// The part of [`Self::call_budget`] that repair leaves, and spare copies may take.

@@ -22,7 +22,7 @@ use crate::{
     relay::{Answers, Relay},
     repair::{Charge, Repair, drain::Drainer},
     spares::Spares,
-    usage::{self, Usage},
+    usage,
 };
 
 pub struct Config {
@@ -85,9 +85,7 @@ impl Server {
         crate::notices::start(&node, notices, &mut router, &mut registry);
         crate::depot::route(node.clone(), holder.store().is_empty(), &mut router);
         crate::gossip::start(&node, &mut router);
-        let parts = (node.clone(), holder.clone(), relay.clone());
-        let measure = move || Usage::of(&parts.0, &parts.1, parts.2.lane_rate());
-        usage::route(node.clone(), &mut router, measure);
+        usage::routes(&node, &holder, &relay, &mut router);
         crate::witness::start(&node, spent, &mut router, &mut registry);
         courier.routes(&mut router);
         let (gatekeeper, calls) = (node.clone(), Counter::<u64>::default());

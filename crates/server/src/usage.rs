@@ -1,4 +1,4 @@
-//! How full a server is, as it tells the stewards.
+//! How full a server is, as it tells the stewards, and the guards for repair's sake.
 //!
 //! The answer is in whole percents and is renewed seldom, so a steward that asks often still cannot
 //! see a publish or a reader arrive.
@@ -7,13 +7,19 @@ use std::{future::ready, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shelf_net::rpc::{Call, Router};
+use shelf_format::BLOCK_BYTES;
+use shelf_net::{
+    identity::ServerId,
+    roster::House,
+    rpc::{Call, Router},
+};
 use shelf_store::SLOT_BYTES;
 use tokio::time::Instant;
 
 use crate::{
     Limits, Node,
     holder::{Holder, Space},
+    relay::Relay,
 };
 
 /// An answer is repeated for this many grace periods: an hour by default.
@@ -38,28 +44,78 @@ pub struct Usage {
     pub lanes_percent: u8,
 }
 
-/// Answers [`AskUsage`] from `measure`.
-pub(crate) fn route(
+/// Asks a holder what repair would take of it. It answers a steward or a guard.
+#[derive(Serialize, Deserialize)]
+pub struct AskRepairMeans;
+
+impl Call for AskRepairMeans {
+    const KIND: u8 = 182;
+    type Reply = Option<RepairMeans>;
+}
+
+/// What a holder has to repair from, and how fast it may.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RepairMeans {
+    /// The bytes of its blocks.
+    pub stored: u64,
+    /// The bytes a second that its volunteer and its steady lanes leave. `None` is no limit.
+    pub rate: Option<u64>,
+}
+
+/// Answers [`AskUsage`] and [`AskRepairMeans`].
+pub(crate) fn routes(
+    node: &Arc<Node>,
+    holder: &Arc<Holder>,
+    relay: &Arc<Relay>,
+    router: &mut Router,
+) {
+    let is_steward =
+        |node: &Node, peer: &ServerId| node.directory.network().steward(peer).is_some();
+    let parts = (holder.clone(), relay.clone());
+    let measure = move |node: &Node| Usage::of(node, &parts.0, parts.1.lane_rate());
+    route::<AskUsage, _>(node.clone(), router, is_steward, measure);
+
+    let may_ask = move |node: &Node, peer: &ServerId| {
+        let house = node.directory.current().admitted(peer).map(|it| it.house);
+        is_steward(node, peer) || house == Some(House::Guard)
+    };
+    let parts = (holder.clone(), relay.clone());
+    let measure = move |node: &Node| RepairMeans::of(node, &parts.0, parts.1.lane_rate());
+    route::<AskRepairMeans, _>(node.clone(), router, may_ask, measure);
+}
+
+fn route<C: Call<Reply = Option<T>>, T: Copy + Send + 'static>(
     node: Arc<Node>,
     router: &mut Router,
-    measure: impl Fn() -> Usage + Send + Sync + 'static,
+    may_ask: impl Fn(&Node, &ServerId) -> bool + Send + Sync + 'static,
+    measure: impl Fn(&Node) -> T + Send + Sync + 'static,
 ) {
-    let last = Mutex::new(None::<(Instant, Usage)>);
+    let last = Mutex::new(None::<(Instant, T)>);
     let lifetime: Duration = node.directory.network().grace * RENEWAL_GRACES;
-    router.route::<AskUsage>(move |peer, AskUsage| {
-        ready(node.directory.network().steward(&peer).and_then(|_| {
+    router.route::<C>(move |peer, _| {
+        ready(may_ask(&node, &peer).then(|| {
             let mut last = last.lock();
-            if last.is_none_or(|(at, _)| at.elapsed() >= lifetime) {
-                *last = Some((Instant::now(), measure()));
-            }
-            last.map(|(_, usage)| usage)
+            last.take_if(|(at, _)| at.elapsed() >= lifetime);
+            last.get_or_insert_with(|| (Instant::now(), measure(&node))).1
         }))
     });
 }
 
+impl RepairMeans {
+    fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
+        let (store, limits) = (holder.store(), node.limits);
+        let rounded = |part, whole: u64| whole.saturating_mul(percent(part, whole).into()) / 100;
+        let lane_rate = rounded(lane_rate, limits.bandwidth.unwrap_or(0));
+        Self {
+            stored: rounded(store.len() as u64, store.slots() as u64) * BLOCK_BYTES as u64,
+            rate: limits.repair_rate_beside(lane_rate, [0; 2], 0).or(limits.repair_rate),
+        }
+    }
+}
+
 impl Usage {
     /// `lane_rate` is the bytes a second that the server has allotted to lanes.
-    pub(crate) fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
+    fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
         let (used, free) = (holder.store().len() as u64, holder.room(Space::Open) as u64);
         // Unrounded, the sum would follow the uploads that are under way.
         let slots = holder.store().slots() as u64;

@@ -9,6 +9,7 @@ mod orders;
 mod passes;
 mod queue;
 mod remote;
+mod repair_time;
 mod safety;
 mod second;
 mod seeding;

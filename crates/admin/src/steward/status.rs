@@ -24,7 +24,7 @@ use super::{
     houses::HOUSE_SERVERS_MIN,
     orders::{front_page_name, in_zone, pass_id},
     remote::Remote,
-    safety,
+    repair_time, safety,
     succession::command_for,
     unpaid::UnpaidStatus,
     zones::ZoneStatus,
@@ -118,10 +118,11 @@ pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
         ));
     }
     if status.is_steward {
-        let problem = safety::problem(remote, &directory)?;
-        status.next.splice(..0, problem.clone());
+        let problems =
+            [safety::problem(remote, &directory)?, repair_time::problem(remote, &directory)?];
+        status.next.splice(..0, problems.iter().flatten().cloned());
         status.next.extend(safety::advice(&directory));
-        status.problems.extend(problem);
+        status.problems.extend(problems.into_iter().flatten());
     }
     let text = if json { serde_json::to_string(&status)? + "\n" } else { status.to_text(all)? };
     std::io::stdout().write_all(text.as_bytes())?;

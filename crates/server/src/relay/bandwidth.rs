@@ -4,7 +4,7 @@
 //! down. Clients that were already served may use the rest, and then the room of fast lanes.
 //! `pocket` is the step that a reader falls to, so it may even take the room of a reader. That one
 //! then steps down too, which frees room for six more.
-//! What is allotted to nobody goes to visits, which count for nothing here: see [`Spare`].
+//! What is allotted to nobody, and not needed for repair, goes to visits: see [`Spare`].
 
 use std::{
     collections::BTreeMap,
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
-    roster::{House, Roster},
+    roster::{House, Member, POINTS_USUAL, Roster},
     source::Source,
 };
 
@@ -65,8 +65,8 @@ struct Books {
     /// Each with its flag for being revoked. The last gives way first.
     grants: BTreeMap<Key, Arc<AtomicBool>>,
     serials: u64,
-    /// The limits, and the roster's generation that they were worked out for.
-    limits: Option<(u64, RateLimits)>,
+    /// The limits, and the roster's generation and repair's need that they were worked out for.
+    limits: Option<([u64; 2], RateLimits)>,
 }
 
 /// A grant's class, rate and serial.
@@ -86,7 +86,8 @@ enum Class {
 struct RateLimits {
     total: u64,
     newcomers: u64,
-    /// What a guard's links may come to, before they would fill its share of a later house.
+    /// What a guard's links may come to, before they would fill its share of what repair leaves in
+    /// a later house.
     onward: u64,
     /// What guards send as ushers, for each byte on the links of visits.
     ushering: f64,
@@ -178,10 +179,12 @@ impl Bandwidth {
     }
 
     fn limits(&self, node: &Node) -> RateLimits {
-        let generation = node.directory.generation();
+        let (generation, need) =
+            (node.directory.generation(), node.usual_repair_need.load(Relaxed));
         let cached = &mut self.books.lock().limits;
-        cached.take_if(|(seen, _)| *seen != generation);
-        let (_, limits) = cached.get_or_insert_with(|| (generation, RateLimits::of(node)));
+        cached.take_if(|(seen, _)| *seen != [generation, need]);
+        let (_, limits) =
+            cached.get_or_insert_with(|| ([generation, need], RateLimits::of(node, need)));
         self.budget.set(limits.total.try_into().unwrap_or(0));
         *limits
     }
@@ -262,7 +265,7 @@ impl RateLimits {
     }
 
     /// Only guards can tell newcomers from others, so they keep the whole fleet's reserve.
-    fn of(node: &Node) -> Self {
+    fn of(node: &Node, repair_need: u64) -> Self {
         let roster = node.directory.current();
         let house = roster.admitted(&node.id).map_or(House::Middle, |member| member.house);
         let Some(total) = node.limits.lane_budget(house) else {
@@ -273,14 +276,16 @@ impl RateLimits {
             return Self { total, newcomers: total, onward: total, ushering: 0.0 };
         }
         // This guard's part of a house.
-        let part = |house| {
+        let part = |house, need| {
             total as f64
-                * (house_total(&roster, house) / house_total(&roster, House::Guard).max(1.0))
+                * (house_total(&roster, house, need)
+                    / house_total(&roster, House::Guard, 0).max(1.0))
         };
-        let usable = |house| part(house) * (1.0 - reserve_of(roster.house(house).len()));
+        let usable = |house| part(house, 0) * (1.0 - reserve_of(roster.house(house).len()));
         let newcomers = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min) as u64;
-        let onward =
-            part(House::Courier).min(part(House::Middle) / cost(Lane::Reader.middle_rate())) as u64;
+        let onward = part(House::Courier, repair_need)
+            .min(part(House::Middle, repair_need) / cost(Lane::Reader.middle_rate()))
+            as u64;
         let relayed = [Direction::Down, Direction::Up].map(|it| Lane::Reader.relay_rate(it));
         let has_ushers = roster.house(House::Guard).len() > 1;
         let ushering = if has_ushers { cost(relayed[0] + relayed[1]) } else { 0.0 };
@@ -300,11 +305,15 @@ fn reserve_of(servers: usize) -> f64 {
     if servers < SMALL_HOUSE_MIN { RESERVE } else { RESERVE.max(1.0 / servers as f64) }
 }
 
-/// What all of a house gives to lanes.
-fn house_total(roster: &Roster, house: House) -> f64 {
-    let limits = |bandwidth| Limits { bandwidth: Some(bandwidth), ..Limits::default() };
-    let members = roster.house(house).iter();
-    members.filter_map(|it| limits(it.bandwidth).lane_budget(house)).sum::<u64>() as f64
+/// What all of a house gives to lanes, while a usual holder sends `repair_need`.
+fn house_total(roster: &Roster, house: House, repair_need: u64) -> f64 {
+    let given = |member: &Member| {
+        let limits = Limits { bandwidth: Some(member.bandwidth), ..Limits::default() };
+        let points = roster.ring().tenth().points_of(member);
+        let need = repair_need.saturating_mul(points.into()) / u64::from(POINTS_USUAL);
+        Some(limits.lane_budget(house)?.saturating_sub(limits.kept_for_repair(need)))
+    };
+    roster.house(house).iter().filter_map(given).sum::<u64>() as f64
 }
 
 #[cfg(test)]

@@ -41,7 +41,6 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-pub use self::budget::{Charge, bucket};
 use self::{
     absent::{Calls, Outcome, Reports},
     alarm::Alarm,
@@ -52,6 +51,10 @@ use self::{
     metrics::Metrics,
     plan::Delay,
     returns::Returns,
+};
+pub use self::{
+    budget::{Charge, bucket},
+    rate::{share_to_send, time_for_repair},
 };
 use crate::{
     Node,

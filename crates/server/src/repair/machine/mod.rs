@@ -151,9 +151,9 @@ impl Machine {
         machine
     }
 
-    /// Changes the cap on the bytes a second, each way.
-    pub fn set_rate(&mut self, rate: u64) {
-        self.queue.set_rate(rate);
+    /// Changes the cap on the bytes a second, each way, and after a large loss the blocks to promise.
+    pub fn set_rate(&mut self, rate: u64, limit: Option<usize>) {
+        self.queue.set_rate(rate, limit);
         self.send_cap.set_rate(rate);
     }
 

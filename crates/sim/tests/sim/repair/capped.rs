@@ -2,13 +2,15 @@
 
 use std::{future::ready, sync::Arc};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use shelf_format::BLOCK_BYTES;
-use shelf_net::rpc::Peers;
+use shelf_net::{lane::Lane, rpc::Peers};
 use shelf_server::{
     Limits,
     repair::calls::{Digest, Digests, Intake, Need, Possession, Refill, Retiring, Supply, Which},
 };
+use shelf_sim::cluster::SimClient;
 
 use super::*;
 
@@ -113,6 +115,66 @@ fn repair_takes_over_half_of_an_idle_port() {
         let percent = 100 * (sent() - before) / (7 * bandwidth * PROMPT.as_secs());
         assert!((51..=72).contains(&percent), "{percent}%");
         heals_within(&cluster, 6 * PROMPT).await;
+    });
+}
+
+/// K16. Disks and ports are as at full size, and times are a fifteenth. Gives what guards lend in
+/// each 5 s after the loss of a tenth.
+fn heals_beside_visitors(are_busy: bool) -> Vec<f64> {
+    World::run(1, async |world| {
+        let plan =
+            ClusterSpec { servers: 21, seed_stripes: 380, slots: 2600, ..Default::default() };
+        let port = |index| Some(if index % 3 == 0 { 600_000 } else { 300_000 });
+        let cluster = Cluster::start_uneven(&world, plan, port);
+        let (reporter, content) = (cluster.client(Lane::Reader).await, world.random_bytes(100_000));
+        let key = reporter.publish_bytes("file", content.clone()).await.unwrap();
+        reporter.machine.kill();
+        let visit = |it| cluster.visitor(world.machine(None), Lane::Reader, None, [it; 32]);
+        let visitors = Vec::from_iter((0..7).map(visit));
+        sleep(plan.grace).await;
+        let lent =
+            || cluster.house(House::Guard).map(|it| it.metric("fast_start_rate_bytes")).sum();
+        let mut loans = vec![lent()];
+        cluster.servers[1..3].iter().for_each(SimServer::kill);
+        let read = async |visitor: &SimClient| loop {
+            match are_busy {
+                true => assert!(visitor.fetch_bytes(&key).await.unwrap() == content),
+                false => sleep(P4).await,
+            }
+        };
+        let watch = async {
+            for _ in 0..24 {
+                sleep(P4 / 15 / 24).await;
+                loans.push(lent());
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = join_all(visitors.iter().map(read)) => unreachable!("they fetch without end"),
+            () = watch => {}
+        }
+        assert_eq!(short_of_copies(&cluster), 0);
+        loans
+    })
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn repair_comes_ahead_of_visits_whatever_they_fetch() {
+    let [busy, idle] = [true, false].map(heals_beside_visitors);
+    assert!(busy[0] > 1e6 && busy[12] == 0.0, "{busy:?}");
+    assert_eq!(busy, idle);
+}
+
+#[test]
+fn a_loss_takes_nothing_from_visits_while_disks_are_nearly_empty() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start_uneven(&world, ClusterSpec::default(), |_| Some(4_000_000));
+        cluster.servers[1].kill();
+        sleep(cluster.plan.grace + PROMPT).await;
+        let visitor = cluster.visitor(world.machine(None), Lane::Reader, None, [1; 32]);
+        sleep(4 * PROMPT).await;
+        assert_eq!(visitor.carrier().visit().map(|it| it.lane), Some(Lane::Sprint));
     });
 }
 

@@ -117,9 +117,11 @@ impl FetchQueue {
         }
     }
 
-    /// Changes the cap. It promises no more for that, as the rate may fall again.
-    pub fn set_rate(&mut self, bytes_per_second: u64) {
+    /// Changes the cap. That may fall again, so only `limit` changes how many blocks it promises.
+    pub fn set_rate(&mut self, bytes_per_second: u64, limit: Option<usize>) {
         self.cap.set_rate(bytes_per_second);
+        let usual = self.fetch_within.div_duration_f64(self.block_time).ceil() as usize;
+        self.limit = limit.unwrap_or(usual);
     }
 
     /// Notes that a fetch begins or ends its wait for the disk.
