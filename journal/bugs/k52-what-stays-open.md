@@ -33,3 +33,9 @@ But handshakes then take most of the room that roster updates travel in, and new
 
 A follower is promised a post within 60 s and one turn, which would be 105 s. So it was undone: it mends a case that needs two liars by breaking that promise with no fault at all.
 It would need a wider `pocket` batch, which is a new lane.
+
+## K52: depots count bytes
+
+A depot counted parcels, so a tiny one pushed out as much as a full one. It now counts their memory. By calculation a `reader` link's flood falls from 43 KB to 2.6 KB of that a second.
+Flushing within the eight minutes of an upload then takes about eight links on six middles, and 1,200 on 1,000. `tiny_parcels_take_only_their_own_room` is the old expected failure, which now passes.
+The bug stays open, for the reasons above, and its test floods with full parcels.

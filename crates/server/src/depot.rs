@@ -2,7 +2,7 @@
 //!
 //! Anyone with a pass can leave parcels and ask which are left. If each new parcel pushed one out,
 //! that would be a live count of everyone's uploads, in which a guard could find its client's.
-//! So the oldest go in lumps of a random size, at a random count or time.
+//! So the oldest go in lumps of a random size, at a random level or time.
 //!
 //! A depot that restarts has forgotten its parcels, and asks the others to send them again.
 
@@ -29,10 +29,10 @@ use tokio::{
 
 use crate::{expiring::Expiring, node::Node};
 
-/// 17 MB at most. The oldest make way, and their clients send them again.
-const PARCELS_MAX: usize = 4096;
-/// How many parcels a cull leaves.
-const CULLED_TO: Range<usize> = PARCELS_MAX / 4..PARCELS_MAX / 2;
+/// The oldest make way, and their clients send them again.
+const BYTES_MAX: usize = 4096 * weight(PARCEL_BYTES_MAX);
+/// How much a cull leaves.
+const CULLED_TO: Range<usize> = BYTES_MAX / 4..BYTES_MAX / 2;
 /// A depot with more than it always keeps is culled within this time, even if no parcel comes.
 const CULL_WITHIN: Duration = Duration::from_secs(120);
 /// By then a server that has just started answers calls, and has caught up with the roster.
@@ -79,9 +79,17 @@ struct Depot {
 }
 
 struct Parcels<V> {
-    kept: Expiring<ParcelId, V>,
-    /// The next cull comes at this time or this count, whichever is first.
+    /// Each with its [`weight`].
+    kept: Expiring<ParcelId, (V, usize)>,
+    /// The sum of those. Until the next cull it includes any that have expired.
+    bytes: usize,
+    /// The next cull comes at this time or this sum, whichever is first.
     cull: Option<(Instant, usize)>,
+}
+
+/// The memory that a parcel takes. A flood of tiny ones must cost its sender as much as large ones.
+const fn weight(bytes: usize) -> usize {
+    bytes + 256
 }
 
 /// Answers the calls about parcels. A server that `is_new` has had none, and asks for none.
@@ -127,7 +135,7 @@ impl Depot {
         if is_taken || parcel.bytes.len() > PARCEL_BYTES_MAX {
             return Err(Refusal::Malformed);
         }
-        parcels.insert(parcel.id, call.clone());
+        parcels.insert(parcel.id, call.clone(), parcel.bytes.len());
         drop(parcels);
         Ok(parcel.receipt(identity))
     }
@@ -146,8 +154,8 @@ impl Depot {
     /// Only the newest are sent, as no depot is sure to keep more.
     async fn refill(&self, asker: ServerId) {
         let (roster, peers) = (self.node.directory.current(), self.node.peers.background());
-        let kept = Vec::from_iter(self.parcels().oldest_first().map(|(_, it)| it.clone()));
-        for call in &kept[kept.len().saturating_sub(CULLED_TO.start)..] {
+        let kept = Vec::from_iter(self.parcels().newest(CULLED_TO.start).map(|it| it.0.clone()));
+        for call in kept.iter().rev() {
             let depots = call.parcel.id.depots(&roster);
             if let Some(depot) = depots.iter().take(COPIES).find(|it| it.id() == asker)
                 && peers.call(&depot.contact, call, CALL_MAX).await.is_err()
@@ -157,30 +165,49 @@ impl Depot {
         }
     }
 
-    fn parcels(&self) -> MappedMutexGuard<'_, Expiring<ParcelId, KeepParcel>> {
+    fn parcels(&self) -> MappedMutexGuard<'_, Parcels<KeepParcel>> {
         MutexGuard::map(self.parcels.lock(), |it| it.culled(|| self.node.host.rng()))
     }
 }
 
 impl<V> Parcels<V> {
     fn new() -> Self {
-        Self { kept: Expiring::new(PARCELS_MAX, KEPT_FOR), cull: None }
+        Self { kept: Expiring::new(usize::MAX, KEPT_FOR), bytes: 0, cull: None }
+    }
+
+    fn get(&mut self, id: &ParcelId) -> Option<&V> {
+        self.kept.get(id).map(|it| &it.0)
+    }
+
+    /// A parcel that is here already must have the same length.
+    fn insert(&mut self, id: ParcelId, parcel: V, len: usize) {
+        self.bytes += if self.get(&id).is_some() { 0 } else { weight(len) };
+        self.kept.insert(id, (parcel, weight(len)));
+    }
+
+    /// Those that come to `bytes`, newest first.
+    fn newest(&mut self, mut bytes: usize) -> impl Iterator<Item = &(V, usize)> {
+        let all = Vec::from_iter(self.kept.oldest_first().map(|(_, it)| &*it));
+        all.into_iter()
+            .rev()
+            .take_while(move |it| bytes.checked_sub(it.1).map(|left| bytes = left).is_some())
     }
 
     /// The parcels, after the cull that is due.
-    fn culled<R: Rng>(&mut self, rng: impl FnOnce() -> R) -> &mut Expiring<ParcelId, V> {
-        let (count, now) = (self.kept.count(), Instant::now());
-        if count > CULLED_TO.start {
-            let mut rng = rng();
-            if self.cull.take_if(|(at, limit)| *at <= now || *limit <= count).is_some() {
-                self.kept.truncate(rng.random_range(CULLED_TO));
+    fn culled<R: Rng>(&mut self, rng: impl FnOnce() -> R) -> &mut Self {
+        if self.bytes > CULLED_TO.start {
+            let (mut rng, now) = (rng(), Instant::now());
+            if self.cull.take_if(|(at, limit)| *at <= now || *limit <= self.bytes).is_some() {
+                let left = Vec::from_iter(self.newest(rng.random_range(CULLED_TO)).map(|it| it.1));
+                self.kept.truncate(left.len());
+                self.bytes = left.iter().sum();
             }
             self.cull.get_or_insert_with(|| {
                 let wait = rng.random_range(Duration::ZERO..CULL_WITHIN);
-                (now + wait, rng.random_range(CULLED_TO.end..PARCELS_MAX))
+                (now + wait, rng.random_range(CULLED_TO.end..BYTES_MAX))
             });
         }
-        &mut self.kept
+        self
     }
 }
 
@@ -192,6 +219,8 @@ mod tests {
 
     use super::*;
 
+    const PARCELS_MAX: usize = BYTES_MAX / weight(PARCEL_BYTES_MAX);
+
     #[tokio::test(start_paused = true)]
     async fn what_is_left_of_a_flood_does_not_count_the_parcels_that_come_after_it() {
         let (mut parcels, mut rng) = (Parcels::new(), StdRng::seed_from_u64(1));
@@ -200,10 +229,10 @@ mod tests {
         for number in 0..50_000 {
             let before = parcels.kept.count();
             let kept = parcels.culled(|| &mut rng);
-            culls.extend((kept.count() < before).then_some(before));
-            assert!(kept.count() < PARCELS_MAX);
-            kept.insert(id(number), Bytes::new());
-            let oldest_safe = number.saturating_sub(CULLED_TO.start as u16 - 1);
+            culls.extend((kept.kept.count() < before).then_some(before));
+            assert!(kept.kept.count() < PARCELS_MAX);
+            kept.insert(id(number), (), PARCEL_BYTES_MAX);
+            let oldest_safe = number.saturating_sub(PARCELS_MAX as u16 / 4 - 1);
             assert!(kept.get(&id(oldest_safe)).is_some());
         }
         // They are rare, and no count tells that the next one is near.
@@ -217,15 +246,24 @@ mod tests {
         assert!(parcels.kept.count() < before, "a cull shows that a parcel has come");
     }
 
+    fn outlasts_a_flood(parcel_bytes: usize) -> bool {
+        let (mut parcels, mut rng) = (Parcels::new(), StdRng::seed_from_u64(1));
+        let id = |secret, number| Shipment::new([secret; 32], 0).id(number);
+        parcels.culled(|| &mut rng).insert(id(0, 0), (), 0);
+        for number in 0..PARCELS_MAX as u16 {
+            parcels.culled(|| &mut rng).insert(id(1, number), (), parcel_bytes);
+        }
+        parcels.get(&id(0, 0)).is_some()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn tiny_parcels_take_only_their_own_room() {
+        assert!(outlasts_a_flood(0));
+    }
+
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "K52:")]
     async fn known_bug_k52_a_flood_of_parcels_does_not_push_out_an_upload_under_way() {
-        let (mut parcels, mut rng) = (Parcels::new(), StdRng::seed_from_u64(1));
-        let id = |secret, number| Shipment::new([secret; 32], 0).id(number);
-        parcels.culled(|| &mut rng).insert(id(0, 0), Bytes::new());
-        for number in 0..PARCELS_MAX as u16 {
-            parcels.culled(|| &mut rng).insert(id(1, number), Bytes::new());
-        }
-        assert!(parcels.kept.get(&id(0, 0)).is_some(), "K52: another upload's parcel is gone");
+        assert!(outlasts_a_flood(PARCEL_BYTES_MAX), "K52: another upload's parcel is gone");
     }
 }
