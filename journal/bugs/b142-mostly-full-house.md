@@ -31,3 +31,16 @@ An exact estimate, which says "full" as soon as any part of the ring is shut out
 **Test.** `room::a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full`. It first used read-only disks, which say "full" only for 5 s after a write, and passed by luck. Its disks are now really full.
 
 **Left.** With over 48 holders the client hears from only some. A holder can also fill up between the look and the store. The expected failure now uses 60 holders.
+
+## A place further on (fixed)
+
+Two patches had tried to foresee which stripes have no place, and no sample can. So such a block now gets one.
+
+**Fix.** Where two copies lie in one house, one of them with a rightful holder, the third may go as far round the ring as repair does: 64 servers. That holds for up to four blocks of a stripe.
+The far holder takes it only if it is paid for, and once it has asked its house's ten candidates itself and none has room. At the limit of the room, by calculation, five such blocks meet in one stripe of 10^10.
+
+**What failed.** At first far holders took any paid block, and `a_holder_takes_only_what_the_ring_puts_near_it` rightly failed.
+
+**Cost.** Ten calls for such a block. An abandonment misses the far copy, which gives way later. All three parties need 0.7.
+
+**Test.** `room::a_block_whose_candidates_in_a_house_are_full_finds_a_place_further_on` stores and seals such a stripe among 80 holders. It replaces the expected failure, which only compared the estimate with the candidates.

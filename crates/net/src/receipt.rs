@@ -1,5 +1,7 @@
 //! Signed proof that a block is on a server's disk, and what a publisher demands of it (R3, R16).
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use shelf_format::{
     BlockAddress, COLUMNS, DATA_COLUMNS, PARITY_COLUMNS, StripeName, signing::Signature,
@@ -7,12 +9,17 @@ use shelf_format::{
 
 use crate::{
     identity::{Identity, ServerId},
-    placement::{COPIES, Placement},
-    roster::Roster,
+    placement::{COPIES, PER_HOUSE, Placement},
+    room::{SignedSlots, Slots},
+    roster::{Member, Roster},
 };
 
 /// It bounds the signatures that a courier can make a client check.
 const RECEIPTS_MAX: usize = COLUMNS * COPIES;
+/// So many of a stripe's blocks may have a copy past their candidates, where those are full.
+pub const FAR_COLUMNS_MAX: usize = PARITY_COLUMNS / 2;
+/// In place of a column, for a holder's word that it takes no writes.
+const CLOSED: u8 = u8::MAX;
 
 /// Chosen by whoever wants the receipt, so that an old one cannot be replayed.
 pub type Nonce = [u8; 16];
@@ -86,11 +93,18 @@ impl StripeReceipts {
         self.0.push(Entry { column, hint: hint(&receipt.server), signature: receipt.signature });
     }
 
+    /// Adds the word of holders that take no writes, so that those after them count as rightful.
+    pub fn add_closed(&mut self, words: impl Iterator<Item = SignedSlots>) {
+        let entry =
+            |it: SignedSlots| Entry { column: CLOSED, hint: it.hint, signature: it.signature };
+        self.0.extend(words.filter(|it| it.slots == Slots::CLOSED).take(RECEIPTS_MAX).map(entry));
+    }
+
     /// Checks that each block is with three servers that its placement allows together.
     ///
     /// Enough columns to rebuild the stripe must also be with a rightful holder, so that a
     /// courier cannot park a file with its friends. As many must have a copy outside the largest
-    /// tenth of the servers (P3).
+    /// tenth of the servers (P3). A few that have a rightful holder may have another far away.
     pub fn check(
         &self,
         stripe: &StripeName,
@@ -98,18 +112,30 @@ impl StripeReceipts {
         roster: &Roster,
         stage: Stage,
     ) -> Result<(), Shortfall> {
-        if self.0.len() > RECEIPTS_MAX {
+        let words = self.0.iter().filter(|it| it.column == CLOSED).count();
+        if words.max(self.0.len() - words) > RECEIPTS_MAX {
             return Err(Shortfall::TooMany);
         }
-        let (mut well_placed, mut exposed) = (0, 0);
+        let (mut well_placed, mut exposed, mut far, mut closed) = (0, 0, 0, BTreeMap::new());
+        let mut is_open = |it: &Member| {
+            !*closed.entry(it.id()).or_insert_with(|| self.is_closed(&it.id(), nonce))
+        };
         for column in 0..COLUMNS as u8 {
             let address = BlockAddress { stripe: *stripe, column };
             let placement = Placement::deep(roster.ring(), address.position());
-            let signers = placement.choose(|member| self.has(&member.id(), &address, nonce, stage));
+            let has_signed = |member: &Member| self.has(&member.id(), &address, nonce, stage);
+            let mut signers = placement.choose(has_signed);
+            let is_rightful = signers.first().is_some_and(|it| {
+                placement.holders().contains(it) || placement.choose(&mut is_open).contains(it)
+            });
+            if signers.len() == PER_HOUSE && is_rightful && far < FAR_COLUMNS_MAX {
+                signers = Placement::wide(roster.ring(), address.position()).choose(has_signed);
+                far += 1;
+            }
             if signers.len() < COPIES {
                 return Err(Shortfall::TooFewCopies { got: signers.len() });
             }
-            well_placed += usize::from(placement.holders().contains(&signers[0]));
+            well_placed += usize::from(is_rightful);
             exposed += usize::from(roster.ring().tenth().has_all(&signers));
         }
         if well_placed < DATA_COLUMNS {
@@ -133,6 +159,12 @@ impl StripeReceipts {
         let mut theirs =
             self.0.iter().filter(|it| it.column == address.column && it.hint == hint(&server));
         theirs.any(|it| Receipt { server, signature: it.signature }.holds(address, nonce, stage))
+    }
+
+    fn is_closed(&self, server: &ServerId, nonce: &Nonce) -> bool {
+        self.0.iter().filter(|it| it.column == CLOSED).any(|&Entry { hint, signature, .. }| {
+            SignedSlots { hint, slots: Slots::CLOSED, signature }.is_from(server, nonce)
+        })
     }
 }
 

@@ -25,14 +25,17 @@ pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>>
     let asked = large.iter().rev().step_by(large.len().div_ceil(ASKED_MAX).max(1));
     let replies =
         remote.call_stewards(&Vec::from_iter(asked.map(|it| it.contact)), &AskExposure)?;
-    Ok(judge(tenth, &Vec::from_iter(replies.into_iter().map(|it| it.1))))
+    let points = |id| roster.member(&id).map_or(1, |it| usize::from(it.points));
+    let (points, replies): (Vec<_>, Vec<_>) =
+        replies.into_iter().map(|it| (points(it.0), it.1)).unzip();
+    Ok(judge(tenth, &points, &replies))
 }
 
 /// How much disk the bound on ring points leaves unused, if any.
 pub fn advice(directory: &Directory) -> Option<String> {
     let roster = directory.current();
     let points = roster.ring().tenth().bound?;
-    let holders = HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it));
+    let holders = HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it));
     let bounded = Vec::from_iter(holders.filter(|it| it.points > points));
     let used = Member { points, ..**bounded.first()? }.capacity(directory.network().usual_capacity);
     Some(format!(
@@ -43,9 +46,17 @@ pub fn advice(directory: &Directory) -> Option<String> {
     ))
 }
 
-fn judge(tenth: Tenth, replies: &[Result<Option<u8>, CallError>]) -> Option<String> {
-    let percents = Vec::from_iter(replies.iter().flatten().flatten().map(|it| usize::from(*it)));
-    let exposed = percents.iter().sum::<usize>() / percents.len().max(1);
+/// Each reply counts by its holder's admitted `points`, which is how version 0.6 gave it blocks.
+fn judge(
+    tenth: Tenth,
+    points: &[usize],
+    replies: &[Result<Option<u8>, CallError>],
+) -> Option<String> {
+    let said = points.iter().zip(replies);
+    let percents =
+        Vec::from_iter(said.filter_map(|(points, it)| Some((*points, usize::from(it.ok()??)))));
+    let exposed = percents.iter().map(|(points, it)| points * it).sum::<usize>()
+        / percents.iter().map(|it| it.0).sum::<usize>().max(1);
     let why = if tenth.exposed > EXPOSED_MAX {
         "too few of them are holders. Admit more middles and couriers".to_owned()
     } else if tenth.bound.is_some() && replies.contains(&Err(CallError::Unsupported)) {
@@ -73,12 +84,14 @@ mod tests {
     #[test]
     fn a_bounded_fleet_is_safe_only_once_its_large_holders_say_that_their_blocks_have_moved() {
         let mut tenth = Tenth::default();
-        assert_eq!(judge(tenth, &[Err(Unsupported); 3]), None);
+        assert_eq!(judge(tenth, &[1; 3], &[Err(Unsupported); 3]), None);
         tenth.bound = Some(100);
-        let why = |replies: [_; 3]| judge(tenth, &replies).unwrap_or_default();
+        let why = |replies: [_; 3]| judge(tenth, &[1; 3], &replies).unwrap_or_default();
         assert!(why([Ok(Some(0)), Ok(Some(0)), Err(Unsupported)]).contains("upgrade"));
         assert!(why([Ok(Some(0)), Ok(Some(0)), Ok(Some(60))]).contains("20%"));
         assert!(why([Ok(Some(0)), Ok(None), Err(TimedOut)]).contains("do not say"));
         assert_eq!(why([Ok(Some(0)), Ok(Some(1)), Err(TimedOut)]), "");
+        let diluted = judge(tenth, &[32, 2, 2], &[Ok(Some(8)), Ok(Some(0)), Ok(Some(0))]);
+        assert!(diluted.unwrap().contains("7%"));
     }
 }

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -18,8 +21,8 @@ use shelf_net::{
     identity::ServerId,
     parcel::Assembled,
     permit::Permit,
-    placement::{COPIES, Placement},
-    receipt::{Nonce, Receipt, StripeReceipts},
+    placement::{COPIES, PER_HOUSE, Placement},
+    receipt::{FAR_COLUMNS_MAX, Nonce, Receipt, StripeReceipts},
     roster::Member,
     rpc::{Call, CallError},
     token::{Payment, witness::Voucher},
@@ -36,7 +39,7 @@ use super::{
 };
 use crate::{
     expiring::Expiring,
-    holder::calls::{Abandon, Confirm, Put, Reason},
+    holder::calls::{Abandon, Confirm, Put, Reason, SignedSpare},
     witness,
 };
 
@@ -78,6 +81,8 @@ struct StripeWrite<'a> {
     /// A Store has the stripe from the start. A Seal fetches only the blocks that some holder lacks.
     whole: OnceCell<Result<Arc<Rebuilt>, Shortage>>,
     blocks: [OnceCell<Result<CheckedBlock, Refusal>>; COLUMNS],
+    /// How many blocks have looked for room past their candidates.
+    far: AtomicUsize,
 }
 
 /// The receipts for one block.
@@ -87,7 +92,8 @@ struct Signed {
     rightful: usize,
     /// Whether all are from the largest tenth of the servers.
     is_exposed: bool,
-    met_full: bool,
+    /// Those that said "full", as do those that take no writes.
+    refusers: BTreeSet<ServerId>,
 }
 
 /// Since when a holder has owed its receipt. `None` while its block waits for our own bandwidth.
@@ -182,8 +188,8 @@ impl Writer {
     }
 
     fn begin(&self, name: StripeName, nonce: Nonce, reason: Reason) -> StripeWrite<'_> {
-        let (whole, blocks) = Default::default();
-        StripeWrite { writer: self, name, nonce, reason, whole, blocks }
+        let (whole, blocks, far) = Default::default();
+        StripeWrite { writer: self, name, nonce, reason, whole, blocks, far }
     }
 }
 
@@ -197,22 +203,30 @@ impl StripeWrite<'_> {
     async fn run(&self) -> Result<StripeReceipts, Refusal> {
         let column = async |column| (column, self.column(column).await);
         let mut columns: FuturesUnordered<_> = (0..COLUMNS as u8).map(column).collect();
-        let (mut receipts, mut well_placed, mut met_full) = (StripeReceipts::default(), 0, false);
-        let mut exposed = 0;
+        let (mut receipts, mut well_placed, mut exposed) = (StripeReceipts::default(), 0, 0);
+        let mut refusers = BTreeSet::new();
         while let Some((column, signed)) = columns.next().await {
             let signed = signed?;
             signed.receipts.into_iter().for_each(|receipt| receipts.add(column, receipt));
             well_placed += usize::from(signed.rightful > 0);
             exposed += usize::from(signed.is_exposed);
-            met_full |= signed.met_full;
+            refusers.extend(signed.refusers);
             let moved = &self.writer.gatherer.stats.metrics.writes_moved;
             moved.inc_by((COPIES - signed.rightful) as u64);
         }
-        // The client would reject these receipts, and could not tell why they fall short.
-        if well_placed < DATA_COLUMNS || exposed > PARITY_COLUMNS {
-            return Err(if met_full { Refusal::Full } else { Refusal::Unreachable });
+        if well_placed >= DATA_COLUMNS && exposed <= PARITY_COLUMNS {
+            return Ok(receipts);
+        } else if refusers.is_empty() {
+            return Err(Refusal::Unreachable);
         }
-        Ok(receipts)
+        let (gatherer, call) = (&self.writer.gatherer, SignedSpare(self.nonce));
+        let roster = gatherer.node.directory.current();
+        let refusers = refusers.iter().filter_map(|it| roster.member(it));
+        let words = join_all(refusers.map(|it| gatherer.ask(&it.contact, &call))).await;
+        receipts.add_closed(words.into_iter().flatten().map(|it| it[0]));
+        // The client could not tell why they fall short.
+        let verdict = receipts.check(&self.name, &self.nonce, &roster, self.reason.stage());
+        verdict.map(|()| receipts).map_err(|_| Refusal::Full)
     }
 
     /// Asks the holders that placement chooses, and lets it choose again whenever one fails or
@@ -225,7 +239,9 @@ impl StripeWrite<'_> {
         let mut attempts = FuturesUnordered::new();
         let mut asked: BTreeMap<ServerId, Arc<OwedSince>> = BTreeMap::new();
         let (mut signed, mut failed) = (BTreeMap::new(), BTreeSet::new());
-        let (mut refusal, mut full, began) = (Refusal::Unreachable, 0, Instant::now());
+        let (mut refusal, mut full, began) =
+            (Refusal::Unreachable, BTreeSet::new(), Instant::now());
+        let mut is_far = false;
         loop {
             let signers = placement.choose(|it| signed.contains_key(&it.id()));
             if signers.len() == COPIES {
@@ -233,10 +249,10 @@ impl StripeWrite<'_> {
                     receipts: signers.iter().map(|it| signed[&it.id()]).collect(),
                     rightful: signers.iter().filter(|it| placement.holders().contains(it)).count(),
                     is_exposed: roster.ring().tenth().has_all(&signers),
-                    met_full: full > 0,
+                    refusers: full,
                 });
             }
-            if full >= MANY_FULL && began.elapsed() >= SEARCH_MAX {
+            if full.len() >= MANY_FULL && began.elapsed() >= SEARCH_MAX {
                 return Err(Refusal::Full);
             }
             // A holder that is merely slow keeps its turn: another copy would only add to the load.
@@ -252,12 +268,22 @@ impl StripeWrite<'_> {
             let mut chosen = placement.choose(|it| {
                 signed.contains_key(&it.id()) || !failed.contains(&it.id()) && is_sound(&it.id())
             });
-            // Only silence is a reason to go deeper, since readers are slow to look there.
+            // Only silence is a reason for all copies to go deeper, since readers are slow to look there.
             if chosen.len() < COPIES
                 && refusal == Refusal::Unreachable
                 && std::mem::replace(&mut placement, Placement::deep(roster.ring(), position))
                     != placement
             {
+                continue;
+            } else if chosen.len() == PER_HOUSE
+                && refusal == Refusal::Full
+                && chosen[0].house == chosen[1].house
+                && placement.holders().contains(&chosen[0])
+                && !std::mem::replace(&mut is_far, true)
+                && self.far.fetch_add(1, Relaxed) < FAR_COLUMNS_MAX
+            {
+                // No sample of the room shows that one block's candidates in a house are all full.
+                placement = Placement::wide(roster.ring(), position);
                 continue;
             } else if chosen.len() < COPIES {
                 // Too few sound holders are left, so all the others get a chance.
@@ -288,7 +314,7 @@ impl StripeWrite<'_> {
                 Ok(Some((id, Ok(receipt)))) => drop(signed.insert(id, receipt)),
                 Ok(Some((id, Err(Failure::Theirs(theirs))))) => {
                     failed.insert(id);
-                    full += usize::from(theirs == Refusal::Full);
+                    full.extend((theirs == Refusal::Full).then_some(id));
                     if theirs != Refusal::Unreachable {
                         refusal = theirs;
                     }

@@ -3,21 +3,27 @@
 //! A new stripe must be paid for. A copy of an old one need not be, if the network knows it.
 //! No budget is charged here, since an honest courier passes on what it read from anyone.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use shelf_format::{CheckedBlock, StripeName};
 use shelf_net::{
     errand::Refusal,
     permit::Action,
     placement,
     receipt::{Nonce, Stage},
+    ring::DEPTH,
     roster::Roster,
     token::witness::Voucher,
 };
 
 use super::{
     Holder, Space,
-    calls::{Held, Reason},
+    calls::{Held, Reason, Spare},
 };
 use crate::known::Inquiry;
+
+const ROOM_CALL_MAX: Duration = Duration::from_secs(1);
 
 impl Holder {
     /// Stores a block that a courier sent. `Ok` means that it is durable.
@@ -28,10 +34,16 @@ impl Holder {
         nonce: &Nonce,
     ) -> Result<(), Refusal> {
         let (roster, address) = (self.node.directory.current(), block.address);
-        self.check_placed(address.position())?;
+        let is_paid =
+            matches!(reason, Reason::Upload(it) if self.is_paid(&roster, it, address.stripe));
+        if let Err(refusal) = self.check_placed(address.position())
+            && !(is_paid && self.is_shut_out(&roster, address.position()).await)
+        {
+            return Err(refusal);
+        }
         let inquiry = |least| Inquiry { node: &self.node, peers: &self.node.peers, least };
         let is_allowed = match reason {
-            Reason::Upload(voucher) => self.is_paid(&roster, voucher, address.stripe),
+            Reason::Upload(_) => is_paid,
             Reason::Seal(permit) => {
                 let now = self.node.host.unix_time();
                 permit.check(&roster, now, Action::Seal(&address.stripe, nonce))?;
@@ -63,6 +75,20 @@ impl Holder {
         let roster = self.node.directory.current();
         let is_allowed = placement::allows(roster.ring(), position, &self.node.id);
         is_allowed.then_some(()).ok_or(Refusal::Malformed)
+    }
+
+    /// Whether no candidate in this house has room for the block, and repair could put it here.
+    async fn is_shut_out(&self, roster: &Roster, position: u64) -> bool {
+        let (node, ring) = (&self.node, roster.ring());
+        let house = node.house().filter(|_| placement::allows_repair(ring, position, &node.id));
+        let Some(house) = house else { return false };
+        let near = Vec::from_iter(ring.candidates(position, house).take(DEPTH));
+        let words = near.iter().map(|it| node.peers.call(&it.contact, &Spare, ROOM_CALL_MAX));
+        join_all(Vec::from_iter(words))
+            .await
+            .into_iter()
+            .flatten()
+            .all(|it| it.free.min(it.usable) == 0)
     }
 
     /// A holder may be sent several blocks of a stripe, and checks a token's five signatures once.

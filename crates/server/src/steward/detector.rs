@@ -185,7 +185,16 @@ impl FailureDetector {
             true => self.distrust.is_none() && server.silence >= self.grace,
             false => !server.heard || server.unanswered_since.is_some(),
         };
-        self.servers.iter().filter(move |(_, server)| is_silent(server)).map(|(id, _)| *id)
+        self.servers
+            .iter()
+            .filter(move |(id, it)| is_silent(it) || self.has_left(id))
+            .map(|(id, _)| *id)
+    }
+
+    /// A holder that has retired and still runs would lift the ring's bound. A fleet that is too
+    /// small to have one keeps it, since there only a drop shows that it is switched off.
+    fn has_left(&self, id: &ServerId) -> bool {
+        self.retired.contains(id) && self.servers.len() / 10 >= shelf_net::placement::COPIES
     }
 
     /// The servers whose blocks get a second copy before anyone is dropped.

@@ -6,21 +6,23 @@ use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::Rng;
-use shelf_client::{Checkpoint, Draft, Kind, Progress, PublishError};
-use shelf_format::{COLUMNS, FileKey, STRIPE_DATA_BYTES};
+use shelf_client::{Checkpoint, Draft, Kind, Progress, PublishError, carrier::Route};
+use shelf_format::{BlockAddress, COLUMNS, FileKey, STRIPE_DATA_BYTES, Stripe};
 use shelf_net::{
     errand::{Answer, Errand, Refusal, RoomRequest, upload_kept_for},
     lane::Lane,
     placement::Placement,
+    receipt::{Receipt, Shortfall, Stage, StripeReceipts},
     ring::DEPTH,
     room::{SignedSlots, Slots, Vacancy, sample},
     roster::{House, Member},
+    token::Payment,
     wire,
 };
 use shelf_server::holder::calls::ReserveRoom;
 use shelf_sim::{
     Cluster, ClusterSpec, World,
-    cluster::{Lie, SimClient},
+    cluster::{Lie, SimClient, addresses},
     scenario::HolderLie,
 };
 use tokio::{
@@ -285,23 +287,27 @@ fn room_that_a_running_publish_has_taken_is_not_called_full() {
     }
 }
 
+/// Fills so many middles, chosen so that they are all the candidates of much of the ring.
+fn fill_middles(cluster: &Cluster, count: usize) {
+    let (roster, mut rng) = (cluster.servers[0].directory().current(), cluster.world.rng());
+    let firsts = |count, position| {
+        let candidates = roster.ring().candidates(position, House::Middle).take(count);
+        BTreeSet::from_iter(candidates.map(Member::id))
+    };
+    let probes = Vec::from_iter((0..5000).map(|_| firsts(DEPTH, rng.random())));
+    let shut_out = |full: &BTreeSet<_>| probes.iter().filter(|it| it.is_subset(full)).count();
+    for full in (0..300).map(|_| firsts(count, rng.random())).max_by_key(shut_out).unwrap() {
+        let full = cluster.server(&full);
+        crate::repair::move_to_a_disk_of(full.store().len(), full, cluster);
+    }
+}
+
 #[test]
 fn a_publish_makes_no_stripe_of_which_a_block_would_find_all_its_candidates_full() {
     World::run(19, async |world| {
         let plan = ClusterSpec { servers: 60, slots: 2000, seed_stripes: 40, ..Default::default() };
         let cluster = Cluster::start(&world, plan);
-        // Twelve middles of 20 are full, chosen so that they shut out much of the ring.
-        let (roster, mut rng) = (cluster.servers[0].directory().current(), world.rng());
-        let firsts = |count, position| {
-            let candidates = roster.ring().candidates(position, House::Middle).take(count);
-            BTreeSet::from_iter(candidates.map(Member::id))
-        };
-        let probes = Vec::from_iter((0..5000).map(|_| firsts(DEPTH, rng.random())));
-        let shut_out = |full: &BTreeSet<_>| probes.iter().filter(|it| it.is_subset(full)).count();
-        for full in (0..300).map(|_| firsts(12, rng.random())).max_by_key(shut_out).unwrap() {
-            let full = cluster.server(&full);
-            crate::repair::move_to_a_disk_of(full.store().len(), full, &cluster);
-        }
+        fill_middles(&cluster, 12);
         let (client, content) = (cluster.client(Lane::Newsroom).await, world.random_bytes(20 * MB));
         let key = client.publish_bytes("file", content.clone()).await.unwrap();
         assert_eq!(stripes_written(&cluster), stacks(content.len()));
@@ -357,24 +363,94 @@ fn an_operator_that_is_not_heard_is_not_taken_for_full() {
     });
 }
 
-/// With over 48 holders, a client hears from only some, and cannot tell which stripes have no place.
+/// B142. With over 48 holders, a client hears from only some, and cannot avoid such stripes.
 #[test]
-#[should_panic(expected = "B142:")]
-fn known_bug_b142_every_block_has_a_place_while_the_holders_word_shows_room() {
+fn a_block_whose_candidates_in_a_house_are_full_finds_a_place_further_on() {
     World::run(18, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec { servers: 90, ..ClusterSpec::default() });
+        let plan = ClusterSpec { servers: 120, slots: 600, seed_stripes: 40, ..Default::default() };
+        let cluster = Cluster::start(&world, plan);
+        fill_middles(&cluster, 17);
         let roster = cluster.servers[0].directory().current();
-        let placement = Placement::of(roster.ring(), 0);
-        let is_full =
-            |it: &Member| it.house == House::Middle && placement.candidates().contains(&it);
-        let answer = |it: Member| {
-            let slots = if is_full(&it) { 0 } else { 1000 };
-            (it, Slots { free: slots, usable: slots })
+        let is_shut_out = |address: BlockAddress| {
+            let near = roster.ring().candidates(address.position(), House::Middle);
+            near.take(DEPTH).all(|it| cluster.server(&it.id()).store().slots() < plan.slots)
         };
-        let answers = Vec::from_iter(sample(&roster, &[1; 16]).into_iter().map(answer));
-        let (room, places) =
-            (Vacancy::of(&roster, &answers).usable, placement.choose(|it| !is_full(it)));
-        assert!(room == 0 || places.len() == 3, "B142: a block has no place among {room} stripes");
+        let mut fillers = std::iter::repeat_with(|| world.rng().random());
+        let name_of = |filler: &_| Stripe::padded(&[], filler).name();
+        let filler = fillers.find(|it| addresses(name_of(it)).any(is_shut_out)).unwrap();
+        let (name, nonce, courier) = (name_of(&filler), [1; 16], cluster.client(Lane::Desk).await);
+        assert!(measure(&cluster).await.usable > 0);
+        let payment = Payment::Unlimited(cluster.pass.stamp(&name));
+        let store = Errand::Store { name, payment, filler, nonce, used: Bytes::new() };
+        let seal = Errand::seal(name, nonce, &cluster.pass);
+        for (errand, stage) in [(store, Stage::Staged), (seal, Stage::Sealed)] {
+            let answer = courier.carrier().flow().call(errand, Route::Any).await.unwrap();
+            let receipts: StripeReceipts = wire::decode(&answer.bytes).unwrap();
+            assert_eq!(receipts.check(&name, &nonce, &roster, stage), Ok(()));
+        }
+        sleep(3 * plan.grace).await;
+        let copies = |it| cluster.running().filter(|server| server.store().contains(&it)).count();
+        assert!(addresses(name).all(|it| copies(it) >= 3));
+    });
+}
+
+/// B1583. Four holders have two thirds of the ring.
+#[test]
+fn publishes_go_on_while_holders_with_most_of_the_room_retire() {
+    World::run(19, async |world| {
+        let plan = ClusterSpec { servers: 28, large: Some((4, 8)), ..Default::default() };
+        let cluster = Cluster::start(&world, plan);
+        // So that they stay in the roster, as they do for as long as they have blocks.
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
+        let holders = cluster.servers.iter().filter(|it| it.member.house != House::Guard);
+        holders.take(4).for_each(|it| _ = it.with(|server| server.retire()));
+        let content = world.random_bytes(6 * MB);
+        let key = cluster.publish(&content).await.unwrap();
+        assert!(cluster.fetch(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn a_courier_can_pass_a_rightful_holder_over_only_on_its_own_word_for_that_nonce() {
+    World::run(19, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 45, ..Default::default() });
+        let (roster, name) = (cluster.servers[0].directory().current(), cluster.seed_stripes[0]);
+        let holders = cluster.servers.iter().filter(|it| it.member.house != House::Guard);
+        let verdict = |slots, nonce| {
+            let mut receipts = StripeReceipts::default();
+            for (address, friend) in
+                addresses(name).flat_map(|at| holders.clone().take(3).map(move |it| (at, it)))
+            {
+                receipts.add(
+                    address.column,
+                    Receipt::sign(&friend.identity, &address, &[1; 16], Stage::Sealed),
+                );
+            }
+            receipts.add_closed(
+                holders.clone().skip(3).map(|it| SignedSlots::new(&it.identity, slots, &nonce)),
+            );
+            receipts.check(&name, &[1; 16], &roster, Stage::Sealed)
+        };
+        assert_eq!(verdict(Slots::CLOSED, [1; 16]), Ok(()));
+        assert!(verdict(Slots::CLOSED, [2; 16]).is_err());
+        assert!(verdict(Slots { free: 0, usable: 0 }, [1; 16]).is_err());
+    });
+}
+
+/// B462. R2 takes two couriers for each pair of randomizers.
+#[test]
+fn with_one_courier_a_publish_soon_says_why_it_fails() {
+    World::run(19, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let gone = Vec::from_iter(cluster.house(House::Courier).skip(1));
+        gone.iter().for_each(|it| it.kill());
+        sleep(2 * cluster.plan.grace).await;
+        let client = cluster.client(Lane::Desk).await;
+        let outcome = timeout(REFUSAL_MAX, client.publish_bytes("file", "memo".into())).await;
+        assert!(matches!(outcome, Ok(Err(PublishError::OneCourier))), "{outcome:?}");
+        gone[0].restart();
+        sleep(2 * cluster.plan.grace).await;
+        client.publish_bytes("file", "memo".into()).await.unwrap();
     });
 }
 

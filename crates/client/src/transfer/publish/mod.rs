@@ -158,7 +158,10 @@ pub enum PublishError {
          left. Try again in a minute: what went up from a named file is not paid for again"
     )]
     RoomTaken,
-    #[error("part of the upload is gone, as the network is short of room. Publish it again")]
+    #[error(
+        "part of the upload is gone, as the network is short of room or has just lost many \
+         servers. Publish it again"
+    )]
     Reclaimed,
     #[error("offline: no server has answered for 60 s. Check your connection and try again")]
     Offline,
@@ -168,6 +171,11 @@ pub enum PublishError {
     Unreachable,
     #[error("the network offered no stored data to mix the file with. Ask a steward to seed it")]
     NoRandomizers,
+    #[error(
+        "only one of the network's couriers runs, and it takes two to publish without being \
+         marked. Tell a steward, or try again later"
+    )]
+    OneCourier,
     #[error(
         "too few servers gave receipts, so the file is not saved. Try again later: what went up \
          from a named file is not paid for again"

@@ -14,6 +14,7 @@ use shelf_net::{
     errand::{Errand, PICK_COUNT_MAX, Refusal, SignedPick},
     identity::ServerId,
     permit::{Action, Permit},
+    roster::House,
     time::{Instant, sleep, timeout},
 };
 use tokio::sync::OwnedSemaphorePermit;
@@ -40,6 +41,8 @@ const DOWNLOAD_FAILURES_MAX: u32 = 3;
 const STRIKES: u32 = 3;
 /// Unused names of one wide offer that must all fail, before a used one is taken in their place.
 const SIFTED_MAX: usize = 8;
+/// The ticks in which a link brings a change of the roster.
+const ROSTER_TICKS: u32 = 100;
 
 /// A stored stripe that looks random, and that this client has re-encoded to its name (R3).
 #[derive(Clone)]
@@ -127,13 +130,33 @@ impl Picker {
 
     /// A pair from the stock if it has one, or else a new download.
     pub(super) async fn pair(&self) -> Result<Pair, PublishError> {
-        self.draw().await.map_err(|trouble| match trouble {
+        let drawn = tokio::select! {
+            biased;
+            drawn = self.draw() => drawn,
+            () = self.one_courier_is_left() => return Err(PublishError::OneCourier),
+        };
+        drawn.map_err(|trouble| match trouble {
             Trouble::Wrong | Trouble::Refused(Refusal::NotFound) => PublishError::NoRandomizers,
             Trouble::Offline => PublishError::Offline,
             Trouble::Refused(Refusal::Unreachable) => PublishError::Unreachable,
             Trouble::Refused(Refusal::BadPass) => PublishError::PassRefused,
             _ => PublishError::Busy,
         })
+    }
+
+    /// Returns once the roster has had a single courier for long enough that a newer would have come.
+    async fn one_courier_is_left(&self) {
+        let (carrier, directory) = (&self.session.carrier, self.session.carrier.directory());
+        loop {
+            let changed = directory.changed(directory.generation());
+            if directory.current().house(House::Courier).len() != 1 {
+                changed.await;
+            } else if timeout(carrier.lane().tick() * ROSTER_TICKS, changed).await.is_err()
+                && carrier.couriers().len() == 1
+            {
+                return;
+            }
+        }
     }
 
     async fn draw(&self) -> Result<Pair, Trouble> {

@@ -84,6 +84,16 @@ fn what_0_6_left_on_the_largest_tenth_moves_and_the_stewards_see_when() {
 
 #[test]
 fn b1580_once_most_large_holders_have_died_the_rest_cannot_destroy_a_file() {
+    the_last_large_holders_cannot_destroy_a_file(SimServer::kill);
+}
+
+/// B1821.
+#[test]
+fn nor_once_they_have_retired_and_still_run() {
+    the_last_large_holders_cannot_destroy_a_file(|it| _ = it.with(|server| server.retire()));
+}
+
+fn the_last_large_holders_cannot_destroy_a_file(leave: fn(&SimServer)) {
     crate::in_parallel([(36, 9, 3), (72, 18, 6)], |&(servers, large, left)| {
         World::run(6, async |world| {
             let plan = ClusterSpec { large: Some((large, 32)), ..uneven(servers, 100) };
@@ -91,7 +101,7 @@ fn b1580_once_most_large_holders_have_died_the_rest_cannot_destroy_a_file() {
             let all = all_holders(&cluster);
             let (last, dying) = all[..large].split_at(left);
             for pair in dying.chunks(2) {
-                pair.iter().for_each(|it| it.kill());
+                pair.iter().for_each(|it| leave(it));
                 heals_within(&cluster, cluster.plan.grace + 4 * PROMPT).await;
             }
             sleep(cluster.plan.grace + 4 * PROMPT).await;
