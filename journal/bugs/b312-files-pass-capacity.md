@@ -17,3 +17,8 @@ The alarm now goes by the files' real sizes, and ends when they fit.
 **Left.** If the records leave no room for any store that holds the blocks, the files pass `capacity`, with an alarm, because nothing may be dropped. While one of the two is copied to its new size, both exist for a moment.
 
 **Tests.** `volunteer::a_shrunk_store_leaves_room_for_records_that_cannot_shrink`, which failed before, and `records::tests::the_spent_tokens_take_only_the_room_that_a_store_of_version_0_3_leaves`.
+
+## Why a shrink can still pass it
+
+A volunteer can set a `capacity` below what the server has signed for. Keeping it (OPS1) would then drop blocks or spent tokens (P7, OPS8). `known_bug_b312_a_smaller_capacity_is_always_kept` shows that, beside the test that no record is lost.
+The moment in which a file and its copy both exist could be paid for with 128 MiB of every store. That has not been built.

@@ -61,3 +61,14 @@ Holders now serve 1.3 blocks for each, where they serve 1.1 with room to spare. 
 A read needs three blocks and waits for the longest of three lines, and a megabyte loses 0.04 to its start in any case. In the script's case the least share is 0.95.
 
 **Tests.** `capped_holders::overload_does_not_feed_itself_with_reads_that_are_asked_twice`, whose seed gave 0.39 and 1.6 before, and `known_bug_b42_readers_keep_their_lanes_on_ports_with_little_to_spare`.
+
+## B42 and B590: asking nothing of a tail that is about to end
+
+Blocks that a courier is loading when its tail ends are served again. So the client was made to send no further read in a tail's last 3 s. On seed 3:
+
+| Ports | Slowest reader, median, blocks served for each: as it is | With that |
+|---|---|---|
+| 400 KB/s | 0.47, 0.52, 1.31 | 0.46, 0.51, 1.30 |
+| 480 KB/s | 0.73, 0.83, 1.15 | 0.75, 0.81, 1.15 |
+
+It gains nothing, and was not kept.

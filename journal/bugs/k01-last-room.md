@@ -90,3 +90,10 @@ Neither has a small safe fix, and none was built. Whether the last stripes fit d
 A small file could wait for its rivals to end, but a refusal must come within 10 s. The second kind now has a test that needs no luck: `known_bug_k1_a_file_that_fits_is_not_told_busy_for_a_rival_that_then_fails`.
 
 `a_crowd_leaves_no_room_that_a_refused_file_fits_in` is now an ordinary test, though K1 is not fixed. It showed the bug on about one seed in eight, and stopped when the random stream moved. The other two tests of K1 show its two kinds with no such luck.
+
+## Why the two kinds stay
+
+**"Busy" for a rival that then fails.** When the small file must be answered, within 10 s, a rival that will finish and one that will die have done the same things. Refusing is wrong in one history, and taking the reserved room in the other (R17).
+
+**"Full" by a stripe** is within the promise, which allows a tenth of the room. We let a publish pass the estimate by a thirtieth. On six seeds of six, 60 stripes were then taken and stored where 59 were shown.
+That only moves the edge: the last stripes fit or not by their random names, and the runs above show publishes that pay and then fail at today's margin. It was not kept.

@@ -36,3 +36,8 @@ One of ten fresh seeds still repeated. Among four couriers, the two drawn for th
 Before the switch-over no pick is passed on.
 
 **Tests.** `nor_do_both_couriers_together`, which fails without the fix, `a_publish_on_a_used_up_store_waits_only_one_turn_…`, and `known_bug_k60_nor_do_all_that_the_client_has_a_path_to`.
+
+## Why the rest cannot be fixed
+
+Two histories look alike to the client. In one, the store is used up and the couriers off its paths are down. In the other, all that it can reach lie, and pass no pick on. It hears the same offers and the same silence.
+PUB9 demands that the first publish ends with a key, R2 that the second repeats nothing, and R9 forbids the new paths that would tell them apart. The last two tests above are those histories.

@@ -260,6 +260,21 @@ mod tests {
         }
     }
 
+    /// A kill loses what the system has taken in, and the process has not read.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "B1820:")]
+    async fn known_bug_b1820_nor_do_they_if_each_kill_loses_full_buffers() {
+        const BUFFER_BYTES: usize = 128 << 10;
+        let (began, mut received) = (Instant::now(), 0);
+        while began.elapsed() < MONTH {
+            let (quota, times) = (Arc::new(Quota::monthly([LIMIT; 2])), RefCell::default());
+            let _killed = timeout(4 * HOUR, be_greedy(quota, RECEIVED, &times)).await;
+            let pieces = times.into_inner().len();
+            received += pieces * PIECE + pieces.min(1) * BUFFER_BYTES;
+        }
+        assert!(received as u64 <= LIMIT, "B1820: {received} bytes came in");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_link_keeps_its_beat_beside_greedy_calls_and_ends_if_it_alone_passes_the_limit() {
         let (quota, times) = (Arc::new(Quota::monthly([1000 * LIMIT; 2])), RefCell::default());

@@ -265,6 +265,16 @@ mod tests {
         }
     }
 
+    /// No record may be dropped, so the file passes the room that `capacity` gives it.
+    #[test]
+    #[should_panic(expected = "B312:")]
+    fn known_bug_b312_a_smaller_capacity_is_always_kept() {
+        let (_temp, folder, identity, _) = filled();
+        folder.open_records(SPENT, Some(48 << 12), &identity).unwrap();
+        let len = folder.file(SPENT).metadata().unwrap().len();
+        assert!(len <= 48 << 12, "B312: the file has {len} bytes");
+    }
+
     #[test]
     fn files_that_are_left_of_a_larger_capacity_do_not_cost_the_roster() {
         let (_temp, folder, identity, _) = filled();

@@ -70,6 +70,17 @@ fn a_resize_keeps_every_block_wherever_the_power_fails() {
     }
 }
 
+/// R14. Whatever lies in the new part afterwards has come since.
+#[test]
+#[should_panic(expected = "B823:")]
+fn known_bug_b823_a_growth_spreads_the_old_blocks_over_the_new_part() {
+    let disk = SimDisk::new(store_with(SMALL, LARGE, &blocks(60)), StdRng::seed_from_u64(0));
+    resize(&*disk, &key(), LARGE, [1; 32]).unwrap();
+    let new_part = disk.snapshot().to_vec().split_off(disk_bytes_for(2 * SMALL) as usize);
+    let moved = new_part.iter().filter(|it| **it != 0).count() / shelf_format::BLOCK_BYTES;
+    assert!(moved > 30, "B823: {moved} blocks are in the new part");
+}
+
 #[test]
 fn a_size_that_the_blocks_do_not_fit_changes_nothing() {
     let before = store_with(SMALL, SMALL, &blocks(30));

@@ -1,0 +1,21 @@
+# B1820: a kill loses the count of unread bytes (open)
+
+**Found by** [a review](b820-hints-and-bills.md), by a model. A server that was killed every 15 s took in 118% of its share. `quota::no_31_days…` had been fitted to pass.
+
+**Cause.** The system takes bytes in before the process reads them, and the allowance starts at nothing after a kill.
+
+**What failed.** Each socket paid 128 KiB before its first read. The test then kept the limit, where it had passed it by 5.6%. But a server that has just started then hears nothing until it has paid for its peers:
+
+| Allowed in each month | Sockets | Until the last may read |
+|---|---|---|
+| 427 GB | 60 | 50 s |
+| 427 GB | 2,000 | 1,680 s, so the stewards would drop it |
+| 10 TB | 2,000 | 72 s |
+
+Buffers also grow past 128 KiB. It was not kept. A file would not do either, since what comes after its last write is lost alike.
+
+**Test.** `known_bug_b1820_nor_do_they_if_each_kill_loses_full_buffers`.
+
+## B772: slow reading in place of a refusal
+
+This breaks no promise. The month's limit holds, and a courier passes over a holder that has not signed in 2.5 s. A refusal would save nothing, as the block has come in by then. It is now a limit in the volunteers' guide.
