@@ -12,7 +12,7 @@ use shelf_net::{
     errand::{Answer, Errand, Refusal, RoomRequest, upload_kept_for},
     lane::Lane,
     placement::Placement,
-    receipt::{Receipt, Shortfall, Stage, StripeReceipts},
+    receipt::{Receipt, Stage, StripeReceipts},
     ring::DEPTH,
     room::{SignedSlots, Slots, Vacancy, sample},
     roster::{House, Member},
