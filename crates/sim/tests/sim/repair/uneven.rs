@@ -87,7 +87,7 @@ fn b1580_once_most_large_holders_have_died_the_rest_cannot_destroy_a_file() {
     the_last_large_holders_cannot_destroy_a_file(SimServer::kill);
 }
 
-/// B1821.
+/// B1700.
 #[test]
 fn nor_once_they_have_retired_and_still_run() {
     the_last_large_holders_cannot_destroy_a_file(|it| _ = it.with(|server| server.retire()));

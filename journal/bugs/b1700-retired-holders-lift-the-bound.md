@@ -1,8 +1,8 @@
-# B1821: retired holders that still ran lifted the ring's bound
+# B1700: retired holders that still ran lifted the ring's bound
 
-**Found by** a model tester, by reading.
+**Found by** a model tester by reading, and shown by another on real processes, where 3 of 36 servers destroyed 4 of 4 files.
 
-**How it showed.** In the simulator, most large holders retired and stayed on. Their blocks gathered on the few large ones that were left, as in [B1580](b1580-dead-servers-lift-the-bound.md).
+**How it showed.** Most large holders retired and stayed on. Their blocks gathered on the few large ones that were left, as in [B1580](b1580-dead-servers-lift-the-bound.md).
 
 **Cause.** The bound follows the present servers, and a retired one was present until it was switched off.
 
