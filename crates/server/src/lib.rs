@@ -13,6 +13,7 @@ pub mod gossip;
 mod greetings;
 pub mod holder;
 mod known;
+mod late_records;
 pub mod mint;
 mod node;
 pub mod notices;

@@ -5,7 +5,7 @@
 //! One page always stays free, since merging others needs one.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -49,6 +49,8 @@ pub struct Records {
     /// The records that are still needed, by page.
     pages: Vec<Vec<(RecordId, Bytes)>>,
     page_of: BTreeMap<RecordId, usize>,
+    /// The pages that the disk has not yet given. They may hold records, so they are left alone.
+    unread: BTreeSet<usize>,
     /// The length of all records that are still needed.
     bytes: usize,
     /// The length of the disk that they wait to move to.
@@ -68,7 +70,7 @@ pub struct RecordsHealth {
 }
 
 impl RecordsHealth {
-    /// Whether the last write failed or found no room or, before any, the disk could not be read.
+    /// Whether the last write failed or found no room or a page has yet to be read.
     pub fn is_failing(&self) -> bool {
         self.is_failing.load(Relaxed)
     }
@@ -104,22 +106,50 @@ impl Records {
         Ok(disk.sync()?)
     }
 
-    /// Reads every record. A page that is damaged or cannot be read counts as free.
+    /// Reads every record. A damaged page counts as free, and one that cannot be read waits for
+    /// [`Self::read_rest`].
     pub fn open(disk: Arc<dyn Disk>, key: &StoreKey, seed: [u8; 32]) -> Result<Self, StoreError> {
-        let pages = vec![Vec::new(); disk.len() as usize / PAGE_BYTES];
-        let (key, rng) = (key.clone(), StdRng::from_seed(seed));
-        let is_failing = !pages.is_empty() && disk.read_at(0, &mut [0; PAGE_BYTES]).is_err();
-        let (disk, is_failing) = (Arc::new(Watched::new(disk)), Arc::new(is_failing.into()));
-        let (shown_disk, page_of) = (Arc::new(Mutex::new(disk.clone())), BTreeMap::new());
-        let (bytes, next, rescue) = (0, None, None);
-        let mut this =
-            Self { disk, shown_disk, is_failing, key, rng, pages, page_of, bytes, next, rescue };
-        for page in 0..this.pages.len() {
-            for record in this.read_page(&*this.disk, page)? {
-                this.assign(page, (RecordId::of(&record), record));
+        let (count, disk) = (disk.len() as usize / PAGE_BYTES, Arc::new(Watched::new(disk)));
+        let mut this = Self {
+            shown_disk: Arc::new(Mutex::new(disk.clone())),
+            disk,
+            is_failing: Arc::default(),
+            key: key.clone(),
+            rng: StdRng::from_seed(seed),
+            pages: vec![Vec::new(); count],
+            page_of: BTreeMap::new(),
+            unread: (0..count).collect(),
+            bytes: 0,
+            next: None,
+            rescue: None,
+        };
+        this.read_rest()?;
+        Ok(this)
+    }
+
+    /// Tries the pages that have not been read yet, and gives the records that only they have.
+    pub fn read_rest(&mut self) -> Result<Vec<Bytes>, StoreError> {
+        let mut found = Vec::new();
+        for page in self.unread.clone() {
+            let records = match self.read_page(&*self.disk, page) {
+                Err(StoreError::Io(_)) => continue,
+                records => records?,
+            };
+            self.unread.remove(&page);
+            for record in records {
+                let id = RecordId::of(&record);
+                found.extend((!self.page_of.contains_key(&id)).then(|| record.clone()));
+                self.assign(page, (id, record));
             }
         }
-        Ok(this)
+        self.is_failing.store(!self.is_read(), Relaxed);
+        self.move_if_they_fit();
+        Ok(found)
+    }
+
+    /// Whether every page has been read.
+    pub fn is_read(&self) -> bool {
+        self.unread.is_empty()
     }
 
     /// A view of the disk's state that needs no lock on these records.
@@ -157,7 +187,7 @@ impl Records {
 
     /// Whether the records could move to a disk of `len` bytes now.
     pub fn would_fit(&self, len: u64) -> bool {
-        len > self.disk.len() || self.bytes <= capacity_of(len)
+        self.is_read() && (len > self.disk.len() || self.bytes <= capacity_of(len))
     }
 
     /// Whether the records still wait for their move.
@@ -172,7 +202,7 @@ impl Records {
         new.retain(|(id, _)| !self.page_of.contains_key(id));
         while !new.is_empty() {
             let outcome = self.regain_a_free_page().and_then(|()| self.put_some(&mut new));
-            self.is_failing.store(outcome.is_err(), Relaxed);
+            self.is_failing.store(outcome.is_err() || !self.is_read(), Relaxed);
             outcome?;
         }
         Ok(())
@@ -200,24 +230,33 @@ impl Records {
 
     /// Merged records are still on their old pages, so opening may have counted them on the free one.
     fn regain_a_free_page(&mut self) -> Result<(), StoreError> {
-        if self.pages.is_empty() || self.pages.iter().any(Vec::is_empty) {
+        if self.pages.is_empty() || self.known_pages().any(|it| self.pages[it].is_empty()) {
             return Ok(());
         }
         self.disk.sync()?;
         let mut copies = BTreeMap::new();
-        for page in 0..self.pages.len() {
+        for page in self.known_pages() {
             let ids =
                 self.read_page(&Device(&*self.disk), page)?.into_iter().map(|it| RecordId::of(&it));
             let is_copy = |id: &RecordId| self.page_of.get(id).is_some_and(|it| *it != page);
             copies.extend(ids.filter(is_copy).map(|id| (id, page)));
         }
-        let copied = self.pages.iter().find(|it| it.iter().all(|(id, _)| copies.contains_key(id)));
+        let copied = self
+            .known_pages()
+            .map(|it| &self.pages[it])
+            .find(|it| it.iter().all(|(id, _)| copies.contains_key(id)));
         if let Some(records) = copied.cloned() {
             records.into_iter().for_each(|record| self.assign(copies[&record.0], record));
-        } else if let Some(mover) = self.rescue.take() {
+        } else if self.is_read()
+            && let Some(mover) = self.rescue.take()
+        {
             self.move_with(mover);
         }
         Ok(())
+    }
+
+    fn known_pages(&self) -> impl Iterator<Item = usize> {
+        (0..self.pages.len()).filter(|it| !self.unread.contains(it))
     }
 
     fn unassign(&mut self, id: &RecordId) {
@@ -232,7 +271,7 @@ impl Records {
     /// is written only if that frees another.
     fn put_some(&mut self, new: &mut Vec<(RecordId, Bytes)>) -> Result<(), StoreError> {
         let (mut free, mut used): (Vec<_>, Vec<_>) =
-            (0..self.pages.len()).partition(|page| self.pages[*page].is_empty());
+            self.known_pages().partition(|page| self.pages[*page].is_empty());
         free.shuffle(&mut self.rng);
         used.sort_by_cached_key(|page| std::cmp::Reverse(size(&self.pages[*page])));
         let mut written = Vec::new();
@@ -303,8 +342,14 @@ impl Records {
 
     fn read_page(&self, disk: &dyn Disk, page: usize) -> Result<Vec<Bytes>, StoreError> {
         let (offset, mut sealed) = ((page * PAGE_BYTES) as u64, [0; PAGE_BYTES]);
-        let is_read = disk.read_at(offset, &mut sealed).is_ok();
-        let content = self.key.open(PLACE_BASE + offset, &mut sealed).filter(|_| is_read);
+        match disk.read_at(offset, &mut sealed) {
+            // A file has nothing past its end.
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
+                return Ok(Vec::new());
+            }
+            outcome => outcome?,
+        }
+        let content = self.key.open(PLACE_BASE + offset, &mut sealed);
         let mut rest = match content {
             Some([VERSION, rest @ ..]) => rest,
             Some([version, ..]) => return Err(StoreError::Version((*version).into())),
@@ -334,8 +379,6 @@ fn fits(content: &[(RecordId, Bytes)], more: &[(RecordId, Bytes)]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rand::Rng;
     use shelf_format::signing::SigningKey;
 
@@ -388,6 +431,47 @@ mod tests {
         }
         open(&disk).put(all[4..].to_vec()).unwrap();
         assert_eq!(open(&disk).iter().count(), all.len());
+    }
+
+    /// Its first pages cannot be read while the flag is set.
+    struct Patchy(Arc<dyn Disk>, Arc<AtomicBool>);
+
+    impl Disk for Patchy {
+        fn read_at(&self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
+            if self.1.load(Relaxed) && offset < 4 * PAGE_BYTES as u64 {
+                return Err(std::io::ErrorKind::Other.into());
+            }
+            self.0.read_at(offset, bytes)
+        }
+
+        fn write_at(&self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+            self.0.write_at(offset, bytes)
+        }
+
+        fn sync(&self) -> std::io::Result<()> {
+            Ok(())
+        }
+
+        fn len(&self) -> u64 {
+            self.0.len()
+        }
+    }
+
+    #[test]
+    fn b1802_a_page_that_cannot_be_read_at_first_is_neither_overwritten_nor_left_behind() {
+        let ((_folder, disk), is_bad) = (blank(8), Arc::new(AtomicBool::new(true)));
+        let old = numbered(0..4);
+        for (page, record) in old.iter().enumerate() {
+            open(&disk).write_page(page, &[(RecordId::of(record), record.clone())]).unwrap();
+        }
+        let mut records = open(&(Arc::new(Patchy(disk.clone(), is_bad.clone())) as _));
+        let outcomes = Vec::from_iter(numbered(4..40).into_iter().map(|it| records.put(vec![it])));
+        assert_eq!(open(&disk).iter().count(), 40);
+        assert!(outcomes.iter().all(Result::is_ok));
+        assert!(records.health().is_failing() && !records.would_fit(2 * disk.len()));
+        is_bad.store(false, Relaxed);
+        assert_eq!(records.read_rest().unwrap(), old);
+        assert!(!records.health().is_failing() && records.would_fit(2 * disk.len()));
     }
 
     #[test]

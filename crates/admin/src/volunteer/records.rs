@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{self, ErrorKind},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
     time::Duration,
 };
@@ -24,9 +24,10 @@ pub(super) const SPENT: &str = "spent";
 pub(super) const STEP_BYTES: u64 = 64 << 10;
 /// A file hangs if one call is still unanswered after this long.
 const WATCH_PAUSE: Duration = Duration::from_secs(30);
+const REOPEN_PAUSE: Duration = Duration::from_secs(5);
 
-/// For a server that has no such file. It still serves notices, but votes on nothing.
-struct NoDisk(u64);
+/// A file that is not open, or not yet. Meanwhile the server serves notices, but votes on nothing.
+struct LateDisk(u64, OnceLock<FileDisk>);
 
 impl Folder {
     pub(super) fn open_notices(&self, settings: &Settings, identity: &Identity) -> Result<Records> {
@@ -59,14 +60,36 @@ impl Folder {
         let size = size.unwrap_or_else(|| self.file(name).metadata().map_or(0, |it| it.len()));
         let opened = match (size > 0).then(|| self.open_or_make(name, size, &key)) {
             Some(opened @ (Ok(_) | Err(StoreError::Version(_)))) => opened,
-            failed => {
-                if let Some(Err(error)) = failed {
-                    log::warn!("cannot use the file `{name}`, and goes on without it: {error}");
-                }
-                Records::open(Arc::new(NoDisk(size)), &key, random())
+            Some(Err(error)) => {
+                log::warn!("cannot use the file `{name}`, and goes on without it: {error}");
+                Records::open(self.open_later(name, size, &key)?, &key, random())
             }
+            None => Records::open(Arc::new(LateDisk(0, OnceLock::new())), &key, random()),
         };
         opened.with_context(|| format!("cannot open {}", self.file(name).display()))
+    }
+
+    /// Keeps trying to open the file, or to make it. It keeps its size until the next start.
+    fn open_later(&self, name: &str, size: u64, key: &StoreKey) -> io::Result<Arc<LateDisk>> {
+        let size = self.file(name).metadata().map_or(size, |it| it.len());
+        let disk = Arc::new(LateDisk(size, OnceLock::new()));
+        let (folder, name, key) = (self.clone(), name.to_owned(), key.clone());
+        let waiting = Arc::downgrade(&disk);
+        let retry = move || {
+            loop {
+                thread::sleep(REOPEN_PAUSE);
+                let Some(disk) = waiting.upgrade() else { return };
+                if folder.file(&name).try_exists().is_ok_and(|exists| !exists) {
+                    let _ = folder.make_records(&name, size, &key, Vec::new());
+                }
+                match FileDisk::open(&folder.file(&name)) {
+                    Ok(file) if file.len() == size => return drop(disk.1.set(file)),
+                    _ => {}
+                }
+            }
+        };
+        thread::Builder::new().name("records-reopen".into()).spawn(retry)?;
+        Ok(disk)
     }
 
     fn open_or_make(&self, name: &str, size: u64, key: &StoreKey) -> Result<Records, StoreError> {
@@ -158,17 +181,27 @@ pub(super) fn spent_bytes(capacity: u64) -> u64 {
     (capacity / 128).clamp(192 << 10, 64 << 20) / STEP_BYTES * STEP_BYTES
 }
 
-impl Disk for NoDisk {
-    fn read_at(&self, _: u64, _: &mut [u8]) -> io::Result<()> {
-        Err(ErrorKind::NotFound.into())
+impl LateDisk {
+    fn file(&self) -> io::Result<&FileDisk> {
+        self.1.get().ok_or(ErrorKind::NotFound.into())
+    }
+}
+
+impl Disk for LateDisk {
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.file()?.read_at(offset, bytes)
     }
 
-    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
-        Err(ErrorKind::NotFound.into())
+    fn read_device(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.file()?.read_device(offset, bytes)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file()?.write_at(offset, bytes)
     }
 
     fn sync(&self) -> io::Result<()> {
-        Err(ErrorKind::NotFound.into())
+        self.file()?.sync()
     }
 
     fn len(&self) -> u64 {
@@ -239,7 +272,7 @@ mod tests {
     }
 
     async fn is_raised(file: RecordsHealth) -> bool {
-        let (alarm, unused) = (Gauge::default(), open(NoDisk(0)).health());
+        let (alarm, unused) = (Gauge::default(), open(LateDisk(0, OnceLock::new())).health());
         timeout(2 * WATCH_PAUSE, watch([unused, file], &alarm)).await.unwrap_err();
         alarm.get() == 1
     }
@@ -251,6 +284,25 @@ mod tests {
         let mut records = folder.open_records(SPENT, Some(64 << 12), &identity).unwrap();
         records.put(all.clone().collect()).unwrap();
         (temp, folder, identity, all.collect())
+    }
+
+    /// A link to itself cannot be opened by any user.
+    #[cfg(unix)]
+    #[test]
+    fn b1803_a_file_that_cannot_be_opened_at_the_start_is_used_once_it_can() {
+        let (_temp, folder, identity, all) = filled();
+        fs::rename(folder.file(SPENT), folder.file("away")).unwrap();
+        std::os::unix::fs::symlink(SPENT, folder.file(SPENT)).unwrap();
+        let mut records = folder.open_records(SPENT, Some(64 << 12), &identity).unwrap();
+        assert!(records.health().is_failing());
+        fs::rename(folder.file("away"), folder.file(SPENT)).unwrap();
+        let read = |_| {
+            thread::sleep(REOPEN_PAUSE / 10);
+            Some(records.read_rest().unwrap().len()).filter(|it| *it > 0)
+        };
+        assert_eq!((0..120).find_map(read), Some(all.len()));
+        records.put(vec![vec![99].into()]).unwrap();
+        assert!(!records.health().is_failing());
     }
 
     #[test]
@@ -350,7 +402,7 @@ mod tests {
     fn a_file_that_hangs_is_an_alarm_although_nothing_is_written() {
         let gate = Arc::new(std::sync::Mutex::new(()));
         let (health, _closed) = (open(Gated(gate.clone())).health(), gate.lock().unwrap());
-        keep_probing([open(NoDisk(0)).health(), health.clone()]).unwrap();
+        keep_probing([open(LateDisk(0, OnceLock::new())).health(), health.clone()]).unwrap();
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_time().start_paused(true).build().unwrap();
         let is_seen = |_| {
@@ -362,7 +414,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_file_that_is_missing_fails_or_hangs_is_an_alarm_until_a_write_works() {
-        assert!(is_raised(open(NoDisk(1 << 16)).health()).await);
+        assert!(is_raised(open(LateDisk(1 << 16, OnceLock::new())).health()).await);
 
         let (folder, (outcomes, script)) = (tempfile::tempdir().unwrap(), mpsc::channel());
         let disk = FileDisk::create(&folder.path().join(NOTICES), 1 << 16).unwrap();

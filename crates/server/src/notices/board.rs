@@ -65,6 +65,21 @@ impl Board {
         self.note_saved(id, &needed);
     }
 
+    /// Adds to a feed what the disk gave late. Its records stay until the feed is saved anew.
+    pub fn recall(&mut self, id: FeedId, Loaded { holding, index, needed }: Loaded, now: u64) {
+        let feed = self.feeds.entry(id).or_default();
+        feed.index.rise_above(&index);
+        feed.saved.0.extend(needed.iter().map(|it| RecordId::of(it)));
+        self.change(id, now, |it| {
+            holding.0.into_iter().for_each(|held| _ = it.take(held.stamped, held.is_pin, now));
+        });
+    }
+
+    /// Every record that the disk must keep.
+    pub fn saved_records(&self) -> impl Iterator<Item = &RecordId> {
+        self.feeds.values().flat_map(|it| &it.saved.0)
+    }
+
     pub fn feeds(&self) -> usize {
         self.feeds.len()
     }

@@ -130,6 +130,8 @@ pub fn start(node: &Arc<Node>, mut disk: Records, router: &mut Router, registry:
     showing::routes(&notices, router);
     listening::start(&notices, registry);
     spread::start(&notices, router);
+    let own = notices.clone();
+    crate::late_records::watch(&node.host, &notices.disk, move |it| own.clone().recall(it));
     node.host.spawn(Pool::Work, notices.clone().show());
     node.host.spawn(Pool::Work, notices.keep_saving());
 }
@@ -178,6 +180,24 @@ impl Notices {
             saves.iter().for_each(|it| board.note_saved(it.feed, &it.records));
         }
         if is_all { Ok(()) } else { Err(StoreError::Full) }
+    }
+
+    /// Takes in records that the disk gave only after the start.
+    async fn recall(self: Arc<Self>, late: Vec<bytes::Bytes>) {
+        let _writing = self.writing.lock().await;
+        let mut late = BTreeSet::from_iter(late.iter().map(|it| RecordId::of(it)));
+        let (disk, now) = (self.disk.clone(), self.now());
+        let load = move || Vec::from_iter(records::load(&disk.lock(), now));
+        for (feed, loaded) in self.node.host.blocking(load).await {
+            if loaded.needed.iter().any(|it| late.contains(&RecordId::of(it))) {
+                self.board.lock().recall(feed, loaded, now);
+            }
+        }
+        self.board.lock().saved_records().for_each(|it| _ = late.remove(it));
+        let disk = self.disk.clone();
+        self.node.host.blocking(move || late.iter().for_each(|it| disk.lock().forget(it))).await;
+        self.feeds.set(self.board.lock().feeds() as i64);
+        self.changed.notify_one();
     }
 
     /// Shows each notice at its edition.

@@ -138,6 +138,11 @@ impl Found {
 }
 
 impl Index {
+    /// Makes a start prefer it to `other`.
+    pub fn rise_above(&mut self, other: &Self) {
+        self.revision = self.revision.max(other.revision + 1);
+    }
+
     /// Makes it that of `holding`.
     pub fn update(&mut self, holding: &Holding) {
         let live = holding.0.iter().filter(|it| it.is_live());

@@ -92,7 +92,19 @@ impl SpendRegistry {
         });
         spread::start(&this, router);
         node.host.spawn(Pool::Work, this.clone().save_what_it_hears());
+        let own = this.clone();
+        crate::late_records::watch(&node.host, &this.records, move |it| own.clone().recall(it));
         this
+    }
+
+    /// Takes in records that the disk gave only after the start.
+    async fn recall(self: Arc<Self>, records: Vec<Bytes>) {
+        let mut spent = self.table();
+        for Record::Spent(id, entry) in records.iter().filter_map(|it| wire::decode(it).ok()) {
+            spent.merge(id, entry);
+        }
+        self.count.set(spent.len() as i64);
+        self.has_heard.notify_one();
     }
 
     pub fn contains(&self, id: TokenId) -> bool {

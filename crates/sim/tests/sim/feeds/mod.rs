@@ -12,6 +12,7 @@ mod grants;
 mod hiding;
 mod holders;
 mod keeping;
+mod late_disks;
 mod ledger;
 mod limits;
 mod linking;

@@ -102,3 +102,24 @@ fn a_disk_that_was_slow_for_a_while_is_not_taken_for_a_cheat_all_day() {
         assert!(retiring.store().is_empty());
     });
 }
+
+#[test]
+fn b1802_spent_tokens_that_could_not_be_read_at_a_start_are_remembered_once_they_can() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let holder = &cluster.servers[1];
+        let period = shelf_net::token::Period::at(holder.machine.host().unix_time());
+        let record = shelf_net::wire::encode(&(0u8, [1u8; 16], period, Some([2u8; 16])));
+        holder.kill();
+        let file =
+            shelf_store::Records::open(holder.spent_disk.clone(), &holder.store_key(), [0; 32]);
+        file.unwrap().put(vec![record.into()]).unwrap();
+        holder.spent_disk.set_failing_reads(true);
+        holder.restart();
+        sleep(3 * PROMPT).await;
+        assert_eq!(holder.metric("witness_spent_tokens"), 0.0);
+        holder.spent_disk.set_failing_reads(false);
+        sleep(3 * PROMPT).await;
+        assert_eq!(holder.metric("witness_spent_tokens"), 1.0);
+    });
+}
