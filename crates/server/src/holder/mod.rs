@@ -289,6 +289,12 @@ impl Holder {
         }
     }
 
+    /// The room outside the reserve, and the reserve, as if the whole disk were on the ring.
+    pub(crate) fn room_for_last_copies(&self) -> (usize, usize) {
+        let reserve = (self.store.slots() * REPAIR_RESERVE_PERCENT).div_ceil(100);
+        (self.room(Space::Reserve).saturating_sub(reserve), reserve)
+    }
+
     /// The size of the repair reserve.
     pub(crate) fn reserve(&self) -> usize {
         (self.slots_on_ring() * REPAIR_RESERVE_PERCENT).div_ceil(100)

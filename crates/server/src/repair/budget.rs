@@ -19,10 +19,7 @@ use shelf_net::{
 use tokio::time::Instant;
 
 use super::{Repair, alarm};
-use crate::{
-    holder::{Space, calls::Held},
-    known::Inquiry,
-};
+use crate::{holder::calls::Held, known::Inquiry};
 
 /// An operator whose every block is a last copy sends two disks' worth, which is half of this.
 const DISKS: f64 = 4.0;
@@ -189,9 +186,9 @@ impl Repair {
         if wanted == 0 {
             return (0, 0);
         }
+        let (open, reserve) = self.holder.room_for_last_copies();
         // A charged copy draws further ones after it, which nobody is charged for.
-        let open = self.holder.room(Space::Open) / COPIES;
-        let reserve = self.holder.reserve().div_ceil(2 * COPIES);
+        let (open, reserve) = (open / COPIES, reserve.div_ceil(2 * COPIES));
         let (now, budget) = (Instant::now(), &mut *self.budget.lock());
         let limit = self.limit(budget, operator);
         let account = budget.accounts.entry(operator).or_default();

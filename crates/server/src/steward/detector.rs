@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{identity::ServerId, roster::Standing};
 use tokio::time::Instant;
 
+use super::lapses::Lapses;
+
 /// How often [`FailureDetector::tick`] is called.
 pub(super) const TICK: Duration = Duration::from_millis(250);
 /// A longer gap between ticks means that we were frozen or starved, and could not have listened.
@@ -61,6 +63,7 @@ struct PeerState {
     silence: Duration,
     /// Whether it has been gone for the grace period, with too many others to be dropped.
     is_missing: bool,
+    lapses: Lapses,
 }
 
 /// Whether so many of `all` servers are `missing` that the fault may be the observer's.
@@ -95,6 +98,9 @@ impl FailureDetector {
 
     pub fn asked(&mut self, id: &ServerId, now: Instant) {
         if let Some(server) = self.servers.get_mut(id) {
+            if server.unanswered_since.is_some() {
+                server.lapses.note_failure();
+            }
             server.unanswered_since.get_or_insert(now);
         }
     }
@@ -102,7 +108,9 @@ impl FailureDetector {
     pub fn answered(&mut self, id: &ServerId) {
         if let Some(server) = self.servers.get_mut(id) {
             self.arrival |= server.listed && !server.heard;
-            *server = PeerState { listed: server.listed, heard: true, ..PeerState::default() };
+            let PeerState { listed, silence, mut lapses, .. } = *server;
+            lapses.note_answer(self.last_tick, silence, self.grace);
+            *server = PeerState { listed, heard: true, lapses, ..PeerState::default() };
         }
     }
 
@@ -170,11 +178,15 @@ impl FailureDetector {
             server.is_missing |= is_lasting && now - since >= self.grace;
             match self.distrust {
                 Some(Distrust::ManyMissing) => {
-                    (server.heard, server.silence) = (false, Duration::ZERO)
+                    (server.heard, server.silence) = (false, Duration::ZERO);
+                    server.lapses = Lapses::default();
                 }
                 _ if gathering && !server.heard => server.silence = Duration::ZERO,
                 Some(Distrust::Stalled) => {}
-                None => server.silence += elapsed.min(now - since),
+                None => {
+                    server.silence += elapsed.min(now - since);
+                    server.lapses.note_silence(server.silence, self.grace);
+                }
             }
         }
     }
@@ -182,7 +194,9 @@ impl FailureDetector {
     /// The servers that our next list should name.
     pub fn silent(&self) -> impl Iterator<Item = ServerId> {
         let is_silent = |server: &PeerState| match server.listed {
-            true => self.distrust.is_none() && server.silence >= self.grace,
+            true if self.distrust.is_some() => false,
+            _ if server.lapses.are_too_many => true,
+            true => server.silence >= self.grace,
             false => !server.heard || server.unanswered_since.is_some(),
         };
         self.servers

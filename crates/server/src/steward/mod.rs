@@ -13,6 +13,7 @@ mod detector;
 mod exchange;
 mod fleet;
 mod grants;
+mod lapses;
 mod leavers;
 mod observing;
 mod orders;

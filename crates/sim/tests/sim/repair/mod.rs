@@ -1,8 +1,10 @@
 //! Repair with no reader and no key, over the real servers and stewards.
 
+mod beyond_the_bound;
 mod budget;
 mod busy;
 mod capped;
+mod crash_loops;
 mod failing;
 mod growth;
 mod healing;
