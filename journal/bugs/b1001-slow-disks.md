@@ -11,3 +11,4 @@
 **Cost.** A block that was waiting for the slow disk is sent twice.
 
 **Tests.** `a_slow_disk_gives_back_what_it_cannot_store_in_time_…` and `a_write_that_does_not_end_leaves_no_promise`, of the queue. The simulator cannot slow writes alone.
+Both fail if no disk is ever judged slow.

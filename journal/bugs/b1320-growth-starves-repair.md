@@ -10,3 +10,4 @@ More servers' word now counts, so each survey has such a fallback prove one bloc
 **Cost.** Each short range is asked about at 20 holders, not 3.
 
 **Test.** `growth::a_loss_does_not_wait_behind_the_moves_of_a_growth`.
+Without the wider survey it fails, by only one short block. Without the look before a decode it fails with 72 stripes decoded or taken for lost.

@@ -7,3 +7,4 @@
 **Fix.** It goes on with the other batches.
 
 **Test.** `retiring::a_disk_that_refuses_writes_does_not_slow_a_retirement`.
+Without the fix it fails, with 458 blocks waiting.

@@ -7,3 +7,4 @@
 **Fix.** `ahead.json` keeps that until the setting is edited or another value is asked for, and `apply` prints it. What 0.6 asked for ahead must be given once more.
 
 **Test.** `volunteer::what_was_asked_for_ahead_stays_in_later_requests_until_it_is_withdrawn`.
+It fails if `ahead.json` is not read.

@@ -7,3 +7,4 @@
 **Fix.** `init` keeps a store that the kept key opens.
 
 **Test.** `volunteer::a_server_that_is_made_again_with_its_key_keeps_its_blocks`.
+Without the fix it fails, as the server is never made.

@@ -13,3 +13,4 @@
 **Left,** from reading. Large holders that have retired and still run count as present.
 
 **Test.** `repair::uneven::b1580_once_most_large_holders_have_died_the_rest_cannot_destroy_a_file`.
+Without the fix it fails, as a stripe loses over four columns.

@@ -9,3 +9,4 @@
 **Fix.** The server's start drops it too.
 
 **Tests.** `what_was_asked_for_ahead_stays_in_later_requests_until_it_is_withdrawn`.
+Without the fix it fails, as the old request returns.

@@ -9,3 +9,4 @@
 **Fix.** They sign a third answer, "closed". It adds no room, and does not count as a sign that the ring is filling. 0.6 reads it as no room.
 
 **Tests.** `retiring_holders_are_not_credited_with_room`.
+It fails if such holders are silent again.

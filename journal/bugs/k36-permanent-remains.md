@@ -35,3 +35,10 @@ A seal could race with the question. So the holder first notes its doubt, which 
 
 That fix went when [saved became final](../last-copies.md). A holder could instead erase its unsaved copies when it is told to stop, which needs no mark and nobody's word. It was weighed by reading, and not built.
 A rolling upgrade would then erase every copy of a long upload that is paid for and still running, and a pipe cannot be read again. It would also do nothing after a crash.
+
+## Why no fix covers a power cut
+
+Take two histories. In one, a holder got an upload and lost power. In the other it also signed the seal, a key was returned, and the other holders were then lost or lie. R2 and R14 demand that its disk be the same in both, and the others' answers can be too.
+R16 forbids the copy to give way in the second history, so it cannot in the first, as R17 would have it. `remains::all_other_operators_cannot_have_the_last_copies_…` is the second.
+
+**Next to try,** for a restart of the process alone: hand the marks over in memory that outlives it. That is not built.

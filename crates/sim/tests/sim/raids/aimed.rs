@@ -121,3 +121,19 @@ fn b1200_so_does_a_couriers_very_first_read() {
         [true; 8]
     );
 }
+
+#[test]
+#[should_panic(expected = "B1804:")]
+fn known_bug_b1804_a_stripe_that_is_read_again_just_after_a_flood_has_spare_copies() {
+    World::run(1, async |world| {
+        let cluster =
+            Cluster::start(&world, ClusterSpec { slots: 100, seed_stripes: 0, ..spec(60) });
+        full_size::end_first_sweeps().await;
+        let stripes = fill(&cluster, 80);
+        for read in [&stripes[..1], &stripes[1..], &stripes[..1]] {
+            want(&cluster, read).await;
+        }
+        let copies = spare_copies(&cluster, stripes[0]);
+        assert!(copies > 2 * COLUMNS, "B1804: it has {copies}");
+    });
+}

@@ -48,6 +48,18 @@ fn a_full_fleet_keeps_spare_copies_of_the_stripes_that_were_read_last() {
 #[test]
 #[ignore = "a full-size measurement"]
 fn a_tenth_of_the_fleet_is_taken_in_waves() {
+    take_a_tenth(setting("RAID_FULL", 40), true);
+}
+
+#[test]
+#[ignore = "a full-size measurement"]
+#[should_panic(expected = "a file did not come")]
+fn known_bug_b1804_a_tenth_of_a_full_fleet_is_taken_just_after_a_flood_of_reads() {
+    take_a_tenth(80, false);
+}
+
+/// Holders renew a copy once in a grace period, so it matters whether one passes before the readers.
+fn take_a_tenth(full: usize, rests_after_the_flood: bool) {
     World::run(1, async |world| {
         let (servers, began) = (setting("RAID_SERVERS", 3000), std::time::Instant::now());
         let say =
@@ -61,7 +73,6 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
             ClusterSpec { slots: setting("RAID_SLOTS", 20), seed_stripes: 0, ..spec(servers) },
         );
         end_first_sweeps().await;
-        let full = setting("RAID_FULL", 40);
         let mut planted = fill(&cluster, full.min(PUBLISHING_MAX));
         if full <= PUBLISHING_MAX {
             want(&cluster, &planted).await;
@@ -75,9 +86,9 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
         if full > PUBLISHING_MAX {
             // Other stripes push the files' copies out, and then a dozen people read them.
             planted.extend(fill(&cluster, full));
+            sleep(cluster.plan.grace * u32::from(!rests_after_the_flood)).await;
             want(&cluster, &planted).await;
-            // Holders renew a copy once in a grace period, and no real fleet turns over in one.
-            sleep(cluster.plan.grace).await;
+            sleep(cluster.plan.grace * u32::from(rests_after_the_flood)).await;
             say(format!("spare copies before the readers {:?}", copies()));
             join_all((0..12).map(|_| waits())).await;
             sleep(MOMENT).await;
@@ -111,7 +122,8 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
                 "{} taken: waits {waits:.1?}, {calls} calls, {searches} searches so far",
                 taken.len()
             ));
-            assert!(searches > 0.0 && waits.iter().all(Option::is_some));
+            assert!(searches > 0.0);
+            assert!(waits.iter().all(Option::is_some), "a file did not come");
             next = BTreeSet::new();
             // Those who now serve the blocks in the open lose them, at no cost to the attacker.
             for &address in targets.values().flatten() {
@@ -134,5 +146,6 @@ fn a_tenth_of_the_fleet_is_taken_in_waves() {
                 next.extend(replies.filter(|it| it.1 != Ok(Vec::new())).map(|it| it.0));
             }
         }
+        assert!(cluster.metric("courier_searches") > 0.0, "no raid ran");
     });
 }

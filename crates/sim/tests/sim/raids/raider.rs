@@ -191,10 +191,19 @@ struct Scene {
     waves: usize,
     /// A planted weakness: what a keeper passes on is spoilt on the way.
     is_weak: bool,
+    /// Whether a full fleet has let the spare copies of the files' randomizers go.
+    has_old_randomizers: bool,
 }
 
-const QUICK: Scene =
-    Scene { seed: 1, servers: 210, percent_full: 10, budget: 85, waves: 1, is_weak: false };
+const QUICK: Scene = Scene {
+    seed: 1,
+    servers: 210,
+    percent_full: 10,
+    budget: 85,
+    waves: 1,
+    is_weak: false,
+    has_old_randomizers: false,
+};
 
 /// Raids a file of each size by its plan, all in one fleet. Says of each whether it always came.
 fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
@@ -216,7 +225,7 @@ fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
         let files = join_all(raids.iter().map(|it| File::publish(&cluster, it.1))).await;
         if scene.percent_full > 40 {
             // The files' randomizers are among them, and are as lately published.
-            for file in &files {
+            for file in files.iter().filter(|_| !scene.has_old_randomizers) {
                 let own = cluster.client(Lane::Desk).await.stripes(&file.key).await.unwrap();
                 older.retain(|it| !own.contains(it));
             }
@@ -248,6 +257,7 @@ fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
         let _weakness = scene.is_weak.then(|| world.tap(lose));
         for raid in &mut raids {
             raider.strike(raid).await;
+            assert!(!raid.taken.is_empty(), "no raid ran");
         }
         for wave in 0..scene.waves {
             let next = sleep(MINUTE * u32::from(wave + 1 < scene.waves));
@@ -303,6 +313,20 @@ fn known_bug_b684_a_file_comes_although_all_holders_of_a_stripe_deny_it() {
     );
 }
 
+const FULL: Scene = Scene { servers: 300, percent_full: 80, budget: 100, ..QUICK };
+
+#[test]
+fn a_file_that_was_lately_published_outlasts_a_raid_on_a_full_fleet() {
+    assert!(run(FULL, &[(Plan::Stack, 10_000)])[0]);
+}
+
+#[test]
+#[should_panic(expected = "B1800:")]
+fn known_bug_b1800_so_does_one_whose_randomizers_have_lost_their_spare_copies() {
+    let came = run(Scene { has_old_randomizers: true, ..FULL }, &[(Plan::Stack, 10_000)]);
+    assert!(came[0], "B1800: a full fleet has no room for every stripe's spare copies");
+}
+
 #[test]
 #[ignore = "measures the limits that storage.md states"]
 fn the_raids_that_spare_copies_do_not_outlast() {
@@ -319,8 +343,20 @@ fn the_raids_that_spare_copies_do_not_outlast() {
 #[test]
 #[ignore = "a full-size measurement"]
 fn the_raider_at_full_size() {
-    let (servers, percent_full) =
-        (full_size::setting("RAID_SERVERS", 3000), full_size::setting("RAID_FULL", 40));
+    let came = at_full_size(Scene { percent_full: full_size::setting("RAID_FULL", 40), ..QUICK });
+    assert!(!came.contains(&false), "{came:?}");
+}
+
+#[test]
+#[ignore = "a full-size measurement"]
+#[should_panic(expected = "B1800:")]
+fn known_bug_b1800_the_raider_at_full_size_in_a_full_fleet() {
+    let came = at_full_size(Scene { has_old_randomizers: true, ..FULL });
+    assert!(!came.contains(&false), "B1800: {came:?}");
+}
+
+fn at_full_size(scene: Scene) -> Vec<bool> {
+    let servers = full_size::setting("RAID_SERVERS", 3000);
     let raids = [
         (Plan::Waves, 10_000),
         (Plan::Stack, 100_000),
@@ -332,6 +368,6 @@ fn the_raider_at_full_size() {
     let chosen = full_size::setting("RAID_PLANS", usize::MAX);
     let raids =
         Vec::from_iter((0..).zip(raids).filter(|it| chosen >> it.0 & 1 == 1).map(|it| it.1));
-    let came = run(Scene { servers, percent_full, budget: 300, waves: 2, ..QUICK }, &raids);
-    assert!(!came.contains(&false), "{came:?}");
+    assert!(!raids.is_empty(), "no raid was chosen");
+    run(Scene { servers, budget: 300, waves: 2, ..scene }, &raids)
 }

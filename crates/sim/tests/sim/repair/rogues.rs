@@ -412,6 +412,14 @@ fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
     assert_eq!(after_a_flood_of(6 * ClusterSpec::default().grace, 13).1, 0);
 }
 
+/// B551 must get no worse. One seed says little: the fullest holder keeps 17 to 36 of its 40 slots.
+#[test]
+fn on_average_a_long_flood_leaves_half_of_the_reserve_and_few_blocks_short() {
+    let outcomes = crate::in_parallel(13..18, |seed| after_a_flood_of(P4 / 6, *seed));
+    let (free, short) = outcomes.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    assert!(free >= 20 * outcomes.len() && short <= 3 * outcomes.len(), "{outcomes:?}");
+}
+
 #[test]
 #[should_panic(expected = "B551:")]
 fn known_bug_b551_it_cannot_take_the_room_that_saved_blocks_need() {

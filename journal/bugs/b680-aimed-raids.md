@@ -1,0 +1,32 @@
+# B680, B683 to B685, B1800, B1804: aimed raids (open)
+
+**Found by** [an independent raid](../independent-raid.md), a model's. B1800 and B1804 are the two scenes that [were made easier](../spare-copies.md#a-full-fleet) and called faults of the tests. They are limits of the product.
+
+## The scenes, restored
+
+- **B1800.** In a full fleet, a file's randomizers have lost their spare copies. Among 300 servers it did not come in 60 s. With those copies it came in 18 s.
+- **B1804.** A flood of reads pushes a stripe's copies out, and it is read again within a grace period, in which holders renew only once. It had 0 of 72.
+
+Each has a small `known_bug_` test. The two old scenes are back as ignored ones, which have not been run again with 3,000 servers. Every scene now asserts that a raid ran.
+
+## Attempts
+
+Each was built, and ran in the simulator. Each stopped its raid, and broke something else. None was kept.
+
+| Bug | Change | Gain | What broke |
+|---|---|---|---|
+| B680, B685 | Unless blocks come late, insist with busy holders for 0.45 s and not 3, and allow any number of detours. Widen a search each second, not every three | Six raids at once among 900 servers: 14 to 19 s, where two files had not come and the rest took 16 to 48 s. The second wave took 33 s, not 42 | `searches_do_not_feed_an_overload`: 0 of 80 fetches came, with 1,092 searches. Without it 31 came, with none |
+| B683 | A keeper passes each new copy on to two more, whom the giver never calls | The tapped file came in 17 s | R2: the counts of spare copies showed which stripe was new. Three more tests, of room and secrecy, failed |
+| B684 | Search for four wholly denied stripes in 10 s | 9 to 14 s, on 4 seeds of 4 | A made-up key starts a search. By reading, four such keys would also use the ration up |
+| B1804 | Renew every 2 s | The stripe had over 48 copies again | By reading: any server could have a stripe renewed 150 times as often, and B683's tap would need no wait |
+
+I guessed that the wider searches gave the first row's gain. Alone, they leave the same two files out. The changes for busy holders alone bring all six in 15 to 26 s, and the second wave in 23.
+
+**Next to try.** The short wait for busy holders, with detours still rationed.
+
+## What cannot be fixed
+
+**B1800.** A full fleet has a fifth of its slots free, which is 18 for each stripe. A raid can take all 24 of a stripe's columns, so nearly all of those would have to survive it, with no spy among their givers or keepers. More copies would cost saved blocks their room (SPARE4).
+
+**That spare copies show a stripe as lately wanted** follows from the same shortage. With no rank for wanted copies, a file that several had read in a full fleet got 0 copies back, and two tests of `raids::room` failed.
+Either the stripes that have copies follow demand, which the disks then show, or a new file in a full fleet has none (SPARE2).
