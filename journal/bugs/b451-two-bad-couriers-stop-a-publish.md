@@ -1,9 +1,15 @@
-# B451: a lying and a dawdling courier stop a publish (open)
+# B451: a lying and a dawdling courier stopped a publish
 
-**Found by** the simulator, on seed 71001562, one of 10,000. While one courier cheated publishers for 91 s and another dawdled for 108 s, a publish gave up after 121 s with "no randomizers". The next one worked in 2 s.
+**Found by** the simulator, on seed 71001562.
 
-**Wrong guess.** The wait for another courier that [K60](k60-made-up-offers.md) added was suspected, but the seed takes the same course without it.
+**How it showed.** A publish gave up after 121 s with "no randomizers". With both faults set by hand, 1 run of 144 did the same.
 
-**Cause.** Not traced. It looks like [K14](k52-what-stays-open.md) for publishes. Nothing is lost. No fix was tried.
+**Cause.** The liar was rightly replaced, but the publish went on through eight names of its last offer. The dawdler made each take up to 15 s to fail. The minute without progress was then over, and the new courier had never been asked.
 
-**Test.** That seed now takes another course. `two_liars::b451_…` sets both faults by hand, on the couriers of a `desk` client's first two paths. It passes on eight seeds, in 6 to 25 s, so the failure has not been seen again.
+**Fix.** An offer is dropped at its first failure after its courier's circuit has ended. That asks for a new offer, and never repeats a stripe (R2).
+
+**Wrong guesses.** The wait that [K60](k60-made-up-offers.md) added. And that the liar came back as an outside courier: passing it over changed nothing.
+
+**Left.** Two bad couriers can still make a publish pass 60 s, which is K14.
+
+**Tests.** `two_liars::b451_made_up_names_…` is that run. Two tests with a liar that always lies passed without the fix, and were dropped.

@@ -39,3 +39,8 @@ It would need a wider `pocket` batch, which is a new lane.
 A depot counted parcels, so a tiny one pushed out as much as a full one. It now counts their memory. By calculation a `reader` link's flood falls from 43 KB to 2.6 KB of that a second.
 Flushing within the eight minutes of an upload then takes about eight links on six middles, and 1,200 on 1,000. `tiny_parcels_take_only_their_own_room` is the old expected failure, which now passes.
 The bug stays open, for the reasons above, and its test floods with full parcels.
+
+## K14: no reaction can be safe
+
+Two couriers that say "not found" of a saved file send the same bytes as two honest ones that are asked for a missing file. Leaving them within 60 s in the first case means leaving them in the second.
+Anyone who hands a reader a dead key could then make its middle see a tail end early (R7, ANON). So only the timer may bring a third courier, and a timer that is quick enough broke FEED5 above.

@@ -63,6 +63,20 @@ fn b451_a_publish_outlasts_a_courier_that_cheats_and_one_that_dawdles() {
 }
 
 #[test]
+fn b451_made_up_names_leave_time_for_the_next_courier() {
+    World::run(40, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 15, ..ClusterSpec::default() });
+        let client = cluster.client(Lane::Desk).await;
+        sleep(20 * SECOND).await;
+        let lies = [CourierLie::CheatsPublishers, CourierLie::Dawdles];
+        for (lie, courier) in lies.into_iter().zip(client.carrier().couriers()) {
+            lie.start(cluster.server(&courier));
+        }
+        client.publish_bytes("memo", world.random_bytes(1_200_000)).await.unwrap();
+    });
+}
+
+#[test]
 fn a_read_that_is_asked_again_is_not_tied_to_a_courier_that_dawdles() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });

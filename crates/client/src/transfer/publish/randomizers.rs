@@ -242,11 +242,14 @@ impl Picker {
                 None => self.offer(PICK_COUNT_MAX, &mut route, other, &mut tries).await?,
             };
             offer.shuffle(&mut self.session.host().rng());
-            let mut failure = None;
+            let has_circuit = || self.session.carrier.couriers().contains(&by);
+            let (mut failure, had_circuit) = (None, has_circuit());
             for _ in 0..SIFTED_MAX {
                 let Some(choice) = self.claim_unused(&offer, true) else { break };
                 match self.download(choice).await? {
                     Ok(good) => return Ok((choice, Ok(good))),
+                    // The rest of a liar's offer would use up the time that its successor needs.
+                    Err(why) if had_circuit && !has_circuit() => return Ok((choice, Err(why))),
                     Err(why) => failure = Some((choice, Err(why))),
                 }
                 offer.retain(|it| it.name != choice.name);

@@ -183,11 +183,21 @@ fn b1116_a_visitor_with_a_new_address_keeps_its_guard() {
 
 #[test]
 fn b843_a_pause_of_its_line_shows_a_visitor_to_no_other_guard() {
+    pause_line(1.5);
+}
+
+#[test]
+#[should_panic(expected = "B843:")]
+fn known_bug_b843_nor_does_one_of_four_seconds() {
+    pause_line(4.0);
+}
+
+fn pause_line(pause: f64) {
     World::run(6, async |world| {
         let cluster = start(&world);
         let client = visit(&cluster, Lane::Reader).await;
         sleep(seconds(5.0)).await;
-        let (me, until) = (client.machine.id(), world.elapsed() + seconds(1.5));
+        let (me, until) = (client.machine.id(), world.elapsed() + seconds(pause));
         let _pause = world.tap(move |it| {
             it.delay = until.saturating_sub(it.at) * (it.from == me || it.to == me).into();
         });
