@@ -3,6 +3,7 @@
 //! It is Paxos, with the stewards' lists as the messages. A steward backs one change in each round,
 //! pledges itself once a majority back it in that round, and then signs. Having pledged, it backs
 //! no other change until another is signed in a later round, which shows that its own did not win.
+//! It is also free once so many have left its round unpledged that the rest are no majority.
 //! The pledge goes out first, so that a steward which loses its disk learns that it may have signed.
 //!
 //! A signature also names the signer's tables, which hold all that it has ever signed. A majority
@@ -40,6 +41,10 @@ impl Backing {
 
     pub fn is_pledged(&self) -> bool {
         self.signed.is_some()
+    }
+
+    fn is_pledged_to(&self, stewards: &[Contact]) -> bool {
+        self.is_pledged() && self.stewards == stewards
     }
 
     pub fn is_signed_in_its_round(&self) -> bool {
@@ -93,7 +98,7 @@ impl<'a> Poll<'a> {
         Ok(Backing { after, round, stewards, signed: None })
     }
 
-    /// The next step for a steward that backs a change: to pledge, to sign, or to join others in
+    /// A steward's next step: to pledge, to sign, to give up a pledge that cannot win, or to go to
     /// a later round.
     ///
     /// It joins no round past `now`, the time since 1970, so one steward cannot use the rounds up.
@@ -103,8 +108,47 @@ impl<'a> Poll<'a> {
         tables: [Hash; 2],
         now: Duration,
     ) -> Option<Backing> {
-        let own = self.vote_of(&ServerId::of(identity))?;
-        let mut own = (own.stewards != self.network.stewards).then(|| own.clone())?;
+        let own = self.vote_of(&ServerId::of(identity));
+        let change = own.filter(|it| it.stewards != self.network.stewards);
+        change
+            .and_then(|it| self.release(it).or_else(|| self.further(it, identity, tables, now)))
+            .or_else(|| self.step_aside(own, now))
+    }
+
+    /// Takes back a pledge that no majority can complete, in its round or an earlier one.
+    fn release(&self, own: &Backing) -> Option<Backing> {
+        let round = own.signed?.0;
+        let has_left = |it: &Backing| it.round > round && !it.is_pledged_to(&own.stewards);
+        let left = self.votes.iter().filter(|it| has_left(it.1)).count();
+        (self.network.stewards.len() - left < self.network.majority()).then(|| Backing {
+            round: own.round.max(round + 1),
+            signed: None,
+            ..own.clone()
+        })
+    }
+
+    /// Leaves the round of another's pledge that has lost its majority, so that it can be released.
+    fn step_aside(&self, own: Option<&Backing>, now: Duration) -> Option<Backing> {
+        let (after, stewards) = (self.network.amendments() as u64, self.network.stewards.clone());
+        let own = own.cloned().unwrap_or(Backing { after, round: 0, stewards, signed: None });
+        let stranded = self.votes.iter().filter(|(_, it)| {
+            !own.is_pledged_to(&it.stewards)
+                && self.backers(&it.stewards).count() < self.network.majority()
+        });
+        let rounds = stranded.filter_map(|it| Some(it.1.signed?.0));
+        let round = rounds.filter(|it| (own.round..now.as_secs()).contains(it)).max()? + 1;
+        Some(Backing { round, ..own })
+    }
+
+    /// Pledges, signs, or joins the other backers in a later round.
+    fn further(
+        &self,
+        own: &Backing,
+        identity: &Identity,
+        tables: [Hash; 2],
+        now: Duration,
+    ) -> Option<Backing> {
+        let mut own = own.clone();
         let backers = self.votes.iter().filter(|(_, vote)| vote.stewards == own.stewards);
         let rounds: Vec<_> = backers.map(|(_, vote)| vote.round).collect();
         let level = rounds.iter().filter(|round| **round == own.round).count();

@@ -186,6 +186,31 @@ fn a_steward_is_bound_by_its_pledge_and_not_before() {
     assert!(!back(&mut known, 1, &[1, 2, 4]));
 }
 
+/// B1560. The third could still back the change and sign, until it has left the round too.
+#[test]
+fn a_pledge_is_released_once_no_majority_can_complete_it_and_not_before() {
+    let (mut known, next) = (founded(), [0, 1, 2, 3]);
+    assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next) && advance(&mut known, 1));
+    assert!(back(&mut known, 0, &[0, 1, 2]));
+    assert!(!step(&mut known, 1) && !back(&mut known, 1, &[1, 2, 4]));
+    assert!(step(&mut known, 2) && step(&mut known, 1));
+    assert_eq!(Poll::new(&known).pledge_of(&id(1)), None);
+    change(&mut known, &[1, 2], &[1, 2, 4]);
+    assert_eq!(known.network().stewards, council(&[1, 2, 4]));
+}
+
+/// B1563. As below, where the change drops the third. Those left are then one of the next three.
+#[test]
+fn releasing_the_signer_of_a_replacement_could_fork_the_chain() {
+    let mut left = founded();
+    assert!(back(&mut left, 0, &[0, 1, 3]) && back(&mut left, 1, &[0, 1, 3]));
+    while advance(&mut left, 1) || advance(&mut left, 2) {}
+    let mut cut_off = left.clone();
+    change(&mut cut_off, &[0], &[0, 1, 3]);
+    assert_eq!([&left, &cut_off].map(|it| it.network().amendments()), [0, 1]);
+    assert!(!back(&mut left, 1, &[1, 2, 4]));
+}
+
 /// B1283. The other signer is lost as soon as it has made the amendment.
 #[test]
 fn a_signer_whose_table_has_grown_since_still_has_the_one_to_hand_over() {

@@ -79,7 +79,9 @@ impl Shared {
                 due = Some((next.clone(), Instant::now()));
                 self.probes.lock().wake_all();
             }
-            if !next.is_signed_in_its_round()
+            // A steward that is restored must find the votes that either step rests on.
+            let is_release = poll.pledge_of(&self.id).is_some() && !next.is_pledged();
+            if !(next.is_signed_in_its_round() || is_release)
                 || due.as_ref().is_some_and(|it| self.has_spread_since(it.1))
             {
                 if next.is_signed_in_its_round() {

@@ -48,6 +48,8 @@ struct Case {
     lost_after: Option<u32>,
     /// Whether the newcomer is lost with it.
     is_abandoned: bool,
+    /// Whether it has just taken its backing back, after another's pledge.
+    withdraws: bool,
     planted: Option<Rule>,
 }
 
@@ -70,6 +72,13 @@ async fn order(stewards: &[SimSteward], order: Order) {
     for steward in stewards {
         let (running, order) = (steward.steward(), order.clone());
         steward.machine.spawn(async move { running.order(order).await }).await;
+    }
+}
+
+async fn until_pledged(steward: &SimSteward) {
+    let (id, directory) = (steward.machine.contact().id, steward.directory());
+    while Poll::new(&directory.known()).pledge_of(&id).is_none() {
+        sleep(SECOND / 100).await;
     }
 }
 
@@ -126,20 +135,36 @@ impl Run {
         sleep(3 * SECOND).await;
         if lost_after.is_none() {
             old[0].machine.kill();
+        } else if self.case.withdraws {
+            // It answers the others but cannot ask them, so only they pledge themselves.
+            old[0].machine.cut_dials();
         }
         order(&old[last..=last], Order::Stewards(next.clone())).await;
+        if self.case.withdraws {
+            until_pledged(&old[last]).await;
+        }
         sleep(STEP * lost_after.unwrap_or(10)).await;
+        if self.case.withdraws {
+            self.withdraw().await;
+        }
         lose();
         sleep(HALF_MINUTE).await;
         let mut running = old[1..].to_vec();
         running.extend((!is_abandoned).then_some(newcomer));
         // Once two of three have agreed on a fourth, two are no majority. One must come back.
-        if lost_after.is_some() && next.len() == 4 && running.len() == 2 {
+        if lost_after.is_some() && !self.case.withdraws && next.len() == 4 && running.len() == 2 {
             old[0].restore(&self.cluster.network);
             running.push(old[0].clone());
             sleep(4 * HALF_MINUTE).await;
         }
         running
+    }
+
+    async fn withdraw(&self) {
+        let first = &self.cluster.stewards[0];
+        first.steward().order(Order::Stewards(self.in_office())).await.unwrap();
+        first.machine.heal();
+        sleep(3 * SECOND).await;
     }
 
     /// Those in office put a new steward in place of the lost, and decide something.
@@ -235,8 +260,15 @@ fn cases() -> Vec<Case> {
     for stewards in [3, 5] {
         for (change, is_abandoned) in endings.clone().chain([(Change::Remove, true)]) {
             for lost_after in [None].into_iter().chain((0..8).map(Some)) {
-                let case =
-                    |disk| Case { stewards, disk, change, lost_after, is_abandoned, planted: None };
+                let case = |disk| Case {
+                    stewards,
+                    disk,
+                    change,
+                    lost_after,
+                    is_abandoned,
+                    withdraws: false,
+                    planted: None,
+                };
                 cases.extend([Disk::Old, Disk::Empty, Disk::Kept].map(case));
             }
         }
@@ -246,9 +278,21 @@ fn cases() -> Vec<Case> {
 
 #[test]
 fn a_sound_majority_goes_on_with_every_draw_and_stop_wherever_a_change_is_abandoned() {
-    let stride = std::env::var("HANDOVERS").map_or(19, |it| it.parse().unwrap());
+    check(cases(), 19);
+}
+
+/// B1560.
+#[test]
+fn a_sound_majority_goes_on_wherever_a_backing_is_withdrawn() {
+    let mut cases = cases();
+    cases.retain(|it| matches!((it.disk, it.lost_after), (Disk::Kept, Some(0..3))));
+    check(cases.into_iter().map(|it| Case { withdraws: true, ..it }).collect(), 7);
+}
+
+fn check(cases: Vec<Case>, stride: usize) {
+    let stride = std::env::var("HANDOVERS").map_or(stride, |it| it.parse().unwrap());
     let failures = Mutex::new(Vec::new());
-    crate::in_parallel(cases().into_iter().step_by(stride), |case| {
+    crate::in_parallel(cases.into_iter().step_by(stride), |case| {
         let broken = broken_rules(*case);
         failures.lock().extend((!broken.is_empty()).then(|| format!("{case:?}: {broken:?}")));
     });
@@ -259,20 +303,28 @@ fn a_sound_majority_goes_on_with_every_draw_and_stop_wherever_a_change_is_abando
 #[test]
 #[should_panic(expected = "B1282:")]
 fn known_bug_b1282_two_go_on_when_the_third_is_lost_with_a_fourth_that_they_agreed_on() {
-    World::run(1, async |world| {
+    assert!(two_decide_after_a_pledge(3), "B1282: nothing is decided until one is restored");
+}
+
+/// The same, where the change would drop the third steward.
+#[test]
+#[should_panic(expected = "B1563:")]
+fn known_bug_b1563_two_go_on_when_most_of_the_next_stewards_are_lost() {
+    assert!(two_decide_after_a_pledge(2), "B1563: nothing is decided until one is restored");
+}
+
+/// The change keeps the first few stewards and adds one. That one and the first are lost.
+fn two_decide_after_a_pledge(kept: usize) -> bool {
+    World::run(1, async move |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let (old, newcomer) = (&cluster.stewards, candidate(&cluster).await);
-        order(&old[..2], Order::Stewards(cards(old.iter().chain([&newcomer])))).await;
-        let second = old[1].machine.contact().id;
-        while Poll::new(&old[1].directory().known()).pledge_of(&second).is_none() {
-            sleep(SECOND / 100).await;
-        }
+        order(&old[..2], Order::Stewards(cards(old[..kept].iter().chain([&newcomer])))).await;
+        until_pledged(&old[1]).await;
         [&old[0], &newcomer].iter().for_each(|it| it.machine.kill());
         order(&old[1..], Order::FrontPage(Some(vec![7]))).await;
         sleep(HALF_MINUTE).await;
-        let roster = cluster.servers[0].directory().current();
-        assert!(roster.front_page().is_some(), "B1282: nothing is decided until one is restored");
-    });
+        cluster.servers[0].directory().current().front_page().is_some()
+    })
 }
 
 #[test]
