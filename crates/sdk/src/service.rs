@@ -1,6 +1,7 @@
 //! A running client and its home. Dropping an operation's future cancels it.
 
 use std::{
+    io,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -109,28 +110,36 @@ impl Service {
         self.settled_at.get_or_init(Instant::now);
     }
 
-    /// Saves new lists and kept follows, and drops old checkpoints, for ever. Timers drive it, so
-    /// that file times show no demand.
+    /// Saves new lists and kept follows, and drops old checkpoints, for ever. Timers and the
+    /// stewards' decisions drive it, so that file times show no demand.
     pub async fn maintain(&self) {
         tokio::join!(self.keep_roster_saved(), self.keep_follows_saved(), self.keep_visits_saved());
     }
 
     async fn keep_roster_saved(&self) {
         let directory = self.client.carrier().directory();
+        let kept_in = Arc::new(self.home.clone());
+        let home = Arc::downgrade(&kept_in);
+        directory.keep_on_disk(self.host(), move |file| {
+            home.upgrade().map_or(Ok(()), |it| it.save_network(file).map_err(io::Error::other))
+        });
         let mut saved = directory.revision();
         loop {
             let (home, revision) = (self.home.clone(), directory.revision());
-            let news = (revision != saved).then(|| directory.to_file());
+            if revision != saved {
+                match directory.save().await {
+                    Ok(()) => saved = revision,
+                    Err(error) => log::warn!("the roster was not saved: {error:#}"),
+                }
+            }
             let (settings, guards) = (self.settings.clone(), self.client.carrier().guards());
             let signed_at = directory.signed_at();
             let tidy = self.host().blocking(move || {
                 checkpoint::expire(&home, signed_at);
-                news.map_or(Ok(()), |network| home.save_network(&network))?;
                 guard_list::save(&home, &settings, guards)
             });
-            match tidy.await {
-                Ok(()) => saved = revision,
-                Err(error) => log::warn!("the roster was not saved: {error:#}"),
+            if let Err(error) = tidy.await {
+                log::warn!("the list of guards was not saved: {error:#}");
             }
             tokio::time::sleep(SAVE_INTERVAL).await;
         }

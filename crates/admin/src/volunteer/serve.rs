@@ -19,7 +19,7 @@ use shelf_net::{
 use shelf_runtime::{Reach, files, logging, process};
 use shelf_server::{Config, Server, gossip};
 use shelf_store::Store;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{Folder, Settings, folder::RETIRING, metrics, records, resize, upgrade};
 
@@ -31,8 +31,6 @@ pub const STORE_FREED: &str = "store_freed";
 
 /// The stewards' lists of one change arrive close together, and are saved together.
 const ROSTER_SAVE_DELAY: Duration = Duration::from_secs(10);
-/// A decision is saved before it is used, but a disk that hangs must not hold it up.
-const ROSTER_SAVE_PATIENCE: Duration = Duration::from_secs(1);
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Serves until told to stop.
@@ -231,24 +229,14 @@ async fn keep_roster_saved(
     directory: &Directory,
     alarm: &Gauge,
 ) -> Result<()> {
-    let own = Arc::new((host.clone(), folder.clone(), settings.clone(), alarm.clone()));
-    let turn = Arc::new(tokio::sync::Mutex::new(()));
-    directory.keep_with(Box::new(move |file| {
-        let (own, turn) = (own.clone(), turn.clone());
-        let save = async move {
-            let (host, turn) = (own.0.clone(), turn.lock_owned().await);
-            let write = move || {
-                let ((_, folder, settings, alarm), _turn) = (&*own, turn);
-                let outcome = folder.save_roster(settings, &file);
-                if let (0, Err(error)) = (alarm.set(outcome.is_err().into()), &outcome) {
-                    log::error!("ALARM: the roster cannot be saved: {error:#}");
-                }
-                outcome.map_err(io::Error::other)
-            };
-            host.blocking(write).await
-        };
-        Box::pin(async move { timeout(ROSTER_SAVE_PATIENCE, save).await? })
-    }));
+    let (folder, settings, alarm) = (folder.clone(), settings.clone(), alarm.clone());
+    directory.keep_on_disk(host, move |file| {
+        let outcome = folder.save_roster(&settings, file);
+        if let (0, Err(error)) = (alarm.set(outcome.is_err().into()), &outcome) {
+            log::error!("ALARM: the roster cannot be saved: {error:#}");
+        }
+        outcome.map_err(io::Error::other)
+    });
     let mut saved = 0;
     loop {
         directory.changed(saved).await;

@@ -11,7 +11,7 @@ use shelf_net::{
         LinkError,
         frame::{PIECE_IS_LAST, PIECE_OF_RECAP},
     },
-    roster::{Directory, UPDATE_BYTES_MAX},
+    roster::{Directory, UPDATE_BYTES_MAX, Update},
     wire,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -45,7 +45,11 @@ impl RosterIntake {
         let ours = directory.clone();
         let check = async move {
             while let Some((bytes, _room)) = waiting.recv().await {
-                let _ = wire::decode(&bytes).map(|update| ours.apply(update));
+                let Ok(update) = wire::decode::<Update>(&bytes) else { continue };
+                let _ = match update.is_decision() {
+                    true => ours.save_first(|it| it.apply(update.clone())).await,
+                    false => ours.apply(update),
+                };
             }
         };
         Self {

@@ -19,10 +19,17 @@ use super::{
     Amendment, BadUpdate, Fact, Known, List, Network, NetworkFile, Roster, SignedList, Snapshot,
     Table, Tag, Update, Versions, WebAddress, recap,
 };
-use crate::identity::{Contact, Identity, ServerId};
+use crate::{
+    host::Host,
+    identity::{Contact, Identity, ServerId},
+    time::timeout,
+};
 
 /// Differences of the table that are kept ready. Nearly everyone asks from one of the last few.
 const READY_MAX: usize = 4;
+
+/// A decision is saved before it is used, but a disk that hangs must not hold it up.
+const SAVE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Stores a roster durably.
 type Store = Box<dyn Fn(NetworkFile) -> BoxFuture<'static, io::Result<()>> + Send + Sync>;
@@ -237,6 +244,25 @@ impl Directory {
     /// Says where it is saved. Only the first call counts.
     pub fn keep_with(&self, store: Store) {
         let _ = self.0.store.set(store.into());
+    }
+
+    /// Like [`Self::keep_with`], for a `write` that blocks. A slow one goes on in the background.
+    pub fn keep_on_disk(
+        &self,
+        host: &Host,
+        write: impl Fn(&NetworkFile) -> io::Result<()> + Send + Sync + 'static,
+    ) {
+        let (host, write) = (host.clone(), Arc::new(tokio::sync::Mutex::new(write)));
+        self.keep_with(Box::new(move |file| {
+            let (host, write) = (host.clone(), write.clone());
+            let save = async move {
+                let write = write.lock_owned().await;
+                host.blocking(move || write(&file)).await
+            };
+            Box::pin(async move {
+                timeout(SAVE_PATIENCE, save).await.map_err(|_| io::ErrorKind::TimedOut)?
+            })
+        }));
     }
 
     /// Saves it as it is.

@@ -1,6 +1,12 @@
 //! A steward that lies changes no row, and a peer of another version is not missed.
 
-use shelf_net::roster::{BadUpdate, Fact};
+use std::sync::Arc;
+
+use shelf_client::{Client, carrier::Settings};
+use shelf_net::{
+    lane::Lane,
+    roster::{BadUpdate, Fact},
+};
 
 use super::{council::*, *};
 
@@ -63,4 +69,36 @@ fn a_steward_that_is_killed_as_it_shows_a_decision_starts_with_it() {
             assert!(has_it());
         });
     }
+}
+
+/// S2, for the others. Each write takes half a second.
+#[test]
+fn servers_and_clients_save_a_decision_before_they_use_it() {
+    World::run(4, async |world| {
+        let cluster = founded(&world, 3).await;
+        let (server, host) = (cluster.servers[0].directory(), world.machine(None).host());
+        let reader = server.to_file().directory();
+        let settings = Settings::new(Lane::Desk, reader.clone(), host.random());
+        let client = Client::start(host, settings, None);
+        client.ready().await;
+        for (page, directory) in [(7, server), (8, reader)] {
+            let saved = Arc::new(parking_lot::Mutex::new(directory.to_file()));
+            let disk = saved.clone();
+            directory.keep_with(Box::new(move |file| {
+                let disk = disk.clone();
+                Box::pin(async move {
+                    sleep(Duration::from_millis(500)).await;
+                    *disk.lock() = file;
+                    Ok(())
+                })
+            }));
+            let watch = async {
+                while directory.current().front_page() != Some(&[page]) {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                assert_eq!(saved.lock().directory().current().front_page(), Some(&[page][..]));
+            };
+            tokio::join!(watch, cluster.order(Order::FrontPage(Some(vec![page]))));
+        }
+    });
 }
