@@ -12,3 +12,17 @@ and a later stripe that the token pays for is linked to this one. Two spying cou
 It costs every publish an errand, and tells a courier ten bits of tokens that later publishes will show.
 
 **Test.** `setbacks::known_bug_k18_…`.
+
+## Two attempts, and why no fix is possible
+
+Both were built, and run on that test and on the loss of a random third.
+
+| Attempt | The known bug's test | 20 stripes after the loss |
+|---|---|---|
+| Never give a token up | The publish fails | Fails after 95 s |
+| Do not erase a token that was given up | The token is kept | Published in 73 s |
+
+The first breaks PUB9. The second leaves in the home a key that couriers saw beside the stripe, so a seized home proves a finished publish. Neither was landed.
+A tenth can hold six of a token's witnesses, and they can stop just after it is shown. With the stewards down, no seat moves. The client can then only wait without end (PUB9), keep a shown token (R22), or lose it (PASS5).
+
+**K41 is alike.** Witnesses see the same from a home whose randomizer is gone and from a thief whose first stripe is whole: one token, and a second name. Signing breaks PASS8, and refusing costs the token.

@@ -16,11 +16,13 @@ use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use shelf_format::{StripeName, signing::Signature};
 use shelf_net::{
+    placement::HOLDER_HOUSES,
+    roster::Roster,
     rpc::{Call, Router},
-    seats::SeatsId,
+    seats::{Group, SeatsId},
     token::{
         Salt, Token, subject,
-        witness::{Spending, TokenId},
+        witness::{Spending, TokenId, WITNESSES},
     },
 };
 use shelf_store::Records;
@@ -36,6 +38,9 @@ use crate::{Node, spread::Set};
 
 /// How long a payment waits for a witness that has just started, or has just got its seat.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How many of a group's best holders keep its spent tokens.
+const KEEPERS: usize = 2 * WITNESSES;
 
 /// Asks a witness to sign that a token pays for one stripe.
 #[derive(Clone, Serialize, Deserialize)]
@@ -102,6 +107,9 @@ impl Witness {
             (own.id() == *seats && own.include(id)).then_some(own).ok_or(SpendRefusal::NotReady)
         };
         let own = seated()?;
+        if are_all_keepers_away(&directory.current(), spending.token.group()) {
+            return Err(SpendRefusal::NotReady);
+        }
         let caught_up = async {
             while !self.spent.spread().is_caught_up(spending.token.group().into()) {
                 sleep(CATCH_UP_PATIENCE / 40).await;
@@ -124,4 +132,11 @@ impl Witness {
         seated()?;
         Ok(spending.sign(identity))
     }
+}
+
+/// Those who then have the seats cannot know what is spent, so they wait until one returns or is revoked.
+fn are_all_keepers_away(roster: &Roster, group: Group) -> bool {
+    let all = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it)).copied());
+    let mut keepers = group.ranking(&all, WITNESSES).into_iter().take(KEEPERS);
+    keepers.all(|it| roster.member(&all[it].id()).is_none())
 }

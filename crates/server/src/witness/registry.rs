@@ -11,10 +11,7 @@ use shelf_net::{
     roster::{Member, Roster},
     rpc::Router,
     seats::Group,
-    token::{
-        self, Period,
-        witness::{TokenId, WITNESSES},
-    },
+    token::{self, Period, witness::TokenId},
     wire,
 };
 use shelf_store::{RecordId, Records};
@@ -173,7 +170,7 @@ impl SpendRegistry {
 
 impl Set for SpendRegistry {
     const KINDS: [u8; 3] = [160, 161, 162];
-    const REPLICAS: Replicas = Replicas::Best(2 * WITNESSES);
+    const REPLICAS: Replicas = Replicas::Best(super::KEEPERS);
     const ITEMS_MAX: usize = 4096;
     const PUSH_INTERVAL: Duration = Duration::from_secs(1);
     const OWED: &str = "spent tokens wait for three other operators";

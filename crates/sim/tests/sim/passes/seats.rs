@@ -557,21 +557,45 @@ fn among_three_operators_a_holder_that_cannot_write_stops_no_token() {
     });
 }
 
-/// The tenth is chosen. A random one has all 24 keepers of a given group less than once in 10^24.
+/// Spends a token, and stops all who keep it. They are a tenth, but a chosen one: a random tenth
+/// has all 24 less than once in 10^24.
+async fn without_its_keepers<'a>(cluster: &'a Cluster, spender: &Spender) -> Vec<&'a SimServer> {
+    assert_eq!(spender.offer(1, Ok(())).await, 12);
+    sleep(2 * SECOND).await;
+    let mut keepers = holders(cluster);
+    keepers.retain(|it| it.metric("witness_spent_tokens") == 1.0);
+    assert_eq!(keepers.len(), 24);
+    keepers.iter().for_each(|it| it.kill());
+    sleep(3 * GRACE).await;
+    keepers
+}
+
+/// B1284.
 #[test]
-#[should_panic(expected = "B1284:")]
-fn known_bug_b1284_a_token_stays_spent_while_the_tenth_that_keeps_it_is_away() {
+fn a_token_stays_spent_while_the_tenth_that_keeps_it_is_away() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, plan(240));
         let spender = Spender::new(&cluster, 1).await;
+        let keepers = without_its_keepers(&cluster, &spender).await;
+        assert_eq!(spender.offer(2, Ok(())).await, 0, "it pays again");
+        keepers.iter().for_each(|it| it.restart());
+        sleep(2 * GRACE).await;
+        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
         assert_eq!(spender.offer(1, Ok(())).await, 12);
-        sleep(2 * SECOND).await;
-        let mut keepers = holders(&cluster);
-        keepers.retain(|it| it.metric("witness_spent_tokens") == 1.0);
-        assert_eq!(keepers.len(), 24);
-        keepers.iter().for_each(|it| it.kill());
+    });
+}
+
+#[test]
+#[should_panic(expected = "B1862:")]
+fn known_bug_b1862_a_token_stays_spent_when_the_only_keeper_to_return_has_lost_its_disk() {
+    World::run(3, async |world| {
+        let cluster = Cluster::start(&world, plan(240));
+        let spender = Spender::new(&cluster, 1).await;
+        let keeper = without_its_keepers(&cluster, &spender).await[0];
+        keeper.wipe();
+        keeper.restart();
         sleep(3 * GRACE).await;
-        assert_eq!(spender.offer(2, Ok(())).await, 0, "B1284: it pays again");
+        assert_eq!(spender.offer(2, Ok(())).await, 0, "B1862: it pays again");
     });
 }
 
