@@ -11,3 +11,5 @@
 **Cost.** With one steward away, the others decide nothing until most servers are upgraded. Where every steward has run 0.6, the old lists are gone, and people must check the roster.
 
 **Tests.** `stored::two_stewards_sign_no_first_snapshot_…` and `legacy::tests::a_steward_votes_for_what_the_first_snapshot_lacks_…`.
+
+The first of these passed without the fix until it was mended: its stewards had no saved lists, and waited as restored ones do.

@@ -6,4 +6,4 @@
 
 **Fix.** One rule for all (`mint/copying.rs`), which [catching-up.md](../catching-up.md) explains. A former steward is asked too when the present ones are not enough. A copied slot is also signed on former stewards' votes alone, or two changes in a row would spoil the tokens of a stopped pass.
 
-**Tests.** `passes::handovers`.
+**Tests.** `passes::handovers` and `catching_up::a_replacement_gives_out_no_allowance_again`.

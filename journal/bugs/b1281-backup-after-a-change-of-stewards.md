@@ -6,6 +6,6 @@
 
 **Fix.** It tries each set of stewards that has had keys in the period, until the slot is the one that the stewards know.
 
-**Left,** from reading. The backup has no votes, so it needs a majority's anew. If most stewards have been replaced and the pass has been stopped or lowered too, it does not get them.
+The backup has no votes, so it needs a majority's anew. With a lowered or stopped pass that was B1561 and B1564.
 
 **Test.** `catching_up::a_backup_gets_back_what_its_home_drew_before_a_change_of_stewards`.

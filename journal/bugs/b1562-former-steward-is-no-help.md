@@ -1,9 +1,11 @@
-# B1562: former steward is no help (open)
+# B1562: a former steward that was restarted was no help
 
 **Found by** a model tester, on real processes.
 
-**How it shows.** After a steward is replaced while another is down, starting the former one again does not bring tokens back.
+**How it showed.** A was replaced while B was down, and switched off. Started again as the guide says, it did not let C and D sign tokens.
 
-**Cause, from reading.** A steward with no seat never counts as caught up.
+**Cause.** A ledger counted as whole only once it had been compared with the roster, which a steward with no seat never does.
 
-No fix has been tried, and it has no test yet.
+**Fix.** That comparison can only change a ledger that is new or cut short. A former steward gives any other as whole.
+
+**Tests.** `catching_up::a_former_steward_that_is_started_again_…`.

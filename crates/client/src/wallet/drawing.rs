@@ -196,11 +196,16 @@ impl Wallet {
     async fn turn_the_calendar(&self) {
         // Our own clock alone must not be able to erase tokens that are good.
         let date = self.host().unix_time().min(self.carrier.directory().signed_at());
-        let (next, seed) =
-            ((self.pass.key(), self.period().next()), Seed::new(self.host().random()));
+        let (pass, now) = (self.pass.key(), self.period());
+        let seeds = [now.next(), now].map(|period| (period, Seed::new(self.host().random())));
         let turn = |contents: &mut Contents| {
             contents.forget_before(Period::oldest_at(date));
-            contents.seeds.entry(next).or_insert(seed);
+            for (period, seed) in seeds {
+                // A seed that came back after a publish would date it.
+                if period != now || contents.batches_of(pass, now).next().is_none() {
+                    contents.seeds.entry((pass, period)).or_insert(seed);
+                }
+            }
         };
         let _ = self.rewrite(turn).await;
     }

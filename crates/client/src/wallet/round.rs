@@ -44,7 +44,8 @@ pub(super) struct Round<'a> {
 enum Heard {
     /// It is asked nothing more in this round.
     Nothing,
-    NotGranted,
+    /// With the slots that were drawn before the pass was stopped.
+    NotGranted(Vec<Mark>),
     Account(draw::Account),
 }
 
@@ -71,20 +72,17 @@ impl<'a> Round<'a> {
             return Ok(DrawState::NotGranted);
         }
         self.greet((0..stewards).collect()).await;
-        let refusals = self.heard.iter().filter(|it| matches!(it, Heard::NotGranted)).count();
+        let refusals = self.heard.iter().filter(|it| matches!(it, Heard::NotGranted(_))).count();
         if stewards - refusals < majority {
-            self.complete_all().await?;
+            self.complete_own().await?;
             return Ok(DrawState::NotGranted);
         }
         self.save(Vec::new(), false).await?;
         if self.has_majority() && self.issuers.period == self.wallet.period() {
             self.wallet.report(DrawState::Drawing).await;
         }
-        let (own, mut has_waited) = (self.own_slots_elsewhere().await, false);
-        self.complete_all().await?;
-        for mark in own {
-            self.take(mark.places(), Some(mark)).await?;
-        }
+        self.complete_own().await?;
+        let mut has_waited = false;
         while self.is_current() {
             let prospects = self.prospects();
             let is_wanted =
@@ -104,6 +102,16 @@ impl<'a> Round<'a> {
             }
         }
         Ok(DrawState::Drawing)
+    }
+
+    /// Completes the batches that it has, and those that a later copy of this home drew.
+    async fn complete_own(&mut self) -> io::Result<()> {
+        let own = self.own_slots_elsewhere().await;
+        self.complete_all().await?;
+        for mark in own {
+            self.take(mark.places(), Some(mark)).await?;
+        }
+        Ok(())
     }
 
     /// Has these stewards sign what the others have. No other steward hears of it.
@@ -168,7 +176,10 @@ impl<'a> Round<'a> {
         let Some(seed) = saved.state().seeds.get(&(pass, period)) else { return Vec::new() };
         let claims = saved.state().batches_of(pass, period).filter_map(|it| it.1.claim.as_ref());
         let mut tags = BTreeSet::from_iter(claims.map(|it| it.slot.tag));
-        let marks = self.accounts().flat_map(|it| &it.marks);
+        let marks = self.heard.iter().flat_map(|it| match it {
+            Heard::Nothing => &[][..],
+            Heard::NotGranted(marks) | Heard::Account(draw::Account { marks, .. }) => marks,
+        });
         let own =
             marks.filter(|it| it.tag == batch::tag(seed, &it.places()) && tags.insert(it.tag));
         own.copied().collect()
@@ -405,8 +416,11 @@ impl<'a> Round<'a> {
                 Pass::from_seed(it.permit_seed).key() == issuers[*steward].keys.permits
             };
             self.heard[*steward] = match answer.and_then(|(channel, it)| channel.read_reply(&it)) {
+                Some(Some(it)) if it.allowance == 0 && !it.marks.is_empty() => {
+                    Heard::NotGranted(it.marks)
+                }
                 Some(Some(account)) if is_listed(&account) => Heard::Account(account),
-                Some(None) => Heard::NotGranted,
+                Some(None) => Heard::NotGranted(Vec::new()),
                 _ => Heard::Nothing,
             };
         }

@@ -3,6 +3,7 @@
 //! Every slot that was won, and every stop, had a majority of the stewards of its time. So a steward
 //! is *level* once it has read enough whole ledgers, its own among them, to include one of every
 //! such majority. It takes every slot that those ledgers do not show to have had too few votes.
+//! It joins a majority who vote for one, so that the slot outlasts them whatever becomes of the pass.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -90,7 +91,7 @@ impl Mint {
         let now = self.host.unix_time().max(self.directory.signed_at());
         let next = Period::at(now).next();
         let last_drawable = if next.is_drawable_at(now) { next } else { Period::at(now) };
-        let is_new = ledger.state().counts.is_none() && ledger.state().keys.is_empty();
+        let is_new = ledger.state().is_new();
         let is_unchecked = ledger.state().counts == Some(Counts::Unchecked);
         let is_newcomer = self.directory.network().is_newcomer(&ServerId::of(&self.identity));
         let counts = match self.listed_keys().is_empty() {
@@ -100,11 +101,7 @@ impl Mint {
             }
             _ => is_unchecked.then_some(Counts::Whole),
         };
-        // A ledger from before 0.7 is taken to be level with the stewards that it last served with.
-        let is_sound = !is_new && ledger.state().counts.is_none_or(|it| it == Counts::Whole);
-        let council = if is_sound { self.first_council } else { 0 };
-        let council = ledger.state().council.is_none().then_some(Record::Council(council));
-        let records = counts.map(Record::Counts).into_iter().chain(council).collect();
+        let records = Vec::from_iter(counts.map(Record::Counts));
         let is_saved = self.save(&mut ledger, records).await;
         self.is_checked.store(is_saved.is_some(), Ordering::Release);
         is_saved.is_some()
@@ -176,12 +173,14 @@ impl Mint {
             let (own, rows) =
                 (own.slots(period, pass), ledgers.values().filter_map(|it| it.slots.rows.get(key)));
             for mark in BTreeSet::from_iter(rows.clone().flat_map(|it| &it.1)) {
-                let has = |it: &Page| {
-                    it.slots.rows.get(key).is_some_and(|it| it.1.binary_search(mark).is_ok())
+                let present = network.stewards.iter().filter_map(|it| ledgers.get(&it.id));
+                let votes = present.filter(|it| it.votes_for(key, mark)).count();
+                let standing = match votes >= network.majority() {
+                    true => Some(Standing::Voted),
+                    false => may_have_won(&|it| it.has(key, mark)).then_some(Standing::Copied),
                 };
-                if mark.is_sound() && !own.marks.contains_key(mark) && may_have_won(&has) {
-                    records.push(Record::Slot(period, pass, *mark, Standing::Copied));
-                }
+                let risen = standing.filter(|it| mark.is_sound() && Some(it) > own.marks.get(mark));
+                records.extend(risen.map(|it| Record::Slot(period, pass, *mark, it)));
             }
             let is_news = |count: &u32| {
                 *count > own.old.drawn()

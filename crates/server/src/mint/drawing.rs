@@ -73,7 +73,9 @@ impl Mint {
             None => (None, slots.sign_old(&request.blinded, allowance)),
         };
         // What was drawn stays good, whatever has become of the pass.
-        if granted.is_none() && vote.is_none() && signing.is_none() {
+        let is_greeting = request.claim.is_none() && request.blinded.is_empty();
+        let has_drawn = is_greeting && !slots.marks.is_empty();
+        if granted.is_none() && vote.is_none() && signing.is_none() && !has_drawn {
             return Some(None);
         }
         let Signing { signs, hashes: draws, old_tokens: tokens } = signing.unwrap_or_default();
@@ -85,7 +87,6 @@ impl Mint {
         }));
         self.save(&mut ledger, records).await?;
         let slots = ledger.state().slots(period, pass);
-        let is_greeting = request.claim.is_none() && request.blinded.is_empty();
         let marks = slots.marks.keys().copied().take_while(|_| is_greeting).collect();
         let (taken, permit_seed) = (slots.taken(), self.permit_seed(period));
         drop(ledger);

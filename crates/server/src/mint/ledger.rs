@@ -48,7 +48,7 @@ pub struct Ledger {
     pub(super) old_through: Option<Period>,
     /// `None` if there has never been a doubt.
     pub(super) counts: Option<Counts>,
-    /// It has every slot that was won before this many amendments. `None` in a ledger from before 0.7.
+    /// It has every slot that was won before this many amendments. `None` until it has first caught up.
     pub(super) council: Option<usize>,
 }
 
@@ -84,6 +84,10 @@ impl Ledger {
 
     fn slots_mut(&mut self, period: Period, pass: PassKey) -> &mut Slots {
         self.drawn.entry((period, pass)).or_default()
+    }
+
+    pub(super) fn is_new(&self) -> bool {
+        self.counts.is_none() && self.keys.is_empty()
     }
 
     /// The last period for which it may lack slots that its steward voted for.

@@ -58,8 +58,6 @@ pub struct Mint {
     ledger: tokio::sync::Mutex<Saved<Ledger>>,
     /// Whether the ledger has been compared with the roster since the start.
     is_checked: AtomicBool,
-    /// How many amendments the steward knew of at its start.
-    first_council: usize,
     compared: Mutex<Option<copying::Compared>>,
     /// How many amendments there were when it last caught up. It answers draws until the next.
     level: watch::Sender<Option<usize>>,
@@ -88,7 +86,6 @@ impl Mint {
             draw_key: DrawKey::of(&identity),
             ledger: tokio::sync::Mutex::new(ledger),
             is_checked: AtomicBool::new(false),
-            first_council: directory.network().amendments(),
             compared: Mutex::default(),
             level: watch::Sender::default(),
             keys: Mutex::default(),

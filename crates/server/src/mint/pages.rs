@@ -1,7 +1,7 @@
 //! What one steward tells another of its ledger.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Bound,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -10,13 +10,13 @@ use std::{
 use serde::{Deserialize, Serialize};
 use shelf_format::PassKey;
 use shelf_net::{
-    identity::Contact,
+    identity::{Contact, ServerId},
     roster::{self, Shelf},
     rpc::{Call, CallError, Router},
     token::{Period, slot::Mark},
 };
 
-use super::{Grant, Ledger, Mint, old_stops::OldStop};
+use super::{Counts, Grant, Ledger, Mint, Standing, old_stops::OldStop};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A page ends once it has so many rows and slots, which is about 700 KB.
@@ -69,10 +69,22 @@ pub(super) struct Page {
     pub council: usize,
     /// The counts from before 0.6 that do not rest on one other steward's word.
     pub vouched: BTreeMap<Key, u32>,
+    /// The slots that it has on another steward's word alone. Version 0.6 does not say.
+    pub copied: Option<BTreeSet<(Key, Mark)>>,
     /// Its newest snapshot of the grants.
     pub grants: Option<roster::Mark>,
     /// Those that are not in force, on the first page.
     pub old_stops: Vec<(PassKey, OldStop)>,
+}
+
+impl Page {
+    pub fn has(&self, key: &Key, mark: &Mark) -> bool {
+        self.slots.rows.get(key).is_some_and(|it| it.1.binary_search(mark).is_ok())
+    }
+
+    pub fn votes_for(&self, key: &Key, mark: &Mark) -> bool {
+        self.has(key, mark) && self.copied.as_ref().is_some_and(|it| !it.contains(&(*key, *mark)))
+    }
 }
 
 impl Mint {
@@ -93,16 +105,24 @@ impl Mint {
 
     pub(super) fn page(&self, ledger: &Ledger, after: Option<Key>, mut room: usize) -> Page {
         let onward = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let mut vouched = BTreeMap::new();
+        let (mut vouched, mut copied) = (BTreeMap::new(), BTreeSet::new());
         let rows = ledger.drawn.range(onward).map_while(|(key, slots)| {
-            room = room.checked_sub(1)?.saturating_sub(slots.marks.len());
+            let copies = slots.marks.iter().filter(|it| *it.1 == Standing::Copied);
+            // A copy is listed again, with its key.
+            let items = slots.marks.len() + 2 * copies.clone().count();
+            room = room.checked_sub(1)?.saturating_sub(items);
+            copied.extend(copies.map(|it| (*key, *it.0)));
             let count = slots.old.counted.max(slots.old.agreed);
             vouched.extend((count > 0).then_some((*key, count)));
             Some((*key, (slots.old.drawn(), slots.marks.keys().copied().collect())))
         });
         let is_suspended = ledger.lost_through() >= Some(self.oldest_period());
+        // A former steward never compares its ledger with the roster, which only these need.
+        let needs_check = ledger.is_new() || ledger.counts == Some(Counts::Unchecked);
+        let has_seat = self.directory.network().steward(&ServerId::of(&self.identity)).is_some();
+        let is_checked = self.is_checked.load(Ordering::Acquire) || !(has_seat || needs_check);
         let slots = SlotsPage {
-            is_whole: self.is_checked.load(Ordering::Acquire) && !is_suspended,
+            is_whole: is_checked && !is_suspended,
             is_suspended,
             old_through: Some(self.old_through(ledger)),
             rows: rows.collect(),
@@ -114,6 +134,7 @@ impl Mint {
             amendments: self.directory.network().amendments(),
             council: ledger.council.unwrap_or(0),
             vouched,
+            copied: Some(copied),
             grants: self.newest_grants(),
             old_stops: old_stops.map(|(pass, stop)| (*pass, stop.clone())).collect(),
         }
@@ -133,6 +154,10 @@ impl Mint {
             }
             all.slots.rows.extend(page.slots.rows);
             all.vouched.extend(page.vouched);
+            all.copied = all.copied.zip(page.copied).map(|(mut all, more)| {
+                all.extend(more);
+                all
+            });
         }
         None
     }

@@ -141,6 +141,10 @@ fn two_stewards_sign_no_first_snapshot_until_the_servers_are_upgraded() {
     let status = || -> serde_json::Value {
         serde_json::from_slice(&steward(0, "status --json").output().stdout).unwrap_or_default()
     };
+    // With no saved lists they would count as restored, and wait for that reason.
+    for saved in (0..2).map(|it| net.dir().join(format!("stewards/{it}/roster.toml"))) {
+        fs::copy(net.dir().join("network.toml"), saved).unwrap();
+    }
     net.fault("restart --stewards", 0..2);
     eventually("they hear each other", || status()["stewards_heard"] == 1);
     std::thread::sleep(std::time::Duration::from_secs(3));

@@ -33,6 +33,29 @@ async fn drawn_on_0_5(cluster: &Cluster, pass: &Pass) -> Vec<u8> {
     wallet
 }
 
+/// B1062. Cy misses the draw, and Ann is replaced while Bo is down.
+#[test]
+fn a_replacement_gives_out_no_allowance_again() {
+    World::run(12, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        let (pass, di) = (new_pass(&cluster, 4).await, candidate(&cluster).await);
+        cy.machine.kill();
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4);
+        cy.restart();
+        sleep(MINUTE).await;
+        bo.machine.kill();
+        let next = Vec::from([bo, cy, &di].map(|it| it.machine.contact()));
+        for steward in [ann, cy] {
+            steward.steward().order(Order::Stewards(next.clone())).await.unwrap();
+        }
+        sleep(MINUTE).await;
+        join_all([cy, &di].map(|it| grant(it, &pass, Grant::Tokens(6)))).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 2);
+    });
+}
+
 /// B1063.
 #[test]
 fn tokens_from_0_5_outlive_a_stop_and_a_change_although_a_steward_missed_their_draw() {
@@ -214,6 +237,106 @@ fn a_backup_gets_back_what_its_home_drew_before_a_change_of_stewards() {
             home.machine.jump_clock(MONTH_SECONDS);
             sleep(3 * MINUTE).await;
             assert_eq!((home.unspent(), home.warnings()), (4, String::new()));
+            home.stop();
+        }
+    });
+}
+
+/// B1561 and B1564. Cy misses the draw, and Ann forgets it once Cy is back.
+#[test]
+fn a_backup_gets_back_what_its_home_drew_before_its_pass_was_lowered_or_stopped() {
+    crate::in_parallel([Grant::Tokens(3), Grant::Stopped], |&less| {
+        World::run(8, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let (pass, stewards) = (new_pass(&cluster, 4).await, &cluster.stewards);
+            let backup = Home::new(&cluster, &pass).await.stop();
+            cluster.servers.iter().for_each(|it| it.machine.jump_clock(MONTH_SECONDS));
+            stewards.iter().for_each(|it| it.machine.jump_clock(MONTH_SECONDS));
+            let restored = async || {
+                let home = Home::launch(&cluster, &pass, Lane::Desk, backup.clone());
+                home.machine.jump_clock(MONTH_SECONDS);
+                sleep(3 * MINUTE).await;
+                assert_eq!(home.unspent(), 4, "{less:?}");
+                home
+            };
+            sleep(MINUTE).await;
+            stewards[2].machine.kill();
+            restored().await.stop();
+            stewards[2].restart();
+            sleep(MINUTE).await;
+            set_grant(&cluster, &pass, less).await;
+            stewards[0].restore(&cluster.network);
+            sleep(MINUTE).await;
+            restored().await.file(&cluster, 4).await.unwrap();
+        });
+    });
+}
+
+/// B1562.
+#[test]
+fn a_former_steward_that_is_started_again_lets_the_others_catch_up() {
+    World::run(9, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (pass, di) = (new_pass(&cluster, 4).await, candidate(&cluster).await);
+        let [ann, bo, cy] = &cluster.stewards[..] else { unreachable!() };
+        bo.machine.kill();
+        let next = Vec::from([bo, cy, &di].map(|it| it.machine.contact()));
+        for steward in [ann, cy] {
+            steward.steward().order(Order::Stewards(next.clone())).await.unwrap();
+        }
+        while cy.directory().network().amendments() == 0 {
+            sleep(SECOND / 1000).await;
+        }
+        ann.machine.kill();
+        sleep(MINUTE).await;
+        ann.restart();
+        sleep(MINUTE).await;
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4);
+    });
+}
+
+/// B1860. Version 0.6 replaced Ann while Cy knew nothing of the draw, and Bo is down at the upgrade.
+#[test]
+fn ledgers_from_0_6_are_not_taken_to_know_what_former_stewards_issued() {
+    World::run(10, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (pass, old) = (new_pass(&cluster, 4).await, &cluster.stewards);
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 4);
+        let (bo, cy, di) = (&old[1], &old[2], &candidate(&cluster).await);
+        change([bo, cy, di]).await;
+        sleep(MINUTE).await;
+        old.iter().chain([di]).for_each(|it| it.machine.kill());
+        for steward in [cy, di] {
+            // No `Slot`, and no `Council`.
+            let ledger = without_records(&steward.ledger.lock(), 11..12);
+            *steward.ledger.lock() = without_records(&ledger, 14..);
+            steward.restart();
+        }
+        let home = Home::launch(&cluster, &pass, Lane::Desk, Vec::new());
+        sleep(3 * MINUTE).await;
+        assert_eq!(home.unspent(), 0);
+        home.stop();
+        bo.restart();
+        sleep(MINUTE).await;
+        join_all([bo, cy].map(|it| grant(it, &pass, Grant::Tokens(6)))).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(drawn_by_a_new_home(&cluster, &pass).await, 2);
+    });
+}
+
+/// B1861.
+#[test]
+fn a_backup_from_a_homes_first_period_gets_back_what_a_raise_drew() {
+    World::run(11, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let pass = new_pass(&cluster, 4).await;
+        let backup = Home::new(&cluster, &pass).await.stop();
+        set_grant(&cluster, &pass, Grant::Tokens(9)).await;
+        for _ in 0..2 {
+            let home = Home::launch(&cluster, &pass, Lane::Desk, backup.clone());
+            home.wallet().refresh();
+            sleep(2 * MINUTE).await;
+            assert_eq!(home.unspent(), 9);
             home.stop();
         }
     });

@@ -276,7 +276,7 @@ fn backups_tokens_after_an_added_steward(is_old: bool) -> u32 {
 }
 
 /// Leaves out the kinds of record that an earlier version did not write.
-pub(super) fn without_records(file: &[u8], kinds: std::ops::RangeFrom<u8>) -> Vec<u8> {
+pub(super) fn without_records(file: &[u8], kinds: impl std::ops::RangeBounds<u8>) -> Vec<u8> {
     let old = records(file).filter(|it| !kinds.contains(&it[4]));
     [&file[..1]].into_iter().chain(old).flatten().copied().collect()
 }
@@ -469,7 +469,8 @@ fn a_backup_from_the_period_before_gets_what_is_left_and_a_seized_home_shows_no_
         let home = open().await;
         home.file(&cluster, 3).await.unwrap();
         let seized = home.stop();
-        let seeds = seed_records(&backup);
+        // The first is for the period before, of which nothing was spent.
+        let seeds = BTreeSet::from_iter(seed_records(&backup).into_iter().skip(1));
         assert!(seeds.len() == 1 && seed_records(&seized).is_disjoint(&seeds));
         let restored = open().await;
         assert!(restored.file(&cluster, 18).await.is_err());
