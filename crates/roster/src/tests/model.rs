@@ -1,8 +1,8 @@
 //! Every order in which a few stewards and one node can act, on the real books and signatures.
 //!
-//! S1, S4: every row has had a majority's votes, whatever a liar signs.
-//! S2, S3: no row of the node's goes back, through restores and changes of stewards.
-//! S5: from every state, stewards who can talk reach one snapshot, and the node takes it.
+//! N1, N4: every row has had a majority's votes, whatever a liar signs.
+//! N2, N3: no row of the node's goes back, through restores and changes of stewards.
+//! N5: from every state, stewards who can talk reach one snapshot, and the node takes it.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
@@ -248,7 +248,7 @@ impl Checker {
                 .iter()
                 .any(|it| it.rows().any(|it| it == row));
             let voters = orders.count() + usize::from(self.scenario.liar.is_some());
-            assert!(!is_held || voters >= 2, "S1, S4: a minority has decided {row:?}");
+            assert!(!is_held || voters >= 2, "N1, N4: a minority has decided {row:?}");
         }
     }
 
@@ -257,7 +257,7 @@ impl Checker {
         if let Some(end) = self.ends.get(&start) {
             return *end;
         }
-        assert!(rounds < 20, "S5: it never ends");
+        assert!(rounds < 20, "N5: it never ends");
         let (honest, mut names) = (self.honest(), start);
         // One signs only once a majority back the change, so the others sign too.
         let is_amending = names.iter().any(|it| self.parties[*it as usize].amended.is_some());
@@ -279,9 +279,9 @@ impl Checker {
         let node = &self.parties[names[NODE] as usize].known;
         let serving = honest.iter().filter(|it| node.network().steward_in(**it).is_some());
         let mut books = serving.map(|it| &self.parties[names[*it] as usize].book);
-        assert!(books.all(|it| it.table() == node.table()), "S5: the stewards and the node differ");
+        assert!(books.all(|it| it.table() == node.table()), "N5: the stewards and the node differ");
         let councils = [node.snapshot().unwrap().seal().mark.council, node.network().amendments()];
-        assert_eq!(councils, [usize::from(is_amending); 2], "S5: the new stewards sign nothing");
+        assert_eq!(councils, [usize::from(is_amending); 2], "N5: the new stewards sign nothing");
         names[NODE]
     }
 }
@@ -296,7 +296,7 @@ fn explore(scenario: Scenario) -> (usize, usize, [usize; 4]) {
     let (mut rivals, mut in_force) = (0, [0; 4]);
     while let Some((names, done)) = queue.pop_front() {
         let end = checker.end(names, 0);
-        assert!(checker.table(end).includes(checker.table(names[NODE])), "S2, S3: a row was lost");
+        assert!(checker.table(end).includes(checker.table(names[NODE])), "N2, N3: a row was lost");
         let node = &checker.parties[names[NODE] as usize].known;
         rivals += usize::from(node.rival().is_some());
         (0..4).for_each(|row| {
@@ -308,7 +308,7 @@ fn explore(scenario: Scenario) -> (usize, usize, [usize; 4]) {
             if seen.insert(next) {
                 checker.check_votes(next, who);
                 let is_kept = checker.table(next.0[NODE]).includes(checker.table(names[NODE]));
-                assert!(is_kept, "S2, S3: a row went back at {step:?}");
+                assert!(is_kept, "N2, N3: a row went back at {step:?}");
                 queue.push_back(next);
             }
         }

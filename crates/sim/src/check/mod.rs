@@ -60,13 +60,13 @@ pub enum Promise {
     /// No outage, restore or change of stewards spoils a token.
     T4,
     /// No row is in force that nobody voted for.
-    S1,
+    N1,
     /// No node's row goes back.
-    S2,
+    N2,
     /// Every decision reaches every node, and outlasts restores and changes of stewards.
-    S3,
+    N3,
     /// A minority of the stewards changes no row.
-    S4,
+    N4,
     /// Not promised, but expected: clients start and publishes succeed under the faults of P3.
     Service,
 }

@@ -1,4 +1,4 @@
-//! S1 to S4: what each node's roster says, against what the stewards were told to vote for.
+//! N1 to N4: what each node's roster says, against what the stewards were told to vote for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -107,10 +107,10 @@ impl Watch {
             let is_erased = value == Value::Nothing && !matches!(subject, Subject::Server(_));
             if shown.contains(&value) || is_erased {
                 verdict =
-                    Err((Promise::S2, format!("{row:?} came back on {node:?} after {shown:?}")));
+                    Err((Promise::N2, format!("{row:?} came back on {node:?} after {shown:?}")));
             } else if !self.backed.contains(&row) {
                 let votes = self.votes.get(&row).map_or(0, BTreeSet::len);
-                let promise = if votes == 0 { Promise::S1 } else { Promise::S4 };
+                let promise = if votes == 0 { Promise::N1 } else { Promise::N4 };
                 verdict = Err((promise, format!("{row:?} is in force with {votes} votes")));
             }
             shown.push(value);
@@ -118,7 +118,7 @@ impl Watch {
         verdict
     }
 
-    /// S3, for a node that has had time to catch up.
+    /// N3, for a node that has had time to catch up.
     pub fn check_settled(&self, roster: &Roster) -> super::Verdict {
         match self.due.iter().find(|(subject, due)| !due.contains(&subject.value_in(roster))) {
             Some((it, due)) => Err(format!("{it:?} is {:?}, not {due:?}", it.value_in(roster))),

@@ -126,9 +126,9 @@ impl Bug {
             (Self::SignsTwice, Story::Succession, &[T1]),
             (Self::ForgetsTokens, Story::Succession, &[T3]),
             (Self::SpoilsTokens, Story::Succession, &[T4]),
-            (Self::DecidesUnasked, Story::Succession, &[S1]),
-            (Self::UndoesDecisions, Story::Succession, &[S2, S3]),
-            (Self::FollowsAnyVote, Story::Succession, &[S4]),
+            (Self::DecidesUnasked, Story::Succession, &[N1]),
+            (Self::UndoesDecisions, Story::Succession, &[N2, N3]),
+            (Self::FollowsAnyVote, Story::Succession, &[N4]),
         ]
     };
 

@@ -83,13 +83,13 @@ impl Play<'_> {
         }
     }
 
-    /// S3: every node has every decision.
+    /// N3: every node has every decision.
     pub(super) async fn judge_rows(&self) {
         let is_settled = |(_, directory): (_, Directory)| {
             self.council.rows.borrow().check_settled(&directory.current())
         };
         let verdict = within(DEADLINE, || self.nodes().into_iter().try_for_each(is_settled)).await;
-        self.stage.judge(Promise::S3, verdict);
+        self.stage.judge(Promise::N3, verdict);
     }
 
     pub(super) async fn admit(&self, member: Member) {

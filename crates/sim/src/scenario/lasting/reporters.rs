@@ -162,7 +162,7 @@ impl Play<'_> {
         if let Some(pass) = self.reporters.stopped.take().filter(|_| !self.has_lost_grants()) {
             self.try_to_grant(&pass, ALLOWANCE).await;
             if drawn(&self.start_home(Lane::Desk, Some(&pass), Some(&Arc::default()))).await > 0 {
-                self.fail(Promise::S3, "a stopped pass drew tokens".to_owned());
+                self.fail(Promise::N3, "a stopped pass drew tokens".to_owned());
             }
         }
         if self.has_lost_grants() {

@@ -50,7 +50,7 @@ fn servers_that_speak_another_version_are_neither_dropped_nor_revoked() {
     }
 }
 
-/// S2, for a steward that signs the decision and for one that only hears of it.
+/// N2, for a steward that signs the decision and for one that only hears of it.
 #[test]
 fn a_steward_that_is_killed_as_it_shows_a_decision_starts_with_it() {
     for watched in [1, 2] {
@@ -71,7 +71,7 @@ fn a_steward_that_is_killed_as_it_shows_a_decision_starts_with_it() {
     }
 }
 
-/// S2, for the others. Each write takes half a second.
+/// N2, for the others. Each write takes half a second.
 #[test]
 fn servers_and_clients_save_a_decision_before_they_use_it() {
     World::run(4, async |world| {
