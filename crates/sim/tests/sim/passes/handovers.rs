@@ -138,6 +138,8 @@ impl Run {
         } else if self.case.withdraws {
             // It answers the others but cannot ask them, so only they pledge themselves.
             old[0].machine.cut_dials();
+            // Or these might finish the change before they hear of the withdrawal.
+            old[last + 1..].iter().for_each(|it| it.machine.isolate());
         }
         order(&old[last..=last], Order::Stewards(next.clone())).await;
         if self.case.withdraws {
@@ -164,7 +166,8 @@ impl Run {
         let first = &self.cluster.stewards[0];
         first.steward().order(Order::Stewards(self.in_office())).await.unwrap();
         first.machine.heal();
-        sleep(3 * SECOND).await;
+        sleep(10 * SECOND).await;
+        self.cluster.stewards.iter().for_each(|it| it.machine.heal());
     }
 
     /// Those in office put a new steward in place of the lost, and decide something.

@@ -559,7 +559,10 @@ fn among_three_operators_a_holder_that_cannot_write_stops_no_token() {
 
 /// Spends a token, and stops all who keep it. They are a tenth, but a chosen one: a random tenth
 /// has all 24 less than once in 10^24.
-async fn without_its_keepers<'a>(cluster: &'a Cluster, spender: &Spender) -> Vec<&'a SimServer> {
+async fn without_its_keepers<'a>(
+    cluster: &'a Cluster,
+    spender: &Spender<'_>,
+) -> Vec<&'a SimServer> {
     assert_eq!(spender.offer(1, Ok(())).await, 12);
     sleep(2 * SECOND).await;
     let mut keepers = holders(cluster);
