@@ -331,6 +331,26 @@ fn two_decide_after_a_pledge(kept: usize) -> bool {
 }
 
 #[test]
+#[should_panic(expected = "B1863:")]
+fn known_bug_b1863_a_change_does_not_win_after_one_of_its_two_backers_has_withdrawn() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        let (old, newcomer) = (&cluster.stewards, candidate(&cluster).await);
+        let present = old[0].directory().network().stewards.clone();
+        let next = Order::Stewards(cards(old.iter().chain([&newcomer])));
+        order(&old[..1], next.clone()).await;
+        sleep(3 * SECOND).await;
+        old[0].machine.cut_dials();
+        order(&old[1..2], next).await;
+        until_pledged(&old[1]).await;
+        old[0].machine.isolate();
+        old[0].steward().order(Order::Stewards(present)).await.unwrap();
+        sleep(HALF_MINUTE).await;
+        assert_eq!(old[1].directory().network().amendments(), 0, "B1863: the others finished it");
+    });
+}
+
+#[test]
 fn a_planted_bug_breaks_each_rule() {
     use Rule::*;
     let rules = [OneChain, AllowanceIsDrawnOnce, TokensStayGood, StopHolds, MajorityDecides];
