@@ -58,7 +58,7 @@ Each run loses 3 holders of 30 servers, with disks and ports in the target's pro
 | Before the loss | | | 5 s, 11 s, 0 |
 | Reads keep only a tenth of the port | 29 minutes | 41 minutes | 10 s, 186 s, 2 of 304 |
 | Reads keep their peak, and promises follow the rate | Far too slow, and stopped | 41 minutes | 11 s, 25 s, 0 of 471 |
-| **As built:** reads keep their mean | 27 minutes | | |
+| **As built:** reads keep their mean | 27 minutes | **39 minutes: a miss** | 11 s, 26 s, 0 of 410 |
 
 The real runs shared 19 cores with a load of 130 to 270, so they overstate by an unknown amount. In them steady lanes take a quarter of each port, and reads nearly another.
 
