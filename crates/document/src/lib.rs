@@ -11,6 +11,7 @@ mod flow;
 mod kind;
 mod level;
 mod mail;
+mod margins;
 mod markup;
 mod office;
 mod pages;

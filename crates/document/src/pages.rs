@@ -1,13 +1,14 @@
 //! Mends the words and phrases that typesetting has split.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
-use shelf_format::passages::{BREAK, BREAK_LINE};
+use shelf_format::passages::{BREAK, BREAK_LINE, GUESSED};
 
-use crate::wrapping::{runs_on, unwrapped};
+use crate::{
+    margins::{MARGIN_LINES, Margins},
+    wrapping::{runs_on, unwrapped},
+};
 
-/// How many lines a page's header or footer may have.
-const MARGIN_LINES: usize = 3;
 /// How many halves of words may wait at once, and how many ends each is tried with on a page.
 const TRIES_MAX: usize = 8;
 /// What a passage has on either side of a split, for the sake of phrases.
@@ -45,7 +46,7 @@ impl Pages {
             if at < MARGIN_LINES || !leads_into(before, line) {
                 for half in &mut self.halves {
                     if half.tries < TRIES_MAX && may_end(&half.line, line) {
-                        text.extend([BREAK_LINE, &half.line, *line]);
+                        text += &format!("{BREAK_LINE}{GUESSED}{}{line}", half.line);
                         half.tries += 1;
                     }
                 }
@@ -72,33 +73,19 @@ impl Pages {
 
     /// For each page's end, the passages that go on to the next, with their margins and without.
     pub fn finish(self) -> Vec<String> {
-        let wording = |line: &str| String::from_iter(line.matches(char::is_alphabetic));
-        let mut pages = HashMap::<_, (usize, usize)>::new();
-        for (page, ends) in self.ends.iter().enumerate() {
-            for line in ends.iter().flatten() {
-                pages.entry(wording(line)).or_insert((page, page)).1 = page;
-            }
-        }
-        let is_margin = |line: &str, page: usize| {
-            let (number, mut words) = ((page + 1).to_string(), line.split_whitespace());
-            let ((first, last), wording) = (pages[&wording(line)], wording(line));
-            first != last
-                || wording.trim_matches(['i', 'v', 'x']).is_empty()
-                || [words.next(), words.next_back()].contains(&Some(&number))
-        };
-        let mut texts = Vec::new();
+        let (margins, mut texts) = (Margins::of(&self.ends), Vec::new());
         for (page, [[_, last], [first, _]]) in self.ends.array_windows().enumerate() {
-            let footer = last.iter().rev().take(MARGIN_LINES).take_while(|it| is_margin(it, page));
-            let header = first.iter().take(MARGIN_LINES).take_while(|it| is_margin(it, page + 1));
+            let guess = (margins.footer(page, last), margins.header(page + 1, first));
             let mut passages = Vec::new();
-            for (footer, header) in [(0, 0), (footer.count(), header.count())] {
+            for (footer, header) in [(0, 0), guess] {
                 let mut lines = Vec::from_iter(last[..last.len() - footer].iter().map(|it| &**it));
                 let is_in_word = |it: &&str| hyphenated(it).is_some() || it.ends_with(runs_on);
                 lines.extend(
                     (footer + header > 0 && !lines.last().is_some_and(is_in_word)).then_some("…"),
                 );
                 lines.extend(first[header..].iter().map(|it| &**it));
-                passages.extend([true, false].map(|all| mended(&lines, |_| all)));
+                let mark = String::from_iter((footer + header > 0).then_some(GUESSED));
+                passages.extend([true, false].map(|all| mark.clone() + &mended(&lines, |_| all)));
             }
             passages.dedup();
             texts.push(passages.iter().flat_map(|it| [it, BREAK_LINE]).collect());

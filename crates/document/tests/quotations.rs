@@ -93,6 +93,20 @@ fn b1722_a_phrase_is_found_over_margins_and_over_nothing_else() {
 }
 
 #[test]
+fn b1943_a_guess_at_which_line_follows_says_so() {
+    let pdf = typeset(&["The payment was un-", "related, and it was\nlawful."]);
+    assert!(quoted("a.pdf", &pdf, "unlawful").unwrap().starts_with("[lines joined by a guess: "));
+}
+
+#[test]
+fn b1944_an_amount_or_a_frequent_answer_is_no_margin() {
+    let pdf = typeset(&["Report\nA total of\n1", "Report\n4,500,000.\nNobody objected.\n2"]);
+    assert!(quoted("a.pdf", &pdf, "total of 4,500,000").is_some());
+    let pdf = typeset(&["There?\nNo.\nThe money?\nNo.", "Yes.\nAnd then?\nNo.", "Sure?"]);
+    assert_eq!(quoted("a.pdf", &pdf, "money Yes"), None);
+}
+
+#[test]
 fn b1724_a_snippet_marks_what_is_struck_or_deleted() {
     let long = format!("<p><del>{} pay Orlov</del> Berg", "a ".repeat(9000));
     for (html, phrase, end) in [

@@ -6,7 +6,9 @@ pub const BREAK: char = '\u{fdd0}';
 /// The same, on a line of its own.
 pub const BREAK_LINE: &str = "\n\u{fdd0}\n";
 
-// These end no word either. Each of the first three lasts until `END` or `BREAK`.
+// These end no word either. Each of the first four lasts until `END` or `BREAK`.
+/// Lines that may or may not follow each other.
+pub const GUESSED: char = '\u{e01ea}';
 pub const DELETED: char = '\u{e01eb}';
 pub const HIDDEN: char = '\u{e01ec}';
 pub const STRUCK: char = '\u{e01ed}';
@@ -17,6 +19,7 @@ pub const OMITTED: char = '\u{e01ef}';
 /// How the remark that `mark` starts is shown. A bracket ends it.
 pub fn remark(mark: char) -> Option<&'static str> {
     match mark {
+        GUESSED => Some("[lines joined by a guess: "),
         DELETED => Some("[deleted: "),
         HIDDEN => Some("[hidden: "),
         STRUCK => Some("[struck out: "),

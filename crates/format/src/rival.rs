@@ -100,7 +100,16 @@ fn is_stump(letters: &str, start: &str, whole: &str) -> bool {
     letters.split(start).skip(1).any(|body| {
         body.get(..STUMP_CHARS_MIN).is_some_and(|it| it.starts_with('q') && it.chars().all(is_data))
             && !body.starts_with(&own[..SHARED_CHARS])
+            && !is_shortened(body, own)
             && !(0..STUMP_CHARS_MIN).any(|at| goes_on_as_whole(&body[at..]))
+    })
+}
+
+/// Whether `body` starts with a few of the first letters of `own`, and then a few of its last.
+fn is_shortened(body: &str, own: &str) -> bool {
+    (1..SHARED_CHARS).any(|first| {
+        let mut ends = (SHARED_CHARS - first..SHARED_CHARS).map(|last| &own[own.len() - last..]);
+        body.strip_prefix(&own[..first]).is_some_and(|rest| ends.any(|it| rest.starts_with(it)))
     })
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     borrow::Cow,
-    io::{BufRead, Read},
+    io::{self, BufRead, Read},
     sync::LazyLock,
 };
 
@@ -18,9 +18,9 @@ const NAME_BYTES_MAX: u64 = 64 << 10;
 pub fn is_archive_name(name: &str) -> bool {
     static ENDING: LazyLock<Regex> = LazyLock::new(|| {
         pattern(concat!(
-            r"(?i)\.(?:(?:zipx?|7z|rar)(?:\.[0-9]+)?|t(?:ar|gz|bz2?|xz|lz|zst)",
-            r"|(?:tar|zip|7z|rar|mbox|eml)\.(?:gz|bz2?|xz|zstd?|lz(?:4|ma|o)?|z)",
-            r"|cab|cpio|iso|dmg|wim|lzh|arj|emlx|msg|pst|ost|olm)$",
+            r"(?i)\.(?:(?:zipx?|7z|rar|tar)(?:[ .][^/]*)?|t(?:gz|bz2?|xz|lz|zst)",
+            r"|(?:mbox|eml)\.(?:gz|bz2?|xz|zstd?|lz(?:4|ma|o)?|z)",
+            r"|kmz|jar|cab|cpio|iso|dmg|wim|lzh|arj|emlx|msg|pst|ost|olm)$",
         ))
     });
     ENDING.is_match(name.as_bytes())
@@ -35,13 +35,17 @@ pub fn for_each_name(name: &str, stream: &mut dyn Read, take: &mut dyn FnMut(&st
         *has_all.get_or_insert(true) &= !is_archive_name(&name) && matches!(name, Cow::Borrowed(_));
         take(&name);
     };
-    match window.peek(5) {
+    let (is_packed, has_ended) = match window.peek(5) {
         [b'7', b'z', 0xbc, 0xaf, ..] | [b'R', b'a', b'r', b'!', 0x1a, ..] => return false,
-        [b'P', b'K', 3, 4, ..] => in_zip(&mut window, take),
-        [0x1f, 0x8b, ..] => in_tar(MultiGzDecoder::new(window), take),
-        _ => in_tar(window, take),
-    }
-    has_all.unwrap_or(!is_archive_name(name))
+        // A program may end with a zip, which it unpacks.
+        [b'P', b'K', 3, 4, ..] | [b'M', b'Z', ..] => {
+            in_zip(&mut window, take);
+            (false, true)
+        }
+        [0x1f, 0x8b, ..] => (true, in_tar(MultiGzDecoder::new(window), take).is_ok()),
+        _ => (false, in_tar(window, take).is_ok()),
+    };
+    has_all.map_or(!is_packed && !is_archive_name(name), |it| it && has_ended)
 }
 
 fn in_zip(window: &mut Window, take: &mut dyn FnMut(&[u8])) {
@@ -57,17 +61,19 @@ fn in_zip(window: &mut Window, take: &mut dyn FnMut(&[u8])) {
     }
 }
 
-fn in_tar(stream: impl Read, take: &mut dyn FnMut(&[u8])) {
+fn in_tar(stream: impl Read, take: &mut dyn FnMut(&[u8])) -> io::Result<()> {
     let mut archive = tar::Archive::new(stream);
+    archive.set_ignore_zeros(true);
     // Raw entries keep the library from loading a long name, of any size, into memory.
-    let members = archive.entries().into_iter().flat_map(|it| it.raw(true));
-    for member in members.map_while(Result::ok) {
+    for member in archive.entries()?.raw(true) {
+        let member = member?;
         let (kind, mut text) = (member.header().entry_type(), Vec::new());
         if !kind.is_gnu_longname() && !kind.is_pax_local_extensions() {
             take(&member.header().path_bytes());
-        } else if member.take(NAME_BYTES_MAX).read_to_end(&mut text).is_err() {
-            return;
-        } else if kind.is_gnu_longname() {
+            continue;
+        }
+        member.take(NAME_BYTES_MAX).read_to_end(&mut text)?;
+        if kind.is_gnu_longname() {
             take(text.strip_suffix(&[0]).unwrap_or(&text));
         } else {
             let paths =
@@ -75,4 +81,5 @@ fn in_tar(stream: impl Read, take: &mut dyn FnMut(&[u8])) {
             paths.for_each(|it| take(it.value_bytes()));
         }
     }
+    Ok(())
 }

@@ -14,7 +14,7 @@ mod unpacker;
 
 pub use directory::{Child, Directory, Found, Unchecked};
 pub use member::{Member, ensure_fair_growth, ensure_no_bomb};
-pub use names::other_spellings;
+pub use names::may_be_guessed;
 pub use rawzip::ReaderAt;
 pub use unpacker::Unpacker;
 

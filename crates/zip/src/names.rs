@@ -62,20 +62,7 @@ fn decoded<'a>(record: &'a ZipFileHeaderRecord) -> Cow<'a, str> {
     }
 }
 
-/// What a listed `path` may say instead, since a zip does not name its code page.
-pub fn other_spellings(path: &str) -> impl Iterator<Item = String> {
-    use encoding_rs::{BIG5, EUC_KR, GBK, SHIFT_JIS};
-    use yore::{CodePage, code_pages::*};
-    const PAGES: [&dyn CodePage; 18] = [
-        &CP737, &CP850, &CP852, &CP855, &CP857, &CP860, &CP862, &CP865, &CP866, &CP874, &CP1250,
-        &CP1251, &CP1252, &CP1253, &CP1254, &CP1255, &CP1256, &CP1257,
-    ];
-    let spell = move |decode: &dyn Fn(&[u8]) -> String| {
-        let name = |it| CP437.encode(it).map_or_else(|_| it.to_owned(), |bytes| decode(&bytes));
-        Vec::from_iter(path.split('/').map(name)).join("/")
-    };
-    let narrow = PAGES.into_iter().map(move |page| spell(&|it| page.decode_lossy(it).into()));
-    let wide = [BIG5, EUC_KR, GBK, SHIFT_JIS].into_iter();
-    let wide = wide.map(move |page| spell(&|it| page.decode_without_bom_handling(it).0.into()));
-    (!path.is_ascii()).then_some(narrow.chain(wide)).into_iter().flatten()
+/// Whether a listed `path` may have other letters in truth, since a zip does not name its code page.
+pub fn may_be_guessed(path: &str) -> bool {
+    path.split('/').any(|it| !it.is_ascii() && yore::code_pages::CP437.encode(it).is_ok())
 }

@@ -102,10 +102,11 @@ pub fn read(bytes: &[u8], depth: usize, sink: &mut dyn Sink) -> Result<Coverage>
 
 /// Tells a workbook's text, in pieces.
 pub fn search(bytes: &[u8], depth: usize, tell: &mut dyn FnMut(&str)) -> Result<Coverage> {
-    let mut lines = Lines { tell, text: String::new(), place: None, others: Vec::new() };
+    let mut lines =
+        Lines { tell, text: String::new(), place: None, others: Vec::new(), later: String::new() };
     let coverage = read(bytes, depth, &mut lines);
     lines.end_row();
-    (lines.tell)(&lines.text);
+    lines.tell_all();
     coverage
 }
 
@@ -116,16 +117,24 @@ struct Lines<'a> {
     /// The last cell's row, and where that starts in the text.
     place: Option<(usize, usize)>,
     others: Vec<String>,
+    /// Earlier rows' other spellings, which would cut a phrase from one row to the next.
+    later: String,
 }
 
 impl Lines<'_> {
     fn end_row(&mut self) {
         self.text.extend(self.place.take().map(|_| '\n'));
-        // A snippet must not pass another spelling off as the next row.
-        self.text.extend(self.others.first().map(|_| BREAK_LINE));
-        self.text.extend(self.others.drain(..).map(|line| line + BREAK_LINE));
+        self.later.extend(self.others.drain(..).map(|line| line + BREAK_LINE));
         if self.text.len() > TEXT_BYTES {
-            (self.tell)(&std::mem::take(&mut self.text));
+            self.tell_all();
+        }
+    }
+
+    fn tell_all(&mut self) {
+        (self.tell)(&std::mem::take(&mut self.text));
+        if !self.later.is_empty() {
+            (self.tell)(BREAK_LINE);
+            (self.tell)(&std::mem::take(&mut self.later));
         }
     }
 }

@@ -334,6 +334,15 @@ fn what_else_a_mail_holds_is_no_other_key() {
 }
 
 #[test]
+fn b1946_a_keys_own_short_form_is_no_other_key() {
+    let (key, text) = key(1);
+    for (first, last) in [(8, 4), (9, 3), (10, 4)] {
+        let mail = format!("{}...{}\n\nHere: {text}", &text[..first], &text[text.len() - last..]);
+        assert_eq!(FileKey::find(&mail).as_ref(), Ok(&key), "{mail}");
+    }
+}
+
+#[test]
 fn a_key_without_its_middle_is_no_label() {
     let (_, text) = key(1);
     for prefix in ["shelf1", "Shelf1"] {

@@ -170,7 +170,7 @@ fn b1730_a_pattern_fits_a_member_whose_name_is_in_a_code_page() {
     let net = Net::shared();
     let client = net.newcomer("home");
     for (name, stored) in
-        [("Иван", b"\x88\xa2\xa0\xad"), ("Børg", b"B\x9brg"), ("山田", b"\x8eR\x93c")]
+        [("Иван", b"\x88\xa2\xa0\xad"), ("Børg", b"B\x9brg"), ("山表", b"\x8eR\x95\x5c")]
     {
         let mut zip = zipped(&[("XXXX.txt", b"a source")]);
         while let Some(at) = zip.windows(4).position(|it| it == b"XXXX") {
@@ -179,7 +179,7 @@ fn b1730_a_pattern_fits_a_member_whose_name_is_in_a_code_page() {
         client.write("leak/a.zip", zip);
         let publish = |name| client.run(&format!("publish --dry-run leak --exclude {name}.txt"));
         publish(name).fails_with(&["cannot leave out", "a.zip"]);
-        publish("Олег").ok();
+        publish("Oleg").ok();
     }
 }
 
@@ -197,7 +197,14 @@ fn b1503_a_bare_pattern_does_not_pass_over_an_archive_that_cannot_be_listed() {
     client.write("gzip/a.zip", zipped(&[("names.txt", b"Ada")]));
     client.shell("gzip gzip/a.zip").ok();
     client.write("apple/1.emlx", "12\nSubject: Hi\n");
-    for folder in ["plain", "unnamed", "rar", "xz", "zipped", "tar", "gzip", "apple"] {
+    client.write("Inbox.mbox", noise(100_000, 1));
+    client.shell("mkdir mail cut; tar -czf mail/a.tgz Inbox.mbox; cp Inbox.mbox b").ok();
+    client.shell("tar -cz b | head -c 50000 >cut/a.001").ok();
+    client.write("plain/a [1].txt", "Ada");
+    let said = client.run("publish --dry-run plain").flag("--exclude", "/**/a [1].txt").ok();
+    assert!(said.contains("a [1].txt (excluded)"), "{said}");
+    for folder in ["plain", "unnamed", "rar", "xz", "zipped", "tar", "gzip", "apple", "mail", "cut"]
+    {
         client.write(&format!("{folder}/old/names.txt"), "Ada");
         let publish = || client.run("publish --dry-run").arg(folder);
         publish().flag("--exclude", "names.*").fails_with(&["cannot be listed", "/**/names.*"]);

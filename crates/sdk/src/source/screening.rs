@@ -24,6 +24,8 @@ pub(super) struct Screening<'a> {
     is_unread: bool,
     /// Whether it is or holds an archive that may have any name in it.
     has_unlisted: bool,
+    /// A pattern that may fit a name whose letters are a guess.
+    unsure: Option<&'a str>,
 }
 
 impl Source {
@@ -61,6 +63,7 @@ impl<'a> Screening<'a> {
             inner: None,
             is_unread: false,
             has_unlisted: false,
+            unsure: None,
         }
     }
 
@@ -68,13 +71,14 @@ impl<'a> Screening<'a> {
         if let (Some(search), Extracted::Text(text)) = (&mut self.keys, told) {
             search.push(text.as_bytes());
         }
-        if self.excludes.is_none() {
-            return;
-        }
+        let Some(excludes) = self.excludes else { return };
         match (told, &self.inner) {
             (Extracted::Inner(inner), _) => {
                 self.try_patterns(inner);
-                shelf_zip::other_spellings(inner).for_each(|it| self.try_patterns(&it));
+                if shelf_zip::may_be_guessed(inner) {
+                    self.unsure =
+                        excludes.patterns().find(|it| fits_anywhere(it) && !it.is_ascii());
+                }
                 self.has_unlisted |= is_never_listed(inner);
                 self.inner = Some(inner.clone());
             }
@@ -98,7 +102,11 @@ impl<'a> Screening<'a> {
         let name = self.path.to_string_lossy();
         if self.is_unread && !is_document || self.excludes.is_some() && is_never_listed(&name) {
             let mut file = open_surveyed(self.path).map_err(unreadable(self.path))?;
-            let has_all = for_each_name(&name, &mut file, &mut |name| self.try_patterns(name));
+            let has_all = for_each_name(&name, &mut file, &mut |name| {
+                self.has_unlisted |=
+                    matches!(Kind::of(name.as_bytes()), Some(Kind::Mail | Kind::Mailbox));
+                self.try_patterns(name);
+            });
             self.has_unlisted |= !has_all;
         }
         if let Some(pattern) = self.fitting {
@@ -108,8 +116,8 @@ impl<'a> Screening<'a> {
             });
         }
         let mut patterns = self.excludes.iter().flat_map(|it| it.patterns());
-        if self.has_unlisted
-            && let Some(pattern) = patterns.find(|it| !it.contains('/') || it.starts_with("**"))
+        if let Some(pattern) =
+            patterns.find(|it| self.has_unlisted && fits_anywhere(it)).or(self.unsure)
         {
             return Err(SourceError::ExcludeUnlisted {
                 pattern: pattern.into(),
@@ -127,4 +135,8 @@ impl<'a> Screening<'a> {
 /// Of archives, the index opens only zips.
 fn is_never_listed(name: &str) -> bool {
     is_archive_name(name) && !name.to_ascii_lowercase().ends_with(".zip")
+}
+
+fn fits_anywhere(pattern: &str) -> bool {
+    !pattern.contains('/') || pattern.starts_with("**")
 }
