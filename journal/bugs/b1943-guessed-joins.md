@@ -8,6 +8,6 @@
 
 **Fix.** A snippet now says when a guess has joined its lines. A margin must keep its distance from the edge three times in four. A sheet's second spellings follow each 128 KiB of rows.
 
-**Turned down.** With no guesses, every word that a footnote splits would be missed in silence.
+**Left of B1943.** The file is still listed for the guessed word, and `known_bug_b1943_…` shows that. With no guesses, every word that a footnote splits would be missed in silence.
 
-**Tests.** `quotations::b1943_…` and `b1944_…`. B1945 has only the tester's script.
+**Tests.** `quotations::b1943_…` and `b1944_…`. `word_is_text_and_sheets_are_tables` has B1945.

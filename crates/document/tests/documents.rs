@@ -192,7 +192,7 @@ fn word_is_text_and_sheets_are_tables() {
         zip(&[("content.xml", b"<text:p>Off<text:span>shore</text:span><text:s/>it</text:p>")]);
     assert_eq!(texts("a.odt", &odt)[""].0, "Offshore it");
     assert_eq!(rows("a.xlsx", &xlsx()), [["Ann", "", "0.3", "2024-03-01"]]);
-    let passages = ["Fees\nAnn\t0.3\t2024-03-01\n", "Ann\t0.3\t3/1/2024", ""];
+    let passages = ["Fees\nAnn\t0.3\t2024-03-01\n", "Fees\nAnn\t0.3\t3/1/2024\n", ""];
     assert_eq!(texts("a.xlsx", &xlsx())[""].0, passages.join(BREAK_LINE));
     for csv in [
         "name,sum\nAnn,\"1,5\"\n",

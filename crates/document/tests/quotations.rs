@@ -99,6 +99,13 @@ fn b1943_a_guess_at_which_line_follows_says_so() {
 }
 
 #[test]
+#[should_panic(expected = "B1943")]
+fn known_bug_b1943_no_guess_gives_a_word_that_the_file_lacks() {
+    let pdf = typeset(&["The payment was un-", "related, and it was\nlawful."]);
+    assert_eq!(quoted("a.pdf", &pdf, "unlawful"), None, "B1943");
+}
+
+#[test]
 fn b1944_an_amount_or_a_frequent_answer_is_no_margin() {
     let pdf = typeset(&["Report\nA total of\n1", "Report\n4,500,000.\nNobody objected.\n2"]);
     assert!(quoted("a.pdf", &pdf, "total of 4,500,000").is_some());

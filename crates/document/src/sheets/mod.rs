@@ -102,29 +102,31 @@ pub fn read(bytes: &[u8], depth: usize, sink: &mut dyn Sink) -> Result<Coverage>
 
 /// Tells a workbook's text, in pieces.
 pub fn search(bytes: &[u8], depth: usize, tell: &mut dyn FnMut(&str)) -> Result<Coverage> {
-    let mut lines =
-        Lines { tell, text: String::new(), place: None, others: Vec::new(), later: String::new() };
+    let mut lines = Lines { tell, text: String::new(), place: None, others: Vec::new() };
     let coverage = read(bytes, depth, &mut lines);
     lines.end_row();
     lines.tell_all();
     coverage
 }
 
-/// Writes each row as it is shown, and then again for each other spelling, so that phrases hold.
+/// Writes the rows as they are shown, and then again for each other spelling, so that phrases hold.
 struct Lines<'a> {
     tell: &'a mut dyn FnMut(&str),
     text: String,
-    /// The last cell's row, and where that starts in the text.
-    place: Option<(usize, usize)>,
+    /// The last cell's row.
+    place: Option<usize>,
     others: Vec<String>,
-    /// Earlier rows' other spellings, which would cut a phrase from one row to the next.
-    later: String,
 }
 
 impl Lines<'_> {
+    fn write(&mut self, text: &str) {
+        self.others.iter_mut().chain([&mut self.text]).for_each(|it| *it += text);
+    }
+
     fn end_row(&mut self) {
-        self.text.extend(self.place.take().map(|_| '\n'));
-        self.later.extend(self.others.drain(..).map(|line| line + BREAK_LINE));
+        if self.place.take().is_some() {
+            self.write("\n");
+        }
         if self.text.len() > TEXT_BYTES {
             self.tell_all();
         }
@@ -132,10 +134,10 @@ impl Lines<'_> {
 
     fn tell_all(&mut self) {
         (self.tell)(&std::mem::take(&mut self.text));
-        if !self.later.is_empty() {
+        if !self.others.is_empty() {
             (self.tell)(BREAK_LINE);
-            (self.tell)(&std::mem::take(&mut self.later));
         }
+        self.others.drain(..).for_each(|it| (self.tell)(&(it + BREAK_LINE)));
     }
 }
 
@@ -145,13 +147,13 @@ impl Sink for Lines<'_> {
     }
 
     fn cells(&mut self, rows: Range<usize>, _: Range<usize>, cell: &Cell) {
-        if self.place.is_some_and(|(row, _)| row != rows.start) {
+        if self.place.is_some_and(|row| row != rows.start) {
             self.end_row();
         }
         let gap = if self.place.is_some() { "\t" } else { "" };
-        let (_, start) = *self.place.get_or_insert((rows.start, self.text.len()));
+        self.place = Some(rows.start);
         let count = self.others.len().max(cell.others.len());
-        self.others.resize_with(count, || self.text[start..].into());
+        self.others.resize_with(count, || self.text.clone());
         for (at, line) in self.others.iter_mut().enumerate() {
             line.extend([gap, cell.others.get(at).unwrap_or(&cell.shown)]);
         }
@@ -166,7 +168,7 @@ impl Sink for Lines<'_> {
     fn spare(&mut self, text: &str) {
         self.end_row();
         if !text.trim().is_empty() {
-            self.text.extend([text, "\n"]);
+            self.write(&format!("{text}\n"));
         }
     }
 }
