@@ -7,7 +7,8 @@
 - **B1800.** In a full fleet, a file's randomizers have lost their spare copies. Among 300 servers it did not come in 60 s. With those copies it came in 18 s.
 - **B1804.** A flood of reads pushes a stripe's copies out, and it is read again within a grace period, in which holders renew only once. It had 0 of 72.
 
-Each has a small `known_bug_` test. The two old scenes are back as ignored ones, which have not been run again with 3,000 servers. Every scene now asserts that a raid ran.
+Each has a small `known_bug_` test. The two old scenes are back as ignored ones, which have not been run again with 3,000 servers.
+With 900, three of B1800's six files did not come, two of them for B680. B1804's three all came, in 19 to 41 s, so its scene does not fail at that size. Every scene now asserts that a raid ran.
 
 ## Attempts
 
