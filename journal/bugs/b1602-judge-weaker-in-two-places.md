@@ -6,6 +6,7 @@
 
 **Cause, from reading.** `is_rightly_outdated` counts failed corrections, P4's last check starts at the last wipe, and `OPENING_SECONDS` is still 2.
 
-**Fix.** Only a confirmed correction excuses a refusal, and copies must also last from the last loss to a late wipe. On `pocket`, the plain mean leaves out the 25 s that the protocol gives a warm link's opening. The trimmed mean still counts them.
+**Fix.** Only a confirmed correction excuses a refusal, and copies must also last from the last loss to a late wipe. On `pocket`, a new link's own bytes are left out for the 25 s of its opening, if they keep to that opening's rate.
+My first try left out those seconds for every link, and a tester showed that a burst of 2 MB then passed (B1949).
 
 **Tests.** `test_pockets_warm_links_may_open_for_25_s_and_no_longer`, `test_a_refused_correction_excuses_no_other` and `test_a_late_wipe_hides_no_earlier_lack_of_copies`.

@@ -23,7 +23,9 @@ RATE_TOLERANCE = 0.05
 # A slower look at the counters does not say when they were read.
 LOOK_SECONDS_MAX = 0.2
 # A new link runs faster for this long. `judge_openings` checks when links open.
-OPENING_SECONDS, POCKET_OPENING_SECONDS = 2, 25
+OPENING_SECONDS = 2
+# A warm link on `pocket` opens for longer, with at most so many bytes a second each way.
+WARMING_SECONDS, WARMING_RATE = 25, 1300
 # At a change of guard both links run faster, within this time of the look that shows it.
 CHANGE_SECONDS = 3
 # One look's time holds under two of this lane's batches.
@@ -42,7 +44,7 @@ class Window:
     links: int
     # Bytes a second, up and down.
     rates: tuple[float, float]
-    since_opening: float
+    is_opening: bool
     span: tuple[float, float]
     # The bytes from each guard's address.
     received: dict[str, int]
@@ -104,23 +106,16 @@ def judge_rates(
     run: Timeline, client: str, watched: list[Window], verdict: Verdict
 ) -> list[float]:
     """Returns the gaps between busy and idle, up and down by turns."""
-    settled = [
-        it
-        for it in watched
-        if it.since_opening >= OPENING_SECONDS and not is_hindered(run, it)
-    ]
-    is_pocket = run.looks[client][0]["lane"] == "pocket"
+    settled = [it for it in watched if not (it.is_opening or is_hindered(run, it))]
     changes = [
         (old.span[1] - CHANGE_SECONDS, new.span[1] + CHANGE_SECONDS)
         for old, new in pairwise(watched)
         if old.guard != new.guard and has_cause(run, old, new)
     ]
-    # A plain mean shows rare bursts, so it must leave out those of a change of guard, and
-    # the long opening of pocket's warm links.
+    # A plain mean shows rare bursts, so it must leave out those of a change of guard.
     unchanged = [
         it
         for it in settled
-        if not is_pocket or it.since_opening >= POCKET_OPENING_SECONDS
         if not any(start < it.span[1] and it.span[0] < end for start, end in changes)
         if not any(run.faults_at(guard, *it.span) & HINDERING for guard in it.received)
     ]
@@ -196,25 +191,35 @@ def is_beyond_chance(steps: list[int]) -> bool:
 
 def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
     """The busy and the idle ones, less those in which a link came or went."""
-    opened = -math.inf
+    opened: dict[str, float] = {}
     for first, second in pairwise(samples):
         old, new = first["links"], second["links"]
-        if any(new[it][1] and not old.get(it, (0, 0))[1] for it in new):
-            opened = second["start"]
+        for link in new:
+            if new[link][1] and not old.get(link, (0, 0))[1]:
+                opened[link] = second["start"]
         if not (is_quick(first) and is_quick(second)):
             continue
         if not old or old.keys() != new.keys():
             continue
         start, end = ((it["start"] + it["end"]) / 2 for it in [first, second])
-        up, down = (sum(new[it][way] - old[it][way] for it in old) for way in [0, 1])
+        gains = {it: [new[it][way] - old[it][way] for way in [0, 1]] for it in old}
+        counted = [
+            gain
+            for link, gain in gains.items()
+            if first["lane"] != "pocket"
+            or first["start"] >= opened.get(link, -math.inf) + WARMING_SECONDS
+            or max(gain) > WARMING_RATE * (end - start)
+        ]
+        up, down = (sum(it[way] for it in counted) for way in [0, 1])
         share = busy_share(start, end, transfers)
         if share == 0 or share > 0.5:
             rates = up / (end - start), down / (end - start)
-            age = first["start"] - opened
+            latest = max(opened.values(), default=-math.inf)
+            is_opening = first["start"] < latest + OPENING_SECONDS
             received: dict[str, int] = defaultdict(int)
             for link in old:
                 received[link.split()[1]] += new[link][1] - old[link][1]
-            yield Window(share > 0, len(old), rates, age, (start, end), received)
+            yield Window(share > 0, len(old), rates, is_opening, (start, end), received)
 
 
 def judge_openings(
