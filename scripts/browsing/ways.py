@@ -267,7 +267,10 @@ def bridges_that_version_0_6_stored_are_used(desk: Visitor) -> None:
     desk.tab.value(STORE_BRIDGES.replace("factory.open", "indexedDB.open") % repr(line))
     desk.tidy()
     assert desk.call("state")["bridged"]
+    for_0_6 = STORED.replace("factory.open", "indexedDB.open")
+    assert desk.tab.value(for_0_6)[SETTINGS]["bridges"]
     erase(desk.tab)
+    assert not desk.tab.value(for_0_6)
     desk.tidy()
     assert not desk.call("state")["bridged"]
 

@@ -6,6 +6,8 @@
 const DATABASE = "lanternshelf";
 const STORE = "kept";
 export const SETTINGS = "settings 1";
+// With no bridges in its database, a page of 0.6 connects directly. With these it cannot start.
+const MOVED = { bridges: "in the bucket", isAnswered: true };
 // What could not be stored, or must not be.
 const memory = new Map();
 let isLocal = !/^https?:$/.test(location.protocol);
@@ -20,6 +22,7 @@ export function setLocal(value) {
 export async function update(name, change) {
   let value;
   if (!isLocal) await exchange(name, (old) => (value = change(old)));
+  if (buckets() && value?.bridges) await transact((store) => store.put(MOVED, name), "readwrite", indexedDB);
   return value;
 }
 
@@ -49,7 +52,7 @@ export async function hasSealed() {
 // Erases everything, a lost passphrase's records too. Stop the client first.
 export async function forget() {
   memory.clear();
-  await clear(indexedDB);
+  await transact((store) => store.clear(), "readwrite", indexedDB);
   await buckets()?.delete(DATABASE);
 }
 
@@ -58,16 +61,17 @@ export async function moveIntoBucket() {
   if (!buckets() || !(await indexedDB.databases()).some(({ name }) => name === DATABASE)) return;
   let names, values;
   await transact((store) => ([names, values] = [store.getAllKeys(), store.getAll()]), "readonly", indexedDB);
-  for (const [at, old] of values.result.entries()) {
-    await exchange(names.result[at], (value) => (value === undefined || old.bridges ? old : undefined));
+  for (const [at, name] of names.result.entries()) {
+    const old = values.result[at];
+    if (old.bridges === MOVED.bridges) continue;
+    await exchange(name, (value) => (value === undefined || old.bridges ? old : undefined));
+    if (old.bridges) await transact((store) => store.put(MOVED, name), "readwrite", indexedDB);
+    else await transact((store) => store.delete(name), "readwrite", indexedDB);
   }
-  await clear(indexedDB);
 }
 
 // Chromium's log keeps what a database has dropped, but a bucket's files go with it.
 const buckets = () => (isLocal ? undefined : navigator.storageBuckets);
-
-const clear = (factory) => transact((store) => store.clear(), "readwrite", factory);
 
 const asBytes = (value) => (value instanceof Uint8Array ? value : new Uint8Array());
 

@@ -23,7 +23,8 @@ onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pac
   const dialling = new Set();
   // A tab that was frozen may dial before its page hears that another has set bridges.
   new BroadcastChannel("bridges").onmessage = ({ data }) => {
-    if (data?.bridges && !known.includes(data.bridges)) known = [];
+    // On the disk the message lacks the lines.
+    if (data?.bridges ? !known.includes(data.bridges) : !known.some(Boolean)) known = [];
   };
   const open = async (id, url) => {
     dialling.add(id);
