@@ -9,3 +9,5 @@
 **Fix.** The library gets whole seconds only. The value is rounded once, and we fill in the fraction's digits.
 
 **Test.** `a_fraction_of_a_second_carries`.
+
+**A slip in the fix.** It rounded to the most digits of any section, so `mm:ss.0;mm:ss.000` cut 1.06 s to `01.0`. A model tester saw it. The section in use now decides: `a_second_is_rounded_as_its_own_section_says`.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 /// How many of a file's rows tell its separator.
 const SAMPLE_ROWS: usize = 50;
+const SEPARATORS: [u8; 4] = *b"|,;\t";
 
 /// The rows of a file whose cells are set apart by commas, semicolons, tabs or bars.
 pub fn csv_rows<'a>(name: &str, text: &'a str) -> impl Iterator<Item = Vec<String>> + use<'a> {
@@ -18,21 +19,20 @@ pub fn csv_rows<'a>(name: &str, text: &'a str) -> impl Iterator<Item = Vec<Strin
 }
 
 fn separator(text: &[u8]) -> u8 {
-    let all = b"|,;\t".map(|it| (it, Evidence::of(text, it)));
-    match Vec::from_iter(all.iter().filter(|it| it.1.splits_header))[..] {
-        [(only, evidence)] if evidence.even == evidence.rows => *only,
-        // Of equals the last counts, since commas are also found within names and numbers.
-        _ => {
-            let used = all.iter().filter(|it| it.1.split > 0);
-            used.max_by_key(|(_, it)| it.split + it.even + it.telling).map_or(b',', |it| it.0)
-        }
-    }
+    let all = SEPARATORS.map(|it| (it, Evidence::of(text, it)));
+    // Of two headers, the earlier is a title.
+    let headed = all.iter().filter(|it| it.1.header.is_some());
+    let headed = headed.max_by_key(|(_, it)| (it.even == it.rows, it.header));
+    // Of equals the last counts, since commas are also found within names and numbers.
+    let used = all.iter().filter(|it| it.1.split > 0);
+    headed.or(used.max_by_key(|(_, it)| it.split + it.even + it.telling)).map_or(b',', |it| it.0)
 }
 
 /// What speaks for a separator, in counts of the first rows that are not blank.
 struct Evidence {
     rows: usize,
-    splits_header: bool,
+    /// The first row of the usual length, if it has no other separator and looks like a header.
+    header: Option<usize>,
     split: usize,
     /// Split into the same number of cells.
     even: usize,
@@ -48,16 +48,31 @@ impl Evidence {
         for row in sample.iter().filter(|row| row.len() > 1) {
             *counts.entry(row.len()).or_insert(0) += 1;
         }
-        let is_telling = |[before, after]: &[String; 2]| {
-            let is_in_number =
-                before.ends_with(char::is_numeric) && after.starts_with(char::is_numeric);
-            separator == b'\t' || !(after.starts_with(' ') || separator == b',' && is_in_number)
+        let is_in_number = |[before, after]: &[String; 2]| {
+            separator == b','
+                && before.ends_with(char::is_numeric)
+                && after.starts_with(char::is_numeric)
         };
+        let is_telling = |pair: &[String; 2]| {
+            separator == b'\t' || !(pair[1].starts_with(' ') || is_in_number(pair))
+        };
+        let split = counts.values().sum();
+        let (length, even) = counts.into_iter().max_by_key(|it| it.1).unwrap_or_default();
+        let header = sample.iter().position(|row| row.len() == length).filter(|at| {
+            let (first, mut rest) = (&sample[*at], sample[at + 1..].iter());
+            let is_other = |it| it != separator && SEPARATORS.contains(&it);
+            // Neither `Statement, May` nor `Balance 200,00` heads rows such as `Rent;801,50`.
+            let is_alike = |row: &Vec<String>| row[1].starts_with(' ') == first[1].starts_with(' ');
+            let next = rest.find(|row| row.len() == length);
+            let is_title = !next.is_some_and(is_alike) || first.array_windows().all(is_in_number);
+            !first.concat().bytes().any(is_other)
+                && (even == sample.len() || 2 * even >= sample.len() && !is_title)
+        });
         Self {
             rows: sample.len(),
-            splits_header: sample.first().is_some_and(|row| row.len() > 1),
-            split: counts.values().sum(),
-            even: counts.into_values().max().unwrap_or_default(),
+            header,
+            split,
+            even,
             telling: sample.iter().filter(|row| row.array_windows().any(is_telling)).count(),
         }
     }

@@ -476,6 +476,62 @@ fn short_rows_do_not_make_a_separator_of_a_decimal_comma() {
 }
 
 #[test]
+fn a_title_or_a_total_does_not_change_the_separator() {
+    for (gap, header, pair) in [
+        ('|', " name | amount | city\n", " SMITH,JOHN | 2,250 | Bern\n ROE,BO | 1,250 | Zug\n"),
+        (';', "Datum; Text; Betrag\n", "1.03.2024; Meier,Hans; -800,50\n2.03.2024; A,B; 1,50\n"),
+        (',', "id,amount,invoices\n", "1001,251,70;71\n1002,252,70;71;72\n"),
+        (',', "name, amount, tags\n", "Orlov, 251, a|b\nOrlov, 252, a|b|c\n"),
+        (';', "Datum;Text;Betrag\n", "1.03.2024;Miete;-801,50\n2.03.2024;Lohn;900,00\n"),
+    ] {
+        for title in ["", "Konto 1\n", "Auszug, Mai\n", "Meier,Hans\n", "Saldo 200,00\n"] {
+            for total in ["", "(12 rows)\n", "Total, 3000\n"] {
+                let text = format!("{title}{header}{}{total}", pair.repeat(6));
+                let row = Vec::from_iter(text.lines().nth(3).unwrap().split(gap).map(str::trim));
+                let shown = File("a.csv", text.clone().into()).tables().remove(0).rows;
+                assert_eq!(Vec::from_iter(shown[3].iter().map(|it| it.trim())), row, "{text}");
+            }
+        }
+    }
+    for title in ["Auszug, Mai", "Saldo 200,00"] {
+        let text = format!("{title}\n{}Ende\n", "Miete;-801,50\n".repeat(12));
+        assert_eq!(File("a.csv", text.into()).tables()[0].rows[3], ["Miete", "-801,50"]);
+    }
+}
+
+#[test]
+fn no_cell_of_an_uncomputed_array_shows_as_zero() {
+    let zero = "<c><v>0</v></c>";
+    let array = |area: &str| format!("<c><f t='array' ref='{area}'>X</f><v>0</v></c>");
+    let rows = [
+        [zero, &array("B1:B2"), zero],
+        [zero; 3],
+        [&array("A3:C4"), zero, zero],
+        [zero; 3],
+        [zero; 3],
+    ]
+    .map(|it| format!("<row>{}</row>", it.concat()));
+    let sheet = format!("<worksheet><sheetData>{}</sheetData></worksheet>", rows.concat());
+    let file = saved("fees.xlsx").with_part(SHEET, sheet.as_bytes());
+    assert_eq!(file.tables()[0].rows, [["0"; 3]; 5]);
+    let file = file.with("xl/workbook.xml", "<calcPr", "<calcPr fullCalcOnLoad='1'");
+    let shown = Vec::from_iter(file.tables()[0].rows.iter().map(|it| it.join(" ")));
+    assert_eq!(shown, ["0 =X 0", "0 =… 0", "=X =… =…", "=… =… =…", "0 0 0"]);
+}
+
+#[test]
+fn a_second_is_rounded_as_its_own_section_says() {
+    assert_eq!(formatted(1.06 / 86_400.0, "mm:ss.0;mm:ss.000").tables()[0].rows[3][2], "00:01.1");
+}
+
+#[test]
+fn a_stored_number_is_not_believed_where_each_page_counts_its_notes() {
+    let [old, new] = ["document", "page"].map(|it| format!("start-numbering-at=\"{it}\""));
+    let text = saved("notes.odt").with("styles.xml", &old, &new).text();
+    assert!(text.starts_with("A[footnote #1] B[endnote C]\nC D[footnote #3]"), "{text:?}");
+}
+
+#[test]
 fn a_part_that_nobody_knows_is_read_or_else_counted() {
     for name in ["report.docx", "report.odt", "fees.xlsx", "fees.ods", "talk.pptx", "talk.odp"] {
         saved(name)

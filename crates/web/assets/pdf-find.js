@@ -9,6 +9,8 @@ import { latest, make, setText } from "./view.js";
 const KEPT_MAX = 30_000_000;
 /** Stands in a passage for the footer and header that it passes over. */
 const MARGINS = "\n…\n";
+/** Starts a passage whose lines may or may not follow each other. */
+const GUESSED = "\u{e01ea}";
 /** Letters that Unicode does not take apart, or that people type otherwise. */
 const PLAIN = { ł: "l", ø: "o", đ: "d", ı: "i", ß: "ss", ς: "σ", ی: "ي", ک: "ك", "’": "'", "‘": "'", "“": '"', "”": '"' };
 
@@ -40,7 +42,7 @@ export function finder(file, turnTo, closed) {
   const nextSearch = latest();
   /** Folded, by page. */
   const texts = new Map();
-  /** By page, what the folder's search knows too: other `readings`, passages `carried` over from earlier pages, and `isWhole`. */
+  /** By page, what the folder's search knows too: other `readings`, passages `carried` over from earlier pages, and `isWhole`. Each passage has whether it is sure. */
   const extras = new Map();
   let keptLength = 0;
   /** Whether more of the file may have arrived since the client was asked. */
@@ -60,25 +62,27 @@ export function finder(file, turnTo, closed) {
 
   function keepExtras(page, { readings, carried, isWhole }) {
     if (keptLength > KEPT_MAX) return;
-    const known = extras.get(page) ?? { readings: new Set(), carried: new Set() };
+    const known = extras.get(page) ?? { readings: new Map(), carried: new Map() };
     for (const [kept, passages] of [[known.readings, readings], [known.carried, carried]]) {
-      for (const passage of passages.map((it) => fold(it.replace(MARGINS, "\n")))) {
-        if (kept.has(passage) || texts.get(page).startsWith(passage)) continue;
-        kept.add(passage);
-        keptLength += passage.length;
+      for (const text of passages) {
+        const passage = fold(text.replace(MARGINS, "\n"));
+        if (texts.get(page).startsWith(passage)) continue;
+        if (!kept.has(passage)) keptLength += passage.length;
+        kept.set(passage, kept.get(passage) || !text.includes(GUESSED));
       }
     }
     extras.set(page, { ...known, isWhole });
   }
 
-  const isIn = (page, kind) => [...(extras.get(page)?.[kind] ?? [])].some((passage) => passage.includes(words));
+  const hits = (page, kind) => [...(extras.get(page)?.[kind] ?? [])].filter(([passage]) => passage.includes(words));
 
   /** Other readings repeat the text, so they give a page one match, and only if it has no other. */
   function matchesOn(page) {
     const plain = offsetsIn(texts.get(page), words).map((_, nth) => ({ page, nth }));
     if (plain.length > 0) return plain;
-    const runsOn = isIn(page, "carried") && !texts.get(page - 1)?.includes(words) && !isIn(page - 1, "readings");
-    return runsOn || isIn(page, "readings") ? [{ page, nth: 0 }] : [];
+    const isOnPageBefore = texts.get(page - 1)?.includes(words) || hits(page - 1, "readings").length > 0;
+    const others = [...hits(page, "readings"), ...(isOnPageBefore ? [] : hits(page, "carried"))];
+    return others.length > 0 ? [{ page, nth: 0, isGuess: !others.some(([, isSure]) => isSure) }] : [];
   }
 
   async function readArrived(whole, signal) {
@@ -121,7 +125,8 @@ export function finder(file, turnTo, closed) {
     const index = ((current < 0 ? ahead + Math.min(step, 0) : current + step) + matches.length) % matches.length;
     chosen = matches[index] ?? null;
     const found = chosen ? `Match ${number(index + 1)} of ${number(matches.length)}, on page ${number(chosen.page)}.` : "No match.";
-    setText(status, `${found}${scope()}${trouble}`);
+    const guess = chosen?.isGuess ? " Its lines were joined by a guess, so the document may not say this." : "";
+    setText(status, `${found}${guess}${scope()}${trouble}`);
     rest.hidden = isWhole || texts.size >= shown.count;
     if (chosen && chosen.page !== shown.page) turnTo(chosen.page);
     else mark();

@@ -88,6 +88,7 @@ pub struct Walk<'a, 'p> {
     /// The changes whose text is being read, and whether each is a deletion.
     changes: HashMap<&'a str, bool>,
     is_in_paragraph: bool,
+    footnotes: usize,
     /// Of the outermost frame around this place, in cm².
     area: Option<f64>,
     /// The style and depth of the list around this place.
@@ -104,6 +105,7 @@ impl<'a, 'p> Walk<'a, 'p> {
         let (deletions, insertions, changes, counter, counters, label) = Default::default();
         let (is_in_paragraph, area, list) = (false, None, None);
         Self {
+            footnotes: 0,
             package,
             draft,
             styles,
@@ -254,7 +256,12 @@ impl<'a, 'p> Walk<'a, 'p> {
         self.content(element, Look { level: Level::Line, ..look });
         (self.is_in_paragraph, self.list, self.counter) = around;
         let number = element.at("note-citation").map(|it| it.text().trim().to_owned());
-        let number = number.filter(|it| !it.is_empty() && kind != MARKED_NOTE);
+        let mut number = number.filter(|it| !it.is_empty() && kind != MARKED_NOTE);
+        // The stored one may be from before the pages were laid out.
+        if kind == "footnote" && self.styles.counts_footnotes_by_page {
+            self.footnotes += 1;
+            number = Some(format!("#{}", self.footnotes));
+        }
         self.draft.make_numbered_note(place, kind, number);
     }
 

@@ -23,6 +23,7 @@ pub struct Styles {
     fields: HashMap<String, String>,
     /// Cells' styles, by the names that people see.
     names: HashMap<String, String>,
+    pub counts_footnotes_by_page: bool,
 }
 
 struct Style {
@@ -47,6 +48,9 @@ impl Styles {
                 ("style", Some(family)) => drop(self.texts[family].insert(name, Style::of(style))),
                 ("list-style", _) => drop(self.lists.insert(name, levels(style))),
                 ("outline-style", _) => drop(self.lists.insert(OUTLINE.into(), levels(style))),
+                ("notes-configuration", _) if style.get("note-class") == Some("footnote") => {
+                    self.counts_footnotes_by_page = style.get("start-numbering-at") == Some("page");
+                }
                 _ => {}
             }
         }

@@ -141,16 +141,14 @@ impl Formats {
             let parted = [apart(&shown), apart(&ungrouped)];
             return parted.into_iter().fold(Cell::of(shown).or(stored).or(ungrouped), Cell::or);
         }
-        let places = parts().map(|it| match it {
-            FormatPart::Literal(it) => it.matches(TICK).count(),
-            _ => 0,
-        });
-        let places = places.max().unwrap_or(0).min(PLACES_MAX);
         let spell = |days: f64| {
+            // A stored time is seldom exact, and is never meant to be rounded down.
+            let at =
+                |seconds: f64| spell((seconds.trunc() + 0.01_f64.copysign(days)) / DAY_SECONDS);
+            let places = at(days * DAY_SECONDS)?.matches(TICK).count().min(PLACES_MAX);
             let scale = 10_f64.powi(places as i32);
             let ticks = (days * DAY_SECONDS * scale).round();
-            // A stored time is seldom exact, and is never meant to be rounded down.
-            let shown = spell(((ticks / scale).trunc() + 0.01_f64.copysign(days)) / DAY_SECONDS)?;
+            let shown = at(ticks / scale)?;
             let digits = format!("{:0places$}", (ticks.abs() % scale) as u64);
             let mut digits = digits.chars();
             let filled = |it| if TICK.contains(it) { digits.next().unwrap_or('0') } else { it };

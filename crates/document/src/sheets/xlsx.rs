@@ -1,6 +1,9 @@
 //! Excel's workbooks in XML. Only one row is held at a time.
 
-use std::{collections::HashMap, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::LazyLock,
+};
 
 use office_oxide::xlsx::CellRef;
 use regex::{Captures, Regex};
@@ -8,7 +11,7 @@ use regex::{Captures, Regex};
 use super::{
     Cell, MARGIN, Sink, TEXT_BOX,
     codes::built_in,
-    conditions::{Conditions, area},
+    conditions::{Area, Conditions, area},
     fonts::Run,
     margin,
     numbers::{Formats, plain_date},
@@ -50,7 +53,8 @@ pub fn read(package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
     let changes = list("dxfs").map(|it| changed_style(it, &mut formats)).collect();
     let is_uncomputed =
         root.all("calcPr").any(|it| matches!(it.get("fullCalcOnLoad"), Some("1" | "true")));
-    let mut book = Book { strings, looks, formats, changes, is_uncomputed, sink };
+    let mut book =
+        Book { strings, looks, formats, changes, is_uncomputed, arrays: BTreeMap::new(), sink };
     let by_id = HashMap::<_, _>::from_iter(relations.iter().map(|it| (Some(&*it.id), &it.path)));
     for sheet in sheets.children() {
         let is_hidden = sheet.get("state").is_some_and(|it| it != "visible");
@@ -92,6 +96,8 @@ struct Book<'a> {
     changes: Vec<Option<usize>>,
     /// Its writer ran no formula, and may have stored 0 for each.
     is_uncomputed: bool,
+    /// The latest areas that one formula fills, by their first columns.
+    arrays: BTreeMap<usize, Area>,
     sink: &'a mut dyn Sink,
 }
 
@@ -120,6 +126,7 @@ impl Book<'_> {
     fn sheet(&mut self, package: &mut Package, path: &str) {
         package.stream(path, |package, xml, _| {
             self.formats.conditions = self.conditions(xml);
+            self.arrays.clear();
             while let Some(child) = xml.enter() {
                 match &*child.name {
                     "sheetData" => {
@@ -182,7 +189,21 @@ impl Book<'_> {
         }
     }
 
+    /// Of an array's cells only the first has the formula, so the others get an empty one.
+    fn formula(&mut self, cell: &Element, (row, column): (usize, usize)) -> Option<String> {
+        let Some(formula) = cell.at("f") else {
+            let (_, &[top, bottom, _, right]) = self.arrays.range(..=column).next_back()?;
+            return ((top..=bottom).contains(&row) && column <= right).then(String::new);
+        };
+        if let (Some("array"), Some(filled)) = (formula.get("t"), formula.get("ref").map(area)) {
+            self.arrays.extract_if(column..=filled[3].max(column), |_, _| true).for_each(drop);
+            self.arrays.insert(column, filled);
+        }
+        Some(formula.text())
+    }
+
     fn cell(&mut self, cell: &Element, place: (usize, usize)) -> Option<Cell> {
+        let formula = self.formula(cell, place);
         let style = cell.number("s").unwrap_or(0_usize);
         let look = self.looks.get(style).copied().unwrap_or_default();
         let text = |(cell, runs): (Cell, Vec<Run>)| {
@@ -191,7 +212,7 @@ impl Book<'_> {
         if let Some(inline) = cell.at("is") {
             return text(string(inline));
         }
-        let is_stand_in = |it: &String| self.is_uncomputed && it == "0" && cell.at("f").is_some();
+        let is_stand_in = |it: &String| self.is_uncomputed && it == "0" && formula.is_some();
         let stored = cell.at("v").map(Element::text).filter(|it| !is_stand_in(it));
         let value =
             match (cell.get("t").unwrap_or("n"), stored.as_deref().unwrap_or_default().trim()) {
@@ -199,7 +220,7 @@ impl Book<'_> {
                     return text((Cell::of(unescaped(words)), Vec::new()));
                 }
                 // No formula is run, so one with no stored result shows as itself.
-                (_, "") => match cell.at("f").map(Element::text) {
+                (_, "") => match formula {
                     Some(formula) => {
                         self.formats.coverage = Coverage::Partial;
                         let formula = if formula.is_empty() {
