@@ -33,7 +33,8 @@ fn followers_list_what_the_reporters_were_told() {
 
 #[test]
 fn a_planted_bug_breaks_each_rule() {
-    let record = crate::in_parallel(0..4, |&seed| World::run(seed, play::run)).concat();
+    let record = World::run(0, play::one_of_each);
+    record.iter().for_each(|(model, event)| assert_eq!(model.judge(event), Ok(()), "{event:?}"));
     let rules = [
         Rule::Repeat,
         Rule::Correction,
@@ -67,7 +68,11 @@ fn plant(rule: Rule, event: &mut Event, last: u64) {
             rows.iter_mut().for_each(|it| it.is_replaced = false)
         }
         (Rule::New, Event::List { rows, .. }) => rows.iter_mut().for_each(|it| it.is_new = false),
-        (Rule::Closing, Event::Closing { listed, gap }) => drop((listed.pop_last(), gap.take())),
+        (Rule::Closing, Event::Closing { listed, gap }) => {
+            // The list's own last entry may be a post that was not yet confirmed.
+            listed.retain(|it| it.0 != last);
+            *gap = None;
+        }
         _ => {}
     }
 }

@@ -62,9 +62,19 @@ pub async fn run(world: World) -> Record {
     if play.rng.random_ratio(1, 3) {
         play.close().await;
     }
-    play.hidden.lock().clear();
-    play.visit(true).await;
-    play.record
+    play.finish().await
+}
+
+/// Fixed steps, which give every rule an event to judge whatever the seed.
+pub async fn one_of_each(world: World) -> Record {
+    let mut play = Play::start(&world).await;
+    let first = play.model.live.first().copied();
+    play.repeat().await;
+    // The second correction is of an entry that is no longer current.
+    play.post_new(first).await;
+    play.post_new(first).await;
+    play.close().await;
+    play.finish().await
 }
 
 impl Play {
@@ -92,6 +102,12 @@ impl Play {
         this.post_new(None).await;
         this.fork().await;
         this
+    }
+
+    async fn finish(mut self) -> Record {
+        self.hidden.lock().clear();
+        self.visit(true).await;
+        self.record
     }
 
     /// A long title leaves a notice no room for older ones.
