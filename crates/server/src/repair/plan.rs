@@ -191,6 +191,7 @@ impl Group {
     }
 
     /// Copies that only replace those of retiring servers give way to the ones that are missing.
+    /// A block's first staying copy does not, or the search would have it decoded meanwhile.
     fn offer_copies(&self, block: usize, holders: &[usize], takers: Vec<usize>) -> NextAction {
         if takers.is_empty() {
             return NextAction::Short;
@@ -203,7 +204,8 @@ impl Group {
         if with(State::Retiring).next().is_some() {
             let copies = with(State::Retiring).chain(with(State::Accepted));
             let copies = self.one_per_operator(holders.iter().copied().chain(copies)).len();
-            urgent.truncate(COPIES.saturating_sub(copies));
+            let none_stays = holders.is_empty() && with(State::Accepted).next().is_none();
+            urgent.truncate(COPIES.saturating_sub(copies).max(none_stays.into()));
         }
         if urgent.is_empty() {
             NextAction::HandOver(takers)
@@ -478,6 +480,9 @@ mod tests {
             ("1holds 2retiring 7accepted 8open", HandOver(vec![3])),
             ("1holds 2retiring 7silent 8open", Offer(vec![3], SecondCopy)),
             ("1holds 1retiring 7holds 8open", Offer(vec![3], ThirdCopy)),
+            ("1retiring 2retiring 7retiring 3open 8open 9open", Offer(vec![3], SecondCopy)),
+            ("1retiring 2retiring 7retiring 3accepted 8open 9open", HandOver(vec![4, 5])),
+            ("1retiring 2retiring 7retiring 3holds 8open 9open", HandOver(vec![4, 5])),
         ] {
             assert_eq!(group(words).plan(0), next, "{words}");
         }
