@@ -62,6 +62,13 @@ async fn share_of_lane(reader: &SimClient, (key, content): &File) -> f64 {
 
 /// Runs `work`, and checks that no server sends more than its bandwidth in any 5 s of it.
 async fn within_bandwidth<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
+    let (outcome, port) = with_fullest_port(cluster, work).await;
+    assert!(port <= 1.0, "a server sent {port} of its bandwidth in 5 s");
+    outcome
+}
+
+/// Runs `work`. Also returns the largest share of its bandwidth that a server sent in 5 s of it.
+async fn with_fullest_port<T>(cluster: &Cluster, work: impl Future<Output = T>) -> (T, f64) {
     let sent = Arc::new(Mutex::new(BTreeMap::<_, u64>::new()));
     let noted = sent.clone();
     let _tap = cluster.world.tap(move |packet| {
@@ -69,20 +76,23 @@ async fn within_bandwidth<T>(cluster: &Cluster, work: impl Future<Output = T>) -
             packet.bytes.len() as u64;
     });
     let outcome = work.await;
-    for server in &cluster.servers {
+    let ports = cluster.servers.iter().map(|server| {
         let (sent, bandwidth) = (sent.lock(), server.limits.lock().bandwidth.unwrap());
         let own = sent.iter().filter(|((from, _), _)| *from == server.machine.id());
         let most = own.map(|(_, bytes)| *bytes).max().unwrap();
-        assert!(most <= 5 * bandwidth, "a {} sent {most} bytes in 5 s", server.member.house);
-    }
-    outcome
+        most as f64 / (5 * bandwidth) as f64
+    });
+    (outcome, ports.fold(0.0, f64::max))
+}
+
+async fn all_fetch(cluster: &Cluster, readers: &[SimClient], files: &[File]) -> Vec<f64> {
+    within_bandwidth(cluster, shares_of_all(cluster, readers, files)).await
 }
 
 /// Has each of `readers` fetch one of `files`. Returns their shares of the lane, least first.
-async fn all_fetch(cluster: &Cluster, readers: &[SimClient], files: &[File]) -> Vec<f64> {
+async fn shares_of_all(cluster: &Cluster, readers: &[SimClient], files: &[File]) -> Vec<f64> {
     let fetches = readers.iter().zip(files.iter().cycle());
-    let fetches = join_all(fetches.map(|(reader, file)| share_of_lane(reader, file)));
-    let mut shares = within_bandwidth(cluster, fetches).await;
+    let mut shares = join_all(fetches.map(|(reader, file)| share_of_lane(reader, file))).await;
     shares.sort_by(f64::total_cmp);
     let counts = ["holder_served_blocks", "courier_hits", "courier_hedges", "courier_rebuilds"];
     println!("{shares:.2?}\n{:?}", counts.map(|name| (name, cluster.metric(name))));
@@ -158,30 +168,41 @@ fn idle_pocket_clients_take_no_relay_past_its_bandwidth() {
 }
 
 /// Has 36 readers fetch a megabyte each, all different. Returns their shares of the lane, least
-/// first, and the blocks that holders served for each one that was needed.
-fn on_different_files(seed: u64, bandwidth: u64) -> (Vec<f64>, f64) {
+/// first, the blocks that holders served for each one that was needed, and the fullest port's share.
+fn on_different_files(seed: u64, bandwidth: u64) -> (Vec<f64>, f64, f64) {
     World::run(seed, async |world| {
         let (cluster, files) = capped(&world, bandwidth, &[1_000_000; 36]).await;
         let readers = readers(&cluster, 36).await;
         let before = cluster.metric("holder_served_blocks");
-        let shares = all_fetch(&cluster, &readers, &files).await;
+        let (shares, port) =
+            with_fullest_port(&cluster, shares_of_all(&cluster, &readers, &files)).await;
         let needed = 36 * 3 * 1_000_000usize.div_ceil(shelf_format::BLOCK_BYTES);
-        (shares, (cluster.metric("holder_served_blocks") - before) / needed as f64)
+        (shares, (cluster.metric("holder_served_blocks") - before) / needed as f64, port)
     })
 }
 
 #[test]
 fn overload_does_not_feed_itself_with_reads_that_are_asked_twice() {
-    let (shares, served) = on_different_files(3, 400_000);
-    assert!(served < 1.4 && shares[0] >= 0.4, "{served}");
+    let (shares, served, port) = on_different_files(3, 400_000);
+    assert!(served < 1.4 && shares[0] >= 0.4 && port <= 1.0, "{served} {port}");
 }
 
 #[test]
-#[should_panic(expected = "B590:")]
-fn known_bug_b590_overloaded_holders_leave_every_reader_nearly_half_of_its_lane() {
+#[should_panic(expected = "B2063:")]
+fn known_bug_b2063_overload_keeps_every_reader_on_its_lane_and_every_port_within_its_limit() {
+    // About one seed in six shows it.
+    for seed in 9..=26 {
+        let (shares, _, port) = on_different_files(seed, 400_000);
+        assert!(shares[0] >= 0.4 && port <= 1.0, "B2063: {} {port}", shares[0]);
+    }
+}
+
+#[test]
+fn b590_overloaded_holders_leave_every_reader_nearly_half_of_its_lane() {
     // About one seed in four hides it.
     for seed in 3..=8 {
-        let (shares, _) = on_different_files(seed, 400_000);
+        let (shares, _, port) = on_different_files(seed, 400_000);
+        assert!(port <= 1.0, "{port}");
         assert!(shares[0] >= 0.45, "B590: a reader got {:.2} of its lane", shares[0]);
     }
 }
@@ -189,6 +210,7 @@ fn known_bug_b590_overloaded_holders_leave_every_reader_nearly_half_of_its_lane(
 #[test]
 #[should_panic(expected = "B42:")]
 fn known_bug_b42_readers_keep_their_lanes_on_ports_with_little_to_spare() {
-    let (shares, _) = on_different_files(3, 480_000);
+    let (shares, _, port) = on_different_files(3, 480_000);
+    assert!(port <= 1.0, "{port}");
     assert!(shares[0] >= 0.9, "B42: a reader got {:.2} of its lane", shares[0]);
 }

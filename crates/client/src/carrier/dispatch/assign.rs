@@ -104,6 +104,9 @@ impl Dispatcher {
             };
             let best = eligible(&mut self.circuits, &queue.flow, route, part, drawbacks)
                 .filter(|load| load.has_room_for_call(message.len()))
+                .filter(|load| {
+                    !(nature.stores && shuns_feeds && load.would_repeat(upload_time, now))
+                })
                 .min_by_key(|load| load.message_bytes());
             match best {
                 // It would be sent again on one tail after another, without end.

@@ -164,11 +164,16 @@ impl Load {
         self.overdue > 0 || self.pipe.distrusts() > self.distrusts || self.age < self.shunned_until
     }
 
-    /// Whether an ordinary read has under half of the usual patience left.
+    /// Whether an ordinary read has under half of the usual patience left, or follows one that
+    /// holders were slow to serve.
     pub fn is_late(&self) -> bool {
         let soon = self.cover[0] + timing::read_patience(self.lane) / 2;
         let mut reads = self.sent.values().filter(|sent| !sent.is_idle && !sent.written_off);
-        reads.any(|sent| sent.overdue_at.is_some_and(|at| at <= soon))
+        reads.any(|sent| sent.overdue_at.is_some_and(|at| at <= soon || self.are_holders_slow()))
+    }
+
+    fn are_holders_slow(&self) -> bool {
+        self.lag > timing::lane_ahead(self.lane)
     }
 
     /// Whether `flow` may use this circuit at all.
@@ -285,6 +290,16 @@ impl Load {
     pub fn outlasts(&self, bytes: usize, now: Instant) -> bool {
         let cells = (self.queued_bytes + bytes) / self.lane.payload_bytes(Direction::Up);
         now + self.lane.tick() * cells as u32 * 5 / 4 + STORE_TIME < self.pipe.retire_at
+    }
+
+    /// Whether a short store should wait for the next tail. This one would end before the answer,
+    /// and two couriers would then write the stripe.
+    pub fn would_repeat(&self, upload_time: Duration, now: Instant) -> bool {
+        let (round_trip, is_end_sure) =
+            (timing::round_trip(self.lane), self.pipe.dries_at.is_some());
+        is_end_sure
+            && upload_time <= 3 * round_trip
+            && now + upload_time + STORE_TIME + 2 * round_trip > self.pipe.retire_at
     }
 
     /// `may_move` is for a read that another courier could answer.
@@ -496,7 +511,7 @@ impl Load {
             }
         }
         // While holders are slow, it is worth waiting for the courier that has the blocks.
-        let warm = (self.lag > timing::lane_ahead(self.lane)).then(|| self.pipe.courier());
+        let warm = self.are_holders_slow().then(|| self.pipe.courier());
         moved.iter_mut().for_each(|part| part.warm = warm);
         moved
     }

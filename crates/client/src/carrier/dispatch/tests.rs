@@ -361,11 +361,21 @@ fn idle_answers_do_not_excuse_a_courier_that_withholds_an_ordinary_read() {
 
 #[test]
 fn a_slow_lane_shows_no_store_to_a_short_lived_circuit_as_the_long_lived_one_ends() {
+    assert_eq!(sides_with_a_late_store(Duration::ZERO), [true, false]);
+}
+
+#[test]
+fn b2060_a_short_store_waits_for_a_tail_that_is_sure_to_end_before_the_answer() {
+    assert_eq!(sides_with_a_late_store(Duration::from_secs(60)), [false, false]);
+}
+
+/// Which circuits get a store in the long-lived one's last second. A standby `flows_in` no time.
+fn sides_with_a_late_store(flows_in: Duration) -> [bool; 2] {
     let mut rig = Rig::new();
     let Pipe { serial, hops, role, .. } = *rig.pipes[0];
     rig.handle(Event::Closed(serial));
     let (serial, soon) = (rig.dispatcher.mailbox.serial(), Instant::now() + Duration::from_secs(1));
-    rig.pipes[0] = Pipe::new(serial, hops, LANE, role, Instant::now()..soon, true);
+    rig.pipes[0] = Pipe::new(serial, hops, LANE, role, Instant::now() + flows_in..soon, true);
     rig.handle(Event::Opened(rig.pipes[0].clone()));
 
     let nature = Nature { is_upload: true, stores: true, names_own_stripe: true };
@@ -374,5 +384,5 @@ fn a_slow_lane_shows_no_store_to_a_short_lived_circuit_as_the_long_lived_one_end
     rig.handle(Event::Ask(Request { flow: rig.flow.clone(), question, route: Route::Any, reply }));
     let has_got_it =
         |side: usize| rig.dispatcher.circuits[&rig.pipes[side].serial].message_bytes() > 0;
-    assert_eq!([0, 1].map(has_got_it), [true, false]);
+    [0, 1].map(has_got_it)
 }

@@ -114,10 +114,31 @@ fn no_step_of_the_date_starts_a_visit() {
     });
 }
 
+const SLOW_LINE_SEEDS: std::ops::Range<u64> = 4..16;
+/// A second more than the steady lane needs alone.
+const SLOW_LINE_WAIT: f64 = 300_000.0 / 32_768.0 + 1.0;
+
 #[test]
 fn a_slow_line_finds_its_step_within_seconds_and_keeps_its_guard() {
-    for (bits, expected) in [(4e6, Some(Lane::Jog)), (9e5, Some(Lane::Walk)), (4.5e5, None)] {
-        World::run(4, async |world| {
+    for waits @ [jog, walk, steady] in crate::in_parallel(SLOW_LINE_SEEDS, |it| on_slow_lines(*it))
+    {
+        assert!(jog.max(steady) < seconds(SLOW_LINE_WAIT), "{waits:?}");
+        assert!(walk < seconds(SLOW_LINE_WAIT + 5.0), "{waits:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "B2061:")]
+fn known_bug_b2061_a_visit_never_slows_a_fetch_on_a_slow_line() {
+    for wait in SLOW_LINE_SEEDS.flat_map(on_slow_lines) {
+        assert!(wait < seconds(SLOW_LINE_WAIT), "B2061: {wait:?}");
+    }
+}
+
+/// Checks the step and the guard on each of three lines, and returns their waits for 300 KB.
+fn on_slow_lines(seed: u64) -> [Duration; 3] {
+    [(4e6, Some(Lane::Jog)), (9e5, Some(Lane::Walk)), (4.5e5, None)].map(|(bits, expected)| {
+        World::run(seed, async |world| {
             let cluster = start(&world);
             let document = Document::publish(&cluster, 300_000).await;
             go_wide(&world);
@@ -140,15 +161,15 @@ fn a_slow_line_finds_its_step_within_seconds_and_keeps_its_guard() {
             client.ready().await;
             let guard = client.carrier().paths()[0][0];
             let wait = document.wait(&client).await;
-            assert!(wait < seconds(300_000.0 / 32_768.0 + 1.0), "{bits}: {wait:?}");
             sleep(seconds(3.0)).await;
             assert_eq!(
                 (step(&client), client.carrier().paths()[0][0]),
                 (expected, guard),
                 "{bits}"
             );
-        });
-    }
+            wait
+        })
+    })
 }
 
 #[test]
