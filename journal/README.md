@@ -81,6 +81,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [own-guard](own-guard.md): Hide a publish from the publisher's own guard.
 - [bait-keys](bait-keys.md): Keep a made-up key from drawing reads to a guard.
 - [identifying-details](identifying-details.md): Call a file checked only if no part was skipped.
+- [usher-on-steady-circuits](usher-on-steady-circuits.md): It costs a third more traffic (B802).
+- [twins-on-calm-and-starved-cores](twins-on-calm-and-starved-cores.md): B833 and B711 were not found, but a starved client shows when it is busy.
 
 ## Publishing and paying
 
@@ -155,6 +157,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [scenarios-that-post](scenarios-that-post.md): Scenarios that post, pay and decide.
 - [public-mail-and-zips](public-mail-and-zips.md): Public mail and zips, against Python.
 - [what-0.7-costs-a-fetch](what-0.7-costs-a-fetch.md): The same waits as 0.6, and 5% more processor time.
+- [links-tests-made-strict](links-tests-made-strict.md): Three checks of the links that 0.6 had loosened.
 
 ## Bugs
 

@@ -4,7 +4,7 @@
 
 **P6's excuse for warm links.** `scenarios::the_moment_for_warm_links_…` doctors a real record at that moment: the active link goes warm, or a warm one active. The old excuse lets the first through.
 
-**A megabyte with a frozen guard in 5 s** could not be restored. Over 12 seeds:
+**A megabyte with a frozen guard in 5 s** could not be restored, and is now B1911. Over 12 seeds:
 
 | | Under 5 s | Range |
 |---|---|---|

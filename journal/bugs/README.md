@@ -354,18 +354,30 @@ One file for each: who found it, its cause, the fix and its cost.
 - [b704-late-index-and-shared-tails](b704-late-index-and-shared-tails.md): B704, B705: a late index, and a tail with a feed and a key.
 - [b591-old-proofs](b591-old-proofs.md): B591, B823: a surplus copy went on old proofs, and why a grown store still shows its later blocks.
 - [b820-hints-and-bills](b820-hints-and-bills.md): B820 to B826: hints left by a resize, traffic that was not billed, and words that search missed.
+- [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
+- [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
+- [K47, W24](k47-copy-shows-publishing-times.md): a copy of a home shows when its owner publishes (open, and no fix is possible)
+- [B235](b235-witness-that-cannot-write.md): among two operators, a holder that cannot write stops tokens (open)
+- [B530](b530-ids-and-remnants.md): ids pass for remains of a key, and some remains for ids
 - [B534](b534-hidden-edit.md): an edit that kept size and time was noticed only at the end
 - [B550](b550-repeat-moves-confirmed-entry.md): a repeat moved a confirmed entry
+- [B551](b551-invented-blocks-take-the-reserve.md): one operator's invented blocks take the repair reserve (open)
 - [B570](b570-a-stop-can-lapse.md): a stop could lapse
 - [B571](b571-withdrawn-vote-replaces-a-decision.md): a vote that was taken back could replace a decision
 - [B572](b572-old-ledger-signs-twice.md): an older copy of a ledger signed a slot again
 - [B573](b573-stop-lost-in-the-upgrade.md): a steward that was lost before the upgrade took its stops along
+- [B605](b605-first-tails-on-quiet-links.md): on a quiet link a courier can guess a client's first tail (open)
 - [B620](b620-wrong-clock.md): a wrong clock left feeds unconfirmed
+- [B680, B683 to B685, B1800, B1804](b680-aimed-raids.md): aimed raids (open)
 - [B781](b781-old-key-goes-unasked.md): `--yes` published an earlier edition's key
 - [B782](b782-deleted-word-in-doc.md): a deleted word in a .doc runs into its replacement
 - [B784](b784-renamed-folder-shifts-numbers.md): a renamed folder pays for most of the index, if files also come or go
+- [B800](b800-lost-packets-mark-a-visit.md): lost packets mark a visit for its guard and courier (open)
+- [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute (not seen again)
 - [B840](b840-full-while-retiring.md): a network with room was called full while many holders retired
-- [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open)
+- [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open past 2 s)
+- [B880](b880-a-starved-guard-lowers-the-step.md): on an overloaded machine, visits ran slowly from their start
+- [B890](b890-stalled-broadcast.md): titles are minutes late while the broadcast stalls (open)
 - [B920](b920-rarer-escapes.md): search misses words beside rarer escapes, or split by tags in JSON
 - [B922](b922-tab-check-waited-for-nothing.md): the tab's check waited for nothing, and its Caddy listened everywhere
 - [B1000](b1000-read-errors.md): a passing spell of read errors hid a full holder's blocks until it restarted
@@ -374,7 +386,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1003](b1003-two-large-operators.md): beside two large operators, one retirement failed publishes and never ended
 - [B1004](b1004-one-bad-route.md): with no route between two holders, the same blocks were sent without end
 - [B1020](b1020-repeat-undoes-correction.md): repeating a correction undid the later one
-- [B1021](b1021-three-middles-take-a-visit.md): three dead middles take a whole visit (open)
+- [B1021](b1021-three-middles-take-a-visit.md): three dead middles took a whole visit
 - [B1022](b1022-small-stories-starve-larger.md): small stories starved a larger one
 - [B1023](b1023-judge-passed-broken-promises.md): the judge passed records that break a promise
 - [B1040](b1040-short-start-ends-new.md): stories that no list had shown were never New
@@ -427,6 +439,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1147](b1147-mark-all-as-read.md): stories were New again after "Mark all as read"
 - [B1148](b1148-draft-and-summary-lost.md): a draft or a summary was lost in silence
 - [B1149](b1149-no-file-of-that-name.md): looking for a name says "0 files"
+- [B1150](b1150-test-under-nohup.md): a test failed under `nohup`
 - [B1162](b1162-nginx-error-page.md): nginx logged a bridge's readers
 - [B1165](b1165-what-libraries-skip.md): search misses a lost page, XFA and CDATA
 - [B1166, B921](b1166-a-visit-clogs-itself.md): a `pocket` visit clogs itself with handshakes
@@ -444,13 +457,15 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1201](b1201-pocket-before-every-guard-was-tried.md): a reader fell to `pocket` though two guards had not been tried
 - [B1223](b1223-odd-attachments.md): words in and about odd attachments were missed in silence
 - [B1240](b1240-failed-forget.md): after a failed `keep --forget`, nothing was saved any more
+- [B1241](b1241-repeat-from-another-home.md): a failed post that is repeated from another home can share its number (no fix)
 - [B1242](b1242-repeats-spoil-a-feed.md): repeats could spoil a feed for good
-- [B1260](b1260-ppt-table-with-merged-cells.md): a .ppt's table with merged cells shows as a list (open)
+- [B1244](b1244-stories-wait-after-a-start.md): a kept feed's stories wait up to ten minutes after a start (no fix)
+- [B1260](b1260-ppt-table-with-merged-cells.md): a .ppt's table with merged cells shows as a list
 - [B1280](b1280-row-goes-back-after-a-kill.md): a steward that was killed showed an older roster
 - [B1281](b1281-backup-after-a-change-of-stewards.md): a restored home lost its allowance after a change of stewards
 - [B1282](b1282-two-of-four.md): two stewards cannot go on if the third is lost with a fourth that they agreed on (open)
 - [B1283](b1283-handed-over-table-is-lost.md): the table that a change hands over could be lost with one steward
-- [B1284](b1284-token-pays-while-keepers-are-away.md): a token pays again while all who keep it are away (open)
+- [B1284](b1284-token-pays-while-keepers-are-away.md): a token paid again while all who keep it were away
 - [B1320](b1320-growth-starves-repair.md): after a large growth, real losses waited behind blocks that only had to move
 - [B1321](b1321-read-only-retirement.md): a retirement from a read-only disk counted down 64 blocks every few minutes
 - [B1322](b1322-asked-ahead-forgotten.md): `server apply` said "approved" of a move that it no longer asked for
@@ -464,14 +479,14 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1400](b1400-way-in-three-files.md): a kill between two writes left a home that connects directly
 - [B1401](b1401-whole-load-is-late.md): a load whose parcels are refused goes up 5 s late (open)
 - [B1420](b1420-slow-start-passes-for-a-slow-line.md): a long line passes for a slow one (VIS1)
-- [B1440](b1440-feed-buys-room-again.md): feed buys room again (open)
-- [B1441](b1441-title-in-an-error.md): title in an error (open)
+- [B1440](b1440-feed-buys-room-again.md): a feed bought the same room again
+- [B1441](b1441-title-in-an-error.md): an error held another entry's title
 - [B1500](b1500-erase-hangs.md): "Erase that" hung beside a frozen tab
 - [B1501](b1501-route-guess-was-final.md): a working line "had no route"
 - [B1502, B1505, B1506](b1502-more-ways-to-a-direct-tab.md): three more ways to a direct connection in a browser
 - [B1503](b1503-exclusion-in-unlisted-archive.md): `--exclude` still let a member of an archive out
 - [B1504](b1504-git-bundle.md): a pass or key in a Git bundle was published
-- [B1507](b1507-nginx-own-404.md): nginx answers a bridge's path with its built-in page (open)
+- [B1507](b1507-nginx-own-404.md): nginx answers a bridge's path with its built-in page (a limit)
 - [B1520](b1520-month-shown-as-minute.md): a date shows its minute as its month
 - [B1521](b1521-base64-lost-characters.md): base 64 that lost characters is saved as garbage
 - [B1522](b1522-hyphen-at-page-end.md): a word hyphenated at a page's end is missed
@@ -487,13 +502,54 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1542](b1542-page-hid-a-first-version.md): the page hid a story's first version
 - [B1543](b1543-advice-withdrew-another-story.md): an error's advice withdrew another story
 - [B1544](b1544-stored-repeat-overtook-a-correction.md): a stored repeat overtook a later correction
-- [B1560](b1560-withdrawal-strands-a-pledge.md): withdrawal strands a pledge (open)
-- [B1561, B1564](b1561-backup-after-lowering.md): backup after lowering (open)
-- [B1562](b1562-former-steward-is-no-help.md): former steward is no help (open)
-- [B1563](b1563-stuck-replace-stays-stuck.md): stuck replace stays stuck (open)
+- [B1560](b1560-withdrawal-strands-a-pledge.md): a withdrawal stranded another steward's pledge
+- [B1561, B1564](b1561-backup-after-lowering.md): a backup got nothing back once its pass was lowered or stopped
+- [B1562](b1562-former-steward-is-no-help.md): a former steward that was restarted was no help
+- [B1563](b1563-stuck-replace-stays-stuck.md): a stuck replacement stays stuck (open, and no fix is possible)
 - [B1580](b1580-dead-servers-lift-the-bound.md): dead servers lifted the bound on ring points
 - [B1581](b1581-finished-request-revived.md): a finished move or shrink came back to life
 - [B1582](b1582-closed-holders-had-room.md): beside retiring holders, a publish paid and then heard "full"
-- [B1583](b1583-busy-while-large-holders-retire.md): busy while large holders retire (open)
+- [B1583](b1583-busy-while-large-holders-retire.md): busy while large holders retired
 - [B1601, B1443](b1601-return-to-a-stalling-guard.md): a visitor went back to a guard that stalls or crawls
-- [B1602](b1602-judge-weaker-in-two-places.md): judge weaker in two places (open)
+- [B1602](b1602-judge-weaker-in-two-places.md): judge weaker in two places
+- [B1700](b1700-retired-holders-lift-the-bound.md): retired holders that still ran lifted the ring's bound
+- [B1701](b1701-last-copies-refused-beside-room.md): last copies were refused beside ample room
+- [B1702](b1702-crash-loops.md): a holder that crashed again and again was never dropped
+- [B1703](b1703-full-after-large-holders-die.md): "full" after large holders die (open)
+- [B1720, B1724](b1720-invented-quotations.md): search quoted what a document does not say
+- [B1721, B1722](b1721-phrases-over-line-ends.md): phrases in a PDF were missed at hyphens and margins
+- [B1723](b1723-amount-joined-to-currency.md): an amount and its currency became one word
+- [B1725](b1725-conditional-number-format.md): a conditional format's euros showed as dollars
+- [B1726](b1726-fraction-of-a-second.md): a time showed a minute short
+- [B1728](b1728-numbers-of-notes.md): footnote 41 showed as footnote 1
+- [B1729](b1729-fields-and-charts-left-out.md): a form's entries and a slide's chart were left out in silence
+- [B1730, B1731](b1730-excluded-names-in-code-pages.md): more ways past `--exclude`
+- [B1732](b1732-no-match-in-a-pdf.md): "Find in this PDF" said a bare "No match."
+- [B1733](b1733-statement-split-at-decimal-commas.md): a bank statement was split at its decimal commas
+- [B1727, B1734](b1734-letters-drawn-twice.md): letters that are drawn twice hid their words
+- [B1750 to B1752](b1750-starved-client.md): a starved client shows when it is busy (open)
+- [B1750, B1751](b1750-a-starved-client-shows-demand.md): a starved client shows when it is busy (open)
+- [B1802](b1802-unread-pages-count-as-free.md): a page of `notices` or `spent` that could not be read at a start was lost
+- [B1803](b1803-records-file-needs-a-restart.md): a `notices` or `spent` that could not be opened at a start needed a restart
+- [B1805](b1805-overload-test-fails.md): an ignored test of overload fails (open)
+- [B1820](b1820-kills-lose-unread-bytes.md): a kill loses the count of unread bytes (open)
+- [B1840](b1840-post-fails-behind-copies.md): a post failed because another machine had posted with copies
+- [B1841](b1841-correction-with-a-lower-number.md): a repeat called a corrected entry current
+- [B1842](b1842-two-stored-forms.md): a correction missed its entry if 0.6 had stored that in two forms
+- [B1843](b1843-first-home-moves-a-repeated-entry.md): the home of a failed post moves it, although another home has had it confirmed (open)
+- [B1844](b1844-short-of-room-after-an-outage.md): a post failed as "short of room" on a nearly empty network
+- [B1845](b1845-half-of-the-holders.md): posts stop while half of the holders are silent (no fix)
+- [B1846](b1846-rival-closing.md): a thief's rival closing disowns every entry (no fix)
+- [B1847](b1847-no-such-entry.md): a correction was told that a confirmed entry does not exist
+- [B1860](b1860-old-ledgers-taken-for-level.md): ledgers from 0.6 were taken to know what former stewards had issued
+- [B1861](b1861-first-period-has-no-seed.md): a backup from a home's first period lost what a raise drew
+- [B1863](b1863-withdrawal-comes-too-late.md): a withdrawal succeeds, and the change wins all the same (open)
+- [B1880](b1880-a-crawling-guard-is-kept.md): a client never left a guard that skips ticks
+- [B1881](b1881-a-dial-at-the-end-of-a-pause.md): a pause of the line could change a visitor's guard
+- [B1882](b1882-changes-of-guard-shorten-a-visit.md): changes of guard end a `pocket` visit early, and the check of P6 fails (open)
+- [B1910](b1910-no-break-space.md): a size with a no-break space was "not a size"
+- [B1920](b1920-uncomputed-sum-shown-as-zero.md): a sum that was never computed showed as 0
+- [B1940 to B1942](b1940-exclusions-again.md): the fixes to `--exclude` still let files out
+- [B1943 to B1945](b1943-guessed-joins.md): guesses at the order of lines passed for quotations
+- [B1946](b1946-own-short-form.md): a key's own short form passed for another key
+- [B1947, B1948](b1947-older-page-after-the-move.md): after the move to a bucket, a page of 0.6 connected directly

@@ -204,11 +204,17 @@ def fast_bytes(run: Timeline, join: Event) -> int:
         counts = [
             (it["start"], it["links"][link][1]) for it in looks if link in it["links"]
         ]
-        fast = [
-            now - old > limit * (end - start)
-            for (start, old), (end, now) in pairwise(counts)
-        ]
-        return any(map(all, pairwise(fast)))
+        floors = [(limit, 2)]
+        if join["lane"] == "pocket":
+            floors.append((STROLL_BYTES, STROLL_SECONDS))
+        for rate, length in floors:
+            fast = [
+                now - old > rate * (end - start)
+                for (start, old), (end, now) in pairwise(counts)
+            ]
+            if any(it and len(list(row)) >= length for it, row in groupby(fast)):
+                return True
+        return False
 
     return sum(sum(last[link][:2]) for link in filter(is_fast, last))
 

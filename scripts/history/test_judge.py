@@ -819,6 +819,7 @@ class JudgeTest(unittest.TestCase):
     def test_a_pocket_visit_shows_after_its_opening(self) -> None:
         self.assertEqual(broken(strolling(100, 19_600)), [])
         self.assertEqual(broken(strolling(100, 4400)), ["R23"])
+        self.assertEqual(broken(strolling(590, 35_000)), ["R23"])
 
     def test_a_full_network_may_say_so(self) -> None:
         self.assertEqual(broken(refused("the network is full", 270)), [])

@@ -307,6 +307,24 @@ fn escapes_are_undone_where_the_format_has_them_and_wherever_the_text_is_cut() {
 }
 
 #[test]
+fn both_readings_outlast_any_cut() {
+    for (name, written, meant) in [
+        ("a.json", r#"["Dear\nM\u00fcller C:\\new"]"#, "[\"Dear\nMüller C:\\new\"]"),
+        ("chat.log", r#"{"to":"Jos\u00E9"}"#, r#"{"to":"José"}"#),
+        ("a.sql", r"-- MySQL dump 'one\ttwo'", "-- MySQL dump 'one\ttwo'"),
+        ("b.sql", r"/*M!999999\- */ 'one\ntwo'", "'one\ntwo'"),
+        ("a.txt", r"C:\new &amp;", "C:\new &"),
+    ] {
+        for cut in 0..written.len() {
+            let gap = " ".repeat((60 << 10) - written.len() - cut);
+            let (text, is_whole) = &texts(name, [written, written].join(&gap).as_bytes())[""];
+            assert!(*is_whole && text.matches(meant).count() == 2, "{name} at {cut}");
+            assert!(name == "a.json" || text.matches(written).count() == 2, "{name} at {cut}");
+        }
+    }
+}
+
+#[test]
 fn escapes_in_any_other_text_are_read_both_ways() {
     for (written, meant) in [
         (r#"1,"{""to"":""Dear\nM\u00fcller""}""#, "Dear\nMüller"),

@@ -48,6 +48,7 @@ mod tests {
 
     #[test]
     fn no_path_leaves_the_zip_or_takes_anothers() {
+        assert_eq!(saved([b"/c:/\xff"]), ["\u{fffd}"]);
         let paths = saved([b"a", b"a/..\\x.txt", b"a/..:x.txt", b"a/.._X.txt", b"c:", b"c:/\xff"]);
         assert_eq!(
             paths,

@@ -95,7 +95,9 @@ mod tests {
         for it in [Monthly(BYTES + 1), MonthlyOut(BYTES), Rate(125_000)] {
             assert_eq!(it.to_string().parse(), Ok(it));
         }
-        for text in ["2Tb/month", "2/month", "2,5TB/month", "2TB/week", "2TB out", "/month"] {
+        for text in
+            ["2Tb/month", "2 tb/mo", "2/month", "2,5TB/month", "2TB/week", "2TB out", "/month"]
+        {
             assert!(text.parse::<Bandwidth>().is_err(), "{text}");
         }
         assert_eq!([Monthly(2 * BYTES).rate(), MonthlyOut(BYTES).rate()], [584_795; 2]);

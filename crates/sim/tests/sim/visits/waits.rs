@@ -16,7 +16,18 @@ fn start(world: &World) -> Cluster {
 
 #[test]
 fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
-    World::run(1, async |world| {
+    // A new fast link's first tails wait for a beat.
+    freeze_each_hop(1, BEAT);
+}
+
+#[test]
+#[should_panic(expected = "hop 0")]
+fn known_bug_b1911_a_frozen_guard_adds_no_more_than_another_hop() {
+    (1..=4).for_each(|seed| freeze_each_hop(seed, seconds(0.0)));
+}
+
+fn freeze_each_hop(seed: u64, guards_extra: std::time::Duration) {
+    World::run(seed, async |world| {
         let cluster = start(&world);
         let document = Document::publish(&cluster, MIB).await;
         go_wide(&world);
@@ -29,8 +40,10 @@ fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
                 server.machine.pause();
             };
             let (wait, ()) = tokio::join!(document.wait(&client), freeze);
-            // A new fast link's first tails wait for a beat.
-            assert!(wait < seconds(5.0) + BEAT * u32::from(hop == 0), "hop {hop}: {wait:?}");
+            assert!(
+                wait < seconds(5.0) + guards_extra * u32::from(hop == 0),
+                "hop {hop}: {wait:?}"
+            );
             assert_eq!(step(&client), Some(Lane::Sprint));
         }
     });
