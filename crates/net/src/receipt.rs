@@ -1,7 +1,5 @@
 //! Signed proof that a block is on a server's disk, and what a publisher demands of it (R3, R16).
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use shelf_format::{
     BlockAddress, COLUMNS, DATA_COLUMNS, PARITY_COLUMNS, StripeName, signing::Signature,
@@ -10,7 +8,6 @@ use shelf_format::{
 use crate::{
     identity::{Identity, ServerId},
     placement::{COPIES, PER_HOUSE, Placement},
-    room::{SignedSlots, Slots},
     roster::{Member, Roster},
 };
 
@@ -18,8 +15,6 @@ use crate::{
 const RECEIPTS_MAX: usize = COLUMNS * COPIES;
 /// So many of a stripe's blocks may have a copy past their candidates, where those are full.
 pub const FAR_COLUMNS_MAX: usize = PARITY_COLUMNS / 2;
-/// In place of a column, for a holder's word that it takes no writes.
-const CLOSED: u8 = u8::MAX;
 
 /// Chosen by whoever wants the receipt, so that an old one cannot be replayed.
 pub type Nonce = [u8; 16];
@@ -93,13 +88,6 @@ impl StripeReceipts {
         self.0.push(Entry { column, hint: hint(&receipt.server), signature: receipt.signature });
     }
 
-    /// Adds the word of holders that take no writes, so that those after them count as rightful.
-    pub fn add_closed(&mut self, words: impl Iterator<Item = SignedSlots>) {
-        let entry =
-            |it: SignedSlots| Entry { column: CLOSED, hint: it.hint, signature: it.signature };
-        self.0.extend(words.filter(|it| it.slots == Slots::CLOSED).take(RECEIPTS_MAX).map(entry));
-    }
-
     /// Checks that each block is with three servers that its placement allows together.
     ///
     /// Enough columns to rebuild the stripe must also be with a rightful holder, so that a
@@ -112,22 +100,16 @@ impl StripeReceipts {
         roster: &Roster,
         stage: Stage,
     ) -> Result<(), Shortfall> {
-        let words = self.0.iter().filter(|it| it.column == CLOSED).count();
-        if words.max(self.0.len() - words) > RECEIPTS_MAX {
+        if self.0.len() > RECEIPTS_MAX {
             return Err(Shortfall::TooMany);
         }
-        let (mut well_placed, mut exposed, mut far, mut closed) = (0, 0, 0, BTreeMap::new());
-        let mut is_open = |it: &Member| {
-            !*closed.entry(it.id()).or_insert_with(|| self.is_closed(&it.id(), nonce))
-        };
+        let (mut well_placed, mut exposed, mut far) = (0, 0, 0);
         for column in 0..COLUMNS as u8 {
             let address = BlockAddress { stripe: *stripe, column };
             let placement = Placement::deep(roster.ring(), address.position());
             let has_signed = |member: &Member| self.has(&member.id(), &address, nonce, stage);
             let mut signers = placement.choose(has_signed);
-            let is_rightful = signers.first().is_some_and(|it| {
-                placement.holders().contains(it) || placement.choose(&mut is_open).contains(it)
-            });
+            let is_rightful = signers.first().is_some_and(|it| placement.holders().contains(it));
             if signers.len() == PER_HOUSE && is_rightful && far < FAR_COLUMNS_MAX {
                 signers = Placement::wide(roster.ring(), address.position()).choose(has_signed);
                 far += 1;
@@ -159,12 +141,6 @@ impl StripeReceipts {
         let mut theirs =
             self.0.iter().filter(|it| it.column == address.column && it.hint == hint(&server));
         theirs.any(|it| Receipt { server, signature: it.signature }.holds(address, nonce, stage))
-    }
-
-    fn is_closed(&self, server: &ServerId, nonce: &Nonce) -> bool {
-        self.0.iter().filter(|it| it.column == CLOSED).any(|&Entry { hint, signature, .. }| {
-            SignedSlots { hint, slots: Slots::CLOSED, signature }.is_from(server, nonce)
-        })
     }
 }
 

@@ -48,10 +48,10 @@ pub struct Slots {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedSlots {
     /// The start of the server's id.
-    pub(crate) hint: [u8; 4],
+    hint: [u8; 4],
     /// What it says.
     pub slots: Slots,
-    pub(crate) signature: Signature,
+    signature: Signature,
 }
 
 /// The whole network's room, in stripes.
@@ -91,7 +91,7 @@ impl SignedSlots {
         Self { hint: hint(&ServerId::of(identity)), slots, signature }
     }
 
-    pub(crate) fn is_from(&self, server: &ServerId, nonce: &Nonce) -> bool {
+    fn is_from(&self, server: &ServerId, nonce: &Nonce) -> bool {
         self.hint == hint(server)
             && server.signed(LABEL, &wire::encode(&(nonce, self.slots)), &self.signature)
     }

@@ -39,7 +39,7 @@ use super::{
 };
 use crate::{
     expiring::Expiring,
-    holder::calls::{Abandon, Confirm, Put, Reason, SignedSpare},
+    holder::calls::{Abandon, Confirm, Put, Reason},
     witness,
 };
 
@@ -92,8 +92,7 @@ struct Signed {
     rightful: usize,
     /// Whether all are from the largest tenth of the servers.
     is_exposed: bool,
-    /// Those that said "full", as do those that take no writes.
-    refusers: BTreeSet<ServerId>,
+    met_full: bool,
 }
 
 /// Since when a holder has owed its receipt. `None` while its block waits for our own bandwidth.
@@ -203,30 +202,22 @@ impl StripeWrite<'_> {
     async fn run(&self) -> Result<StripeReceipts, Refusal> {
         let column = async |column| (column, self.column(column).await);
         let mut columns: FuturesUnordered<_> = (0..COLUMNS as u8).map(column).collect();
-        let (mut receipts, mut well_placed, mut exposed) = (StripeReceipts::default(), 0, 0);
-        let mut refusers = BTreeSet::new();
+        let (mut receipts, mut well_placed, mut met_full) = (StripeReceipts::default(), 0, false);
+        let mut exposed = 0;
         while let Some((column, signed)) = columns.next().await {
             let signed = signed?;
             signed.receipts.into_iter().for_each(|receipt| receipts.add(column, receipt));
             well_placed += usize::from(signed.rightful > 0);
             exposed += usize::from(signed.is_exposed);
-            refusers.extend(signed.refusers);
+            met_full |= signed.met_full;
             let moved = &self.writer.gatherer.stats.metrics.writes_moved;
             moved.inc_by((COPIES - signed.rightful) as u64);
         }
-        if well_placed >= DATA_COLUMNS && exposed <= PARITY_COLUMNS {
-            return Ok(receipts);
-        } else if refusers.is_empty() {
-            return Err(Refusal::Unreachable);
+        // The client would reject these receipts, and could not tell why they fall short.
+        if well_placed < DATA_COLUMNS || exposed > PARITY_COLUMNS {
+            return Err(if met_full { Refusal::Full } else { Refusal::Unreachable });
         }
-        let (gatherer, call) = (&self.writer.gatherer, SignedSpare(self.nonce));
-        let roster = gatherer.node.directory.current();
-        let refusers = refusers.iter().filter_map(|it| roster.member(it));
-        let words = join_all(refusers.map(|it| gatherer.ask(&it.contact, &call))).await;
-        receipts.add_closed(words.into_iter().flatten().map(|it| it[0]));
-        // The client could not tell why they fall short.
-        let verdict = receipts.check(&self.name, &self.nonce, &roster, self.reason.stage());
-        verdict.map(|()| receipts).map_err(|_| Refusal::Full)
+        Ok(receipts)
     }
 
     /// Asks the holders that placement chooses, and lets it choose again whenever one fails or
@@ -239,8 +230,7 @@ impl StripeWrite<'_> {
         let mut attempts = FuturesUnordered::new();
         let mut asked: BTreeMap<ServerId, Arc<OwedSince>> = BTreeMap::new();
         let (mut signed, mut failed) = (BTreeMap::new(), BTreeSet::new());
-        let (mut refusal, mut full, began) =
-            (Refusal::Unreachable, BTreeSet::new(), Instant::now());
+        let (mut refusal, mut full, began) = (Refusal::Unreachable, 0, Instant::now());
         let mut is_far = false;
         loop {
             let signers = placement.choose(|it| signed.contains_key(&it.id()));
@@ -249,10 +239,10 @@ impl StripeWrite<'_> {
                     receipts: signers.iter().map(|it| signed[&it.id()]).collect(),
                     rightful: signers.iter().filter(|it| placement.holders().contains(it)).count(),
                     is_exposed: roster.ring().tenth().has_all(&signers),
-                    refusers: full,
+                    met_full: full > 0,
                 });
             }
-            if full.len() >= MANY_FULL && began.elapsed() >= SEARCH_MAX {
+            if full >= MANY_FULL && began.elapsed() >= SEARCH_MAX {
                 return Err(Refusal::Full);
             }
             // A holder that is merely slow keeps its turn: another copy would only add to the load.
@@ -314,7 +304,7 @@ impl StripeWrite<'_> {
                 Ok(Some((id, Ok(receipt)))) => drop(signed.insert(id, receipt)),
                 Ok(Some((id, Err(Failure::Theirs(theirs))))) => {
                     failed.insert(id);
-                    full.extend((theirs == Refusal::Full).then_some(id));
+                    full += usize::from(theirs == Refusal::Full);
                     if theirs != Refusal::Unreachable {
                         refusal = theirs;
                     }
