@@ -51,9 +51,9 @@ impl Margins {
 }
 
 fn letters(line: &str) -> String {
-    // Amounts have no letters, and do not repeat each other.
     let letters = String::from_iter(line.matches(char::is_alphabetic));
-    if letters.is_empty() { line.into() } else { letters }
+    // So 1/3 repeats 2/3, and an amount repeats neither.
+    if letters.is_empty() { line.replace(char::is_numeric, "") } else { letters }
 }
 
 fn is_page_number(word: &str) -> bool {

@@ -79,6 +79,7 @@ fn b1721_a_phrase_is_found_over_several_line_ends() {
 #[test]
 fn b1722_a_phrase_is_found_over_margins_and_over_nothing_else() {
     for pages in [
+        ["Not Berg\nIt went to Viktor\n11/30", "Orlov in May\nand June\n12/30"],
         ["Not Berg\nIt went to Viktor\n1", "Orlov in May\nand June\n2"],
         [
             "Report\nNot Berg\nIt went to Viktor\nPage 7 of 9",

@@ -18,9 +18,9 @@ const NAME_BYTES_MAX: u64 = 64 << 10;
 pub fn is_archive_name(name: &str) -> bool {
     static ENDING: LazyLock<Regex> = LazyLock::new(|| {
         pattern(concat!(
-            r"(?i)\.(?:(?:zipx?|7z|rar|tar)(?:[ .][^/]*)?|t(?:gz|bz2?|xz|lz|zst)",
-            r"|(?:mbox|eml)\.(?:gz|bz2?|xz|zstd?|lz(?:4|ma|o)?|z)",
-            r"|kmz|jar|cab|cpio|iso|dmg|wim|lzh|arj|emlx|msg|pst|ost|olm)$",
+            r"(?i)\.(?:zipx?|7z|rar|t(?:ar|gz|bz2?|xz|lz|zst)|(?:mbox|eml)\.(?:gz|bz2|xz|zst)",
+            r"|kmz|jar|cab|cpio|iso|dmg|wim|lzh|arj|emlx|msg|pst|ost|olm)",
+            r"(?: \([0-9]+\)|\.(?:[0-9]+|bak|old|part|gz|bz2?|xz|zstd?|lz(?:4|ma|o)?|z))*$",
         ))
     });
     ENDING.is_match(name.as_bytes())

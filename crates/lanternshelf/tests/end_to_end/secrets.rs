@@ -179,6 +179,9 @@ fn b1730_a_pattern_fits_a_member_whose_name_is_in_a_code_page() {
         client.write("leak/a.zip", zip);
         let publish = |name| client.run(&format!("publish --dry-run leak --exclude {name}.txt"));
         publish(name).fails_with(&["cannot leave out", "a.zip"]);
+        client
+            .run(&format!("publish --dry-run leak --exclude */{name}.txt"))
+            .fails_with(&["a.zip"]);
         publish("Oleg").ok();
     }
 }
@@ -214,7 +217,11 @@ fn b1503_a_bare_pattern_does_not_pass_over_an_archive_that_cannot_be_listed() {
     client.shell("rm xz/a.tar.xz; tar -czf xz/a.tgz rar/old").ok();
     client.write("xz/b.log", "text");
     client.write("xz/note.xz", b"\xfd7zXZ\x00");
-    client.run("publish --dry-run xz --exclude b.log").ok();
+    client.write("xz/a.zip.sha256", "00");
+    client.write("xz/old/b [1].log", "text");
+    let said =
+        client.run("publish --dry-run xz --exclude b.log").flag("--exclude", "**/b [1].log").ok();
+    assert!(said.contains("b [1].log (excluded)"), "{said}");
 }
 
 #[test]

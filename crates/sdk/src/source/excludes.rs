@@ -38,8 +38,10 @@ impl Excludes {
         let fitting = spellings.chain([path]).chain(inside.as_deref()).flat_map(|spelling| {
             let spelling: String = spelling.to_string_lossy().nfc().collect();
             // A name such as `[draft].txt` also fits itself.
-            let literal =
-                self.patterns.iter().position(|it| it.trim_start_matches("/**/") == spelling);
+            let literal = self
+                .patterns
+                .iter()
+                .position(|it| it.trim_start_matches("/**/").trim_start_matches("**/") == spelling);
             self.globs.matches(&spelling.replace(MAIN_SEPARATOR, "/")).into_iter().chain(literal)
         });
         fitting.map(|number| &self.patterns[number][..]).collect()

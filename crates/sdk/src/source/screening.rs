@@ -138,5 +138,5 @@ fn is_never_listed(name: &str) -> bool {
 }
 
 fn fits_anywhere(pattern: &str) -> bool {
-    !pattern.contains('/') || pattern.starts_with("**")
+    !pattern.contains('/') || pattern.starts_with('*')
 }
