@@ -379,11 +379,7 @@ impl Endpoint for GuardLink {
         if now >= due_at + patience {
             guards.note_acknowledgements(&self.guard, stream.is_unacknowledged_for(now - due_at));
         }
-        // Only a guard whose machine still answers is known to be at fault so soon.
-        let is_in_doubt = guards.may_be_held_up(&self.guard);
-        let silent_at =
-            due_at + if is_in_doubt { timing::patience(self.lane).end } else { patience };
-        let overdue_at = due_at + patience / 2;
+        let (overdue_at, silent_at) = (due_at + patience / 2, due_at + patience);
         let leave_at = if now >= overdue_at { guards.overdue(&self.guard, now) } else { None };
         let circuits = self.circuits_as(guards.role(&self.guard));
         guards.report(&self.guard, LinkHealth { silent: now >= silent_at, circuits }, now);

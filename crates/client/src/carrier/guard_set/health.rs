@@ -54,14 +54,6 @@ impl GuardSet {
         }
     }
 
-    /// Whether the line may be to blame for an overdue batch. A visitor that cannot tell assumes
-    /// so, since it would show itself to other guards by asking them.
-    pub fn may_be_held_up(&mut self, guard: &Guard) -> bool {
-        let is_visiting = self.is_visiting;
-        let active = self.link_mut(guard).filter(|link| link.role == LinkRole::Active);
-        active.is_some_and(|link| link.is_unacknowledged.unwrap_or(is_visiting))
-    }
-
     /// Whether the link should ping its guard now. True once for each request.
     pub fn take_ping(&mut self, guard: &Guard) -> bool {
         self.link_mut(guard).is_some_and(|link| std::mem::take(&mut link.should_ping))

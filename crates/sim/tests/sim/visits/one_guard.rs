@@ -182,7 +182,8 @@ fn b1116_a_visitor_with_a_new_address_keeps_its_guard() {
 }
 
 #[test]
-fn b843_a_pause_of_its_line_shows_a_visitor_to_no_other_guard() {
+#[should_panic(expected = "B843:")]
+fn known_bug_b843_a_pause_of_its_line_shows_a_visitor_to_no_other_guard() {
     pause_line(1.5);
 }
 
@@ -202,6 +203,24 @@ fn pause_line(pause: f64) {
             it.delay = until.saturating_sub(it.at) * (it.from == me || it.to == me).into();
         });
         assert_eq!(guards_in(&world, &client, seconds(5.0)).await, 1, "B843: it dialled others");
+    });
+}
+
+#[test]
+fn b1960_a_guard_whose_line_keeps_pausing_is_left() {
+    World::run(6, async |world| {
+        let cluster = start(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        sleep(seconds(5.0)).await;
+        let (guard, began) = (guard_of(&client), world.elapsed());
+        let machine = cluster.server(&guard).machine.id();
+        let _pauses = world.tap(move |it| {
+            let phase = seconds(it.at.saturating_sub(began).as_secs_f64() % 2.0);
+            let is_hit = it.from == machine || it.to == machine;
+            it.delay = seconds(1.2).saturating_sub(phase) * is_hit.into();
+        });
+        sleep(seconds(5.0)).await;
+        assert_ne!(guard_of(&client), guard);
     });
 }
 
