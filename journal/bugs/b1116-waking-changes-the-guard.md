@@ -10,7 +10,7 @@
 
 **Undone for a new address,** since that part caused [B1601](b1601-return-to-a-stalling-guard.md).
 
-**Fixed again.** A guard is also dialled afresh if its old connection acknowledged nothing, or the system cannot tell. One that crawls does acknowledge. One that drops packets on purpose gets one return a minute, which is all that a steady client gives it.
+**Fixed again.** A guard is also dialled afresh if its old connection acknowledged nothing. Where the system cannot tell, that caused B1960, so the bug stays there. One that crawls does acknowledge. One that drops packets on purpose gets one return a minute, which is all that a steady client gives it.
 So a second new address within a minute still changes the guard: the client cannot tell that from B1601.
 
 **Tests.** Both of `visits::one_guard::b1116_…`, with `b1601_…` unchanged.

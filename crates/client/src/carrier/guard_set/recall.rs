@@ -45,7 +45,7 @@ impl GuardSet {
         // A guard that stalls or crawls can still answer a dial, so its silence alone earns none.
         // It can feign a dead connection, so that earns no more returns than a steady client makes.
         let has_waited = |span| self.recalled_at.is_none_or(|at| now - at >= span);
-        let may_be_dead = own.link().is_some_and(|link| link.is_unacknowledged != Some(false));
+        let may_be_dead = own.link().is_some_and(|link| link.is_unacknowledged == Some(true));
         let is_our_fault = self.own.is_none() || self.is_widely_cut_off();
         let may_recall = self.is_visiting
             && self.active_wanted == 1

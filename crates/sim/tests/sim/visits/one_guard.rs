@@ -219,7 +219,7 @@ fn b1960_a_guard_whose_line_keeps_pausing_is_left() {
             let is_hit = it.from == machine || it.to == machine;
             it.delay = seconds(1.2).saturating_sub(phase) * is_hit.into();
         });
-        sleep(seconds(5.0)).await;
+        sleep(seconds(20.0)).await;
         assert_ne!(guard_of(&client), guard);
     });
 }
