@@ -375,7 +375,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B800](b800-lost-packets-mark-a-visit.md): lost packets mark a visit for its guard and courier (open)
 - [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute (not seen again)
 - [B840](b840-full-while-retiring.md): a network with room was called full while many holders retired
-- [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open past 2 s)
+- [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open)
 - [B880](b880-a-starved-guard-lowers-the-step.md): on an overloaded machine, visits ran slowly from their start
 - [B890](b890-stalled-broadcast.md): titles are minutes late while the broadcast stalls (open)
 - [B920](b920-rarer-escapes.md): search misses words beside rarer escapes, or split by tags in JSON
@@ -509,7 +509,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1580](b1580-dead-servers-lift-the-bound.md): dead servers lifted the bound on ring points
 - [B1581](b1581-finished-request-revived.md): a finished move or shrink came back to life
 - [B1582](b1582-closed-holders-had-room.md): beside retiring holders, a publish paid and then heard "full"
-- [B1583](b1583-busy-while-large-holders-retire.md): busy while large holders retired
+- [B1583](b1583-busy-while-large-holders-retire.md): busy while large holders retired (open), and B2000
 - [B1601, B1443](b1601-return-to-a-stalling-guard.md): a visitor went back to a guard that stalls or crawls
 - [B1602](b1602-judge-weaker-in-two-places.md): judge weaker in two places
 - [B1700](b1700-retired-holders-lift-the-bound.md): retired holders that still ran lifted the ring's bound
@@ -553,3 +553,18 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1943 to B1945](b1943-guessed-joins.md): guesses at the order of lines passed for quotations
 - [B1946](b1946-own-short-form.md): a key's own short form passed for another key
 - [B1947, B1948](b1947-older-page-after-the-move.md): after the move to a bucket, a page of 0.6 connected directly
+- [B1960](b1960-doubt-at-every-stall.md): a guard that kept stalling for under 2 s was never left
+- [B1961 to B1963](b1961-rests-of-the-link-fixes.md): what the fixes for K7, B843 and B452 left (open)
+- [B1980, B1981, B1984, B1986](b1980-third-round-of-exclusions.md): what the second fixes to exclusions and margins broke
+- [B1982](b1982-title-or-total-changes-the-separator.md): one title or total row made a CSV split wrongly
+- [B1983](b1983-guess-confirmed-in-a-pdf.md): "Find in this PDF" confirmed a guessed phrase
+- [B1985](b1985-uncomputed-array-shown-as-zero.md): an uncomputed array formula showed as 0
+- [B1987](b1987-footnote-zero.md): an odt showed `[footnote 0]`
+- [B2001 to B2007](b2001-rests-of-the-storage-fixes.md): what the fixes to storage and room left (open)
+- [B2020 to B2026](b2020-rests-of-the-stewards-fixes.md): what the fixes to stewards and backups left (open)
+- [B2040, B2041](b2040-rests-of-the-feed-fixes.md): what the fixes to feeds left (open)
+- [B2060](b2060-a-stripe-assembled-twice.md): two couriers assembled the same stripe
+- [B2061](b2061-a-visits-opening-slows-a-fetch.md): a visit's opening slows a fetch on a narrow line (open)
+- [B2062](b2062-reads-moved-between-slow-couriers.md): reads moved between two couriers that both waited for holders
+- [B2070](b2070-all-three-holders-retire.md): a block was decoded while its three holders retired
+- [B2071](b2071-planted-bugs-by-luck.md): the desks' planted bugs rested on luck

@@ -9,4 +9,4 @@
 **Fix.** That wait is undone, so B843 and K7 are open again. A visitor goes back only to a guard whose connection is known to be dead, so B1116 and B1881 stay behind a proxy, in a browser and outside Linux. Failed fetches are the worse bug.
 I first allowed it only once in 10 s. 6 MB still took 26 s, or over 90 behind a proxy, and in the simulator the guard was kept for all of 35 s. Nor did undoing it alone help behind the proxy, which showed the second cause.
 
-**Tests.** `one_guard::b1960_…`. The proxy's half has only the tester's script.
+**Tests.** Behind a proxy, the tester's script takes 9 s again, and there is no other test. On Linux it took 21 s, and `known_bug_b1960_…` still keeps its guard.

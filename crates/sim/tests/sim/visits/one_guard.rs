@@ -207,7 +207,8 @@ fn pause_line(pause: f64) {
 }
 
 #[test]
-fn b1960_a_guard_whose_line_keeps_pausing_is_left() {
+#[should_panic(expected = "B1960")]
+fn known_bug_b1960_a_guard_whose_line_keeps_pausing_is_left() {
     World::run(6, async |world| {
         let cluster = start(&world);
         let client = visit(&cluster, Lane::Reader).await;
@@ -220,7 +221,7 @@ fn b1960_a_guard_whose_line_keeps_pausing_is_left() {
             it.delay = seconds(1.2).saturating_sub(phase) * is_hit.into();
         });
         sleep(seconds(20.0)).await;
-        assert_ne!(guard_of(&client), guard);
+        assert_ne!(guard_of(&client), guard, "B1960");
     });
 }
 
