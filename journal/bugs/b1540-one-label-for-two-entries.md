@@ -8,6 +8,6 @@
 
 **Fix.** Such entries are labelled by a full mark, which covers what they correct. A correction that fits several versions of one story is of that story. See [the decision](../one-identity-for-entries.md#labels-and-doubt).
 
-**Cost.** Version 0.6 does not know full marks, so its followers cannot tell which entry such a correction means.
+**Cost.** Version 0.6 does not know full marks, which caused [B2040](b2040-correction-of-a-twin.md).
 
 **Test.** `versions::each_entry_has_a_label_of_its_own_…`, `versions::a_correction_that_may_mean_two_versions_…` and `feeds::repeats::entries_that_differ_only_…`.

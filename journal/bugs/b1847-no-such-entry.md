@@ -8,4 +8,4 @@
 
 **Fix.** The error says whose word it is, and to try later.
 
-**Tests.** `feeds::mistakes_are_named_and_lose_nothing`.
+**Tests.** `feeds::repeats::a_correction_of_an_entry_that_the_running_holders_lack_…` takes a confirmed entry from the holders, and follows the error's advice once they have it again.

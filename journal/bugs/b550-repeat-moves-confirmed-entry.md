@@ -8,6 +8,6 @@
 
 **Fix.** The home knows: a page's checkpoint is removed only once its post is confirmed. An entry moves only while that checkpoint is there.
 
-**What is left (B1241).** If the failed post is repeated from another home, it is confirmed under the shared number. Both entries are listed, as forked, and each can be corrected. `known_bug_b1241_…` shows it.
+**What was left** is [B1241](b1241-repeat-from-another-home.md).
 
 **Test.** `feeds::repeats::a_notice_that_was_never_confirmed_…`, and `feeds::merging::a_branch_is_still_found_…`.

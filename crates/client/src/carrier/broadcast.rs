@@ -43,6 +43,8 @@ pub struct Heard {
     indexed_at: Option<Instant>,
     /// When the client started, or came back after an absence.
     pub woke_at: Instant,
+    /// When the first item came after that.
+    pub(crate) hears_since: Option<Instant>,
     /// By the wall clock, which goes on while a laptop sleeps.
     last_at: Option<Duration>,
     /// The seconds that couriers say the client's clock is behind.
@@ -75,6 +77,7 @@ impl Heard {
             index,
             indexed_at,
             woke_at: Instant::now(),
+            hears_since: None,
             last_at,
             clock_behind: 0,
             doubts_clock: false,
@@ -166,7 +169,9 @@ async fn read(
         let (now, mut locked) = (host.unix_time(), heard.lock());
         if locked.last_at.replace(now).is_some_and(|last| last.abs_diff(now) > ABSENCE) {
             (locked.woke_at, locked.index, locked.clock_behind) = (Instant::now(), None, 0);
+            locked.hears_since = None;
         }
+        locked.hears_since.get_or_insert_with(Instant::now);
         let (now, item) = (locked.time(now).as_secs(), wire::decode(&bytes));
         if let Ok(Item::Seals { seals, .. }) = &item {
             let nearest = seals.iter().map(|it| it.time.abs_diff(now)).min();

@@ -50,6 +50,7 @@ impl Library {
             (heard.since(feed.address.id(), last.unwrap_or(0)), last.is_some())
         });
         let (news, is_late) = (Vec::from_iter(news), heard.is_index_late());
+        let listened = heard.hears_since.map_or(Duration::ZERO, |it| it.elapsed());
         drop(heard);
         if std::mem::replace(&mut self.woke_at, woke_at) != woke_at {
             self.hold_all();
@@ -60,10 +61,17 @@ impl Library {
             for head in heads {
                 let is_fresh =
                     is_live && head.edition().saturating_add(FRESH_FOR.as_secs()) >= time.as_secs();
-                has_news |= match head {
+                let edition = head.edition();
+                let is_new = match head {
                     Head::Brief(brief) => feed.hear_brief(brief, is_fresh.then_some(now)),
                     Head::Whole(notice) => feed.hear(&notice, is_fresh.then_some(now)),
                 };
+                // A clock that is behind must not pass an old edition off as a new one.
+                let age = Duration::from_secs(time.as_secs().abs_diff(edition));
+                if is_new && is_fresh && age < listened.saturating_sub(BROADCAST_FIRST) {
+                    feed.lookups.hold.news_from.get_or_insert(edition);
+                }
+                has_news |= is_new;
             }
             let (id, known) = (feed.address.id(), feed.state.zip(feed.edition()));
             let standing = index
@@ -102,6 +110,7 @@ impl Library {
             blind_lookups: lookups + index_wait,
             pages: start + pages,
             stories: start + stories,
+            news_from: None,
         }
     }
 

@@ -145,7 +145,9 @@ impl Feed {
 
         // Pages are read one at a time, since each can make the next needless.
         let page = self.unread.iter().find(|unread| unread.copies.allows(&circuit.courier, now));
-        let page = page.filter(|_| now >= self.lookups.hold.pages).and_then(|unread| {
+        let hold = self.lookups.hold;
+        let page = page.filter(|it| now >= hold.pages || hold.spares(it.link.edition));
+        let page = page.and_then(|unread| {
             let urgency = self.urgency_of(unread);
             titles_are_coming |= !urgency.can_wait();
             has_unasked(&unread.copies).then(|| (urgency, Task::Page(unread.link.clone())))
@@ -153,7 +155,6 @@ impl Feed {
 
         // The next page would have to queue behind a story's slices.
         let story = self.askable(circuit, now).next().filter(|_| !titles_are_coming);
-        let story = story.filter(|_| now >= self.lookups.hold.stories);
         let story = story.map(|(rank, place, _)| (Urgency::Story(rank), Task::Story(place)));
         let tasks = lookup.map(|urgency| (urgency, Task::Lookup)).into_iter();
         tasks.chain(page).chain(story).min_by_key(|(urgency, _)| *urgency)
@@ -188,8 +189,10 @@ impl Feed {
         now: Instant,
     ) -> impl Iterator<Item = (Rank, Place, &Item)> {
         self.queue.iter().filter_map(move |(rank, place)| {
-            let item = self.items.get(place)?;
-            let is_askable = item.copies.allows(&circuit.courier, now) && has_unasked(&item.copies);
+            let (item, hold) = (self.items.get(place)?, &self.lookups.hold);
+            let is_askable = (now >= hold.stories || hold.spares(item.entry.edition))
+                && item.copies.allows(&circuit.courier, now)
+                && has_unasked(&item.copies);
             is_askable.then_some((*rank, *place, item))
         })
     }

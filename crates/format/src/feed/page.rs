@@ -24,6 +24,8 @@ const REPEAT_BYTES_MAX: usize = 8 * 1024;
 const NUMBER_MAX: u64 = 1 << 48;
 /// The most links to other branches in a page or a pointer.
 const MERGED_MAX: usize = 20;
+/// The high half of a `moved_from` whose low half is a full mark.
+const FULL_MARK_TAG: u64 = 1 << 17;
 
 /// The keys of one to [`COPIES_MAX`] copies of the same content.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +47,7 @@ pub struct Entry {
     /// The [mark](Self::mark) of the entry that it corrects, since a fork can give two one number.
     pub replaced_mark: Option<Mark>,
     /// The number that it had first, unconfirmed, if another entry turned out to have that too.
+    /// Or, above all numbers, the full mark of the entry that it corrects: see [`Self::name_target`].
     pub moved_from: Option<u64>,
 }
 
@@ -243,7 +246,7 @@ impl Entry {
     /// For two that are [alike](Self::is_like), of which version 0.6 may have stored one without
     /// its target's mark. What is kept of them must not depend on which was read first.
     pub fn take_mark_from(&mut self, other: &Self) {
-        self.replaced_mark = self.replaced_mark.or(other.replaced_mark);
+        self.replaced_mark = self.replaced_mark.or(other.target_mark());
     }
 
     /// Whether this, as entry `number`, is where `old` has moved to from `old_number`.
@@ -257,7 +260,24 @@ impl Entry {
 
     /// The entry that it corrects.
     pub fn corrected(&self) -> Option<Label> {
-        self.replaces.map(|number| Label { number, mark: self.replaced_mark })
+        self.replaces.map(|number| Label { number, mark: self.target_mark() })
+    }
+
+    /// Names `old` as what it corrects. Version 0.6 must find the plain mark, or it goes on showing
+    /// `old` as current. So a full mark goes where that version copies it and takes no notice.
+    pub fn name_target(&mut self, old: &Self) {
+        let full = self.replaced_mark.replace(old.mark()).filter(|it| *it != old.mark());
+        self.moved_from = full.map(|it| FULL_MARK_TAG << 32 | u64::from(u32::from_be_bytes(it)));
+    }
+
+    /// Whether `moved_from` is free for a number.
+    pub fn can_move(&self) -> bool {
+        self.moved_from.is_none_or(|it| it >> 32 != FULL_MARK_TAG)
+    }
+
+    fn target_mark(&self) -> Option<Mark> {
+        let full = self.moved_from.filter(|_| !self.can_move());
+        full.map(|it| (it as u32).to_be_bytes()).or(self.replaced_mark)
     }
 
     /// Tells it from another entry with its number.

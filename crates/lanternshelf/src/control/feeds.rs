@@ -5,7 +5,9 @@ use std::fmt::Write;
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use shelf_client::feeds::{Closing, Endorsed, EntryId, Followed, Post, Posted, Preview, Story};
+use shelf_client::feeds::{
+    Closing, Endorsed, EntryId, Followed, Post, PostError, Posted, Preview, Story,
+};
 use shelf_format::{
     FileKey,
     feed::{Address, FeedSecret, Label},
@@ -80,6 +82,8 @@ pub enum FeedReply {
         closing: Closing,
         endorsed: Endorsed,
     },
+    /// See [`PostError::Dearer`].
+    Dearer,
 }
 
 /// An item of `follows --json`.
@@ -160,11 +164,11 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
         }
         FeedRequest::Post { feed, title, key, replaces, copies, despite_gaps, stand_out } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
-            return Ok(feeds
-                .despite_gaps(despite_gaps)
-                .post_standing_out(&FeedSecret::parse(&feed)?, post, stand_out)
-                .await?
-                .into());
+            let (feeds, secret) = (feeds.despite_gaps(despite_gaps), FeedSecret::parse(&feed)?);
+            return match feeds.post_standing_out(&secret, post, stand_out).await {
+                Err(PostError::Dearer) => Ok(FeedReply::Dearer),
+                posted => Ok(posted?.into()),
+            };
         }
         FeedRequest::Preview { feed, title, key, replaces, copies, despite_gaps } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };

@@ -2,10 +2,15 @@
 
 use std::{fs, io::Write, process::Child, sync::Arc, time::SystemTime};
 
+use rustix::process::Signal;
 use shelf_format::STRIPE_DATA_BYTES as STRIPE;
+use shelf_runtime::process::signal;
 use shelf_sdk::{Error, Progress, source::Source};
 
-use crate::support::{Home, Net, contents, embedded, eventually, noise};
+use crate::{
+    feeds,
+    support::{Home, Net, contents, embedded, eventually, noise},
+};
 
 /// Enough that a publish on `desk` is far from its end when its first stripes are paid for.
 const STRIPES: u64 = 16;
@@ -216,4 +221,27 @@ fn copies_of_an_edition_are_priced_by_its_content() {
     let paid = before - left(&home);
     let is_quoted = |stripes| said.contains(&format!("Cost: {:.1} MiB", stripes as f64 / 2.0));
     assert!(is_quoted(paid) || is_quoted(paid + 1), "{paid} stripes after {said}");
+}
+
+/// B1840.
+#[test]
+fn a_post_behind_one_with_more_copies_says_its_new_cost_and_goes_on() {
+    let net = Net::up("--servers 12 --capacity 64MiB --grace 4s");
+    let (ahead, behind) = (net.publisher("--lane newsroom"), reporter(&net));
+    let (feed, memo) = (ahead.at("feed"), ahead.publish(net.file(1000)));
+    let video = ahead.publish(net.file(STRIPES * STRIPE as u64 - 100_000));
+    feeds::create(&feed, "Lantern");
+    let before = left(&behind);
+    let late = under_way(&behind, || {
+        feeds::post(&behind, &feed, "Video", &video).flag("--copies", "2").begin()
+    });
+    signal(&behind.path, Signal::STOP).unwrap();
+    let first = feeds::post(&ahead, &feed, "Memo", &memo).flag("--copies", "5").output();
+    signal(&behind.path, Signal::CONT).unwrap();
+    let late = late.wait_with_output().unwrap();
+    let said = String::from_utf8(late.stderr).unwrap();
+    assert_eq!([&first.stdout[..], &late.stdout[..]], [b"1\n", b"2\n"], "{said}");
+    assert_eq!(said.matches("Cost: ").count(), 2, "{said}");
+    // The story's copy, once, and five of the page.
+    assert_eq!(before - left(&behind), STRIPES + 5, "{said}");
 }

@@ -6,6 +6,7 @@ use super::{
     Post, PostError, Posted,
     copies::page_ticket,
     delivery::Delivery,
+    given::Given,
     history::History,
     order::{Placed, PlannedPosts},
     proposer::{Base, Proposer},
@@ -22,6 +23,7 @@ const PAGE_RETRY: Duration = Duration::from_secs(2);
 
 pub(super) struct Attempts<'a> {
     client: &'a Client,
+    given: &'a Given,
     secret: &'a FeedSecret,
     posts: &'a [Post],
     /// The reporter vouches that entries which cannot be read do not matter.
@@ -40,6 +42,7 @@ impl<'a> Attempts<'a> {
     /// Checks the posts, and reads the feed as the couriers have it.
     pub(super) async fn begin(
         client: &'a Client,
+        given: &'a Given,
         secret: &'a FeedSecret,
         posts: &'a [Post],
         despite_gaps: bool,
@@ -53,6 +56,7 @@ impl<'a> Attempts<'a> {
         let history = History::default();
         let mut this = Self {
             client,
+            given,
             secret,
             posts,
             despite_gaps,
@@ -141,7 +145,7 @@ impl<'a> Attempts<'a> {
             }
         } else {
             for (entry, old) in entries.iter_mut().zip(self.history.check_new(self.posts)?) {
-                entry.replaced_mark = entry.replaced_mark.or(old.map(Entry::mark));
+                old.inspect(|old| entry.name_target(old));
             }
         }
         // If the newest page cannot be found, the new one only links to it. Otherwise whoever
@@ -154,11 +158,17 @@ impl<'a> Attempts<'a> {
     }
 
     /// An entry gives up a number that it shares only if this home began to post it there, and never
-    /// saw that confirmed. The other entry may have been.
+    /// saw that confirmed. It keeps it only if this client did see that. Anyone else would be guessing.
     async fn must_move(&self, places: &[usize]) -> Result<bool, PostError> {
-        let ticket = page_ticket(self.secret, self.posts, self.history.entries[places[0]].0 - 1);
-        let is_shared = places.iter().any(|at| self.history.versions[*at].label.mark.is_some());
-        Ok(is_shared && self.client.has_checkpoint(ticket).await?)
+        let History { entries, versions, .. } = &self.history;
+        let first = entries[places[0]].0;
+        let shared = places.iter().map(|at| versions[*at].label).find(|it| it.mark.is_some());
+        let Some(label) = shared.filter(|_| !self.given.has(self.secret, self.posts, first)) else {
+            return Ok(false);
+        };
+        let can_move = places.iter().all(|at| entries[*at].1.can_move())
+            && self.client.has_checkpoint(page_ticket(self.secret, self.posts, first - 1)).await?;
+        if can_move { Ok(true) } else { Err(PostError::Contested(label)) }
     }
 
     /// Reads all the entries that followers keep, and refuses posts that they rule out. Copies cost
@@ -190,6 +200,7 @@ impl<'a> Attempts<'a> {
                 }
                 (_, None) => self.history.check_new(self.posts).map(drop),
                 (_, Some(places)) => {
+                    self.must_move(&places).await?;
                     let mut found =
                         places.iter().map(|at| &self.history.entries[*at]).zip(self.posts);
                     let short = found.find(|((_, entry), post)| entry.keys.len() < post.copies);

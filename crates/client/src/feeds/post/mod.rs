@@ -8,6 +8,7 @@ mod attempts;
 mod closing;
 mod copies;
 mod delivery;
+mod given;
 mod history;
 mod order;
 mod proposer;
@@ -26,6 +27,7 @@ use shelf_net::wire;
 use self::{
     attempts::Attempts,
     delivery::Delivery,
+    given::Given,
     history::History,
     proposer::{Base, Proposer},
 };
@@ -92,6 +94,12 @@ pub enum PostError {
     )]
     Tangled(u64),
     #[error(
+        "this is entry {0} already, but another entry has that number too, and may be the one that \
+         was confirmed, so nothing was posted. If this one never printed a number, post it as a \
+         correction of entry {0}"
+    )]
+    Contested(Label),
+    #[error(
         "some of the feed's entries up to number {0} cannot be read just now, so nothing was \
          posted: this could repeat one, or undo a correction. Try again later. If they are lost \
          and you know that this post is new, add --despite-gaps"
@@ -157,6 +165,7 @@ pub enum PostError {
 pub(super) struct Poster {
     pub(super) client: Client,
     turns: Mutex<BTreeMap<FeedId, PostLock>>,
+    given: Given,
 }
 
 /// One client's posts to a feed go one at a time. It holds the name in the seats' line of a post
@@ -165,7 +174,7 @@ type PostLock = Arc<tokio::sync::Mutex<Option<[u8; 16]>>>;
 
 impl Poster {
     pub(super) fn new(client: Client) -> Self {
-        Self { client, turns: Mutex::default() }
+        Self { client, turns: Mutex::default(), given: Given::default() }
     }
 
     pub(super) async fn post(
@@ -177,7 +186,8 @@ impl Poster {
     ) -> Result<Posted, PostError> {
         let client = self.client.standing_out(may_stand_out);
         let _pace = client.carrier().steady_pace();
-        let (mut attempts, base) = Attempts::begin(&client, secret, &posts, despite_gaps).await?;
+        let (mut attempts, base) =
+            Attempts::begin(&client, &self.given, secret, &posts, despite_gaps).await?;
         if !attempts.is_repeat() {
             attempts.pay(&base).await?;
         }
@@ -190,6 +200,7 @@ impl Poster {
             _ => error,
         })?;
         *turn = None;
+        self.given.note(secret, &posts, posted.number);
         order::finish(&self.client, secret, &posts, posted.number, attempts.placed()).await;
         Ok(posted)
     }
@@ -203,7 +214,8 @@ impl Poster {
         // The post that follows would come sooner if its preview did (R23).
         let _pace = self.client.carrier().steady_pace();
         let posts = std::slice::from_ref(post);
-        let (attempts, base) = Attempts::begin(&self.client, secret, posts, despite_gaps).await?;
+        let (attempts, base) =
+            Attempts::begin(&self.client, &self.given, secret, posts, despite_gaps).await?;
         let mut preview = attempts.order(&base).await?.preview();
         if attempts.is_repeat() {
             preview.plan = Default::default();

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use shelf_client::feeds::{Post, PostError};
-use shelf_format::feed::{Entry, Label, Link, Notice, Page, Pointer};
+use shelf_format::feed::{Entry, FeedSecret, Label, Link, Notice, Page, Pointer};
 use shelf_net::{
     errand::{Errand, Refusal},
     lane::Lane,
@@ -143,10 +143,9 @@ fn a_notice_that_was_never_confirmed_comes_back_beside_later_posts_and_hides_non
     repeat_a_stranded_post(Repeat::AtHome);
 }
 
-/// Only the home of a failed post knows that it was never confirmed. The next test shows why.
+/// B1241. Only the home of a failed post knows that it was never confirmed. The next test shows why.
 #[test]
-#[should_panic(expected = "B1241:")]
-fn known_bug_b1241_it_gets_a_number_of_its_own_from_another_home_too() {
+fn another_home_is_refused_the_shared_number_and_told_how_to_get_one_of_its_own() {
     repeat_a_stranded_post(Repeat::Elsewhere);
 }
 
@@ -166,15 +165,24 @@ fn a_confirmed_entry_that_comes_back_like_a_stranded_one_keeps_its_number() {
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
         bring_back(&cluster, &notice).await;
         let other = User::reporter(&cluster, Lane::Desk).await;
-        assert_eq!(other.post(&feed, "Confirmed", &key).await.number, 2);
+        assert_eq!(refused_label(&other, &feed, post("Confirmed", &key)).await.number, 2);
+        assert_eq!(reporter.post(&feed, "Confirmed", &key).await.number, 2);
+        assert_eq!(other.post(&feed, "Next", &key).await.number, 3);
     });
 }
 
-/// Nothing that is stored tells the first home that another has had the entry confirmed.
+/// B1843.
 #[test]
-#[should_panic(expected = "B1843:")]
-fn known_bug_b1843_it_keeps_the_number_that_another_home_was_given() {
+fn two_homes_that_repeat_a_stranded_post_are_not_given_two_numbers() {
     repeat_a_stranded_post(Repeat::ElsewhereFirst);
+}
+
+/// The label that the refusal of a repeat advises to correct. Its preview must say the same.
+async fn refused_label(home: &User, feed: &FeedSecret, post: Post) -> Label {
+    let previewed = home.feeds.preview_post(feed, &post).await.map(drop);
+    let error = home.feeds.post(feed, post).await.unwrap_err().to_string();
+    assert_eq!(previewed.unwrap_err().to_string(), error);
+    error.rsplit_once("a correction of entry ").expect(&error).1.parse().unwrap()
 }
 
 #[derive(PartialEq)]
@@ -193,6 +201,40 @@ async fn bring_back(cluster: &Cluster, notice: &Notice) {
     }
 }
 
+/// A courier is cut off with the announcement of `post`.
+async fn strand(cluster: &Cluster, reporter: &User, feed: &FeedSecret, post: Post) -> Notice {
+    let stranded = Arc::new(Mutex::new(None));
+    let kept = stranded.clone();
+    refuse(cluster, move |errand| {
+        let Errand::Feed(FeedErrand::Propose(PostErrand::Submit(it))) = errand else {
+            return false;
+        };
+        it.step.notice().inspect(|notice| *kept.lock() = Some((*notice).clone())).is_some()
+    });
+    for _ in 0..3 {
+        reporter.feeds.post(feed, post.clone()).await.unwrap_err();
+    }
+    refuse(cluster, |_| false);
+    stranded.lock().take().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "B2120:")]
+fn known_bug_b2120_an_entry_that_another_home_had_confirmed_stays_beside_a_second_stranded_one() {
+    World::run(3, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        reporter.post(&feed, "First", &key).await;
+        strand(&cluster, &reporter, &feed, post("One", &key)).await;
+        let rival = strand(&cluster, &reporter, &feed, post("Rival", &key)).await;
+        let given = User::reporter(&cluster, Lane::Desk).await.post(&feed, "One", &key).await;
+        bring_back(&cluster, &rival).await;
+        let again = reporter.feeds.post(&feed, post("One", &key)).await;
+        assert!(again.ok().is_none_or(|it| it.number == given.number), "B2120: it moved");
+    });
+}
+
 fn repeat_a_stranded_post(repeat: Repeat) {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
@@ -200,27 +242,13 @@ fn repeat_a_stranded_post(repeat: Repeat) {
         let key = reporter.publish(&world, 1000).await;
         reporter.post(&feed, "First", &key).await;
 
-        // A courier is cut off with the announcement of a post.
-        let stranded = Arc::new(Mutex::new(None));
-        let kept = stranded.clone();
-        refuse(&cluster, move |errand| {
-            let Errand::Feed(FeedErrand::Propose(PostErrand::Submit(it))) = errand else {
-                return false;
-            };
-            it.step.notice().inspect(|notice| *kept.lock() = Some((*notice).clone())).is_some()
-        });
-        for _ in 0..3 {
-            reporter.feeds.post(&feed, post("Never confirmed", &key)).await.unwrap_err();
-        }
-        refuse(&cluster, |_| false);
-
+        let notice = strand(&cluster, &reporter, &feed, post("Never confirmed", &key)).await;
         let servers = cluster.servers.iter().map(|it| &it.machine);
         let stewards = cluster.stewards.iter().map(|it| &it.machine);
         servers.chain(stewards).for_each(|machine| machine.jump_clock(3 * 3600));
         sleep(120 * SECOND).await;
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
 
-        let notice = stranded.lock().take().unwrap();
         bring_back(&cluster, &notice).await;
         let reader = User::reader(&cluster).await;
         reader.follow(&feed);
@@ -240,17 +268,22 @@ fn repeat_a_stranded_post(repeat: Repeat) {
         // B550. The confirmed one stays.
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
         // The other's repeat must not print the number that another post was given.
-        let (home, id) = match repeat {
-            Repeat::AtHome => (reporter.clone(), ""),
-            _ => (User::reporter(&cluster, Lane::Desk).await, "B1241: "),
-        };
-        if repeat == Repeat::ElsewhereFirst {
-            let given = home.post(&feed, "Never confirmed", &key).await.number;
-            let again = reporter.post(&feed, "Never confirmed", &key).await.number;
-            return assert_eq!(again, given, "B1843: it moved");
+        let mut home = reporter.clone();
+        if repeat != Repeat::AtHome {
+            home = User::reporter(&cluster, Lane::Desk).await;
+            let replaces = Some(refused_label(&home, &feed, post("Never confirmed", &key)).await);
+            if repeat == Repeat::Elsewhere {
+                let advised = Post { replaces, ..post("Never confirmed", &key) };
+                assert_eq!(home.feeds.post(&feed, advised).await.unwrap().number, 3);
+                wait_for("the correction", 90 * SECOND, || reader.titles().len() == 4).await;
+                let standing =
+                    reader.feeds.stories().into_iter().filter(|it| it.replaced_by.is_none());
+                let titles = Vec::from_iter(standing.map(|it| it.title));
+                return assert_eq!(titles, ["Never confirmed", "Second", "First"]);
+            }
         }
-        for _ in 0..2 {
-            assert_eq!(home.post(&feed, "Never confirmed", &key).await.number, 3, "{id}it stayed");
+        for home in [&reporter, &home] {
+            assert_eq!(home.post(&feed, "Never confirmed", &key).await.number, 3, "it stayed");
         }
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
         let mended = [
@@ -339,6 +372,11 @@ fn entries_that_differ_only_in_what_they_correct_are_corrected_one_at_a_time() {
         assert!(BTreeSet::from_iter(labels).into_iter().eq(choices.iter().map(|it| it.0)));
         let standing = stories.iter().filter(|it| it.replaced_by.is_none());
         assert_eq!(Vec::from_iter(standing.map(|it| it.title.as_str())), ["Back", "Unclear"]);
+
+        // B2040. Version 0.6 goes by these fields, and knows no full marks.
+        let (number, stored) = reporter.feeds.own_entries(&feed).await.unwrap().pop().unwrap();
+        assert_eq!((stored.replaces, stored.replaced_mark), (Some(2), Some(entry("Fix").mark())));
+        assert!(stored.moved_from.is_none_or(|from| from >= number));
     });
 }
 
@@ -397,5 +435,26 @@ fn a_correction_finds_its_entry_whichever_stored_form_of_that_is_read_first() {
             let again = reporter.feeds.post(&feed, post("Bank", &key)).await;
             assert!(matches!(again, Err(PostError::Corrected { by, .. }) if by == 3.into()));
         });
+    });
+}
+
+/// B1847.
+#[test]
+fn a_correction_of_an_entry_that_the_running_holders_lack_is_told_to_try_later() {
+    World::run(9, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let (reporter, all) = (User::reporter(&cluster, Lane::Desk).await, holders(&cluster));
+        let key = reporter.publish(&world, 1000).await;
+        reporter.post(&feed, "First", &key).await;
+        let earlier = all.iter().map(|it| it.notice_disk.snapshot()).collect();
+        reporter.post(&feed, "Wrong", &key).await;
+        let later = swap_disks(&all, earlier);
+        sleep(120 * SECOND).await;
+        let correction = Post { replaces: Some(2.into()), ..post("Right", &key) };
+        let error = reporter.feeds.post(&feed, correction.clone()).await.unwrap_err().to_string();
+        assert!(error.contains("servers that answer") && error.contains("try later"), "{error}");
+        swap_disks(&all, later);
+        sleep(120 * SECOND).await;
+        assert_eq!(reporter.feeds.post(&feed, correction).await.unwrap().number, 3);
     });
 }

@@ -44,6 +44,8 @@ struct View {
     batches: u32,
     /// For each fast link: its frames, and those inside its `Bulk` frames.
     fast_links: BTreeMap<u64, [Deframer; 2]>,
+    /// Those that were ready at the end, which no guard sees.
+    stories: usize,
 }
 
 #[derive(Debug, PartialEq)]
@@ -142,13 +144,17 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
         tokio::join!(biased; join_all((0..3).map(fetch)), publish)
     };
     let _ = timeout(seconds * SECOND, work).await;
-    // Stories take only the place of cover, of which the fetches may leave none.
-    assert!(twin != Twin::Busy || !user.titles().is_empty());
+    assert!(![Twin::Busy, Twin::Reporter].contains(&twin) || !user.titles().is_empty());
     assert_eq!(user.client.carrier().visit().is_none(), seconds * SECOND > LENGTH);
     let mut view = std::mem::take(&mut *view.lock());
     // The last second is not whole.
     view.bytes.retain(|at, _| at.0 < seconds.into());
-    assert!(view.settled.len() >= 5);
+    // A guard sees no tails, so only legs count. Those of `pocket` last the whole visit.
+    let renewed = if lane == Lane::Pocket { 0 } else { seconds as usize / 40 };
+    assert!(view.settled.len() > 5 + renewed);
+    view.stories = user.ready().len();
+    // For `pocket`, see B2121.
+    assert!(twin != Twin::Busy || lane == Lane::Pocket || view.stories > 0);
     view
 }
 
@@ -200,4 +206,12 @@ fn twins_send_the_same_frames_on_every_seed() {
 fn twins_that_differ_are_told_apart() {
     let with = |bug| compare(1, Lane::Pocket, 10, bug);
     assert!(!with(Twin::Redials)[0] && !with(Twin::PathsFollowFeeds)[1]);
+}
+
+#[test]
+#[should_panic(expected = "B2121:")]
+fn known_bug_b2121_the_busy_twin_on_pocket_has_a_story_by_the_end_of_its_visit() {
+    let seconds = LENGTH.as_secs() as u32 + 10;
+    let view = World::run(1, |world| watch(world, Lane::Pocket, seconds, Twin::Busy));
+    assert!(view.stories > 0, "B2121: its fetches kept every story out");
 }

@@ -37,6 +37,7 @@ fn a_planted_bug_breaks_each_rule() {
     record.iter().for_each(|(model, event)| assert_eq!(model.judge(event), Ok(()), "{event:?}"));
     let rules = [
         Rule::Repeat,
+        Rule::Guess,
         Rule::Correction,
         Rule::Number,
         Rule::Invented,
@@ -58,6 +59,11 @@ fn plant(rule: Rule, event: &mut Event, last: u64) {
     match (rule, event) {
         (Rule::Repeat | Rule::Correction, Event::Post { answer, .. }) => {
             *answer = Answer::Number(last + 1)
+        }
+        (Rule::Guess, Event::Post { answer, .. }) => {
+            if let Answer::Contested(number) = *answer {
+                *answer = Answer::Number(number)
+            }
         }
         (Rule::Number, Event::Post { answer, .. }) => *answer = Answer::Gap,
         (Rule::Invented, Event::List { rows, .. }) => {

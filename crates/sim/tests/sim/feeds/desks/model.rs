@@ -28,6 +28,8 @@ pub enum Answer {
     /// With the number of the story's newest version.
     Outdated(u64),
     Shared,
+    /// With the number that it shares.
+    Contested(u64),
     Gap,
 }
 
@@ -47,6 +49,8 @@ pub enum Event {
         /// The number that it corrects, if it gave no mark.
         bare: Option<u64>,
         are_pages_hidden: bool,
+        /// It has been told nothing before.
+        is_new_desk: bool,
         answer: Answer,
     },
     List {
@@ -66,6 +70,8 @@ pub enum Event {
 pub enum Rule {
     /// A repeat prints its number, or names its story's newest version.
     Repeat,
+    /// A desk is never given a number that another entry has, unless it was told so before.
+    Guess,
     /// A correction is of one entry, which is current.
     Correction,
     /// Any other post gets the next number, unless a page is out of reach.
@@ -96,7 +102,16 @@ impl Model {
     pub fn judge(&self, event: &Event) -> Result<(), Rule> {
         match event {
             Event::Post { answer: Answer::Gap, are_pages_hidden: true, .. } => Ok(()),
-            &Event::Post { command, bare, answer, .. } => self.judge_post(command, bare, answer),
+            &Event::Post { command, bare, answer, is_new_desk, .. } => {
+                let is_guess = |number| is_new_desk && self.is_shared(Some(number));
+                match answer {
+                    Answer::Number(number) if is_guess(number) => Err(Rule::Guess),
+                    Answer::Contested(number) if is_guess(number) => {
+                        self.judge_post(command, bare, Answer::Number(number))
+                    }
+                    _ => self.judge_post(command, bare, answer),
+                }
+            }
             Event::List { rows, is_up_to_date, shown } => {
                 let is_right = |row: &Row| {
                     shown.as_ref().is_none_or(|it| it.contains(&row.told.name()) != row.is_new)
@@ -115,17 +130,21 @@ impl Model {
         let numbers = |of| self.live.iter().filter(move |it| it.command == of).map(|it| it.number);
         let newest = self.current(command, &self.live);
         let names_newest = || numbers(newest).any(|it| answer == Answer::Outdated(it));
-        let sharers = self.live.iter().filter(|it| Some(it.number) == bare).map(|it| it.command);
         if numbers(command).next().is_some() {
             let has_own = numbers(command).any(|it| answer == Answer::Number(it));
             ensure(if newest == command { has_own } else { names_newest() }, Rule::Repeat)
-        } else if BTreeSet::from_iter(sharers).len() > 1 {
+        } else if self.is_shared(bare) {
             ensure(answer == Answer::Shared, Rule::Correction)
         } else if self.targets[command].is_some_and(|it| it != newest) {
             ensure(names_newest(), Rule::Correction)
         } else {
             ensure(answer == Answer::Number(self.last() + 1), Rule::Number)
         }
+    }
+
+    fn is_shared(&self, number: Option<u64>) -> bool {
+        let sharers = self.live.iter().filter(|it| Some(it.number) == number).map(|it| it.command);
+        BTreeSet::from_iter(sharers).len() > 1
     }
 
     fn judge_list(&self, rows: &[Row], is_up_to_date: bool) -> Result<(), Rule> {

@@ -73,6 +73,11 @@ pub async fn one_of_each(world: World) -> Record {
     // The second correction is of an entry that is no longer current.
     play.post_new(first).await;
     play.post_new(first).await;
+    // Another entry gets the first correction's number, and a new desk repeats it.
+    play.swap_sides().await;
+    play.post_new(None).await;
+    play.heal().await;
+    play.post_at(play.posts.len() - 1, true).await;
     play.close().await;
     play.finish().await
 }
@@ -150,8 +155,13 @@ impl Play {
 
     /// Runs a command at one desk, or at two at once.
     async fn post(&mut self, command: Command) -> Answer {
+        let at_two = self.rng.random_ratio(self.posts[command].copies.pow(2) as u32, 8);
+        self.post_at(command, at_two).await
+    }
+
+    async fn post_at(&mut self, command: Command, at_two: bool) -> Answer {
         let mut desks = vec![self.desk.clone()];
-        if self.rng.random_ratio(self.posts[command].copies.pow(2) as u32, 8) {
+        if at_two {
             desks.push(User::reporter(&self.cluster, Lane::Desk).await);
         }
         let post = &self.posts[command];
@@ -159,13 +169,15 @@ impl Play {
             join_all(desks.iter().map(|it| it.feeds.post(&self.feed, post.clone()))).await;
         desks[1..].iter().for_each(|it| it.client.machine.kill());
         let before = self.model.clone();
-        Vec::from_iter(outcomes.into_iter().map(|it| self.note(&before, command, it)))[0]
+        let note = |(at, outcome)| self.note(&before, command, at > 0, outcome);
+        Vec::from_iter(outcomes.into_iter().enumerate().map(note))[0]
     }
 
     fn note(
         &mut self,
         before: &Model,
         command: Command,
+        is_new_desk: bool,
         outcome: Result<Posted, PostError>,
     ) -> Answer {
         let answer = match outcome {
@@ -176,12 +188,16 @@ impl Play {
             Err(PostError::Corrected { by, .. }) => Answer::Outdated(by.number),
             Err(PostError::Outdated { newest, .. }) => Answer::Outdated(newest.number),
             Err(PostError::Shared(_)) => Answer::Shared,
+            Err(PostError::Contested(label)) => Answer::Contested(label.number),
             Err(PostError::Gap(_)) => Answer::Gap,
             Err(error) => panic!("{error}"),
         };
         let bare = self.posts[command].replaces.filter(|it| it.mark.is_none()).map(|it| it.number);
         let are_pages_hidden = !self.hidden.lock().is_empty();
-        self.record.push((before.clone(), Event::Post { command, bare, are_pages_hidden, answer }));
+        self.record.push((
+            before.clone(),
+            Event::Post { command, bare, are_pages_hidden, is_new_desk, answer },
+        ));
         answer
     }
 
@@ -218,13 +234,16 @@ impl Play {
             Some((_, live)) if !live.is_subset(&self.model.live) && self.rng.random() => {
                 self.heal().await
             }
-            Some((disks, live)) => {
-                *disks = swap_disks(&all, std::mem::take(disks));
-                std::mem::swap(live, &mut self.model.live);
-                self.cluster.house(House::Guard).for_each(|it| it.restart());
-                self.recover().await;
-            }
+            Some(_) => self.swap_sides().await,
         }
+    }
+
+    async fn swap_sides(&mut self) {
+        let (disks, live) = self.away.as_mut().unwrap();
+        *disks = swap_disks(&holders(&self.cluster), std::mem::take(disks));
+        std::mem::swap(live, &mut self.model.live);
+        self.cluster.house(House::Guard).for_each(|it| it.restart());
+        self.recover().await;
     }
 
     async fn heal(&mut self) {
@@ -312,7 +331,7 @@ impl Play {
         let listed = endorsed.entries.iter().map(|it| (it.0, command_of(&it.1.title))).collect();
         self.record.push((before.clone(), Event::Closing { listed, gap: endorsed.gap }));
         if !matches!(posted, Err(PostError::Closed)) {
-            self.note(&before, command, posted);
+            self.note(&before, command, false, posted);
         }
         owner.client.machine.kill();
         self.changed_at = Instant::now();

@@ -107,6 +107,14 @@ fn a_post_that_has_become_dearer_while_it_waited_is_refused_before_it_pays_for_a
     assert_eq!(post_behind_one_with_twice_the_copies(2), (None, 4, 1));
 }
 
+/// A story's copies take minutes, so they are made before the post has the feed's turn.
+#[test]
+#[should_panic(expected = "B1840:")]
+fn known_bug_b1840_a_post_that_has_become_dearer_while_it_waited_is_refused_before_it_pays() {
+    let (posted, _, paid) = post_behind_one_with_twice_the_copies(2);
+    assert!(posted.is_some() || paid == 0, "B1840: it paid {paid}, and was refused");
+}
+
 /// B1840.
 #[test]
 fn a_plain_post_costs_what_was_said_behind_another_machines_with_copies() {
@@ -143,6 +151,9 @@ fn post_behind_one_with_twice_the_copies(copies: usize) -> (Option<u64>, u32, u3
         let paid = 9 - behind.home.unspent();
         let posted = posted.inspect_err(|it| assert!(it.to_string().contains("costs more")));
         assert_eq!(second.post(&feed, titled("Three", copies)).await.unwrap().number, 3);
+        // Nothing that the first try paid is lost.
+        let pages = if copies > 1 { 2 * copies } else { 1 };
+        assert_eq!(9 - behind.home.unspent() as usize, copies - 1 + pages);
         (posted.ok().map(|it| it.number), due, paid)
     })
 }
