@@ -10,3 +10,6 @@
 My first try left out those seconds for every link, and a tester showed that a burst of 2 MB then passed (B1949).
 
 **Tests.** `test_pockets_warm_links_may_open_for_25_s_and_no_longer`, `test_a_refused_correction_excuses_no_other` and `test_a_late_wipe_hides_no_earlier_lack_of_copies`.
+
+**Narrowed again.** That still left out anything under 1,300 bytes a second on any new link, where demand could hide. A link must now keep to the opening's 835 within one batch, both ways, and then counts as a warm link.
+The test's own opening ran at 1,216, which the product never does. It now runs at 835, and 700, 970 and 1,200 must be caught. They passed before.

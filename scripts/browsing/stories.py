@@ -64,6 +64,18 @@ def row(title: str) -> str:
     return f"#timeline li:has(> [aria-label='Open {title}'])"
 
 
+def correct_and_retitle(desk: Desk, feed: Feed, number: int) -> None:
+    tab = desk.tab
+    six = feed.post("Six shps", "There were six ships.", "--replaces", number)
+    tab.shows("#item-posts", "Corrected by no. 3: Six shps")
+    tab.click("#item-posts button")
+    tab.shows("#viewer pre", "six ships")
+    feed.command("post", "--title", "Six ships", "--replaces", 3, stdin=six)
+    tab.shows("#item-posts", "No. 3 was the same file, under the title “Six shps”")
+    assert "Corrected by" not in tab.text("#item-posts")
+    tab.click("#stories-tab")
+
+
 def await_titles(desk: Desk, *titles: str) -> None:
     wait_for(lambda: desk.tab.texts("#timeline .title") == list(titles), str(titles))
 
@@ -123,14 +135,7 @@ def stories_arrive_with_their_source_and_corrections(desk: Desk) -> None:
     tab.shows("#viewer pre", "five ships")
 
     # A correction of the correction also replaces the first entry.
-    six = feed.post("Six shps", "There were six ships.", "--replaces", 2)
-    tab.shows("#item-posts", "Corrected by no. 3: Six shps")
-    tab.click("#item-posts button")
-    tab.shows("#viewer pre", "six ships")
-    feed.command("post", "--title", "Six ships", "--replaces", 3, stdin=six)
-    tab.shows("#item-posts", "No. 3 was the same file, under the title “Six shps”")
-    assert "Corrected by" not in tab.text("#item-posts")
-    tab.click("#stories-tab")
+    correct_and_retitle(desk, feed, 2)
     await_titles(desk, "Six ships")
     tab.shows(row("Six ships"), "Read")
 
@@ -169,14 +174,7 @@ def a_second_correction_of_one_entry_replaces_the_first(desk: Desk) -> None:
         file.write_bytes(content)
     net.fault("restart", holders)
     feed.post("Calm seas", "No wind.")
-    six = feed.post("Six shps", "There were six ships.", "--replaces", 1)
-    tab.shows("#item-posts", "Corrected by no. 3: Six shps")
-    tab.click("#item-posts button")
-    tab.shows("#viewer pre", "six ships")
-    feed.command("post", "--title", "Six ships", "--replaces", 3, stdin=six)
-    tab.shows("#item-posts", "No. 3 was the same file, under the title “Six shps”")
-    assert "Corrected by" not in tab.text("#item-posts")
-    tab.click("#stories-tab")
+    correct_and_retitle(desk, feed, 1)
     await_titles(desk, "Six ships", "Calm seas", "Five ships")
     tab.shows(row("Five ships"), "Corrected by no. 4")
     tab.shows(row("Six ships"), "Read")

@@ -24,8 +24,10 @@ RATE_TOLERANCE = 0.05
 LOOK_SECONDS_MAX = 0.2
 # A new link runs faster for this long. `judge_openings` checks when links open.
 OPENING_SECONDS = 2
-# A warm link on `pocket` opens for longer, with at most so many bytes a second each way.
-WARMING_SECONDS, WARMING_RATE = 25, 1300
+# A warm link on `pocket` opens for longer, with a batch of this size each way on every tick.
+WARMING_SECONDS, WARMING_BATCH, WARMING_TICK = 25, 522, 0.625
+# Its bytes a second after that.
+WARM_RATE = 20.4
 # At a change of guard both links run faster, within this time of the look that shows it.
 CHANGE_SECONDS = 3
 # One look's time holds under two of this lane's batches.
@@ -203,14 +205,10 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
             continue
         start, end = ((it["start"] + it["end"]) / 2 for it in [first, second])
         gains = {it: [new[it][way] - old[it][way] for way in [0, 1]] for it in old}
-        counted = [
-            gain
-            for link, gain in gains.items()
-            if first["lane"] != "pocket"
-            or first["start"] >= opened.get(link, -math.inf) + WARMING_SECONDS
-            or max(gain) > WARMING_RATE * (end - start)
-        ]
-        up, down = (sum(it[way] for it in counted) for way in [0, 1])
+        for link in gains.keys() & opened.keys() if first["lane"] == "pocket" else []:
+            if is_warming(gains[link], first["start"] - opened[link], end - start):
+                gains[link] = [WARM_RATE * (end - start)] * 2
+        up, down = (sum(it[way] for it in gains.values()) for way in [0, 1])
         share = busy_share(start, end, transfers)
         if share == 0 or share > 0.5:
             rates = up / (end - start), down / (end - start)
@@ -220,6 +218,15 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
             for link in old:
                 received[link.split()[1]] += new[link][1] - old[link][1]
             yield Window(share > 0, len(old), rates, is_opening, (start, end), received)
+
+
+def is_warming(gain: list[int], age: float, seconds: float) -> bool:
+    """Whether a link kept to that opening's beat, within a batch. It was first seen `age` ago."""
+    surplus = [it / WARMING_BATCH - seconds / WARMING_TICK for it in gain]
+    # It may have begun a whole window before it was seen.
+    may_have_ended = age + 2 * seconds > WARMING_SECONDS
+    is_whole = may_have_ended or min(surplus) >= -1
+    return age < WARMING_SECONDS and max(surplus) <= 1 and is_whole
 
 
 def judge_openings(

@@ -795,14 +795,15 @@ class JudgeTest(unittest.TestCase):
         self.assertIn("P4", broken(record))
 
     def test_pockets_warm_links_may_open_for_25_s_and_no_longer(self) -> None:
-        def record(lane: str, seconds: int, burst: int = 0) -> Record:
+        def record(lane: str, seconds: int, burst: int = 0, rate: int = 835) -> Record:
             record = sound() | {"far": fetch(900, 950, client="d", lane=lane)}
             record["farther"] = fetch(950, 1000, client="d", lane=lane)
             for at in range(500, 1001):
                 counts = {LINK: [at * 600, at * 4400 + burst * (at > 517)]}
                 if at > 505:
-                    extra = 16 * (at - 505) + 1200 * min(at - 505, seconds)
-                    counts["192.0.2.1:50001 198.51.100.2:7400"] = [extra, extra]
+                    extra = 20 * (at - 505) + (rate - 20) * min(at - 505, seconds)
+                    for guard in [2, 3]:
+                        counts[f"192.0.2.1:50001 198.51.100.{guard}:7400"] = [extra] * 2
                 record[f"links d {at}"] = look("d", at, counts) | {"lane": lane}
             return record
 
@@ -810,6 +811,8 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(broken(record("pocket", 45)), ["P6"])
         self.assertIn("P6", broken(record("reader", 25)))
         self.assertIn("P6", broken(record("pocket", 25, burst=2_000_000)))
+        for rate in [700, 970, 1200]:
+            self.assertEqual(broken(record("pocket", 25, rate=rate)), ["P6"])
 
     def test_one_look_can_show_a_visit(self) -> None:
         for received, expected in [(FAST_RATE, []), (35000, ["R23"])]:
