@@ -123,11 +123,9 @@ class Checks:
     def load(self, tab: Tab, url: str) -> None:
         tab.go("about:blank")
         # Firefox keeps an unused connection to a site that offers HTTP/2, as Caddy does.
-        behind_nginx = set(self.ports[1::2])
+        ports = set(self.ports if tab.driver.name == "chrome" else self.ports[1::2])
         wait_for(
-            lambda: (
-                not (self.linked() & behind_nginx or self.net.totals()["client_links"])
-            ),
+            lambda: not (self.linked() & ports or self.net.totals()["client_links"]),
             "leaving the page ends its links",
         )
         tab.go(url)

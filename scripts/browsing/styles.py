@@ -51,6 +51,7 @@ def figures_read_as_their_styles_set_them(desk: Desk) -> None:
     for words in ("Wide screens", "Anna  10\nBo    20", "Important.", "No script."):
         assert words in text, text
     assert "DRAFT" not in text and "can hide text" in tab.text(".article")
+    assert "They hide some" in tab.text(".article")
     assert styled(tab, ".owed", "content", "::before") == '"-"'
     assert styled(tab, "amount", "content", "::after") == '"%"'
     assert styled(tab, "#raised", "top") == "-6px"
@@ -69,6 +70,7 @@ def figures_read_as_their_styles_set_them(desk: Desk) -> None:
     desk.look_up(desk.publish(desk.write("verdict.md", markdown)))
     reads(tab, "b", "not")
     assert styled(tab, "b", "textDecorationLine") == "line-through"
+    assert "They hide some" not in tab.text(".article")
 
 
 def a_disguised_button_does_nothing_unasked(desk: Desk) -> None:

@@ -26,7 +26,7 @@ pub use charset::decode;
 use coverage::Coverage;
 pub use extract::Extracted;
 pub use kind::{Kind, START_BYTES};
-pub use mail::{Flaw, MailboxSplitter, MessageStart, message_number, readable};
+pub use mail::{Flaw, MailboxSplitter, MessageStart, message_number, parse_headers, readable};
 pub use pages::passages_by_page;
 use serde::{Deserialize, Serialize};
 pub use worker::{Detached, Parser, serve_if_worker, time_to_read};

@@ -222,3 +222,17 @@ fn an_unquoted_from_line_does_not_end_a_message_and_later_ones_keep_their_number
         assert!(starts.concat().iter().map(|it| it.offset as usize).eq(expected), "{at}");
     }
 }
+
+#[test]
+fn b2241_no_header_swallows_the_next() {
+    let dates = ["UT", "Z", "PM", "GMT"].map(|it| format!("Date: Mon, 1 Jan 2024 10:00:00 {it}"));
+    let unclosed = ["To: \"a", "Cc: (a", "Message-ID: <a", "Subject: =?utf-8?q?a", "Received: (a"];
+    for header in dates.iter().map(String::as_str).chain(unclosed) {
+        for end in ["\n", "\r\n"] {
+            let kind = "Content-Type: application/pdf; name=a.pdf";
+            let mail =
+                [kind, header, "Content-Transfer-Encoding: base64", "", "MjUw", ""].join(end);
+            assert_eq!(saved(mail.as_bytes(), "a.pdf").unwrap(), b"250", "{mail:?}");
+        }
+    }
+}

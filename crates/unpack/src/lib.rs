@@ -3,6 +3,7 @@
 //! It reads no table of contents. Each part is known by the bytes that it starts with, so the
 //! stream may have any size and any format, may be damaged, and is read once.
 
+mod attachments;
 mod base64;
 mod lzma;
 mod names;
@@ -12,6 +13,7 @@ mod seven_zip;
 mod sought;
 mod window;
 
+pub use attachments::for_each_attachment;
 pub use names::{for_each_name, is_archive_name};
 pub use parts::{for_each_part, may_have_parts};
 use secrets::ReadWith;

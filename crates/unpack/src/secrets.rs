@@ -8,10 +8,10 @@ use std::{
 use crate::{Sought, for_each_part};
 
 /// The search gives up at a part that lies in so many others.
-const DEPTH_MAX: usize = 10;
+pub(crate) const DEPTH_MAX: usize = 10;
 /// The bytes that may be unpacked at first, and for each byte of the stream. It stops a bomb.
 pub const FIRST_BYTES: u64 = 64 << 30;
-const BYTES_PER_BYTE: u64 = 4000;
+pub(crate) const BYTES_PER_BYTE: u64 = 4000;
 
 /// How a search fails that could not go on to the end. That is not the same as "no secret".
 pub const GAVE_UP: io::ErrorKind = io::ErrorKind::FileTooLarge;

@@ -10,6 +10,7 @@ import { make, setText } from "./view.js";
 const CAPTION = "The article in the frame is the publisher's. It runs nothing and contacts nobody.";
 const PREVIEW_CAPTION = "This is what readers will see. They also get the whole source, with any comments and hidden text.";
 const STYLED = " It has styles of its own, which can hide text and imitate buttons. Fonts and pictures that they name are not shown.";
+const HIDDEN = " They hide some of this article's text. The saved file has it.";
 const LEFT_OUT = " Scripts, controls, embedded content and notes for programs are left out of this view. The saved file has them.";
 
 const OMISSIONS = { formula: "A formula", control: "A field or button", embedded: "A drawing or frame" };
@@ -28,7 +29,8 @@ export async function showArticle(place, file, note, actions, signal) {
   const { isStyled, isPlain, hasQuirks } = article;
   const frame = make("iframe", { title: "The article", sandbox: "allow-same-origin" });
   const files = supplier(place, file.entry, article, signal);
-  const caption = make("p", { className: "quiet" }, place.review ? PREVIEW_CAPTION : CAPTION, isStyled && STYLED, article.leftOut && LEFT_OUT);
+  const hidden = make("span");
+  const caption = make("p", { className: "quiet" }, place.review ? PREVIEW_CAPTION : CAPTION, isStyled && STYLED, hidden, article.leftOut && LEFT_OUT);
   const box = make("div", { className: isStyled ? "article styled" : "article" }, files.offer, frame, caption);
   await loadFrame(frame, hasQuirks && !isPlain, () => note.after(box));
   signal.throwIfAborted();
@@ -56,7 +58,19 @@ export async function showArticle(place, file, note, actions, signal) {
     note.className = warnings.length > 0 ? "notice" : "quiet";
     // As with the rules in article.css, for a page that waits for a script.
     for (const it of [inside.documentElement, root]) if (getComputedStyle(it).display === "none") it.style.setProperty("display", "block", "important");
+    hidden.textContent = isStyled && hidesText(root) ? HIDDEN : "";
   }
+}
+
+/** Whether some text is not drawn. What a reader can unfold does not count. */
+function hidesText(root) {
+  const texts = root.ownerDocument.createTreeWalker(root, NodeFilter.SHOW_TEXT);
+  while (texts.nextNode()) {
+    const { data, parentElement } = texts.currentNode;
+    if (!data.trim() || parentElement.closest("details:not([open]), annotation, rp")) continue;
+    if (parentElement.checkVisibility?.({ opacityProperty: true, visibilityProperty: true }) === false) return true;
+  }
+  return false;
 }
 
 /** Hands the article's sheets to the browser. Gives the set of those that are not whole, and calls `onChange` as it shrinks. */

@@ -13,6 +13,7 @@ use regex::bytes::Regex;
 
 pub use self::{
     mailbox::{MailboxSplitter, MessageStart, message, message_number, messages},
+    parts::parse_headers,
     text::readable,
     transfer::Flaw,
 };

@@ -71,8 +71,7 @@ impl<'a> Part<'a> {
         }
         let (head, rest) = bytes.split_at(first_stray.unwrap_or(length));
         let body = rest.strip_prefix(b"\r\n").or(rest.strip_prefix(b"\n")).unwrap_or(rest);
-        let mut parsed = MessagePart::default();
-        MessageStream::new(head).parse_headers(&MessageParser::default(), &mut parsed.headers);
+        let parsed = parse_headers(head);
         Self { head, parsed, body, end, is_run_on: first_stray.is_some() }
     }
 
@@ -169,6 +168,22 @@ impl Place<'_> {
         self.seen = [self.seen[0] || subtype == "plain", self.seen[1] || subtype == "html"];
         !self.in_choice || self.seen != [true; 2]
     }
+}
+
+/// A part that has only these headers. The library gets each alone, or one could swallow the next.
+pub fn parse_headers(head: &[u8]) -> MessagePart<'_> {
+    static FIELD: LazyLock<Regex> = LazyLock::new(|| pattern(r"[^\n]+(?:\n[ \t][^\n]*)*\n?"));
+    let (mut part, parser) = (MessagePart::default(), MessageParser::default());
+    for field in FIELD.find_iter(head) {
+        let (known, start) = (part.headers.len(), field.start() as u32);
+        MessageStream::new(field.as_bytes()).parse_headers(&parser, &mut part.headers);
+        for it in part.headers.get_mut(known..).into_iter().flatten() {
+            for offset in [&mut it.offset_field, &mut it.offset_start, &mut it.offset_end] {
+                *offset += start;
+            }
+        }
+    }
+    part
 }
 
 /// The parts of a multipart, and what stands before and after them. A boundary is a whole line.

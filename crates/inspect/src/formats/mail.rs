@@ -5,7 +5,7 @@
 
 use encoding_rs::Encoding;
 use mail_parser::{
-    HeaderName, HeaderValue, MessageParser, MimeHeaders,
+    HeaderName, HeaderValue, MessagePart, MimeHeaders,
     decoders::{
         base64::base64_decode, html::html_to_text, quoted_printable::quoted_printable_decode,
     },
@@ -186,9 +186,9 @@ fn multipart(mut input: Input, boundary: &str, depth: usize, scan: &mut Scan) ->
 }
 
 /// Reports a block of headers, and returns them parsed.
-pub fn headers<'a>(raw: &'a [u8], scan: &mut Scan) -> Option<mail_parser::Message<'a>> {
-    let head = MessageParser::default().parse_headers(raw)?;
-    for header in &head.parts.first()?.headers {
+pub fn headers<'a>(raw: &'a [u8], scan: &mut Scan) -> Option<MessagePart<'a>> {
+    let head = Some(shelf_document::parse_headers(raw)).filter(|it| !it.headers.is_empty())?;
+    for header in &head.headers {
         let name = header.name.as_str();
         let written = raw.get(header.offset_start as usize..header.offset_end as usize);
         let written = decode(written.unwrap_or_default());

@@ -165,6 +165,15 @@ fn an_exclusion_that_cannot_apply_stops_the_publish() {
     assert!(said.contains("A.jpg (excluded)"), "{said}");
 }
 
+/// A zip with one text file, whose name begins with these bytes.
+fn zipped_under(stored: &[u8; 4]) -> Vec<u8> {
+    let mut zip = zipped(&[("XXXX.txt", b"a source")]);
+    while let Some(at) = zip.windows(4).position(|it| it == b"XXXX") {
+        zip[at..at + 4].copy_from_slice(stored);
+    }
+    zip
+}
+
 #[test]
 fn b1730_a_pattern_fits_a_member_whose_name_is_in_a_code_page() {
     let net = Net::shared();
@@ -172,11 +181,7 @@ fn b1730_a_pattern_fits_a_member_whose_name_is_in_a_code_page() {
     for (name, stored) in
         [("Иван", b"\x88\xa2\xa0\xad"), ("Børg", b"B\x9brg"), ("山表", b"\x8eR\x95\x5c")]
     {
-        let mut zip = zipped(&[("XXXX.txt", b"a source")]);
-        while let Some(at) = zip.windows(4).position(|it| it == b"XXXX") {
-            zip[at..at + 4].copy_from_slice(stored);
-        }
-        client.write("leak/a.zip", zip);
+        client.write("leak/a.zip", zipped_under(stored));
         let publish = |name| client.run(&format!("publish --dry-run leak --exclude {name}.txt"));
         publish(name).fails_with(&["cannot leave out", "a.zip"]);
         client
@@ -184,6 +189,41 @@ fn b1730_a_pattern_fits_a_member_whose_name_is_in_a_code_page() {
             .fails_with(&["a.zip"]);
         publish("Oleg").ok();
     }
+}
+
+#[test]
+#[should_panic(expected = "cannot leave out")]
+fn known_bug_b2261_a_pattern_that_fits_no_guess_at_a_name_lets_a_zip_go() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    client.write("leak/a.zip", zipped_under(b"\x88\xa2\xa0\xad"));
+    client.run("publish --dry-run leak --exclude Олег.txt").ok();
+}
+
+#[test]
+fn b2240_a_pattern_fits_an_attachment_however_its_mail_is_named_or_packed() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    let mail = |name: &str| {
+        format!(
+            "From: a@b\nContent-Type: text/csv\nContent-Disposition: attachment;\n {name}\n\nAda"
+        )
+    };
+    let plain = mail("filename=names.txt");
+    client.write("text/saved.txt", &plain);
+    client.write("late/Inbox", format!("{}\n{plain}", "x\n".repeat(32_740)));
+    client.write("path/a.eml", mail(r#"filename="C:\\Docs\\names.txt""#));
+    client.write("encoded/1", mail("filename*0*=utf-8''na%6Des; filename*1=.txt"));
+    client.shell("mkdir tar; cp text/saved.txt Inbox; tar -czf tar/a.tgz Inbox; gzip Inbox").ok();
+    client.shell("mkdir twice; tar -cf twice/a.tar Inbox.gz").ok();
+    client.write("holder/saved.txt", mail("filename=a.zip"));
+    let publish =
+        |folder, name| client.run(&format!("publish --dry-run {folder} --exclude {name}"));
+    for folder in ["text", "late", "path", "encoded", "tar", "twice"] {
+        publish(folder, "names.txt").fails_with(&["cannot leave out"]);
+        publish(folder, "other.txt").ok();
+    }
+    publish("holder", "names.txt").fails_with(&["cannot be listed"]);
 }
 
 #[test]

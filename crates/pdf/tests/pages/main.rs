@@ -256,11 +256,11 @@ fn a_search_reads_the_pages_that_have_arrived_and_passes_over_the_rest() {
         let (mut next, mut pages) = (Some(1), Vec::new());
         while let Some(from) = next {
             let texts = read_arrived(bytes.len() as u64, from, &mut fetch);
-            pages
-                .extend(texts.pages.iter().map(|(index, text)| format!("{index}: {}", text.shown)));
             next = texts.next;
+            // The next call begins with this one's last page, for phrases that span the two.
+            let new = texts.pages.iter().filter(|it| Some(it.0) != next);
+            pages.extend(new.map(|(index, text)| format!("{index}: {}", text.shown)));
         }
-        pages.dedup();
         pages
     };
     assert_eq!(read(gap), ["1: page 1", "3: page 3", "4: page 4"]);

@@ -1,10 +1,10 @@
 //! What shows only once a file is opened: a key in its text, or an excluded entry inside it.
 
-use std::{ops::ControlFlow, path::Path};
+use std::{cell::RefCell, ops::ControlFlow, path::Path};
 
 use shelf_document::{Extracted, Kind, Parser};
 use shelf_format::secrets::Search;
-use shelf_unpack::{for_each_name, is_archive_name};
+use shelf_unpack::{for_each_attachment, for_each_name, is_archive_name};
 
 use super::{Excludes, Source, SourceError, file::Snapshot, open_surveyed, unreadable};
 
@@ -21,6 +21,8 @@ pub(super) struct Screening<'a> {
     fitting: Option<&'a str>,
     /// The attachment or member that is being told of.
     inner: Option<String>,
+    /// Whether none of its text has come, as with a locked one.
+    is_inner_shut: bool,
     is_unread: bool,
     /// Whether it is or holds an archive that may have any name in it.
     has_unlisted: bool,
@@ -61,6 +63,7 @@ impl<'a> Screening<'a> {
             excludes,
             fitting: None,
             inner: None,
+            is_inner_shut: false,
             is_unread: false,
             has_unlisted: false,
             unsure: None,
@@ -80,11 +83,13 @@ impl<'a> Screening<'a> {
                         excludes.patterns().find(|it| fits_anywhere(it) && !it.is_ascii());
                 }
                 self.has_unlisted |= is_never_listed(inner);
-                self.inner = Some(inner.clone());
+                (self.inner, self.is_inner_shut) = (Some(inner.clone()), true);
             }
             (Extracted::Missing, None) => self.is_unread = true,
-            (Extracted::Missing, Some(inner)) => self.has_unlisted |= is_archive_name(inner),
-            _ => {}
+            (Extracted::Missing, Some(inner)) => {
+                self.has_unlisted |= is_archive_name(inner) || self.is_inner_shut && is_mail(inner);
+            }
+            (Extracted::Text(_), _) => self.is_inner_shut = false,
         }
     }
 
@@ -96,6 +101,19 @@ impl<'a> Screening<'a> {
         self.fitting = entries.find_map(|it| excludes.fitting(&self.source.path, it).pop());
     }
 
+    /// The index knows a mail only by its name, and an attachment by a name without its folders.
+    fn try_attachments(&mut self) -> std::io::Result<()> {
+        let (mut file, was_opened) = (open_surveyed(self.path)?, self.inner.is_some());
+        let (size, shared) = (file.metadata()?.len(), RefCell::new(&mut *self));
+        let has_all = for_each_attachment(&mut file, size, &|name| {
+            let mut screening = shared.borrow_mut();
+            screening.try_patterns(name);
+            screening.has_unlisted |= !was_opened && is_archive_name(name);
+        });
+        self.has_unlisted |= !has_all;
+        Ok(())
+    }
+
     pub(super) fn finish(mut self) -> Result<(), SourceError> {
         // An office file is a zip too, but nobody means its parts.
         let is_document = Kind::of(self.path.as_os_str().as_encoded_bytes()).is_some();
@@ -103,11 +121,15 @@ impl<'a> Screening<'a> {
         if self.is_unread && !is_document || self.excludes.is_some() && is_never_listed(&name) {
             let mut file = open_surveyed(self.path).map_err(unreadable(self.path))?;
             let has_all = for_each_name(&name, &mut file, &mut |name| {
-                self.has_unlisted |=
-                    matches!(Kind::of(name.as_bytes()), Some(Kind::Mail | Kind::Mailbox));
+                self.has_unlisted |= is_mail(name);
                 self.try_patterns(name);
             });
             self.has_unlisted |= !has_all;
+        }
+        let mut patterns = self.excludes.into_iter().flat_map(|it| it.patterns());
+        let bare = patterns.find(|it| fits_anywhere(it));
+        if bare.is_some() && self.fitting.is_none() && !self.has_unlisted {
+            self.try_attachments().map_err(unreadable(self.path))?;
         }
         if let Some(pattern) = self.fitting {
             return Err(SourceError::ExcludeInside {
@@ -115,10 +137,7 @@ impl<'a> Screening<'a> {
                 path: self.path.into(),
             });
         }
-        let mut patterns = self.excludes.iter().flat_map(|it| it.patterns());
-        if let Some(pattern) =
-            patterns.find(|it| self.has_unlisted && fits_anywhere(it)).or(self.unsure)
-        {
+        if let Some(pattern) = bare.filter(|_| self.has_unlisted).or(self.unsure) {
             return Err(SourceError::ExcludeUnlisted {
                 pattern: pattern.into(),
                 path: self.path.into(),
@@ -135,6 +154,10 @@ impl<'a> Screening<'a> {
 /// Of archives, the index opens only zips.
 fn is_never_listed(name: &str) -> bool {
     is_archive_name(name) && !name.to_ascii_lowercase().ends_with(".zip")
+}
+
+fn is_mail(name: &str) -> bool {
+    matches!(Kind::of(name.as_bytes()), Some(Kind::Mail | Kind::Mailbox))
 }
 
 fn fits_anywhere(pattern: &str) -> bool {

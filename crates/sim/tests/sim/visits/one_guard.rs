@@ -59,6 +59,20 @@ fn b1167_a_fast_clock_shows_a_visitor_to_no_other_guard() {
     });
 }
 
+#[test]
+#[should_panic(expected = "it asks no other guard")]
+fn known_bug_b2260_a_visitor_whose_lists_stay_old_asks_other_guards() {
+    World::run(2, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        // To a visitor, this looks the same as a guard that withholds the roster.
+        cluster.stewards.iter().for_each(|it| it.machine.kill());
+        sleep(seconds(3.1 * 3600.0)).await;
+        let client = cluster.visitor(world.machine(None), Lane::Pocket, None, [1; 32]);
+        assert_eq!(guards_in(&world, &client, 3 * MARK).await, 1);
+        assert_eq!(guards_in(&world, &client, 2 * MARK).await, 3, "it asks no other guard");
+    });
+}
+
 fn start(world: &World) -> Cluster {
     let grace = seconds(900.0);
     Cluster::start(world, ClusterSpec { servers: 30, grace, ..ClusterSpec::default() })
