@@ -1,9 +1,13 @@
-# B1882: changes of guard end a `pocket` visit early, and the check of P6 fails (open)
+# B1882: changes of guard ended a `pocket` visit early, and the check of P6 failed
 
 **Found by** the simulator, on seeds 1100710243 and 1100710256 of `c96b95fa`. A visit's link ended one or two marks early, five minutes after its guard's fault.
 
-**Cause.** Links that open again are paid for from the visit's 11.5 MB, which has no slack. The protocol says so, but the checker excuses an end only near the fault. Demand plays no part: after two killed guards, an idle and a busy twin both lose 39.8 s.
+**Cause.** Links that open again are paid for from the visit's 11.5 MB, which has little slack. The visit paid at its end. Demand plays no part: after two killed guards, an idle and a busy twin both lost 39.8 s.
 
-**Why it stays.** NET3 caps the bytes, VIS3 says that dropped connections add none, and VIS1's timetable uses them all. Each new link needs handshakes, so one of the three must give. The checker was given no new excuse.
+**Fix.** It pays at once. Before a link opens, and on each mark, the visit works out whether the rest of its timetable fits (`Visit::debt`). If not, it goes without a link for as long as saves the difference. So its links change only near the fault, and it ends when the others of its mark do. The checker is unchanged.
 
-**Test.** `visits::timetable::known_bug_b1882_…`, which also compares the twins.
+**Wrong guess.** That the check could not be met, since the cap on bytes, the timetable and the handshakes cannot all hold. Time is still lost, but it need not be the last.
+
+**Cost.** Once the slack is used, each change of guard on `pocket` leaves about 30 s on the steady lane, which has no usher. A reader who leaves early would never have met the old loss.
+
+**Test.** `visits::timetable::b1882_…`, which was the expected failure. It now looks for the visit two marks after the last kill, not one, since the pause falls there.

@@ -42,6 +42,8 @@ const ABSENCE_GRACES: u32 = 2;
 
 /// A visit tries so many other guards if its own reaches no usher.
 const DETOURS_MAX: usize = 2;
+/// Kept free as a link opens, for its dial and for the steady link that may be opening beside it.
+const RESERVE_BYTES: u64 = 100_000;
 
 /// A visit that a guard has granted, and that is running now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +87,8 @@ struct Visit<'a> {
 enum End {
     StepDown,
     NoUsher,
+    /// It has to pause, in order to last to its end.
+    InDebt,
 }
 
 /// Goes on while the machine sleeps, which timers do not.
@@ -218,7 +222,6 @@ impl<'a> Visit<'a> {
     fn step(&mut self) -> Option<Step> {
         let (age, most) = (self.age(), self.lane?.down_rate());
         let step = steps(self.shared.lane).find(|it| age < it.until && it.lane.down_rate() <= most);
-        let opening = |lane| opening_bytes(lane, Mode::Active, opening_time(lane));
         let step = step.filter(|it| self.can_afford(it.lane, opening(it.lane)));
         self.lane = step.map(|it| it.lane);
         step
@@ -232,15 +235,53 @@ impl<'a> Visit<'a> {
             <= bytes_max(self.shared.lane)
     }
 
+    /// By how much the rest of its timetable from `lane` down, and `more` bytes, pass its budget.
+    fn debt(&self, lane: Lane, more: u64) -> u64 {
+        let (mut from, mut rest) = (self.age(), more);
+        for step in steps(self.shared.lane).skip_while(|it| it.lane != lane) {
+            rest += steady_bytes(step.lane, Mode::Active, step.until.saturating_sub(from));
+            rest += if step.lane == lane { 0 } else { opening(step.lane) };
+            from = from.max(step.until);
+        }
+        let (last_mark, state) = (from.saturating_sub(MARK), self.shared.visit.lock());
+        let cost = state.latest.as_ref().map_or(0, |(_, cost)| cost.if_ended(last_mark));
+        (cost + rest).saturating_sub(bytes_max(self.shared.lane))
+    }
+
+    /// Goes without a link for as long as saves what a new one on `lane` needs, and says if it did.
+    /// A fault is paid for when it happens, or the visit's end would stand out minutes later.
+    async fn pauses(&mut self, lane: Lane) -> bool {
+        let debt = self.debt(lane, opening(lane) + RESERVE_BYTES);
+        if debt == 0 || self.origin.is_none() {
+            return false;
+        }
+        let rate = steady_bytes(lane, Mode::Active, Duration::from_secs(1));
+        let pause = Duration::from_millis((debt * 1000).div_ceil(rate));
+        self.shared.visit.lock().set_running(None);
+        if pause >= VISIT_GAP_MAX {
+            self.shared.mailbox.await_visit(None);
+            self.guard = None;
+        }
+        self.until_age(self.age() + pause).await;
+        true
+    }
+
+    async fn until_age(&self, age: Duration) {
+        while self.age() < age {
+            sleep(age.saturating_sub(self.age()).min(REVIEW_INTERVAL[0])).await;
+        }
+    }
+
     /// Waits for the mark `until`, or an earlier one if links that had to open again have used up
     /// the budget.
-    async fn end_of_step(&self, lane: Lane, until: Duration) {
+    async fn end_of_step(&self, lane: Lane, until: Duration) -> End {
         while self.age() < until && self.can_afford(lane, 0) {
-            let mark = next_mark(self.age());
-            while self.age() < mark {
-                sleep(mark.saturating_sub(self.age()).min(REVIEW_INTERVAL[0])).await;
+            if self.debt(lane, 0) > 0 {
+                return End::InDebt;
             }
+            self.until_age(next_mark(self.age())).await;
         }
+        End::StepDown
     }
 
     /// Keeps a link to `guard`, until that refuses or the visit is over.
@@ -248,9 +289,12 @@ impl<'a> Visit<'a> {
         let mut detours = self.shared.guards.lock().others(&guard).into_iter().take(DETOURS_MAX);
         let (mut breaks, mut via, mut ushers) = (0, guard, Ushers::Expected);
         while let Some(step) = self.step().filter(|_| breaks < BREAKS_MAX) {
+            if self.pauses(step.lane).await {
+                continue;
+            }
             let end = self.link(via, step.lane, ushers).await;
             match end.or_else(|error| if via == guard { Err(error) } else { Ok(End::NoUsher) }) {
-                Ok(End::StepDown) => {}
+                Ok(End::StepDown | End::InDebt) => {}
                 // Each guard has other ushers. The steady circuits have none.
                 Ok(End::NoUsher) => {
                     (via, ushers) =
@@ -311,7 +355,10 @@ impl<'a> Visit<'a> {
         let until = end_of(steps(shared.lane).find(|step| step.lane == lane));
         let error = tokio::select! {
             biased;
-            () = self.end_of_step(lane, until) => None,
+            end = self.end_of_step(lane, until) => match end {
+                End::StepDown => None,
+                other => return Ok(other),
+            },
             error = shelf_net::link::run(stream, &mut end, &waker) => Some(error),
         };
         self.lane = match error {
@@ -324,6 +371,10 @@ impl<'a> Visit<'a> {
         shared.await_visit(self.lane.unwrap_or(shared.lane));
         Ok(End::StepDown)
     }
+}
+
+fn opening(lane: Lane) -> u64 {
+    opening_bytes(lane, Mode::Active, opening_time(lane))
 }
 
 fn next_mark(age: Duration) -> Duration {
