@@ -3,8 +3,8 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use shelf_net::{
-    placement::HOLDER_HOUSES,
-    roster::{Directory, Member},
+    placement::{COPIES, HOLDER_HOUSES},
+    roster::{Directory, House, Member},
     rpc::CallError,
     tenth::{EXPOSED_MAX, Tenth},
 };
@@ -12,23 +12,28 @@ use shelf_server::repair::calls::AskExposure;
 
 use super::remote::Remote;
 
-const ASKED_MAX: usize = 64;
+const ASKED_MAX: usize = 128;
 /// Writes that met a busy or full holder leave some blocks so. Parity covers far more.
 const EXPOSED_PERCENT_MAX: usize = 2;
 
-/// Why files are not safe, if they are not. It asks some of the large holders.
+/// Why files are not safe, if they are not. It asks holders of every size.
 pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>> {
     let roster = directory.current();
-    let (tenth, holders) = (roster.ring().tenth(), HOLDER_HOUSES.map(|it| roster.house(it)));
-    let mut large = Vec::from_iter(holders.into_iter().flatten().filter(|it| tenth.is_large(it)));
-    large.sort_by_key(|it| it.points);
-    let asked = large.iter().rev().step_by(large.len().div_ceil(ASKED_MAX).max(1));
+    let lost =
+        House::ALL.iter().map(|it| roster.admitted_in(*it).len()).sum::<usize>().div_ceil(10);
+    if lost < COPIES {
+        return Ok(None);
+    }
+    let mut holders = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)));
+    holders.sort_by_key(|it| it.points);
+    let step = holders.len().div_ceil(ASKED_MAX).max(1);
+    let asked = holders.iter().rev().step_by(step);
     let replies =
         remote.call_stewards(&Vec::from_iter(asked.map(|it| it.contact)), &AskExposure)?;
     let points = |id| roster.member(&id).map_or(1, |it| usize::from(it.points));
     let (points, replies): (Vec<_>, Vec<_>) =
         replies.into_iter().map(|it| (points(it.0), it.1)).unzip();
-    Ok(judge(tenth, &points, &replies))
+    Ok(judge(roster.ring().tenth(), lost.div_ceil(step), &points, &replies))
 }
 
 /// How much disk the bound on ring points leaves unused, if any.
@@ -47,16 +52,18 @@ pub fn advice(directory: &Directory) -> Option<String> {
 }
 
 /// Each reply counts by its holder's admitted `points`, which is how version 0.6 gave it blocks.
+/// A tenth of the servers could be `lost` of those that were asked.
 fn judge(
     tenth: Tenth,
+    lost: usize,
     points: &[usize],
     replies: &[Result<Option<u8>, CallError>],
 ) -> Option<String> {
     let said = points.iter().zip(replies);
     let percents =
         Vec::from_iter(said.filter_map(|(points, it)| Some((*points, usize::from(it.ok()??)))));
-    let exposed = percents.iter().map(|(points, it)| points * it).sum::<usize>()
-        / percents.iter().map(|it| it.0).sum::<usize>().max(1);
+    let answering: usize = percents.iter().map(|it| it.0).sum();
+    let (unmoved, exposed) = of_worst(lost, percents);
     let why = if tenth.exposed > EXPOSED_MAX {
         "too few of them are holders. Admit more middles and couriers".to_owned()
     } else if tenth.bound.is_some() && replies.contains(&Err(CallError::Unsupported)) {
@@ -64,17 +71,29 @@ fn judge(
             .to_owned()
     } else if exposed > EXPOSED_PERCENT_MAX {
         format!(
-            "{exposed}% of the large holders' blocks have yet to get a copy on a smaller one. They \
-             move by themselves, to holders that have room and run version 0.7 or later. If this \
+            "{unmoved}% of some holders' blocks have yet to spread over the fleet. They move by \
+             themselves, to holders that have room and run version 0.7 or later. If this \
              does not fall, admit more large disks, or enlarge the small ones"
         )
-    } else if tenth.bound.is_some() && 2 * percents.len() < replies.len() {
+    } else if tenth.bound.is_some() && 2 * answering < points.iter().sum() {
         "most large holders do not say where their blocks' other copies are. Check that they run"
             .to_owned()
     } else {
         return None;
     };
     Some(format!("Losing a tenth of the servers could destroy files: {why}"))
+}
+
+/// For the `lost` holders with the most left to move, by their points and percentages: the
+/// percentage of their blocks that is left, and an estimate of that which they alone have.
+fn of_worst(lost: usize, mut holders: Vec<(usize, usize)>) -> (usize, usize) {
+    let left = |some: &[(usize, usize)]| some.iter().map(|it| it.0 * it.1).sum::<usize>();
+    holders.sort_by_key(|it| std::cmp::Reverse(it.0 * it.1));
+    let worst = &holders[..lost.min(holders.len())];
+    let unmoved = left(worst) / worst.iter().map(|it| it.0).sum::<usize>().max(1);
+    // Such a block's other two copies lie where the rest of what is left does.
+    let share = left(worst) as f64 / left(&holders).max(1) as f64;
+    (unmoved, (unmoved as f64 * share * share) as usize)
 }
 
 #[cfg(test)]
@@ -84,14 +103,24 @@ mod tests {
     #[test]
     fn a_bounded_fleet_is_safe_only_once_its_large_holders_say_that_their_blocks_have_moved() {
         let mut tenth = Tenth::default();
-        assert_eq!(judge(tenth, &[1; 3], &[Err(Unsupported); 3]), None);
+        assert_eq!(judge(tenth, 3, &[1; 3], &[Err(Unsupported); 3]), None);
         tenth.bound = Some(100);
-        let why = |replies: [_; 3]| judge(tenth, &[1; 3], &replies).unwrap_or_default();
+        let why = |replies: [_; 3]| judge(tenth, 3, &[1; 3], &replies).unwrap_or_default();
         assert!(why([Ok(Some(0)), Ok(Some(0)), Err(Unsupported)]).contains("upgrade"));
         assert!(why([Ok(Some(0)), Ok(Some(0)), Ok(Some(60))]).contains("20%"));
         assert!(why([Ok(Some(0)), Ok(None), Err(TimedOut)]).contains("do not say"));
         assert_eq!(why([Ok(Some(0)), Ok(Some(1)), Err(TimedOut)]), "");
-        let diluted = judge(tenth, &[32, 2, 2], &[Ok(Some(8)), Ok(Some(0)), Ok(Some(0))]);
+        let diluted = judge(tenth, 3, &[32, 2, 2], &[Ok(Some(8)), Ok(Some(0)), Ok(Some(0))]);
         assert!(diluted.unwrap().contains("7%"));
+    }
+
+    #[test]
+    fn b2200_b2220_like_disks_are_unsafe_while_few_of_them_have_much_left_to_move() {
+        let is_safe = |old: usize, percent: u8| {
+            let replies = (0..40).map(|it| Ok(Some(if it < old { percent } else { 0 })));
+            judge(Tenth::default(), 6, &[1; 40], &Vec::from_iter(replies)).is_none()
+        };
+        assert!(!is_safe(8, 77) && !is_safe(8, 6) && !is_safe(3, 30));
+        assert!(is_safe(8, 2) && is_safe(33, 17) && is_safe(27, 20));
     }
 }

@@ -81,7 +81,7 @@ pub fn note_request(
     let Outsider { settings, directory, host, id, .. } = outsider;
     let (network, last) = (directory.network(), last_request(folder));
     let has_zone = directory.current().admitted(id).is_some_and(|it| it.zone.is_some());
-    let request = Request {
+    let mut request = Request {
         serial: last
             .as_ref()
             .map_or(0, |it| it.serial.saturating_add(1))
@@ -89,22 +89,23 @@ pub fn note_request(
         address: settings.public_address(),
         capacity: settings.capacity,
         bandwidth: settings.offered_bandwidth(),
-        // Once the stewards have given a zone, only --zone asks for another.
-        zone: zone.or(last.and_then(|it| it.zone).filter(|_| !has_zone)),
+        zone,
         other_address: settings.other_address,
         web_address: settings.web_address()?.map(|it| it.to_string()),
     };
+    let table = directory.table();
+    let is_listed =
+        |it: &Request| table.listing(id).is_some_and(|now| it.is_granted(&network, now));
+    let withdraws = is_correction && is_listed(&request);
+    // Once the stewards have given a zone, only --zone asks for another.
+    request.zone = zone.or(last.and_then(|it| it.zone).filter(|_| !has_zone && !withdraws));
     ensure!(
         request.web_address.as_ref().is_none_or(|it| network.may_list(it)),
         "web_address must begin with https://, name a public site, and have at most {} characters",
         WebAddress::LISTED_BYTES_MAX
     );
     // Asking for what is listed already withdraws a waiting change only if that is meant.
-    if directory
-        .table()
-        .listing(id)
-        .is_none_or(|it| is_correction || !request.is_granted(&network, it))
-    {
+    if is_correction || !is_listed(&request) {
         files::write_secret(
             &folder.file(REQUEST),
             serde_json::to_vec(&(REQUEST_VERSION, &request))?,

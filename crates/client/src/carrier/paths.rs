@@ -123,7 +123,7 @@ fn span_zones(
     }
 }
 
-/// The couriers or ushers to avoid behind `guard`, since one provider would see what both do.
+/// The servers of `house` to avoid behind `guard`, since one provider would see what both do.
 pub fn too_near(roster: &Roster, guard: &Guard, house: House) -> BTreeSet<ServerId> {
     let (guard, house) = (roster.admitted(&guard.contact.id), roster.admitted_in(house));
     let (near, far): (Vec<Member>, _) =
@@ -189,14 +189,12 @@ fn visit_relays(
     day: u64,
 ) -> (Vec<Member>, Vec<ServerId>) {
     let draw = [b"visit", &path_draw(guard, day)[..]].concat();
-    let [guards, middles] = [House::Guard, House::Middle].map(|house| {
-        let ranked = race(secret, &draw, roster, house).into_iter();
-        Vec::from_iter(ranked.filter(|it| roster.member(&it.id()).is_some()))
+    let [ushers, middles] = [House::Guard, House::Middle].map(|house| {
+        let mut ranked = race(secret, &draw, roster, house);
+        ranked.retain(|it| roster.member(&it.id()).is_some());
+        best_behind(ranked, roster, guard, house)
     });
-    (
-        ushers(guards, roster, guard),
-        middles.iter().take(MIDDLES_PER_VISIT).map(Member::id).collect(),
-    )
+    (ushers, middles.iter().map(Member::id).collect())
 }
 
 fn ushered(roster: &Roster, ushers: &[Member], middles: &[ServerId]) -> Vec<Path> {
@@ -216,11 +214,16 @@ fn ushered(roster: &Roster, ushers: &[Member], middles: &[ServerId]) -> Vec<Path
     paths.into_iter().map(|(_, path)| path).collect()
 }
 
-/// The best of `ranked` to stand behind `guard`. An usher hides nothing from its own operator or
-/// provider. A network with one guard has none at all.
-fn ushers(mut ranked: Vec<Member>, roster: &Roster, guard: &Guard) -> Vec<Member> {
+/// The best of `ranked` to stand behind `guard`. An usher or middle hides nothing from its own
+/// operator or provider. A network with one guard has no usher at all.
+fn best_behind(
+    mut ranked: Vec<Member>,
+    roster: &Roster,
+    guard: &Guard,
+    house: House,
+) -> Vec<Member> {
     let operator = roster.admitted(&guard.contact.id).map(|it| it.operator);
-    let too_near = too_near(roster, guard, House::Guard);
+    let too_near = too_near(roster, guard, house);
     ranked.retain(|it| it.id() != guard.contact.id);
     let drawbacks = |it: &Member| (Some(it.operator) == operator, too_near.contains(&it.id()));
     ranked.sort_by_key(drawbacks);

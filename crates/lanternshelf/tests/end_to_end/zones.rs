@@ -55,3 +55,15 @@ fn a_zone_is_named_by_the_volunteer_and_takes_a_majority_of_the_stewards() {
     agree(&format!("zone {card} --none"));
     eventually("it has none", || zone("ovh").is_empty());
 }
+
+#[test]
+fn b2221_a_first_zone_waits_beside_another_change_and_can_be_withdrawn() {
+    let net = Net::up("--servers 12 --capacity 16MiB");
+    let queue_after = |flags: &str| {
+        program(&format!("server apply {flags}")).flag("--dir", net.server(1)).ok();
+        program("steward queue").flag("--dir", net.dir().join("stewards/0")).ok()
+    };
+    assert!(queue_after("--zone typo").contains("typo"));
+    assert!(queue_after("--capacity 32MiB").contains("typo"));
+    assert!(!queue_after("--capacity 16MiB").contains("typo"));
+}

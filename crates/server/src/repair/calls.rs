@@ -113,8 +113,8 @@ pub struct IsOverBudget;
 #[derive(Serialize, Deserialize)]
 pub struct ListCharges;
 
-/// Asks what percentage of a holder's blocks are out of place with no copy on a small holder. It
-/// tells only a steward.
+/// Asks what percentage of a holder's blocks are out of place, and on under two rightful holders.
+/// It tells only a steward.
 #[derive(Serialize, Deserialize)]
 pub struct AskExposure;
 

@@ -1,4 +1,5 @@
-//! Blocks that have every copy on large holders, as version 0.6 left them in an uneven fleet.
+//! Blocks that may have every copy on a few holders: the founders of a fleet that has grown, or
+//! the large ones of a fleet from version 0.6.
 //!
 //! Repair moves them like any that are out of place. This tells the stewards how far it has come,
 //! and holds back the moves that a holder of 0.6, whose ring has no bound, would undo.
@@ -12,14 +13,14 @@ use super::{CALL_TIMEOUT, Repair, calls::AskExposure, each, machine::Ranges, pla
 
 #[derive(Default)]
 pub struct Exposure {
-    /// Where the last survey found a copy of each block on a holder that is not large.
+    /// Where the last survey found each block on two of its rightful holders.
     spread: Mutex<Ranges>,
     /// The holders that are known to bound their ring.
     upgraded: Mutex<BTreeSet<ServerId>>,
 }
 
 impl Repair {
-    /// The share of this store that is out of place, and not known to be on a smaller holder too.
+    /// The share of this store that is out of place, and not known to be on two rightful holders.
     pub(super) fn exposed_percent(&self) -> u8 {
         let mut safe = self.exposure.spread.lock().clone();
         safe.extend(placement::segments_of(self.roster().ring(), &self.node.id));
@@ -29,14 +30,21 @@ impl Repair {
 
     pub(super) fn note_spread(&self, group: &Group) {
         let roster = self.node.directory.current();
-        let is_small = |id| roster.member(id).is_some_and(|it| !roster.ring().tenth().is_large(it));
-        let is_spread =
-            |block| group.holders(block).iter().any(|it| is_small(&group.candidates[*it].id));
+        let rightful = placement::holders(roster.ring(), *group.range.start());
+        let is_rightful =
+            |at: &usize| rightful.iter().any(|it| it.id() == group.candidates[*at].id);
+        let is_spread = |block| group.holders(block).into_iter().filter(is_rightful).count() >= 2;
         if group.runs().iter().all(|run| is_spread(run.start)) {
             self.exposure.spread.lock().insert(group.range.clone());
         } else {
             self.exposure.spread.lock().remove(group.range.clone());
         }
+    }
+
+    /// For the parts of the ring whose holders have changed.
+    pub(super) fn forget_spread(&self, changed: &Ranges) {
+        let mut spread = self.exposure.spread.lock();
+        changed.iter().for_each(|it| spread.remove(it.clone()));
     }
 
     /// Pins the groups that the bound has given other holders, if an old or new one runs 0.6.

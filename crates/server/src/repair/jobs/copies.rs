@@ -72,6 +72,7 @@ impl Repair {
                 note(&placement::segments_of(new.ring(), &member.id()));
             }
         }
+        self.forget_spread(&changed);
         let risk = if lost.is_empty() {
             Risk::default()
         } else {

@@ -66,6 +66,46 @@ fn every_file_of_a_full_network_outlasts_its_largest_tenth() {
     });
 }
 
+/// A fleet of 60, with stripes from when it had only its first three holders.
+fn grown(world: &World) -> Cluster {
+    let spec = ClusterSpec { servers: 60, slots: 600, ..ClusterSpec::default() };
+    let mut cluster = Cluster::start(world, spec);
+    for stripe in (0..15).map(|it| Stripe::padded(&[], &[it; 32])) {
+        for address in addresses(stripe.name()) {
+            let block = [stripe.block(address.column, cluster.pass.stamp(&stripe.name()))];
+            all_holders(&cluster)[..3].iter().for_each(|it| it.store().put(&block).unwrap());
+        }
+        cluster.seed_stripes.push(stripe.name());
+    }
+    all_holders(&cluster)[..3].iter().for_each(|it| it.restart());
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "B2200")]
+fn known_bug_b2200_a_fleet_that_has_just_grown_outlasts_its_founders() {
+    World::run(2, async |world| {
+        let cluster = grown(&world);
+        all_holders(&cluster)[..3].iter().for_each(|it| it.kill());
+        let lost = |it| addresses(it).filter(|it| holders(&cluster, it).is_empty()).count();
+        assert!(cluster.seed_stripes.iter().all(|it| lost(*it) <= PARITY_COLUMNS), "B2200");
+    });
+}
+
+#[test]
+fn b2200_the_founders_of_a_fleet_that_has_grown_say_that_their_blocks_have_yet_to_move() {
+    World::run(2, async |world| {
+        let cluster = grown(&world);
+        // Surveys pass, and blocks do not.
+        let narrow = world.tap(|packet| packet.reset = packet.bytes.len() > 8000);
+        sleep(PROMPT).await;
+        assert!(exposure(&cluster).await > 50);
+        drop(narrow);
+        sleep(Duration::from_secs(1800)).await;
+        assert_eq!(exposure(&cluster).await, 0);
+    });
+}
+
 #[test]
 fn what_0_6_left_on_the_largest_tenth_moves_and_the_stewards_see_when() {
     World::run(2, async |world| {

@@ -97,7 +97,7 @@ fn known_bug_b802_a_reader_with_a_pass_has_an_usher() {
 }
 
 #[test]
-fn b803_ushers_avoid_their_guards_zone_and_do_not_all_share_another() {
+fn b803_b2201_ushers_and_middles_avoid_their_guards_zone_and_do_not_all_share_another() {
     World::run(1, async |world| {
         let spec = ClusterSpec { servers: 54, zones: Some(3), ..ClusterSpec::default() };
         let roster = Cluster::start(&world, spec).servers[0].directory().current();
@@ -105,9 +105,12 @@ fn b803_ushers_avoid_their_guards_zone_and_do_not_all_share_another() {
         for secret in (0..=u8::MAX).map(|it| [it; 32]) {
             let guard = paths::guards(&secret, &roster, Lane::Reader)[0];
             let all = paths::of_visit(&secret, &roster, &guard, 0);
-            let zones = Vec::from_iter(all.iter().map(|it| zone(it.usher.unwrap())));
-            assert!(!zones.contains(&zone(guard.contact.id)));
-            assert!(zones.iter().any(|it| *it != zones[0]));
+            for hop in 0..2 {
+                let hops = all.iter().map(|it| [it.usher.unwrap(), it.middle][hop]);
+                let zones = Vec::from_iter(hops.map(zone));
+                assert!(!zones.contains(&zone(guard.contact.id)), "hop {hop}");
+                assert!(zones.iter().any(|it| *it != zones[0]));
+            }
         }
     });
 }
