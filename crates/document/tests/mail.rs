@@ -236,3 +236,35 @@ fn b2241_no_header_swallows_the_next() {
         }
     }
 }
+
+#[test]
+fn b2242_a_message_is_saved_without_the_line_before_it() {
+    for (line, head) in [
+        (ENVELOPE, "From: root (Cron Daemon)"),
+        (ENVELOPE, "Message-ID: <1@b>"),
+        ("From 1844@xxx\n", "From: a@b"),
+    ] {
+        let message = format!("{head}\nSubject: One\n\nHi\n");
+        let saved =
+            Parser::unconfined().message(format!("{line}{message}\n").as_bytes(), "1 One.eml");
+        assert_eq!(saved.unwrap().bytes, message);
+    }
+}
+
+#[test]
+fn b2243_a_message_goes_on_for_its_stated_length_if_that_is_true() {
+    let body = "See:\n\nFrom 0123abcd Mon Sep 17 00:00:00 2001\nFrom: c@d\n\nA patch\n";
+    for (length, is_true) in
+        [(body.len(), true), (body.len() + 9, false), (9, false), (9999, false)]
+    {
+        let mailbox =
+            format!("{ENVELOPE}From: a@b\nContent-Length: {length}\n\n{body}\n").repeat(2);
+        for at in 0..=mailbox.len() {
+            let ((first, rest), mut splitter) =
+                (mailbox.as_bytes().split_at(at), MailboxSplitter::default());
+            let starts = [splitter.push(first, false).unwrap(), splitter.push(rest, true).unwrap()];
+            let ends = Vec::from_iter(starts.concat().iter().map(|it| it.ends_last));
+            assert_eq!(ends, [true, !is_true, true, !is_true], "{length} {at}");
+        }
+    }
+}

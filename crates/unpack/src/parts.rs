@@ -59,7 +59,7 @@ const KINDS: [(&[u8], &str, Unpack); 13] = [
 ];
 
 static MARKS: LazyLock<Regex> = LazyLock::new(|| pattern(&KINDS.map(|kind| kind.1).join("|")));
-static EMPTY_LINE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\n\r?\n"));
+static EMPTY_LINE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\n\r?\n|\r\r"));
 
 pub(crate) fn pattern(shape: &str) -> Regex {
     RegexBuilder::new(shape).unicode(false).build().expect("the tests compile every pattern")

@@ -143,6 +143,16 @@ mod tests {
     }
 
     #[test]
+    fn b2244_an_attachment_is_opened_however_its_lines_end() {
+        for end in ["\n", "\r\n", "\r"] {
+            let mail = ["Content-Transfer-Encoding: base64", "To: a", "", "MjUw", ""].join(end);
+            let mut opened = Vec::new();
+            for_each_part(&mut mail.as_bytes(), 0, &mut |_, it| drop(it.read_to_end(&mut opened)));
+            assert_eq!(opened, b"250", "{end:?}");
+        }
+    }
+
+    #[test]
     fn a_bomb_is_not_called_free_of_secrets() {
         let pack = |bytes| GzEncoder::new(bytes, Compression::best());
         let mut bomb = GzEncoder::new(pack(io::repeat(0).take(20 << 20)), Compression::best());

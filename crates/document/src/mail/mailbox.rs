@@ -6,7 +6,7 @@ use mail_parser::HeaderName;
 use regex::bytes::Regex;
 
 use super::{BYTE_ORDER_MARK, lines, names::Name, parts::Part, pattern, transfer::End};
-use crate::{Error, Result};
+use crate::{Error, FILE_BYTES_MAX, Result};
 
 const DATE: &str = r"(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun),? +\w+ +\w+,? [\d ]*\d:\d\d";
 /// So much of a line tells whether a message starts there.
@@ -17,7 +17,8 @@ const CHUNK_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy)]
 pub struct MessageStart {
     pub offset: u64,
-    /// If not, it lacks the date that this mailbox's program writes, and the message before goes on.
+    /// If not, the message before goes on. Its stated length says so, or this line lacks the date
+    /// that the mailbox's program writes.
     pub ends_last: bool,
 }
 
@@ -31,6 +32,50 @@ pub struct MailboxSplitter {
     before: Option<(Vec<u8>, u64)>,
     /// Whether the first message's line had a date, once that has come.
     has_dates: Option<bool>,
+    length: StatedLength,
+}
+
+/// A message's `Content-Length`. Many are wrong, so it counts only if a message, or the mailbox's
+/// end, comes where it says.
+#[derive(Clone, Default)]
+struct StatedLength {
+    is_in_head: bool,
+    bytes: Option<u64>,
+    end: u64,
+    /// The starts before that end, which wait until it has come.
+    inside: Vec<MessageStart>,
+}
+
+impl StatedLength {
+    /// Takes a line that ends at `offset`.
+    fn read(&mut self, line: &[u8], offset: u64) {
+        static HEADER: LazyLock<Regex> =
+            LazyLock::new(|| pattern(r"(?i)\Acontent-length:\s*(\d+)\s*\z"));
+        if !self.is_in_head {
+            return;
+        }
+        if let Some(header) = HEADER.captures(line) {
+            let bytes = String::from_utf8_lossy(&header[1]).parse().ok();
+            self.bytes = bytes.filter(|it| *it <= FILE_BYTES_MAX);
+        } else if matches!(line, b"\n" | b"\r\n") {
+            self.is_in_head = false;
+            self.end = self.bytes.take().map_or(0, |it| offset.saturating_add(it));
+        }
+    }
+
+    /// Takes a start, or none at the mailbox's end, and gives those that are now settled.
+    fn settle(&mut self, offset: u64, start: Option<MessageStart>) -> Vec<MessageStart> {
+        if start.is_some() && offset < self.end {
+            self.inside.extend(start);
+            return Vec::new();
+        }
+        let is_true = matches!(offset.checked_sub(self.end), Some(0..=2));
+        let mut settled = std::mem::take(&mut self.inside);
+        settled.iter_mut().for_each(|it| it.ends_last &= !is_true);
+        self.is_in_head = start.is_some_and(|it| it.ends_last);
+        settled.extend(start);
+        settled
+    }
 }
 
 impl MailboxSplitter {
@@ -46,11 +91,12 @@ impl MailboxSplitter {
         }
         if is_last {
             starts.extend(self.end_line()?);
+            starts.extend(self.length.settle(self.offset, None));
         }
         Ok(starts)
     }
 
-    fn end_line(&mut self) -> Result<Option<MessageStart>> {
+    fn end_line(&mut self) -> Result<Vec<MessageStart>> {
         static DATED: LazyLock<Regex> = LazyLock::new(|| pattern(r"\d:\d\d"));
         let mut offset = std::mem::replace(&mut self.line_offset, self.offset);
         if !self.line.ends_with(b"\n") {
@@ -77,8 +123,10 @@ impl MailboxSplitter {
                 })
             }
         };
+        let settled = start.map(|it| self.length.settle(it.offset, start));
+        self.length.read(line, self.offset);
         self.line.clear();
-        Ok(start)
+        Ok(settled.unwrap_or_default())
     }
 }
 
@@ -151,8 +199,8 @@ pub fn has_envelope(mail: &[u8]) -> bool {
     static SHAPE: LazyLock<Regex> = LazyLock::new(|| {
         let time = format!(r"{DATE}[\d:]*(?: +(?:[+-]?\d{{4}}|[A-Z]{{3,4}}))*");
         // Lists' archives spell out the @, and Thunderbird may write neither sender nor date.
-        pattern(&format!(r"\AFrom (?:\S*(?: at \S+\.\S+)? +{time}|-?) *\r?\n"))
+        pattern(&format!(r"\AFrom (?:\S*(?: at \S+\.\S+)? +{time}|\S+@\S+|-?) *\r?\n"))
     });
-    let is_address = |it: &[u8]| it.contains(&b'@') || it.windows(4).any(|it| it == b" at ");
-    SHAPE.is_match(mail) && Part::of(mail, End::Mail).values(HeaderName::From).any(is_address)
+    let has = |name| Part::of(mail, End::Mail).values(name).next().is_some();
+    SHAPE.is_match(mail) && (has(HeaderName::From) || has(HeaderName::MessageId))
 }
