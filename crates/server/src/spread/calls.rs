@@ -1,4 +1,4 @@
-//! The three calls between replicas, and their answers.
+//! The calls between replicas, and their answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +14,7 @@ use shelf_net::{
     rpc::{Call, Router},
 };
 
-use super::{Arrival, Bucket, CALL_TIMEOUT, Digest, Set};
+use super::{Arrival, Bucket, CALL_TIMEOUT, Digest, Replicas, Set};
 
 /// Gives a holder items. Any admitted server may.
 #[derive(Serialize, Deserialize)]
@@ -56,6 +56,15 @@ pub struct Page<S: Set> {
     pub next: Option<(Bucket, Digest)>,
 }
 
+/// Asks in which of the groups that both keep a replica has no gap.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskWhole;
+
+impl Call for AskWhole {
+    const KIND: u8 = 166;
+    type Reply = BTreeSet<Bucket>;
+}
+
 impl<S: Set> Call for Tell<S> {
     const KIND: u8 = S::KINDS[0];
     type Reply = Kept;
@@ -74,6 +83,14 @@ impl<S: Set> Call for Pull<S> {
 }
 
 pub(super) fn routes<S: Set>(set: &Arc<S>, router: &mut Router) {
+    if S::REPLICAS != Replicas::All {
+        let this = set.clone();
+        router.route::<AskWhole>(move |peer, AskWhole| {
+            let circles = this.spread().circles.lock();
+            let shared = circles.shared_with(&peer).into_iter();
+            ready(shared.filter(|it| !circles.has_gap(*it)).collect())
+        });
+    }
     let this = set.clone();
     router.route::<Tell<S>>(move |peer, tell| hear(this.clone(), peer, tell));
     let this = set.clone();

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Bucket, OPERATORS, Set, hand_over::hand_over};
+use super::{Bucket, OPERATORS, Set, gap::Gap, hand_over::hand_over};
 use crate::stagger;
 
 /// The replicas at the front of a circle, who compare with each other at once. The others compare
@@ -62,6 +62,8 @@ struct Circle {
     /// Whether every partner has been tried.
     has_tried: bool,
     is_caught_up: bool,
+    /// Where all holders are replicas, there is none.
+    gap: Option<Gap>,
 }
 
 impl Replicas {
@@ -124,6 +126,7 @@ pub(super) async fn follow_roster<S: Set>(set: Arc<S>) {
         let (generation, roster) = (node.directory.generation(), node.directory.current());
         if set.is_in_use(&roster) {
             let own = spread.circles.lock().update(holders(&roster), &node.id);
+            spread.circles.lock().rank_admitted(&roster);
             handed.retain(|it| !own.contains(it));
             // A silent server will be a replica again.
             let others = S::REPLICAS.circles().filter(|_| roster.member(&node.id).is_some());
@@ -151,7 +154,7 @@ impl Circles {
             let circle = |id| {
                 let replicas = self.replicas.with(&holders, id, &holders[me?])?;
                 let me = replicas.iter().position(|it| Some(*it) == me)?;
-                let mut circle = old.remove(&id).unwrap_or_else(Circle::new);
+                let mut circle = old.remove(&id).unwrap_or_else(|| Circle::new(self.replicas));
                 let stay = circle.compared.iter().filter_map(|it| moved[*it]);
                 circle.compared = stay.filter(|it| replicas.contains(it)).collect();
                 (circle.replicas, circle.me) = (replicas, me);
@@ -163,6 +166,24 @@ impl Circles {
             self.changed.notify_one();
         }
         self.own.keys().copied().collect()
+    }
+
+    /// Tells each gap who should be there.
+    fn rank_admitted(&mut self, roster: &Roster) {
+        let Replicas::Best(count) = self.replicas else { return };
+        let admitted = HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it));
+        let admitted = Vec::from_iter(admitted.copied());
+        for (id, circle) in &mut self.own {
+            let me = self.holders[circle.replicas[circle.me]].id();
+            circle.narrow_gap(&self.holders, |gap| {
+                let best = self.replicas.ranking(&admitted, *id, &me).into_iter().take(count);
+                gap.rightful = best.map(|it| admitted[it].id()).collect();
+            });
+        }
+    }
+
+    pub fn has_gap(&self, bucket: Bucket) -> bool {
+        self.own.get(&self.replicas.circle_of(bucket)).is_none_or(|it| it.gap.is_some())
     }
 
     pub fn is_caught_up(&mut self, bucket: Bucket) -> bool {
@@ -193,21 +214,24 @@ impl Circles {
         self.members(self.own.values().flat_map(Circle::others))
     }
 
-    /// The partners with whom some circle has not been compared.
+    /// The partners with whom some circle has not been compared, or all replicas if they left a gap.
     pub fn new_partners(&self) -> Vec<Member> {
         self.members(self.own.values().flat_map(|circle| {
-            circle.partners(&self.holders).into_iter().filter(|it| !circle.compared.contains(it))
+            if circle.has_tried && circle.gap.is_some() {
+                return Vec::from_iter(circle.others());
+            }
+            let partners = circle.partners(&self.holders).into_iter();
+            partners.filter(|it| !circle.compared.contains(it)).collect()
         }))
     }
 
-    /// `buckets` ascend.
-    pub fn note_compared(&mut self, peer: &ServerId, buckets: &[Bucket]) {
-        let Some(peer) = place(&self.holders, peer) else { return };
+    /// `buckets` ascend. The peer had no gap in those that are `whole`.
+    pub fn note_compared(&mut self, peer: &ServerId, buckets: &[Bucket], whole: &BTreeSet<Bucket>) {
+        let Some(place) = place(&self.holders, peer) else { return };
         for (id, circle) in &mut self.own {
-            let is_whole =
-                self.replicas.buckets_of(*id).all(|it| buckets.binary_search(&it).is_ok());
-            if is_whole && !circle.compared.contains(&peer) {
-                circle.compared.push(peer);
+            if self.replicas.buckets_of(*id).all(|it| buckets.binary_search(&it).is_ok()) {
+                circle.compared.extend((!circle.compared.contains(&place)).then_some(place));
+                circle.narrow_gap(&self.holders, |it| it.note_compared(*peer, whole.contains(id)));
             }
         }
     }
@@ -226,9 +250,19 @@ impl Circles {
 }
 
 impl Circle {
-    fn new() -> Self {
+    fn new(kind: Replicas) -> Self {
+        let gap = (kind != Replicas::All).then(Gap::default);
         let (replicas, compared, joined) = (Vec::new(), Vec::new(), Instant::now());
-        Self { replicas, me: 0, joined, compared, has_tried: false, is_caught_up: false }
+        Self { replicas, me: 0, joined, compared, has_tried: false, is_caught_up: false, gap }
+    }
+
+    /// A gap that has closed stays so.
+    fn narrow_gap(&mut self, holders: &[Member], learn: impl FnOnce(&mut Gap)) {
+        let me = holders[self.replicas[self.me]].id();
+        self.gap.take_if(|gap| {
+            learn(gap);
+            gap.is_closed(&me, self.replicas.len())
+        });
     }
 
     fn others(&self) -> impl Iterator<Item = usize> {

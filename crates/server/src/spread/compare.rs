@@ -9,7 +9,7 @@ use std::{
 
 use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
-use shelf_net::roster::Member;
+use shelf_net::{roster::Member, rpc::CallError};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -17,7 +17,7 @@ use tokio::{
 
 use super::{
     Arrival, Bucket, CALL_TIMEOUT, Digest, Replicas, Set,
-    calls::{Page, Pull, Summary, tell},
+    calls::{AskWhole, Page, Pull, Summary, tell},
 };
 
 const RETRY_MIN: Duration = Duration::from_millis(250);
@@ -64,6 +64,8 @@ pub(super) async fn now_and_then<S: Set>(set: Arc<S>) {
 async fn compare<S: Set>(set: &Arc<S>, peer: Member, turns: &Semaphore) -> Option<()> {
     let spread = set.spread();
     let asked = Summary::<S>(spread.circles.lock().shared_with(&peer.id()), PhantomData);
+    // Asked first, since the items that close the peer's gap may come later.
+    let whole = whole_at(&**set, &peer, &asked.0).await?;
     let digests = spread.node.peers.call(&peer.contact, &asked, CALL_TIMEOUT).await.ok()?;
     let theirs = asked.0.into_iter().zip(digests).filter_map(|(it, digest)| Some((it, digest?)));
     let theirs = BTreeMap::from_iter(theirs);
@@ -74,8 +76,21 @@ async fn compare<S: Set>(set: &Arc<S>, peer: Member, turns: &Semaphore) -> Optio
         let _turn = turns.acquire().await;
         timeout(COPY_TIME_MAX, exchange(set, peer, differing())).await.ok()??;
     }
-    spread.circles.lock().note_compared(&peer.id(), &Vec::from_iter(theirs.keys().copied()));
+    spread.circles.lock().note_compared(&peer.id(), &Vec::from_iter(theirs.into_keys()), &whole);
     Some(())
+}
+
+/// The buckets in which `peer` has no gap, if we have one in any that are `shared`.
+async fn whole_at(set: &impl Set, peer: &Member, shared: &[Bucket]) -> Option<BTreeSet<Bucket>> {
+    let spread = set.spread();
+    if !shared.iter().any(|it| spread.circles.lock().has_gap(*it)) {
+        return Some(BTreeSet::new());
+    }
+    match spread.node.peers.call(&peer.contact, &AskWhole, CALL_TIMEOUT).await {
+        // Version 0.6 cannot say, and an upgrade must not stop the groups.
+        Err(CallError::Unsupported) => Some(shared.iter().copied().collect()),
+        reply => reply.ok(),
+    }
 }
 
 async fn exchange<S: Set>(set: &Arc<S>, peer: Member, buckets: VecDeque<Bucket>) -> Option<()> {

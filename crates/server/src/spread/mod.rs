@@ -3,6 +3,7 @@
 //! - A new item is pushed to a few replicas, who push it on.
 //! - Two replicas [`compare`] digests, and each takes what it lacks. A replica does so with each new
 //!   partner, so with all of them after a start, and with any other replica now and then.
+//!   While it has a [`gap`], every replica is a partner.
 //! - A server that retires, or has items that it no longer keeps, must [`hand_over`].
 //!
 //! Nothing here is needed for safety beyond that items arrive: a lost call costs only time.
@@ -10,6 +11,7 @@
 mod calls;
 mod circles;
 mod compare;
+mod gap;
 mod hand_over;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -139,6 +141,12 @@ impl<S: Set> Spread<S> {
     /// (or all that there are), or has tried for a minute.
     pub fn is_caught_up(&self, bucket: Bucket) -> bool {
         self.circles.lock().is_caught_up(bucket)
+    }
+
+    /// Whether it is caught up, and has no [`gap`] either.
+    pub fn is_whole(&self, bucket: Bucket) -> bool {
+        let mut circles = self.circles.lock();
+        circles.is_caught_up(bucket) && !circles.has_gap(bucket)
     }
 }
 

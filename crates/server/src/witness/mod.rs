@@ -16,10 +16,8 @@ use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use shelf_format::{StripeName, signing::Signature};
 use shelf_net::{
-    placement::HOLDER_HOUSES,
-    roster::Roster,
     rpc::{Call, Router},
-    seats::{Group, SeatsId},
+    seats::SeatsId,
     token::{
         Salt, Token, subject,
         witness::{Spending, TokenId, WITNESSES},
@@ -107,11 +105,8 @@ impl Witness {
             (own.id() == *seats && own.include(id)).then_some(own).ok_or(SpendRefusal::NotReady)
         };
         let own = seated()?;
-        if are_all_keepers_away(&directory.current(), spending.token.group()) {
-            return Err(SpendRefusal::NotReady);
-        }
         let caught_up = async {
-            while !self.spent.spread().is_caught_up(spending.token.group().into()) {
+            while !self.spent.spread().is_whole(spending.token.group().into()) {
                 sleep(CATCH_UP_PATIENCE / 40).await;
             }
         };
@@ -132,11 +127,4 @@ impl Witness {
         seated()?;
         Ok(spending.sign(identity))
     }
-}
-
-/// Those who then have the seats cannot know what is spent, so they wait until one returns or is revoked.
-fn are_all_keepers_away(roster: &Roster, group: Group) -> bool {
-    let all = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it)).copied());
-    let mut keepers = group.ranking(&all, WITNESSES).into_iter().take(KEEPERS);
-    keepers.all(|it| roster.member(&all[it].id()).is_none())
 }

@@ -1,5 +1,7 @@
 //! The dead give up their seats, and no change of seats lets a token pay twice.
 
+mod keepers;
+
 use shelf_net::{
     errand::{Errand, Refusal},
     roster::{House, Member, Operator},
@@ -326,12 +328,11 @@ fn the_absent_return_as_the_witnesses_go(wave: usize) {
         last.iter().for_each(|it| it.kill());
         away.iter().for_each(|it| it.restart());
         sleep(4 * GRACE).await;
-        // A stated limit: nobody who runs knows the tokens.
-        let (unknown, others) = spender.0.tokens.split_last().unwrap();
-        assert_eq!(spender.count(unknown, 2, &away, Ok(())).await, 12);
+        // Nobody who runs knows the tokens.
+        assert_eq!(spender.count(&spender.0.tokens[15], 2, &away, Ok(())).await, 0);
         last.iter().for_each(|it| it.restart());
         sleep(3 * GRACE).await;
-        for token in others {
+        for token in &spender.0.tokens {
             let witnesses = spender.witnesses(&token.0);
             assert_eq!(spender.count(token, 2, &witnesses, Err(SpendRefusal::Spent)).await, 12);
         }
@@ -554,51 +555,6 @@ fn among_three_operators_a_holder_that_cannot_write_stops_no_token() {
             pay(1).await.unwrap();
             assert_eq!(pay(2).await, Err(Refusal::Spent));
         }
-    });
-}
-
-/// Spends a token, and stops all who keep it. They are a tenth, but a chosen one: a random tenth
-/// has all 24 less than once in 10^24.
-async fn without_its_keepers<'a>(
-    cluster: &'a Cluster,
-    spender: &Spender<'_>,
-) -> Vec<&'a SimServer> {
-    assert_eq!(spender.offer(1, Ok(())).await, 12);
-    sleep(2 * SECOND).await;
-    let mut keepers = holders(cluster);
-    keepers.retain(|it| it.metric("witness_spent_tokens") == 1.0);
-    assert_eq!(keepers.len(), 24);
-    keepers.iter().for_each(|it| it.kill());
-    sleep(3 * GRACE).await;
-    keepers
-}
-
-/// B1284.
-#[test]
-fn a_token_stays_spent_while_the_tenth_that_keeps_it_is_away() {
-    World::run(3, async |world| {
-        let cluster = Cluster::start(&world, plan(240));
-        let spender = Spender::new(&cluster, 1).await;
-        let keepers = without_its_keepers(&cluster, &spender).await;
-        assert_eq!(spender.offer(2, Ok(())).await, 0, "it pays again");
-        keepers.iter().for_each(|it| it.restart());
-        sleep(2 * GRACE).await;
-        assert_eq!(spender.offer(2, Err(SpendRefusal::Spent)).await, 12);
-        assert_eq!(spender.offer(1, Ok(())).await, 12);
-    });
-}
-
-#[test]
-#[should_panic(expected = "B1862:")]
-fn known_bug_b1862_a_token_stays_spent_when_the_only_keeper_to_return_has_lost_its_disk() {
-    World::run(3, async |world| {
-        let cluster = Cluster::start(&world, plan(240));
-        let spender = Spender::new(&cluster, 1).await;
-        let keeper = without_its_keepers(&cluster, &spender).await[0];
-        keeper.wipe();
-        keeper.restart();
-        sleep(3 * GRACE).await;
-        assert_eq!(spender.offer(2, Ok(())).await, 0, "B1862: it pays again");
     });
 }
 
