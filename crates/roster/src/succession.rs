@@ -1,9 +1,10 @@
 //! How stewards agree on the next amendment, so that two changes made at once cannot both win.
 //!
 //! It is Paxos, with the stewards' lists as the messages. A steward backs one change in each round,
-//! pledges itself once a majority back it in that round, and then signs. Having pledged, it backs
-//! no other change until another is signed in a later round, which shows that its own did not win.
-//! It is also free once so many have left its round unpledged that the rest are no majority.
+//! pledges itself once a majority back it in that round, and signs once a majority are pledged.
+//! Having pledged, it backs no other change until another is signed in a later round, which shows
+//! that its own did not win. It is also free once so many have left its round unpledged that the
+//! rest are no majority, or if the change loses its majority before the steward can have signed.
 //! The pledge goes out first, so that a steward which loses its disk learns that it may have signed.
 //!
 //! A signature also names the signer's tables, which hold all that it has ever signed. A majority
@@ -21,6 +22,8 @@ use crate::{
 
 /// Stands for the signature in a pledge. It verifies under no key, so version 0.6 passes over it.
 const PLEDGE: Signature = Signature([[0; 32]; 2]);
+/// The same, from a steward that may have signed in an earlier round.
+const RENEWED_PLEDGE: Signature = Signature([[0; 32], [255; 32]]);
 
 /// One steward's part in choosing the next amendment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +51,18 @@ impl Backing {
     }
 
     pub fn is_signed_in_its_round(&self) -> bool {
-        self.signed.is_some_and(|it| it.0 == self.round && it.2 != PLEDGE)
+        self.signed
+            .is_some_and(|it| it.0 == self.round && ![PLEDGE, RENEWED_PLEDGE].contains(&it.2))
+    }
+
+    fn is_pledged_in(&self, round: u64, stewards: &[Contact]) -> bool {
+        self.stewards == stewards && self.signed.is_some_and(|it| it.0 == round)
+    }
+
+    /// From a pledge it takes one round to be released, and another to back anything else.
+    fn may_have_pledged_in(&self, round: u64, stewards: &[Contact]) -> bool {
+        self.is_pledged_in(round, stewards)
+            || self.round.saturating_sub(round) > u64::from(self.stewards != stewards)
     }
 }
 
@@ -92,7 +106,8 @@ impl<'a> Poll<'a> {
             Some(old) if old.stewards == stewards => return Ok(old.clone()),
             Some(old) => match old.signed {
                 Some((round, ..)) if !self.is_signed_after(round, &stewards) => return Err(Bound),
-                _ => old.round + 1,
+                // It has backed no change in the round of a withdrawal.
+                _ => old.round + u64::from(old.stewards != self.network.stewards),
             },
         };
         Ok(Backing { after, round, stewards, signed: None })
@@ -115,26 +130,43 @@ impl<'a> Poll<'a> {
             .or_else(|| self.step_aside(own, now))
     }
 
-    /// Takes back a pledge that no majority can complete, in its round or an earlier one.
+    /// Takes back a pledge that no majority can complete, in its round or an earlier one, or that
+    /// has lost its majority and led to no signature.
     fn release(&self, own: &Backing) -> Option<Backing> {
         let round = own.signed?.0;
         let has_left = |it: &Backing| it.round > round && !it.is_pledged_to(&own.stewards);
         let left = self.votes.iter().filter(|it| has_left(it.1)).count();
-        (self.network.stewards.len() - left < self.network.majority()).then(|| Backing {
+        let has_lost = self.network.stewards.len() - left < self.network.majority();
+        (has_lost || self.is_stranded(own) && self.cannot_have_signed(own)).then(|| Backing {
             round: own.round.max(round + 1),
             signed: None,
             ..own.clone()
         })
     }
 
+    fn is_stranded(&self, vote: &Backing) -> bool {
+        self.backers(&vote.stewards).count() < self.network.majority()
+    }
+
+    /// It goes by the others' votes, since a restored steward may have forgotten its signature.
+    fn cannot_have_signed(&self, own: &Backing) -> bool {
+        own.signed.is_some_and(|(round, _, mark)| {
+            mark == PLEDGE && !self.is_majority(|it| it.may_have_pledged_in(round, &own.stewards))
+        })
+    }
+
+    fn is_majority(&self, test: impl Fn(&Backing) -> bool) -> bool {
+        self.votes.iter().filter(|it| test(it.1)).count() >= self.network.majority()
+    }
+
     /// Leaves the round of another's pledge that has lost its majority, so that it can be released.
     fn step_aside(&self, own: Option<&Backing>, now: Duration) -> Option<Backing> {
         let (after, stewards) = (self.network.amendments() as u64, self.network.stewards.clone());
         let own = own.cloned().unwrap_or(Backing { after, round: 0, stewards, signed: None });
-        let stranded = self.votes.iter().filter(|(_, it)| {
-            !own.is_pledged_to(&it.stewards)
-                && self.backers(&it.stewards).count() < self.network.majority()
-        });
+        let stranded = self
+            .votes
+            .iter()
+            .filter(|(_, it)| !own.is_pledged_to(&it.stewards) && self.is_stranded(it));
         let rounds = stranded.filter_map(|it| Some(it.1.signed?.0));
         let round = rounds.filter(|it| (own.round..now.as_secs()).contains(it)).max()? + 1;
         Some(Backing { round, ..own })
@@ -153,9 +185,16 @@ impl<'a> Poll<'a> {
         let rounds: Vec<_> = backers.map(|(_, vote)| vote.round).collect();
         let level = rounds.iter().filter(|round| **round == own.round).count();
         let pledged = own.signed.filter(|it| it.0 == own.round);
+        let is_signature_due = |(_, signed_tables, _): (u64, [Hash; 2], Signature)| match own
+            .is_signed_in_its_round()
+        {
+            true => signed_tables != tables,
+            false => self.is_majority(|it| it.is_pledged_in(own.round, &own.stewards)),
+        };
         if pledged.is_none() && level >= self.network.majority() {
-            own.signed = Some((own.round, tables, PLEDGE));
-        } else if pledged.is_some_and(|it| it.2 == PLEDGE || it.1 != tables) {
+            let mark = if own.is_pledged() { RENEWED_PLEDGE } else { PLEDGE };
+            own.signed = Some((own.round, tables, mark));
+        } else if pledged.is_some_and(is_signature_due) {
             let signature = self.network.sign_amendment(identity, &own.stewards, own.round, tables);
             own.signed = Some((own.round, tables, signature));
         } else {

@@ -8,7 +8,7 @@ use shelf_net::{
     identity::Contact,
     roster::{Network, Poll},
 };
-use shelf_server::steward::Order;
+use shelf_server::steward::{AskOutlook, Order, Outlook};
 
 use super::remote::Remote;
 
@@ -52,9 +52,7 @@ pub fn run(remote: &Remote, change: &Change) -> Result<()> {
         return Ok(());
     };
     if stewards == network.stewards {
-        remote.order(Order::Stewards(stewards))?;
-        eprintln!("This steward now backs no change.");
-        return Ok(());
+        return withdraw(remote, &network);
     }
     network.check_successors(&stewards)?;
     check_answers(remote, &network, &stewards)?;
@@ -63,6 +61,25 @@ pub fn run(remote: &Remote, change: &Change) -> Result<()> {
         eprintln!("warning: with fewer than 3 stewards, one lost key ends all decisions.");
     }
     await_outcome(remote, &network, &stewards)
+}
+
+/// Succeeds only if no change can win without a further command.
+fn withdraw(remote: &Remote, before: &Network) -> Result<()> {
+    remote.order(Order::Stewards(before.stewards.clone()))?;
+    let outlook = remote.ask(&AskOutlook)?;
+    let has_won = remote.directory()?.network().amendments() > before.amendments();
+    ensure!(
+        !has_won && outlook != Outlook::OneWins,
+        "too late: the other stewards have agreed on a change, and it goes on. See `lanternshelf \
+         steward status`"
+    );
+    eprintln!("This steward now backs no change.");
+    ensure!(
+        outlook == Outlook::NoneWins,
+        "a change may still win, since stewards that do not answer may have agreed to it. Run this \
+         again once they answer, or have its other backers withdraw too"
+    );
+    Ok(())
 }
 
 impl Change {

@@ -120,12 +120,18 @@ fn stolen_former_keys_do_not_take_over_a_node_that_saw_the_change() {
 /// the other two must still be able to agree.
 #[test]
 fn rival_changes_never_both_win_and_never_block_each_other() {
-    run_rivals(advance, 60);
-    run_rivals(step, 120);
+    let rivals = [[0, 1, 3], [0, 1, 4]];
+    run_rivals(advance, 120, &rivals);
+    run_rivals(step, 180, &rivals);
 }
 
-fn run_rivals(advance: fn(&mut Known, u8) -> bool, steps: i32) {
-    let (start, rivals) = (founded(), [[0, 1, 3], [0, 1, 4]]);
+#[test]
+fn withdrawals_let_no_two_changes_win_and_block_none() {
+    run_rivals(step, 400, &[[0, 1, 3], [0, 1, 4], [0, 1, 2]]);
+}
+
+fn run_rivals(advance: fn(&mut Known, u8) -> bool, steps: i32, rivals: &[[u8; 3]]) {
+    let start = founded();
     let mut settled_early = 0;
     for seed in 0..300 {
         let mut rng = StdRng::seed_from_u64(seed);
@@ -138,7 +144,9 @@ fn run_rivals(advance: fn(&mut Known, u8) -> bool, steps: i32) {
             let other = views[choice % 3].clone();
             let view = &mut views[usize::from(steward)];
             match choice {
-                0 if is_open(view) => _ = back(view, steward, &rivals[rng.random_range(0..2)]),
+                0 if is_open(view) => {
+                    _ = back(view, steward, &rivals[rng.random_range(0..rivals.len())])
+                }
                 1 | 2 if is_open(view) => _ = advance(view, steward),
                 _ => tell(&other, view),
             }
@@ -186,11 +194,13 @@ fn a_steward_is_bound_by_its_pledge_and_not_before() {
     assert!(!back(&mut known, 1, &[1, 2, 4]));
 }
 
-/// B1560. The third could still back the change and sign, until it has left the round too.
+/// B1560. The second may have signed in round 0, so it waits for the third to leave round 1 too.
 #[test]
 fn a_pledge_is_released_once_no_majority_can_complete_it_and_not_before() {
     let (mut known, next) = (founded(), [0, 1, 2, 3]);
     assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next) && advance(&mut known, 1));
+    assert!(back(&mut known, 0, &[0, 1, 2]) && back(&mut known, 0, &next));
+    while advance(&mut known, 1) {}
     assert!(back(&mut known, 0, &[0, 1, 2]));
     assert!(!step(&mut known, 1) && !back(&mut known, 1, &[1, 2, 4]));
     assert!(step(&mut known, 2) && step(&mut known, 1));
@@ -199,11 +209,26 @@ fn a_pledge_is_released_once_no_majority_can_complete_it_and_not_before() {
     assert_eq!(known.network().stewards, council(&[1, 2, 4]));
 }
 
+/// B2025. Whatever the third does unseen, it gets no second signature.
+#[test]
+fn a_lone_pledge_is_released_when_the_other_backer_withdraws() {
+    let (mut known, next) = (founded(), [0, 1, 2, 3]);
+    assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next) && advance(&mut known, 1));
+    let mut cut_off = known.clone();
+    change(&mut cut_off, &[2], &next);
+    assert_eq!(cut_off.network().amendments(), 0);
+    assert!(back(&mut known, 0, &[0, 1, 2]) && back(&mut known, 0, &[0, 1, 4]));
+    assert!(step(&mut known, 1));
+    change(&mut known, &[0, 1], &[0, 1, 4]);
+    assert_eq!(known.network().stewards, council(&[0, 1, 4]));
+}
+
 /// B1563. As below, where the change drops the third. Those left are then one of the next three.
 #[test]
 fn releasing_the_signer_of_a_replacement_could_fork_the_chain() {
     let mut left = founded();
     assert!(back(&mut left, 0, &[0, 1, 3]) && back(&mut left, 1, &[0, 1, 3]));
+    assert!(step(&mut left, 0));
     while advance(&mut left, 1) || advance(&mut left, 2) {}
     let mut cut_off = left.clone();
     change(&mut cut_off, &[0], &[0, 1, 3]);
@@ -234,6 +259,7 @@ fn a_signer_whose_table_has_grown_since_still_has_the_one_to_hand_over() {
 fn releasing_a_steward_that_has_signed_could_fork_the_chain() {
     let mut left = founded();
     assert!(back(&mut left, 0, &[0, 1, 2, 3]) && back(&mut left, 1, &[0, 1, 2, 3]));
+    assert!(step(&mut left, 0));
     while advance(&mut left, 1) {}
     let mut cut_off = left.clone();
     while advance(&mut cut_off, 0) {}

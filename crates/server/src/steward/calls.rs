@@ -11,8 +11,8 @@ use shelf_net::{
 use tokio::time::timeout;
 
 use super::{
-    Application, Correction, Inquiry, ListGrants, ListQueue, ListVotes, OrderError, Orders, Reject,
-    SetGrants, Shared, StopPass,
+    Application, AskOutlook, Correction, Inquiry, ListGrants, ListQueue, ListVotes, OrderError,
+    Orders, Reject, SetGrants, Shared, StopPass,
 };
 use crate::{
     gossip,
@@ -89,6 +89,7 @@ impl Shared {
         self.mint.routes(&mut router);
         self.oversight_routes(&mut router);
         self.farewell_route(&mut router);
+        self.backing_route(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.
         gossip::routes(&self.directory, &mut router, move |peer, _| {
@@ -103,6 +104,7 @@ impl Shared {
             |it, Reject(numbers)| async move { it.reject(numbers).await },
         );
         self.owner_route(&mut router, |it, Inquiry| async move { Ok(it.report().await) });
+        self.owner_route(&mut router, |it, AskOutlook| async move { Ok(it.outlook().await) });
         self.owner_route(&mut router, |it, ListQueue| async move {
             Ok(it.queue.lock().await.state().waiting().to_vec())
         });

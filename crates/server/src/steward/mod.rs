@@ -23,6 +23,7 @@ mod requests;
 mod signer;
 mod unpaid;
 mod voting;
+mod withdrawal;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -68,6 +69,7 @@ pub use self::{
     oversight::{AmISilent, AskFitness, Fitness, ListVersions},
     requests::{AskRequest, Request},
     unpaid::Unpaid,
+    withdrawal::{AskOutlook, Outlook},
 };
 use self::{carrying::Legacy, detector::FailureDetector, probes::Probes};
 use crate::{
@@ -256,6 +258,11 @@ impl Steward {
     /// Its books: the votes that wait, and reporters' grants.
     pub fn desk(&self) -> &Arc<Desk> {
         &self.shared.desk
+    }
+
+    /// Answers [`AskOutlook`].
+    pub async fn outlook(&self) -> Outlook {
+        self.shared.outlook().await
     }
 
     /// How the steward is doing.

@@ -23,7 +23,9 @@ use super::{AskMemory, OrderError, Shared};
 const VOTE_GAP: Duration = Duration::from_secs(1);
 /// `steward change` asks the next stewards before it gives its order. That holds for this long.
 const CHECK_LIFE: Duration = Duration::from_secs(5);
-const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+/// A change is left to its backers for so long, so that one's withdrawal arrives before others join.
+const BACKERS_TURN: Duration = Duration::from_secs(5);
+pub(super) const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Shared {
     /// Carries out [`super::Order::Stewards`].
@@ -67,8 +69,9 @@ impl Shared {
             }
             // What the others answered was about the votes of that moment.
             let is_same = poll.proposals().eq(Poll::new(&before).proposals());
-            let next = unfinished
-                .and_then(|stewards| poll.back(&self.id, stewards).ok())
+            let joining = unfinished.and_then(|stewards| poll.back(&self.id, stewards).ok());
+            let wait = if joining.is_some() { BACKERS_TURN } else { Duration::ZERO };
+            let next = joining
                 .or_else(|| poll.advance(&self.identity, tables, self.host.unix_time()))
                 .filter(|it| is_same && (may_pledge || !it.is_pledged()));
             let Some(next) = next.filter(|_| self.require_caught_up().is_ok()) else {
@@ -78,6 +81,9 @@ impl Shared {
             if due.as_ref().is_none_or(|it| it.0 != next) {
                 due = Some((next.clone(), Instant::now()));
                 self.probes.lock().wake_all();
+            }
+            if due.as_ref().is_some_and(|it| it.1.elapsed() < wait) {
+                continue;
             }
             // A steward that is restored must find the votes that either step rests on.
             let is_release = poll.pledge_of(&self.id).is_some() && !next.is_pledged();

@@ -2,8 +2,11 @@
 //!
 //! One steward is down at a time. Set `HANDOVERS=1` for every case, or `HANDOVERS=n` for each nth.
 
-use shelf_net::{identity::Contact, roster::Poll};
-use shelf_server::steward::Order;
+use shelf_net::{
+    identity::Contact,
+    roster::{List, Poll},
+};
+use shelf_server::steward::{Order, Outlook};
 use shelf_sim::{ClusterSpec, World, cluster::SimSteward};
 use tokio::time::timeout;
 
@@ -37,6 +40,14 @@ enum Disk {
     Old,
 }
 
+/// Where the stewards who do not back a change are, while a backer withdraws from it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Others {
+    Running,
+    /// So they cannot finish the change before they hear of the withdrawal.
+    CutOff,
+}
+
 /// The first steward proposes a change. It is the one that is to leave, if any is.
 #[derive(Clone, Copy, Debug)]
 struct Case {
@@ -49,7 +60,9 @@ struct Case {
     /// Whether the newcomer is lost with it.
     is_abandoned: bool,
     /// Whether it has just taken its backing back, after another's pledge.
-    withdraws: bool,
+    withdraws: Option<Others>,
+    /// Whether it is only cut off, and has put the change in force where the others cannot see.
+    wins_unseen: bool,
     planted: Option<Rule>,
 }
 
@@ -61,14 +74,14 @@ struct Run {
     broken: BTreeSet<Rule>,
 }
 
-fn cards<'a>(stewards: impl IntoIterator<Item = &'a SimSteward>) -> Vec<Contact> {
+pub(super) fn cards<'a>(stewards: impl IntoIterator<Item = &'a SimSteward>) -> Vec<Contact> {
     let mut cards = Vec::from_iter(stewards.into_iter().map(|it| it.machine.contact()));
     cards.sort_by_key(|card| card.id);
     cards
 }
 
 /// A refusal shows in what is in force afterwards.
-async fn order(stewards: &[SimSteward], order: Order) {
+pub(super) async fn order(stewards: &[SimSteward], order: Order) {
     for steward in stewards {
         let (running, order) = (steward.steward(), order.clone());
         steward.machine.spawn(async move { running.order(order).await }).await;
@@ -80,6 +93,23 @@ async fn until_pledged(steward: &SimSteward) {
     while Poll::new(&directory.known()).pledge_of(&id).is_none() {
         sleep(SECOND / 100).await;
     }
+}
+
+/// The first two stewards back adding a newcomer, whom this returns. Only the second can pledge itself.
+async fn pledge_the_second(cluster: &Cluster) -> SimSteward {
+    let (old, newcomer) = (&cluster.stewards, candidate(cluster).await);
+    let next = Order::Stewards(cards(old.iter().chain([&newcomer])));
+    order(&old[..1], next.clone()).await;
+    sleep(3 * SECOND).await;
+    old[0].machine.cut_dials();
+    order(&old[1..2], next).await;
+    until_pledged(&old[1]).await;
+    newcomer
+}
+
+async fn take_back(steward: &SimSteward) {
+    let present = steward.directory().network().stewards.clone();
+    steward.steward().order(Order::Stewards(present)).await.unwrap();
 }
 
 impl Run {
@@ -135,18 +165,19 @@ impl Run {
         sleep(3 * SECOND).await;
         if lost_after.is_none() {
             old[0].machine.kill();
-        } else if self.case.withdraws {
+        } else if self.case.withdraws.is_some() {
             // It answers the others but cannot ask them, so only they pledge themselves.
             old[0].machine.cut_dials();
-            // Or these might finish the change before they hear of the withdrawal.
+        }
+        if self.case.withdraws == Some(Others::CutOff) {
             old[last + 1..].iter().for_each(|it| it.machine.isolate());
         }
         order(&old[last..=last], Order::Stewards(next.clone())).await;
-        if self.case.withdraws {
+        if self.case.withdraws.is_some() {
             until_pledged(&old[last]).await;
         }
         sleep(STEP * lost_after.unwrap_or(10)).await;
-        if self.case.withdraws {
+        if self.case.withdraws.is_some() {
             self.withdraw().await;
         }
         lose();
@@ -154,7 +185,11 @@ impl Run {
         let mut running = old[1..].to_vec();
         running.extend((!is_abandoned).then_some(newcomer));
         // Once two of three have agreed on a fourth, two are no majority. One must come back.
-        if lost_after.is_some() && !self.case.withdraws && next.len() == 4 && running.len() == 2 {
+        if lost_after.is_some()
+            && self.case.withdraws.is_none()
+            && next.len() == 4
+            && running.len() == 2
+        {
             old[0].restore(&self.cluster.network);
             running.push(old[0].clone());
             sleep(4 * HALF_MINUTE).await;
@@ -164,9 +199,9 @@ impl Run {
 
     async fn withdraw(&self) {
         let first = &self.cluster.stewards[0];
-        first.steward().order(Order::Stewards(self.in_office())).await.unwrap();
+        take_back(first).await;
         first.machine.heal();
-        sleep(10 * SECOND).await;
+        sleep(if self.case.withdraws == Some(Others::CutOff) { 10 } else { 3 } * SECOND).await;
         self.cluster.stewards.iter().for_each(|it| it.machine.heal());
     }
 
@@ -196,20 +231,44 @@ impl Run {
         self.require(Rule::OneChain, pairs.all(|(one, other)| one == other));
     }
 
-    /// The founders forget everything where nobody can remind them, and go their own way.
-    async fn plant_a_fork(&self) {
-        let pair = &self.cluster.stewards[..2];
-        self.cluster.servers.iter().for_each(|it| it.machine.isolate());
-        for steward in &self.cluster.stewards {
-            steward.machine.kill();
-            *steward.saved.lock() = self.cluster.network.clone();
-            steward.journal.lock().clear();
-            steward.restart();
+    /// The first steward adds a newcomer, and one server sees it. The others are told to remove the
+    /// first. Returns all who run once they have met again.
+    async fn try_a_rival(&self) -> Vec<SimSteward> {
+        let (old, newcomer) = (&self.cluster.stewards, candidate(&self.cluster).await);
+        let (all, last) = ([&old[..], &[newcomer]].concat(), old.len() / 2);
+        old[last + 1..].iter().for_each(|it| it.machine.isolate());
+        order(&old[..=last], Order::Stewards(cards(&all))).await;
+        until_pledged(&old[0]).await;
+        sleep(SECOND / 2).await;
+        old[0].machine.pause();
+        sleep(15 * SECOND).await;
+        let mut far = Vec::from_iter(self.cluster.servers.iter().map(|it| &it.machine));
+        let near = [&old[0].machine, &all[old.len()].machine, far.pop().unwrap()];
+        far.extend(old[1..].iter().map(|it| &it.machine));
+        far.iter().for_each(|it| it.isolate());
+        old[0].machine.resume();
+        sleep(HALF_MINUTE).await;
+        assert_eq!(old[0].directory().network().amendments(), 1);
+        near.iter().for_each(|it| it.isolate());
+        far.iter().for_each(|it| it.heal());
+        sleep(HALF_MINUTE).await;
+        if self.case.planted == Some(Rule::OneChain) {
+            old[1..].iter().for_each(drop_pledge);
         }
+        order(&old[1..], Order::Stewards(cards(&old[1..]))).await;
         sleep(HALF_MINUTE).await;
-        order(pair, Order::Stewards(cards(pair))).await;
-        sleep(HALF_MINUTE).await;
+        near.iter().for_each(|it| it.heal());
+        sleep(2 * HALF_MINUTE).await;
+        all
     }
+}
+
+/// The bug of a running steward that gives up its pledge when a change takes too long.
+fn drop_pledge(steward: &SimSteward) {
+    let (directory, now) = (steward.directory(), steward.machine.host().unix_time());
+    let own = directory.list_of(&steward.machine.contact().id).unwrap();
+    let list = List { backing: None, ..List::clone(&own) };
+    directory.take_list(list.sign(&directory.network(), &steward.identity, now).unwrap()).unwrap();
 }
 
 fn broken_rules(case: Case) -> BTreeSet<Rule> {
@@ -232,7 +291,8 @@ fn broken_rules(case: Case) -> BTreeSet<Rule> {
         first.restart();
         sleep(HALF_MINUTE).await;
 
-        let running = run.begin_change().await;
+        let running =
+            if case.wins_unseen { run.try_a_rival().await } else { run.begin_change().await };
         let stewards = run.go_on(running).await;
         if case.planted == Some(Rule::AllowanceIsDrawnOnce) {
             join_all(stewards.iter().map(|it| grant(it, &run.drawn, Grant::Tokens(8)))).await;
@@ -246,10 +306,6 @@ fn broken_rules(case: Case) -> BTreeSet<Rule> {
             let is_published = matches!(published.await, Ok(Ok(_)));
             run.require(Rule::TokensStayGood, is_published);
             home.stop();
-        }
-        if case.planted == Some(Rule::OneChain) {
-            stewards.last().unwrap().machine.kill();
-            run.plant_a_fork().await;
         }
         run.compare_chains(&stewards);
         run.broken
@@ -269,7 +325,8 @@ fn cases() -> Vec<Case> {
                     change,
                     lost_after,
                     is_abandoned,
-                    withdraws: false,
+                    withdraws: None,
+                    wins_unseen: false,
                     planted: None,
                 };
                 cases.extend([Disk::Old, Disk::Empty, Disk::Kept].map(case));
@@ -289,7 +346,14 @@ fn a_sound_majority_goes_on_with_every_draw_and_stop_wherever_a_change_is_abando
 fn a_sound_majority_goes_on_wherever_a_backing_is_withdrawn() {
     let mut cases = cases();
     cases.retain(|it| matches!((it.disk, it.lost_after), (Disk::Kept, Some(0..3))));
-    check(cases.into_iter().map(|it| Case { withdraws: true, ..it }).collect(), 7);
+    for withdraws in [Others::Running, Others::CutOff].map(Some) {
+        check(cases.iter().map(|it| Case { withdraws, ..*it }).collect(), 7);
+    }
+}
+
+#[test]
+fn no_rival_wins_beside_a_change_that_has_won_unseen() {
+    check([3, 5].map(|stewards| Case { stewards, wins_unseen: true, ..cases()[0] }).into(), 1);
 }
 
 fn check(cases: Vec<Case>, stride: usize) {
@@ -330,23 +394,50 @@ fn two_decide_after_a_pledge(kept: usize) -> bool {
     })
 }
 
+/// B1863.
 #[test]
-#[should_panic(expected = "B1863:")]
-fn known_bug_b1863_a_change_does_not_win_after_one_of_its_two_backers_has_withdrawn() {
-    World::run(1, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        let (old, newcomer) = (&cluster.stewards, candidate(&cluster).await);
-        let present = old[0].directory().network().stewards.clone();
-        let next = Order::Stewards(cards(old.iter().chain([&newcomer])));
-        order(&old[..1], next.clone()).await;
-        sleep(3 * SECOND).await;
-        old[0].machine.cut_dials();
-        order(&old[1..2], next).await;
-        until_pledged(&old[1]).await;
-        old[0].machine.isolate();
-        old[0].steward().order(Order::Stewards(present)).await.unwrap();
-        sleep(HALF_MINUTE).await;
-        assert_eq!(old[1].directory().network().amendments(), 0, "B1863: the others finished it");
+fn a_steward_that_withdraws_learns_whether_the_change_can_still_win() {
+    use Outlook::*;
+    crate::in_parallel([NoneWins, Unknown, OneWins], |&expected| {
+        World::run(1, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let (old, _newcomer) = (&cluster.stewards, pledge_the_second(&cluster).await);
+            old[0].machine.isolate();
+            take_back(&old[0]).await;
+            if expected == OneWins {
+                until_pledged(&old[2]).await;
+            }
+            if expected != Unknown {
+                old[0].machine.heal();
+            }
+            assert_eq!(old[0].steward().outlook().await, expected);
+            sleep(HALF_MINUTE).await;
+            assert_eq!(old[1].directory().network().amendments(), (expected != NoneWins).into());
+        });
+    });
+}
+
+/// B2025.
+#[test]
+fn two_go_on_after_one_of_them_withdraws_while_the_third_and_the_newcomer_are_lost() {
+    crate::in_parallel([(0, false), (10, false), (10, true)], |&(seconds, is_restored)| {
+        World::run(1, async move |world| {
+            let cluster = Cluster::start(&world, ClusterSpec::default());
+            let old = &cluster.stewards;
+            old[2].machine.kill();
+            let newcomer = pledge_the_second(&cluster).await;
+            sleep(seconds * SECOND).await;
+            take_back(&old[0]).await;
+            old[0].machine.heal();
+            newcomer.machine.kill();
+            if is_restored {
+                old[1].restore(&cluster.network);
+            }
+            sleep(HALF_MINUTE).await;
+            order(&old[..2], Order::FrontPage(Some(vec![7]))).await;
+            sleep(10 * SECOND).await;
+            assert!(cluster.servers[0].directory().current().front_page().is_some());
+        });
     });
 }
 
@@ -355,9 +446,7 @@ fn a_planted_bug_breaks_each_rule() {
     use Rule::*;
     let rules = [OneChain, AllowanceIsDrawnOnce, TokensStayGood, StopHolds, MajorityDecides];
     crate::in_parallel(rules, |rule| {
-        assert!(
-            broken_rules(Case { planted: Some(*rule), ..cases()[0] }).contains(rule),
-            "{rule:?}"
-        );
+        let case = Case { planted: Some(*rule), wins_unseen: *rule == OneChain, ..cases()[0] };
+        assert!(broken_rules(case).contains(rule), "{rule:?}");
     });
 }
