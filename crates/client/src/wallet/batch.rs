@@ -8,7 +8,7 @@ use shelf_net::{
     token::{
         Issuer, Period,
         blind::Blinded,
-        slot::{Claim, PIECE_TOKENS, Slot, draw_hash},
+        slot::{Claim, Mark, PIECE_TOKENS, Slot, draw_hash},
     },
     wire,
 };
@@ -19,6 +19,9 @@ use super::contents::{Batch, Held, Usage};
 /// All that a new batch follows from.
 pub(super) type Seed = Zeroizing<[u8; 32]>;
 
+/// A backup follows its home through so many seeds. Each takes a draw, and then a publish.
+const SEEDS_MAX: usize = 64;
+
 /// A batch, as one steward is asked to sign it.
 pub(super) struct BlindBatch {
     /// For each token, the message that was kept when it was erased, if one was.
@@ -26,8 +29,31 @@ pub(super) struct BlindBatch {
     others: Blinded,
 }
 
+/// What takes the place of `seed` once one of its tokens is erased. It does not lead back.
+pub(super) fn next_seed(seed: &Seed) -> Seed {
+    blake3::derive_key("lanternshelf 7 next seed", &**seed).into()
+}
+
+/// The seed that gave a slot, if that is `seed` or a later one.
+pub(super) fn seed_of(seed: &Seed, places: &Range<u32>, slot_tag: [u8; 8]) -> Option<Seed> {
+    let seeds = std::iter::successors(Some(seed.clone()), |it| Some(next_seed(it)));
+    seeds.take(SEEDS_MAX).find(|it| tag(it, places) == slot_tag)
+}
+
+/// Makes `batch` that of the slot `mark`, which names only the keys that were listed at its time.
+pub(super) fn fit(mut batch: Batch, mark: Mark) -> Option<Batch> {
+    let slot = &mut batch.claim.as_mut()?.slot;
+    let all = std::mem::take(&mut slot.pieces);
+    let fits = (1..1u32 << all.len()).rev().any(|chosen| {
+        let named = all.iter().enumerate().filter(|(index, _)| chosen >> index & 1 == 1);
+        slot.pieces = named.map(|it| it.1.clone()).collect();
+        slot.mark() == mark
+    });
+    fits.then_some(batch)
+}
+
 /// The tag of the slot that `seed` gives in these places.
-pub(super) fn tag(seed: &Seed, places: &Range<u32>) -> [u8; 8] {
+fn tag(seed: &Seed, places: &Range<u32>) -> [u8; 8] {
     let hash = derive("lanternshelf 6 slot tag", seed, places);
     *hash.first_chunk().expect("a hash has 32 bytes")
 }

@@ -12,7 +12,7 @@ use shelf_net::{
 };
 use zeroize::Zeroizing;
 
-use super::batch::Seed;
+use super::batch::{Seed, next_seed, seed_of};
 
 /// A batch's number, and a token's index in it.
 pub type Place = (u32, usize);
@@ -27,7 +27,7 @@ pub struct Contents {
     pub(super) batches: BTreeMap<u32, Batch>,
     pub(super) accounts: BTreeMap<(PassKey, KeyId), Account>,
     /// What a period's batches follow from, so that a backup from the period before can make them
-    /// again. It goes with the first token that is erased.
+    /// again. It moves on when one of its tokens is erased.
     pub(super) seeds: BTreeMap<(PassKey, Period), Seed>,
     /// The pass of the latest account that was read.
     last_pass: Option<PassKey>,
@@ -254,6 +254,17 @@ impl Contents {
 
     pub(super) fn held_mut(&mut self, (batch, index): Place) -> Option<&mut Held> {
         self.batches.get_mut(&batch)?.tokens.get_mut(index)
+    }
+
+    /// Makes sure that this batch's tokens follow from no seed that is kept.
+    pub(super) fn leave_seed_of(&mut self, number: u32) {
+        let batch = &self.batches[&number];
+        let kept = batch.owner.and_then(|pass| self.seeds.get_mut(&(pass, batch.period)));
+        if let Some((kept, Claim { slot, .. })) = kept.zip(batch.claim.as_ref())
+            && let Some(used) = seed_of(kept, &slot.places, slot.tag)
+        {
+            *kept = next_seed(&used);
+        }
     }
 
     /// Changes a token, unless it has been erased.

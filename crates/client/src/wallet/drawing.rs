@@ -201,10 +201,7 @@ impl Wallet {
         let turn = |contents: &mut Contents| {
             contents.forget_before(Period::oldest_at(date));
             for (period, seed) in seeds {
-                // A seed that came back after a publish would date it.
-                if period != now || contents.batches_of(pass, now).next().is_none() {
-                    contents.seeds.entry((pass, period)).or_insert(seed);
-                }
+                contents.seeds.entry((pass, period)).or_insert(seed);
             }
         };
         let _ = self.rewrite(turn).await;

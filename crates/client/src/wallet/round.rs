@@ -180,8 +180,8 @@ impl<'a> Round<'a> {
             Heard::Nothing => &[][..],
             Heard::NotGranted(marks) | Heard::Account(draw::Account { marks, .. }) => marks,
         });
-        let own =
-            marks.filter(|it| it.tag == batch::tag(seed, &it.places()) && tags.insert(it.tag));
+        let is_own = |it: &Mark| batch::seed_of(seed, &it.places(), it.tag).is_some();
+        let own = marks.filter(|it| is_own(it) && tags.insert(it.tag));
         own.copied().collect()
     }
 
@@ -193,18 +193,17 @@ impl<'a> Round<'a> {
         let seed =
             wallet.saved.lock().await.state().seeds.get(&(wallet.pass.key(), period)).cloned();
         let seed = seed.unwrap_or_else(|| Seed::new(wallet.host().random()));
+        let seed = earlier.and_then(|it| batch::seed_of(&seed, &places, it.tag)).unwrap_or(seed);
         self.passed.push(places.clone());
         let directory = wallet.carrier.directory();
         let (roster, network) = (directory.current(), directory.network());
         let make = move || {
             let make = |issuers: &[Issuer]| batch::make(&seed, period, places.clone(), issuers);
-            let fits = |it: &Batch| it.claim.as_ref().map(|it| it.slot.mark()) == earlier;
-            let new = make(&issuers);
-            if earlier.is_none() || fits(&new.0) {
-                return new;
-            }
-            let sets = Issuer::all_ever(&roster, &network, period);
-            sets.iter().map(|it| make(it).0).find(fits).map_or(new, |it| (it, Vec::new()))
+            let again = earlier.and_then(|mark| {
+                let sets = Issuer::all_ever(&roster, &network, period);
+                sets.iter().find_map(|it| batch::fit(make(it).0, mark))
+            });
+            again.map_or_else(|| make(&issuers), |it| (it, Vec::new()))
         };
         let (batch, mut blinded) = wallet.host().blocking(make).await;
         // A faster lane may have drawn this slot first.

@@ -192,9 +192,7 @@ impl Wallet {
         let notes = erased.iter().map(|(place, held)| Record::Used(*place, held.usage)).collect();
         let overwrite = |contents: &mut Contents| {
             for (place, erased) in erased {
-                let batch = &contents.batches[&place.0];
-                let spent_from = (batch.owner, batch.period);
-                contents.seeds.retain(|(pass, period), _| (Some(*pass), *period) != spent_from);
+                contents.leave_seed_of(place.0);
                 *contents.held_mut(place).expect("the wallet has been locked") = erased;
             }
         };

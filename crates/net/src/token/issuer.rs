@@ -60,8 +60,7 @@ impl Issuer {
         published(roster).filter_map(issuer).collect()
     }
 
-    /// Each set that [`Self::all`] may have given in `period`, newest first. A new steward's keys
-    /// come a moment after it.
+    /// Those with keys for `period`, of each set of stewards in which they are a majority, newest first.
     pub fn all_ever(roster: &Roster, network: &Network, period: Period) -> Vec<Vec<Self>> {
         let issuer = |contact: &Contact| {
             let mut rows = roster.token_keys().iter();
@@ -70,14 +69,11 @@ impl Issuer {
             let keys = PeriodKeys { period, tokens, permits: row.permits };
             Some(Self { contact: *contact, draw_key: row.draw_key, keys })
         };
-        let (mut sets, mut before) = (Vec::new(), &[][..] as &[Contact]);
-        for council in network.councils() {
-            let staying = council.iter().filter(|it| before.iter().any(|old| old.id == it.id));
-            let both: [Vec<_>; 2] =
-                [staying.filter_map(issuer).collect(), council.iter().filter_map(issuer).collect()];
-            sets.extend(both.into_iter().filter(|it| 2 * it.len() > council.len()));
-            before = council;
-        }
+        let with_keys = |council: &[Contact]| {
+            let set = Vec::from_iter(council.iter().filter_map(issuer));
+            (2 * set.len() > council.len()).then_some(set)
+        };
+        let mut sets = Vec::from_iter(network.councils().filter_map(with_keys));
         sets.reverse();
         sets
     }

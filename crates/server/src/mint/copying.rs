@@ -3,7 +3,8 @@
 //! Every slot that was won, and every stop, had a majority of the stewards of its time. So a steward
 //! is *level* once it has read enough whole ledgers, its own among them, to include one of every
 //! such majority. It takes every slot that those ledgers do not show to have had too few votes.
-//! It joins a majority who vote for one, so that the slot outlasts them whatever becomes of the pass.
+//! It votes for each that such a majority are shown to vote for, by their ledgers or their
+//! signatures. So a slot outlasts its voters, whatever becomes of the pass.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +20,9 @@ use shelf_net::{
 };
 use tokio::time::{Instant, timeout};
 
-use super::{Counts, Grant, Ledger, Mint, Record, Standing, pages::Page};
+use super::{
+    Counts, Grant, Ledger, Mint, Record, Standing, councils::Councils, pages::Page, proofs::Voters,
+};
 
 /// A draw waits this long for a steward that is catching up. A courier waits 6 s for a reply.
 const DRAW_PATIENCE: Duration = Duration::from_secs(3);
@@ -30,7 +33,7 @@ const RETRY_MAX: Duration = Duration::from_secs(10);
 const ROUTINE_MIN: Duration = Duration::from_secs(60);
 const ROUTINE_MAX: Duration = Duration::from_secs(3600);
 
-type Ledgers = BTreeMap<ServerId, Page>;
+pub(super) type Ledgers = BTreeMap<ServerId, Page>;
 
 /// The last comparison of ledgers.
 pub(super) struct Compared {
@@ -113,22 +116,31 @@ impl Mint {
         let own = self.page(self.ledger.lock().await.state(), None, usize::MAX);
         let mut ledgers = Ledgers::from([(me, own)]);
         self.read(network.stewards.clone(), amendments, &mut ledgers).await;
-        if !are_enough(network, &ledgers) {
-            let former = network.councils().skip(latest_council(&ledgers)).flatten();
+        let old_through = ledgers.values().filter_map(|it| it.slots.old_through).max();
+        let (roster, old_through) = (self.directory.current(), old_through.unwrap_or(Period(0)));
+        let councils = &Councils::new(network, &roster, self.oldest_period(), old_through);
+        let since = self.first_council_to_believe(network).await;
+        let (mut won, has_doubts) = self.won_slots(councils, since, &ledgers).await;
+        if has_doubts || !are_enough(councils, &ledgers) {
+            let (had, since_either) = (ledgers.len(), since.min(latest_council(&ledgers)));
+            let former = councils.since(since_either).flatten();
             let former = former.filter(|it| network.steward(&it.id).is_none());
             let former = BTreeMap::from_iter(former.map(|it| (it.id, *it)));
             self.read(former.into_values().collect(), amendments, &mut ledgers).await;
+            if ledgers.len() > had {
+                (won, _) = self.won_slots(councils, since, &ledgers).await;
+            }
         }
         // Once every steward has answered, waiting would bring nothing more.
         let has_all = network.stewards.iter().all(|it| ledgers.contains_key(&it.id));
         let has_stops = self.take_old_stops(network, &ledgers).await;
         self.desk.refresh().await;
         let mut ledger = self.ledger.lock().await;
-        let mut records = self.news(network, ledger.state(), &ledgers);
+        let mut records = self.news(councils, ledger.state(), &ledgers, &won);
         let (read, grants) = (ledgers.len(), self.newest_grants());
         ledgers.retain(|id, it| it.grants <= grants || network.steward(id).is_none());
         let is_level =
-            has_stops && (are_enough(network, &ledgers) || has_all && ledgers.len() == read);
+            has_stops && (are_enough(councils, &ledgers) || has_all && ledgers.len() == read);
         if is_level && ledger.state().counts.is_some_and(|it| it != Counts::Whole) {
             records.push(Record::Counts(Counts::Whole));
         }
@@ -160,11 +172,17 @@ impl Mint {
     }
 
     /// What `own` lacks of the `ledgers`.
-    fn news(&self, network: &Network, own: &Ledger, ledgers: &Ledgers) -> Vec<Record> {
+    fn news(
+        &self,
+        councils: &Councils,
+        own: &Ledger,
+        ledgers: &Ledgers,
+        won: &Voters,
+    ) -> Vec<Record> {
         let now = self.host.unix_time().max(self.directory.signed_at());
         let periods = self.oldest_period()..=Period::at(now).next();
         let may_have_won = |has: &dyn Fn(&Page) -> bool| {
-            !cover(network, own.council.unwrap_or(0), ledgers, |it| !has(it))
+            !cover(councils, own.council.unwrap_or(0), ledgers, |it| !has(it))
         };
         let keys = ledgers.values().flat_map(|it| it.slots.rows.keys());
         let mut records = Vec::new();
@@ -173,9 +191,7 @@ impl Mint {
             let (own, rows) =
                 (own.slots(period, pass), ledgers.values().filter_map(|it| it.slots.rows.get(key)));
             for mark in BTreeSet::from_iter(rows.clone().flat_map(|it| &it.1)) {
-                let present = network.stewards.iter().filter_map(|it| ledgers.get(&it.id));
-                let votes = present.filter(|it| it.votes_for(key, mark)).count();
-                let standing = match votes >= network.majority() {
+                let standing = match won.contains_key(&(*key, *mark)) {
                     true => Some(Standing::Voted),
                     false => may_have_won(&|it| it.has(key, mark)).then_some(Standing::Copied),
                 };
@@ -190,7 +206,8 @@ impl Mint {
             records.extend(most.map(|tokens| Record::Inherited { period, pass, tokens }));
             let mut counts = Vec::from_iter(ledgers.values().filter_map(|it| it.vouched.get(key)));
             counts.sort_unstable();
-            let agreed = counts.into_iter().nth_back(network.stewards.len().div_ceil(2) - 1);
+            let agreed =
+                counts.into_iter().nth_back(councils.network.stewards.len().div_ceil(2) - 1);
             let agreed = agreed.filter(|it| **it > own.old.agreed);
             records.extend(agreed.map(|&tokens| Record::Agreed { period, pass, tokens }));
         }
@@ -208,14 +225,18 @@ fn latest_council(ledgers: &Ledgers) -> usize {
 }
 
 /// Whether the `ledgers` together have every slot that was won.
-fn are_enough(network: &Network, ledgers: &Ledgers) -> bool {
-    cover(network, latest_council(ledgers), ledgers, |_| true)
+fn are_enough(councils: &Councils, ledgers: &Ledgers) -> bool {
+    cover(councils, latest_council(ledgers), ledgers, |_| true)
 }
 
 /// Whether the whole ledgers that pass `test` include one of every majority, of each set of
 /// stewards `since` so many amendments.
-fn cover(network: &Network, since: usize, ledgers: &Ledgers, test: impl Fn(&Page) -> bool) -> bool {
-    let counts =
-        |it: &&Contact| ledgers.get(&it.id).is_some_and(|it| it.slots.is_whole && test(it));
-    network.councils().skip(since).all(|all| 2 * all.iter().filter(counts).count() >= all.len())
+fn cover(
+    councils: &Councils,
+    since: usize,
+    ledgers: &Ledgers,
+    test: impl Fn(&Page) -> bool,
+) -> bool {
+    !councils
+        .any_majority(since, |id| !ledgers.get(id).is_some_and(|it| it.slots.is_whole && test(it)))
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use shelf_format::PassKey;
+use shelf_format::{PassKey, signing::Signature};
 use shelf_net::{
     identity::ServerId,
     token::{
@@ -61,10 +61,16 @@ impl Mint {
         let (vote, signing) = match &request.claim {
             Some((claim, first)) => {
                 let ballot = Ballot { period, pass, mark: claim.slot.mark() };
-                let is_won = |votes| self.is_won(state, claim, ballot, votes);
+                let mut votes = self.genuine_votes(state, claim, ballot);
+                let is_won = |with_ours| self.is_won(state, &votes, ballot, with_ours);
                 let standing = slots.judge(ballot.mark, allowance, is_won);
                 let risen = standing.filter(|it| Some(it) > slots.marks.get(&ballot.mark));
                 records.extend(risen.map(|it| Record::Slot(period, pass, ballot.mark, it)));
+                votes.retain(|it| it.0 != ServerId::of(&self.identity));
+                let kept = slots.votes.get(&ballot.mark).map_or(0, Vec::len);
+                if standing == Some(Standing::Won) && votes.len() > kept {
+                    records.push(Record::Votes(period, pass, ballot.mark, votes));
+                }
                 let sign = |_| slots.sign(&claim.slot, request.key, *first, &request.blinded);
                 let signing = standing.filter(|it| *it == Standing::Won).and_then(sign);
                 (standing.map(|_| ballot.sign(&self.identity)), signing)
@@ -102,16 +108,33 @@ impl Mint {
         Some(Some(Account { allowance, taken, marks, permit_seed, vote, signatures }))
     }
 
-    /// A former steward's vote counts only for the periods in which we saw it serve, and beside a
-    /// present one's or for a slot that we copied. So a key that was seized and removed is soon worth nothing.
-    fn is_won(&self, ledger: &Ledger, claim: &Claim, ballot: Ballot, with_ours: bool) -> bool {
+    /// A former steward's vote counts only for the periods in which we saw it serve. So a key that
+    /// was seized and removed is soon worth nothing.
+    fn genuine_votes(
+        &self,
+        ledger: &Ledger,
+        claim: &Claim,
+        ballot: Ballot,
+    ) -> Vec<(ServerId, Signature)> {
+        let network = self.directory.network();
+        let served = ledger.served.iter().filter(|it| it.0 == ballot.period).map(|it| it.1);
+        let stewards = BTreeSet::from_iter(served.chain(network.stewards.iter().map(|it| it.id)));
+        let votes = stewards.into_iter().filter_map(|id| Some((id, *claim.vote_of(&id)?)));
+        votes.filter(|(id, vote)| ballot.is_signed(id, vote)).collect()
+    }
+
+    /// Former stewards' votes count only beside a present one's, or for a slot that we copied.
+    fn is_won(
+        &self,
+        ledger: &Ledger,
+        votes: &[(ServerId, Signature)],
+        ballot: Ballot,
+        with_ours: bool,
+    ) -> bool {
         let (network, me) = (self.directory.network(), ServerId::of(&self.identity));
         let present = BTreeSet::from_iter(network.stewards.iter().map(|it| it.id));
-        let served = ledger.served.iter().filter(|it| it.0 == ballot.period).map(|it| it.1);
-        let mut voters = BTreeSet::from_iter(served.chain(present.iter().copied()));
-        voters.retain(|id| {
-            *id == me && with_ours || claim.vote_of(id).is_some_and(|it| ballot.is_signed(id, it))
-        });
+        let voters =
+            BTreeSet::from_iter(votes.iter().map(|it| it.0).chain(with_ours.then_some(me)));
         let standing = ledger.slots(ballot.period, ballot.pass).marks.get(&ballot.mark);
         voters.len() >= network.majority()
             && (standing == Some(&Standing::Copied) || !voters.is_disjoint(&present))

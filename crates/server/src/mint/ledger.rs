@@ -70,6 +70,7 @@ pub enum Record {
     Served(Period, ServerId),
     OldThrough(Period),
     Council(usize),
+    Votes(Period, PassKey, Mark, Vec<(ServerId, Signature)>),
 }
 
 impl Ledger {
@@ -128,6 +129,9 @@ impl State for Ledger {
             Record::Slot(period, pass, mark, standing) => {
                 self.slots_mut(period, pass).marks.insert(mark, standing);
             }
+            Record::Votes(period, pass, mark, votes) => {
+                self.slots_mut(period, pass).votes.insert(mark, votes);
+            }
             Record::Served(period, steward) => _ = self.served.insert((period, steward)),
             Record::OldThrough(period) => self.old_through = Some(period),
             Record::Council(amendments) => self.council = Some(amendments),
@@ -151,7 +155,7 @@ impl State for Ledger {
         });
         let keys = self.keys.iter().map(|(period, key)| Record::Key(*period, key.clone()));
         let drawn =
-            self.drawn.iter().flat_map(|(&(period, pass), Slots { marks, signed, old })| {
+            self.drawn.iter().flat_map(|(&(period, pass), Slots { marks, votes, signed, old })| {
                 let (tokens, draws) = (old.signed(), signed.iter().copied().collect());
                 let counts = [
                     (!signed.is_empty()).then_some(Record::Drawn { period, pass, tokens, draws }),
@@ -164,7 +168,10 @@ impl State for Ledger {
                 ];
                 let marks =
                     marks.iter().map(move |(mark, it)| Record::Slot(period, pass, *mark, *it));
-                counts.into_iter().flatten().chain(marks)
+                let votes = votes
+                    .iter()
+                    .map(move |(mark, it)| Record::Votes(period, pass, *mark, it.clone()));
+                counts.into_iter().flatten().chain(marks).chain(votes)
             });
         let served = self.served.iter().map(|&(period, steward)| Record::Served(period, steward));
         let doubt = self.counts.filter(|it| *it != Counts::Whole).map(Record::Counts);

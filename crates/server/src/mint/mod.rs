@@ -1,10 +1,12 @@
 //! A steward's part in rationed passes: it signs tokens blind, within each pass's allowance.
 
 mod copying;
+mod councils;
 mod drawing;
 mod ledger;
 mod old_stops;
 mod pages;
+mod proofs;
 mod slots;
 
 use std::{
@@ -104,6 +106,7 @@ impl Mint {
         let mint = self.clone();
         router.route::<Draw>(move |_, draw| mint.clone().draw(draw));
         self.page_routes(router);
+        self.proof_route(router);
     }
 
     /// Makes the keys of this period and the next, forgets old ones, and returns what the

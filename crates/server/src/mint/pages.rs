@@ -18,7 +18,7 @@ use shelf_net::{
 
 use super::{Counts, Grant, Ledger, Mint, Standing, old_stops::OldStop};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 /// A page ends once it has so many rows and slots, which is about 700 KB.
 const PAGE_ITEMS: u16 = 20_000;
 /// Four periods of the most passes, with 256 MiB each, twice over.

@@ -11,9 +11,13 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shelf_net::token::{
-    KeyId,
-    slot::{DrawHash, Mark, PIECE_TOKENS, SLOT_TOKENS_MAX, Slot, draw_hash},
+use shelf_format::signing::Signature;
+use shelf_net::{
+    identity::ServerId,
+    token::{
+        KeyId,
+        slot::{DrawHash, Mark, PIECE_TOKENS, SLOT_TOKENS_MAX, Slot, draw_hash},
+    },
 };
 
 /// What a steward knows of a slot. It only rises.
@@ -29,6 +33,8 @@ pub enum Standing {
 #[derive(Default)]
 pub(super) struct Slots {
     pub marks: BTreeMap<Mark, Standing>,
+    /// The other stewards' votes for the slots that are won.
+    pub votes: BTreeMap<Mark, Vec<(ServerId, Signature)>>,
     /// What has been signed that no slot names: pieces, their tokens, and their places.
     pub signed: BTreeSet<DrawHash>,
     pub old: Old,

@@ -4,6 +4,7 @@ mod absences;
 mod catching_up;
 mod circuits;
 mod handovers;
+mod histories;
 mod homes;
 mod linking;
 mod notices;
