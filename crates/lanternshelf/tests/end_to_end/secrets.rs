@@ -494,3 +494,12 @@ fn known_bug_b20_a_secret_is_refused_in_an_archive_of_any_method() {
         "B20: it got a key"
     );
 }
+
+#[test]
+#[should_panic(expected = "B97:")]
+fn known_bug_b97_another_homes_secret_from_0_4_is_refused_under_any_name() {
+    let net = Net::shared();
+    let (client, other) = (net.publisher("--lane newsroom"), net.reader(""));
+    client.write("copy", *shelf_sdk::home::Home::at(&other.path).unwrap().secret().unwrap());
+    assert!(client.run("publish --yes copy").output().stdout.is_empty(), "B97: it got a key");
+}

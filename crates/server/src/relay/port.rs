@@ -231,6 +231,15 @@ impl Outlet {
         }
     }
 
+    /// Queues a cell that must not leave before `until`, and that its rate allows at `on_time_at`.
+    pub fn hold_cell(&self, until: Instant, on_time_at: Instant, cell: &[u8]) {
+        let mut queue = self.port.queue.lock();
+        if queue.admit(cell.len(), self.port.running()) {
+            let due = on_time_at - self.port.lane.tick() * LEAD_TICKS;
+            queue.hold_cell(until, due, self.circuit, cell);
+        }
+    }
+
     /// Has the link ask for this tail's cells, and make room for them.
     pub fn open(&self) -> RunningSlot {
         let mut table = self.port.table.lock();

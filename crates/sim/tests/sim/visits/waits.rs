@@ -32,7 +32,8 @@ fn freeze_each_hop(seed: u64, guards_extra: std::time::Duration) {
         let document = Document::publish(&cluster, MIB).await;
         go_wide(&world);
         let client = visit(&cluster, Lane::Reader).await;
-        assert!(document.wait(&client).await < seconds(2.3));
+        // The usher keeps cells for 225 ms, in each of two round trips.
+        assert!(document.wait(&client).await < seconds(2.3 + 2.0 * 0.225));
         for hop in [2, 1, 0] {
             let server = cluster.server(&client.carrier().visit_circuits()[0].path()[hop]);
             let freeze = async {

@@ -1,5 +1,5 @@
-//! Lost packets disturb a visit for spies that only listen. A courier knows which cells it sent
-//! again, and the guard sees its client's cells pause and then bunch (B800).
+//! Lost packets must not mark a visit for spies that only listen. A courier knows which cells it
+//! sent again, so the guard must not see its client's cells pause and then bunch (B800).
 
 use shelf_net::lane::Lane;
 
@@ -77,17 +77,16 @@ fn play(lane: Lane, loss: f64) -> [f64; 2] {
 
 #[test]
 #[ignore = "a full-size measurement"]
-fn lost_packets_mark_a_visit_for_its_guard_and_courier() {
+fn lost_packets_mark_no_visit_on_any_lane() {
     let cases = [(Lane::Reader, 0.005), (Lane::Reader, 0.001), (Lane::Pocket, 0.005)];
     for [own, strangers] in crate::in_parallel(cases, |&(lane, loss)| play(lane, loss)) {
-        assert!(own > 1.5 * strangers, "{own}, {strangers}");
+        assert!(own <= 1.5 * strangers, "{own}, {strangers}");
     }
 }
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
-#[should_panic(expected = "B800:")]
-fn known_bug_b800_lost_packets_tell_a_guard_no_more_than_a_stranger() {
+fn lost_packets_tell_a_guard_no_more_than_a_stranger() {
     let [own, strangers] = play(Lane::Pocket, 0.005);
-    assert!(own <= 1.5 * strangers, "B800: {own} against {strangers}");
+    assert!(own <= 1.5 * strangers, "{own} against {strangers}");
 }
