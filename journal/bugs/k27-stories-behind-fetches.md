@@ -70,3 +70,14 @@ So the story can still be late. No value between the two was tried, and nothing 
 | **384 KiB** | 24 others | 51.8 to 56.9 s | 64.5 to 74.6 s |
 
 The seed that had been late at 512 KiB no longer was, since other changes had moved the random stream. 384 KiB leaves both 3 s. All of this is in the simulator.
+
+## Which step a test can show
+
+| Shared for | 960 kB on the front page beside a fetch, 12 seeds |
+|---|---|
+| All of the fetch, as in 0.6 | 94 to 105 s |
+| 512 KiB | 74 to 81 s, mean 76.8 |
+| **384 KiB** | 70 to 81 s, mean 75.6 |
+
+So the rule is the fix, and `so_is_one_on_the_front_page` fails without it. The step from 512 to 384 KiB gains less than seeds differ by, and no test fails without that.
+A story this near the limit of 983 kB is still over 78 s on two seeds of 12.
