@@ -9,4 +9,15 @@
 **Fix.** That wait is undone, so B843 and K7 are open again. A visitor goes back only to a guard whose connection is known to be dead, so B1116 and B1881 stay behind a proxy, in a browser and outside Linux. Failed fetches are the worse bug.
 I first allowed it only once in 10 s. 6 MB still took 26 s, or over 90 behind a proxy, and in the simulator the guard was kept for all of 35 s. Nor did undoing it alone help behind the proxy, which showed the second cause.
 
-**Tests.** Behind a proxy, the tester's script takes 9 s again, and there is no other test. On Linux it took 21 s, and `known_bug_b1960_…` still keeps its guard.
+**The rest, on Linux.** A guard whose line is down acknowledges nothing either, so it was dialled afresh. That dial had 1.5 s, which outlasted the stall. By reading, the new link's patience then covered the next stalls, so the guard was never left again.
+After a new address a guard answers at once. So it now has twice the slower of its own last dial and its rival's, and 150 ms.
+
+| 6 MB, with the guard's line down every other second | Seconds |
+|---|---|
+| 0.6 | 8.9, 8.9 |
+| Before | 40.5, 54.9 |
+| Now | 8.8, 8.9 |
+
+**Cost.** A visitor with a new address changes its guard if that one dial loses a packet.
+
+**Tests.** `visits::one_guard::b1960_…`, which was the expected failure. Behind a proxy, the tester's script takes 9 s again.

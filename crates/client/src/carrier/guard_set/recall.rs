@@ -9,7 +9,7 @@ use shelf_net::time::Instant;
 use super::{Connection, GuardChanges, GuardSet, LinkRole, Loss};
 use crate::carrier::{
     paths::Guard,
-    timing::{RECALL_INTERVAL, RETURN_AFTER},
+    timing::{LINK_ROUND_TRIP, RECALL_INTERVAL, RETURN_AFTER},
 };
 
 /// One more dial of a guard that has just been left.
@@ -18,6 +18,8 @@ pub struct Recall {
     guard: Guard,
     /// By when it must answer, once it has been dialled.
     until: Option<Instant>,
+    /// Whether something points to our own line.
+    is_our_fault: bool,
     /// As they were before it was left.
     changes: GuardChanges,
 }
@@ -51,16 +53,20 @@ impl GuardSet {
             && self.active_wanted == 1
             && (is_our_fault && has_waited(RECALL_INTERVAL)
                 || may_be_dead && has_waited(RETURN_AFTER));
-        let recall = Recall { guard: own.guard, until: None, changes: self.changes };
+        let recall = Recall { guard: own.guard, until: None, is_our_fault, changes: self.changes };
         self.recall = (may_recall && rank != rival && is_in_doubt).then_some(recall);
     }
 
     /// The guard to dial afresh, in place of whatever link or dial it has.
     pub(super) fn begin_recall(&mut self, now: Instant) -> Option<Guard> {
         let ahead_until = now + self.head_start();
-        let recall = self.recall.as_mut().filter(|it| it.until.is_none())?;
-        recall.until = Some(ahead_until);
-        let guard = recall.guard;
+        let guard = self.recall.filter(|it| it.until.is_none())?.guard;
+        // A guard whose own line has stalled answers too, but only when that is over.
+        let both = self.entries.iter().filter(|it| it.guard == guard || Some(it.guard) == self.own);
+        let usual = both.filter_map(|it| it.dial_time).max().unwrap_or_default();
+        let prompt = ahead_until.min(now + 2 * usual + LINK_ROUND_TRIP);
+        let recall = self.recall.as_mut()?;
+        recall.until = Some(if recall.is_our_fault { ahead_until } else { prompt });
         self.entry(&guard)?.state = Connection::Dialling { since: now, ahead_until };
         Some(guard)
     }

@@ -9,7 +9,7 @@ use shelf_net::{
     roster::House,
     visit::{LENGTH, MARK, WARM_FROM},
 };
-use shelf_sim::ClusterSpec;
+use shelf_sim::{ClusterSpec, world::Tap};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::*;
@@ -177,17 +177,34 @@ fn b1880_a_guard_that_crawls_from_the_start_is_left() {
     assert!(waits.iter().all(|it| *it < seconds(60.0)), "{waits:?}");
 }
 
+/// Its present connections carry nothing more.
+async fn change_address(world: &World, client: &SimClient) -> Tap {
+    let me = client.machine.id();
+    let sent = world.record(move |it| it.from == me);
+    sleep(seconds(2.0)).await;
+    let old = BTreeSet::from_iter(sent.take().iter().map(|it| it.connection));
+    world.tap(move |it| it.delay += LENGTH * old.contains(&it.connection).into())
+}
+
+#[test]
+#[should_panic(expected = "B1116:")]
+fn known_bug_b1116_a_new_address_shows_a_visitor_to_no_other_guard() {
+    World::run(5, async |world| {
+        let cluster = start(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        let _lost = change_address(&world, &client).await;
+        assert_eq!(guards_in(&world, &client, seconds(6.0)).await, 1, "B1116: it dialled others");
+    });
+}
+
 #[test]
 fn b1116_a_visitor_with_a_new_address_keeps_its_guard() {
     World::run(5, async |world| {
         let cluster = start(&world);
         go_wide(&world);
         let client = visit(&cluster, Lane::Reader).await;
-        let (guard, me) = (guard_of(&client), client.machine.id());
-        let sent = world.record(move |it| it.from == me);
-        sleep(seconds(2.0)).await;
-        let old = BTreeSet::from_iter(sent.take().iter().map(|it| it.connection));
-        let _lost = world.tap(move |it| it.delay = LENGTH * old.contains(&it.connection).into());
+        let guard = guard_of(&client);
+        let _lost = change_address(&world, &client).await;
         sleep(seconds(6.0)).await;
         assert_eq!(guard_of(&client), guard, "B1116: it has another guard");
         assert_eq!(client.carrier().visit_circuits()[0].path()[0], guard);
@@ -221,8 +238,7 @@ fn pause_line(pause: f64) {
 }
 
 #[test]
-#[should_panic(expected = "B1960")]
-fn known_bug_b1960_a_guard_whose_line_keeps_pausing_is_left() {
+fn b1960_a_guard_whose_line_keeps_pausing_is_left() {
     World::run(6, async |world| {
         let cluster = start(&world);
         let client = visit(&cluster, Lane::Reader).await;
