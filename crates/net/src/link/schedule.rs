@@ -94,6 +94,8 @@ impl Beat {
                     (false, _) if lane.is_fast() => 0,
                     // A visit's link has not been warm, so it has all of its legs to build.
                     (true, Direction::Up) if lane.lower().is_some() => 2 * HANDSHAKE_BEAT.bytes,
+                    // More would not fit the narrowest line that this step is for.
+                    (true, Direction::Down) if matches!(lane, Lane::Walk) => HANDSHAKE_BEAT.bytes,
                     (true, Direction::Down) => HEADLINES_BYTES + lane.down_rate() as usize / 64,
                     _ => HANDSHAKE_BEAT.bytes,
                 };

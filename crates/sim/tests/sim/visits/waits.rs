@@ -134,19 +134,8 @@ const SLOW_LINE_WAIT: f64 = 300_000.0 / 32_768.0 + 1.0;
 
 #[test]
 fn a_slow_line_finds_its_step_within_seconds_and_keeps_its_guard() {
-    for waits @ [jog, walk, steady] in crate::in_parallel(SLOW_LINE_SEEDS, |it| on_slow_lines(*it))
-    {
-        assert!(jog.max(steady) < seconds(SLOW_LINE_WAIT), "{waits:?}");
-        assert!(walk < seconds(SLOW_LINE_WAIT + 5.0), "{waits:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "B2061:")]
-fn known_bug_b2061_a_visit_never_slows_a_fetch_on_a_slow_line() {
-    for wait in SLOW_LINE_SEEDS.flat_map(on_slow_lines) {
-        assert!(wait < seconds(SLOW_LINE_WAIT), "B2061: {wait:?}");
-    }
+    let waits = crate::in_parallel(SLOW_LINE_SEEDS, |it| on_slow_lines(*it));
+    assert!(waits.iter().flatten().all(|it| *it < seconds(SLOW_LINE_WAIT)), "B2061: {waits:?}");
 }
 
 /// Checks the step and the guard on each of three lines, and returns their waits for 300 KB.
