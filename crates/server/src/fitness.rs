@@ -24,6 +24,8 @@ use crate::{Node, holder::Holder};
 
 /// The name of the gauge that is 1 while a holder can dial too few others.
 pub const CUT_OFF: &str = "dial_alarm";
+/// And of the one that is 1 while a guard can dial nobody.
+pub const GUARD_CUT_OFF: &str = "guard_dial_alarm";
 const PERIOD_MAX: Duration = Duration::from_secs(60);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// If one holder cannot be dialled, this many more are tried, and then the stewards.

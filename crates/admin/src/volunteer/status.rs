@@ -20,7 +20,7 @@ use shelf_runtime::{Machine, Reach, files, process};
 use shelf_server::{
     Status,
     control::{Inspect, Retire},
-    fitness::CUT_OFF,
+    fitness::{CUT_OFF, GUARD_CUT_OFF},
     holder::DiskState,
     repair::{alarm, drain::DrainProgress},
 };
@@ -68,6 +68,10 @@ impl Report {
                 is_set(CUT_OFF),
                 "it cannot connect to the other servers, so it stays out of the roster. Allow \
                  outgoing TCP",
+            ),
+            (
+                is_set(GUARD_CUT_OFF),
+                "it cannot connect to the other servers, so it turns clients away. Allow outgoing TCP",
             ),
             (
                 is_set(ROSTER_UNSAVED),

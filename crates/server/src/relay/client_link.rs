@@ -321,7 +321,9 @@ impl Endpoint for ClientLink {
         let outbox = &self.port.queue.lock().outbox;
         let is_clogged =
             outbox.queued_bytes() > backlog_max || outbox.bulk_bytes() > BULK_BACKLOG_BYTES_MAX;
-        if silence >= DEAD_AFTER + self.interval() || is_clogged || self.relay.outreach.is_cut_off()
+        if silence >= DEAD_AFTER + self.interval()
+            || is_clogged
+            || self.relay.outreach.turns_away(self.made_at)
         {
             Err(LinkError::Silent)
         } else {

@@ -85,7 +85,7 @@ impl Relay {
             courier,
             admission,
             entrance: Entrance::new(registry),
-            outreach: Outreach::default(),
+            outreach: Outreach::new(registry),
             second_legs: SecondLegs::default(),
             onward: Mutex::default(),
         })

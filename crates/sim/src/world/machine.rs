@@ -165,6 +165,11 @@ impl Machine {
         self.0.world.0.network.lock().cut_dials(self.id());
     }
 
+    /// The same for new ones only, as a stateful firewall does.
+    pub fn cut_new_dials(&self) {
+        self.0.world.0.network.lock().cut_new_dials(self.id());
+    }
+
     /// Ends this machine's isolation, and every cut that involves it.
     pub fn heal(&self) {
         self.0.world.0.network.lock().heal(|machine| machine == self.id());

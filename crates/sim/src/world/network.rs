@@ -69,6 +69,8 @@ struct Station {
     isolated: bool,
     /// The connections that it dials carry nothing, either way.
     cannot_dial: bool,
+    /// Its dials get no answer, while its old connections go on.
+    is_firewalled: bool,
     /// From 0 to 0.5: its part of [`Conditions::spread`].
     remoteness: f64,
     backlog: VecDeque<(End, Option<ServerId>)>,
@@ -133,6 +135,7 @@ impl Network {
             power: Power::Running,
             isolated: false,
             cannot_dial: false,
+            is_firewalled: false,
             remoteness: self.rng.random_range(0.0..0.5),
             backlog: VecDeque::new(),
             acceptor: None,
@@ -176,12 +179,17 @@ impl Network {
         self.stations[machine.0].cannot_dial = true;
     }
 
+    pub fn cut_new_dials(&mut self, machine: MachineId) {
+        self.stations[machine.0].is_firewalled = true;
+    }
+
     pub fn heal(&mut self, chosen: impl Fn(MachineId) -> bool) {
         let mut stalled = self.ends(|_, _| true);
         stalled.retain(|end| self.is_stalled(*end));
         self.cuts.retain(|&(from, to)| !chosen(from) && !chosen(to));
         for (index, station) in self.stations.iter_mut().enumerate() {
             station.isolated &= !chosen(MachineId(index));
+            station.is_firewalled &= !chosen(MachineId(index));
             station.cannot_dial &= !chosen(MachineId(index));
         }
         for end in stalled {
@@ -206,6 +214,7 @@ impl Network {
         }
         if to.0 >= self.stations.len()
             || self.stations[from.0].cannot_dial
+            || self.stations[from.0].is_firewalled
             || self.is_cut(from, to)
             || self.is_cut(to, from)
         {

@@ -7,6 +7,7 @@ mod carrier;
 mod cluster;
 mod courier;
 mod feeds;
+mod firewalled_guards;
 mod fuzz;
 mod guard_changes;
 mod guards;
