@@ -1,7 +1,8 @@
 //! How full a server is, as it tells the stewards, and the guards for repair's sake.
 //!
 //! The answer is in whole percents and is renewed seldom, so a steward that asks often still cannot
-//! see a publish or a reader arrive.
+//! see a publish or a reader arrive. Only [`RepairMeans::stored`] is always fresh, as is the free
+//! room that any client may ask for.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
@@ -73,7 +74,7 @@ pub(crate) fn routes(
         |node: &Node, peer: &ServerId| node.directory.network().steward(peer).is_some();
     let parts = (holder.clone(), relay.clone());
     let measure = move |node: &Node| Usage::of(node, &parts.0, parts.1.lane_rate());
-    route::<AskUsage, _>(node.clone(), router, is_steward, measure);
+    route::<AskUsage, _>(node.clone(), router, is_steward, measure, |it| it);
 
     let may_ask = move |node: &Node, peer: &ServerId| {
         let house = node.directory.current().admitted(peer).map(|it| it.house);
@@ -81,7 +82,9 @@ pub(crate) fn routes(
     };
     let parts = (holder.clone(), relay.clone());
     let measure = move |node: &Node| RepairMeans::of(node, &parts.0, parts.1.lane_rate());
-    route::<AskRepairMeans, _>(node.clone(), router, may_ask, measure);
+    let holder = holder.clone();
+    let freshen = move |old| RepairMeans { stored: stored_bytes(&holder), ..old };
+    route::<AskRepairMeans, _>(node.clone(), router, may_ask, measure, freshen);
 }
 
 fn route<C: Call<Reply = Option<T>>, T: Copy + Send + 'static>(
@@ -89,6 +92,7 @@ fn route<C: Call<Reply = Option<T>>, T: Copy + Send + 'static>(
     router: &mut Router,
     may_ask: impl Fn(&Node, &ServerId) -> bool + Send + Sync + 'static,
     measure: impl Fn(&Node) -> T + Send + Sync + 'static,
+    freshen: impl Fn(T) -> T + Send + Sync + 'static,
 ) {
     let last = Mutex::new(None::<(Instant, T)>);
     let lifetime: Duration = node.directory.network().grace * RENEWAL_GRACES;
@@ -96,18 +100,17 @@ fn route<C: Call<Reply = Option<T>>, T: Copy + Send + 'static>(
         ready(may_ask(&node, &peer).then(|| {
             let mut last = last.lock();
             last.take_if(|(at, _)| at.elapsed() >= lifetime);
-            last.get_or_insert_with(|| (Instant::now(), measure(&node))).1
+            freshen(last.get_or_insert_with(|| (Instant::now(), measure(&node))).1)
         }))
     });
 }
 
 impl RepairMeans {
     fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
-        let (store, limits) = (holder.store(), node.limits);
-        let rounded = |part, whole: u64| whole.saturating_mul(percent(part, whole).into()) / 100;
+        let limits = node.limits;
         let lane_rate = rounded(lane_rate, limits.bandwidth.unwrap_or(0));
         Self {
-            stored: rounded(store.len() as u64, store.slots() as u64) * BLOCK_BYTES as u64,
+            stored: stored_bytes(holder),
             rate: limits.repair_rate_beside(lane_rate, [0; 2], 0).or(limits.repair_rate),
         }
     }
@@ -130,6 +133,15 @@ impl Usage {
             lanes_percent: percent(lane_rate, budget.unwrap_or(u64::MAX)),
         }
     }
+}
+
+fn stored_bytes(holder: &Holder) -> u64 {
+    rounded(holder.store().len() as u64, holder.store().slots() as u64) * BLOCK_BYTES as u64
+}
+
+/// `part`, rounded to a whole percent of `whole`.
+fn rounded(part: u64, whole: u64) -> u64 {
+    whole.saturating_mul(percent(part, whole).into()) / 100
 }
 
 /// `part` as the nearest whole percent of `whole`, at most 100.

@@ -19,7 +19,10 @@ use shelf_net::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_TIMEOUT, Repair, each, machine::REPAIR_DEADLINE};
+use super::{
+    CALL_TIMEOUT, Repair, each,
+    machine::{REPAIR_DEADLINE, back_off},
+};
 use crate::usage::AskRepairMeans;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -29,6 +32,8 @@ const OVERHEAD: f64 = 1.3;
 const AIM: f64 = 0.8;
 /// A guard goes by the median of so many holders.
 const ASKED: usize = 9;
+/// Within this of its start, a server hears what it has missed.
+const CATCHING_UP: Duration = Duration::from_secs(30);
 
 /// The time that P4 leaves for repair, once the grace period has passed.
 pub fn time_for_repair(grace: Duration) -> Duration {
@@ -48,7 +53,8 @@ struct Departures {
 }
 
 impl Departures {
-    /// A server that starts cannot tell for how long the silent ones have been so.
+    /// A server that starts cannot tell for how long the silent ones have been so. A holder counts
+    /// them, which costs nothing unless there are blocks to send.
     fn new(roster: Arc<Roster>) -> Self {
         let admitted = HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it));
         let gone = admitted.map(|it| departure(&roster, it)).collect();
@@ -66,6 +72,13 @@ impl Departures {
         let lost = gone.values().map(|it| u64::from(it.0)).sum();
         let left = holders(roster).map(|it| u64::from(roster.ring().tenth().points_of(it))).sum();
         share_to_send(lost, left) / aim(grace)
+    }
+
+    /// The seconds that are left of the [`aim`], or enough to outlast the wait for new offers.
+    fn seconds_left(&self, grace: Duration) -> f64 {
+        let passed = self.gone.values().map(|it| it.1.elapsed()).min().unwrap_or_default();
+        let least = (back_off(grace, u32::MAX) * 4 / 3).as_secs_f64().min(aim(grace));
+        (aim(grace) - passed.as_secs_f64()).max(least)
     }
 }
 
@@ -85,19 +98,28 @@ fn departure(roster: &Roster, holder: &Member) -> (ServerId, (u16, Instant)) {
 impl Repair {
     pub(super) async fn follow_the_port(self: Arc<Self>) {
         let (node, mut sent, mut stored) = (&self.node, (0, 0), None);
-        let (mut mean, mut peak) = (0.0, 0);
+        let (mut mean, mut peak, mut usual) = (0.0, 0, None);
         let mut departures = Departures::new(node.directory.current());
+        let started = Instant::now();
+        let is_guard =
+            departures.roster.admitted(&node.id).is_none_or(|it| it.house == House::Guard);
         loop {
             let grace = node.directory.network().grace;
+            // Visits give way only to losses that their guard has seen happen.
+            if is_guard && started.elapsed() < CATCHING_UP.min(grace / 2) {
+                departures = Departures { roster: node.directory.current(), gone: BTreeMap::new() };
+            }
             let pace = departures.pace(node.directory.current(), grace);
             let need = (pace * (self.store.len() * BLOCK_BYTES) as f64) as u64;
             let others = [mean as u64, peak];
             let rate = node.limits.repair_rate_beside(node.lane_rates.total(), others, need);
             let Some(rate) = rate else { return };
             // What it cannot fetch in time goes to holders with more to spare.
-            let limit = (rate.min(need) as f64 * aim(grace)) as usize / BLOCK_BYTES + 1;
             let is_large = node.limits.kept_for_repair(need) > 0;
-            self.machine.lock().set_rate(rate, is_large.then_some(limit));
+            let smoothed = usual.map_or(rate as f64, |it| it + (rate as f64 - it) / 16.0);
+            usual = is_large.then_some(smoothed);
+            let blocks = |rate| (rate * departures.seconds_left(grace)) as usize / BLOCK_BYTES + 1;
+            self.machine.lock().set_rate(Instant::now(), rate, usual.map(blocks));
 
             if pace == 0.0 {
                 stored = None;

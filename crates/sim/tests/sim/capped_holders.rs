@@ -184,7 +184,7 @@ fn on_different_files(seed: u64, bandwidth: u64) -> (Vec<f64>, f64, f64) {
 #[test]
 fn overload_does_not_feed_itself_with_reads_that_are_asked_twice() {
     let (shares, served, port) = on_different_files(3, 400_000);
-    assert!(served < 1.4 && shares[0] >= 0.4 && port <= 1.0, "{served} {port}");
+    assert!(served < 1.4 && shares[0] >= 0.45 && port <= 1.0, "{served} {port}");
 }
 
 #[test]

@@ -152,8 +152,8 @@ impl Machine {
     }
 
     /// Changes the cap on the bytes a second, each way, and after a large loss the blocks to promise.
-    pub fn set_rate(&mut self, rate: u64, limit: Option<usize>) {
-        self.queue.set_rate(rate, limit);
+    pub fn set_rate(&mut self, now: Instant, rate: u64, limit: Option<usize>) {
+        self.queue.set_rate(now, rate, limit);
         self.send_cap.set_rate(rate);
     }
 

@@ -9,6 +9,7 @@ use shelf_net::{lane::Lane, rpc::Peers};
 use shelf_server::{
     Limits,
     repair::calls::{Digest, Digests, Intake, Need, Possession, Refill, Retiring, Supply, Which},
+    usage::AskRepairMeans,
 };
 use shelf_sim::cluster::SimClient;
 
@@ -175,6 +176,53 @@ fn a_loss_takes_nothing_from_visits_while_disks_are_nearly_empty() {
         let visitor = cluster.visitor(world.machine(None), Lane::Reader, None, [1; 32]);
         sleep(4 * PROMPT).await;
         assert_eq!(visitor.carrier().visit().map(|it| it.lane), Some(Lane::Sprint));
+    });
+}
+
+/// B2001. The guard restarts after the repair, or is off from before the loss.
+#[test]
+fn an_old_loss_takes_nothing_from_the_visits_of_a_guard_that_starts() {
+    crate::in_parallel([false, true], |&was_off| {
+        World::run(1, async |world| {
+            let plan = ClusterSpec { seed_stripes: 200, slots: 3000, ..Default::default() };
+            let cluster = Cluster::start_uneven(&world, plan, |_| Some(250_000));
+            let guard = &cluster.servers[0];
+            if was_off {
+                guard.kill();
+            }
+            cluster.servers[1].kill();
+            heals_within(&cluster, 30 * PROMPT).await;
+            guard.restart();
+            sleep(4 * PROMPT).await;
+            let visit = |secret| {
+                let visitor =
+                    cluster.visitor(world.machine(None), Lane::Reader, None, [secret; 32]);
+                if visitor.carrier().guards()[0] == guard.id() {
+                    return Some(visitor);
+                }
+                visitor.machine.kill();
+                None
+            };
+            let visitor = (0..100).find_map(visit).unwrap();
+            sleep(4 * PROMPT).await;
+            assert!(visitor.carrier().visit().is_some());
+        });
+    });
+}
+
+/// B2006.
+#[test]
+fn a_holder_says_what_it_stores_now() {
+    World::run(1, async |world| {
+        let cluster = settled(&world, ClusterSpec::default()).await;
+        let (guard, holder) = (&cluster.servers[0], &cluster.servers[1]);
+        let peers = Peers::new(guard.machine.host(), guard.id());
+        for _ in 0..2 {
+            let means = peers.call(&holder.member.contact, &AskRepairMeans, PROMPT).await;
+            let blocks = means.unwrap().unwrap().stored as usize / BLOCK_BYTES;
+            assert!(blocks.abs_diff(holder.store().len()) <= holder.store().slots() / 100 + 1);
+            fill_to_the_reserve(&cluster);
+        }
     });
 }
 

@@ -117,19 +117,29 @@ fn saved_blocks_that_cannot_be_handed_over_are_not_taken_for_remains() {
 
 #[test]
 fn remains_that_have_gone_from_the_disk_excuse_no_saved_block() {
-    World::run(2, async |world| {
-        let cluster = settled(&world, ClusterSpec::default()).await;
-        let retiring = &cluster.servers[1];
-        let remains = Vec::from_iter(addresses(upload(&cluster).await));
-        let saved = blocks(&cluster).filter(|it| retiring.store().contains(it)).count();
-        all_holders(&cluster).iter().skip(1).for_each(|it| it.disk.set_read_only(true));
-        retiring.with(|server| server.retire());
-        sleep(cluster.plan.grace + 3 * PROMPT).await;
-        assert!(retiring.status().unwrap().remains > 0);
-        assert_eq!(waiting(retiring), saved);
-        retiring.store().remove_all(&remains).unwrap();
-        assert_eq!((retiring.status().unwrap().remains, retiring.metric("retired")), (0, 0.0));
-    });
+    for restarts in [false, true] {
+        World::run(2, async |world| {
+            let cluster = settled(&world, ClusterSpec::default()).await;
+            let retiring = &cluster.servers[1];
+            let remains = Vec::from_iter(addresses(upload(&cluster).await));
+            let saved = blocks(&cluster).filter(|it| retiring.store().contains(it)).count();
+            all_holders(&cluster).iter().skip(1).for_each(|it| it.disk.set_read_only(true));
+            if restarts {
+                retiring.restart();
+            }
+            retiring.with(|server| server.retire());
+            sleep(cluster.plan.grace + 3 * PROMPT).await;
+            // A restart makes them permanent, so they then wait like saved blocks.
+            let held = remains.iter().filter(|it| retiring.store().contains(it)).count();
+            let marked = if restarts { 0 } else { held };
+            assert!(held > 0);
+            assert_eq!(retiring.status().unwrap().remains, marked);
+            assert_eq!(waiting(retiring), saved + held - marked);
+            retiring.store().remove_all(&remains).unwrap();
+            assert_eq!(waiting(retiring), saved);
+            assert_eq!((retiring.status().unwrap().remains, retiring.metric("retired")), (0, 0.0));
+        });
+    }
 }
 
 #[test]

@@ -118,10 +118,16 @@ impl FetchQueue {
     }
 
     /// Changes the cap. That may fall again, so only `limit` changes how many blocks it promises.
-    pub fn set_rate(&mut self, bytes_per_second: u64, limit: Option<usize>) {
+    /// Third copies that are well past it are given back, so that holders with time to spare get them.
+    pub fn set_rate(&mut self, now: Instant, bytes_per_second: u64, limit: Option<usize>) {
         self.cap.set_rate(bytes_per_second);
         let usual = self.fetch_within.div_duration_f64(self.block_time).ceil() as usize;
         self.limit = limit.unwrap_or(usual);
+        let excess = limit.map_or(0, |it| self.offers.load.missing().saturating_sub(it + it / 8));
+        if excess > 0 {
+            self.give_up_third_copies(excess, 0);
+            self.turned_away_at = Some(now);
+        }
     }
 
     /// Notes that a fetch begins or ends its wait for the disk.

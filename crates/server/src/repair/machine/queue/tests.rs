@@ -190,3 +190,16 @@ fn a_write_that_does_not_end_leaves_no_promise() {
     assert!(rig.0.next(rig.0.wake_at(rig.1).unwrap()).is_none());
     assert_eq!((rig.0.len(), rig.0.awaits(0)), (0, false));
 }
+
+/// K16.
+#[test]
+fn third_copies_that_would_come_too_late_are_given_back() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.offer(1, 0..400, ThirdCopy, &ROOMY), 400);
+    assert_eq!(rig.offer(2, 400..450, SecondCopy, &ROOMY), 50);
+    for (limit, kept) in [(420, 450), (200, 200), (10, 50)] {
+        rig.0.set_rate(rig.1, BLOCK_BYTES as u64, Some(limit));
+        assert_eq!((rig.0.len(), rig.0.is_crowded(rig.1)), (kept, kept < 450));
+    }
+    assert!((400..450).all(|it| rig.0.awaits(it)));
+}
