@@ -16,7 +16,4 @@ One that had just had a slow answer passed for prompt.
 
 **Test.** That one, with the same demand and seed. B590's demand of 0.45 is now met on all six of its seeds, one of them narrowly, so its test is an ordinary one. Tails' ends still lose blocks.
 
-## B2063: two more faults in the same scene (open)
-
-Both are on c96b95fa too, and neither is traced. On seed 9 one reader gets 0.12 of its lane, which is `pocket`'s rate, as in [B1201](b1201-pocket-before-every-guard-was-tried.md).
-On 2 seeds of 23 a middle passes its bandwidth over 5 s, by 0.3% at most. The test is `known_bug_b2063_…`.
+The same scene shows [B2063](b2063-full-middles.md).

@@ -67,3 +67,30 @@ The real runs shared 19 cores with a load of 130 to 270, so they overstate by an
 **Left.** Where steady lanes and reads take half of each port, the rest is too little, and neither may give way (R7, P3). A volunteer's own limit binds too.
 
 **Tests.** `repair_comes_ahead_of_visits_whatever_they_fetch`, in which 81 blocks stay short without the fix, `a_loss_takes_nothing_from_visits_while_disks_are_nearly_empty`, and the unit test in `repair_time.rs`.
+
+## The tail in receivers' queues (fixed, and still a miss)
+
+**Trace.** We ran `repair.py visited` on three cores of its own, and read every server's counters each 10 s. The loss took 416 s of the 360 allowed, so overload explained only part of the 39 minutes.
+About 90 s before the end, four of 17 holders had nothing left to fetch, while two had over 450 blocks each.
+
+**Cause.** A holder promised what it could fetch in the whole 20 minutes, however many of them had passed, and kept its promises when its rate fell.
+
+**Fix.** It promises what its smoothed rate can fetch in the time that is left, and gives back third copies beyond that. Their sources offer them to the next candidates.
+
+| One run each | Repair, in minutes at full size | Visitors' 300 KB: median, worst, failed |
+|---|---|---|
+| Before the loss | | 5 s, 12 s, 0 |
+| bd16d191 | 34.7 | 11.8 s, 31 s, 0 of 330 |
+| **With the fix** | **31.7** | 13.1 s, 28 s, 0 of 292 |
+| And with repair filling the port (undone) | 31.2 | 15.6 s, 37 s, 0 of 221 |
+
+The last two rows are test builds, and the one above them is a release.
+
+**What failed.** In the last row, reads could grow by only an eighth, repair took all the rest, and a holder could receive a quarter more than it sent. That gained half a minute, which may be noise, and cost visitors more.
+
+**Cost.** Visitors wait a second longer. A copy that went to a fallback is moved later.
+
+**Left.** The queues now end within 20 s of each other, and ports are 90% full. Of 400 KB/s, steady lanes take 95, reads 65 to 130, and repair 190 once reads have settled. That takes the first third of the time.
+The stewards' verdict also comes about 12 s after the grace period, which this scale counts as a minute.
+
+**Test.** `third_copies_that_would_come_too_late_are_given_back`, which fails without the fix. Only the script shows the miss beside visitors.

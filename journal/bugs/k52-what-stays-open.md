@@ -44,3 +44,6 @@ The bug stays open, for the reasons above, and its test floods with full parcels
 
 Two couriers that say "not found" of a saved file send the same bytes as two honest ones that are asked for a missing file. Leaving them within 60 s in the first case means leaving them in the second.
 Anyone who hands a reader a dead key could then make its middle see a tail end early (R7, ANON). So only the timer may bring a third courier, and a timer that is quick enough broke FEED5 above.
+
+**Checked by another model.** That rules out any reaction to a refusal, but not every fix. A wider `pocket` batch with the shorter turn would bring a third courier in time, and keep FEED5. It is a new lane, and was not built.
+So K14 is tried and failed, and not shown to be impossible. Three liars in a row would still defeat it.

@@ -116,7 +116,7 @@ fn repair_takes_no_longer_where_spare_copies_fill_the_free_slots() {
 
 /// Searches that were started by honest refusals made every one of these fetches late.
 #[test]
-#[ignore = "takes two minutes"]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn searches_do_not_feed_an_overload() {
     World::run(2, async |world| {
         let cluster =

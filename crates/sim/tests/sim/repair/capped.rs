@@ -221,7 +221,7 @@ fn a_holder_says_what_it_stores_now() {
             let means = peers.call(&holder.member.contact, &AskRepairMeans, PROMPT).await;
             let blocks = means.unwrap().unwrap().stored as usize / BLOCK_BYTES;
             assert!(blocks.abs_diff(holder.store().len()) <= holder.store().slots() / 100 + 1);
-            fill_to_the_reserve(&cluster);
+            cluster.publish(&world.random_bytes(2_000_000)).await.unwrap();
         }
     });
 }

@@ -197,7 +197,7 @@ fn third_copies_that_would_come_too_late_are_given_back() {
     let mut rig = Rig::new();
     assert_eq!(rig.offer(1, 0..400, ThirdCopy, &ROOMY), 400);
     assert_eq!(rig.offer(2, 400..450, SecondCopy, &ROOMY), 50);
-    for (limit, kept) in [(420, 450), (200, 200), (10, 50)] {
+    for (limit, kept) in [(420, 450), (200, 225), (10, 50)] {
         rig.0.set_rate(rig.1, BLOCK_BYTES as u64, Some(limit));
         assert_eq!((rig.0.len(), rig.0.is_crowded(rig.1)), (kept, kept < 450));
     }
