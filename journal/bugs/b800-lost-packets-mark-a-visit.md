@@ -28,7 +28,7 @@ Cells wait in the link's own queue, under the server's one bound, and the link's
 | `reader`, 0.5% | 0.80% / 0.57% | 0.50% / 0.04% |
 | `pocket`, 0.5% | 1.00% / 1.00% | 0.12% / 0.12% |
 
-All are under the mark of 2%. The second row is still above a stranger's, which was not traced. By calculation, a packet that is lost twice or a round trip of over 140 ms outlasts the cushion.
+All are under the mark of 2%. The second row is still above a stranger's, which was not traced. By calculation, a packet that is lost twice or a round trip of over 140 ms outlasts the cushion ([B2122](b2122-losses-beyond-the-cushion.md)).
 
 | Cost, in seconds at 80 ms | Before | After |
 |---|---|---|

@@ -20,6 +20,16 @@ By reading, that weakness is older, and the change only moved the timing. An ind
 
 It also showed couriers a reader's feeds after a stall of 90 s, in place of 300. And a post 200 s into a stall was still late, since a feed rests once its couriers have been asked.
 
+**Tried again.** While the index was late and circuits worked, each feed was looked up every one to three minutes with no rest, and only on circuits that no story wanted. Eight `pocket` clients followed three feeds, while a tenth of 60 servers died every 35 s.
+
+| 240 titles, two seeds | Median | Nine in ten | Slowest | Over 270 s |
+|---|---|---|---|---|
+| Before | 25 and 19 s | 166 and 122 s | 294 s | 3 |
+| After | 25 and 19 s | 139 and 121 s | 294 s | 2 |
+
+That is too little for showing more follows, so it was not kept. Such a lookup waits for the last quarter of a circuit, which on `pocket` lasts up to 124 s.
+The test below passed with it, since it runs on `desk`. So that test alone cannot accept a fix. Counting from the signing is still untried.
+
 **Turned down.** A share of the batch for the broadcast: it would slow the mending of paths, which fetches wait for.
 
 **Test.** `feeds::hiding::known_bug_b890_…`.

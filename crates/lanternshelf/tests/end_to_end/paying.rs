@@ -225,6 +225,7 @@ fn copies_of_an_edition_are_priced_by_its_content() {
 
 /// B1840.
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_post_behind_one_with_more_copies_says_its_new_cost_and_goes_on() {
     let net = Net::up("--servers 12 --capacity 64MiB --grace 4s");
     let (ahead, behind) = (net.publisher("--lane newsroom"), reporter(&net));

@@ -72,4 +72,11 @@ mod tests {
             assert!(all[before.len()..].windows(2).all(|it| (it[1] - it[0]).abs_diff(50) <= 2));
         }
     }
+
+    #[test]
+    #[should_panic(expected = "B2122:")]
+    fn known_bug_b2122_nor_does_a_loss_at_a_round_trip_of_240_ms() {
+        let all = passed((0..30).map(|at| 50 * if (10..17).contains(&at) { 17 } else { at }));
+        assert!(all.windows(2).all(|it| it[1] - it[0] < 65), "B2122: {all:?}");
+    }
 }
