@@ -1,4 +1,4 @@
-# B1583: busy while large holders retired (open), and B2000
+# B1583: busy while large holders retired, and B2000
 
 **Found by** a model tester, on real processes.
 
@@ -12,4 +12,8 @@
 
 **Why it was undone (B2000).** A model tester published while the large holders retired, and killed 3 of 33 servers: 4 of 4 files were lost. The check still took the retiring holders for the largest tenth, so nothing bounded the next largest. A refusal is the lesser bug. Another try must work out that tenth among the holders that take writes.
 
-**Test.** `room::known_bug_b1583_…`.
+**Fix.** The stewards now say who retires ([B2004](b2004-no-bound-under-30.md)). The bound and the largest tenth are worked out among the others, and a receipt counts as rightful if it will be once those holders have gone. Both go by the same roster, so B2000 cannot return.
+
+**Left.** If most holders begin to retire while most stewards are down, publishes are still refused.
+
+**Tests.** `repair::uneven::b1583_…` heard "busy" before. `b2004_and_while_retirements_last` is B2000's case.

@@ -15,3 +15,5 @@
 **Beside it.** `steward status` took a plain mean of the large holders' exposure, so that middling ones hid the largest. It now weighs them by points (unit test in `safety.rs`).
 
 **Tests.** `repair::uneven::nor_once_they_have_retired_and_still_run`.
+
+**Later.** [B2004](b2004-no-bound-under-30.md) replaced the drop.

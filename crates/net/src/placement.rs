@@ -82,6 +82,12 @@ impl<'ring> Placement<'ring> {
         &self.order[..self.holders]
     }
 
+    /// Whether `member` is a rightful holder, or will be once those that retire have gone.
+    pub fn is_rightful(&self, ring: &Ring, member: &Member) -> bool {
+        self.holders().contains(&member)
+            || self.choose(|it| !ring.is_retiring(it)).contains(&member)
+    }
+
     /// The holders, and then the fallbacks: the first [`DEPTH`] of each house, in ring order, any
     /// further operators, and those of the [unbounded](Ring::unbounded) ring, where copies may still lie.
     pub fn candidates(&self) -> &[&'ring Member] {
@@ -274,7 +280,7 @@ mod tests {
             members.sort_by_key(Member::id);
             Arc::new(Admitted::new([1; 32], members))
         });
-        Ring::new(admitted, is_present)
+        Ring::new(admitted, is_present, BTreeSet::new())
     }
 
     fn positions() -> impl Iterator<Item = u64> {

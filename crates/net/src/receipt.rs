@@ -109,7 +109,8 @@ impl StripeReceipts {
             let placement = Placement::deep(roster.ring(), address.position());
             let has_signed = |member: &Member| self.has(&member.id(), &address, nonce, stage);
             let mut signers = placement.choose(has_signed);
-            let is_rightful = signers.first().is_some_and(|it| placement.holders().contains(it));
+            let is_rightful =
+                signers.first().is_some_and(|it| placement.is_rightful(roster.ring(), it));
             if signers.len() == PER_HOUSE && is_rightful && far < FAR_COLUMNS_MAX {
                 signers = Placement::wide(roster.ring(), address.position()).choose(has_signed);
                 far += 1;

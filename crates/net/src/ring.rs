@@ -2,10 +2,11 @@
 //!
 //! Points are laid out for every admitted server, and silent ones are skipped during a lookup. So
 //! a raid rebuilds nothing; only admitting or revoking a server does, in that one house.
-//! The exception is a loss of so many large holders that the rest need a lower bound.
+//! The exception is when so many holders die or retire that the rest need a lower bound.
 //! A holder has no more points than [`Tenth::bound`], and keeps the first of them if that falls.
 
 use std::{
+    collections::BTreeSet,
     ops::{Range, RangeInclusive},
     sync::{Arc, OnceLock},
 };
@@ -36,8 +37,10 @@ const _: () = assert!(2 * SERVERS_MAX <= 1 << OWNER_BITS);
 pub struct Ring {
     circles: [Circle; 3],
     tenth: Tenth,
-    /// The same if no server were silent.
+    /// The same if no server were silent or retired.
     tenth_of_admitted: Tenth,
+    /// The holders that the stewards say retire. They keep their points, and take no blocks.
+    retiring: BTreeSet<ServerId>,
     unbounded: Option<Box<Ring>>,
 }
 
@@ -68,13 +71,15 @@ struct Points {
 }
 
 impl Ring {
-    pub(crate) fn new(admitted: [Arc<Admitted>; 3], is_present: impl Fn(&Member) -> bool) -> Self {
-        let tenth = Tenth::of(admitted.each_ref().map(|it| it.members()));
-        let present = admitted
-            .each_ref()
-            .map(|it| Vec::from_iter(it.members.iter().copied().filter(&is_present)));
-        let tenths = [tenth.among(present.each_ref().map(Vec::as_slice)), tenth];
-        Self::under(tenths, admitted, &is_present)
+    pub(crate) fn new(
+        admitted: [Arc<Admitted>; 3],
+        is_present: impl Fn(&Member) -> bool,
+        retiring: BTreeSet<ServerId>,
+    ) -> Self {
+        let is_open = |it: &Member| is_present(it) && !retiring.contains(&it.id());
+        let houses = admitted.each_ref().map(|it| it.members());
+        let tenths = [Tenth::of(houses, is_open), Tenth::of(houses, |_| true)];
+        Self { retiring, ..Self::under(tenths, admitted, &is_present) }
     }
 
     fn under(
@@ -94,7 +99,7 @@ impl Ring {
             let present_count = present.iter().filter(|present| **present).count();
             Circle { admitted, present, present_count }
         });
-        Self { circles, tenth, tenth_of_admitted, unbounded }
+        Self { circles, tenth, tenth_of_admitted, retiring: BTreeSet::new(), unbounded }
     }
 
     /// The ring as it would be if no server were silent.
@@ -104,7 +109,11 @@ impl Ring {
 
     /// The same points, as one server sees them. Only the stewards' word moves the bound.
     pub(crate) fn with_only(&self, is_present: impl Fn(&Member) -> bool) -> Self {
-        Self::under([self.tenth, self.tenth_of_admitted], self.houses(), &is_present)
+        let retiring = self.retiring.clone();
+        Self {
+            retiring,
+            ..Self::under([self.tenth, self.tenth_of_admitted], self.houses(), &is_present)
+        }
     }
 
     fn houses(&self) -> [Arc<Admitted>; 3] {
@@ -113,6 +122,11 @@ impl Ring {
 
     pub fn tenth(&self) -> Tenth {
         self.tenth
+    }
+
+    /// Whether the stewards say that `holder` retires, or has retired.
+    pub fn is_retiring(&self, holder: &Member) -> bool {
+        self.retiring.contains(&holder.id())
     }
 
     /// The ring with every admitted point, if this one has fewer. Version 0.6 places blocks by it.

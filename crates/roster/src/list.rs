@@ -22,7 +22,8 @@ pub struct List {
     pub version: u64,
     /// Seconds since 1970 by the steward's clock.
     pub signed_at: u64,
-    /// The servers that have not answered for the grace period, and the stewards lately down.
+    /// The servers that have not answered for the grace period, the stewards lately down, and
+    /// [the holders that retire](Tag::of_retiring).
     pub silent: BTreeSet<Tag>,
     /// Its part in a change of stewards. Servers keep it, so that it outlasts the steward's disk.
     pub backing: Option<Backing>,
@@ -48,6 +49,11 @@ pub(crate) struct Amended {
 impl Tag {
     pub fn of(id: &ServerId) -> Self {
         Self(*id.as_bytes().first_chunk().expect("an id has 32 bytes"))
+    }
+
+    /// In a list, it says that the holder `id` retires. To version 0.6 it names nobody.
+    pub fn of_retiring(id: &ServerId) -> Self {
+        Self(Self::of(id).0.map(|byte| !byte))
     }
 }
 

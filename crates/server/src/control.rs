@@ -29,6 +29,9 @@ pub struct Status {
     pub drain: Option<DrainProgress>,
 }
 
+/// Ends the line of [`Status::waits`] about records that the disk has not given since the start.
+pub const UNREAD_RECORDS: &str = "pages of `notices` or `spent` cannot be read from the disk";
+
 /// Asks for the status, and the metrics as OpenMetrics text.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inspect;

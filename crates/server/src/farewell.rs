@@ -1,10 +1,11 @@
 //! A holder that has retired tells the stewards, who revoke it once it is switched off.
 //!
-//! Otherwise it would count as silent for a month.
+//! Otherwise it would count as silent for a month. It also tells them while it retires, so that the
+//! ring's bound follows the holders that get its blocks.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use serde::{Deserialize, Serialize};
 use shelf_net::{
@@ -22,6 +23,10 @@ const CHECK: Duration = Duration::from_millis(100);
 /// A steward may have been down, or have restarted.
 const REPEAT: Duration = Duration::from_secs(5);
 
+/// Tells a steward that the caller takes no more blocks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Retiring;
+
 /// Tells a steward that the caller has handed over all that it can.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Farewell;
@@ -29,6 +34,11 @@ pub(crate) struct Farewell;
 /// Asks a server whether that is still so.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HasRetired;
+
+impl Call for Retiring {
+    const KIND: u8 = 107;
+    type Reply = ();
+}
 
 impl Call for Farewell {
     const KIND: u8 = 101;
@@ -63,7 +73,11 @@ impl Leaver {
         let this = Arc::new(Self { node, holder, blocks, unreadable, retired });
         let asked = this.clone();
         router.route::<HasRetired>(move |_, HasRetired| ready(asked.has_retired()));
-        this.node.host.spawn(Pool::Work, this.clone().say_farewell());
+        let own = this.clone();
+        this.node.host.spawn(Pool::Work, async move {
+            own.node.retirement.begun().await;
+            join(own.announce(), own.say_farewell()).await;
+        });
         this
     }
 
@@ -82,19 +96,29 @@ impl Leaver {
         self.node.retirement.has_begun() && self.waits().is_empty()
     }
 
-    async fn say_farewell(self: Arc<Self>) {
-        self.node.retirement.begun().await;
+    async fn tell_stewards(&self, call: &impl Call) {
+        // Nothing waits for a silent guard.
+        if self.node.house() != Some(House::Guard) {
+            let network = self.node.directory.network();
+            let stewards = network.stewards.iter().filter(|it| network.may_dial(it.address));
+            join_all(stewards.map(|it| self.node.peers.call(it, call, PATIENCE))).await;
+        }
+    }
+
+    async fn announce(&self) {
+        loop {
+            self.tell_stewards(&Retiring).await;
+            sleep(REPEAT).await;
+        }
+    }
+
+    async fn say_farewell(&self) {
         loop {
             while !self.has_retired() {
                 self.retired.set(0);
                 sleep(CHECK).await;
             }
-            // Nothing waits for a silent guard.
-            if self.node.house() != Some(House::Guard) {
-                let network = self.node.directory.network();
-                let stewards = network.stewards.iter().filter(|it| network.may_dial(it.address));
-                join_all(stewards.map(|it| self.node.peers.call(it, &Farewell, PATIENCE))).await;
-            }
+            self.tell_stewards(&Farewell).await;
             self.retired.set(1);
             sleep(REPEAT).await;
         }

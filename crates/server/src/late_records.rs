@@ -4,38 +4,49 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shelf_net::host::{Host, Pool};
+use shelf_net::host::Pool;
 use shelf_store::Records;
 use tokio::time::sleep;
 
+use crate::{
+    control::UNREAD_RECORDS,
+    spread::{self, Set},
+};
+
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
 
-/// Calls `take_in` with each batch of such records, until every page has been read.
-pub fn watch<F: Future<Output = ()> + Send>(
-    host: &Host,
+/// Calls `take_in` with each batch of such records, until every page has been read. A retirement
+/// lasts until then, and until they too are handed over.
+pub fn watch<S: Set, F: Future<Output = ()> + Send>(
+    set: &Arc<S>,
     records: &Arc<Mutex<Records>>,
     take_in: impl Fn(Vec<Bytes>) -> F + Send + 'static,
 ) {
-    if records.lock().is_read() {
+    let (node, mut unread) = (set.spread().node.clone(), records.lock().unread_pages());
+    if unread == 0 {
         return;
     }
-    let (own, records) = (host.clone(), records.clone());
-    host.spawn(Pool::Work, async move {
-        loop {
+    let wait = node.retirement.wait_for(UNREAD_RECORDS);
+    wait.set(unread);
+    let (set, records) = (set.clone(), records.clone());
+    node.host.clone().spawn(Pool::Work, async move {
+        while unread > 0 {
             sleep(RETRY_PAUSE).await;
             let records = records.clone();
             let read = move || {
                 let mut records = records.lock();
-                (records.read_rest().unwrap_or_default(), records.is_read())
+                (records.read_rest().unwrap_or_default(), records.unread_pages())
             };
-            let (found, is_read) = own.blocking(read).await;
+            let found;
+            (found, unread) = node.host.blocking(read).await;
             if !found.is_empty() {
                 let taken = take_in(found);
                 taken.await;
+                if node.retirement.has_begun() {
+                    spread::hand_over_all(set.clone(), |_| {}).await;
+                }
             }
-            if is_read {
-                return;
-            }
+            wait.set(unread);
         }
     });
 }

@@ -32,6 +32,10 @@ const ROOM_BYTES: usize = CONTENT_BYTES - 1;
 const LENGTH_BYTES: usize = 2;
 /// Added to a page's offset when it is sealed, so that it cannot pass for a block store's page.
 const PLACE_BASE: u64 = 1 << 63;
+/// A few pages that fail so many reads, while the rest work, are taken for bad sectors.
+const BAD_SECTOR_TRIES: u32 = 10;
+/// "A few" is at most one page in this many.
+const BAD_SECTORS_ONE_IN: usize = 16;
 
 /// A hash of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +55,9 @@ pub struct Records {
     page_of: BTreeMap<RecordId, usize>,
     /// The pages that the disk has not yet given. They may hold records, so they are left alone.
     unread: BTreeSet<usize>,
+    /// How often those have been tried.
+    tries: u32,
+    has_write_failed: bool,
     /// The length of all records that are still needed.
     bytes: usize,
     /// The length of the disk that they wait to move to.
@@ -70,7 +77,7 @@ pub struct RecordsHealth {
 }
 
 impl RecordsHealth {
-    /// Whether the last write failed or found no room or a page has yet to be read.
+    /// Whether the last write failed or found no room, or more than bad sectors has yet to be read.
     pub fn is_failing(&self) -> bool {
         self.is_failing.load(Relaxed)
     }
@@ -119,6 +126,8 @@ impl Records {
             pages: vec![Vec::new(); count],
             page_of: BTreeMap::new(),
             unread: (0..count).collect(),
+            tries: 0,
+            has_write_failed: false,
             bytes: 0,
             next: None,
             rescue: None,
@@ -142,7 +151,8 @@ impl Records {
                 self.assign(page, (id, record));
             }
         }
-        self.is_failing.store(!self.is_read(), Relaxed);
+        self.tries = self.tries.saturating_add(1);
+        self.show_health();
         self.move_if_they_fit();
         Ok(found)
     }
@@ -150,6 +160,18 @@ impl Records {
     /// Whether every page has been read.
     pub fn is_read(&self) -> bool {
         self.unread.is_empty()
+    }
+
+    /// How many pages have not.
+    pub fn unread_pages(&self) -> usize {
+        self.unread.len()
+    }
+
+    /// Bad sectors are still left alone and tried, but the disk does its work without them.
+    fn show_health(&self) {
+        let tolerated =
+            if self.tries < BAD_SECTOR_TRIES { 0 } else { self.pages.len() / BAD_SECTORS_ONE_IN };
+        self.is_failing.store(self.has_write_failed || self.unread.len() > tolerated, Relaxed);
     }
 
     /// A view of the disk's state that needs no lock on these records.
@@ -202,7 +224,8 @@ impl Records {
         new.retain(|(id, _)| !self.page_of.contains_key(id));
         while !new.is_empty() {
             let outcome = self.regain_a_free_page().and_then(|()| self.put_some(&mut new));
-            self.is_failing.store(outcome.is_err() || !self.is_read(), Relaxed);
+            self.has_write_failed = outcome.is_err();
+            self.show_health();
             outcome?;
         }
         Ok(())
@@ -472,6 +495,24 @@ mod tests {
         is_bad.store(false, Relaxed);
         assert_eq!(records.read_rest().unwrap(), old);
         assert!(!records.health().is_failing() && records.would_fit(2 * disk.len()));
+    }
+
+    #[test]
+    fn b2002_bad_sectors_end_as_an_alarm_and_still_give_their_records_if_they_mend() {
+        for (pages, stays_an_alarm) in [(64, false), (8, true)] {
+            let ((_folder, disk), is_bad) = (blank(pages), Arc::new(AtomicBool::new(true)));
+            let old = numbered(0..1);
+            open(&disk).write_page(0, &[(RecordId::of(&old[0]), old[0].clone())]).unwrap();
+            let mut records = open(&(Arc::new(Patchy(disk.clone(), is_bad.clone())) as _));
+            for new in numbered(1..10) {
+                assert!(records.health().is_failing());
+                assert!(records.read_rest().unwrap().is_empty());
+                records.put(vec![new]).unwrap();
+            }
+            assert_eq!(records.health().is_failing(), stays_an_alarm);
+            is_bad.store(false, Relaxed);
+            assert_eq!(records.read_rest().unwrap(), old);
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use shelf_net::{
     placement::{COPIES, HOLDER_HOUSES},
     roster::{Directory, House, Member},
     rpc::CallError,
-    tenth::{EXPOSED_MAX, Tenth},
+    tenth::Tenth,
 };
 use shelf_server::repair::calls::AskExposure;
 
@@ -64,8 +64,10 @@ fn judge(
         Vec::from_iter(said.filter_map(|(points, it)| Some((*points, usize::from(it.ok()??)))));
     let answering: usize = percents.iter().map(|it| it.0).sum();
     let (unmoved, exposed) = of_worst(lost, percents);
-    let why = if tenth.exposed > EXPOSED_MAX {
-        "too few of them are holders. Admit more middles and couriers".to_owned()
+    let why = if tenth.has_too_few_holders {
+        "too few of them are holders. Admit more middles and couriers, and revoke any servers that \
+         are gone for good"
+            .to_owned()
     } else if tenth.bound.is_some() && replies.contains(&Err(CallError::Unsupported)) {
         "the largest holders have too much, and some run version 0.6. Ask all holders to upgrade"
             .to_owned()

@@ -19,8 +19,8 @@ use shelf_net::{
 use shelf_runtime::{Machine, Reach, files, process};
 use shelf_server::{
     Status,
-    control::{Inspect, Retire},
     fitness::{CUT_OFF, GUARD_CUT_OFF},
+    control::{Inspect, Retire, UNREAD_RECORDS},
     holder::DiskState,
     repair::{alarm, drain::DrainProgress},
 };
@@ -79,8 +79,9 @@ impl Report {
             ),
             (
                 is_holder && is_set(RECORDS_FAILING),
-                "it cannot write `notices` or `spent`, so it has no vote on posts or tokens. Check \
-                 the disk of the server's folder, or raise `capacity` if the log says full. Then restart",
+                "it cannot write `notices` or `spent`, or read them, so it may have no vote on posts or \
+                 tokens. Keep both files. Check the disk of the server's folder, or raise `capacity` \
+                 if the log says full. Then restart",
             ),
             (
                 is_set(OVER_CAPACITY),
@@ -146,8 +147,16 @@ impl Folder {
             let waiting = status.blocks.saturating_sub(status.remains);
             let gauge = |name| metrics.get(name).and_then(|it| it.as_u64());
             let unreadable = gauge("holder_unreadable_blocks").unwrap_or(0);
-            if waiting > 0 || unreadable == 0 {
+            let only_records = !status.waits.is_empty()
+                && status.waits.iter().all(|it| it.ends_with(UNREAD_RECORDS));
+            if !only_records && (waiting > 0 || unreadable == 0) {
                 give_up_at = Instant::now() + UNREADABLE_WAIT;
+            } else if only_records && give_up_at <= Instant::now() {
+                bail!(
+                    "some {UNREAD_RECORDS}, and may have the last copy of a post. All else is \
+                     handed over. The server keeps trying: if the disk can be mended, keep its \
+                     folder and run this again. If not, tell the stewards"
+                );
             } else if give_up_at <= Instant::now() {
                 bail!(
                     "the disk would not read {unreadable} blocks, which may be intact. All others \

@@ -64,7 +64,9 @@ impl Roster {
                 _ => Arc::new(Admitted::new(network.id, members)),
             }
         });
-        let ring = Ring::new(houses, |member| !is_missed(&member.id()));
+        let ids = present.iter().flatten().map(Member::id);
+        let retiring = ids.filter(|id| missed.contains(&Tag::of_retiring(id))).collect();
+        let ring = Ring::new(houses, |member| !is_missed(&member.id()), retiring);
         let issuers =
             network.stewards.iter().map(|it| (*it, issuer(&it.id, &token_keys))).collect();
         let absent = network.stewards.iter().map(|it| it.id).filter(is_missed).collect();

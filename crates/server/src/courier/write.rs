@@ -235,9 +235,10 @@ impl StripeWrite<'_> {
         loop {
             let signers = placement.choose(|it| signed.contains_key(&it.id()));
             if signers.len() == COPIES {
+                let rightful = signers.iter().filter(|it| placement.is_rightful(roster.ring(), it));
                 return Ok(Signed {
                     receipts: signers.iter().map(|it| signed[&it.id()]).collect(),
-                    rightful: signers.iter().filter(|it| placement.holders().contains(it)).count(),
+                    rightful: rightful.count(),
                     is_exposed: roster.ring().tenth().has_all(&signers),
                     met_full: full > 0,
                 });
@@ -268,7 +269,7 @@ impl StripeWrite<'_> {
             } else if chosen.len() == PER_HOUSE
                 && refusal == Refusal::Full
                 && chosen[0].house == chosen[1].house
-                && placement.holders().contains(&chosen[0])
+                && placement.is_rightful(roster.ring(), chosen[0])
                 && !std::mem::replace(&mut is_far, true)
                 && self.far.fetch_add(1, Relaxed) < FAR_COLUMNS_MAX
             {

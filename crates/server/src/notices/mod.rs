@@ -131,7 +131,7 @@ pub fn start(node: &Arc<Node>, mut disk: Records, router: &mut Router, registry:
     listening::start(&notices, registry);
     spread::start(&notices, router);
     let own = notices.clone();
-    crate::late_records::watch(&node.host, &notices.disk, move |it| own.clone().recall(it));
+    crate::late_records::watch(&notices, &notices.disk, move |it| own.clone().recall(it));
     node.host.spawn(Pool::Work, notices.clone().show());
     node.host.spawn(Pool::Work, notices.keep_saving());
 }

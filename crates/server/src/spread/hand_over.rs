@@ -27,8 +27,13 @@ pub(super) fn at_retirement<S: Set>(set: Arc<S>) -> impl Future<Output = ()> {
     let wait = set.spread().node.retirement.wait_for(S::OWED);
     async move {
         set.spread().node.retirement.begun().await;
-        hand_over(set, S::REPLICAS.circles().collect(), move |left| wait.set(left)).await;
+        hand_over_all(set, move |left| wait.set(left)).await;
     }
+}
+
+/// Hands over every item that the set has now.
+pub async fn hand_over_all<S: Set>(set: Arc<S>, report: impl Fn(usize)) {
+    hand_over(set, S::REPLICAS.circles().collect(), report).await;
 }
 
 /// Returns once that is done for every circle, and reports how many items are left until then.

@@ -30,6 +30,7 @@ use tokio::{
 };
 
 use self::circles::Circles;
+pub use self::hand_over::hand_over_all;
 pub(crate) use self::{calls::page, compare::pull_pages};
 pub use self::{
     calls::{Kept, Page, Pull, Summary, Tell},
@@ -100,7 +101,7 @@ pub trait Set: Sized + Send + Sync + 'static {
 
 /// One server's part in spreading one set.
 pub struct Spread<S: Set> {
-    node: Arc<Node>,
+    pub node: Arc<Node>,
     circles: Mutex<Circles>,
     unsent: Mutex<Vec<(Bucket, S::Item)>>,
     has_unsent: Notify,

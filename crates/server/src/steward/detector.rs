@@ -24,6 +24,8 @@ const MISSING_ALLOWED_MIN: usize = 3;
 const MANY_MISSING_MAX: Duration = Duration::from_secs(15 * 60);
 /// How long a fleet that is still coming back can keep the rest from being dropped.
 const GATHERING_MAX: Duration = Duration::from_secs(120);
+/// A retiring holder that goes silent is dropped at most this long after the grace period.
+const RETIRING_SLACK: Duration = Duration::from_secs(60);
 
 /// Why a steward is dropping nobody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -39,6 +41,8 @@ pub(super) struct FailureDetector {
     servers: BTreeMap<ServerId, PeerState>,
     /// Holders that have retired. That they go silent says nothing of our own line.
     pub retired: BTreeSet<ServerId>,
+    /// When each holder last said that it retires.
+    retiring: BTreeMap<ServerId, Instant>,
     last_tick: Instant,
     waking_until: Instant,
     gathering_until: Instant,
@@ -77,6 +81,7 @@ impl FailureDetector {
             grace,
             servers: BTreeMap::new(),
             retired: BTreeSet::new(),
+            retiring: BTreeMap::new(),
             last_tick: now,
             waking_until: now,
             gathering_until: now + GATHERING_MAX,
@@ -199,16 +204,22 @@ impl FailureDetector {
             true => server.silence >= self.grace,
             false => !server.heard || server.unanswered_since.is_some(),
         };
-        self.servers
-            .iter()
-            .filter(move |(id, it)| is_silent(it) || self.has_left(id))
-            .map(|(id, _)| *id)
+        self.servers.iter().filter(move |(_, it)| is_silent(it)).map(|(id, _)| *id)
     }
 
-    /// A holder that has retired and still runs would lift the ring's bound. A fleet that is too
-    /// small to have one keeps it, since there only a drop shows that it is switched off.
-    fn has_left(&self, id: &ServerId) -> bool {
-        self.retired.contains(id) && self.servers.len() / 10 >= shelf_net::placement::COPIES
+    /// Notes that a holder has just said that it retires.
+    pub fn note_retiring(&mut self, id: ServerId) {
+        self.retiring.extend(self.servers.contains_key(&id).then_some((id, self.last_tick)));
+    }
+
+    /// The holders that our next list should call retiring. Those that our last did, as `was_named`
+    /// says, stay so through an outage of theirs or ours, so that the ring's bound does not waver.
+    pub fn retiring(&mut self, was_named: impl Fn(&ServerId) -> bool) -> Vec<ServerId> {
+        for id in self.servers.keys().filter(|id| was_named(id)) {
+            self.retiring.entry(*id).or_insert(self.last_tick);
+        }
+        self.retiring.retain(|_, at| self.last_tick - *at < self.grace + RETIRING_SLACK);
+        self.retiring.keys().copied().collect()
     }
 
     /// The servers whose blocks get a second copy before anyone is dropped.

@@ -1,4 +1,4 @@
-//! Revokes the holders that have retired, once they are switched off.
+//! Notes the holders that retire, and revokes those that have, once they are switched off.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use shelf_net::{
 use tokio::time::{Instant, sleep};
 
 use super::Shared;
-use crate::farewell::{Farewell, HasRetired};
+use crate::farewell::{Farewell, HasRetired, Retiring};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A server that takes its retirement back is noticed before it can have stored much.
@@ -19,6 +19,11 @@ const CHECK: Duration = Duration::from_secs(1);
 
 impl Shared {
     pub(super) fn farewell_route(self: &Arc<Self>, router: &mut Router) {
+        let shared = self.clone();
+        router.route::<Retiring>(move |peer, Retiring| {
+            shared.detector.lock().note_retiring(peer);
+            ready(())
+        });
         let shared = self.clone();
         router.route::<Farewell>(move |peer, Farewell| {
             if shared.detector.lock().retired.insert(peer) {

@@ -95,13 +95,15 @@ impl Shared {
             });
             silent.extend(absent.map(|it| Tag::of(&it.id)));
         }
+        let was_named = |id: &_| own.silent.contains(&Tag::of_retiring(id));
+        silent.extend(self.detector.lock().retiring(was_named).iter().map(Tag::of_retiring));
         if !is_due && silent == own.silent {
             return false;
         }
         let (gone, back) =
             (silent.difference(&own.silent).count(), own.silent.difference(&silent).count());
         if gone + back > 0 {
-            log::info!("{gone} servers went silent and {back} returned");
+            log::info!("{gone} servers went silent or began to retire, and {back} returned");
         }
         let list = List { silent, backing: own.backing.clone(), ..*own };
         list.sign(&network, &self.identity, self.host.unix_time())

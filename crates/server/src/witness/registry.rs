@@ -90,7 +90,7 @@ impl SpendRegistry {
         spread::start(&this, router);
         node.host.spawn(Pool::Work, this.clone().save_what_it_hears());
         let own = this.clone();
-        crate::late_records::watch(&node.host, &this.records, move |it| own.clone().recall(it));
+        crate::late_records::watch(&this, &this.records, move |it| own.clone().recall(it));
         this
     }
 

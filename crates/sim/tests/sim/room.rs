@@ -394,10 +394,9 @@ fn a_block_whose_candidates_in_a_house_are_full_finds_a_place_further_on() {
     });
 }
 
-/// B1583. Four holders have two thirds of the ring.
+/// Four holders have two thirds of the disk.
 #[test]
-#[should_panic(expected = "B1583")]
-fn known_bug_b1583_publishes_go_on_while_holders_with_most_of_the_room_retire() {
+fn b1583_publishes_go_on_while_holders_with_most_of_the_room_retire() {
     World::run(19, async |world| {
         let plan = ClusterSpec { servers: 28, large: Some((4, 8)), ..Default::default() };
         let cluster = Cluster::start(&world, plan);

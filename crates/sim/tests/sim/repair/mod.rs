@@ -75,11 +75,12 @@ async fn heals_within(cluster: &Cluster, limit: Duration) {
     assert_eq!((census.blocks() * 3, census.under_replicated()), (all_copies(cluster), 0));
 }
 
-/// Each block is on exactly its rightful holders.
+/// Each block is on exactly its rightful holders, or on the heirs of those that retire.
 fn assert_in_place(cluster: &Cluster) {
     let roster = cluster.running().next().unwrap().directory().current();
     for address in blocks(cluster) {
-        for holder in placement::holders(roster.ring(), address.position()) {
+        let placement = placement::Placement::of(roster.ring(), address.position());
+        for holder in placement.choose(|it| !roster.ring().is_retiring(it)) {
             assert!(cluster.server(&holder.id()).store().contains(&address));
         }
     }

@@ -155,6 +155,72 @@ fn the_last_large_holders_cannot_destroy_a_file(leave: fn(&SimServer)) {
     });
 }
 
+/// Nine of 32 servers are large, and six of those leave.
+fn the_last_three_of_few_cannot_destroy_a_file(leave: fn(&SimServer)) {
+    World::run(7, async |world| {
+        let cluster =
+            settled(&world, ClusterSpec { large: Some((9, 32)), ..uneven(32, 100) }).await;
+        let (all, old) = (all_holders(&cluster), cluster.publish(&"old".into()).await.unwrap());
+        for pair in all[3..9].chunks(2) {
+            pair.iter().for_each(|it| leave(it));
+            sleep(cluster.plan.grace + 4 * PROMPT).await;
+        }
+        let new = cluster.publish(&"new".into()).await.unwrap();
+        all[..9].iter().for_each(|it| it.kill());
+        let lost = |it| addresses(it).filter(|it| holders(&cluster, it).is_empty()).count();
+        assert!(cluster.seed_stripes.iter().all(|it| lost(*it) <= PARITY_COLUMNS / 2));
+        assert_eq!(cluster.fetch(&old).await.unwrap(), "old");
+        assert_eq!(cluster.fetch(&new).await.unwrap(), "new");
+    });
+}
+
+#[test]
+fn b2004_the_bound_holds_when_deaths_leave_under_30_servers() {
+    the_last_three_of_few_cannot_destroy_a_file(SimServer::kill);
+}
+
+#[test]
+fn b2004_and_when_retirements_do() {
+    the_last_three_of_few_cannot_destroy_a_file(|it| _ = it.with(|server| server.retire()));
+}
+
+#[test]
+fn b2004_and_while_retirements_last() {
+    the_last_three_of_few_cannot_destroy_a_file(|it| {
+        it.disk.set_read_only(true);
+        it.with(|server| server.retire());
+    });
+}
+
+/// `server check` tells one that the stewards miss to look at its firewall.
+#[test]
+fn b2003_the_stewards_do_not_miss_a_retired_holder_that_runs() {
+    World::run(7, async |world| {
+        let cluster = settled(&world, uneven(32, 100)).await;
+        let leaver = &cluster.servers[31];
+        leaver.with(|server| server.retire());
+        sleep(cluster.plan.grace + 4 * PROMPT).await;
+        assert_eq!(leaver.metric("retired"), 1.0);
+        assert!(leaver.directory().current().member(&leaver.id()).is_some());
+    });
+}
+
+/// Their disks cannot erase, so they stay in the roster, as large ones do for hours.
+#[test]
+fn b1583_publishes_go_on_while_most_holders_retire() {
+    World::run(8, async |world| {
+        let cluster = settled(&world, ClusterSpec { servers: 20, ..ClusterSpec::default() }).await;
+        for holder in &all_holders(&cluster)[..9] {
+            holder.disk.set_read_only(true);
+            holder.with(|server| server.retire());
+        }
+        sleep(PROMPT).await;
+        let content = world.random_bytes(3_000_000);
+        let key = cluster.publish(&content).await.unwrap();
+        assert!(cluster.fetch(&key).await.unwrap() == content);
+    });
+}
+
 #[test]
 fn what_has_no_room_to_move_keeps_its_copies_and_leaves_the_reserve_for_repair() {
     World::run(3, async |world| {
