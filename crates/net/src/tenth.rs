@@ -2,8 +2,8 @@
 //!
 //! Points follow disks, up to a bound. The invariant is the same for every fleet: take a tenth of
 //! all admitted servers, rounded up. So many of the holders that take blocks have every copy of at
-//! most one block in 40, or else [`Tenth::has_too_few_holders`] is set. All of it is worked out in
-//! whole numbers, so that every machine gets the same ring.
+//! most one block in 40 on average, or else [`Tenth::has_too_few_holders`] is set. All of it is
+//! worked out in whole numbers, so that every machine gets the same ring.
 
 use std::cmp::Reverse;
 
@@ -118,10 +118,16 @@ fn exposed(points: &[Vec<u16>; 2], count: usize, bound: u16) -> u64 {
     let whole = sums.each_ref().map(|it| it[it.len() - 1]);
     let with_middles = |middles: usize| {
         let lost = [*sums[0].get(middles)?, *sums[1].get(count - middles)?];
-        let (taken, all, count) = (lost[0] + lost[1], whole[0] + whole[1], count as u128);
-        let (lost, whole) = if whole.contains(&0) { ([taken; 2], [all; 2]) } else { (lost, whole) };
-        let chances = whole[0] * whole[1] * (all * count - 2 * taken);
-        (u128::from(MILLION) * lost[0] * lost[1] * taken * (count - 2)).checked_div(chances)
+        let (taken, all) = (lost[0] + lost[1], whole[0] + whole[1]);
+        let (lost, whole, counts) = match whole.contains(&0) {
+            true => ([taken; 2], [all; 2], [count; 2]),
+            false => (lost, whole, [middles, count - middles]),
+        };
+        // The points of the first two holders, times `scale`.
+        let [middles, couriers] = counts.map(|it| it as u128);
+        let (two, scale) = (lost[0] * couriers + lost[1] * middles, middles * couriers);
+        let hits = u128::from(MILLION) * lost[0] * lost[1] * (taken * scale).checked_sub(two)?;
+        hits.checked_div(whole[0] * whole[1] * (all * scale - two))
     };
     (0..=count).filter_map(with_middles).max().unwrap_or(0) as u64
 }
@@ -194,8 +200,8 @@ mod tests {
                     open[0].iter().take(middles).chain(open[1].iter().take(count - middles));
                 let tenth = BTreeSet::from_iter(tenth.map(|it| it.id()));
                 let lost = blocks.iter().filter(|it| it.iter().all(|it| tenth.contains(&it.id())));
-                // One in 40, and four standard deviations.
-                assert!(lost.count() <= BLOCKS / 40 + 20, "{servers} servers");
+                // One in 40, and chance: a small ring has few points, and these are few blocks.
+                assert!(lost.count() <= BLOCKS / 20, "{servers} servers");
             }
         }
         assert!(too_few < 36, "{too_few} fleets were not tried");

@@ -271,3 +271,31 @@ fn beside_two_large_operators_a_small_one_retires_and_publishes_go_on() {
         assert!(retiring.store().is_empty());
     });
 }
+
+#[test]
+#[should_panic(expected = "B1703: NetworkFull")]
+fn known_bug_b1703_the_room_of_large_disks_counts_after_others_have_died() {
+    World::run(9, async |world| {
+        let plan = ClusterSpec { large: Some((12, 32)), seed_stripes: 20, ..uneven(30, 12) };
+        let cluster = settled(&world, plan).await;
+        cluster.publish(&"old".into()).await.unwrap();
+        all_holders(&cluster)[6..12].iter().for_each(|it| it.kill());
+        sleep(cluster.plan.grace + 4 * PROMPT).await;
+        cluster.publish(&"new".into()).await.expect("B1703");
+    });
+}
+
+/// Only one block in 60 finds all ten of its candidates among the middles full, and may go further.
+#[test]
+#[should_panic(expected = "B2007: NetworkFull")]
+fn known_bug_b2007_a_file_fits_while_a_quarter_of_a_house_has_room() {
+    World::run(10, async |world| {
+        let plan = ClusterSpec { servers: 60, seed_stripes: 8, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        for middle in cluster.house(House::Middle).take(15) {
+            move_to_a_disk_of(middle.store().len() * 5 / 4, middle, &cluster);
+        }
+        sleep(PROMPT).await;
+        cluster.publish(&"memo".into()).await.expect("B2007");
+    });
+}
