@@ -4,4 +4,8 @@
 
 **How it showed.** After three large holders of an uneven network died, a publish of 1,000 bytes heard "full". On 0.6 it got a key.
 
-**Cause, not traced.** The loss lowers the ring's bound, so the other large disks' room probably no longer counts. No fix has been tried, and it has no test.
+**Cause,** by reading. The loss lowers the ring's bound, and a large disk offers publishes only the part that its points stand for.
+
+**Tried.** With [B2004](b2004-no-bound-under-30.md), a loss lowers the bound only to one block in 40, and no longer to one in 80. That is not enough: with 6 of 12 large holders dead among 30 servers, three bytes hear "full".
+
+**Test.** `repair::uneven::known_bug_b1703_…`.

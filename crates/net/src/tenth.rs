@@ -33,7 +33,6 @@ pub struct Tenth {
     pub has_too_few_holders: bool,
     /// The smallest holder of the largest tenth, if that is enough servers to have every copy.
     last: Option<Rank>,
-    median: u16,
 }
 
 type Rank = (u16, ServerId);
@@ -76,7 +75,6 @@ impl Tenth {
             exposed,
             has_too_few_holders: self.has_too_few_holders || exposed > tolerated,
             last: Some(ranks[count - 1]),
-            median: ranks[ranks.len() / 2].0,
         }
     }
 
@@ -88,11 +86,6 @@ impl Tenth {
     /// Whether all of `holders` are among the largest tenth of the servers.
     pub fn has_all(&self, holders: &[&Member]) -> bool {
         self.last.is_some_and(|last| holders.iter().all(|it| rank(it) >= last))
-    }
-
-    /// Whether `holder` is among them, or at least larger than most.
-    pub fn is_large(&self, holder: &Member) -> bool {
-        self.last.is_some_and(|last| rank(holder) >= last || holder.points > self.median)
     }
 }
 

@@ -19,8 +19,8 @@ use shelf_net::{
 use shelf_runtime::{Machine, Reach, files, process};
 use shelf_server::{
     Status,
-    fitness::{CUT_OFF, GUARD_CUT_OFF},
     control::{Inspect, Retire, UNREAD_RECORDS},
+    fitness::{CUT_OFF, GUARD_CUT_OFF},
     holder::DiskState,
     repair::{alarm, drain::DrainProgress},
 };
