@@ -137,3 +137,19 @@ fn known_bug_b1804_a_stripe_that_is_read_again_just_after_a_flood_has_spare_copi
         assert!(copies > 2 * COLUMNS, "B1804: it has {copies}");
     });
 }
+
+#[test]
+#[should_panic(expected = "B2202")]
+fn known_bug_b2202_spare_copies_that_go_with_their_keepers_are_made_again() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { grace: MINUTE / 3, ..spec(60) });
+        let block = addresses(File::publish(&cluster, 1000).await.root()[0]).next().unwrap();
+        let lost = keepers(&cluster, block);
+        assert!(!lost.is_empty());
+        // Past the pass that follows a start.
+        sleep(3 * MINUTE).await;
+        lost.iter().for_each(|it| it.kill());
+        sleep(10 * MINUTE).await;
+        assert!(!keepers(&cluster, block).is_empty(), "B2202");
+    });
+}

@@ -60,6 +60,24 @@ fn a_file_is_read_in_time_however_fast_the_ring_grows() {
 }
 
 #[test]
+#[should_panic(expected = "B2203")]
+fn known_bug_b2203_a_file_is_read_in_time_from_founders_with_narrow_ports() {
+    World::run(0, async |world| {
+        let plan = ClusterSpec { newcomers: 48, slots: 200, ..ClusterSpec::default() };
+        let (cluster, content) = (settled(&world, plan).await, world.random_bytes(600_000));
+        let key = cluster.publish(&content).await.unwrap();
+        for founder in founders(&cluster) {
+            founder.limits.lock().bandwidth = Some(125_000);
+            founder.limits.lock().repair_rate = Some(SLOW / 8);
+            founder.restart();
+        }
+        grow(&cluster).await;
+        let reader = cluster.client(Lane::Reader).await;
+        assert!(timeout(P3, reader.fetch_bytes(&key)).await.expect("B2203").unwrap() == content);
+    });
+}
+
+#[test]
 fn a_file_is_saved_with_randomizers_that_have_not_moved_yet() {
     World::run(2, async |world| {
         let (cluster, ..) = founded(&world, SLOW / 8).await;
