@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shelf_net::{identity::ServerId, token::witness::WITNESSES};
+use shelf_net::identity::ServerId;
 
 /// What a replica has done about its gap since it joined a circle.
 #[derive(Default)]
@@ -21,10 +21,9 @@ impl Gap {
     }
 
     /// An eighth of the `replicas` close it if they have none: one alone may have been cut off.
-    /// Where all have started afresh, the rightful ones that it lacks must be fewer than a quorum.
+    /// Where all have started afresh, it takes a quarter of the rightful ones, since a zone may be down.
     pub fn is_closed(&self, me: &ServerId, replicas: usize) -> bool {
-        let lacking = self.rightful.iter().filter(|it| *it != me && !self.compared.contains(it));
-        self.sources.len() >= replicas.div_ceil(8)
-            || 2 * lacking.count() <= self.rightful.len().min(WITNESSES)
+        let reached = self.rightful.iter().filter(|it| *it == me || self.compared.contains(it));
+        self.sources.len() >= replicas.div_ceil(8) || 4 * reached.count() >= self.rightful.len()
     }
 }

@@ -52,7 +52,7 @@ fn return_empty(keepers: &[&SimServer]) {
 /// B1862.
 #[test]
 fn a_token_stays_spent_when_the_only_keepers_to_return_have_lost_their_disks() {
-    crate::in_parallel([1, 17], |&count| {
+    crate::in_parallel([1, 5], |&count| {
         assert_eq!(second_signatures(async move |_, away| return_empty(&away[..count])), 0);
     });
 }
@@ -108,13 +108,14 @@ fn a_group_goes_on_once_its_lost_keepers_are_revoked() {
     });
 }
 
+/// B2320.
 #[test]
-fn every_group_goes_on_when_the_whole_fleet_restarts_without_a_tenth() {
+fn every_group_goes_on_when_the_whole_fleet_restarts_without_a_third() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, plan(60));
         let (spender, holders) = (Spender::new(&cluster, 1).await, holders(&cluster));
         holders.iter().for_each(|it| it.kill());
-        holders[4..].iter().for_each(|it| it.restart());
+        holders[14..].iter().for_each(|it| it.restart());
         sleep(3 * GRACE).await;
         assert_eq!(spender.unready_groups().await, 0);
     });
@@ -122,7 +123,7 @@ fn every_group_goes_on_when_the_whole_fleet_restarts_without_a_tenth() {
 
 #[test]
 #[should_panic(expected = "B2140:")]
-fn known_bug_b2140_a_token_stays_spent_when_18_keepers_lose_their_disks_and_the_rest_are_away() {
-    let signatures = second_signatures(async |_, away| return_empty(&away[..18]));
+fn known_bug_b2140_a_token_stays_spent_when_six_keepers_lose_their_disks_and_the_rest_are_away() {
+    let signatures = second_signatures(async |_, away| return_empty(&away[..6]));
     assert_eq!(signatures, 0, "B2140: it pays again");
 }
