@@ -17,9 +17,9 @@ use super::{
     holdings::Holdings,
 };
 
-/// A token whose witnesses are silent may be given up once this many others have worked,
+/// Tokens are given up one at a time, unless this many others have worked since the last.
 const PAID_PER_LOSS: u32 = 10;
-/// or else after this long.
+/// How long a token waits for silent witnesses, who may only be restarting.
 const TIME_PER_LOSS: Duration = Duration::from_secs(10);
 
 /// What has happened since a token was last given up.
@@ -233,9 +233,9 @@ impl PendingToken<'_> {
     /// In a wide outage every token fails alike, and trying each would throw the allowance away.
     pub(crate) fn may_abandon(&self, since: Instant) -> bool {
         let mut losses = self.wallet.losses.lock();
-        let waited =
-            self.wallet.carrier.awake_since(losses.last.map_or(since, |last| last.max(since)));
-        let is_due = losses.paid_since >= PAID_PER_LOSS || waited >= TIME_PER_LOSS;
+        let last = losses.last.filter(|_| losses.paid_since < PAID_PER_LOSS);
+        let waited = self.wallet.carrier.awake_since(last.map_or(since, |last| last.max(since)));
+        let is_due = waited >= TIME_PER_LOSS;
         if is_due {
             *losses = Losses { last: Some(Instant::now()), paid_since: 0 };
         }

@@ -231,25 +231,41 @@ fn known_bug_b65_a_backup_from_before_the_draw_gets_the_allowance_back() {
     });
 }
 
-#[test]
-#[should_panic(expected = "K18:")]
-fn known_bug_k18_a_token_whose_witnesses_were_silent_is_not_lost() {
-    World::run(8, async |world| {
+/// What a stripe costs after ten others, if its token's witnesses are silent for a while.
+fn tokens_taken_through(silence: Duration) -> u32 {
+    World::run(8, async move |world| {
         let cluster = patient(&world, 12);
-        let (reporter, first) = (Reporter::new(&cluster, 4).await, Mutex::new(None));
+        let (reporter, first) = (Reporter::new(&cluster, 14).await, Mutex::new(None));
+        reporter.publish(&file(&world, 10)).await.unwrap();
         let lie: Lie = Arc::new(move |honest, errand| {
             if let Errand::Store { payment, .. } | Errand::Pay { payment, .. } = &errand
                 && let Payment::SaltedToken(_, salt) = payment
-                && first.lock().get_or_insert(*salt) == salt
+                && let (unlucky, since) =
+                    *first.lock().get_or_insert((*salt, tokio::time::Instant::now()))
+                && unlucky == *salt
+                && since.elapsed() < silence
             {
                 return async { Err(Refusal::Unwitnessed) }.boxed();
             }
             async move { honest.answer(errand).await }.boxed()
         });
         set_lie(&cluster, Some(lie));
+        let before = reporter.home.unspent();
         reporter.publish(&file(&world, 1)).await.unwrap();
-        assert_eq!(reporter.home.unspent(), 3, "K18: one stripe took two tokens");
-    });
+        before - reporter.home.unspent()
+    })
+}
+
+/// K18.
+#[test]
+fn a_token_outlasts_a_restart_of_its_witnesses() {
+    assert_eq!(tokens_taken_through(8 * SECOND), 1);
+}
+
+#[test]
+#[should_panic(expected = "K18:")]
+fn known_bug_k18_a_token_whose_witnesses_were_silent_is_not_lost() {
+    assert_eq!(tokens_taken_through(Duration::MAX), 1, "K18: one stripe took two tokens");
 }
 
 #[test]
