@@ -11,13 +11,13 @@ use std::{
 
 use futures::future::join_all;
 use shelf_net::{
-    identity::Contact,
+    identity::{Contact, ServerId},
     roster::{Backing, Book, House, Known, Poll, Shelf},
     rpc::Peers,
 };
 use tokio::time::{Instant, sleep};
 
-use super::{AskMemory, OrderError, Shared};
+use super::{AskMemory, OrderError, Shared, probes::Probes};
 
 /// Lets each step of a vote reach the other stewards before the next.
 const VOTE_GAP: Duration = Duration::from_secs(1);
@@ -126,7 +126,9 @@ impl Shared {
             network.stewards.iter().chain(next.iter().filter(|it| !network.stewards.contains(it)));
         let backers =
             cards.copied().filter(|it| poll.backers(next).any(|id| id == it.id)).collect();
-        if poll.backers(next).count() < network.majority() {
+        if poll.backers(next).count() < network.majority()
+            || !self.reaches_enough(|probes, id| !probes.is_silent(id))
+        {
             return false;
         }
         let backers = BTreeSet::from_iter(self.answering(backers).await.iter().map(|it| it.id));
@@ -178,15 +180,20 @@ impl Shared {
         }
     }
 
-    /// Whether the lists that we had at `then` have reached every steward, or any server, which passes
-    /// them on. Asking for most servers would keep a stolen key in force throughout a raid.
+    /// Whether the lists that we had at `then` have reached enough others.
     fn has_spread_since(&self, then: Instant) -> bool {
+        self.reaches_enough(|probes, id| probes.has_told_since(id, then))
+    }
+
+    /// Every steward, or over a tenth of the servers, which pass lists on and do not fail together.
+    /// Asking for most servers would keep a stolen key in force throughout a raid.
+    fn reaches_enough(&self, reaches: impl Fn(&Probes, &ServerId) -> bool) -> bool {
         let (network, roster) = (self.directory.network(), self.directory.current());
         let probes = self.probes.lock();
-        let mut servers = House::ALL.iter().flat_map(|it| roster.admitted_in(*it)).peekable();
-        let mut others = network.stewards.iter().filter(|it| it.id != self.id);
-        servers.peek().is_none()
-            || servers.any(|it| probes.has_told_since(&it.id(), then))
-            || others.all(|it| probes.has_told_since(&it.id, then))
+        let servers = House::ALL.iter().flat_map(|it| roster.admitted_in(*it));
+        let reached = servers.clone().filter(|it| reaches(&probes, &it.id())).count();
+        let (all, mut others) =
+            (servers.count(), network.stewards.iter().filter(|it| it.id != self.id));
+        all == 0 || 10 * reached > all || others.all(|it| reaches(&probes, &it.id))
     }
 }

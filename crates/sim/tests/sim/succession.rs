@@ -264,7 +264,7 @@ fn stewards_after_bo_backs_a_rival(in_reach: usize, is_lost: bool) -> [Vec<Conta
             assert_eq!(order(voter, Order::Stewards(cards(&[ann, bo, dee]))).await, Some(Ok(())));
         }
         sleep(GRACE).await;
-        assert_eq!(ann.directory().network().amendments(), in_reach.min(1));
+        assert_eq!(ann.directory().network().amendments(), usize::from(in_reach > 1));
         ann.machine.kill();
         near.iter().filter(|_| is_lost).for_each(|it| it.kill());
         bo.restore(&cluster.network);
@@ -282,7 +282,7 @@ fn stewards_after_bo_backs_a_rival(in_reach: usize, is_lost: bool) -> [Vec<Conta
 
 #[test]
 fn a_restored_steward_signs_no_rival_of_a_change_that_the_servers_have_seen() {
-    for in_reach in [1, 12] {
+    for in_reach in [1, 2, 12] {
         let [one, other] = stewards_after_bo_backs_a_rival(in_reach, false);
         assert_eq!(one, other);
     }
@@ -294,10 +294,17 @@ fn a_restored_steward_signs_no_rival_of_a_change_that_it_backed_while_cut_off() 
     assert_eq!(one, other, "the chain has split");
 }
 
+/// K45.
+#[test]
+fn a_restored_steward_splits_no_chain_while_a_tenth_of_the_servers_are_down() {
+    let [one, other] = stewards_after_bo_backs_a_rival(1, true);
+    assert_eq!(one, other, "the chain has split");
+}
+
 #[test]
 #[should_panic(expected = "K45:")]
 fn known_bug_k45_a_restored_steward_signs_no_rival_although_all_who_saw_its_change_are_down() {
-    let [one, other] = stewards_after_bo_backs_a_rival(1, true);
+    let [one, other] = stewards_after_bo_backs_a_rival(2, true);
     assert_eq!(one, other, "K45: the chain has split");
 }
 

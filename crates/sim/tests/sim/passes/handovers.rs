@@ -231,7 +231,7 @@ impl Run {
         self.require(Rule::OneChain, pairs.all(|(one, other)| one == other));
     }
 
-    /// The first steward adds a newcomer, and one server sees it. The others are told to remove the
+    /// The first steward adds a newcomer, and two servers see it. The others are told to remove the
     /// first. Returns all who run once they have met again.
     async fn try_a_rival(&self) -> Vec<SimSteward> {
         let (old, newcomer) = (&self.cluster.stewards, candidate(&self.cluster).await);
@@ -243,7 +243,7 @@ impl Run {
         old[0].machine.pause();
         sleep(15 * SECOND).await;
         let mut far = Vec::from_iter(self.cluster.servers.iter().map(|it| &it.machine));
-        let near = [&old[0].machine, &all[old.len()].machine, far.pop().unwrap()];
+        let near = Vec::from_iter(far.drain(..2).chain([&old[0].machine, &all[old.len()].machine]));
         far.extend(old[1..].iter().map(|it| &it.machine));
         far.iter().for_each(|it| it.isolate());
         old[0].machine.resume();
