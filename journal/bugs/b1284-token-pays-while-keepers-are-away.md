@@ -10,6 +10,6 @@
 
 **Cost.** One ranking for each signature. Such a group's tokens lack witnesses (K18) until a keeper returns or is revoked. By calculation that is one group in 17 million with half of the admitted holders silent, and 0.5% with four fifths.
 
-**B1862 is what remains.** If one of the 24 returns with an empty disk, or is replaced, while the rest are away, the group goes on and knows nothing. Asking for more than one only moves the line: with all 24 disks empty, nobody can tell a spent token from a good one, and T3 conflicts with T4.
+This rule was too weak, and the fix for [B1862](b1862-one-empty-keeper-reopens-a-group.md) replaced it.
 
-**Tests.** `seats::a_token_stays_spent_while_the_tenth_that_keeps_it_is_away`; `seats::known_bug_b1862_…`.
+**Test.** `keepers::a_token_stays_spent_while_the_tenth_that_keeps_it_is_away`.

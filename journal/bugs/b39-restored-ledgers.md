@@ -45,3 +45,15 @@ A home's [claim](b242-restore-burns-a-raise.md) now tells new stewards that a ra
 
 **What has no fix.** An altered client can claim that new tokens are old ones. A restored steward sees the same blinded bytes as from an honest home whose tokens lack its signature, and refusing both would leave those standing out for the period (PASS5).
 `known_bug_b39_restored_stewards_sign_no_second_allowance_for_an_altered_client` shows it.
+
+## The outcome for stewards who are all restored at once
+
+They can do one of three things when a new home asks.
+
+| Choice | Outcome |
+|---|---|
+| Refuse for the period | Built in the first fix, and undone: [every draw stopped](b128-restores-stopped-all-draws.md) |
+| Issue | Today's, as the known-bug test shows. PASS1 and T1 except this case |
+| Ask the servers | Not built. A draw would have to be on their disks before it is answered, so it would show them its time. Sealed copies of the ledgers on a timer would hide that, and leave only the draws since the last copy |
+
+So a whole fix was tried and failed. The timer would narrow the bug, with a new store on the servers.

@@ -20,3 +20,10 @@ A steward can raise the pass, which the restored home then draws. The client nam
 Token keys were made to follow from the pass, the period and their place, and a home with no tokens repeated the draw that the stewards had counted. The known-bug test then got its four tokens back.
 A second test gave the pass alone to a new home, after the first had published and erased its token. That home held the key of the very token that the courier had seen pay for the stripe, which breaks PASS10. It was not landed.
 A secret in the home in place of the pass changes nothing, since the backup and a seized home both have it.
+
+## What is left, and why
+
+Seeds have since given a backup its own period and the next, with their raises (B1861, B2023). Two cases remain.
+
+- **No backup.** The tokens would have to follow from the pass, which is the attempt above.
+- **A backup of a home that had not run since two periods before.** A home that is off does not change, so this has the bytes of a copy taken when it last ran. Whatever it can make, that copy can, and can watch being spent (K47). Seeds for *n* periods would serve a home that lay idle for fewer, and let every thief watch for *n*. A home can lie idle for any time, so no *n* keeps both PASS5 and an end to what a stolen copy shows. We keep two, since a raise mends the loss and nothing mends the leak.

@@ -13,7 +13,7 @@ It costs every publish an errand, and tells a courier ten bits of tokens that la
 
 **Test.** `setbacks::known_bug_k18_…`.
 
-## Two attempts, and why no fix is possible
+## Two attempts, and why no whole fix is possible
 
 Both were built, and run on that test and on the loss of a random third.
 
@@ -26,3 +26,9 @@ The first breaks PUB9. The second leaves in the home a key that couriers saw bes
 A tenth can hold six of a token's witnesses, and they can stop just after it is shown. With the stewards down, no seat moves. The client can then only wait without end (PUB9), keep a shown token (R22), or lose it (PASS5).
 
 **K41 is alike.** Witnesses see the same from a home whose randomizer is gone and from a thief whose first stripe is whole: one token, and a second name. Signing breaks PASS8, and refusing costs the token.
+
+## The part that had a fix
+
+That argument covers witnesses who stay silent. But after ten tokens had paid, the client gave the next one up at the second refusal, so a brief restart lost it. Each token now waits 10 s, which is what such a stripe costs more. `setbacks::a_token_outlasts_a_restart_of_its_witnesses` shows it.
+
+Between the two lies an outage with the stewards up. The seats move after the grace period, and the token would then pay. That is possible, and was not built: it holds a publish for five minutes, where a transfer gives up after one without progress.

@@ -21,3 +21,9 @@ Now two of the four middles retire or die. P4 needs a third operator, which must
 | One house's word counts only for a time after the upgrade, or in networks founded by 0.4 | Those stripes cannot move while the other house is full, for however long. And a stripe can come to lie in one house in any network, when the other is lost or its servers change house |
 
 Two operators of different houses could always do this, so 0.4's rule stopped only a pair that the stewards had put in one house.
+
+## A bound is another matter
+
+The argument shows that two operators cannot be refused. It does not show that they cannot be bounded, which is all that R22 asks: real blocks take room on the pair's disks, and invented ones need not.
+
+That was not built. It means charging every copy to its source, and not only one that no second operator has. Honest holders then become sources of the invented blocks' further copies, so a pair could use up honest budgets and stop real repair. The charge would have to follow a block from holder to holder, and no disk records where a block came from. So this half is open, and not shown to be impossible.

@@ -25,3 +25,13 @@ The choice above was not the only one. A server passes on all that it holds, so 
 
 **Still open.** The chain can split if the other signer, and every server that saw the votes, are down at the restore (`known_bug_k45_a_restored_steward_signs_no_rival_although_all_who_saw_its_change_are_down`).
 Nothing that runs then knows of the first change, so only refusing every change with a steward down could prevent it. A node that is out of date cannot tell a former majority's stolen keys from their owners (`known_bug_k45_former_keys_do_not_mislead_a_node_that_is_out_of_date`).
+
+## One server was too few
+
+"Only refusing every change" was wrong. One server down is an ordinary fault, and the votes can be sent further than such a fault reaches.
+
+**Fix.** They must reach every steward, or over a tenth of the admitted servers. A steward pledges itself only while so many answer, so that it can still revoke the lost ones first.
+
+**Cost.** With a steward down and nine tenths of the servers out of reach, a change waits until those are revoked.
+
+**Test.** `a_restored_steward_splits_no_chain_while_a_tenth_of_the_servers_are_down` was the known-bug test, which now loses two servers of twelve. Any share leaves that case: the restored steward cannot hear from servers that are all down, and cannot wait for every server without giving up STEW6.

@@ -5,3 +5,6 @@
 **Why no fix.** A stolen copy and a restored backup are the same bytes. The backup's tokens must pay, in its period and the next (PASS5), and those that the owner has spent must not (PASS8). So the copy can always learn which are spent, by paying with them. The second period of W24 is the second period of PASS5.
 
 **Test.** `setbacks::known_bug_k47_…`.
+
+**Paying would be noticed, and asking is not.** So could the silent way alone be closed? A backup must refuse a publish that it cannot afford before it pays (PASS3). Whether it refuses tells it how many tokens are left, with none spent, and the same backup can be restored and tried again each hour.
+Whoever limited or reported those tries would have to tie them to the pass, and so the pass to its tokens (PASS9), or else mark the tokens as asked about. Marks could warn the owner afterwards, but hide nothing. They were not built.

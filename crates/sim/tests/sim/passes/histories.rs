@@ -42,6 +42,8 @@ struct History {
     missed: Option<Missed>,
     /// So many times the home publishes, and then draws a raise.
     raises: u32,
+    /// Whether the ledgers keep no votes for those draws, as on version 0.6.
+    lacks_votes: bool,
     /// Whether the first steward loses its disk, before the last is back.
     restores: bool,
     less: Option<Grant>,
@@ -66,6 +68,7 @@ impl History {
             early_changes: changes.choose(rng).unwrap(),
             missed: *[None, Some(Missed::Grant), Some(Missed::Draw)].choose(rng).unwrap(),
             raises: rng.random_range(0..3),
+            lacks_votes: false,
             restores: rng.random(),
             less: *[None, Some(Grant::Tokens(1)), Some(Grant::Stopped)].choose(rng).unwrap(),
             changes: changes.choose(rng).unwrap(),
@@ -130,6 +133,7 @@ impl Run {
         }
         assert_eq!(home.unspent(), TOKENS, "{history:?}");
         let wallet = home.stop();
+        up.iter().filter(|_| history.lacks_votes).for_each(upgrade);
         if history.restores && count > 1 {
             up[0].restore(&self.cluster.network);
             sleep(MINUTE).await;
@@ -138,15 +142,13 @@ impl Run {
         sleep(MINUTE).await;
         wallet
     }
+}
 
-    fn upgrade(&self) {
-        self.in_office.iter().for_each(|it| it.machine.kill());
-        for steward in &self.in_office[1..] {
-            let ledger = without_records(&steward.ledger.lock(), 14..);
-            *steward.ledger.lock() = ledger;
-            steward.restart();
-        }
-    }
+/// Restarts it with only those records in its ledger that version 0.6 has.
+fn upgrade(steward: &SimSteward) {
+    let ledger = without_records(&steward.ledger.lock(), 14..);
+    *steward.ledger.lock() = ledger;
+    steward.restart();
 }
 
 /// Who ends up with a wrong number of tokens.
@@ -183,7 +185,8 @@ async fn wrongs(world: &World, history: History) -> Vec<(&'static str, u32)> {
     }
     Run::grant(&run.in_office, &other, Grant::Tokens(TOKENS)).await;
     if history.upgrades && run.in_office.len() > 2 {
-        run.upgrade();
+        run.in_office[0].machine.kill();
+        run.in_office[1..].iter().for_each(upgrade);
     }
     let drawn = run.home(&other, Vec::new()).await.unspent();
     wrongs.extend((drawn != TOKENS).then_some(("other pass", drawn)));
@@ -226,6 +229,15 @@ fn growing_from_one_steward_spoils_no_token_of_a_lowered_or_stopped_pass() {
 fn a_backup_gets_back_a_draw_that_only_one_ledger_has_kept() {
     let less = Some(Grant::Stopped);
     check([History { missed: Some(Missed::Draw), restores: true, less, ..three() }]);
+}
+
+#[test]
+#[should_panic(expected = "B2142:")]
+fn known_bug_b2142_a_backup_gets_back_a_draw_that_only_one_ledger_from_0_6_has_kept() {
+    let (missed, less) = (Some(Missed::Draw), Some(Grant::Stopped));
+    let history = History { missed, lacks_votes: true, restores: true, less, ..three() };
+    let wrongs = World::run(1, async move |world| wrongs(&world, history).await);
+    assert_ne!(wrongs, [("backup", 0)], "B2142: one steward's word proves nothing");
 }
 
 /// B2023.
