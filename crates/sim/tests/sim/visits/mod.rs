@@ -4,6 +4,7 @@ mod granting;
 mod no_relays;
 mod one_guard;
 mod path_order;
+mod starved;
 mod timetable;
 mod waits;
 

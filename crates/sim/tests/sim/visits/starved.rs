@@ -1,0 +1,85 @@
+//! Visits to servers that are short of processor time.
+
+use shelf_client::{FetchError, carrier::State};
+use shelf_net::{identity::ServerId, roster::House, visit::MARK};
+use shelf_sim::ClusterSpec;
+use tokio::time::sleep;
+
+use super::*;
+
+fn start(world: &World) -> Cluster {
+    Cluster::start(world, ClusterSpec { servers: 12, ..ClusterSpec::default() })
+}
+
+/// Does `work` while each server that is not `lost` runs for 120 ms, and then stands for `stall`.
+async fn starving<T>(
+    cluster: &Cluster,
+    lost: &[ServerId],
+    stall: Duration,
+    work: impl Future<Output = T>,
+) -> T {
+    let servers = || cluster.servers.iter().filter(|it| !lost.contains(&it.id()));
+    let starve = async {
+        loop {
+            sleep(seconds(0.12)).await;
+            servers().for_each(|it| it.machine.pause());
+            sleep(stall).await;
+            servers().for_each(|it| it.machine.resume());
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        never = starve, if !stall.is_zero() => never,
+    }
+}
+
+#[test]
+fn b825_a_start_after_half_of_the_middles_are_lost_ends_in_the_file_or_a_prompt_true_refusal() {
+    let cases = [0.0, 0.28, 2.0, 12.0].map(|it| [(Lane::Reader, it), (Lane::Pocket, it)]);
+    crate::in_parallel(cases.concat(), |&(lane, stall)| {
+        World::run(1, async |world| {
+            let cluster = start(&world);
+            let document = Document::publish(&cluster, 10_000).await;
+            let middles = cluster.house(House::Middle).take(2);
+            let lost = Vec::from_iter(middles.inspect(|it| it.machine.kill()).map(|it| it.id()));
+            let client = cluster.visitor(world.machine(None), lane, None, world.rng().random());
+            let (began, fetch) = (Instant::now(), client.fetch_bytes(&document.key));
+            let outcome = starving(&cluster, &lost, seconds(stall), fetch).await;
+            let (wait, state) = (began.elapsed(), client.carrier().status().state);
+            match outcome {
+                Ok(content) => assert!(content == document.content),
+                Err(FetchError::Offline) if stall > 1.0 => assert_ne!(state, State::Online),
+                Err(FetchError::Busy | FetchError::Unreachable) if stall > 1.0 => {}
+                Err(error) => panic!("{lane}, stalls of {stall} s: {error}"),
+            }
+            let limit = if stall > 1.0 { 63.0 } else { 30.0 };
+            assert!(wait < seconds(limit), "{lane}, stalls of {stall} s: {wait:?}");
+        })
+    });
+}
+
+/// The simulator's work takes no time, so this shows the lending and not the waits that follow.
+#[test]
+#[should_panic(expected = "B790:")]
+fn known_bug_b790_a_guard_that_cannot_keep_up_with_its_visits_lends_no_newcomer_the_top_step() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(
+            &world,
+            ClusterSpec { servers: 3, seed_stripes: 0, ..ClusterSpec::default() },
+        );
+        let guard = cluster.house(House::Guard).next().unwrap();
+        let first = visit(&cluster, Lane::Reader).await;
+        starving(&cluster, &[], seconds(0.28), async {
+            sleep(2 * MARK).await;
+            assert_ne!(step(&first), Some(Lane::Sprint));
+            let _newcomer = cluster.visitor(world.machine(None), Lane::Reader, None, [1; 32]);
+            for _ in 0..50 {
+                sleep(seconds(0.1)).await;
+                let lent = guard.metric("fast_start_rate_bytes") as u64;
+                assert!(lent < Lane::Sprint.down_rate(), "B790: it lends {lent} bytes a second");
+            }
+        })
+        .await;
+    });
+}
