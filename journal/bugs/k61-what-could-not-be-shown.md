@@ -21,3 +21,7 @@ The suspected cause was a `desk` client that loses its circuits' room, which [B1
 
 **Later,** `scripts/uneven.py` was run unchanged to look for K8 and K9. It passed five runs of five on loopback, and five of five behind `wide_area`, on a machine with a load of 33 to 84 on 32 cores.
 So K8, K9, K13 and K21 still have no test. One that nobody has seen fail would show nothing.
+
+**In the simulator,** 60 servers lost a random six. New visitors with the founding roster, after the grace period, made 7760 fetches over 39 seeds: 0 failed, and the slowest took 13.0 s.
+That is the case of [the rush's one failure](../rush.md), which we take to be K8 or K9. Running `pocket` clients at the moment of the loss (K13) made 3800 fetches over 95 seeds: 0 failed, and the slowest took 12.3 s.
+Both samples are too small to rule out the rates first seen.
