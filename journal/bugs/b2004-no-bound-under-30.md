@@ -12,6 +12,7 @@ A holder now tells the stewards as soon as it retires, and their lists carry tha
 
 **What failed.** The property test found a fleet of 30 whose tenth had 47 blocks in 1,000, where the formula said 23. The formula took a block's first two holders for average ones, which is wrong if the houses' largest differ. It now averages by house.
 The rest is the luck of a ring with 128 points a holder, which the test's first limit of 45 had left out. It is now 50.
+Limiting the room by the tenth rounded up told 21 servers with five open holders "full", and B840's test failed. The room goes by the tenth rounded down.
 
 **Turned down,** by reasoning. A tenth of at least three for every fleet: six servers would have no room at all.
 

@@ -27,7 +27,8 @@ const BOUND_BITS: u32 = 4;
 pub struct Tenth {
     /// The most points that a holder has on the ring, if some were admitted with more.
     pub bound: Option<u16>,
-    /// Of a million new blocks, how many get every copy on the worst tenth.
+    /// Of a million new blocks, how many get every copy on the worst tenth, rounded down as P3
+    /// counts it. It limits the room, and "full" must not be said for the sake of a margin.
     pub exposed: u64,
     /// Whether no bound keeps the invariant, as a tenth of the servers is too many of the holders.
     pub has_too_few_holders: bool,
@@ -41,17 +42,17 @@ impl Tenth {
     /// For these admitted servers, by house, if only the `open` ones take blocks. Writes and repair
     /// gather every copy there. The bound is never higher for that, as the others may return.
     pub fn of(admitted: [&[Member]; 3], is_open: impl Fn(&Member) -> bool) -> Self {
-        let count = admitted.iter().map(|it| it.len()).sum::<usize>().div_ceil(10);
+        let servers = admitted.iter().map(|it| it.len()).sum();
         let holders = HOLDER_HOUSES.map(|it| admitted[it.index()]);
         let open = holders.map(|house| Vec::from_iter(house.iter().copied().filter(&is_open)));
-        let of_all = Self::default().fitted_to(holders, count, EXPOSED_MAX);
-        of_all.fitted_to(open.each_ref().map(Vec::as_slice), count, EXPOSED_IN_OUTAGE_MAX)
+        let of_all = Self::default().fitted_to(holders, servers, EXPOSED_MAX);
+        of_all.fitted_to(open.each_ref().map(Vec::as_slice), servers, EXPOSED_IN_OUTAGE_MAX)
     }
 
-    /// Lowers the bound until `count` of these holders leave at most `tolerated` exposed.
-    fn fitted_to(self, holders: [&[Member]; 2], count: usize, tolerated: u64) -> Self {
+    /// Lowers the bound until a tenth of `servers`, among these holders, exposes at most `tolerated`.
+    fn fitted_to(self, holders: [&[Member]; 2], servers: usize, tolerated: u64) -> Self {
         let mut ranks = Vec::from_iter(holders.iter().copied().flatten().map(rank));
-        let count = count.min(ranks.len());
+        let [count, promised] = [servers.div_ceil(10), servers / 10].map(|it| it.min(ranks.len()));
         // So few have every copy of no block.
         if count < COPIES {
             return self;
@@ -69,11 +70,11 @@ impl Tenth {
         while bound > floor && exposed(&points, count, bound) > tolerated {
             bound = step_down(bound).max(floor);
         }
-        let exposed = exposed(&points, count, bound);
+        let is_unsafe = exposed(&points, count, bound) > tolerated;
         Self {
             bound: (bound < largest).then_some(bound).or(self.bound),
-            exposed,
-            has_too_few_holders: self.has_too_few_holders || exposed > tolerated,
+            exposed: exposed(&points, promised, bound),
+            has_too_few_holders: self.has_too_few_holders || is_unsafe,
             last: Some(ranks[count - 1]),
         }
     }
