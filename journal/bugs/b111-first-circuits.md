@@ -65,4 +65,13 @@ Tails now begin on a beat, except the standbys that take over. We made a steady 
 
 Couriers could then no longer tell an idle client's first tail after the change: 0.47, against over 0.9. Still it was not kept. A busy client's courier still sees its reads stop, and the next sees them asked again, so by reasoning the change stays dated to within a beat for just the readers who matter.
 
+It was built again, and measured with a busy client. An idle one's first tail scored 0.52 ± 0.07. In 16 runs a steady reader's guard froze during a fetch, and the couriers' requests to holders were counted every 0.1 s:
+
+| Seconds from the freeze | Standbys | The beat |
+|---|---|---|
+| The last request before the gap | -1.2 to 0.0 | The same, run for run |
+| The first after it | 0.3 to 0.4 | 1.2 to 3.1 |
+
+So the old courier still dates the change to 1.2 s, if it has the key and so knows that the file is unfinished. The wait would hide only what is first asked afterwards, and only on steady links. A frozen guard then costs 2.7 s, and three tests of failover fail. It was not kept.
+
 **Test.** `privacy::tails::known_bug_b111_…` takes the place of the one above.

@@ -14,9 +14,11 @@ After a new address a guard answers at once. So it now has twice the slower of i
 
 | 6 MB, with the guard's line down every other second | Seconds |
 |---|---|
-| 0.6 | 8.9, 8.9 |
-| Before | 40.5, 54.9 |
-| Now | 8.8, 8.9 |
+| 0.6 | 8.9, 8.9, 8.8 |
+| Before | 40.5, 54.9, 48.9 |
+| Now | 8.8, 8.9, 8.8 |
+
+With stalls of 0.6 and 1.2 s it left too. When only its old connections were dropped, it kept its guard both times.
 
 **Cost.** A visitor with a new address changes its guard if that one dial loses a packet.
 

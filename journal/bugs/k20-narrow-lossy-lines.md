@@ -12,6 +12,17 @@
 
 Neither helped, and neither was kept. So samples for each holder are not the cause. Each trial's courier has only about 100 in all, which may be, or the model of how stalls overlap.
 
+Four more ways, against 0.62 on the same test, all made it worse:
+
+| | Trained AUC |
+|---|---|
+| A mimicked stall holds up the blocks behind it | 0.74 |
+| Real and mimicked transfers are padded to the longest sample | 1.00 |
+| Or to 250 ms | 1.00 |
+| Both get a random delay of up to the longest sample | 1.00 |
+
+So the same padding does not delay the two alike. Why was not traced, and the fault may be the prototype's.
+
 **The test had rotted.** Its 30 servers lacked room for the planted stripes on some seeds, so it stopped before measuring. They now have more.
 
 **Test.** `privacy::cache::known_bug_k20_reply_times_show_nothing_on_a_narrow_lossy_line`.

@@ -154,3 +154,23 @@ fn b1882_a_pocket_visit_ends_on_time_after_changes_of_guard() {
         assert!(lost[0] < seconds(1.0), "B1882: both lost {lost:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "B743:")]
+fn known_bug_b743_fifty_kilobytes_on_pocket_take_a_median_of_five_seconds_through_raids() {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
+        let document = Document::publish(&cluster, 50_000).await;
+        go_wide(&world);
+        let (client, mut waits) = (visit(&cluster, Lane::Pocket).await, Vec::new());
+        for round in 0..40 {
+            // Twenty raids on a tenth of the servers take one client's guard in eight this often.
+            if [4, 9, 14, 19].contains(&round) {
+                cluster.server(&client.carrier().paths()[0][0]).kill();
+            }
+            waits.push(tokio::join!(document.wait(&client), sleep(LENGTH / 40)).0);
+        }
+        waits.sort();
+        assert!(waits[waits.len() / 2] < seconds(5.0), "B743: {waits:.1?}");
+    });
+}
