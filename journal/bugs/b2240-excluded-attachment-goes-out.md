@@ -6,10 +6,10 @@
 
 **Cause.** Mail was known by its name's ending. Three rounds of fixes (B1503, B1940, B1980) had each lengthened that list.
 
-**Fix.** With a bare pattern, every file is unpacked by its content, as the search for secrets does, and each attachment's header is read wherever it lies. A mail in a zip that gives no text, as a locked one, counts as unlisted.
+**Fix.** With a bare pattern, every file is unpacked by its content, as the search for secrets does, and each attachment's header is read wherever it lies.
 
 **Cost.** One more reading of the folder, only with a bare pattern.
 
 **Left.** A zip that is attached to a mail with no ending, inside another zip, is not listed.
 
-**Test.** `secrets::b2240_…`. The locked zip has none.
+**Test.** `secrets::b2240_…`. What a tester then found is B2302 and B2304.

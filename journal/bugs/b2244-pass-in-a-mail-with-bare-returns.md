@@ -4,6 +4,6 @@
 
 **Cause.** The search for secrets knew the end of a part's headers only with LF.
 
-**Fix.** Two CRs end them too.
+**Fix.** Two CRs end them too. That alone changed nothing on the real program, whose script I had not rerun (B2301): the worker took such a mail for one header, and never unpacked it. It now does.
 
-**Test.** `secrets::tests::b2244_…`.
+**Tests.** `secrets::tests::b2244_…`, and end to end `secrets::b2244_b2300_…`.

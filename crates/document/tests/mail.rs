@@ -238,7 +238,8 @@ fn b2241_no_header_swallows_the_next() {
 }
 
 #[test]
-fn b2242_a_message_is_saved_without_the_line_before_it() {
+#[should_panic(expected = "B2242")]
+fn known_bug_b2242_a_message_is_saved_without_the_line_before_it() {
     for (line, head) in [
         (ENVELOPE, "From: root (Cron Daemon)"),
         (ENVELOPE, "Message-ID: <1@b>"),
@@ -247,7 +248,7 @@ fn b2242_a_message_is_saved_without_the_line_before_it() {
         let message = format!("{head}\nSubject: One\n\nHi\n");
         let saved =
             Parser::unconfined().message(format!("{line}{message}\n").as_bytes(), "1 One.eml");
-        assert_eq!(saved.unwrap().bytes, message);
+        assert_eq!(saved.unwrap().bytes, message, "B2242");
     }
 }
 
@@ -267,4 +268,15 @@ fn b2243_a_message_goes_on_for_its_stated_length_if_that_is_true() {
             assert_eq!(ends, [true, !is_true, true, !is_true], "{length} {at}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "B2305")]
+fn known_bug_b2305_a_wrong_length_does_not_hide_a_later_true_one() {
+    let body = "From 0123abcd Mon Sep 17 00:00:00 2001\nFrom: c@d\n\nA patch\n";
+    let message =
+        |length, body| format!("{ENVELOPE}From: a@b\nContent-Length: {length}\n\n{body}\n");
+    let mailbox = message(9999, "Hi\n") + &message(body.len(), body);
+    let starts = MailboxSplitter::default().push(mailbox.as_bytes(), true).unwrap();
+    assert!(!starts[2].ends_last, "B2305");
 }

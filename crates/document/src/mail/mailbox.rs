@@ -199,8 +199,8 @@ pub fn has_envelope(mail: &[u8]) -> bool {
     static SHAPE: LazyLock<Regex> = LazyLock::new(|| {
         let time = format!(r"{DATE}[\d:]*(?: +(?:[+-]?\d{{4}}|[A-Z]{{3,4}}))*");
         // Lists' archives spell out the @, and Thunderbird may write neither sender nor date.
-        pattern(&format!(r"\AFrom (?:\S*(?: at \S+\.\S+)? +{time}|\S+@\S+|-?) *\r?\n"))
+        pattern(&format!(r"\AFrom (?:\S*(?: at \S+\.\S+)? +{time}|-?) *\r?\n"))
     });
-    let has = |name| Part::of(mail, End::Mail).values(name).next().is_some();
-    SHAPE.is_match(mail) && (has(HeaderName::From) || has(HeaderName::MessageId))
+    let is_address = |it: &[u8]| it.contains(&b'@') || it.windows(4).any(|it| it == b" at ");
+    SHAPE.is_match(mail) && Part::of(mail, End::Mail).values(HeaderName::From).any(is_address)
 }

@@ -91,6 +91,10 @@ fn entity(mut input: Input, depth: usize, scan: &mut Scan) -> Result {
             return Err(TooLarge);
         }
     }
+    // A mail whose lines end in CR alone looks like one header.
+    if len == input.len() {
+        scan.seek_packed(&mut input.reader());
+    }
     let raw = input.split(len)?.bytes()?;
     let Some(head) = headers(&raw, scan) else {
         sweep::text(&raw, scan);
@@ -149,6 +153,8 @@ fn own_text(body: Input, charset: Option<&str>, is_html: bool, scan: &mut Scan) 
     if text.contains('\0') {
         return sweep::strings(body, scan);
     }
+    // A bounce quotes a whole mail, with its attachments.
+    scan.seek_packed(&mut body.reader());
     sweep::text(text.as_bytes(), scan);
     if is_html {
         sweep::text(html_to_text(&text).as_bytes(), scan);

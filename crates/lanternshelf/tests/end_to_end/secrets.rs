@@ -227,6 +227,30 @@ fn b2240_a_pattern_fits_an_attachment_however_its_mail_is_named_or_packed() {
 }
 
 #[test]
+#[should_panic(expected = "nothing in the folder fits")]
+fn known_bug_b2302_a_pattern_fits_an_attachment_whose_path_has_single_backslashes() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    let header = r#"Content-Disposition: attachment; filename="C:\Docs\sources.txt""#;
+    client.write("leak/a.eml", format!("From: a@b\n{header}\n\nAda"));
+    client.run("publish --dry-run leak --exclude sources.txt").fails_with(&["cannot leave out"]);
+}
+
+#[test]
+fn b2244_b2300_a_key_is_found_in_a_bounce_and_between_bare_returns() {
+    let net = Net::shared();
+    let client = net.publisher("--lane newsroom");
+    client.write("memo", "names a source");
+    let encoded = data_encoding::BASE64.encode(client.publish("memo").as_bytes());
+    let mail = format!("From: a@example.org\nContent-Transfer-Encoding: base64\n\n{encoded}\n");
+    client.write("bounce/a.eml", format!("From: daemon@example.org\n\nNo such mailbox.\n\n{mail}"));
+    client.write("returns/a.eml", mail.replace('\n', "\r"));
+    for folder in ["bounce", "returns"] {
+        client.run(&format!("publish --dry-run {folder}")).fails_with(&["holds a key"]);
+    }
+}
+
+#[test]
 fn b1503_a_bare_pattern_does_not_pass_over_an_archive_that_cannot_be_listed() {
     let net = Net::shared();
     let client = net.newcomer("home");

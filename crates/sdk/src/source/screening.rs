@@ -21,8 +21,6 @@ pub(super) struct Screening<'a> {
     fitting: Option<&'a str>,
     /// The attachment or member that is being told of.
     inner: Option<String>,
-    /// Whether none of its text has come, as with a locked one.
-    is_inner_shut: bool,
     is_unread: bool,
     /// Whether it is or holds an archive that may have any name in it.
     has_unlisted: bool,
@@ -63,7 +61,6 @@ impl<'a> Screening<'a> {
             excludes,
             fitting: None,
             inner: None,
-            is_inner_shut: false,
             is_unread: false,
             has_unlisted: false,
             unsure: None,
@@ -83,13 +80,11 @@ impl<'a> Screening<'a> {
                         excludes.patterns().find(|it| fits_anywhere(it) && !it.is_ascii());
                 }
                 self.has_unlisted |= is_never_listed(inner);
-                (self.inner, self.is_inner_shut) = (Some(inner.clone()), true);
+                self.inner = Some(inner.clone());
             }
             (Extracted::Missing, None) => self.is_unread = true,
-            (Extracted::Missing, Some(inner)) => {
-                self.has_unlisted |= is_archive_name(inner) || self.is_inner_shut && is_mail(inner);
-            }
-            (Extracted::Text(_), _) => self.is_inner_shut = false,
+            (Extracted::Missing, Some(inner)) => self.has_unlisted |= is_archive_name(inner),
+            _ => {}
         }
     }
 
