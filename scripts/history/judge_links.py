@@ -205,8 +205,9 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
             continue
         start, end = ((it["start"] + it["end"]) / 2 for it in [first, second])
         gains = {it: [new[it][way] - old[it][way] for way in [0, 1]] for it in old}
-        for link in gains.keys() & opened.keys() if first["lane"] == "pocket" else []:
-            if is_warming(gains[link], first["start"] - opened[link], end - start):
+        for link in gains if first["lane"] == "pocket" else []:
+            age = first["start"] - opened.get(link, samples[0]["start"])
+            if is_warming(gains[link], age, end - start):
                 gains[link] = [WARM_RATE * (end - start)] * 2
         up, down = (sum(it[way] for it in gains.values()) for way in [0, 1])
         share = busy_share(start, end, transfers)
