@@ -291,3 +291,13 @@ fn known_bug_k45_former_keys_do_not_mislead_a_node_that_is_out_of_date() {
     tell(&honest, &mut late);
     assert_eq!(late.network().stewards, council(&[2, 3, 4]), "K45: it follows the thief");
 }
+
+/// Two rounds on, the first steward looks like one that had pledged and been released.
+#[test]
+#[should_panic(expected = "B2321:")]
+fn known_bug_b2321_a_lone_pledge_is_released_when_the_other_backer_withdraws_twice() {
+    let (mut known, next) = (founded(), [0, 1, 2, 3]);
+    assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next) && advance(&mut known, 1));
+    assert!([[0, 1, 2], [0, 1, 4], [0, 1, 2]].iter().all(|it| back(&mut known, 0, it)));
+    assert!(step(&mut known, 1), "B2321: it waits for the third");
+}
