@@ -13,4 +13,4 @@ My first try left out those seconds for every link, and a tester showed that a b
 
 **Narrowed again.** That still left out anything under 1,300 bytes a second on any new link, where demand could hide. A link must now keep to the opening's 835 within one batch, both ways, and then counts as a warm link.
 The test's own opening ran at 1,216, which the product never does. It now runs at 835, and 700, 970 and 1,200 must be caught. They passed before.
-The first real record then failed, since links that were open at a client's first look had no age. They now date from that look. An opening's last two windows still have no lower bound.
+The first real record then failed, since links that were open at a client's first look had no age. They now date from that look, and have only the upper bound, as do every opening's last two windows.

@@ -207,7 +207,7 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
         gains = {it: [new[it][way] - old[it][way] for way in [0, 1]] for it in old}
         for link in gains if first["lane"] == "pocket" else []:
             age = first["start"] - opened.get(link, samples[0]["start"])
-            if is_warming(gains[link], age, end - start):
+            if is_warming(gains[link], age, end - start, link in opened):
                 gains[link] = [WARM_RATE * (end - start)] * 2
         up, down = (sum(it[way] for it in gains.values()) for way in [0, 1])
         share = busy_share(start, end, transfers)
@@ -221,11 +221,11 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
             yield Window(share > 0, len(old), rates, is_opening, (start, end), received)
 
 
-def is_warming(gain: list[int], age: float, seconds: float) -> bool:
+def is_warming(gain: list[int], age: float, seconds: float, saw_start: bool) -> bool:
     """Whether a link kept to that opening's beat, within a batch. It was first seen `age` ago."""
     surplus = [it / WARMING_BATCH - seconds / WARMING_TICK for it in gain]
     # It may have begun a whole window before it was seen.
-    may_have_ended = age + 2 * seconds > WARMING_SECONDS
+    may_have_ended = not saw_start or age + 2 * seconds > WARMING_SECONDS
     is_whole = may_have_ended or min(surplus) >= -1
     return age < WARMING_SECONDS and max(surplus) <= 1 and is_whole
 
