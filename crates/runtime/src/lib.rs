@@ -32,6 +32,8 @@ pub use shelf_crypto::random;
 pub use shelf_net::obstacle::{Obstacle, Obstacles};
 pub use socket::Traffic;
 pub use system::{disk, local, terminal};
+#[cfg(target_os = "linux")]
+pub use timing::starving::sessions_have_shares;
 #[cfg(unix)]
 use unix as system;
 #[cfg(windows)]

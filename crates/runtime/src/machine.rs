@@ -24,7 +24,7 @@ use super::{
     Traffic,
     timing::{
         naps::{self, Heart},
-        rank,
+        rank, starving,
     },
 };
 
@@ -119,6 +119,14 @@ impl Machine {
     /// What all hosts of this process have sent and received.
     pub fn traffic(&self) -> &Traffic {
         &self.0.traffic
+    }
+
+    /// For a process that is one client and nothing else. Should its links run short of processor
+    /// time, all its other threads get the lowest priority, for good.
+    pub fn put_beat_first(&self) {
+        if let [_] = self.0.paced[..] {
+            self.runtime(Pool::Paced).spawn(starving::watch());
+        }
     }
 
     /// The runtime for the next task of `pool`.

@@ -41,6 +41,7 @@ pub fn run(home: Home, offline: bool) -> Result<()> {
     let is_fast = home.settings()?.lane.down_rate() > 1 << 20;
     let work = if is_fast { Threads::cores().min(4) } else { 1 };
     shelf_runtime::run(Threads { paced: 1, work }, async |machine| {
+        machine.put_beat_first();
         let listener = socket::bind(&home)?;
         let service = Service::start_claimed(&machine, claim.clone(), offline)?;
         let (page, last_save, finished) = Default::default();

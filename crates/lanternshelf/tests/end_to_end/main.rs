@@ -30,6 +30,8 @@ mod search;
 mod secrets;
 mod seeding;
 mod seized;
+#[cfg(target_os = "linux")]
+mod starving;
 mod stored;
 #[path = "../support/mod.rs"]
 mod support;

@@ -9,7 +9,7 @@ pub(crate) mod naps;
 mod portable;
 
 #[cfg(target_os = "linux")]
-pub(crate) use linux::{alarm, rank, window};
+pub(crate) use linux::{alarm, rank, starving, window};
 #[cfg(not(target_os = "linux"))]
-pub(crate) use portable::{alarm, rank, window};
+pub(crate) use portable::{alarm, rank, starving, window};
 use shelf_net::wander;

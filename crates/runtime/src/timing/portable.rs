@@ -40,6 +40,10 @@ pub(crate) mod rank {
     pub(crate) fn give_way() {}
 }
 
+pub(crate) mod starving {
+    pub(crate) async fn watch() {}
+}
+
 pub(crate) mod window {
     use tokio::net::TcpStream;
 

@@ -2,4 +2,5 @@
 
 pub(crate) mod alarm;
 pub(crate) mod rank;
+pub(crate) mod starving;
 pub(crate) mod window;
