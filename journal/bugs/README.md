@@ -192,6 +192,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B233](b233-a-pipe-pays-again.md): an error said that a pipe's upload is not paid for again
 - [B234](b234-full-old-disk.md): a full holder with an old disk told nobody of its loss
 - [B235](b235-no-alarm-for-notices.md): no alarm when `notices` or `spent` could not be used
+- [B235](b235-witness-that-cannot-write.md): among two operators, a holder that cannot write stops tokens (open)
 - [B236](b236-draw-under-restarts.md): restarts of middles during a first draw make the tokens stand out
 - [B240](b240-admitted-address-forgotten.md): an address that was admitted before the move was forgotten
 - [B241](b241-wanted-change-refused.md): a volunteer's present request was refused as withdrawn
@@ -282,14 +283,15 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B390](b390-look-up-shown-to-feed-circuit.md): a slow publish showed its tokens to a circuit that serves feeds
 - [B400](b400-no-free-page.md): growth left a small holder's `spent` with no free page, for good
 - [B401](b401-witnesses-retire-together.md): holders that retire together take the spent tokens with them (open)
-- [B402](b402-most-holders-retire.md): when most holders retire at once, `retire` waits without end (open)
+- [B402](b402-most-holders-retire.md): when most holders retire at once, `retire` waits without end
 - [B410](b410-numbers-taken-for-lzma.md): plain numbers were taken for `.lzma`
-- [B411](b411-late-damage-in-a-7z.md): a 7z that is damaged past 256 MiB of output is refused (open)
+- [B411](b411-late-damage-in-a-7z.md): a 7z that is damaged past 256 MiB of output is refused
 - [B412, B413, B416](b412-three-small-slips.md): a title's last space, raw paths, and a closing after too many entries
-- [B414](b414-tab-in-a-passphrase.md): a tab in a passphrase is dropped at the terminal and kept in a pipe (open)
-- [B415](b415-secrets-in-git-and-data-addresses.md): a secret is not found in an object of Git or a `data:` address (open)
+- [B414](b414-tab-in-a-passphrase.md): a tab in a passphrase is dropped at the terminal and kept in a pipe
+- [B415](b415-secrets-in-git-and-data-addresses.md): a secret is not found in an object of Git or a `data:` address
 - [B430, B431](b430-expressions-and-exhibits.md): a PDF's visible note was hidden, and an exhibit's heading became the title
 - [B432, B433, B434](b432-costs-of-three-fixes.md): what the fixes for B383, B382 and B379 cost (B432 and B433 are open)
+- [B382, B433](b433-rival-keys.md): telling a second key's remains from a copy of the first
 - [B435](b435-interrupted-up.md): an interrupted `testnet up` left its nodes running
 - [B440](b440-outvoted-steward-does-not-watch.md): a dead holder was never dropped while one steward was down
 - [B441](b441-seconding-over-an-unordered-vote.md): three of five stewards revoked a server, and it stayed in
@@ -297,67 +299,18 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B443](b443-losers-batch-takes-the-room.md): a returning steward signed the batch of a home that had lost a race
 - [B444](b444-racing-homes-lose-a-raise.md): homes that draw at once while a steward is down can lose a raise (open)
 - [B450](b450-browser-click-misses.md): a browser case clicked beside its button
-- [B451](b451-two-bad-couriers-stop-a-publish.md): a lying and a dawdling courier stop a publish (open)
-- [B452](b452-pocket-and-a-guard-that-cannot-dial.md): on `pocket`, a guard that cannot dial out cost a fetch a minute (open)
+- [B451](b451-two-bad-couriers-stop-a-publish.md): a lying and a dawdling courier stopped a publish
+- [B452](b452-pocket-and-a-guard-that-cannot-dial.md): on `pocket`, guards that cannot dial out cost a fetch over a minute
 - [B460](b460-posts-stall-in-mid-upgrade.md): posts stall during an upgrade when the holders change (open)
 - [B461](b461-notice-left-by-0-4.md): a notice that 0.4 left with one operator is not copied after the upgrade (open)
-- [B462](b462-one-courier-left.md): with one courier left, writes fail as "busy" (open)
-- [K1 to K3](k01-last-room.md): crowds at the last room
-- [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
-- [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
-- [K7](k07-packet-lost-twice.md): a packet that was lost twice made a client leave a sound guard
-- [K10](k10-depots-forget.md): a `pocket` publish never ended while middles kept restarting
-- [K11](k11-progress-stood-still.md): a slow publish showed no progress for minutes
-- [K12](k12-slow-couriers.md): slow couriers alone could not publish
-- [K16](k16-capped-repair.md): capped repair has little to spare
-- [K18](k18-token-with-silent-witnesses.md): a token whose witnesses are silent is lost (open)
-- [K17, K19, K39 and K40](k19-what-the-links-leave-open.md): why they stay open
-- [K20](k20-narrow-lossy-lines.md): reply times show recent reads on a narrow, lossy line (open)
-- [K22](k22-order-of-key-circuits.md): an idle and a busy twin ran different key circuits
-- [K24](k24-font-overflow.md): an addition overflowed in the font library
-- [K25](k25-page-with-no-size.md): a PDF page lacked ink, with no warning
-- [K27](k27-stories-behind-fetches.md): a new story waited for as long as fetches filled the lane
-- [K30](k30-key-with-two-copies.md): a key can come while a block has two copies
-- [K31](k31-proof-by-fetching.md): a holder can pass a proof by fetching the block (open)
-- [K32](k32-over-a-quarter-silent.md): nothing was repaired while over a quarter of the fleet was silent
-- [K33](k33-twins-and-rot.md): two blocks at one position, and rot that is found late
-- [K35](k35-retiring-hangs.md): retiring hung although others had room
-- [K36](k36-permanent-remains.md): a restart makes unfinished uploads permanent
-- [K15 and K38](k38-guards-that-cannot-be-judged.md): what a client cannot know about its guards (open)
-- [K42](k42-one-house-without-a-pass.md): no rule both heals a stripe in one house and keeps a house from writing (open)
-- [K43 and K44](k43-two-lying-witnesses.md): two lying witnesses (fixed), and half of a group lost (no fix)
-- [K45](k45-rival-amendments.md): a steward who signs both sides can split the chain
-- [K46](k46-month-of-silence.md): one wrong date revoked servers, or kept them for ever
-- [K47](k47-steward-marks-one-reporter.md): a steward that hid from the others could mark one reporter
-- [K48](k48-home-confirms-unfinished-publish.md): a home and the source confirm an unfinished publish
-- [K50](k50-room-for-feeds.md): one pass can use up the room for feeds (open)
-- [K51](k51-hidden-notices.md): three lying couriers hid an entry for up to nine hours
-- [K52, K14, K18 and K41](k52-what-stays-open.md): why they stay open
-- [K53](k53-fast-without-a-path.md): `status` said "fast" on a path that was not
-- [K54](k54-failed-pipe.md): `publish -` gives a key for a pipe whose program failed
-- [K54](k54-seed-fills-network.md): `seed` could fill a network for good
-- [K55](k55-link-outside-linux.md): outside Linux, another user who reads the page's link first gets in
-- [K59](k59-orphan-on-windows.md): on Windows a parser's worker could outlive its parent
-- [K60](k60-made-up-offers.md): made-up offers made a publish repeat a randomizer
-- [K4, K8, K9, K13, K21 and K61](k61-what-could-not-be-shown.md): what could not be shown again
-- [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
-- [b433-rival-keys](b433-rival-keys.md): B382, B433: telling a second key's remains from a copy of the first.
-- [b500-read-backs-reach-the-device](b500-read-backs-reach-the-device.md): B500, B501: read-backs read the system's cache.
-- [b502-changed-source](b502-changed-source.md): B502, B377, B387: a publish paid for nothing, or twice.
-- [b504-keys-waits-and-mappings](b504-keys-waits-and-mappings.md): B504, B505, B509, B513: keys left in a home, waits, and a parser's memory.
-- [b506-what-a-pdf-cannot-be-sure-of](b506-what-a-pdf-cannot-be-sure-of.md): B506, B375, B385, B430: forms, page trees, numbers and layers in a PDF.
-- [b507-the-browser-lays-out-articles](b507-the-browser-lays-out-articles.md): B507, B432: the browser lays out an article.
-- [b511-proxy-and-quota](b511-proxy-and-quota.md): B510, B511: two settings that were misread in silence.
-- [b514-seed-on-slow-servers](b514-seed-on-slow-servers.md): B514: `steward seed` failed on slow servers, with a wrong cause.
-- [b610-b702-a-visits-clock-and-budget](b610-b702-a-visits-clock-and-budget.md): B610, B702: a visit counts time asleep, and the bytes of dropped connections.
-- [b771-too-many-seals](b771-too-many-seals.md): B771: too many seals at once, and none ended.
-- [b704-late-index-and-shared-tails](b704-late-index-and-shared-tails.md): B704, B705: a late index, and a tail with a feed and a key.
-- [b591-old-proofs](b591-old-proofs.md): B591, B823: a surplus copy went on old proofs, and why a grown store still shows its later blocks.
-- [b820-hints-and-bills](b820-hints-and-bills.md): B820 to B826: hints left by a resize, traffic that was not billed, and words that search missed.
-- [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
-- [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
-- [K47, W24](k47-copy-shows-publishing-times.md): a copy of a home shows when its owner publishes (open, and no fix is possible)
-- [B235](b235-witness-that-cannot-write.md): among two operators, a holder that cannot write stops tokens (open)
+- [B462](b462-one-courier-left.md): with one courier left, writes failed as "busy"
+- [B500, B501](b500-read-backs-reach-the-device.md): read-backs read the system's cache
+- [B502, B377, B387](b502-changed-source.md): a publish paid for nothing, or twice
+- [B504, B505, B509, B513](b504-keys-waits-and-mappings.md): keys left in a home, waits, and a parser's memory
+- [B506, B375, B385, B430](b506-what-a-pdf-cannot-be-sure-of.md): forms, page trees, numbers and layers in a PDF
+- [B507, B432](b507-the-browser-lays-out-articles.md): the browser lays out an article
+- [B510, B511](b511-proxy-and-quota.md): two settings that were misread in silence
+- [B514](b514-seed-on-slow-servers.md): `steward seed` failed on slow servers, with a wrong cause
 - [B530](b530-ids-and-remnants.md): ids pass for remains of a key, and some remains for ids
 - [B534](b534-hidden-edit.md): an edit that kept size and time was noticed only at the end
 - [B550](b550-repeat-moves-confirmed-entry.md): a repeat moved a confirmed entry
@@ -366,18 +319,26 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B571](b571-withdrawn-vote-replaces-a-decision.md): a vote that was taken back could replace a decision
 - [B572](b572-old-ledger-signs-twice.md): an older copy of a ledger signed a slot again
 - [B573](b573-stop-lost-in-the-upgrade.md): a steward that was lost before the upgrade took its stops along
+- [B591 and B823](b591-old-proofs.md): old proofs, and a store that has grown
 - [B605](b605-first-tails-on-quiet-links.md): on a quiet link a courier can guess a client's first tail (open)
+- [A visit counts time asleep, and the bytes of dropped connections (B610, B702)](b610-b702-a-visits-clock-and-budget.md): 
 - [B620](b620-wrong-clock.md): a wrong clock left feeds unconfirmed
 - [B680, B683 to B685, B1800, B1804](b680-aimed-raids.md): aimed raids (open)
+- [B704, B705](b704-late-index-and-shared-tails.md): a late index, and a tail with a feed and a key
+- [B743](b743-pocket-through-raids.md): through raids, 50 KB on `pocket` takes a median of over 5 s (open)
+- [B771](b771-too-many-seals.md): too many seals at once, and none ended
 - [B781](b781-old-key-goes-unasked.md): `--yes` published an earlier edition's key
 - [B782](b782-deleted-word-in-doc.md): a deleted word in a .doc runs into its replacement
 - [B784](b784-renamed-folder-shifts-numbers.md): a renamed folder pays for most of the index, if files also come or go
-- [B800](b800-lost-packets-mark-a-visit.md): lost packets mark a visit for its guard and courier (open)
+- [B790](b790-lending-ignores-processor-time.md): servers lend to visits by bandwidth alone (open)
+- [B800](b800-lost-packets-mark-a-visit.md): lost packets mark a visit for its guard and courier
+- [B820 to B826](b820-hints-and-bills.md): a review of hints, monthly limits, editions and search
 - [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute (not seen again)
 - [B840](b840-full-while-retiring.md): a network with room was called full while many holders retired
 - [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open)
 - [B880](b880-a-starved-guard-lowers-the-step.md): on an overloaded machine, visits ran slowly from their start
 - [B890](b890-stalled-broadcast.md): titles are minutes late while the broadcast stalls (open)
+- [B891](b891-firefox-while-servers-fail.md): a fetch in Firefox failed, and one took 70 s (not seen again)
 - [B920](b920-rarer-escapes.md): search misses words beside rarer escapes, or split by tags in JSON
 - [B922](b922-tab-check-waited-for-nothing.md): the tab's check waited for nothing, and its Caddy listened everywhere
 - [B1000](b1000-read-errors.md): a passing spell of read errors hid a full holder's blocks until it restarted
@@ -457,7 +418,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1201](b1201-pocket-before-every-guard-was-tried.md): a reader fell to `pocket` though two guards had not been tried
 - [B1223](b1223-odd-attachments.md): words in and about odd attachments were missed in silence
 - [B1240](b1240-failed-forget.md): after a failed `keep --forget`, nothing was saved any more
-- [B1241](b1241-repeat-from-another-home.md): a failed post that is repeated from another home can share its number (no fix)
+- [B1241](b1241-repeat-from-another-home.md): a failed post that is repeated from another home could share its number
 - [B1242](b1242-repeats-spoil-a-feed.md): repeats could spoil a feed for good
 - [B1244](b1244-stories-wait-after-a-start.md): a kept feed's stories wait up to ten minutes after a start (no fix)
 - [B1260](b1260-ppt-table-with-merged-cells.md): a .ppt's table with merged cells shows as a list
@@ -509,7 +470,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1580](b1580-dead-servers-lift-the-bound.md): dead servers lifted the bound on ring points
 - [B1581](b1581-finished-request-revived.md): a finished move or shrink came back to life
 - [B1582](b1582-closed-holders-had-room.md): beside retiring holders, a publish paid and then heard "full"
-- [B1583](b1583-busy-while-large-holders-retire.md): busy while large holders retired (open), and B2000
+- [B1583](b1583-busy-while-large-holders-retire.md): busy while large holders retired, and B2000
 - [B1601, B1443](b1601-return-to-a-stalling-guard.md): a visitor went back to a guard that stalls or crawls
 - [B1602](b1602-judge-weaker-in-two-places.md): judge weaker in two places
 - [B1700](b1700-retired-holders-lift-the-bound.md): retired holders that still ran lifted the ring's bound
@@ -527,26 +488,28 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1732](b1732-no-match-in-a-pdf.md): "Find in this PDF" said a bare "No match."
 - [B1733](b1733-statement-split-at-decimal-commas.md): a bank statement was split at its decimal commas
 - [B1727, B1734](b1734-letters-drawn-twice.md): letters that are drawn twice hid their words
-- [B1750 to B1752](b1750-starved-client.md): a starved client shows when it is busy (open)
-- [B1750, B1751](b1750-a-starved-client-shows-demand.md): a starved client shows when it is busy (open)
+- [B1750](b1750-a-starved-client-shows-demand.md): a starved client sends less when it is busy (much smaller, still open)
+- [B1751](b1751-a-starved-clients-timing.md): a starved client's batches leave later when it is busy (open)
+- [B1752](b1752-a-starved-tab.md): a starved tab's timing shows when it is busy (open)
 - [B1802](b1802-unread-pages-count-as-free.md): a page of `notices` or `spent` that could not be read at a start was lost
 - [B1803](b1803-records-file-needs-a-restart.md): a `notices` or `spent` that could not be opened at a start needed a restart
-- [B1805](b1805-overload-test-fails.md): an ignored test of overload fails (open)
+- [B1805](b1805-overload-test-fails.md): an ignored test of overload failed
 - [B1820](b1820-kills-lose-unread-bytes.md): a kill loses the count of unread bytes (open)
 - [B1840](b1840-post-fails-behind-copies.md): a post failed because another machine had posted with copies
 - [B1841](b1841-correction-with-a-lower-number.md): a repeat called a corrected entry current
 - [B1842](b1842-two-stored-forms.md): a correction missed its entry if 0.6 had stored that in two forms
-- [B1843](b1843-first-home-moves-a-repeated-entry.md): the home of a failed post moves it, although another home has had it confirmed (open)
+- [B1843](b1843-first-home-moves-a-repeated-entry.md): the home of a failed post moves it, although another home has had it confirmed
 - [B1844](b1844-short-of-room-after-an-outage.md): a post failed as "short of room" on a nearly empty network
 - [B1845](b1845-half-of-the-holders.md): posts stop while half of the holders are silent (no fix)
 - [B1846](b1846-rival-closing.md): a thief's rival closing disowns every entry (no fix)
 - [B1847](b1847-no-such-entry.md): a correction was told that a confirmed entry does not exist
 - [B1860](b1860-old-ledgers-taken-for-level.md): ledgers from 0.6 were taken to know what former stewards had issued
 - [B1861](b1861-first-period-has-no-seed.md): a backup from a home's first period lost what a raise drew
-- [B1863](b1863-withdrawal-comes-too-late.md): a withdrawal succeeds, and the change wins all the same (open)
+- [B1862](b1862-one-empty-keeper-reopens-a-group.md): one new or empty keeper let a token pay again
+- [B1863](b1863-withdrawal-comes-too-late.md): a withdrawal succeeds, and the change wins all the same
 - [B1880](b1880-a-crawling-guard-is-kept.md): a client never left a guard that skips ticks
 - [B1881](b1881-a-dial-at-the-end-of-a-pause.md): a pause of the line could change a visitor's guard
-- [B1882](b1882-changes-of-guard-shorten-a-visit.md): changes of guard end a `pocket` visit early, and the check of P6 fails (open)
+- [B1882](b1882-changes-of-guard-shorten-a-visit.md): changes of guard ended a `pocket` visit early, and the check of P6 failed
 - [B1910](b1910-no-break-space.md): a size with a no-break space was "not a size"
 - [B1920](b1920-uncomputed-sum-shown-as-zero.md): a sum that was never computed showed as 0
 - [B1940 to B1942](b1940-exclusions-again.md): the fixes to `--exclude` still let files out
@@ -554,17 +517,105 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B1946](b1946-own-short-form.md): a key's own short form passed for another key
 - [B1947, B1948](b1947-older-page-after-the-move.md): after the move to a bucket, a page of 0.6 connected directly
 - [B1960](b1960-doubt-at-every-stall.md): a guard that kept stalling for under 2 s was never left
-- [B1961 to B1963](b1961-rests-of-the-link-fixes.md): what the fixes for K7, B843 and B452 left (open)
+- [B1961](b1961-rests-of-the-link-fixes.md): what the fixes for K7 and B843 left (open)
+- [B1962](b1962-a-firewall-keeps-old-links.md): a guard behind a stateful firewall kept new clients waiting
+- [B1963](b1963-a-cut-off-guard-passes-status.md): a guard that turned everyone away passed `server status`
 - [B1980, B1981, B1984, B1986](b1980-third-round-of-exclusions.md): what the second fixes to exclusions and margins broke
 - [B1982](b1982-title-or-total-changes-the-separator.md): one title or total row made a CSV split wrongly
 - [B1983](b1983-guess-confirmed-in-a-pdf.md): "Find in this PDF" confirmed a guessed phrase
 - [B1985](b1985-uncomputed-array-shown-as-zero.md): an uncomputed array formula showed as 0
 - [B1987](b1987-footnote-zero.md): an odt showed `[footnote 0]`
-- [B2001 to B2007](b2001-rests-of-the-storage-fixes.md): what the fixes to storage and room left (open)
-- [B2020 to B2026](b2020-rests-of-the-stewards-fixes.md): what the fixes to stewards and backups left (open)
-- [B2040, B2041](b2040-rests-of-the-feed-fixes.md): what the fixes to feeds left (open)
+- [B2001](b2001-a-guard-that-starts-lends-less.md): a guard that started took old losses for new ones
+- [B2002](b2002-bad-sector-alarm.md): one bad sector alarmed for ever
+- [B2003](b2003-retired-holder-and-firewall.md): a retired holder was told to check its firewall
+- [B2004](b2004-no-bound-under-30.md): no bound on ring points under 30 present servers
+- [B2005](b2005-retired-with-unread-records.md): "safe to switch off" with unread records
+- [B2006](b2006-repair-judged-by-old-figures.md): `steward status` judged repair by figures an hour old
+- [B2007](b2007-full-beside-room-in-a-house.md): "full" while part of a house has room (open)
+- [B2020](b2020-slot-names-fewer-keys.md): a backup got nothing if a steward's keys came after the draw
+- [B2021](b2021-growth-spoils-tokens.md): growing from one steward spoilt a lowered or stopped pass's tokens
+- [B2022](b2022-one-ledger-proves-nothing.md): a backup got nothing of a draw that only one ledger had kept
+- [B2023](b2023-raise-after-a-publish.md): a backup got nothing of what its home drew after a publish
+- [B2024](b2024-upgrade-waits-for-long-gone-stewards.md): an upgrade with one steward down stopped all draws
+- [B2025](b2025-withdrawal-leaves-a-pledge.md): a withdrawal left a pledge while the third steward was lost
+- [B2026](b2026-returning-keeper-reopens-a-group.md): a token paid again through a keeper that had been off
+- [B2040](b2040-correction-of-a-twin.md): followers on 0.6 missed the correction of an entry with a twin
+- [B2041](b2041-announced-story-waits.md): a story that appeared after a start was held back
 - [B2060](b2060-a-stripe-assembled-twice.md): two couriers assembled the same stripe
-- [B2061](b2061-a-visits-opening-slows-a-fetch.md): a visit's opening slows a fetch on a narrow line (open)
+- [B2061](b2061-a-visits-opening-slows-a-fetch.md): a visit's opening slows a fetch on a narrow line
 - [B2062](b2062-reads-moved-between-slow-couriers.md): reads moved between two couriers that both waited for holders
+- [B2063](b2063-full-middles.md): on full middles a reader steps down, and a port is passed (open)
 - [B2070](b2070-all-three-holders-retire.md): a block was decoded while its three holders retired
 - [B2071](b2071-planted-bugs-by-luck.md): the desks' planted bugs rested on luck
+- [B2100](b2100-surplus-after-a-large-move.md): surplus copies stay after a large move (open)
+- [B2120](b2120-two-stranded-posts.md): after two stranded posts, a repeat can still move a confirmed entry (open)
+- [B2121](b2121-large-story-behind-fetches.md): in a visit on `pocket`, fetches keep out a story of 300 kB (open)
+- [B2122](b2122-losses-beyond-the-cushion.md): a long loss still shows at the guard (open)
+- [B2140](b2140-most-keepers-forget.md): a token pays again if six keepers do not know it and the rest are away (open)
+- [B2141](b2141-upgrade-soon-after-a-change.md): an upgrade soon after a change of stewards needs them all (open)
+- [B2142](b2142-slots-without-proof.md): a slot with no proof comes back only within the allowance (open)
+- [B2200](b2200-all-clear-after-growth.md): after a large growth, a tenth destroyed files, and `steward status` passed
+- [B2201](b2201-middle-in-the-guards-zone.md): a visit's middle was often in its guard's zone
+- [B2202](b2202-lost-spare-copies-wait-a-day.md): spare copies that go with their keepers wait for the daily pass (open)
+- [B2203](b2203-reads-stall-after-growth.md): reads stall after a large growth on narrow ports (open)
+- [B2220](b2220-all-clear-after-enlarging.md): `steward status` passed as soon as the small disks were enlarged
+- [B2221](b2221-first-zone-cannot-be-withdrawn.md): a first zone could not be withdrawn
+- [B2240](b2240-excluded-attachment-goes-out.md): `--exclude` let out an attachment of that name
+- [B2241](b2241-a-date-swallows-the-next-header.md): a date swallowed the next header, and an attachment was saved as base 64
+- [B2242](b2242-message-keeps-its-from-line.md): a message was saved with its mailbox's `From ` line (open)
+- [B2243](b2243-message-cut-at-a-patch.md): a message was saved cut short
+- [B2244](b2244-pass-in-a-mail-with-bare-returns.md): a pass went out in a mail whose lines end in CR
+- [B2260](b2260-a-guard-can-withhold-the-roster.md): a guard can withhold the roster from a visitor (open)
+- [B2261](b2261-exclusion-refused-for-a-guess.md): a pattern that fits nothing can stop a publish (open)
+- [B2300](b2300-secret-in-a-bounce.md): a pass or an old key went out inside a bounce
+- [B2302](b2302-more-excluded-attachments.md): `--exclude` still lets out some attachments (open)
+- [B2304](b2304-needless-refusals.md): the fix for B2240 refused harmless folders
+- [B2305](b2305-wrong-lengths.md): one wrong `Content-Length` spoils other saves (open)
+- [B2306](b2306-interrupted-post-moves.md): one interrupted post and a fork are enough for B2120 (open)
+- [B2320](b2320-gap-never-closes.md): with a zone down, no witness signed for a network's first pass
+- [B2321](b2321-lone-pledge-stays.md): a lone pledge stays if the other backer withdraws twice (open)
+- [B2322](b2322-withdrawal-beside-0-6.md): `change withdraw` fails beside stewards on 0.6 (open)
+- [K1 to K3](k01-last-room.md): crowds at the last room
+- [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
+- [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
+- [K7](k07-packet-lost-twice.md): a packet that was lost twice made a client leave a sound guard
+- [K10](k10-depots-forget.md): a `pocket` publish never ended while middles kept restarting
+- [K11](k11-progress-stood-still.md): a slow publish showed no progress for minutes
+- [K12](k12-slow-couriers.md): slow couriers alone could not publish
+- [K16](k16-capped-repair.md): capped repair has little to spare
+- [K18](k18-token-with-silent-witnesses.md): a token whose witnesses are silent is lost (open)
+- [K17, K19, K39 and K40](k19-what-the-links-leave-open.md): why they stay open
+- [K20](k20-narrow-lossy-lines.md): reply times show recent reads on a narrow, lossy line (open)
+- [K21](k21-publishing-on-desk.md): a courier's timing hints at a publish on `desk` (open)
+- [K22](k22-order-of-key-circuits.md): an idle and a busy twin ran different key circuits
+- [K24](k24-font-overflow.md): an addition overflowed in the font library
+- [K25](k25-page-with-no-size.md): a PDF page lacked ink, with no warning
+- [K27](k27-stories-behind-fetches.md): a new story waited for as long as fetches filled the lane
+- [K30](k30-key-with-two-copies.md): a key can come while a block has two copies
+- [K31](k31-proof-by-fetching.md): a holder can pass a proof by fetching the block (open)
+- [K32](k32-over-a-quarter-silent.md): nothing was repaired while over a quarter of the fleet was silent
+- [K33](k33-twins-and-rot.md): two blocks at one position, and rot that is found late
+- [K35](k35-retiring-hangs.md): retiring hung although others had room
+- [K36](k36-permanent-remains.md): a restart makes unfinished uploads permanent
+- [K15 and K38](k38-guards-that-cannot-be-judged.md): what a client cannot know about its guards (open)
+- [K42](k42-one-house-without-a-pass.md): no rule both heals a stripe in one house and keeps a house from writing (open)
+- [K43 and K44](k43-two-lying-witnesses.md): two lying witnesses (fixed), and half of a group lost (no fix)
+- [K45](k45-rival-amendments.md): a steward who signs both sides can split the chain
+- [K46](k46-month-of-silence.md): one wrong date revoked servers, or kept them for ever
+- [K47, W24](k47-copy-shows-publishing-times.md): a copy of a home shows when its owner publishes (open, and no fix is possible)
+- [K47](k47-steward-marks-one-reporter.md): a steward that hid from the others could mark one reporter
+- [K48](k48-home-confirms-unfinished-publish.md): a home and the source confirm an unfinished publish
+- [K50](k50-room-for-feeds.md): one pass can use up the room for feeds (open)
+- [K51](k51-hidden-notices.md): three lying couriers hid an entry for up to nine hours
+- [K52, K14, K18 and K41](k52-what-stays-open.md): why they stay open
+- [K53](k53-fast-without-a-path.md): `status` said "fast" on a path that was not
+- [K54](k54-failed-pipe.md): `publish -` gives a key for a pipe whose program failed
+- [K54](k54-seed-fills-network.md): `seed` could fill a network for good
+- [K55](k55-link-outside-linux.md): outside Linux, another user who reads the page's link first gets in
+- [K59](k59-orphan-on-windows.md): on Windows a parser's worker could outlive its parent
+- [K60](k60-made-up-offers.md): made-up offers made a publish repeat a randomizer
+- [K4, K8, K9, K13, K21 and K61](k61-what-could-not-be-shown.md): what could not be shown again
+- [K62](k62-second-page.md): a post that loses its turn pays for a second page (open)
+- [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
+- [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
+- [W29](w29-hidden-text.md): an article's hidden text had no notice
