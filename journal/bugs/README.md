@@ -575,6 +575,10 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2320](b2320-gap-never-closes.md): with a zone down, no witness signed for a network's first pass
 - [B2321](b2321-lone-pledge-stays.md): a lone pledge stays if the other backer withdraws twice (open)
 - [B2322](b2322-withdrawal-beside-0-6.md): `change withdraw` fails beside stewards on 0.6 (open)
+- [B2340](b2340-false-alarm-beside-retired-holders.md): `steward status` kept failing while retired holders ran
+- [B2341](b2341-empty-newcomers-hide-founders.md): large, empty newcomers hid the founders from `steward status`
+- [B2360](b2360-a-guard-with-short-stalls-is-kept.md): a guard with very short stalls is kept (open)
+- [B2361](b2361-a-paused-visit-is-slow.md): the fix for B1882 slows `pocket` under raids (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

@@ -92,7 +92,9 @@ fn of_worst(lost: usize, mut holders: Vec<(usize, usize)>) -> (usize, usize) {
     let left = |some: &[(usize, usize)]| some.iter().map(|it| it.0 * it.1).sum::<usize>();
     holders.sort_by_key(|it| std::cmp::Reverse(it.0 * it.1));
     let worst = &holders[..lost.min(holders.len())];
-    let unmoved = left(worst) / worst.iter().map(|it| it.0).sum::<usize>().max(1);
+    // A larger holder with less to move may be new and empty, so its points must not dilute this.
+    let most = worst.first().map_or(0, |it| it.0);
+    let unmoved = left(worst) / worst.iter().map(|it| it.0.min(most)).sum::<usize>().max(1);
     // Such a block's other two copies lie where the rest of what is left does.
     let share = left(worst) as f64 / left(&holders).max(1) as f64;
     (unmoved, (unmoved as f64 * share * share) as usize)
@@ -124,5 +126,11 @@ mod tests {
         };
         assert!(!is_safe(8, 77) && !is_safe(8, 6) && !is_safe(3, 30));
         assert!(is_safe(8, 2) && is_safe(33, 17) && is_safe(27, 20));
+    }
+
+    #[test]
+    fn b2341_large_empty_newcomers_do_not_hide_the_founders() {
+        let replies = [98, 98, 98, 98, 0, 0].map(|it| Ok(Some(it)));
+        assert!(judge(Tenth::default(), 6, &[1, 1, 1, 1, 64, 64], &replies).is_some());
     }
 }

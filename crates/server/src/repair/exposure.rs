@@ -30,9 +30,11 @@ impl Repair {
 
     pub(super) fn note_spread(&self, group: &Group) {
         let roster = self.node.directory.current();
-        let rightful = placement::holders(roster.ring(), *group.range.start());
-        let is_rightful =
-            |at: &usize| rightful.iter().any(|it| it.id() == group.candidates[*at].id);
+        let placement = placement::Placement::of(roster.ring(), *group.range.start());
+        let is_rightful = |at: &usize| {
+            let member = roster.member(&group.candidates[*at].id);
+            member.is_some_and(|it| placement.is_rightful(roster.ring(), it))
+        };
         let is_spread = |block| group.holders(block).into_iter().filter(is_rightful).count() >= 2;
         if group.runs().iter().all(|run| is_spread(run.start)) {
             self.exposure.spread.lock().insert(group.range.clone());
