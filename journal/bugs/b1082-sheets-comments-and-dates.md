@@ -8,4 +8,4 @@
 
 **Fix.** `Package` tracks every part of the zip. What no reader takes is read as XML, or counted. A picture must be seen to be small. See [the decision](../whole-needs-proof.md).
 
-**Test.** `a_part_that_nobody_knows_is_read_or_else_counted` in `document/tests/saved.rs`.
+**Test.** `a_part_that_nobody_knows_is_read_or_else_counted` in `document/tests/saved/`.

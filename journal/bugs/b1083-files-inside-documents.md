@@ -8,4 +8,4 @@
 
 **Fix.** A PDF with attachments is counted. An office file or text inside an office file is read, two deep, and any other is counted.
 
-**Test.** `a_part_that_nobody_knows_is_read_or_else_counted` in `document/tests/saved.rs`.
+**Test.** `a_part_that_nobody_knows_is_read_or_else_counted` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Its escape counts as a declaration, and any other escape of ISO 2022 gets the file counted. Readings follow their line.
 
-**Test.** `words_are_found_through_readings_marks_tags_and_escapes` in `document/tests/saved.rs`.
+**Test.** `words_are_found_through_readings_marks_tags_and_escapes` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each reader hands a `Sink` the cell's address and its spellings. A formula with no result shows as itself, and its file is counted. Empty lines of a CSV file are rows.
 
-**Test.** `a_cell_keeps_its_address_and_is_found_as_shown_and_as_stored` in `document/tests/saved.rs`.
+**Test.** `a_cell_keeps_its_address_and_is_found_as_shown_and_as_stored` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Word's XML, Word 97 and OpenDocument are read into one `Draft`, which marks notes in place, counts lists, and spells raised text in Unicode's raised characters.
 
-**Test.** `a_document_marks_deletions_notes_and_raised_digits_where_they_stand` in `document/tests/saved.rs`.
+**Test.** `a_document_marks_deletions_notes_and_raised_digits_where_they_stand` in `document/tests/saved/`.

@@ -10,4 +10,4 @@
 
 **What failed.** `ssfmt` alone showed 2.175 as 2.17, a tiny debt as -0.000, and a Japanese era as `ggg2021`. Comparing about 110,000 cells with LibreOffice showed these.
 
-**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved.rs`.
+**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved/`.

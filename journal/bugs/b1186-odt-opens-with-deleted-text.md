@@ -10,4 +10,4 @@
 
 **What failed.** At first `creation-date` was skipped everywhere as a date of saving, which lost a field of that name in a paragraph.
 
-**Test.** `no_note_or_box_hides_a_word_or_cuts_a_phrase` in `document/tests/saved.rs`.
+**Test.** `no_note_or_box_hides_a_word_or_cuts_a_phrase` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each row is indexed as shown, and again as stored. The page marks the cell, and adds the spelling that matched.
 
-**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved.rs`.
+**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved/`.

@@ -10,4 +10,4 @@
 
 **What failed.** A `.csv` with one column of decimal commas and no header cannot be told from two columns.
 
-**Test.** `a_text_file_of_cells_keeps_its_rows_and_columns` in `document/tests/saved.rs`.
+**Test.** `a_text_file_of_cells_keeps_its_rows_and_columns` in `document/tests/saved/`.

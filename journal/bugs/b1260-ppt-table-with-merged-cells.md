@@ -9,4 +9,4 @@
 **Fix.** `grids97.rs` reads the shapes' edges in each group that is marked as a table, and finds its texts among the library's. It stays a list if the shapes leave a hole, or if another table in the file has the same texts in another shape.
 The notes are still only searched: they are not tied to a slide, and may be left from an earlier save.
 
-**Test.** `b1260_…` in `document/tests/saved.rs`, which was an expected failure.
+**Test.** `b1260_…` in `document/tests/saved/`, which was an expected failure.

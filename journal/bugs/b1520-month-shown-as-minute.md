@@ -8,4 +8,4 @@
 
 **Fix.** `sheets/codes.rs` decides each run of `m` anew from its neighbours, names of months too. If its count of runs differs from the library's, the stored number shows and the file is counted.
 
-**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved.rs`.
+**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both ways are read, from the text and from its styles. Lowered letters are marked like raised ones, a note with its own mark takes no number, and a docx run in the font Symbol shows its Greek.
 
-**Test.** `text_is_marked_however_it_was_moved_struck_or_hidden` in `document/tests/saved.rs`.
+**Test.** `text_is_marked_however_it_was_moved_struck_or_hidden` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Inline styles, and rules for one tag, class or id, give the look and the gaps. Search does not rest on that: where two letters meet at a tag that any rule could style, the line is indexed joined, apart, and without its hidden text. Other selectors do not change the preview. A tall cell now ends with its group of rows, and a field's value is read.
 
-**Test.** `styles_in_html_do_what_tags_do` in `document/tests/saved.rs`.
+**Test.** `styles_in_html_do_what_tags_do` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** A sign must stand where signs do, and the positive amount must lack it. Otherwise a minus is added.
 
-**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved.rs`.
+**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** `General` is spelled by us. `sheets/proof.rs` reads every other number back and compares it at the format's own scale. One that fails shows as stored, and its file is counted. 56 formats with 12 numbers each were compared with LibreOffice (dates with one), which found that the first fix took `ss:mm` for a month.
 
-**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved.rs`.
+**Test.** `no_format_turns_a_number_into_another` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Cells go through the same `Draft` as documents, in xlsx, xls, xlsb and ods. The marks are not indexed. Strikes from conditional formats are not worked out, and xlsb has no test of a strike.
 
-**Test.** `struck_text_in_a_cell_is_marked_and_joins_no_word` in `document/tests/saved.rs`.
+**Test.** `struck_text_in_a_cell_is_marked_and_joins_no_word` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Quotes are text unless they enclose a whole cell, which between tabs must not hold a whole row. Turning quoting off for the file would have split its sound cells, so the library is gone. A separator that a space always follows loses a tie.
 
-**Test.** `a_text_file_of_cells_keeps_its_rows_and_columns` in `document/tests/saved.rs`.
+**Test.** `a_text_file_of_cells_keeps_its_rows_and_columns` in `document/tests/saved/`.

@@ -8,4 +8,4 @@
 
 **Fix.** `is-hidden` counts on any element. Hidden slides in odp and hidden shapes in pptx are marked too.
 
-**Test.** `text_is_marked_however_it_was_moved_struck_or_hidden` in `document/tests/saved.rs`.
+**Test.** `text_is_marked_however_it_was_moved_struck_or_hidden` in `document/tests/saved/`.

@@ -10,4 +10,4 @@
 
 **What failed.** The first version, like the library, missed a form's chosen entry, which lies in another stream.
 
-**Test.** `no_note_or_box_hides_a_word_or_cuts_a_phrase` in `document/tests/saved.rs`.
+**Test.** `no_note_or_box_hides_a_word_or_cuts_a_phrase` in `document/tests/saved/`.

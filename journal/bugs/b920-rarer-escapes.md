@@ -8,4 +8,4 @@
 
 **Fix.** It now also undoes these, `\f`, `\U…`, `%u…` and a terminal's colours.
 
-**Test.** `words_are_found_through_readings_marks_tags_and_escapes` in `document/tests/saved.rs`.
+**Test.** `words_are_found_through_readings_marks_tags_and_escapes` in `document/tests/saved/`.
