@@ -14,4 +14,4 @@ That left a bare name inside 7z, RAR, or a tar that is not plain or gzip. Those 
 
 **Cost.** `--exclude '*.log'` beside a 7z now fails until it is written `'/**/*.log'`.
 
-**Tests.** `an_exclusion_that_cannot_apply_stops_the_publish` and `secrets::b1503_…`.
+**Tests.** `an_exclusion_that_cannot_apply_stops_the_publish` and `excluding::b1503_…`.

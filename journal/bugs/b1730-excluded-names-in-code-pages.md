@@ -8,4 +8,4 @@
 
 **Fix.** Such a name is also compared as 22 other code pages. Those files, and Outlook's, count as archives that cannot be listed (B1503).
 
-**Tests.** `secrets::b1730_…` and `b1503_…`.
+**Tests.** `excluding::b1730_…` and `b1503_…`.

@@ -10,4 +10,4 @@
 
 **Left.** An archive inside a zip or mail is known only by its name.
 
-**Tests.** `secrets::b1503_…` and `b1730_…`.
+**Tests.** `excluding::b1503_…` and `b1730_…`.

@@ -10,4 +10,7 @@
 
 **Left of B1943.** The file is still listed for the guessed word, and `known_bug_b1943_…` shows that. With no guesses, every word that a footnote splits would be missed in silence.
 
+**Tried, and left out.** Only the first line of a page that can end the word was tried. That ends the example above. But of the five layouts in `a_word_goes_on_after_notes_margins_and_figures` it lost the real word in one, and two still gave a false one, such as "offdraft".
+No rule on the lines can do both: "off-", "draft", "shore" and "un-", "related", "lawful" have one shape, and the true end is the second line in one and the first in the other. It would take knowing the language.
+
 **Tests.** `quotations::b1943_…` and `b1944_…`. `word_is_text_and_sheets_are_tables` has B1945.

@@ -10,4 +10,4 @@
 
 **Left.** A zip with `Müller.txt` in UTF-8 also stops a bare pattern with letters outside ASCII, since the listing does not say which names were guessed. The error gives the way round it.
 
-**Tests.** More cases in `secrets::b1503_…`, `b1730_…` and `quotations::b1722_…`.
+**Tests.** More cases in `excluding::b1503_…`, `b1730_…` and `quotations::b1722_…`.

@@ -18,4 +18,6 @@ There every file has a list, so the new file gets the old one's in place of what
 
 It was run on ntfs-3g. NFSv4 and SMB could not be mounted, so only the unit tests in `marks.rs` cover them.
 
-**Left.** The lists of macOS and Windows themselves, which were not tried. `known_bug_b22_…` runs only there.
+**Left.** The lists of macOS and Windows themselves. Nothing was built for them.
+On Windows, by reading, the new file keeps its private list, so nobody is let in. On macOS, `fcopyfile` would copy the old file's own entries, but would not drop those that the new one has inherited, and a copied "deny delete" could stop our own rename. That needs a Mac to try it on.
+`known_bug_b22_…` compiles and runs only on macOS, since Linux has no such lists.

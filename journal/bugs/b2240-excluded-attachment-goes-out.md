@@ -10,6 +10,4 @@
 
 **Cost.** One more reading of the folder, only with a bare pattern.
 
-**Left.** A zip that is attached to a mail with no ending, inside another zip, is not listed.
-
-**Test.** `secrets::b2240_…`. What a tester then found is B2302 and B2304.
+**Test.** `excluding::b2240_…`. What a tester then found is B2302 and B2304.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a line ends no message whose stated length is true. Lengths are often wrong, so one counts only if a message or the file's end comes there. Numbers in paths do not change.
 
-**Left.** A `>From ` still loses its `>` there. Mailboxes with lengths come with and without quoting, and nothing says which.
+What this left is B2305 and B2461.
 
 **Test.** `mail::b2243_…`.

@@ -6,4 +6,4 @@
 
 **Fix.** It is, in a search for secrets.
 
-**Test.** `secrets::b2244_b2300_…`.
+**Test.** `secrets::b2244_b2300_…`. With the fix taken out, the bounce passes and the test fails.

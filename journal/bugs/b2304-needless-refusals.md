@@ -4,6 +4,8 @@
 
 **Cause.** A mail that gave no text counted as locked, so Finder's `._a.eml` or a blank message stopped any bare pattern.
 
-**Fix.** That rule is gone, so mail in a locked zip passes again (B2302). A text that quotes a zip's `Content-Disposition` is still refused, as it may be a saved mail with that zip in it.
+**Fix.** That rule is gone. A locked zip is known by its own headers (B2302).
 
-**Check.** The tester's script. There is no test.
+A text that quoted a zip's `Content-Disposition` was refused too, as if it held that zip. Now it must also have a header that only mail has. If a zip is there all the same, the walk by content lists it.
+
+**Test.** `excluding::b2304_…`.

@@ -1,9 +1,11 @@
-# B2305: one wrong `Content-Length` spoils other saves (open)
+# B2305: one wrong `Content-Length` spoiled other saves
 
 **Found by** a model tester of the fix for B2243, on real processes.
 
-**Cause.** One length is followed at a time, so an overlong one hides the true ones within its reach, and B2243 shows again. A wrong one that lands just on a later start joins two messages. That is new, but needs a coincidence, so the fix stays.
+**Cause.** One length was followed at a time, so an overlong one hid the true ones within its reach. A wrong one that landed just on a later start joined two messages.
 
-**Fix.** None has been tried.
+**Fix.** Each start keeps its own stated end, and each is judged by itself. A length that passes over a line just like the mailbox's own is refused for saves. The same bytes are what a mailbox gives for one message that quotes another, so nothing can tell which is meant.
 
-**Test.** `mail::known_bug_b2305_…`.
+**Cost.** That honest message is refused too.
+
+**Tests.** `mailboxes::b2305_…`, and `mail::b2305_…`, which was an expected failure.

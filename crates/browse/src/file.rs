@@ -3,7 +3,7 @@
 use std::{borrow::Cow, ops::Range, slice, sync::Arc};
 
 use bytes::Bytes;
-use shelf_document::{Detached, Error, FILE_BYTES_MAX, Kind, message_number};
+use shelf_document::{Detached, Doubt, Error, FILE_BYTES_MAX, Kind, message_number};
 use shelf_zip::{DEPTH_MAX, Member, ZipError, is_zip_name};
 
 use crate::{
@@ -26,6 +26,10 @@ pub struct File {
     folder_len: usize,
     /// What its mail says of an attached text.
     charset: Option<String>,
+    /// See [`Detached::envelope`].
+    envelope: Bytes,
+    /// With one, only a parser gets its bytes.
+    doubt: Option<Doubt>,
 }
 
 #[derive(Clone)]
@@ -47,6 +51,8 @@ impl File {
             published_bytes,
             folder_len,
             charset: None,
+            envelope: Bytes::new(),
+            doubt: None,
         }
     }
 
@@ -97,8 +103,19 @@ impl File {
         }
     }
 
+    /// Fails for a message, or a part of one, that its mailbox leaves in doubt. That can be searched
+    /// and shown, but its bytes are not given.
+    pub fn ensure_exact(&self) -> Result<(), BrowseError> {
+        self.doubt.map_or(Ok(()), |doubt| Err(Error::Message(doubt).into()))
+    }
+
     /// Its verified bytes, to read by ranges. A zip's member is read whole first, for its checksum.
     pub async fn content(&self) -> Result<Content, BrowseError> {
+        self.ensure_exact()?;
+        self.content_to_parse().await
+    }
+
+    pub(crate) async fn content_to_parse(&self) -> Result<Content, BrowseError> {
         match &self.origin {
             Origin::Plain(content) => {
                 Ok(self.browser.0.files.get(&self.path).map_or(content.clone(), Content::Held))
@@ -114,12 +131,20 @@ impl File {
 
     /// As [`read_all`](Self::read_all). `progress` is told the share that has come.
     pub async fn read_all_with(&self, progress: impl Fn(f64)) -> Result<Bytes, BrowseError> {
+        self.ensure_exact()?;
+        self.read_to_parse(progress).await
+    }
+
+    pub(crate) async fn read_to_parse(&self, progress: impl Fn(f64)) -> Result<Bytes, BrowseError> {
         self.browser.0.files.get_or(&self.path, self.read_up_to(WHOLE_BYTES_MAX, progress)).await
     }
 
-    /// Its `bytes` as a parser of text needs them. They differ only for an attachment in another
-    /// charset than UTF-8, and must never be saved.
+    /// Its `bytes` as a parser of text needs them. They differ for an attachment in another charset
+    /// than UTF-8, and for some messages, and must never be saved.
     pub fn readable(&self, bytes: Bytes) -> Bytes {
+        if !self.envelope.is_empty() {
+            return [&self.envelope[..], &bytes].concat().into();
+        }
         let name = String::from_utf8_lossy(self.name());
         match shelf_document::readable(&name, self.charset.as_deref(), &bytes) {
             Cow::Owned(converted) => converted.into(),
@@ -129,6 +154,7 @@ impl File {
 
     /// Its verified bytes, if they were read whole and are still in memory.
     pub fn kept(&self) -> Option<Bytes> {
+        self.ensure_exact().ok()?;
         self.browser.0.files.get(&self.path).or(self.browser.0.containers.get(&self.path))
     }
 
@@ -176,6 +202,8 @@ impl File {
                 origin,
                 depth: self.depth.saturating_add(1),
                 charset: None,
+                envelope: Bytes::new(),
+                doubt: None,
                 published_bytes,
                 folder_len,
             })
@@ -203,28 +231,31 @@ impl File {
         };
         let (shared, path) = (&self.browser.0, joined(&self.path, name.as_bytes()));
         let read = async {
-            let (outer, job) = match (kind, &self.origin) {
+            let ((outer, doubt), job) = match (kind, &self.origin) {
                 (Kind::Mailbox, _) => {
                     let number = message_number(name).ok_or(Error::NoSuchAttachment)?;
                     (self.written_message(number).await?, Job::Message(name.into()))
                 }
                 (_, Origin::Plain(Content::Held(mail))) => {
-                    (mail.clone(), Job::Attachment(name.into()))
+                    ((mail.clone(), None), Job::Attachment(name.into()))
                 }
                 _ => {
                     let mail =
                         shared.containers.get_or(&self.path, self.read_up_to(FILE_BYTES_MAX, drop));
-                    (mail.await?, Job::Attachment(name.into()))
+                    ((mail.await?, None), Job::Attachment(name.into()))
                 }
             };
-            Ok(self.parse(outer, job).await?.detached()?)
+            let detached = self.parse(outer, job).await?.detached()?;
+            let inherited = self.doubt.filter(|_| !detached.is_self_contained);
+            Ok(Detached { doubt: doubt.or(detached.doubt).or(inherited), ..detached })
         };
-        let Detached { bytes, charset } = match shared.detached.get_or(&path, read).await {
-            Err(BrowseError::Document(Error::NoSuchAttachment)) => return Ok(None),
-            detached => detached?,
-        };
-        let origin = Origin::Plain(Content::Held(bytes));
-        Ok(Some(Self { browser: self.browser.clone(), path, origin, charset, ..*self }))
+        let Detached { bytes, charset, envelope, doubt, .. } =
+            match shared.detached.get_or(&path, read).await {
+                Err(BrowseError::Document(Error::NoSuchAttachment)) => return Ok(None),
+                detached => detached?,
+            };
+        let (browser, origin) = (self.browser.clone(), Origin::Plain(Content::Held(bytes)));
+        Ok(Some(Self { browser, path, origin, charset, envelope: envelope.into(), doubt, ..*self }))
     }
 
     async fn as_zip(&self) -> Result<Arc<Zip>, BrowseError> {
@@ -252,7 +283,7 @@ impl File {
                 zip.content.part(member.packed_range(&header)?)
             }
             Origin::Zipped(..) => Content::Held(self.read_up_to(FILE_BYTES_MAX, drop).await?),
-            Origin::Plain(_) => self.content().await?,
+            Origin::Plain(_) => self.content_to_parse().await?,
         };
         Zip::open(&self.browser.0.host, content, self.published_bytes).await
     }

@@ -105,7 +105,9 @@ impl Browser {
             published: OnceCell::new(),
             zips: Kept::new(CONTAINERS_BYTES_KEPT, |zip| zip.memory_bytes()),
             files: Kept::new(FILES_BYTES_KEPT, Bytes::len),
-            detached: Kept::new(FILES_BYTES_KEPT, |it| it.bytes.len()),
+            detached: Kept::new(FILES_BYTES_KEPT, |it| {
+                it.bytes.len().saturating_add(it.envelope.len())
+            }),
             containers: Kept::new(CONTAINERS_BYTES_KEPT, Bytes::len),
             mailboxes: Kept::new(FILES_BYTES_KEPT, |_| 0),
             pieces: Kept::new(FILES_BYTES_KEPT, |it| {

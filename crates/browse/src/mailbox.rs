@@ -3,7 +3,7 @@
 use std::{ops::Range, slice, sync::Arc};
 
 use bytes::Bytes;
-use shelf_document::{Error, FILE_BYTES_MAX, MailboxSplitter, MessageStart};
+use shelf_document::{Doubt, Error, FILE_BYTES_MAX, MailboxSplitter, MessageBounds, MessageStart};
 use shelf_zip::Unpacker;
 
 use crate::{BrowseError, Content, File};
@@ -30,19 +30,22 @@ struct Stretch {
 }
 
 impl File {
-    /// The part of this mailbox in which the message with this number is written.
-    pub(crate) async fn written_message(&self, number: u64) -> Result<Bytes, BrowseError> {
+    /// The part of this mailbox in which the message with this number is written, or seems to be.
+    pub(crate) async fn written_message(
+        &self,
+        number: u64,
+    ) -> Result<(Bytes, Option<Doubt>), BrowseError> {
         let new = async { Ok::<_, BrowseError>(Arc::default()) };
         let mailbox = self.browser.0.mailboxes.get_or(self.path(), new).await?;
         let (mut mailbox, mut unused) = (mailbox.lock().await, Bytes::new());
         // Nothing of a zip's member is given before all of it has matched its checksum.
         while mailbox.known_bytes() < self.size()
-            && (self.member().is_some() || mailbox.bounds(number).1.is_none())
+            && (self.member().is_some() || mailbox.bounds(number).is_none_or(|it| it.end.is_none()))
         {
             unused = mailbox.read_on(self, unused).await?;
         }
-        let (start, end) = mailbox.bounds(number);
-        let range = start.ok_or(Error::NoSuchAttachment)?..end.unwrap_or(self.size());
+        let bounds = mailbox.bounds(number).ok_or(Error::NoSuchAttachment)?;
+        let range = bounds.start..bounds.end.unwrap_or(self.size());
         if range.end.saturating_sub(range.start) > FILE_BYTES_MAX {
             return Err(Error::TooMuch.into());
         }
@@ -53,7 +56,7 @@ impl File {
                 written.extend_from_slice(&stretch.read(self, shared).await?);
             }
         }
-        Ok(written.into())
+        Ok((written.into(), (!bounds.is_sure).then_some(Doubt::Bounds)))
     }
 }
 
@@ -62,11 +65,8 @@ impl Mailbox {
         self.stretches.last().map_or(0, |last| last.range.end)
     }
 
-    /// Where a message starts, and where the next one does.
-    fn bounds(&self, number: u64) -> (Option<u64>, Option<u64>) {
-        let before = number.checked_sub(1).and_then(|it| usize::try_from(it).ok());
-        let mut starts = self.starts.iter().skip(before.unwrap_or(usize::MAX));
-        (starts.next().map(|it| it.offset), starts.find(|it| it.ends_last).map(|it| it.offset))
+    fn bounds(&self, number: u64) -> Option<MessageBounds> {
+        MessageBounds::of(self.starts.get(usize::try_from(number.checked_sub(1)?).ok()?..)?)
     }
 
     /// Takes in one more stretch, or changes nothing. It is given, and gives back, the packed bytes

@@ -178,7 +178,10 @@ impl Browser {
     ) -> Result<Verdict, BrowseError> {
         let read = async {
             let file = self.file_within(path, bytes_max).await?;
-            Ok(file.parse(file.read_all().await?, Job::Match(query.clone())).await?.verdict())
+            Ok(file
+                .parse(file.read_to_parse(drop).await?, Job::Match(query.clone()))
+                .await?
+                .verdict())
         };
         match read.await {
             Err(error @ BrowseError::Fetch(_)) => Err(error),

@@ -21,7 +21,7 @@ impl File {
         if let Some(kind) = Kind::of(self.name()) {
             return Ok(Some(kind));
         }
-        let start = self.content().await?.part(0..START_BYTES as u64).read(drop).await?;
+        let start = self.content_to_parse().await?.part(0..START_BYTES as u64).read(drop).await?;
         Ok(self.parse(start, Job::Kind).await?.kind())
     }
 
@@ -34,10 +34,10 @@ impl File {
             return Ok(Showing::Pages);
         }
         if whole || !is_lines || self.size() <= FIRST_BYTES {
-            let parsed = self.parse(self.read_all_with(progress).await?, show).await?;
+            let parsed = self.parse(self.read_to_parse(progress).await?, show).await?;
             return Ok(Showing::Whole(parsed.shown()?));
         }
-        let start = self.content().await?.part(0..FIRST_BYTES).read(progress).await?;
+        let start = self.content_to_parse().await?.part(0..FIRST_BYTES).read(progress).await?;
         let mut shown = self.parse(start.slice(..clean_end(&start)), show).await?.shown()?;
         if let Document::Tables(tables) = &mut shown.document {
             // The cut may have shortened a number in the last row.

@@ -26,7 +26,10 @@ pub use charset::decode;
 use coverage::Coverage;
 pub use extract::Extracted;
 pub use kind::{Kind, START_BYTES};
-pub use mail::{Flaw, MailboxSplitter, MessageStart, message_number, parse_headers, readable};
+pub use mail::{
+    Doubt, Flaw, MailboxSplitter, MessageBounds, MessageStart, message_number, parse_headers,
+    readable,
+};
 pub use pages::passages_by_page;
 use serde::{Deserialize, Serialize};
 pub use worker::{Detached, Parser, serve_if_worker, time_to_read};
@@ -95,6 +98,8 @@ pub enum Error {
     NoSuchAttachment,
     #[error("this attachment cannot be taken out exactly: {0}. Save the whole mail instead")]
     Attachment(Flaw),
+    #[error("this cannot be taken out exactly: {0}. Save the whole mailbox instead")]
+    Message(Doubt),
     #[error("documents cannot be shown safely on this computer. Restart the client")]
     NoWorker,
 }

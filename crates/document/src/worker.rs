@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use shelf_confine::files::{FileWorker, Served, TimeLimit, serve_tasks, serving};
 
 use crate::{
-    Error, Extracted, FILE_BYTES_MAX, Kind, Result, Shown,
+    Doubt, Error, Extracted, FILE_BYTES_MAX, Kind, Result, Shown,
     extract::{Extraction, FILE_COST, allowance},
     mail::{Mail, message},
     read_whole, show,
@@ -51,12 +51,18 @@ fn with_time_for(size: u64, time: Duration) -> Duration {
 }
 
 /// A file out of a mail or a mailbox.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Detached {
-    /// Exactly those that were put in.
+    /// Exactly those that were put in, unless there is a `doubt`. Then they must not be saved.
     pub bytes: Bytes,
     /// What the mail says of it, for [`readable`](crate::readable).
     pub charset: Option<String>,
+    /// The line before a message, if that may be somebody's words. It is searched and shown too.
+    pub envelope: Vec<u8>,
+    /// Only a message has one.
+    pub doubt: Option<Doubt>,
+    /// Whether no doubt about its mail touches it: a boundary ends it, and no line begins `From `.
+    pub is_self_contained: bool,
 }
 
 /// Parses one file after another. Its methods block.
@@ -160,11 +166,11 @@ impl Parser {
 
     fn ask(&mut self, name: &str, bytes: &[u8], job: Job) -> Result<(Option<Shown>, Detached)> {
         let task = Task { name: name.into(), size: bytes.len() as u64, job };
-        let (mut shown, mut content, mut charset) = (Ok(None), Vec::new(), None);
+        let (mut shown, mut content, mut about) = (Ok(None), Vec::new(), Detached::default());
         let ran = self.run(&task, SHOW_TIME_MAX, Cursor::new(bytes), &mut |told| {
             match told {
                 Told::Shown(it) => shown = Ok(Some(it)),
-                Told::Charset(it) => charset = it,
+                Told::About(it) => about = it,
                 Told::Failed(error) => shown = Err(error),
                 Told::Bytes(it) if (content.len() as u64) < FILE_BYTES_MAX => content.extend(&*it),
                 _ => return ControlFlow::Break(()),
@@ -172,7 +178,7 @@ impl Parser {
             ControlFlow::Continue(())
         });
         if ran? {
-            Ok((shown?, Detached { bytes: content.into(), charset }))
+            Ok((shown?, Detached { bytes: content.into(), ..about }))
         } else {
             Err(Error::TooMuch)
         }
@@ -224,7 +230,8 @@ enum Job {
 enum Told {
     Shown(Shown),
     Bytes(Bytes),
-    Charset(Option<String>),
+    /// Without its bytes.
+    About(Detached),
     Extracted(Extracted),
     Failed(Error),
 }
@@ -255,12 +262,14 @@ impl Task {
                 let found =
                     Mail::parse(&bytes)?.attachments.into_iter().find(|it| it.name.is(name));
                 let found = found.ok_or(Error::NoSuchAttachment)?;
-                tell(Told::Charset(found.charset.clone()));
+                let (charset, is_self_contained) = (found.charset.clone(), found.is_self_contained);
+                tell(Told::About(Detached { charset, is_self_contained, ..Detached::default() }));
                 found.exact().map(|it| tell_bytes(it, tell))
             }),
-            Job::Message(name) => {
-                whole().and_then(|bytes| message(&bytes, name)).map(|it| tell_bytes(&it, tell))
-            }
+            Job::Message(name) => whole().and_then(|bytes| message(&bytes, name)).map(|mut it| {
+                tell_bytes(&std::mem::take(&mut it.bytes), tell);
+                tell(Told::About(it));
+            }),
             &Job::Extract { with_inner } => {
                 let bytes_left = allowance(self.size);
                 let tell = &mut |told| tell(Told::Extracted(told));

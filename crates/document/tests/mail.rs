@@ -238,8 +238,7 @@ fn b2241_no_header_swallows_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "B2242")]
-fn known_bug_b2242_a_message_is_saved_without_the_line_before_it() {
+fn b2242_a_message_is_saved_without_the_line_before_it() {
     for (line, head) in [
         (ENVELOPE, "From: root (Cron Daemon)"),
         (ENVELOPE, "Message-ID: <1@b>"),
@@ -271,12 +270,21 @@ fn b2243_a_message_goes_on_for_its_stated_length_if_that_is_true() {
 }
 
 #[test]
-#[should_panic(expected = "B2305")]
-fn known_bug_b2305_a_wrong_length_does_not_hide_a_later_true_one() {
+fn b2305_a_wrong_length_does_not_hide_a_later_true_one() {
     let body = "From 0123abcd Mon Sep 17 00:00:00 2001\nFrom: c@d\n\nA patch\n";
     let message =
         |length, body| format!("{ENVELOPE}From: a@b\nContent-Length: {length}\n\n{body}\n");
     let mailbox = message(9999, "Hi\n") + &message(body.len(), body);
     let starts = MailboxSplitter::default().push(mailbox.as_bytes(), true).unwrap();
     assert!(!starts[2].ends_last, "B2305");
+}
+
+#[test]
+#[should_panic(expected = "B2462")]
+fn known_bug_b2462_a_quote_that_the_sender_wrote_before_from_is_kept() {
+    // As formail writes it, and as it writes the same message with no `>`.
+    let message = "From: a@b\nSubject: One\n\n>From us\n";
+    let written = format!("{ENVELOPE}{message}\n");
+    let saved = Parser::unconfined().message(written.as_bytes(), "1 One.eml").unwrap();
+    assert!(saved.doubt.is_some() || saved.bytes == message, "B2462");
 }

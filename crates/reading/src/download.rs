@@ -66,7 +66,10 @@ impl Room {
         let top = item.publication().about().name.as_bytes();
         let name = if path.is_empty() { top } else { split(&path).1 };
         let (ending, size) = match &node {
-            Node::File(file) => ("", file.size()),
+            Node::File(file) => {
+                file.ensure_exact().map_err(|error| self.refusal(error))?;
+                ("", file.size())
+            }
             Node::Folder(folder) => (".zip", folder.totals().bytes),
         };
         let name = names::save_name((names::save_name(name) + ending).as_bytes());

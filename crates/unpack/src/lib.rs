@@ -5,6 +5,7 @@
 
 mod attachments;
 mod base64;
+mod inner;
 mod lzma;
 mod names;
 mod parts;
@@ -13,7 +14,7 @@ mod seven_zip;
 mod sought;
 mod window;
 
-pub use attachments::for_each_attachment;
+pub use inner::{InnerName, Place, for_each_inner_name};
 pub use names::{for_each_name, is_archive_name};
 pub use parts::{for_each_part, may_have_parts};
 use secrets::ReadWith;

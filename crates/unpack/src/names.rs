@@ -18,8 +18,8 @@ const NAME_BYTES_MAX: u64 = 64 << 10;
 pub fn is_archive_name(name: &str) -> bool {
     static ENDING: LazyLock<Regex> = LazyLock::new(|| {
         pattern(concat!(
-            r"(?i)\.(?:zipx?|7z|rar|t(?:ar|gz|bz2?|xz|lz|zst)|(?:mbox|eml)\.(?:gz|bz2|xz|zst)",
-            r"|kmz|jar|cab|cpio|iso|dmg|wim|lzh|arj|emlx|msg|pst|ost|olm)",
+            r"(?i)(?:\bwinmail\.dat|\.(?:zipx?|7z|rar|t(?:ar|gz|bz2?|xz|lz|zst)|(?:mbox|eml)\.(?:gz|bz2|xz|zst)",
+            r"|kmz|jar|cab|cpio|iso|dmg|wim|lzh|arj|emlx|msg|pst|ost|olm|tnef|hqx))",
             r"(?: \([0-9]+\)|\.(?:[0-9]+|bak|old|part|gz|bz2?|xz|zstd?|lz(?:4|ma|o)?|z))*$",
         ))
     });
@@ -48,15 +48,41 @@ pub fn for_each_name(name: &str, stream: &mut dyn Read, take: &mut dyn FnMut(&st
     has_all.map_or(!is_packed && !is_archive_name(name), |it| it && has_ended)
 }
 
+/// What stands before a zip's member.
+pub(crate) struct ZipHeader<'a> {
+    fields: &'a [u8; ZIP_HEADER_BYTES],
+    pub name: &'a [u8],
+}
+
+impl<'a> ZipHeader<'a> {
+    pub fn at(window: &'a mut Window) -> Option<Self> {
+        let &[b'P', b'K', 3, 4, .., low, high, _, _] =
+            window.peek(ZIP_HEADER_BYTES).first_chunk::<ZIP_HEADER_BYTES>()?
+        else {
+            return None;
+        };
+        let name_bytes = usize::from(u16::from_le_bytes([low, high]));
+        let (fields, rest) = window.peek(ZIP_HEADER_BYTES + name_bytes).split_first_chunk()?;
+        Some(Self { fields, name: rest.get(..name_bytes)? })
+    }
+
+    /// The mark also comes by chance, and in programs that read zips.
+    pub fn is_plausible(&self) -> bool {
+        matches!(self.fields, [_, _, _, _, ..=63, ..=20, _, _, ..=20 | 93..=99, 0, ..])
+            && (1..=4096).contains(&self.name.len())
+            && !self.name.contains(&0)
+    }
+
+    /// Whether it is not locked, and [`for_each_part`](crate::for_each_part) knows its method.
+    pub fn can_be_opened(&self) -> bool {
+        self.fields[6] & 1 == 0 && matches!(self.fields[8], 0 | 8 | 9 | 12 | 14 | 20 | 93 | 95)
+    }
+}
+
 fn in_zip(window: &mut Window, take: &mut dyn FnMut(&[u8])) {
     static MARK: LazyLock<Regex> = LazyLock::new(|| pattern(r"PK\x03\x04"));
     while let Some(mark_bytes) = window.find(&MARK) {
-        if let Some(&[.., low, high, _, _]) =
-            window.peek(ZIP_HEADER_BYTES).first_chunk::<ZIP_HEADER_BYTES>()
-        {
-            let end = ZIP_HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
-            window.peek(end).get(ZIP_HEADER_BYTES..end).into_iter().for_each(&mut *take);
-        }
+        ZipHeader::at(window).into_iter().for_each(|it| take(it.name));
         window.consume(mark_bytes);
     }
 }

@@ -80,12 +80,23 @@ fn is_zlib(start: &[u8]) -> bool {
 ///
 /// Says whether it had the memory for every part.
 pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) -> bool {
+    for_each_mark_and_part(stream, depth, &mut |_| (), visit)
+}
+
+/// As [`for_each_part`], and lets `peek` look at each mark first, even if nothing there unpacks.
+pub(crate) fn for_each_mark_and_part(
+    stream: &mut dyn Read,
+    depth: usize,
+    peek: &mut dyn FnMut(&mut Window),
+    visit: Visit,
+) -> bool {
     let lookback = if depth <= OUTER_DEPTH_MAX { OUTER_LOOKBACK } else { INNER_LOOKBACK };
     let (mut window, mut has_opened_all) = (Window::new(stream), true);
     if is_zlib(window.peek(2)) && pass(ZlibDecoder::new(&mut window), visit).is_err() {
         window.go_to(0);
     }
     while window.find(&MARKS).is_some() {
+        peek(&mut window);
         let (mark, first) = (window.position(), window.peek(1)[0]);
         let kind = KINDS.iter().find(|kind| kind.0.contains(&first)).expect("it has matched");
         let outcome = (kind.2)(&mut window, lookback, visit).map_err(|error| error.kind());

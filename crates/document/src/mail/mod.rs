@@ -1,5 +1,7 @@
 //! A mail's headers, body and attachments.
 
+mod bounds;
+mod envelope;
 mod mailbox;
 mod names;
 mod parts;
@@ -12,7 +14,8 @@ use mail_parser::{HeaderName, MimeHeaders};
 use regex::bytes::Regex;
 
 pub use self::{
-    mailbox::{MailboxSplitter, MessageStart, message, message_number, messages},
+    bounds::{MailboxSplitter, MessageBounds, MessageStart},
+    mailbox::{Doubt, message, message_number, messages},
     parts::parse_headers,
     text::readable,
     transfer::Flaw,
@@ -72,6 +75,8 @@ pub struct Attached<'a> {
     pub name: Name,
     /// What the mail says of a text, in lower case.
     pub charset: Option<String>,
+    /// See [`Detached::is_self_contained`](crate::Detached::is_self_contained).
+    pub is_self_contained: bool,
     bytes: Cow<'a, [u8]>,
     flaw: Option<Flaw>,
 }
@@ -115,7 +120,7 @@ impl<'a> Mail<'a> {
             }
         }
         // These lines may be the middle of a body, which a mailbox took for a new message.
-        if top.head.starts_with(b"From ") && !mailbox::has_envelope(top.head) {
+        if top.head.starts_with(b"From ") && !envelope::has_envelope(top.head) {
             let head = Text::unlabelled(top.head.trim_ascii(), charset);
             static QUOTED: LazyLock<Regex> = LazyLock::new(|| pattern(r"=(?:[\dA-F]{2}|\r?\n)"));
             let is_encoded = QUOTED.is_match(self.body().as_bytes())
@@ -171,7 +176,9 @@ impl<'a> Mail<'a> {
                 && lines(&bytes).any(|it| it.ends_with(b" \n") || it.ends_with(b" \r\n"));
             self.coverage &= Coverage::whole_if(flaw.is_none() && !is_broken);
             let charset = part.attribute("charset").map(|it| it.trim().to_ascii_lowercase());
-            self.attachments.push(Attached { name, charset, bytes, flaw });
+            let is_self_contained = part.end == End::Boundary
+                && lines(part.body).all(|it| mailbox::quotes_before_from(it).is_none());
+            self.attachments.push(Attached { name, charset, is_self_contained, bytes, flaw });
         }
     }
 

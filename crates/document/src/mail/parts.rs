@@ -23,7 +23,7 @@ pub struct Part<'a> {
     /// Only its headers are set.
     pub parsed: MessagePart<'a>,
     pub body: &'a [u8],
-    end: End,
+    pub end: End,
     /// No empty line ends the headers, so the body's start is a guess.
     is_run_on: bool,
 }
@@ -215,7 +215,7 @@ fn split<'a>(part: &Part<'a>, boundary: &str) -> Option<(Vec<Part<'a>>, [&'a [u8
     Some((children, [before?, b""]))
 }
 
-fn is_empty_line(line: &[u8]) -> bool {
+pub fn is_empty_line(line: &[u8]) -> bool {
     matches!(line, b"\n" | b"\r\n")
 }
 

@@ -3,6 +3,7 @@
 mod bridges;
 mod client;
 mod delivery;
+mod excluding;
 mod faults;
 mod feeds;
 mod files;
@@ -14,6 +15,7 @@ mod homes;
 mod interruptions;
 mod keeping;
 mod mail;
+mod mailboxes;
 mod messages;
 mod page;
 mod passes;

@@ -15,7 +15,7 @@ use crate::support::{Home, Net, embedded, noise};
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../unpack/tests/samples");
 
-fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
+pub fn zipped(members: &[(&str, &[u8])]) -> Vec<u8> {
     zipped_by(CompressionMethod::DEFLATE, members)
 }
 
@@ -137,106 +137,6 @@ fn no_article_file_or_pipe_lets_a_key_out_unless_it_is_named() {
 }
 
 #[test]
-fn an_exclusion_that_cannot_apply_stops_the_publish() {
-    let net = Net::shared();
-    let client = net.newcomer("home");
-    let inner = zipped(&[("sources/Ö.jpg", b"a face")]);
-    client.write("leak/a.zip", zipped(&[("memo.txt", b"text"), ("b.zip", &inner)]));
-    client.write("leak/c.rar", "Rar!");
-    client.write("leak/2020.txt", "text");
-    client.write("cut/a", &inner[..inner.len() - 30]);
-    client.write("deep/a.zip", (0..4).fold(inner, |it, _| zipped(&[("b.zip", &it)])));
-    client.shell("mkdir tar; tar -czf tar/a.tgz ./leak").ok();
-    client.write("leak/A.jpg", "a face");
-    for (source, pattern, file) in [
-        ("leak/a.zip", "memo.txt", "a.zip"),
-        ("leak", "a.zip/memo.txt", "a.zip"),
-        ("leak", "?.jpg", "a.zip"),
-        ("leak --no-index", "sources", "a.zip"),
-        ("leak", "*.rar/names/*", "c.rar"),
-        ("cut", "sources", "cut/a"),
-        ("deep", "sources", "a.zip"),
-        ("tar", "2020.*", "a.tgz"),
-    ] {
-        let publish = client.run(&format!("publish --dry-run {source} --exclude {pattern}"));
-        publish.fails_with(&["cannot leave out", pattern, file]);
-    }
-    let said = client.run("publish --dry-run leak --exclude /?.jpg --exclude 202*/drafts").ok();
-    assert!(said.contains("A.jpg (excluded)"), "{said}");
-}
-
-/// A zip with one text file, whose name begins with these bytes.
-fn zipped_under(stored: &[u8; 4]) -> Vec<u8> {
-    let mut zip = zipped(&[("XXXX.txt", b"a source")]);
-    while let Some(at) = zip.windows(4).position(|it| it == b"XXXX") {
-        zip[at..at + 4].copy_from_slice(stored);
-    }
-    zip
-}
-
-#[test]
-fn b1730_a_pattern_fits_a_member_whose_name_is_in_a_code_page() {
-    let net = Net::shared();
-    let client = net.newcomer("home");
-    for (name, stored) in
-        [("Иван", b"\x88\xa2\xa0\xad"), ("Børg", b"B\x9brg"), ("山表", b"\x8eR\x95\x5c")]
-    {
-        client.write("leak/a.zip", zipped_under(stored));
-        let publish = |name| client.run(&format!("publish --dry-run leak --exclude {name}.txt"));
-        publish(name).fails_with(&["cannot leave out", "a.zip"]);
-        client
-            .run(&format!("publish --dry-run leak --exclude */{name}.txt"))
-            .fails_with(&["a.zip"]);
-        publish("Oleg").ok();
-    }
-}
-
-#[test]
-#[should_panic(expected = "cannot leave out")]
-fn known_bug_b2261_a_pattern_that_fits_no_guess_at_a_name_lets_a_zip_go() {
-    let net = Net::shared();
-    let client = net.newcomer("home");
-    client.write("leak/a.zip", zipped_under(b"\x88\xa2\xa0\xad"));
-    client.run("publish --dry-run leak --exclude Олег.txt").ok();
-}
-
-#[test]
-fn b2240_a_pattern_fits_an_attachment_however_its_mail_is_named_or_packed() {
-    let net = Net::shared();
-    let client = net.newcomer("home");
-    let mail = |name: &str| {
-        format!(
-            "From: a@b\nContent-Type: text/csv\nContent-Disposition: attachment;\n {name}\n\nAda"
-        )
-    };
-    let plain = mail("filename=names.txt");
-    client.write("text/saved.txt", &plain);
-    client.write("late/Inbox", format!("{}\n{plain}", "x\n".repeat(32_740)));
-    client.write("path/a.eml", mail(r#"filename="C:\\Docs\\names.txt""#));
-    client.write("encoded/1", mail("filename*0*=utf-8''na%6Des; filename*1=.txt"));
-    client.shell("mkdir tar; cp text/saved.txt Inbox; tar -czf tar/a.tgz Inbox; gzip Inbox").ok();
-    client.shell("mkdir twice; tar -cf twice/a.tar Inbox.gz").ok();
-    client.write("holder/saved.txt", mail("filename=a.zip"));
-    let publish =
-        |folder, name| client.run(&format!("publish --dry-run {folder} --exclude {name}"));
-    for folder in ["text", "late", "path", "encoded", "tar", "twice"] {
-        publish(folder, "names.txt").fails_with(&["cannot leave out"]);
-        publish(folder, "other.txt").ok();
-    }
-    publish("holder", "names.txt").fails_with(&["cannot be listed"]);
-}
-
-#[test]
-#[should_panic(expected = "nothing in the folder fits")]
-fn known_bug_b2302_a_pattern_fits_an_attachment_whose_path_has_single_backslashes() {
-    let net = Net::shared();
-    let client = net.newcomer("home");
-    let header = r#"Content-Disposition: attachment; filename="C:\Docs\sources.txt""#;
-    client.write("leak/a.eml", format!("From: a@b\n{header}\n\nAda"));
-    client.run("publish --dry-run leak --exclude sources.txt").fails_with(&["cannot leave out"]);
-}
-
-#[test]
 fn b2244_b2300_a_key_is_found_in_a_bounce_and_between_bare_returns() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");
@@ -248,44 +148,6 @@ fn b2244_b2300_a_key_is_found_in_a_bounce_and_between_bare_returns() {
     for folder in ["bounce", "returns"] {
         client.run(&format!("publish --dry-run {folder}")).fails_with(&["holds a key"]);
     }
-}
-
-#[test]
-fn b1503_a_bare_pattern_does_not_pass_over_an_archive_that_cannot_be_listed() {
-    let net = Net::shared();
-    let client = net.newcomer("home");
-    let seven = b"7z\xbc\xaf\x27\x1c\x00\x04";
-    client.write("plain/a.7Z", seven);
-    client.write("unnamed/a.001", seven);
-    client.write("rar/a.rar", b"Rar!\x1a\x07\x01\x00");
-    client.write("xz/a.tar.xz", b"\xfd7zXZ\x00");
-    client.write("zipped/a.zip", zipped(&[("b.7z", seven)]));
-    client.shell("mkdir tar; tar -cf tar/a.tar zipped").ok();
-    client.write("gzip/a.zip", zipped(&[("names.txt", b"Ada")]));
-    client.shell("gzip gzip/a.zip").ok();
-    client.write("apple/1.emlx", "12\nSubject: Hi\n");
-    client.write("Inbox.mbox", noise(100_000, 1));
-    client.shell("mkdir mail cut; tar -czf mail/a.tgz Inbox.mbox; cp Inbox.mbox b").ok();
-    client.shell("tar -cz b | head -c 50000 >cut/a.001").ok();
-    client.write("plain/a [1].txt", "Ada");
-    let said = client.run("publish --dry-run plain").flag("--exclude", "/**/a [1].txt").ok();
-    assert!(said.contains("a [1].txt (excluded)"), "{said}");
-    for folder in ["plain", "unnamed", "rar", "xz", "zipped", "tar", "gzip", "apple", "mail", "cut"]
-    {
-        client.write(&format!("{folder}/old/names.txt"), "Ada");
-        let publish = || client.run("publish --dry-run").arg(folder);
-        publish().flag("--exclude", "names.*").fails_with(&["cannot be listed", "/**/names.*"]);
-        let said = publish().flag("--exclude", "/**/names.*").ok();
-        assert!(said.contains("names.txt (excluded)"), "{said}");
-    }
-    client.shell("rm xz/a.tar.xz; tar -czf xz/a.tgz rar/old").ok();
-    client.write("xz/b.log", "text");
-    client.write("xz/note.xz", b"\xfd7zXZ\x00");
-    client.write("xz/a.zip.sha256", "00");
-    client.write("xz/old/b [1].log", "text");
-    let said =
-        client.run("publish --dry-run xz --exclude b.log").flag("--exclude", "**/b [1].log").ok();
-    assert!(said.contains("b [1].log (excluded)"), "{said}");
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Patterns for the entries that a publish leaves out.
 
-use std::path::{MAIN_SEPARATOR, Path};
+use std::{
+    path::{MAIN_SEPARATOR, Path},
+    sync::{LazyLock, OnceLock},
+};
 
 use globset::{Glob, GlobBuilder};
-use regex::RegexSet;
+use regex::{Captures, Regex, RegexSet};
 use unicode_normalization::UnicodeNormalization;
 
 use super::SourceError;
@@ -15,6 +18,8 @@ use super::SourceError;
 pub struct Excludes {
     patterns: Vec<String>,
     globs: RegexSet,
+    /// For each pattern, what fits it in some code page. `None` if that is too long to compile.
+    loosened: OnceLock<Vec<Option<Regex>>>,
 }
 
 impl Excludes {
@@ -24,7 +29,8 @@ impl Excludes {
         for pattern in &patterns {
             globs.push(over_letters(&GlobBuilder::new(pattern).literal_separator(true).build()?));
         }
-        Ok(Self { patterns, globs: RegexSet::new(globs).map_err(|_| SourceError::LongPatterns)? })
+        let globs = RegexSet::new(globs).map_err(|_| SourceError::LongPatterns)?;
+        Ok(Self { patterns, globs, loosened: OnceLock::new() })
     }
 
     /// The patterns that fit `path`, in the folder `root`.
@@ -37,14 +43,28 @@ impl Excludes {
         let spellings = starts.filter_map(|start| path.strip_prefix(start).ok());
         let fitting = spellings.chain([path]).chain(inside.as_deref()).flat_map(|spelling| {
             let spelling: String = spelling.to_string_lossy().nfc().collect();
-            // A name such as `[draft].txt` also fits itself.
-            let literal = self
-                .patterns
-                .iter()
-                .position(|it| it.trim_start_matches("/**/").trim_start_matches("**/") == spelling);
+            let literal = self.patterns().position(|it| as_name(it) == spelling);
             self.globs.matches(&spelling.replace(MAIN_SEPARATOR, "/")).into_iter().chain(literal)
         });
         fitting.map(|number| &self.patterns[number][..]).collect()
+    }
+
+    /// A bare pattern that fits `inner`, in the file at `outer`, if its letters outside ASCII are
+    /// read in some other way. Any code page may be meant, so only the rest of a name rules one out.
+    pub(super) fn fitting_guess(&self, outer: &Path, inner: &str) -> Option<&str> {
+        let loosened = self.loosened.get_or_init(|| {
+            let both = self.patterns().zip(self.globs.patterns());
+            both.map(|(pattern, glob)| in_any_code_page(pattern, glob)).collect()
+        });
+        let inner = inner.replace('\\', "/");
+        let whole = outer.join(&inner).to_string_lossy().replace(MAIN_SEPARATOR, "/");
+        let fits = |(pattern, loose): &(&str, &Option<Regex>)| {
+            let path = if as_name(pattern).contains('/') { &whole } else { &inner };
+            fits_anywhere(pattern)
+                && pattern.contains(|it: char| !it.is_ascii() || "?[".contains(it))
+                && loose.as_ref().is_none_or(|it| it.is_match(path))
+        };
+        self.patterns().zip(loosened).find(fits).map(|it| it.0)
     }
 
     pub(super) fn patterns(&self) -> impl Iterator<Item = &str> {
@@ -58,6 +78,32 @@ impl Excludes {
             |it: &&str| it.rsplit('/').next().is_some_and(|it| it.contains(|c| c != '*'));
         starts.filter(names_one).filter_map(|it| Self::new(&[it.into()]).ok())
     }
+}
+
+/// Whether a pattern is bare, and so also means what lies inside archives.
+pub(super) fn fits_anywhere(pattern: &str) -> bool {
+    !pattern.contains('/') || pattern.starts_with('*')
+}
+
+/// A name such as `[draft].txt` also fits itself.
+fn as_name(pattern: &str) -> &str {
+    pattern.trim_start_matches("/**/").trim_start_matches("**/")
+}
+
+/// Lets each letter outside ASCII, and each class, of a pattern's `glob` fit any letter's bytes.
+fn in_any_code_page(pattern: &str, glob: &str) -> Option<Regex> {
+    /// An accent may follow its letter. A second byte may look like ASCII, and so part a path.
+    const LETTER: &str = r"[A-Za-z]?(?:[^\x00-\x7f][/-~]?)+";
+    static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(\\[\x00-\x7f])|\[(?:\\.|[^\]])*\]|[^\x00-\x7f]").expect("it is tested")
+    });
+    let glob = glob.strip_prefix("(?s)^")?.strip_suffix('$')?;
+    let both = format!("{glob}|{}", regex::escape(as_name(pattern)));
+    let loose = TOKEN.replace_all(&both, |token: &Captures| match token.get(1) {
+        Some(escaped) => escaped.as_str().into(),
+        None => format!("(?:{}|{LETTER})", &token[0]),
+    });
+    Regex::new(&format!("(?s)(?:^|/)(?:{loose})(?:/|$)")).ok()
 }
 
 /// The library's expression fits bytes, and spells each byte outside ASCII as `\xNN`.

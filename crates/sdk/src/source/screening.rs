@@ -4,9 +4,12 @@ use std::{cell::RefCell, ops::ControlFlow, path::Path};
 
 use shelf_document::{Extracted, Kind, Parser};
 use shelf_format::secrets::Search;
-use shelf_unpack::{for_each_attachment, for_each_name, is_archive_name};
+use shelf_unpack::{InnerName, Place, for_each_inner_name, for_each_name, is_archive_name};
 
-use super::{Excludes, Source, SourceError, file::Snapshot, open_surveyed, unreadable};
+use super::{
+    Excludes, Source, SourceError, excludes::fits_anywhere, file::Snapshot, open_surveyed,
+    unreadable,
+};
 
 /// Folders around one member. It bounds the work on a forged name.
 const DEPTH_MAX: usize = 256;
@@ -71,13 +74,14 @@ impl<'a> Screening<'a> {
         if let (Some(search), Extracted::Text(text)) = (&mut self.keys, told) {
             search.push(text.as_bytes());
         }
-        let Some(excludes) = self.excludes else { return };
+        if self.excludes.is_none() {
+            return;
+        }
         match (told, &self.inner) {
             (Extracted::Inner(inner), _) => {
                 self.try_patterns(inner);
                 if shelf_zip::may_be_guessed(inner) {
-                    self.unsure =
-                        excludes.patterns().find(|it| fits_anywhere(it) && !it.is_ascii());
+                    self.try_guess(inner);
                 }
                 self.has_unlisted |= is_never_listed(inner);
                 self.inner = Some(inner.clone());
@@ -96,15 +100,29 @@ impl<'a> Screening<'a> {
         self.fitting = entries.find_map(|it| excludes.fitting(&self.source.path, it).pop());
     }
 
-    /// The index knows a mail only by its name, and an attachment by a name without its folders.
-    fn try_attachments(&mut self) -> std::io::Result<()> {
+    fn try_guess(&mut self, inner: &str) {
+        let (Some(excludes), None) = (self.excludes, self.unsure) else { return };
+        self.unsure = excludes.fitting_guess(self.path, inner);
+    }
+
+    /// The index knows a mail or a zip only by its name, and an attachment by one reading of its.
+    fn try_content(&mut self) -> std::io::Result<()> {
         let (mut file, was_opened) = (open_surveyed(self.path)?, self.inner.is_some());
         let (size, shared) = (file.metadata()?.len(), RefCell::new(&mut *self));
-        let has_all = for_each_attachment(&mut file, size, &|name| {
-            let mut screening = shared.borrow_mut();
-            screening.try_patterns(name);
-            screening.has_unlisted |= !was_opened && is_archive_name(name);
-        });
+        let has_all =
+            for_each_inner_name(&mut file, size, &|InnerName { name, is_guess, place }| {
+                let mut screening = shared.borrow_mut();
+                screening.try_patterns(name);
+                if is_guess {
+                    screening.try_guess(name);
+                }
+                screening.has_unlisted |= match place {
+                    Place::Attached if !was_opened => is_archive_name(name),
+                    Place::Attached | Place::Zipped => is_never_listed(name),
+                    Place::Encoded => is_archive_name(name) || is_mail(name),
+                    Place::Mentioned => false,
+                };
+            });
         self.has_unlisted |= !has_all;
         Ok(())
     }
@@ -124,7 +142,7 @@ impl<'a> Screening<'a> {
         let mut patterns = self.excludes.into_iter().flat_map(|it| it.patterns());
         let bare = patterns.find(|it| fits_anywhere(it));
         if bare.is_some() && self.fitting.is_none() && !self.has_unlisted {
-            self.try_attachments().map_err(unreadable(self.path))?;
+            self.try_content().map_err(unreadable(self.path))?;
         }
         if let Some(pattern) = self.fitting {
             return Err(SourceError::ExcludeInside {
@@ -153,8 +171,4 @@ fn is_never_listed(name: &str) -> bool {
 
 fn is_mail(name: &str) -> bool {
     matches!(Kind::of(name.as_bytes()), Some(Kind::Mail | Kind::Mailbox))
-}
-
-fn fits_anywhere(pattern: &str) -> bool {
-    !pattern.contains('/') || pattern.starts_with('*')
 }
