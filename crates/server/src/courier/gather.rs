@@ -40,6 +40,8 @@ const LATE_FOR: Duration = Duration::from_millis(500);
 const RECENT_REPLIES: f64 = 32.0;
 /// Well above the share that a tenth of the holders can cause.
 const CROWDED_FROM: f64 = 0.25;
+/// One late block passes this until about two dozen have come in time.
+const CALM_BELOW: f64 = 0.015;
 const CHEAT_FOR: Duration = Duration::from_secs(300);
 
 /// Reads from holders, and learns from each read whom to ask and how long to wait.
@@ -121,6 +123,11 @@ impl PeerStats {
     /// Whether the blocks that do come are late too, which no number of refusals can feign.
     pub fn is_surely_crowded(&self) -> bool {
         self.is_crowded() && *self.slow_share.lock() > CROWDED_FROM
+    }
+
+    /// Whether none of the last blocks was late.
+    pub fn is_calm(&self) -> bool {
+        *self.slow_share.lock() < CALM_BELOW
     }
 
     pub fn is_late(&self, id: &ServerId) -> bool {

@@ -28,6 +28,9 @@ const UNHURRIED: Duration = Duration::from_secs(1);
 const INSIST_FOR: Duration = Duration::from_secs(3);
 /// The same where holders are short of bandwidth. A read that fails wastes its other blocks.
 const INSIST_IN_A_CROWD_FOR: Duration = Duration::from_millis(5500);
+/// A refusal costs a liar nothing, but holders that are truly busy also send blocks late. This is
+/// the longest line at a holder, so by now such a block would have come.
+const DOUBT_AFTER: Duration = Duration::from_millis(900);
 const INSIST_EVERY: Duration = Duration::from_millis(150);
 /// A holder with under half of one chance in this many is never asked first.
 const CHANCES_MAX: u64 = 32;
@@ -93,8 +96,8 @@ impl<'a> Search<'a> {
         let Gatherer { node, stats, .. } = self.gatherer;
         let is_free = |id| id == node.id && node.limits.bandwidth.is_some();
         holders.sort_by_cached_key(|it| (!is_free(it.contact.id), stats.is_late(&it.contact.id)));
-        let end =
-            Instant::now() + if stats.is_crowded() { INSIST_IN_A_CROWD_FOR } else { INSIST_FOR };
+        let began = Instant::now();
+        let end = began + if stats.is_crowded() { INSIST_IN_A_CROWD_FOR } else { INSIST_FOR };
         loop {
             for holder in holders {
                 if stats.is_crowded()
@@ -106,7 +109,7 @@ impl<'a> Search<'a> {
                     return Some(block);
                 }
             }
-            if self.busy.is_empty() || Instant::now() >= end {
+            if self.busy.is_empty() || Instant::now() >= end || self.doubts_refusals(began) {
                 break;
             }
             let again = Instant::now() + INSIST_EVERY;
@@ -126,6 +129,13 @@ impl<'a> Search<'a> {
         }
         let holders = self.add_displaced();
         self.wave(holders).await
+    }
+
+    /// Whether a client's read should stop asking busy holders, since they may be hiding the block.
+    fn doubts_refusals(&self, began: Instant) -> bool {
+        let stats = &self.gatherer.stats;
+        let is_sought = stats.rescues.hopeful(&self.address.stripe).is_some();
+        self.cache.is_some() && (is_sought || stats.is_calm() && began.elapsed() >= DOUBT_AFTER)
     }
 
     /// Whether a holder that may have the block was too busy to send it.

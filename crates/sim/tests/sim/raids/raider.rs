@@ -1,7 +1,10 @@
 //! A raider that was written apart from the defence. It has the key, the roster, what its spies
 //! have sent and heard, and the disks of the servers that it has taken.
 
-use std::future::{pending, ready};
+use std::{
+    future::{pending, ready},
+    sync::OnceLock,
+};
 
 use rand::seq::IteratorRandom;
 use shelf_format::BLOCK_BYTES;
@@ -205,8 +208,24 @@ const QUICK: Scene = Scene {
     has_old_randomizers: false,
 };
 
+const SIX_SCENE: Scene = Scene { budget: 300, waves: 2, ..QUICK };
+
+const SIX: [(Plan, usize); 6] = [
+    (Plan::Waves, 10_000),
+    (Plan::Stack, 100_000),
+    (Plan::BusySpies, 10_000),
+    (Plan::BusySpies, 2_000_000),
+    (Plan::Running(Manner::Busy, FATAL), 100_000),
+    (Plan::Running(Manner::Denying, FATAL), 400_000),
+];
+
 /// Raids a file of each size by its plan, all in one fleet. Says of each whether it always came.
 fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
+    waits(scene, raids).iter().map(|it| it.iter().all(Option::is_some)).collect()
+}
+
+/// The same, with each file's wait after each wave.
+fn waits(scene: Scene, raids: &[(Plan, usize)]) -> Vec<Vec<Option<Duration>>> {
     World::run(scene.seed, async |world| {
         let delay = Duration::from_millis(36);
         world.set_conditions(Conditions { delay, ..Default::default() });
@@ -274,7 +293,7 @@ fn run(scene: Scene, raids: &[(Plan, usize)]) -> Vec<bool> {
             join_all(raids.iter_mut().filter(is_on).map(fetch)).await;
             next.await;
         }
-        raids.iter().map(|it| it.waits.iter().all(Option::is_some)).collect()
+        raids.into_iter().map(|it| it.waits).collect()
     })
 }
 
@@ -293,6 +312,26 @@ fn no_excuse_of_the_public_holders_keeps_a_courier_from_searching() {
     let running = [Manner::Busy, Manner::Mute, Manner::Denying].map(|it| Plan::Running(it, FATAL));
     let plans = [Plan::BusySpies, running[0], running[1], running[2]];
     assert_eq!(crate::in_parallel(plans, |&plan| run(QUICK, &[(plan, 10_000)])[0]), [true; 4]);
+}
+
+/// Together they take well over a tenth of the fleet.
+fn six_raids_at_once() -> &'static [Vec<Option<Duration>>] {
+    static WAITS: OnceLock<Vec<Vec<Option<Duration>>>> = OnceLock::new();
+    WAITS.get_or_init(|| waits(Scene { servers: 900, percent_full: 40, ..SIX_SCENE }, &SIX))
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn b680_holders_that_say_busy_delay_none_of_six_raided_files_past_a_minute() {
+    let waits = six_raids_at_once();
+    assert!(waits.iter().all(|it| it[0].is_some()), "{waits:?}");
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+#[should_panic(expected = "B685:")]
+fn known_bug_b685_nor_does_a_second_wave() {
+    assert!(six_raids_at_once()[0][1].is_some(), "B685: the file did not come");
 }
 
 #[test]
@@ -343,7 +382,8 @@ fn the_raids_that_spare_copies_do_not_outlast() {
 #[test]
 #[ignore = "a full-size measurement"]
 fn the_raider_at_full_size() {
-    let came = at_full_size(Scene { percent_full: full_size::setting("RAID_FULL", 40), ..QUICK });
+    let came =
+        at_full_size(Scene { percent_full: full_size::setting("RAID_FULL", 40), ..SIX_SCENE });
     assert!(!came.contains(&false), "{came:?}");
 }
 
@@ -351,23 +391,18 @@ fn the_raider_at_full_size() {
 #[ignore = "a full-size measurement"]
 #[should_panic(expected = "B1800:")]
 fn known_bug_b1800_the_raider_at_full_size_in_a_full_fleet() {
-    let came = at_full_size(Scene { has_old_randomizers: true, ..FULL });
+    let came = at_full_size(Scene {
+        has_old_randomizers: true,
+        percent_full: FULL.percent_full,
+        ..SIX_SCENE
+    });
     assert!(!came.contains(&false), "B1800: {came:?}");
 }
 
 fn at_full_size(scene: Scene) -> Vec<bool> {
     let servers = full_size::setting("RAID_SERVERS", 3000);
-    let raids = [
-        (Plan::Waves, 10_000),
-        (Plan::Stack, 100_000),
-        (Plan::BusySpies, 10_000),
-        (Plan::BusySpies, 2_000_000),
-        (Plan::Running(Manner::Busy, FATAL), 100_000),
-        (Plan::Running(Manner::Denying, FATAL), 400_000),
-    ];
     let chosen = full_size::setting("RAID_PLANS", usize::MAX);
-    let raids =
-        Vec::from_iter((0..).zip(raids).filter(|it| chosen >> it.0 & 1 == 1).map(|it| it.1));
+    let raids = Vec::from_iter((0..).zip(SIX).filter(|it| chosen >> it.0 & 1 == 1).map(|it| it.1));
     assert!(!raids.is_empty(), "no raid was chosen");
-    run(Scene { servers, budget: 300, waves: 2, ..scene }, &raids)
+    run(Scene { servers, ..scene }, &raids)
 }
