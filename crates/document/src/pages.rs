@@ -125,7 +125,9 @@ fn mended(lines: &[&str], is_chosen: impl Fn(usize) -> bool) -> String {
 
 /// Without its hyphen, if it ends inside a word.
 fn hyphenated(line: &str) -> Option<&str> {
-    line.strip_suffix(['-', '\u{ad}', '‐']).filter(|it| it.ends_with(char::is_alphabetic))
+    // Chromium draws a hyphen after a soft one.
+    let start = line.strip_suffix(['-', '\u{ad}', '‐'])?.trim_end_matches('\u{ad}');
+    start.ends_with(char::is_alphabetic).then_some(start)
 }
 
 /// Whether two lines look like the middle of one paragraph.

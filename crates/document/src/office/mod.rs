@@ -2,6 +2,7 @@
 
 pub mod binary;
 pub mod draft;
+mod fields;
 mod grids97;
 mod lists;
 mod notes;

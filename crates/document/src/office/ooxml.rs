@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::{
     centimetres,
     draft::{Draft, Look, MARKED_NOTE},
+    fields,
     notes::Numbers,
     package::Package,
     word_styles::Styles,
@@ -272,7 +273,8 @@ impl<'a, 'p> Walk<'a, 'p> {
 
     /// Most fields store what they show. These keep it in their instruction, or in a list.
     fn field(&mut self, mark: &Element, look: Look) {
-        self.draft.text(&shown_instruction(&std::mem::take(&mut self.instruction)), look);
+        let shown = fields::shown(&std::mem::take(&mut self.instruction), &mut self.draft);
+        self.draft.text(&shown, look);
         if let Some(list) = mark.at("ffData/ddList") {
             let chosen = list.at("result").or(list.at("default")).and_then(|it| it.number("val"));
             let entry = list.all("listEntry").nth(chosen.unwrap_or(0));
@@ -316,13 +318,6 @@ impl<'a, 'p> Walk<'a, 'p> {
         let kind = if is_marked { MARKED_NOTE } else { kind };
         self.draft.make_numbered_note(place, kind, self.numbers.next(kind));
     }
-}
-
-/// The words that a field shows straight from its instruction.
-pub fn shown_instruction(instruction: &str) -> String {
-    let (kind, rest) = instruction.trim().split_once(' ').unwrap_or_default();
-    let is_shown = matches!(&*kind.to_uppercase(), "EQ" | "MACROBUTTON" | "GOTOBUTTON");
-    if is_shown { format!("{{{rest}}}") } else { String::new() }
 }
 
 fn symbol(font: &str, code: u32) -> Option<char> {

@@ -5,6 +5,7 @@ mod delimited;
 mod markup;
 mod numbers;
 mod office;
+mod printed;
 mod sheets;
 
 use std::{

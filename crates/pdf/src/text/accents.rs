@@ -1,9 +1,10 @@
-//! TeX draws an accent as a glyph of its own, just before or after its letter.
+//! TeX draws an accent as a glyph of its own, just before or after its letter. Many scripts have
+//! signs with no width, which are drawn after a step back.
 
 use hayro::kurbo::Point;
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
-use super::letters::Letter;
+use super::{letters::Letter, lines::is_right_to_left};
 
 const ACCENTS: &str = "`ˋ´ˊˆ^˜~¯ˉ˘˙¨˚˝ˇ¸˛";
 /// The same, as marks that combine.
@@ -15,7 +16,7 @@ pub fn attached(letters: Vec<Letter>) -> Vec<Letter> {
     let mut all = Vec::<Letter>::with_capacity(letters.len());
     for mut letter in letters {
         if let Some(last) = all.last_mut()
-            && let Some(text) = with_accent(last, &letter)
+            && let Some(text) = with_accent(last, &letter).or_else(|| with_sign(last, &letter))
         {
             last.text = text;
             continue;
@@ -44,4 +45,16 @@ fn with_accent(letter: &Letter, accent: &Letter) -> Option<String> {
     let text =
         || letter.text.replace('ı', "i").replace('ȷ', "j").chars().chain([mark]).nfc().collect();
     (is_letter && is_on_it && letter.text.len() < 16).then(text)
+}
+
+/// Right-to-left lines are drawn from either end, so `lines` places their signs.
+fn with_sign(letter: &Letter, sign: &Letter) -> Option<String> {
+    let is_sign = |it| is_combining_mark(it) && !('\u{591}'..='\u{8ff}').contains(&it);
+    if sign.width > 0.1 || !sign.text.chars().all(is_sign) || is_right_to_left(&letter.text) {
+        return None;
+    }
+    let start = letter.place.inverse() * sign.place * Point::ZERO;
+    let is_on_it = (0.0..letter.width + 0.1).contains(&start.x) && start.y.abs() < 0.6;
+    let is_letter = letter.text.starts_with(char::is_alphabetic) && letter.text.len() < 32;
+    (is_letter && is_on_it).then(|| format!("{}{}", letter.text, sign.text))
 }

@@ -8,12 +8,12 @@ use std::{
 use hayro::kurbo::{Point, Vec2};
 use unicode_bidi::{BidiClass, Level, ParagraphBidiInfo, bidi_class};
 
-use super::{Seam, Word, letters::Letter};
+use super::{Seam, Word, letters::Letter, order};
 
-const LINE_GAP: f64 = 0.6;
+pub const LINE_GAP: f64 = 0.6;
 const COLUMN_GAP: f64 = 2.0;
 /// How much wider than its line's usual gap a gap between words is.
-const WORD_GAP: f64 = 0.15;
+pub const WORD_GAP: f64 = 0.15;
 /// Letters that are all further apart than this are entries of a table.
 const SPACING_MAX: f64 = 0.35;
 /// An accent is drawn after a step back, but a longer one starts a new word.
@@ -21,13 +21,13 @@ const STEP_BACK_MAX: f64 = 1.5;
 /// A gap that is this much wider than the usual one may be a space.
 const THIN_GAP: f64 = 0.09;
 /// A gap up to this may be the spacing of a heading's letters.
-const WIDE_SPACING: f64 = 0.8;
+pub const WIDE_SPACING: f64 = 0.8;
 /// How far a shadow, or the second stroke of a bold letter, lies from the first.
 const COPY_SHIFT_MAX: f64 = 0.15;
 
 pub fn words(mut letters: Vec<Letter>) -> Vec<Word> {
     letters.retain(|letter| letter.place.is_finite() && letter.place.determinant() != 0.0);
-    let mut words = Vec::<Word>::new();
+    let (letters, mut words) = (order::as_placed(letters), Vec::<Word>::new());
     for line in letters.chunk_by(|a, b| step(a, b).y.abs() <= LINE_GAP) {
         let mut line = without_copies(line);
         let is_mixed = line.iter().any(|letter| is_right_to_left(&letter.text));
@@ -130,7 +130,7 @@ fn usual_gap(line: &[&Letter]) -> f64 {
 }
 
 /// From the end of `a` to the start of `b`: along the line, and across it.
-fn step(a: &Letter, b: &Letter) -> Vec2 {
+pub fn step(a: &Letter, b: &Letter) -> Vec2 {
     let start = (a.place.inverse() * b.place * Point::ZERO).to_vec2();
     if a.is_vertical { Vec2::new(-start.y - 1.0, start.x) } else { start - Vec2::new(a.width, 0.0) }
 }
@@ -189,7 +189,7 @@ fn in_reading_order<'a>(slots: &[Option<&'a Letter>]) -> Vec<Option<&'a Letter>>
     ParagraphBidiInfo::reorder_visual(&levels).into_iter().map(|at| slots[at]).collect()
 }
 
-fn is_right_to_left(text: &str) -> bool {
+pub fn is_right_to_left(text: &str) -> bool {
     !text.is_ascii()
         && text
             .chars()

@@ -6,6 +6,7 @@
 mod accents;
 mod letters;
 mod lines;
+mod order;
 mod readings;
 
 use std::sync::LazyLock;
@@ -64,7 +65,7 @@ pub struct Word {
 
 /// What a page or other content says.
 pub struct Text {
-    /// In the order of drawing, except along a line that has right-to-left script.
+    /// Line by line, in the order of drawing.
     pub words: Vec<Word>,
     /// Whether some visible characters cannot be drawn.
     pub lacks_glyphs: bool,

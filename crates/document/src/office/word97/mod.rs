@@ -15,7 +15,7 @@ use runs::{Runs, each_setting, runs, settings};
 use super::{
     binary::Streams,
     draft::{Draft, Look, MARKED_NOTE},
-    ooxml::shown_instruction,
+    fields,
     records::{self, number},
 };
 use crate::flow::{Gap, Step};
@@ -234,9 +234,8 @@ impl File<'_> {
                 draft.make_numbered_note(place, kind, self.numbers[note].clone());
             }
             if matches!(letter, 0x13..=0x15) {
-                let words =
-                    shown_instruction(&String::from_utf16_lossy(&std::mem::take(&mut instruction)));
-                run.extend(words.encode_utf16());
+                let code = String::from_utf16_lossy(&std::mem::take(&mut instruction));
+                run.extend(fields::shown(&code, draft).encode_utf16());
             }
             let setting = |code| each_setting(own).find(|it| it.0 == code);
             match letter {

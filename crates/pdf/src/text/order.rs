@@ -1,0 +1,120 @@
+//! Puts letters that are drawn out of turn where they stand.
+//!
+//! A browser draws a link after its paragraph, and LibreOffice the letters of a second font after
+//! their line. All else keeps the order of drawing, which alone tells columns and cells apart.
+
+use std::collections::BTreeMap;
+
+use hayro::kurbo::{Affine, Point, Vec2};
+
+use super::{
+    letters::Letter,
+    lines::{LINE_GAP, WIDE_SPACING, WORD_GAP, step},
+};
+
+/// How far two letters of a word may reach into each other.
+const KERNING_MAX: f64 = 0.3;
+/// Places are compared in these parts of the page's width.
+const GRID: f64 = 4000.0;
+
+/// Letters that are drawn in a row, with no gap.
+struct Run {
+    letters: Vec<Letter>,
+    /// Its slope and baseline on the grid, and whether it is invisible.
+    track: (i32, i64, bool),
+    /// Along the baseline.
+    left: f64,
+    right: f64,
+    size: f64,
+    turn: Turn,
+}
+
+/// When a run is read.
+#[derive(Clone, Copy, Default)]
+struct Turn {
+    line: usize,
+    /// How far along it. Runs that are drawn in turn never go back.
+    place: f64,
+    is_late: bool,
+}
+
+/// The earlier runs, by their tracks and left ends.
+type Drawn = BTreeMap<((i32, i64, bool), i64), usize>;
+
+pub fn as_placed(letters: Vec<Letter>) -> Vec<Letter> {
+    let (mut runs, mut drawn) = (runs(letters), Drawn::new());
+    for at in 0..runs.len() {
+        let (earlier, run) = (&runs[..at], &runs[at]);
+        let last = earlier.last().map(|it| (it.turn, step(it.last(), &run.letters[0])));
+        let home = run.home(earlier, &drawn);
+        let turn = match last.filter(|(_, step)| step.y.abs() <= LINE_GAP) {
+            Some((last, step)) if home.is_none() || (0.0..WIDE_SPACING).contains(&step.x) => {
+                // What follows a late word at a distance is another line's.
+                let is_apart = last.is_late && step.x.abs() >= WIDE_SPACING;
+                (!is_apart).then(|| Turn { place: last.place.max(run.left), ..last })
+            }
+            _ => home.map(|line| Turn { line, place: run.left, is_late: true }),
+        };
+        let turn = turn.unwrap_or(Turn { line: at, place: run.left, is_late: false });
+        if !run.last().is_vertical {
+            drawn.insert((run.track, (run.left * GRID) as i64), at);
+        }
+        runs[at].turn = turn;
+    }
+    runs.sort_by(|a, b| a.turn.line.cmp(&b.turn.line).then(a.turn.place.total_cmp(&b.turn.place)));
+    runs.into_iter().flat_map(|run| run.letters).collect()
+}
+
+fn runs(letters: Vec<Letter>) -> Vec<Run> {
+    let mut all = Vec::<Vec<Letter>>::new();
+    for letter in letters {
+        let goes_on = |last: &Letter| {
+            let step = step(last, &letter);
+            step.y.abs() <= LINE_GAP && (-KERNING_MAX..WORD_GAP).contains(&step.x)
+        };
+        match all.last_mut().filter(|run| run.last().is_some_and(goes_on)) {
+            Some(run) => run.push(letter),
+            None => all.push(vec![letter]),
+        }
+    }
+    all.into_iter().map(Run::new).collect()
+}
+
+impl Run {
+    /// `letters` is not empty.
+    fn new(letters: Vec<Letter>) -> Self {
+        let (first, last) = (&letters[0], &letters[letters.len() - 1]);
+        let [a, b, ..] = first.place.as_coeffs();
+        let along = Vec2::new(a, b);
+        let level = Affine::rotate(-along.atan2());
+        let start = level * first.place * Point::ZERO;
+        let right = (level * last.place * Point::new(last.width, 0.0)).x;
+        let slope = along.atan2().to_degrees().round() as i32;
+        let track = (slope, (start.y * GRID).round() as i64, first.is_invisible);
+        Self { letters, track, left: start.x, right, size: along.hypot(), turn: Turn::default() }
+    }
+
+    fn last(&self) -> &Letter {
+        &self.letters[self.letters.len() - 1]
+    }
+
+    /// The line of an earlier run that this one touches, if it covers none.
+    fn home(&self, earlier: &[Run], drawn: &Drawn) -> Option<usize> {
+        if self.last().is_vertical || self.letters.iter().all(|it| it.text.trim().is_empty()) {
+            return None;
+        }
+        let ((slope, baseline, is_invisible), left) = (self.track, (self.left * GRID) as i64);
+        let neighbours = (-1..=1).flat_map(|shift| {
+            let track = (slope, baseline.saturating_add(shift), is_invisible);
+            let before = drawn.range((track, i64::MIN)..(track, left)).next_back();
+            before.into_iter().chain(drawn.range((track, left)..=(track, i64::MAX)).next())
+        });
+        let gap = |it: &Run| (it.left - self.right).max(self.left - it.right) / self.size;
+        let neighbours = Vec::from_iter(neighbours.map(|(_, at)| &earlier[*at]));
+        let is_free = neighbours.iter().all(|it| gap(it) > -WORD_GAP);
+        // A large initial touches several lines.
+        let touches =
+            |it: &&Run| gap(it) < WORD_GAP && (0.75..1.33).contains(&(it.size / self.size));
+        neighbours.into_iter().find(touches).filter(|_| is_free).map(|it| it.turn.line)
+    }
+}
