@@ -1,4 +1,4 @@
-# B680, B683 to B685, B1800, B1804: aimed raids (open)
+# B680, B683 to B685, B1800, B1804: aimed raids (open but for B680)
 
 **Found by** [an independent raid](../independent-raid.md), a model's. B1800 and B1804 are the two scenes that [were made easier](../spare-copies.md#a-full-fleet) and called faults of the tests. They are limits of the product.
 
@@ -23,7 +23,29 @@ Each was built, and ran in the simulator. Each stopped its raid, and broke somet
 
 I guessed that the wider searches gave the first row's gain. Alone, they leave the same two files out. The changes for busy holders alone bring all six in 15 to 26 s, and the second wave in 23.
 
-**Next to try.** The short wait for busy holders, with detours still rationed.
+## B680's fix
+
+By then it had grown worse: four of the six files did not come in the first wave. Which change did that is not traced.
+
+A courier asked busy holders again for 3 s, or 5.5 s once their refusals made the fleet seem crowded, and did so again at each step of a rebuild. Now a client's read stops after 0.9 s if no block has come late, and at once if the stripe is already being sought. Holders that are truly busy send blocks late, and 0.9 s is their longest line.
+
+All on one seed, with 900 servers:
+
+| Stop asking | First wave | Second | The three tests of overload |
+|---|---|---|---|
+| As before | 2 of 6 | No | Pass |
+| Only if the stripe is being sought | 3 of 6 | No | Not run |
+| That, or after 0.45 s unless a quarter of the blocks are late | All, 19 to 32 s | 48 s | All fail: 2 of 80 fetches came |
+| The same unless 8% are late | The same | 48 s | All fail |
+| The same unless any is late, judged at the start | The same | 48 s | Two fail |
+| The same, judged at each turn | The same | 48 s | One fails |
+| **The same after 0.9 s** | All, 17 to 37 s | No | Pass |
+
+Allowing more detours made it worse: two files did not come.
+
+**What is left** is B685. The second wave's file still does not come, and a raider who also serves some blocks slowly gets the long wait back. So does a courier whose own line is uneven.
+
+**Tests.** `raider::b680_…`, which fails on the old code, and `known_bug_b685_…`.
 
 ## What cannot be fixed
 
