@@ -273,7 +273,7 @@ impl<'a, 'p> Walk<'a, 'p> {
 
     /// Most fields store what they show. These keep it in their instruction, or in a list.
     fn field(&mut self, mark: &Element, look: Look) {
-        let shown = fields::shown(&std::mem::take(&mut self.instruction), &mut self.draft);
+        let shown = fields::shown(&std::mem::take(&mut self.instruction), self.draft);
         self.draft.text(&shown, look);
         if let Some(list) = mark.at("ffData/ddList") {
             let chosen = list.at("result").or(list.at("default")).and_then(|it| it.number("val"));
