@@ -222,11 +222,6 @@ impl Client {
         self.publisher().map(|publisher| publisher.tickets.in_use()).unwrap_or_default()
     }
 
-    /// Whether work with this ticket was begun, and never finished.
-    pub(crate) async fn has_checkpoint(&self, ticket: Ticket) -> Result<bool, PublishError> {
-        Ok(!self.publisher()?.tickets.load(ticket).await?.is_empty())
-    }
-
     /// Removes what would let the publish with this ticket be repeated at no cost.
     pub async fn remove_checkpoint(&self, ticket: Ticket) {
         if let Ok(publisher) = self.publisher() {

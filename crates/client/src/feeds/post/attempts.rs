@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::{
     Post, PostError, Posted,
-    copies::page_ticket,
     delivery::Delivery,
     given::Given,
     history::History,
@@ -34,6 +33,8 @@ pub(super) struct Attempts<'a> {
     paid: Option<(Placed<'a>, Vec<Entry>)>,
     /// The page that was last published, its link, and the state that it builds on.
     draft: Option<(Page, Link, Pointer)>,
+    /// The numbers that its pages have given the first entry.
+    drafted: Vec<u64>,
     /// The lowest number that the first entry has been announced under.
     announced_from: Option<u64>,
 }
@@ -63,6 +64,7 @@ impl<'a> Attempts<'a> {
             history,
             paid: None,
             draft: None,
+            drafted: Vec::new(),
             announced_from: None,
         };
         this.read(&base).await?;
@@ -123,7 +125,7 @@ impl<'a> Attempts<'a> {
         }
         let own = self.history.find(self.posts);
         if let Some(places) = &own
-            && !self.must_move(places).await?
+            && !self.must_move(places)?
         {
             // Only a new page takes these links out of the notice, and too many would spoil the feed.
             if pointer.merged.len() >= 2 * HEADS_MAX {
@@ -153,21 +155,23 @@ impl<'a> Attempts<'a> {
         let page = Page::after(self.secret.name(), pointer, self.history.newest.as_ref(), &entries);
         let link =
             Link { number: page.last(), edition: 0, keys: placed.page(&page, pointer).await? };
+        self.drafted.push(pointer.last() + 1);
         self.draft = Some((page, link, pointer.clone()));
         Ok(None)
     }
 
-    /// An entry gives up a number that it shares only if this home began to post it there, and never
-    /// saw that confirmed. It keeps it only if this client did see that. Anyone else would be guessing.
-    async fn must_move(&self, places: &[usize]) -> Result<bool, PostError> {
+    /// An entry gives up a number that it shares only if this very command put it there, and keeps it
+    /// only if this client saw it confirmed. A try that failed earlier proves nothing, since another
+    /// home may have finished it.
+    fn must_move(&self, places: &[usize]) -> Result<bool, PostError> {
         let History { entries, versions, .. } = &self.history;
         let first = entries[places[0]].0;
         let shared = places.iter().map(|at| versions[*at].label).find(|it| it.mark.is_some());
         let Some(label) = shared.filter(|_| !self.given.has(self.secret, self.posts, first)) else {
             return Ok(false);
         };
-        let can_move = places.iter().all(|at| entries[*at].1.can_move())
-            && self.client.has_checkpoint(page_ticket(self.secret, self.posts, first - 1)).await?;
+        let can_move =
+            self.drafted.contains(&first) && places.iter().all(|at| entries[*at].1.can_move());
         if can_move { Ok(true) } else { Err(PostError::Contested(label)) }
     }
 
@@ -200,7 +204,7 @@ impl<'a> Attempts<'a> {
                 }
                 (_, None) => self.history.check_new(self.posts).map(drop),
                 (_, Some(places)) => {
-                    self.must_move(&places).await?;
+                    self.must_move(&places)?;
                     let mut found =
                         places.iter().map(|at| &self.history.entries[*at]).zip(self.posts);
                     let short = found.find(|((_, entry), post)| entry.keys.len() < post.copies);

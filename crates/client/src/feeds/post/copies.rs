@@ -123,11 +123,6 @@ fn story_tickets(secret: &FeedSecret, key: &FileKey, count: usize) -> Vec<Ticket
     (1..count).map(|copy| ticket(secret, key.expose_text().as_bytes(), copy)).collect()
 }
 
-/// That of the first copy of the page that adds `posts` after entry number `last`.
-pub(super) fn page_ticket(secret: &FeedSecret, posts: &[Post], last: u64) -> Ticket {
-    page_tickets(secret, posts, last, 1)[0]
-}
-
 fn page_tickets(secret: &FeedSecret, posts: &[Post], last: u64, count: usize) -> Vec<Ticket> {
     let asked =
         posts.iter().map(|it| (&it.title, it.key.expose_text(), it.replaced_number(), it.copies));

@@ -1,6 +1,6 @@
 //! A printed number means that followers get what was just posted, once.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -140,18 +140,35 @@ fn a_lost_page_stops_posts_until_the_reporter_agrees_and_followers_say_that_they
 
 #[test]
 fn a_notice_that_was_never_confirmed_comes_back_beside_later_posts_and_hides_none() {
-    repeat_a_stranded_post(Repeat::AtHome);
+    finish_a_stranded_post(Finish::SameCommand);
 }
 
-/// B1241. Only the home of a failed post knows that it was never confirmed. The next test shows why.
+/// B1241. The number 2 would be a second confirmed one (F5).
 #[test]
 fn another_home_is_refused_the_shared_number_and_told_how_to_get_one_of_its_own() {
-    repeat_a_stranded_post(Repeat::Elsewhere);
+    finish_a_stranded_post(Finish::Elsewhere);
 }
 
-/// The holders end up as they do there, and yet this entry was confirmed, so it must not move.
+/// B2306. It cannot know whether another home has had the entry confirmed.
+#[test]
+fn so_is_the_home_where_the_post_failed() {
+    finish_a_stranded_post(Finish::AtHome);
+}
+
 #[test]
 fn a_confirmed_entry_that_comes_back_like_a_stranded_one_keeps_its_number() {
+    assert!(repeat_elsewhere_after_a_rollback().is_none_or(|number| number == 2));
+}
+
+/// The holders end up as they do in the tests above, where no repeat may print 2.
+#[test]
+#[should_panic(expected = "B2521:")]
+fn known_bug_b2521_another_home_is_given_that_number_too() {
+    assert_eq!(repeat_elsewhere_after_a_rollback(), Some(2), "B2521: it was refused");
+}
+
+/// The number that another home is given for an entry that was confirmed as 2, like its rival.
+fn repeat_elsewhere_after_a_rollback() -> Option<u64> {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let (reporter, all) = (User::reporter(&cluster, Lane::Desk).await, holders(&cluster));
@@ -165,16 +182,17 @@ fn a_confirmed_entry_that_comes_back_like_a_stranded_one_keeps_its_number() {
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
         bring_back(&cluster, &notice).await;
         let other = User::reporter(&cluster, Lane::Desk).await;
-        assert_eq!(refused_label(&other, &feed, post("Confirmed", &key)).await.number, 2);
+        let repeated = number_unless_contested(&other, &feed, post("Confirmed", &key), 2).await;
         assert_eq!(reporter.post(&feed, "Confirmed", &key).await.number, 2);
         assert_eq!(other.post(&feed, "Next", &key).await.number, 3);
-    });
+        repeated
+    })
 }
 
 /// B1843.
 #[test]
 fn two_homes_that_repeat_a_stranded_post_are_not_given_two_numbers() {
-    repeat_a_stranded_post(Repeat::ElsewhereFirst);
+    finish_a_stranded_post(Finish::ElsewhereFirst);
 }
 
 /// The label that the refusal of a repeat advises to correct. Its preview must say the same.
@@ -185,11 +203,31 @@ async fn refused_label(home: &User, feed: &FeedSecret, post: Post) -> Label {
     error.rsplit_once("a correction of entry ").expect(&error).1.parse().unwrap()
 }
 
+/// The only refusal that it allows names `number`.
+async fn number_unless_contested(
+    home: &User,
+    feed: &FeedSecret,
+    post: Post,
+    number: u64,
+) -> Option<u64> {
+    match home.feeds.post(feed, post.clone()).await {
+        Ok(posted) => Some(posted.number),
+        Err(_) => {
+            assert_eq!(refused_label(home, feed, post).await.number, number);
+            None
+        }
+    }
+}
+
 #[derive(PartialEq)]
-enum Repeat {
+enum Finish {
+    /// The command that was stalled goes on.
+    SameCommand,
+    /// The same, after another home has repeated it.
+    ElsewhereFirst,
+    /// The command has failed, and is repeated.
     AtHome,
     Elsewhere,
-    ElsewhereFirst,
 }
 
 /// Afterwards every holder has `notice` as a head that it has not signed for.
@@ -201,8 +239,8 @@ async fn bring_back(cluster: &Cluster, notice: &Notice) {
     }
 }
 
-/// A courier is cut off with the announcement of `post`.
-async fn strand(cluster: &Cluster, reporter: &User, feed: &FeedSecret, post: Post) -> Notice {
+/// Has couriers keep each announcement from the seats. Gives the latest.
+fn cut_off(cluster: &Cluster) -> Arc<Mutex<Option<Notice>>> {
     let stranded = Arc::new(Mutex::new(None));
     let kept = stranded.clone();
     refuse(cluster, move |errand| {
@@ -211,6 +249,12 @@ async fn strand(cluster: &Cluster, reporter: &User, feed: &FeedSecret, post: Pos
         };
         it.step.notice().inspect(|notice| *kept.lock() = Some((*notice).clone())).is_some()
     });
+    stranded
+}
+
+/// A courier is cut off with the announcement of `post`, which fails.
+async fn strand(cluster: &Cluster, reporter: &User, feed: &FeedSecret, post: Post) -> Notice {
+    let stranded = cut_off(cluster);
     for _ in 0..3 {
         reporter.feeds.post(feed, post.clone()).await.unwrap_err();
     }
@@ -218,9 +262,21 @@ async fn strand(cluster: &Cluster, reporter: &User, feed: &FeedSecret, post: Pos
     stranded.lock().take().unwrap()
 }
 
+/// The same, but `command` only stands still until it is awaited.
+async fn stall(cluster: &Cluster, command: impl Future + Unpin) -> Notice {
+    let stranded = cut_off(cluster);
+    tokio::select! {
+        biased;
+        _ = wait_for("an announcement", 300 * SECOND, || stranded.lock().is_some()) => {}
+        _ = command => panic!("it has ended"),
+    }
+    refuse(cluster, |_| false);
+    stranded.lock().take().unwrap()
+}
+
+/// B2120.
 #[test]
-#[should_panic(expected = "B2120:")]
-fn known_bug_b2120_an_entry_that_another_home_had_confirmed_stays_beside_a_second_stranded_one() {
+fn a_repeat_does_not_move_an_entry_that_another_home_had_confirmed() {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -230,19 +286,47 @@ fn known_bug_b2120_an_entry_that_another_home_had_confirmed_stays_beside_a_secon
         let rival = strand(&cluster, &reporter, &feed, post("Rival", &key)).await;
         let given = User::reporter(&cluster, Lane::Desk).await.post(&feed, "One", &key).await;
         bring_back(&cluster, &rival).await;
-        let again = reporter.feeds.post(&feed, post("One", &key)).await;
-        assert!(again.ok().is_none_or(|it| it.number == given.number), "B2120: it moved");
+        let again = number_unless_contested(&reporter, &feed, post("One", &key), 2).await;
+        assert!(again.is_none_or(|number| number == given.number), "it moved");
+        reporter.follow(&feed);
+        wait_for("the entries", 90 * SECOND, || reporter.titles().len() == 3).await;
+        assert!(reporter.feeds.stories().iter().all(|it| it.number <= 2));
     });
 }
 
-fn repeat_a_stranded_post(repeat: Repeat) {
+#[test]
+#[should_panic(expected = "B2520:")]
+fn known_bug_b2520_nor_does_a_command_that_stood_still_meanwhile() {
+    World::run(3, async |world| {
+        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
+        let reporter = User::reporter(&cluster, Lane::Desk).await;
+        let other = User::reporter(&cluster, Lane::Desk).await;
+        let key = reporter.publish(&world, 1000).await;
+        reporter.post(&feed, "First", &key).await;
+        let mut command = pin!(reporter.feeds.post(&feed, post("One", &key)));
+        stall(&cluster, &mut command).await;
+        let rival = strand(&cluster, &other, &feed, post("Rival", &key)).await;
+        let given = other.post(&feed, "One", &key).await;
+        bring_back(&cluster, &rival).await;
+        assert!(command.await.ok().is_none_or(|it| it.number == given.number), "B2520: it moved");
+    });
+}
+
+fn finish_a_stranded_post(finish: Finish) {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
         let key = reporter.publish(&world, 1000).await;
         reporter.post(&feed, "First", &key).await;
 
-        let notice = strand(&cluster, &reporter, &feed, post("Never confirmed", &key)).await;
+        let (author, stranded) =
+            (User::reporter(&cluster, Lane::Desk).await, post("Never confirmed", &key));
+        let has_failed = matches!(finish, Finish::AtHome | Finish::Elsewhere);
+        let mut command = pin!(author.feeds.post(&feed, stranded.clone()));
+        let notice = match has_failed {
+            true => strand(&cluster, &author, &feed, stranded.clone()).await,
+            false => stall(&cluster, &mut command).await,
+        };
         let servers = cluster.servers.iter().map(|it| &it.machine);
         let stewards = cluster.stewards.iter().map(|it| &it.machine);
         servers.chain(stewards).for_each(|machine| machine.jump_clock(3 * 3600));
@@ -268,12 +352,14 @@ fn repeat_a_stranded_post(repeat: Repeat) {
         // B550. The confirmed one stays.
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
         // The other's repeat must not print the number that another post was given.
-        let mut home = reporter.clone();
-        if repeat != Repeat::AtHome {
-            home = User::reporter(&cluster, Lane::Desk).await;
-            let replaces = Some(refused_label(&home, &feed, post("Never confirmed", &key)).await);
-            if repeat == Repeat::Elsewhere {
-                let advised = Post { replaces, ..post("Never confirmed", &key) };
+        let home = match finish {
+            Finish::AtHome | Finish::SameCommand => author.clone(),
+            _ => User::reporter(&cluster, Lane::Desk).await,
+        };
+        if finish != Finish::SameCommand {
+            let replaces = Some(refused_label(&home, &feed, stranded.clone()).await);
+            if has_failed {
+                let advised = Post { replaces, ..stranded };
                 assert_eq!(home.feeds.post(&feed, advised).await.unwrap().number, 3);
                 wait_for("the correction", 90 * SECOND, || reader.titles().len() == 4).await;
                 let standing =
@@ -282,7 +368,8 @@ fn repeat_a_stranded_post(repeat: Repeat) {
                 return assert_eq!(titles, ["Never confirmed", "Second", "First"]);
             }
         }
-        for home in [&reporter, &home] {
+        assert_eq!(command.await.unwrap().number, 3, "it stayed");
+        for home in [&author, &home] {
             assert_eq!(home.post(&feed, "Never confirmed", &key).await.number, 3, "it stayed");
         }
         assert_eq!(reporter.post(&feed, "Second", &key).await.number, 2);
