@@ -64,13 +64,14 @@ pub(super) enum Urgency {
 /// A story's place among all that are to be fetched.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
-    /// False for news that can be ready in time, which must not wait for the reader's fetches.
+    /// False for news that the steady lane brings in time, which must not wait for the reader's fetches.
     takes_padding: bool,
     is_old: bool,
     size_class: u32,
     age: Age,
     /// For news: how long its feed may be passed over for more urgent ones.
     patience: Option<Duration>,
+    size: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,9 +83,14 @@ pub(super) enum Age {
 }
 
 impl Urgency {
-    /// Whether it gets a share of the lane beside fetches. Old pages could take that for ever.
-    pub(super) fn is_prompt(self) -> bool {
-        !matches!(self, Self::Story(Rank { takes_padding: true, .. }) | Self::OldPage(_))
+    /// Whether it gets a share of `lane` beside fetches. Old pages could take that for ever.
+    pub(super) fn is_prompt(self, lane: Lane) -> bool {
+        match self {
+            Self::Story(rank) if rank.takes_padding => {
+                rank.patience.is_some() && is_in_time(rank.size, lane)
+            }
+            _ => !matches!(self, Self::OldPage(_)),
+        }
     }
 
     /// Whether it earns a turn, however much else is waiting, for a feed that has `waited` so long.
@@ -108,11 +114,12 @@ impl Rank {
         let is_news = item.heard_at.is_some()
             || edition.saturating_add(NEWS_WINDOW.as_secs()) >= now.as_secs();
         Self {
-            takes_padding: !is_news || item.entry.size > lane.down_rate() * IN_TIME_SECONDS,
+            takes_padding: !is_news || !is_in_time(item.entry.size, lane),
             is_old: is_old && !matches!(age, Age::Fresh(_)),
             size_class: (item.entry.size / SMALL_BYTES).checked_ilog(4).map_or(0, |log| log + 1),
             age,
             patience: is_news.then(|| item.heard_at.map_or(FRESH_FOR, |_| Duration::ZERO)),
+            size: item.entry.size,
         }
     }
 }
@@ -278,6 +285,10 @@ impl Library {
             }
         }
     }
+}
+
+fn is_in_time(size: u64, lane: Lane) -> bool {
+    size <= lane.down_rate() * IN_TIME_SECONDS
 }
 
 fn has_unasked(copies: &Copies) -> bool {

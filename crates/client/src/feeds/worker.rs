@@ -125,9 +125,10 @@ fn assign(
             && let Some((address, urgency, task)) =
                 choose(&workers[at], workers, couriers, library, now)
         {
+            let is_prompt = urgency.is_prompt(workers[at].lane);
             if workers[at].handle.cargo() == Some(Cargo::Keys) {
                 // A long fetch would otherwise be first on every tail.
-                if urgency.is_prompt() && !has_feed_in_visit(workers) {
+                if is_prompt && !has_feed_in_visit(workers) {
                     workers[at].handle.keep_next_for_feed();
                 }
                 break;
@@ -138,7 +139,7 @@ fn assign(
                 feed.served_at = Some(now);
             }
             match library.begin(&address, task, worker.circuit, bytes_max) {
-                Some(request) => requests.push(worker.send(address, request, urgency.is_prompt())),
+                Some(request) => requests.push(worker.send(address, request, is_prompt)),
                 None => has_changed = true,
             }
         }

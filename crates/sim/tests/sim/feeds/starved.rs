@@ -162,20 +162,27 @@ fn a_story_gets_its_turns_beside_feeds_that_keep_posting_smaller_ones() {
 
 #[test]
 fn a_story_is_ready_in_time_while_fetches_fill_the_lane() {
-    story_beside_a_fetch(200_000, false);
+    story_beside_a_fetch(200_000, false, 78);
 }
 
 #[test]
 fn so_is_one_of_nearly_a_megabyte() {
-    story_beside_a_fetch(900_000, false);
+    story_beside_a_fetch(900_000, false, 78);
 }
 
 #[test]
 fn so_is_one_on_the_front_page() {
-    story_beside_a_fetch(900_000, true);
+    story_beside_a_fetch(900_000, true, 78);
 }
 
-fn story_beside_a_fetch(size: usize, is_front_page: bool) {
+/// Half of the lane would bring it in 70 s.
+#[test]
+#[should_panic(expected = "only its title has come")]
+fn known_bug_b2523_a_larger_one_comes_in_the_end() {
+    story_beside_a_fetch(1_100_000, false, 200);
+}
+
+fn story_beside_a_fetch(size: usize, is_front_page: bool, seconds: u32) {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 18), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Newsroom).await;
@@ -191,7 +198,7 @@ fn story_beside_a_fetch(size: usize, is_front_page: bool) {
             }
             false => reader.follow(&feed),
         }
-        assert!(timeout(78 * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
+        assert!(timeout(seconds * SECOND, reader.client.fetch_bytes(&big)).await.is_err());
         assert_eq!(reader.titles(), ["News"]);
         assert!(reader.ready().len() == 1, "only its title has come");
     });

@@ -153,8 +153,9 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     let renewed = if lane == Lane::Pocket { 0 } else { seconds as usize / 40 };
     assert!(view.settled.len() > 5 + renewed);
     view.stories = user.ready().len();
-    // For `pocket`, see B2121.
-    assert!(twin != Twin::Busy || lane == Lane::Pocket || view.stories > 0);
+    assert!(
+        twin != Twin::Busy || seconds * SECOND < LENGTH && lane == Lane::Pocket || view.stories > 0
+    );
     view
 }
 
@@ -206,12 +207,4 @@ fn twins_send_the_same_frames_on_every_seed() {
 fn twins_that_differ_are_told_apart() {
     let with = |bug| compare(1, Lane::Pocket, 10, bug);
     assert!(!with(Twin::Redials)[0] && !with(Twin::PathsFollowFeeds)[1]);
-}
-
-#[test]
-#[should_panic(expected = "B2121:")]
-fn known_bug_b2121_the_busy_twin_on_pocket_has_a_story_by_the_end_of_its_visit() {
-    let seconds = LENGTH.as_secs() as u32 + 10;
-    let view = World::run(1, |world| watch(world, Lane::Pocket, seconds, Twin::Busy));
-    assert!(view.stories > 0, "B2121: its fetches kept every story out");
 }

@@ -129,10 +129,22 @@ fn a_new_home_has_ten_feeds_within_seconds_on_every_lane() {
 
 #[test]
 fn news_reaches_a_visitor_whose_fetches_fill_its_lane() {
+    news_beside_fetches(Lane::Desk, 100, 30 * SECOND);
+}
+
+/// B2121. The steady lane could not carry these in time.
+#[test]
+fn so_does_a_story_that_only_the_visit_can_bring_in_time() {
+    in_parallel([(Lane::Pocket, 300_000), (Lane::Reader, 3_000_000)], |&(lane, size)| {
+        news_beside_fetches(lane, size, 78 * SECOND);
+    });
+}
+
+fn news_beside_fetches(lane: Lane, size: usize, limit: Duration) {
     World::run(4, async |world| {
         let stand = Newsstand::open(&world, 1).await;
         let key = stand.reporter.publish(&world, 4_000_000).await;
-        let reader = stand.visitor(Lane::Desk);
+        let reader = stand.visitor(lane);
         reader.follow(&stand.feeds[0]);
         let fetching = join_all([(); 3].map(async |()| {
             loop {
@@ -141,10 +153,10 @@ fn news_reaches_a_visitor_whose_fetches_fill_its_lane() {
         }));
         let reading = async {
             sleep(20 * SECOND).await;
-            let story = stand.reporter.publish(&world, 100).await;
+            let story = stand.reporter.publish(&world, size).await;
             let posted = stand.reporter.post(&stand.feeds[0], "News", &story).await;
             stand.reporter.wait_for_edition(posted).await;
-            wait_for("the story", 30 * SECOND, || reader.ready().len() == 1).await;
+            wait_for("the story", limit, || reader.ready().len() == 1).await;
         };
         tokio::select! {
             biased;
