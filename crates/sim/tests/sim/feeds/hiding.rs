@@ -11,6 +11,7 @@ use shelf_net::{
     wire,
 };
 use shelf_sim::world::Tap;
+use tokio::time::timeout;
 
 use super::*;
 
@@ -288,21 +289,53 @@ fn feeds_stay_confirmed_after_a_visit_whose_link_alone_has_brought_the_rows() {
     });
 }
 
-/// On `pocket`, mending paths can leave the broadcast no room for minutes.
+/// One of its middles is down at any time, and another every 35 s. Most seeds have a late title.
 #[test]
 #[should_panic(expected = "B890:")]
-fn known_bug_b890_a_title_comes_in_time_although_the_broadcast_stalls() {
-    World::run(10, async |world| {
-        let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
-        let stalls_at = Instant::now() + 150 * SECOND;
-        let _stall = spoil(&world, move |_| Instant::now() >= stalls_at);
-        let user = User::reporter(&cluster, Lane::Desk).await;
-        let (_, key) = post_old(&cluster, &user, &feed).await;
-        user.follow(&feed);
-        tokio::time::sleep_until(stalls_at).await;
-        user.wait_for_edition(user.post(&feed, "New", &key).await).await;
-        wait_for("B890: the title", 78 * SECOND, || user.titles().len() == 2).await;
-    });
+fn known_bug_b890_titles_come_in_time_on_pocket_while_servers_keep_failing() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let (cluster, feed) = (start(&world, 30), new_feed(&world, "Lantern"));
+            let reporter = User::reporter(&cluster, Lane::Reader).await;
+            let (_, key) = post_old(&cluster, &reporter, &feed).await;
+            let reader = cluster.start_client(world.machine(None), Lane::Pocket, None);
+            let reader = User::of(reader, Settings::for_lane(Lane::Pocket));
+            reader.follow(&feed);
+            wait_for("the feed", 300 * SECOND, || reader.titles().len() == 1).await;
+            sleep(60 * SECOND).await;
+            let raids = async {
+                for round in 1.. {
+                    let paths = reader.client.carrier().paths();
+                    let path = paths.get(round % paths.len().max(1));
+                    let middle = path.map(|path| cluster.server(&path[1]));
+                    middle.inspect(|it| it.kill());
+                    sleep(35 * SECOND).await;
+                    middle.inspect(|it| it.restart());
+                }
+            };
+            let news = async {
+                sleep(60 * SECOND).await;
+                for count in 2..5 {
+                    let posted = reporter.post(&feed, &count.to_string(), &key).await;
+                    reporter.wait_for_edition(posted).await;
+                    let (limit, mut has_doubted) = (60 * SECOND + Lane::Pocket.turn().end, false);
+                    let has_title = || {
+                        has_doubted |= reader.feeds.feeds()[0].unconfirmed;
+                        reader.titles().len() == count
+                    };
+                    if timeout(limit, wait_for("the title", 2 * limit, has_title)).await.is_err() {
+                        assert!(has_doubted, "the feed was shown as up to date");
+                        panic!("B890: the feed is unconfirmed, and its title is late");
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = raids => {}
+                () = news => {}
+            }
+        });
+    }
 }
 
 /// It runs past a full hour, when the panels change.
