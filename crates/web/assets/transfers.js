@@ -123,6 +123,10 @@ class Row {
   }
 
   describe() {
+    return [this.describePhase(), this.transfer.surcharge].filter(Boolean).join("\n");
+  }
+
+  describePhase() {
     const { kind, phase, done, size, error, posted, isHandedOver } = this.transfer;
     const amount = `${bytes(done)} of ${bytes(size)}`;
     if (phase !== "running") this.samples = [];

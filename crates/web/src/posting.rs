@@ -118,7 +118,13 @@ pub async fn post(site: Shared, Json(draft): Json<Draft>) -> Answer<String> {
     site.transfers
         .add(
             &site,
-            Job::Post { feed: Arc::new(feed), post: post.into(), stand_out, despite_gaps },
+            Job::Post {
+                feed: Arc::new(feed),
+                post: post.into(),
+                stand_out,
+                despite_gaps,
+                surcharge: Arc::default(),
+            },
             Default::default(),
         )
         .map(Json)

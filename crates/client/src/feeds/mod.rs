@@ -37,10 +37,14 @@ use shelf_net::{
 };
 use tokio::sync::watch;
 
-use self::{copies::Reply, library::Library, post::Poster};
+use self::{
+    copies::Reply,
+    library::Library,
+    post::{Poster, Terms},
+};
 pub use self::{
     old_snapshots::{OldFollow, OldSnapshot},
-    post::{Closing, Endorsed, Post, PostError, Posted, Preview},
+    post::{Closing, Endorsed, Post, PostError, Posted, Preview, Surcharge},
     snapshot::{Arrived, KEPT_PAGE_BYTES, KEPT_PART_BYTES, Snapshot, StoryName},
 };
 use crate::{
@@ -71,7 +75,7 @@ pub struct Settings {
 pub struct Feeds {
     shared: Arc<Shared>,
     poster: Arc<Poster>,
-    despite_gaps: bool,
+    terms: Terms,
     _tasks: Arc<[Task; 3]>,
 }
 
@@ -189,7 +193,7 @@ impl Feeds {
             host.spawn_owned(Pool::Work, clock::keep_right(client.carrier().clone())),
         ];
         let poster = Arc::new(Poster::new(client.clone()));
-        Self { shared, poster, despite_gaps: false, _tasks: Arc::new(tasks) }
+        Self { shared, poster, terms: Terms::default(), _tasks: Arc::new(tasks) }
     }
 
     /// Follows a feed until [`Self::unfollow`]. Following it again changes nothing.
@@ -265,7 +269,13 @@ impl Feeds {
     /// A post fails while some of its feed's entries cannot be read, since it could repeat one or undo
     /// a correction. With `has_agreed`, those of the returned handle go ahead.
     pub fn despite_gaps(&self, has_agreed: bool) -> Self {
-        Self { despite_gaps: has_agreed, ..self.clone() }
+        Self { terms: Terms { despite_gaps: has_agreed, ..self.terms.clone() }, ..self.clone() }
+    }
+
+    /// The posts of the returned handle call `tell` before they pay more than their preview said.
+    pub fn on_surcharge(&self, tell: impl Fn(Surcharge) + Send + Sync + 'static) -> Self {
+        let terms = Terms { on_surcharge: Some(Arc::new(tell)), ..self.terms.clone() };
+        Self { terms, ..self.clone() }
     }
 
     /// Adds an entry, and returns once it is saved. It appears at the feed's next edition.
@@ -279,7 +289,7 @@ impl Feeds {
         secret: &FeedSecret,
         post: &Post,
     ) -> Result<Preview, PostError> {
-        self.poster.preview(secret, post, self.despite_gaps).await
+        self.poster.preview(secret, post, &self.terms).await
     }
 
     /// The feed's newest 200 entries with their numbers, as far as they can be read, oldest first.
@@ -294,7 +304,7 @@ impl Feeds {
         secret: &FeedSecret,
         posts: Vec<Post>,
     ) -> Result<Posted, PostError> {
-        self.poster.post(secret, posts, false, self.despite_gaps).await
+        self.poster.post(secret, posts, false, &self.terms).await
     }
 
     /// As [`Self::post`]. See [`Client::standing_out`] for `has_agreed`.
@@ -304,7 +314,7 @@ impl Feeds {
         post: Post,
         has_agreed: bool,
     ) -> Result<Posted, PostError> {
-        self.poster.post(secret, vec![post], has_agreed, self.despite_gaps).await
+        self.poster.post(secret, vec![post], has_agreed, &self.terms).await
     }
 
     /// Looks at a feed, to end it for good. Readers will be told to distrust the entries after number

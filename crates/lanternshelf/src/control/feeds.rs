@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use shelf_client::feeds::{
-    Closing, Endorsed, EntryId, Followed, Post, PostError, Posted, Preview, Story,
+    Closing, Endorsed, EntryId, Followed, Post, Posted, Preview, Story, Surcharge,
 };
 use shelf_format::{
     FileKey,
@@ -14,7 +14,10 @@ use shelf_format::{
     printable::printable,
 };
 use shelf_sdk::{Cost, KeepError, Keeping, Service};
+use tokio::sync::mpsc;
 use zeroize::Zeroizing;
+
+use super::Reply;
 
 pub const LOCKED: &str =
     "the kept follows and stories are locked. `lanternshelf keep` unlocks them";
@@ -82,8 +85,8 @@ pub enum FeedReply {
         closing: Closing,
         endorsed: Endorsed,
     },
-    /// See [`PostError::Dearer`].
-    Dearer,
+    /// Not final.
+    Surcharge(Surcharge),
 }
 
 /// An item of `follows --json`.
@@ -123,7 +126,11 @@ pub struct StoryRow {
 }
 
 /// Carries out `request` in the running client.
-pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply> {
+pub async fn answer(
+    service: &Service,
+    request: FeedRequest,
+    interim: &mpsc::Sender<Reply>,
+) -> Result<FeedReply> {
     let feeds = service.feeds();
     match request {
         // No circuit will come, so there is nothing to wait for.
@@ -165,10 +172,11 @@ pub async fn answer(service: &Service, request: FeedRequest) -> Result<FeedReply
         FeedRequest::Post { feed, title, key, replaces, copies, despite_gaps, stand_out } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };
             let (feeds, secret) = (feeds.despite_gaps(despite_gaps), FeedSecret::parse(&feed)?);
-            return match feeds.post_standing_out(&secret, post, stand_out).await {
-                Err(PostError::Dearer) => Ok(FeedReply::Dearer),
-                posted => Ok(posted?.into()),
-            };
+            let interim = interim.clone();
+            let feeds = feeds.on_surcharge(move |it| {
+                _ = interim.try_send(Reply::Feed(FeedReply::Surcharge(it)))
+            });
+            return Ok(feeds.post_standing_out(&secret, post, stand_out).await?.into());
         }
         FeedRequest::Preview { feed, title, key, replaces, copies, despite_gaps } => {
             let post = Post { title, key: FileKey::find(&key)?, replaces, copies };

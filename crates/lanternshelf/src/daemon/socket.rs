@@ -98,7 +98,13 @@ async fn answer(socket: Accepted, daemon: Arc<Daemon>) -> io::Result<()> {
         loop {
             if let Ok(Some(reply)) = timeout(REPORT_INTERVAL, replies.recv()).await {
                 writer.write_all(&control::frame(&reply)).await?;
-                if !matches!(reply, Reply::SendAgain | Reply::Rows(_) | Reply::Hit(..)) {
+                if !matches!(
+                    reply,
+                    Reply::SendAgain
+                        | Reply::Rows(_)
+                        | Reply::Hit(..)
+                        | Reply::Feed(control::feeds::FeedReply::Surcharge(_))
+                ) {
                     return io::Result::Ok(());
                 }
             }
@@ -239,7 +245,9 @@ async fn perform(
             service.remove_checkpoint(&ticket).await;
             Reply::Status(service.status())
         }
-        Request::Feed(request) => Reply::Feed(control::feeds::answer(service, request).await?),
+        Request::Feed(request) => {
+            Reply::Feed(control::feeds::answer(service, request, interim).await?)
+        }
         Request::Page { downloads } => Reply::Page(page.link(service, downloads.into()).await?),
     })
 }

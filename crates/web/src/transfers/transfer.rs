@@ -2,10 +2,11 @@
 
 use std::{path::Path, sync::Arc, time::SystemTime};
 
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use shelf_client::{
     Progress, Ticket,
-    feeds::{Post, Posted},
+    feeds::{Post, Posted, Surcharge},
 };
 use shelf_format::{
     FileKey,
@@ -39,6 +40,7 @@ pub enum Job {
         post: Box<Post>,
         stand_out: bool,
         despite_gaps: bool,
+        surcharge: Arc<Mutex<Option<Surcharge>>>,
     },
 }
 
@@ -192,6 +194,9 @@ impl Transfer {
             "done": shown(self.done()) as u64,
             "moved": shown(self.progress.done().saturating_sub(self.progress.reused())) as u64,
         });
+        if let Job::Post { surcharge, .. } = &self.job {
+            view["surcharge"] = json!(surcharge.lock().map(|it| it.to_string()));
+        }
         view["phase"] = json!(match &self.phase {
             Phase::Running { .. } if self.progress.sealing() => "sealing",
             Phase::Running { .. } => "running",
@@ -266,9 +271,10 @@ impl Job {
                 }
                 Ok(Phase::Published { key, checkpoint })
             }
-            Self::Post { feed, post, stand_out, despite_gaps } => {
+            Self::Post { feed, post, stand_out, despite_gaps, surcharge } => {
                 let key = post.key.clone();
                 let feeds = site.service.feeds().despite_gaps(despite_gaps);
+                let feeds = feeds.on_surcharge(move |it| *surcharge.lock() = Some(it));
                 let posted = feeds.post_standing_out(&feed, *post, stand_out).await?;
                 // The key's row says so if this fails.
                 let _ = site.transfers.release(&key, &site.service).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    Post, PostError, Posted,
+    Post, PostError, Posted, Terms,
     delivery::Delivery,
     given::Given,
     history::History,
@@ -25,8 +25,7 @@ pub(super) struct Attempts<'a> {
     given: &'a Given,
     secret: &'a FeedSecret,
     posts: &'a [Post],
-    /// The reporter vouches that entries which cannot be read do not matter.
-    despite_gaps: bool,
+    terms: &'a Terms,
     /// The feed as it was last read.
     pub(super) history: History,
     /// The order and its entries. A repeated post needs none.
@@ -46,7 +45,7 @@ impl<'a> Attempts<'a> {
         given: &'a Given,
         secret: &'a FeedSecret,
         posts: &'a [Post],
-        despite_gaps: bool,
+        terms: &'a Terms,
     ) -> Result<(Self, Base), PostError> {
         if !(1..=PAGE_ENTRIES_MAX).contains(&posts.len()) {
             return Err(PostError::Entries);
@@ -60,7 +59,7 @@ impl<'a> Attempts<'a> {
             given,
             secret,
             posts,
-            despite_gaps,
+            terms,
             history,
             paid: None,
             draft: None,
@@ -136,8 +135,12 @@ impl<'a> Attempts<'a> {
         if self.paid.is_none() {
             self.pay(base).await?;
         }
-        let (placed, entries) = self.paid.as_ref().expect("it has just been paid for");
-        placed.check_cost(base)?;
+        let (placed, entries) = self.paid.as_mut().expect("it has just been paid for");
+        if let Some((surcharge, tell)) =
+            placed.reprice(base).await?.zip(self.terms.on_surcharge.as_ref())
+        {
+            tell(surcharge);
+        }
         let mut entries = entries.clone();
         if let Some(places) = own {
             for (entry, at) in entries.iter_mut().zip(places) {
@@ -198,7 +201,7 @@ impl<'a> Attempts<'a> {
                 continue;
             }
             return match (self.history.gap.filter(|gap| Some(*gap) >= matters_from), own) {
-                (Some(gap), _) if !self.despite_gaps => Err(PostError::Gap(gap)),
+                (Some(gap), _) if !self.terms.despite_gaps => Err(PostError::Gap(gap)),
                 (Some(gap), None) if self.announced_from.is_some_and(|it| it <= gap) => {
                     Err(PostError::Unconfirmed)
                 }

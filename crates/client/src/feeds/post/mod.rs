@@ -33,7 +33,7 @@ use self::{
 };
 pub use self::{
     closing::{Closing, Endorsed},
-    order::Preview,
+    order::{Preview, Surcharge},
 };
 use crate::{Client, FetchError, PublishError};
 
@@ -136,11 +136,6 @@ pub enum PostError {
     #[error("too many machines are posting to this feed, so nothing was posted. Try again")]
     Contended,
     #[error(
-        "another machine has just posted to this feed, and after that this post costs more than \
-         was said, so nothing was posted. Post it again: what it has paid for still counts"
-    )]
-    Dearer,
-    #[error(
         "the servers have no room for another feed, or for more copies in this one. Tell a steward"
     )]
     Full,
@@ -160,6 +155,14 @@ pub enum PostError {
     Story(#[from] FetchError),
     #[error(transparent)]
     Publish(#[from] PublishError),
+}
+
+/// What the posts of one handle go by.
+#[derive(Clone, Default)]
+pub(super) struct Terms {
+    /// The reporter vouches that entries which cannot be read do not matter.
+    pub(super) despite_gaps: bool,
+    pub(super) on_surcharge: Option<Arc<dyn Fn(Surcharge) + Send + Sync>>,
 }
 
 pub(super) struct Poster {
@@ -182,12 +185,12 @@ impl Poster {
         secret: &FeedSecret,
         posts: Vec<Post>,
         may_stand_out: bool,
-        despite_gaps: bool,
+        terms: &Terms,
     ) -> Result<Posted, PostError> {
         let client = self.client.standing_out(may_stand_out);
         let _pace = client.carrier().steady_pace();
         let (mut attempts, base) =
-            Attempts::begin(&client, &self.given, secret, &posts, despite_gaps).await?;
+            Attempts::begin(&client, &self.given, secret, &posts, terms).await?;
         if !attempts.is_repeat() {
             attempts.pay(&base).await?;
         }
@@ -209,13 +212,13 @@ impl Poster {
         &self,
         secret: &FeedSecret,
         post: &Post,
-        despite_gaps: bool,
+        terms: &Terms,
     ) -> Result<Preview, PostError> {
         // The post that follows would come sooner if its preview did (R23).
         let _pace = self.client.carrier().steady_pace();
         let posts = std::slice::from_ref(post);
         let (attempts, base) =
-            Attempts::begin(&self.client, &self.given, secret, posts, despite_gaps).await?;
+            Attempts::begin(&self.client, &self.given, secret, posts, terms).await?;
         let mut preview = attempts.order(&base).await?.preview();
         if attempts.is_repeat() {
             preview.plan = Default::default();

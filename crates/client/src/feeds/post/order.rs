@@ -1,9 +1,10 @@
 //! All that a post pays for: copies of its stories, copies of its page, and the feed's room (R24).
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, fmt, ops::Range};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use shelf_format::feed::{FeedSecret, Keys, Page, Pointer};
 use shelf_net::{notices::feed_subject, token::witness::Voucher};
 
@@ -12,7 +13,7 @@ use super::{
     copies::{Pages, Story, all_tickets, room_ticket},
     proposer::Base,
 };
-use crate::{About, Client, Plan, Work};
+use crate::{About, Client, Plan, Work, wallet::Amount};
 
 /// Some posts and their plan. Making it spends nothing.
 pub(super) struct PlannedPosts<'a> {
@@ -37,12 +38,29 @@ pub struct Preview {
     pub gap: Option<u64>,
 }
 
+/// Another machine's post has made one dearer than its preview, by so many tokens. It goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Surcharge(pub u32);
+
+/// The words that the command and the page both use.
+impl fmt::Display for Surcharge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let amount = Amount(self.0);
+        write!(
+            f,
+            "Another machine has just posted with more copies. Cost: {amount} more than was said."
+        )
+    }
+}
+
 /// An order that the allowance covers in full. Dropping it keeps what it has paid for.
 pub(super) struct Placed<'a> {
     order: PlannedPosts<'a>,
     work: Work,
     /// The shares of room that it has paid for.
     shares: Mutex<BTreeSet<u8>>,
+    /// The tokens that it has set aside beyond its plan.
+    surcharge: u32,
 }
 
 impl<'a> PlannedPosts<'a> {
@@ -56,10 +74,7 @@ impl<'a> PlannedPosts<'a> {
         let stories = posts.iter().map(|it| Story::open(client, secret, it.key.clone(), it.copies));
         let (stories, mut plan) = (try_join_all(stories).await?, Plan::default());
         stories.iter().for_each(|story| story.plan(&mut plan));
-        let (pages, shares) = needs(secret, posts, base)?;
-        let for_feed = pages.count() + shares.len();
-        pages.plan(&mut plan);
-        shares.for_each(|share| plan.add_voucher(room_ticket(secret, share)));
+        let for_feed = plan_feed(secret, needs(secret, posts, base)?, &mut plan);
         Ok(Self { client, secret, posts, stories, plan, for_feed })
     }
 
@@ -78,6 +93,7 @@ impl<'a> PlannedPosts<'a> {
             work: self.client.begin(&self.plan).await?,
             order: self,
             shares: Mutex::default(),
+            surcharge: 0,
         })
     }
 }
@@ -90,15 +106,23 @@ impl Placed<'_> {
         try_join_all(copies).await
     }
 
-    /// Refuses to go on if the posts cost more after `base` than was planned, as posts with copies
-    /// do after another machine's with more than the feed has had.
-    pub(super) fn check_cost(&self, base: &Base) -> Result<(), PostError> {
+    /// Sets aside what the posts cost after `base` beyond the plan, if that has risen. Posts
+    /// with copies cost more after another machine's with more than the feed has had.
+    pub(super) async fn reprice(&mut self, base: &Base) -> Result<Option<Surcharge>, PostError> {
         let PlannedPosts { client, secret, posts, for_feed, .. } = self.order;
         let (pages, needed) = needs(secret, posts, base)?;
         let mut shares = self.shares.lock().clone();
-        shares.extend(needed);
-        let is_dearer = client.wallet().is_some() && pages.count() + shares.len() > for_feed;
-        if is_dearer { Err(PostError::Dearer) } else { Ok(()) }
+        shares.extend(needed.clone());
+        let more =
+            (pages.count() + shares.len()).saturating_sub(for_feed + self.surcharge as usize);
+        if more == 0 || client.wallet().is_none() {
+            return Ok(None);
+        }
+        let mut rest = Plan::default();
+        plan_feed(secret, (pages, needed), &mut rest);
+        self.work.make_room_for(&rest).await?;
+        self.surcharge += more as u32;
+        Ok(Some(Surcharge(self.surcharge)))
     }
 
     /// Publishes the copies of the page that adds the posts to `base`.
@@ -125,6 +149,13 @@ fn needs(
     let pages = Pages::new(secret, posts, &base.pointer);
     let shares = pages.shares(secret, &base.pointer, &posts[0].key)?;
     Ok((pages, base.shares()..shares))
+}
+
+/// Adds those to `plan`, and counts them.
+fn plan_feed(secret: &FeedSecret, (pages, shares): (Pages, Range<u8>), plan: &mut Plan) -> usize {
+    pages.plan(plan);
+    shares.clone().for_each(|share| plan.add_voucher(room_ticket(secret, share)));
+    pages.count() + shares.len()
 }
 
 /// Removes the checkpoints of `posts`, once they are confirmed from entry `number` on. They need no

@@ -63,16 +63,22 @@ impl Work {
     ) -> Result<Self, PublishError> {
         let _pace = publisher.carrier.steady_pace();
         publisher.check_pass().await?;
-        let mut budget = None;
-        if let Some(wallet) = publisher.payer.wallet() {
-            let Reckoning { due, purposes, .. } = publisher.reckon(wallet, plan).await?;
-            let budget = budget.insert(Budget::new(wallet.clone(), may_stand_out));
-            budget.adopt(&purposes);
-            budget.ensure(due as usize).await?;
-        }
+        let budget = publisher.payer.wallet().map(|it| Budget::new(it.clone(), may_stand_out));
         let payer = publisher.payer.standing_out(may_stand_out);
         let tickets = publisher.tickets.of_new_work();
-        Ok(Self { publisher, payer, budget, spent: AtomicU32::new(0), tickets, _pace })
+        let this = Self { publisher, payer, budget, spent: AtomicU32::new(0), tickets, _pace };
+        this.make_room_for(plan).await?;
+        Ok(this)
+    }
+
+    /// Refuses unless the pass can pay for `rest`, which is all that this work has still to do.
+    pub(crate) async fn make_room_for(&self, rest: &Plan) -> Result<(), PublishError> {
+        if let Some((budget, wallet)) = self.budget.as_ref().zip(self.publisher.payer.wallet()) {
+            let Reckoning { due, purposes, .. } = self.publisher.reckon(wallet, rest).await?;
+            budget.adopt(&purposes);
+            budget.ensure(self.spent.load(Relaxed) as usize + due as usize).await?;
+        }
+        Ok(())
     }
 
     /// Returns a key only once every block has its receipts (P1).

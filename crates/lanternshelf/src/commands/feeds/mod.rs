@@ -40,9 +40,13 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 fn ask(home: &Home, request: FeedRequest) -> Result<FeedReply> {
-    match Connection::open(home, &Request::Feed(request))?.finish(drop)? {
-        Reply::Feed(reply) => Ok(reply),
-        _ => bail!(UNEXPECTED),
+    let mut connection = Connection::open(home, &Request::Feed(request))?;
+    loop {
+        match connection.next(drop)? {
+            Reply::Feed(FeedReply::Surcharge(surcharge)) => eprintln!("{surcharge}"),
+            Reply::Feed(reply) => return Ok(reply),
+            _ => bail!(UNEXPECTED),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use shelf_client::feeds::{Closing, Endorsed, PostError};
+use shelf_client::feeds::{Closing, Endorsed};
 use shelf_format::{
     feed::{FeedSecret, Label},
     printable::{printable, printable_path},
@@ -22,9 +22,6 @@ use crate::{
     commands::{HomeArg, keys, terminal::Terminal},
     control::{self, UNEXPECTED},
 };
-
-/// A post that other machines keep making dearer is priced this often.
-const PRICES_MAX: u32 = 4;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -109,40 +106,22 @@ pub fn run(command: Command) -> Result<()> {
             let (home, feed) = (home.locate()?, feed.read()?.expose_text());
             check_client(&home)?;
             let key = keys::read_one()?.expose_text();
-            let mut prices = 0;
-            let (number, edition) = loop {
-                prices += 1;
-                let mut stand_out = stand_out;
+            let mut stand_out = stand_out;
+            if dry_run || control::status(&home)?.allowance.is_some() {
                 let (feed, title, key) = (feed.clone(), title.clone(), key.clone());
-                if dry_run || control::status(&home)?.allowance.is_some() {
-                    let (feed, title, key) = (feed.clone(), title.clone(), key.clone());
-                    let preview =
-                        FeedRequest::Preview { feed, title, key, replaces, copies, despite_gaps };
-                    let FeedReply::Preview { text, cost } = ask(&home, preview)? else {
-                        bail!(UNEXPECTED)
-                    };
-                    if dry_run {
-                        return Ok(write!(io::stdout(), "{text}")?);
-                    }
-                    stand_out = agree_to(&text, cost, stand_out)?;
-                }
-                let post = FeedRequest::Post {
-                    feed,
-                    title,
-                    key,
-                    replaces,
-                    copies,
-                    despite_gaps,
-                    stand_out,
+                let preview =
+                    FeedRequest::Preview { feed, title, key, replaces, copies, despite_gaps };
+                let FeedReply::Preview { text, cost } = ask(&home, preview)? else {
+                    bail!(UNEXPECTED)
                 };
-                match ask(&home, post)? {
-                    FeedReply::Dearer if prices == PRICES_MAX => bail!(PostError::Dearer),
-                    FeedReply::Dearer => eprintln!(
-                        "Another machine has just posted, which changes the cost. What was paid counts."
-                    ),
-                    reply => break posted(reply)?,
+                if dry_run {
+                    return Ok(write!(io::stdout(), "{text}")?);
                 }
-            };
+                stand_out = agree_to(&text, cost, stand_out)?;
+            }
+            let post =
+                FeedRequest::Post { feed, title, key, replaces, copies, despite_gaps, stand_out };
+            let (number, edition) = posted(ask(&home, post)?)?;
             eprintln!("Saved. Its edition, from which followers see it, is {}.", date(edition));
             Ok(writeln!(io::stdout(), "{number}")?)
         }

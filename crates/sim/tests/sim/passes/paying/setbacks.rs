@@ -1,5 +1,6 @@
 //! Cancelled work, outages and other machines' posts change no cost that was given.
 
+use parking_lot::Mutex;
 use shelf_net::token::{Payment, witness::Voucher};
 use tokio::time::timeout;
 
@@ -101,42 +102,67 @@ fn a_memo_that_is_tried_while_half_the_holders_are_down_costs_one_token() {
     });
 }
 
+/// B1840. The first post's page has four copies, so this one's has too, and it needs no more room.
 #[test]
-fn a_post_that_has_become_dearer_while_it_waited_is_refused_before_it_pays_for_a_page() {
-    // The one token is for its story's copy, which the repeat uses.
-    assert_eq!(post_behind_one_with_twice_the_copies(2), (None, 4, 1));
+fn a_post_that_has_become_dearer_while_it_waited_says_so_before_it_pays_for_a_page_and_goes_on() {
+    let expected = Behind { number: Some(3), due: 4, paid: 5, told: vec![(1, 1)] };
+    assert_eq!(post_behind_one_with_twice_the_copies(2, 9), expected);
+}
+
+/// B62. The one token is for its story's copy, which a repeat uses.
+#[test]
+fn it_is_refused_before_it_pays_for_a_page_if_the_allowance_lacks_the_rest() {
+    let expected = Behind { number: None, due: 4, paid: 1, told: vec![] };
+    assert_eq!(post_behind_one_with_twice_the_copies(2, 4), expected);
 }
 
 /// A story's copies take minutes, so they are made before the post has the feed's turn.
 #[test]
-#[should_panic(expected = "B1840:")]
-fn known_bug_b1840_a_post_that_has_become_dearer_while_it_waited_is_refused_before_it_pays() {
-    let (posted, _, paid) = post_behind_one_with_twice_the_copies(2);
-    assert!(posted.is_some() || paid == 0, "B1840: it paid {paid}, and was refused");
+#[should_panic(expected = "B2522:")]
+fn known_bug_b2522_it_is_then_refused_before_it_pays_at_all() {
+    let Behind { number, paid, .. } = post_behind_one_with_twice_the_copies(2, 4);
+    assert!(number.is_some() || paid == 0, "B2522: it paid {paid}, and was refused");
 }
 
 /// B1840.
 #[test]
 fn a_plain_post_costs_what_was_said_behind_another_machines_with_copies() {
-    assert_eq!(post_behind_one_with_twice_the_copies(1), (Some(3), 1, 1));
+    let expected = Behind { number: Some(3), due: 1, paid: 1, told: vec![] };
+    assert_eq!(post_behind_one_with_twice_the_copies(1, 9), expected);
 }
 
 #[test]
-#[should_panic(expected = "B1840:")]
-fn known_bug_b1840_so_does_one_with_fewer_copies() {
-    assert_eq!(post_behind_one_with_twice_the_copies(2), (Some(3), 4, 4), "B1840: it failed");
+#[should_panic(expected = "B2522:")]
+fn known_bug_b2522_so_does_one_with_fewer_copies() {
+    let Behind { due, paid, .. } = post_behind_one_with_twice_the_copies(2, 9);
+    assert_eq!(paid, due, "B2522: it cost more");
 }
 
-/// The number that its first try got, the tokens that were said to be due, and those that it paid.
-fn post_behind_one_with_twice_the_copies(copies: usize) -> (Option<u64>, u32, u32) {
+/// What came of a post's first try. Amounts are in tokens.
+#[derive(Debug, PartialEq)]
+struct Behind {
+    number: Option<u64>,
+    due: u32,
+    paid: u32,
+    /// Each surcharge, and what had been paid by then.
+    told: Vec<(u32, u32)>,
+}
+
+fn post_behind_one_with_twice_the_copies(copies: usize, allowance: u32) -> Behind {
     World::run(5, async |world| {
         let cluster = patient(&world, 12);
-        let [ahead, behind] = [Reporter::new(&cluster, 12).await, Reporter::new(&cluster, 9).await];
+        let [ahead, behind] =
+            [Reporter::new(&cluster, 12).await, Reporter::new(&cluster, allowance).await];
         let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
         let key = ahead.home.memo(&cluster).await.unwrap();
         let titled =
             |title: &str, copies| feeds::Post { title: title.into(), ..post(&key, copies) };
-        let (first, second) = (ahead.feeds(), behind.feeds());
+        let (told, client) = (Arc::new(Mutex::new(Vec::new())), behind.home.client.clone());
+        let heard = told.clone();
+        let tell = move |it: feeds::Surcharge| {
+            heard.lock().push((it.0, allowance - client.wallet().unwrap().balance().unspent))
+        };
+        let (first, second) = (ahead.feeds(), behind.feeds().on_surcharge(tell));
         first.post(&feed, titled("One", 1)).await.unwrap();
 
         // The second machine reads the feed once the first has the turn and has paid for a page.
@@ -148,13 +174,14 @@ fn post_behind_one_with_twice_the_copies(copies: usize) -> (Option<u64>, u32, u3
         let (mirrored, (due, posted)) =
             tokio::join!(first.post(&feed, titled("Two", 2 * copies)), late);
         assert_eq!(mirrored.unwrap().number, 2);
-        let paid = 9 - behind.home.unspent();
-        let posted = posted.inspect_err(|it| assert!(it.to_string().contains("costs more")));
-        assert_eq!(second.post(&feed, titled("Three", copies)).await.unwrap().number, 3);
-        // Nothing that the first try paid is lost.
-        let pages = if copies > 1 { 2 * copies } else { 1 };
-        assert_eq!(9 - behind.home.unspent() as usize, copies - 1 + pages);
-        (posted.ok().map(|it| it.number), due, paid)
+        let (paid, told) = (allowance - behind.home.unspent(), told.lock().clone());
+        let again = second.post(&feed, titled("Three", copies)).await;
+        for outcome in [&posted, &again] {
+            let is_short = |it: &feeds::PostError| it.to_string().contains("allowance");
+            assert!(outcome.as_ref().map_or_else(is_short, |it| it.number == 3), "{outcome:?}");
+        }
+        assert_eq!((again.is_ok(), allowance - behind.home.unspent()), (posted.is_ok(), paid));
+        Behind { number: posted.ok().map(|it| it.number), due, paid, told }
     })
 }
 
