@@ -204,7 +204,11 @@ fn choose(
         rank == most_urgent
             || !can_wait && !worker.handle.is_of_visit() && urgency.earns_turn(waited)
     });
-    let ((_, urgency), feed, task) = turns.min_by_key(|(rank, feed, _)| (feed.served_at, *rank))?;
+    let ((_, urgency), feed, task) = turns.min_by_key(|(rank, feed, task)| {
+        // Equal stories that took turns at a visit's tails could all be unfinished at its end.
+        let takes_turns = !worker.handle.is_of_visit() || !matches!(task, Task::Story(_));
+        (feed.served_at.filter(|_| takes_turns), *rank)
+    })?;
     Some((feed.address.clone(), urgency, task))
 }
 

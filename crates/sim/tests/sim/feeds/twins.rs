@@ -153,6 +153,7 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     let renewed = if lane == Lane::Pocket { 0 } else { seconds as usize / 40 };
     assert!(view.settled.len() > 5 + renewed);
     view.stories = user.ready().len();
+    // Only the whole of a visit on `pocket` has room for a story.
     assert!(
         twin != Twin::Busy || seconds * SECOND < LENGTH && lane == Lane::Pocket || view.stories > 0
     );
