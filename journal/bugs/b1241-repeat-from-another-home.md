@@ -19,6 +19,6 @@ Only the home of the failed post can tell them apart, and there the entry moves.
 **Fix.** Such a repeat is refused, and so is its preview. The error gives the entry's label, and says to post it as a correction of that if it never printed a number.
 A running client remembers the numbers that it was given, so B's own repeat still prints 2. That is not written down, since a seized disk would show who posted.
 
-**Cost.** After a restart, or from another home, the repeat of a confirmed entry is refused while its number is shared.
+**Cost.** After a restart, or from another home, the repeat of a confirmed entry is refused while its number is shared ([B2521](b2521-repeat-is-refused.md)). Since B2120, the home of the failed post is refused too.
 
 **Tests.** `feeds::repeats::another_home_is_refused_…` is the first history, and `a_confirmed_entry_that_comes_back_like_a_stranded_one_…` the second. The desks' checker has the new rule `Guess`.

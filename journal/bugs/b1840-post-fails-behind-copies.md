@@ -8,10 +8,12 @@
 
 **Fix.** That of [B1440](b1440-feed-buys-room-again.md): a post with copies pays for that room itself.
 
-**What is left.** A post with copies is still refused behind one with more copies than either it or the feed had. Its page becomes the way to that one, so it must have as many (FEED13), and may not cost more than was said (R24). A plain post is still refused behind a poster of 0.6.
+**What was left.** A post with copies was still refused behind one with more copies than either it or the feed had. Its page becomes the way to that one, so it must have as many (FEED13), and may not cost more than was said (R24). A plain post was still refused behind a poster of 0.6.
 
-**Second fix.** `feed post` then says the new cost and goes on, with what it has paid. It asks again where it asked before. The page and the SDK still give the error, since their user agreed to a price.
+**Second fix.** `feed post` said the new cost and posted again. The page and the SDK still gave the error.
 
-**Why the price cannot stay.** The page could keep its own few copies if the notice also kept the link to the other. But a notice holds 25 keys, and the two can have 47.
+**Third fix.** The poster itself sets the difference aside, says so and goes on, in the turn that it has. The command's loop and `PostError::Dearer` are gone. The command prints the surcharge, the page shows it under the post, and the SDK has `Feeds::on_surcharge`.
 
-**Tests.** `setbacks::a_plain_post_costs_what_was_said_…`, `paying::a_post_behind_one_with_more_copies_…` on real processes, and `known_bug_b1840_…` for the rest.
+**Cost.** The page and the SDK now pay more than their preview said, as the command did, where a repeat would have paid the same ([B2522](b2522-post-costs-more.md)). If the further tokens would stand out, the command fails and no longer asks a second time.
+
+**Tests.** `setbacks::a_plain_post_costs_what_was_said_…` and `a_post_that_has_become_dearer_…`. On real processes, `paying::a_post_behind_one_with_more_copies_…`, and the page's case of that name.

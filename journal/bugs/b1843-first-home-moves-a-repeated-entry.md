@@ -8,6 +8,6 @@
 
 **Tried.** Moving an entry only while no later notice has joined the branches. The number then stayed. But any post or repeat joins them, so after a repeat of the rival entry the failed post was confirmed as 2 from its own home. That breaks FEED4 in a likelier case, so it was undone.
 
-**Fix.** That of B1241: the other home is refused, so only one number is ever printed. [B2120](b2120-two-stranded-posts.md) is what is left.
+**Fix.** That of B1241: the other home is refused, so only one number is ever printed. [B2120](b2120-two-stranded-posts.md) was what was left.
 
 **Test.** `feeds::repeats::two_homes_that_repeat_…`.

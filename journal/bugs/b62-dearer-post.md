@@ -10,4 +10,6 @@
 
 **Cost.** A poster with an allowance may have to post again. Until an interrupted post is finished, its home's token lets someone who seizes it ask the witnesses whether it paid for a given feed. A poster that loses its turn through a fault still pays for a second page (K41).
 
-**Test.** `setbacks::a_post_that_has_become_dearer_…` and `setbacks::a_feeds_room_is_paid_for_once_although_a_witness_…`. The second first passed without the fix, because the voucher had been used before the post was stopped.
+Since [B1840](b1840-post-fails-behind-copies.md) it says the difference and goes on, and is refused only if the allowance lacks that.
+
+**Test.** `setbacks::it_is_refused_before_it_pays_for_a_page_…` and `setbacks::a_feeds_room_is_paid_for_once_although_a_witness_…`. The second first passed without the fix, because the voucher had been used before the post was stopped.

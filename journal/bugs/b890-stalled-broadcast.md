@@ -28,8 +28,16 @@ It also showed couriers a reader's feeds after a stall of 90 s, in place of 300.
 | After | 25 and 19 s | 139 and 121 s | 294 s | 2 |
 
 That is too little for showing more follows, so it was not kept. Such a lookup waits for the last quarter of a circuit, which on `pocket` lasts up to 124 s.
-The test below passed with it, since it runs on `desk`. So that test alone cannot accept a fix. Counting from the signing is still untried.
+The first test passed with it, since it stalled the broadcast by hand, on `desk`. Counting from the signing is still untried.
 
 **Turned down.** A share of the batch for the broadcast: it would slow the mending of paths, which fetches wait for.
 
-**Test.** `feeds::hiding::known_bug_b890_…`.
+**Test.** `feeds::hiding::known_bug_b890_…` now has a client on `pocket`, one of whose middles is always down, and another every 35 s. It demands 184 s, which is a minute and the longest turn.
+
+| Another middle dies every | Slowest of three titles, on four seeds |
+|---|---|
+| 10 s | 1 to 3 s |
+| 20 s | 45 to 47 s |
+| **35 s** | 192 to 258 s, with the feed unconfirmed |
+
+Why faster raids do less harm was not traced.

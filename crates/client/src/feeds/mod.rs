@@ -272,7 +272,7 @@ impl Feeds {
         Self { terms: Terms { despite_gaps: has_agreed, ..self.terms.clone() }, ..self.clone() }
     }
 
-    /// The posts of the returned handle call `tell` before they pay more than their preview said.
+    /// The posts of the returned handle call `tell` before they pay more than they began with.
     pub fn on_surcharge(&self, tell: impl Fn(Surcharge) + Send + Sync + 'static) -> Self {
         let terms = Terms { on_surcharge: Some(Arc::new(tell)), ..self.terms.clone() };
         Self { terms, ..self.clone() }

@@ -38,7 +38,7 @@ pub struct Preview {
     pub gap: Option<u64>,
 }
 
-/// Another machine's post has made one dearer than its preview, by so many tokens. It goes on.
+/// Another machine's post has made one dearer while it ran, by so many tokens. It goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Surcharge(pub u32);
 
