@@ -102,7 +102,7 @@ pub fn start(node: &Arc<Node>, router: &mut Router) {
 }
 
 /// `on_call` learns who called, and whether they brought news.
-pub(crate) fn routes(
+pub fn routes(
     directory: &Directory,
     router: &mut Router,
     on_call: impl Fn(ServerId, bool) + Clone + Send + Sync + 'static,

@@ -66,10 +66,9 @@ pub fn run(remote: &Remote, change: &Change) -> Result<()> {
 /// Succeeds only if no change can win without a further command.
 fn withdraw(remote: &Remote, before: &Network) -> Result<()> {
     remote.order(Order::Stewards(before.stewards.clone()))?;
-    let outlook = remote.ask(&AskOutlook)?;
-    let has_won = remote.directory()?.network().amendments() > before.amendments();
+    let outlook = remote.ask(&AskOutlook(before.amendments()))?;
     ensure!(
-        !has_won && outlook != Outlook::OneWins,
+        outlook != Outlook::OneWins,
         "too late: the other stewards have agreed on a change, and it goes on. See `lanternshelf \
          steward status`"
     );

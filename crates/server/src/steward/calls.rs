@@ -104,7 +104,9 @@ impl Shared {
             |it, Reject(numbers)| async move { it.reject(numbers).await },
         );
         self.owner_route(&mut router, |it, Inquiry| async move { Ok(it.report().await) });
-        self.owner_route(&mut router, |it, AskOutlook| async move { Ok(it.outlook().await) });
+        self.owner_route(&mut router, |it, AskOutlook(after)| async move {
+            Ok(it.outlook(after).await)
+        });
         self.owner_route(&mut router, |it, ListQueue| async move {
             Ok(it.queue.lock().await.state().waiting().to_vec())
         });

@@ -261,8 +261,8 @@ impl Steward {
     }
 
     /// Answers [`AskOutlook`].
-    pub async fn outlook(&self) -> Outlook {
-        self.shared.outlook().await
+    pub async fn outlook(&self, after: usize) -> Outlook {
+        self.shared.outlook(after).await
     }
 
     /// How the steward is doing.

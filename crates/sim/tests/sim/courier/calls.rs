@@ -49,7 +49,7 @@ fn serve(machine: &Machine) {
     serve_with(machine, Router::new());
 }
 
-fn serve_with(machine: &Machine, mut router: Router) {
+pub fn serve_with(machine: &Machine, mut router: Router) {
     router.route::<Zeros>(async |_, Zeros(delay, len)| {
         sleep(delay).await;
         vec![0; len].into()
