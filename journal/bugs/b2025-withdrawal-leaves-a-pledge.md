@@ -8,7 +8,7 @@
 
 **Fix.** A steward signs only once a majority are pledged in its round. A pledge that has lost its majority lapses if the votes show that no majority was pledged. It goes by the votes and not by memory, so that a restored steward can tell. A pledge made on top of an earlier one is marked, since it may hide a signature.
 
-**Cost.** One more exchange before a signature. A second withdrawal, from a change that was backed again before the first pledge had lapsed, still waits for the third steward.
+**Cost.** One more exchange before a signature. A second withdrawal, from a change that was backed again before the first pledge had lapsed, still waited for the third steward, until the fix for [B2321](b2321-lone-pledge-stays.md).
 
 **Tests.** `handovers::two_go_on_after_one_of_them_withdraws_…`; `a_lone_pledge_is_released_…` and `withdrawals_let_no_two_changes_win_and_block_none` in the roster.
 With the further exchange only 14 of the rivals' 300 runs settled amid the disorder, where that test demands 30. Its runs are now up to twice as long.

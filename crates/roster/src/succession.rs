@@ -24,6 +24,8 @@ use crate::{
 const PLEDGE: Signature = Signature([[0; 32]; 2]);
 /// The same, from a steward that may have signed in an earlier round.
 const RENEWED_PLEDGE: Signature = Signature([[0; 32], [255; 32]]);
+/// In a vote with no pledge, it goes with the round since which there has been none.
+const NO_PLEDGE: Signature = Signature([[0; 32], [254; 32]]);
 
 /// One steward's part in choosing the next amendment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,7 @@ pub struct Backing {
     round: u64,
     pub(crate) stewards: Vec<Contact>,
     /// The last round in which the steward pledged itself to `stewards`, with its tables and signature.
+    /// Or see [`NO_PLEDGE`]: version 0.6 must read a vote, so it can have no further field.
     signed: Option<(u64, [Hash; 2], Signature)>,
 }
 
@@ -43,7 +46,33 @@ impl Backing {
     }
 
     pub fn is_pledged(&self) -> bool {
-        self.signed.is_some()
+        self.pledge().is_some()
+    }
+
+    fn pledge(&self) -> Option<(u64, [Hash; 2], Signature)> {
+        self.signed.filter(|it| it.2 != NO_PLEDGE)
+    }
+
+    /// It has made no pledge in this round or any later one.
+    fn free_since(&self) -> u64 {
+        let since =
+            |(round, _, mark): (u64, _, _)| round.saturating_add((mark != NO_PLEDGE).into());
+        self.signed.map_or(self.round, since)
+    }
+
+    /// The same steward's next vote, with no pledge.
+    fn followed_by(&self, round: u64, stewards: Vec<Contact>) -> Self {
+        let since = Some(self.free_since()).filter(|it| *it < round);
+        let signed = since.map(|it| (it, Default::default(), NO_PLEDGE));
+        Self { after: self.after, round, stewards, signed }
+    }
+
+    /// The same vote in a later round.
+    fn moved_to(&self, round: u64) -> Self {
+        match self.is_pledged() {
+            true => Self { round, ..self.clone() },
+            false => self.followed_by(round, self.stewards.clone()),
+        }
     }
 
     fn is_pledged_to(&self, stewards: &[Contact]) -> bool {
@@ -51,18 +80,19 @@ impl Backing {
     }
 
     pub fn is_signed_in_its_round(&self) -> bool {
-        self.signed
+        self.pledge()
             .is_some_and(|it| it.0 == self.round && ![PLEDGE, RENEWED_PLEDGE].contains(&it.2))
     }
 
     fn is_pledged_in(&self, round: u64, stewards: &[Contact]) -> bool {
-        self.stewards == stewards && self.signed.is_some_and(|it| it.0 == round)
+        self.stewards == stewards && self.pledge().is_some_and(|it| it.0 == round)
     }
 
     /// From a pledge it takes one round to be released, and another to back anything else.
     fn may_have_pledged_in(&self, round: u64, stewards: &[Contact]) -> bool {
         self.is_pledged_in(round, stewards)
-            || self.round.saturating_sub(round) > u64::from(self.stewards != stewards)
+            || round < self.free_since()
+                && self.round.saturating_sub(round) > u64::from(self.stewards != stewards)
     }
 }
 
@@ -101,16 +131,18 @@ impl<'a> Poll<'a> {
     /// The vote with which `voter` backs `stewards`. Backing the present ones withdraws a vote.
     pub fn back(&self, voter: &ServerId, stewards: Vec<Contact>) -> Result<Backing, Bound> {
         let after = self.network.amendments() as u64;
-        let round = match self.vote_of(voter) {
-            None => 0,
-            Some(old) if old.stewards == stewards => return Ok(old.clone()),
-            Some(old) => match old.signed {
-                Some((round, ..)) if !self.is_signed_after(round, &stewards) => return Err(Bound),
+        match self.vote_of(voter) {
+            None => Ok(Backing { after, round: 0, stewards, signed: None }),
+            Some(old) if old.stewards == stewards => Ok(old.clone()),
+            Some(old) if old.pledge().is_some_and(|it| !self.is_signed_after(it.0, &stewards)) => {
+                Err(Bound)
+            }
+            Some(old) => {
                 // It has backed no change in the round of a withdrawal.
-                _ => old.round + u64::from(old.stewards != self.network.stewards),
-            },
-        };
-        Ok(Backing { after, round, stewards, signed: None })
+                let round = old.round + u64::from(old.stewards != self.network.stewards);
+                Ok(old.followed_by(round, stewards))
+            }
+        }
     }
 
     /// A steward's next step: to pledge, to sign, to give up a pledge that cannot win, or to go to
@@ -133,15 +165,12 @@ impl<'a> Poll<'a> {
     /// Takes back a pledge that no majority can complete, in its round or an earlier one, or that
     /// has lost its majority and led to no signature.
     fn release(&self, own: &Backing) -> Option<Backing> {
-        let round = own.signed?.0;
+        let round = own.pledge()?.0;
         let has_left = |it: &Backing| it.round > round && !it.is_pledged_to(&own.stewards);
         let left = self.votes.iter().filter(|it| has_left(it.1)).count();
         let has_lost = self.network.stewards.len() - left < self.network.majority();
-        (has_lost || self.is_stranded(own) && self.cannot_have_signed(own)).then(|| Backing {
-            round: own.round.max(round + 1),
-            signed: None,
-            ..own.clone()
-        })
+        (has_lost || self.is_stranded(own) && self.cannot_have_signed(own))
+            .then(|| own.followed_by(own.round.max(round + 1), own.stewards.clone()))
     }
 
     fn is_stranded(&self, vote: &Backing) -> bool {
@@ -150,7 +179,7 @@ impl<'a> Poll<'a> {
 
     /// It goes by the others' votes, since a restored steward may have forgotten its signature.
     fn cannot_have_signed(&self, own: &Backing) -> bool {
-        own.signed.is_some_and(|(round, _, mark)| {
+        own.pledge().is_some_and(|(round, _, mark)| {
             mark == PLEDGE && !self.is_majority(|it| it.may_have_pledged_in(round, &own.stewards))
         })
     }
@@ -167,9 +196,9 @@ impl<'a> Poll<'a> {
             .votes
             .iter()
             .filter(|(_, it)| !own.is_pledged_to(&it.stewards) && self.is_stranded(it));
-        let rounds = stranded.filter_map(|it| Some(it.1.signed?.0));
+        let rounds = stranded.filter_map(|it| Some(it.1.pledge()?.0));
         let round = rounds.filter(|it| (own.round..now.as_secs()).contains(it)).max()? + 1;
-        Some(Backing { round, ..own })
+        Some(own.moved_to(round))
     }
 
     /// Pledges, signs, or joins the other backers in a later round.
@@ -184,7 +213,7 @@ impl<'a> Poll<'a> {
         let backers = self.votes.iter().filter(|(_, vote)| vote.stewards == own.stewards);
         let rounds: Vec<_> = backers.map(|(_, vote)| vote.round).collect();
         let level = rounds.iter().filter(|round| **round == own.round).count();
-        let pledged = own.signed.filter(|it| it.0 == own.round);
+        let pledged = own.pledge().filter(|it| it.0 == own.round);
         let is_signature_due = |(_, signed_tables, _): (u64, [Hash; 2], Signature)| match own
             .is_signed_in_its_round()
         {
@@ -192,14 +221,15 @@ impl<'a> Poll<'a> {
             false => self.is_majority(|it| it.is_pledged_in(own.round, &own.stewards)),
         };
         if pledged.is_none() && level >= self.network.majority() {
-            let mark = if own.is_pledged() { RENEWED_PLEDGE } else { PLEDGE };
+            let may_have_signed = own.is_pledged() && !self.cannot_have_signed(&own);
+            let mark = if may_have_signed { RENEWED_PLEDGE } else { PLEDGE };
             own.signed = Some((own.round, tables, mark));
         } else if pledged.is_some_and(is_signature_due) {
             let signature = self.network.sign_amendment(identity, &own.stewards, own.round, tables);
             own.signed = Some((own.round, tables, signature));
         } else {
             let later = own.round + 1..=now.as_secs();
-            own.round = rounds.into_iter().filter(|round| later.contains(round)).min()?;
+            own = own.moved_to(rounds.into_iter().filter(|round| later.contains(round)).min()?);
         }
         Some(own)
     }
@@ -220,7 +250,7 @@ impl<'a> Poll<'a> {
         let mut with_me =
             self.votes.iter().filter(|it| it.1.stewards.iter().any(|it| it.id == *me));
         with_me.find_map(|(_, vote)| {
-            let (round, stewards) = (vote.signed?.0, vote.stewards.clone());
+            let (round, stewards) = (vote.pledge()?.0, vote.stewards.clone());
             let signatures =
                 self.signatures(&stewards).filter(|it| (it.1, it.2) == (round, tables));
             let signatures: Vec<_> =
@@ -246,7 +276,7 @@ impl<'a> Poll<'a> {
     ) -> impl Iterator<Item = (u8, u64, [Hash; 2], Signature)> {
         let backers = self.votes.iter().filter(move |(_, vote)| vote.stewards == stewards);
         backers.filter_map(move |(slot, vote)| {
-            let (round, tables, signature) = vote.signed?;
+            let (round, tables, signature) = vote.pledge()?;
             let is_genuine =
                 self.network.is_amendment_signed(*slot, stewards, round, tables, &signature);
             is_genuine.then_some((*slot as u8, round, tables, signature))

@@ -36,16 +36,25 @@ fn back(view: &mut Known, seed: u8, stewards: &[u8]) -> bool {
 
 /// Takes a step, and signs at once if that was a pledge.
 fn advance(view: &mut Known, seed: u8) -> bool {
-    let (has_stepped, tables) = (step(view, seed), tables(view));
+    let has_stepped = step(view, seed);
+    sign_if_due(view, seed);
+    has_stepped
+}
+
+fn sign_if_due(view: &mut Known, seed: u8) {
+    let tables = tables(view);
     vote(view, seed, |it| {
         it.advance(&key(seed), tables, NOW).filter(Backing::is_signed_in_its_round)
     });
-    has_stepped
 }
 
 fn step(view: &mut Known, seed: u8) -> bool {
     let tables = tables(view);
     vote(view, seed, |poll| poll.advance(&key(seed), tables, NOW))
+}
+
+fn hear_only(from: &Known, steward: u8, to: &mut Known) {
+    assert!(to.take_list(from.lists().find(|it| it.steward == steward).unwrap().clone()).unwrap());
 }
 
 fn change(view: &mut Known, voters: &[u8], stewards: &[u8]) {
@@ -123,6 +132,8 @@ fn rival_changes_never_both_win_and_never_block_each_other() {
     let rivals = [[0, 1, 3], [0, 1, 4]];
     run_rivals(advance, 120, &rivals);
     run_rivals(step, 180, &rivals);
+    // Shorter runs seldom settle, and leave more to the last two.
+    assert!(settled_early(advance, 60, &rivals) > 0 && settled_early(step, 120, &rivals) > 0);
 }
 
 #[test]
@@ -131,6 +142,12 @@ fn withdrawals_let_no_two_changes_win_and_block_none() {
 }
 
 fn run_rivals(advance: fn(&mut Known, u8) -> bool, steps: i32, rivals: &[[u8; 3]]) {
+    let count = settled_early(advance, steps, rivals);
+    assert!((30..270).contains(&count), "{count} of 300 settled in the disorder");
+}
+
+/// Checks 300 runs, and counts those in which a change won before the third steward died.
+fn settled_early(advance: fn(&mut Known, u8) -> bool, steps: i32, rivals: &[[u8; 3]]) -> usize {
     let start = founded();
     let mut settled_early = 0;
     for seed in 0..300 {
@@ -150,8 +167,13 @@ fn run_rivals(advance: fn(&mut Known, u8) -> bool, steps: i32, rivals: &[[u8; 3]
                 1 | 2 if is_open(view) => _ = advance(view, steward),
                 _ => tell(&other, view),
             }
-            let own = view.lists().find(|it| it.steward == steward).cloned();
-            signed.extend(own.filter(|list| !signed.contains(list)));
+            // Whatever it could sign now, it may have signed just before it lost its disk.
+            let mut forgotten = view.clone();
+            sign_if_due(&mut forgotten, steward);
+            for view in [&*view, &forgotten] {
+                let own = view.lists().find(|it| it.steward == steward).cloned();
+                signed.extend(own.filter(|list| !signed.contains(list)));
+            }
             conclude(view, steward);
         }
         settled_early += usize::from(!views.iter().all(is_open));
@@ -179,7 +201,7 @@ fn run_rivals(advance: fn(&mut Known, u8) -> bool, steps: i32, rivals: &[[u8; 3]
         }
         assert!(winners.iter().all(|it| *it == winners[0]), "seed {seed} split");
     }
-    assert!((30..270).contains(&settled_early), "{settled_early} of 300 settled in the disorder");
+    settled_early
 }
 
 /// B1061.
@@ -194,19 +216,27 @@ fn a_steward_is_bound_by_its_pledge_and_not_before() {
     assert!(!back(&mut known, 1, &[1, 2, 4]));
 }
 
-/// B1560. The second may have signed in round 0, so it waits for the third to leave round 1 too.
+/// B1560. The second has signed on the first's backing alone, as version 0.6 does. The third could
+/// still back the change and sign, until it has left the round too. A further pledge changes nothing.
 #[test]
 fn a_pledge_is_released_once_no_majority_can_complete_it_and_not_before() {
-    let (mut known, next) = (founded(), [0, 1, 2, 3]);
-    assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next) && advance(&mut known, 1));
-    assert!(back(&mut known, 0, &[0, 1, 2]) && back(&mut known, 0, &next));
-    while advance(&mut known, 1) {}
-    assert!(back(&mut known, 0, &[0, 1, 2]));
-    assert!(!step(&mut known, 1) && !back(&mut known, 1, &[1, 2, 4]));
-    assert!(step(&mut known, 2) && step(&mut known, 1));
-    assert_eq!(Poll::new(&known).pledge_of(&id(1)), None);
-    change(&mut known, &[1, 2], &[1, 2, 4]);
-    assert_eq!(known.network().stewards, council(&[1, 2, 4]));
+    for renewals in 0..3 {
+        let (mut known, next) = (founded(), [0, 1, 2, 3]);
+        assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next));
+        let mut signing = known.clone();
+        assert!(step(&mut signing, 0) && advance(&mut signing, 1));
+        hear_only(&signing, 1, &mut known);
+        for _ in 0..renewals {
+            assert!(back(&mut known, 0, &[0, 1, 2]) && back(&mut known, 0, &next));
+            while advance(&mut known, 1) {}
+        }
+        assert!(back(&mut known, 0, &[0, 1, 2]));
+        assert!(!step(&mut known, 1) && !back(&mut known, 1, &[1, 2, 4]));
+        assert!(step(&mut known, 2) && step(&mut known, 1));
+        assert_eq!(Poll::new(&known).pledge_of(&id(1)), None);
+        change(&mut known, &[1, 2], &[1, 2, 4]);
+        assert_eq!(known.network().stewards, council(&[1, 2, 4]));
+    }
 }
 
 /// B2025. Whatever the third does unseen, it gets no second signature.
@@ -292,12 +322,36 @@ fn known_bug_k45_former_keys_do_not_mislead_a_node_that_is_out_of_date() {
     assert_eq!(late.network().stewards, council(&[2, 3, 4]), "K45: it follows the thief");
 }
 
-/// Two rounds on, the first steward looks like one that had pledged and been released.
+/// B2321. The other backer goes on changing its mind, while the pledged steward is off or follows.
 #[test]
-#[should_panic(expected = "B2321:")]
-fn known_bug_b2321_a_lone_pledge_is_released_when_the_other_backer_withdraws_twice() {
+fn a_lone_pledge_is_released_however_often_the_other_backer_withdraws() {
+    let next = [0, 1, 2, 3];
+    for (second, follows) in [(&[0, 1, 4][..], false), (&next, false), (&next, true)] {
+        let mut known = founded();
+        assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next) && advance(&mut known, 1));
+        for _ in 0..3 {
+            assert!(back(&mut known, 0, &[0, 1, 2]) && back(&mut known, 0, second));
+            while follows && advance(&mut known, 1) {}
+        }
+        assert!(back(&mut known, 0, &[0, 1, 2]));
+        assert!(step(&mut known, 1), "it waits for the third after {second:?}");
+        change(&mut known, &[0, 1], &[0, 1, 5]);
+        assert_eq!(known.network().stewards, council(&[0, 1, 5]));
+    }
+}
+
+/// The first pledges itself too, and is released without having seen the second's pledge. The
+/// second may have seen the first's, signed, and been restored.
+#[test]
+fn a_pledge_stays_if_one_who_has_since_been_released_was_pledged_with_it() {
     let (mut known, next) = (founded(), [0, 1, 2, 3]);
-    assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next) && advance(&mut known, 1));
-    assert!([[0, 1, 2], [0, 1, 4], [0, 1, 2]].iter().all(|it| back(&mut known, 0, it)));
-    assert!(step(&mut known, 1), "B2321: it waits for the third");
+    assert!(back(&mut known, 0, &next) && back(&mut known, 1, &next));
+    let mut first = known.clone();
+    assert!(step(&mut known, 1) && step(&mut first, 0));
+    assert!(back(&mut first, 1, &[0, 1, 2]) && step(&mut first, 0));
+    for stewards in [[0, 1, 2], [0, 1, 4], [0, 1, 2], [0, 1, 4], [0, 1, 2]] {
+        assert!(back(&mut first, 0, &stewards));
+        hear_only(&first, 0, &mut known);
+        assert!(!step(&mut known, 1));
+    }
 }
