@@ -110,7 +110,7 @@ impl Mint {
         is_saved.is_some()
     }
 
-    /// Copies what the others have. Says whether we are level, and have read all who are `heard`.
+    /// Copies what the others have. Says whether we are level, and have all from those who are `heard`.
     async fn compare(&self, network: &Network, heard: &[ServerId]) -> bool {
         let (me, amendments) = (ServerId::of(&self.identity), network.amendments());
         let own = self.page(self.ledger.lock().await.state(), None, usize::MAX);
@@ -151,7 +151,11 @@ impl Mint {
             return false;
         }
         self.level.send_replace(Some(amendments));
-        heard.iter().all(|it| ledgers.contains_key(it))
+        drop(ledger);
+        // One that has yet to catch up with these stewards will have more votes to give.
+        let is_final = |it: &Page| it.copied.is_none() || it.council == amendments;
+        self.gather_votes(network, &ledgers).await.is_some()
+            && heard.iter().all(|it| ledgers.get(it).is_some_and(is_final))
     }
 
     /// Adds the ledgers of those `stewards` who know of all the `amendments`.

@@ -1,4 +1,4 @@
-//! A steward keeps the votes that won a slot. So one ledger can show the others that it was won.
+//! A steward keeps a majority's votes for each slot. So one ledger can show the others that it was won.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +15,7 @@ use shelf_net::{
 };
 
 use super::{
-    Mint,
+    Mint, Record, Standing,
     copying::Ledgers,
     councils::{Councils, joined_at},
     pages::{Key, PATIENCE},
@@ -27,13 +27,15 @@ const SLOTS_MAX: usize = 500;
 /// Who is known to vote for each slot.
 pub(super) type Voters = BTreeMap<(Key, Mark), BTreeSet<ServerId>>;
 
-/// Asks a steward for the others' votes for each slot. It answers only stewards.
+type Votes = BTreeMap<ServerId, Signature>;
+
+/// Asks a steward for its own and the others' votes for each slot. It answers only stewards.
 #[derive(Serialize, Deserialize)]
 struct AskVotes(Vec<(Key, Mark)>);
 
 impl Call for AskVotes {
     const KIND: u8 = 167;
-    type Reply = Option<Vec<BTreeMap<ServerId, Signature>>>;
+    type Reply = Option<Vec<Votes>>;
 }
 
 impl Mint {
@@ -41,11 +43,19 @@ impl Mint {
         let answer = async |mint: Arc<Self>, peer, AskVotes(slots)| {
             mint.directory.network().steward(&peer)?;
             let ledger = mint.ledger.lock().await;
-            let votes = |((period, pass), mark)| {
-                let votes = ledger.state().slots(period, pass).votes.get(&mark);
-                votes.into_iter().flatten().copied().collect()
+            let kept = |((period, pass), mark)| {
+                let slots = ledger.state().slots(period, pass);
+                let is_ours = slots.marks.get(&mark) >= Some(&Standing::Voted);
+                (slots.votes_for(&mark), is_ours.then_some(Ballot { period, pass, mark }))
             };
-            Some(slots.into_iter().take(SLOTS_MAX).map(votes).collect())
+            let kept = Vec::from_iter(slots.into_iter().take(SLOTS_MAX).map(kept));
+            drop(ledger);
+            let identity = mint.identity.clone();
+            let with_ours = move |(mut votes, ballot): (Votes, Option<Ballot>)| {
+                votes.extend(ballot.map(|it| (ServerId::of(&identity), it.sign(&identity))));
+                votes
+            };
+            Some(mint.host.blocking(move || kept.into_iter().map(with_ours).collect()).await)
         };
         let mint = self.clone();
         router.route::<AskVotes>(move |peer, ask| answer(mint.clone(), peer, ask));
@@ -83,23 +93,55 @@ impl Mint {
         for (id, steward) in &stewards {
             let open = voters.iter().filter(|it| it.1.contains(id) && !is_won(it.1));
             let open = Vec::from_iter(open.map(|it| *it.0));
-            self.fetch_votes(steward, &open, &ids, &mut voters).await;
+            for (slot, votes) in self.fetch_votes(steward, &open, &ids).await {
+                voters.entry(slot).or_default().extend(votes.into_keys());
+            }
         }
         let has_doubts = voters.extract_if(.., |_, it| !is_won(it)).count() > 0;
         (voters, has_doubts)
     }
 
-    /// Adds those of the `stewards` whose votes for the `slots` it can show. `None` if it does not answer.
+    /// Saves the present stewards' votes for each slot that we vote for, until those are a majority.
+    /// A slot that was copied, or won on version 0.6 or among former stewards, has too few.
+    pub(super) async fn gather_votes(&self, network: &Network, ledgers: &Ledgers) -> Option<()> {
+        let me = ServerId::of(&self.identity);
+        let others = network.stewards.iter().filter(|it| it.id != me);
+        let ids = BTreeSet::from_iter(others.clone().map(|it| it.id));
+        for (steward, page) in others.filter_map(|it| Some((it, ledgers.get(&it.id)?))) {
+            let mut wanted = Vec::new();
+            for (key, slots) in &self.ledger.lock().await.state().drawn {
+                let is_short = |mark: &Mark| {
+                    let votes = slots.votes_for(mark);
+                    let present = votes.keys().filter(|it| ids.contains(it)).count();
+                    present + 1 < network.majority() && !votes.contains_key(&steward.id)
+                };
+                let ours = slots.marks.iter().filter(|it| *it.1 >= Standing::Voted).map(|it| it.0);
+                let short = ours.filter(|it| is_short(it) && page.votes_for(key, it));
+                wanted.extend(short.map(|it| (*key, *it)));
+            }
+            let found = self.fetch_votes(steward, &wanted, &ids).await;
+            let mut ledger = self.ledger.lock().await;
+            let record = |(((period, pass), mark), mut votes): ((Key, Mark), Votes)| {
+                votes.extend(ledger.state().slots(period, pass).votes_for(&mark));
+                Record::Votes(period, pass, mark, votes.into_iter().collect())
+            };
+            let records = found.into_iter().filter(|it| !it.1.is_empty()).map(record).collect();
+            self.save(&mut ledger, records).await?;
+        }
+        Some(())
+    }
+
+    /// The votes of `stewards` that it can show, for as many of the `slots` as it answers for.
     async fn fetch_votes(
         &self,
         from: &Contact,
         slots: &[(Key, Mark)],
         stewards: &BTreeSet<ServerId>,
-        voters: &mut Voters,
-    ) -> Option<()> {
+    ) -> Vec<((Key, Mark), Votes)> {
+        let mut found = Vec::new();
         for slots in slots.chunks(SLOTS_MAX) {
             let ask = AskVotes(slots.to_vec());
-            let mut votes = self.peers.call(from, &ask, PATIENCE).await.ok()??;
+            let Ok(Some(mut votes)) = self.peers.call(from, &ask, PATIENCE).await else { break };
             let stewards = stewards.clone();
             let verify = move || {
                 for (((period, pass), mark), votes) in ask.0.into_iter().zip(&mut votes) {
@@ -108,10 +150,8 @@ impl Mint {
                 }
                 votes
             };
-            for (slot, votes) in slots.iter().zip(self.host.blocking(verify).await) {
-                voters.entry(*slot).or_default().extend(votes.into_keys());
-            }
+            found.extend(slots.iter().copied().zip(self.host.blocking(verify).await));
         }
-        Some(())
+        found
     }
 }

@@ -33,7 +33,7 @@ pub enum Standing {
 #[derive(Default)]
 pub(super) struct Slots {
     pub marks: BTreeMap<Mark, Standing>,
-    /// The other stewards' votes for the slots that are won.
+    /// The other stewards' votes for the slots that we vote for.
     pub votes: BTreeMap<Mark, Vec<(ServerId, Signature)>>,
     /// What has been signed that no slot names: pieces, their tokens, and their places.
     pub signed: BTreeSet<DrawHash>,
@@ -74,6 +74,10 @@ impl Old {
 }
 
 impl Slots {
+    pub fn votes_for(&self, mark: &Mark) -> BTreeMap<ServerId, Signature> {
+        self.votes.get(mark).into_iter().flatten().copied().collect()
+    }
+
     /// The places that it gives to no new slot, ascending.
     pub fn taken(&self) -> Vec<Range<u32>> {
         let mut taken: Vec<Range<u32>> = Vec::new();

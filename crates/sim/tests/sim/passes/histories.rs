@@ -31,6 +31,8 @@ enum Change {
     Add,
     /// The first steward goes, and is switched off.
     Replace,
+    /// The same for the newest.
+    ReplaceLast,
 }
 
 /// In the order in which it happens.
@@ -48,6 +50,8 @@ struct History {
     restores: bool,
     less: Option<Grant>,
     changes: &'static [Change],
+    /// Whether each follows the last within seconds, and whoever leaves is off at once.
+    is_hasty: bool,
     /// Whether the ledgers are then those of version 0.6, and the first steward is down.
     upgrades: bool,
 }
@@ -72,6 +76,7 @@ impl History {
             restores: rng.random(),
             less: *[None, Some(Grant::Tokens(1)), Some(Grant::Stopped)].choose(rng).unwrap(),
             changes: changes.choose(rng).unwrap(),
+            is_hasty: false,
             upgrades: rng.random(),
         };
         // B2141.
@@ -94,14 +99,25 @@ impl Run {
         home
     }
 
-    async fn change(&mut self, changes: &[Change]) {
+    async fn change(&mut self, changes: &[Change], is_hasty: bool) {
         for change in changes {
-            let (leaving, staying) = self.in_office.split_at(*change as usize);
+            let mut staying = self.in_office.clone();
+            let leaving = match change {
+                Change::Add => None,
+                Change::Replace => Some(staying.remove(0)),
+                Change::ReplaceLast => staying.pop(),
+            };
             let newcomer = candidate(&self.cluster).await;
             newcomer.machine.jump_clock(self.months * MONTH_SECONDS);
-            let next = [staying, &[newcomer]].concat();
+            let next = [staying, vec![newcomer]].concat();
             order(&self.in_office, Order::Stewards(cards(&next))).await;
-            sleep(MINUTE).await;
+            if is_hasty {
+                while next.iter().all(|it| it.directory().network().stewards != cards(&next)) {
+                    sleep(SECOND / 100).await;
+                }
+                leaving.iter().for_each(|it| it.machine.kill());
+            }
+            sleep(if is_hasty { 10 * SECOND } else { MINUTE }).await;
             assert_eq!(self.cluster.servers[0].directory().network().stewards, cards(&next));
             leaving.iter().for_each(|it| it.machine.kill());
             self.in_office = next;
@@ -159,7 +175,7 @@ async fn wrongs(world: &World, history: History) -> Vec<(&'static str, u32)> {
     let [pass, other] = [1, 2].map(|it| Pass::rationed([it; 32]));
     if !history.early_changes.is_empty() {
         Run::grant(&run.in_office, &other, Grant::Tokens(TOKENS)).await;
-        run.change(history.early_changes).await;
+        run.change(history.early_changes, false).await;
         for _ in 0..3 {
             run.pass_a_month().await;
         }
@@ -169,7 +185,7 @@ async fn wrongs(world: &World, history: History) -> Vec<(&'static str, u32)> {
     if let Some(less) = history.less {
         Run::grant(&run.in_office, &pass, less).await;
     }
-    run.change(history.changes).await;
+    run.change(history.changes, history.is_hasty).await;
 
     let mut wrongs = Vec::new();
     let homes = [("backup", backup, TOKENS), ("home", wallet, TOKENS), ("new home", Vec::new(), 0)];
@@ -229,6 +245,25 @@ fn growing_from_one_steward_spoils_no_token_of_a_lowered_or_stopped_pass() {
 fn a_backup_gets_back_a_draw_that_only_one_ledger_has_kept() {
     let less = Some(Grant::Stopped);
     check([History { missed: Some(Missed::Draw), restores: true, less, ..three() }]);
+}
+
+/// B2142.
+#[test]
+fn a_draw_outlasts_one_of_two_stewards_who_is_replaced_and_off_at_once() {
+    use Change::*;
+    let hasty = History { less: Some(Grant::Stopped), is_hasty: true, ..History::default() };
+    let pasts: [(_, &[_], _); 4] = [
+        (1, &[Add, Replace], false),
+        (1, &[Add, ReplaceLast], false),
+        (2, &[Replace, Replace], false),
+        (2, &[Replace], true),
+    ];
+    check(pasts.map(|(founders, changes, lacks_votes)| History {
+        founders,
+        changes,
+        lacks_votes,
+        ..hasty
+    }));
 }
 
 #[test]
