@@ -6,6 +6,6 @@
 
 **Cause.** All holders then join their groups together, so each has a gap. Closing it took 18 of the best 24, and a third were away. The fix's author had worked that cost out, and missed that it broke PUB9.
 
-**Fix.** It takes six. That widens [B2140](b2140-most-keepers-forget.md), which needs all 24 keepers at fault and is far rarer.
+**Fix.** It takes six. That widened [B2140](b2140-most-keepers-forget.md), which needs all 24 keepers at fault and is far rarer.
 
-**Test.** `keepers::every_group_goes_on_when_the_whole_fleet_restarts_without_a_third`.
+**Tests.** `keepers::every_group_signs_for_a_first_pass_…` and `keepers::every_group_goes_on_when_the_whole_fleet_restarts_…`. Both fail with the line at 18 everywhere.

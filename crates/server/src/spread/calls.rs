@@ -56,7 +56,7 @@ pub struct Page<S: Set> {
     pub next: Option<(Bucket, Digest)>,
 }
 
-/// Asks in which of the groups that both keep a replica has no gap.
+/// Asks in which groups a replica has no gap.
 #[derive(Serialize, Deserialize)]
 pub(super) struct AskWhole;
 
@@ -85,11 +85,7 @@ impl<S: Set> Call for Pull<S> {
 pub(super) fn routes<S: Set>(set: &Arc<S>, router: &mut Router) {
     if S::REPLICAS != Replicas::All {
         let this = set.clone();
-        router.route::<AskWhole>(move |peer, AskWhole| {
-            let circles = this.spread().circles.lock();
-            let shared = circles.shared_with(&peer).into_iter();
-            ready(shared.filter(|it| !circles.has_gap(*it)).collect())
-        });
+        router.route::<AskWhole>(move |_, AskWhole| ready(this.spread().circles.lock().whole()));
     }
     let this = set.clone();
     router.route::<Tell<S>>(move |peer, tell| hear(this.clone(), peer, tell));

@@ -125,8 +125,7 @@ pub(super) async fn follow_roster<S: Set>(set: Arc<S>) {
     loop {
         let (generation, roster) = (node.directory.generation(), node.directory.current());
         if set.is_in_use(&roster) {
-            let own = spread.circles.lock().update(holders(&roster), &node.id);
-            spread.circles.lock().rank_admitted(&roster);
+            let own = spread.circles.lock().follow(&roster, &node.id);
             handed.retain(|it| !own.contains(it));
             // A silent server will be a replica again.
             let others = S::REPLICAS.circles().filter(|_| roster.member(&node.id).is_some());
@@ -147,7 +146,13 @@ impl Circles {
     }
 
     /// Returns the circles that `me` is in.
-    fn update(&mut self, holders: Vec<Member>, me: &ServerId) -> BTreeSet<CircleId> {
+    fn follow(&mut self, roster: &Roster, me: &ServerId) -> BTreeSet<CircleId> {
+        self.update(holders(roster), me);
+        self.rank_admitted(roster, me);
+        self.own.keys().copied().collect()
+    }
+
+    fn update(&mut self, holders: Vec<Member>, me: &ServerId) {
         if holders != self.holders {
             let (mut old, me) = (std::mem::take(&mut self.own), place(&holders, me));
             let moved = Vec::from_iter(self.holders.iter().map(|it| place(&holders, &it.id())));
@@ -165,19 +170,34 @@ impl Circles {
             self.holders = holders;
             self.changed.notify_one();
         }
-        self.own.keys().copied().collect()
     }
 
     /// Tells each gap who should be there.
-    fn rank_admitted(&mut self, roster: &Roster) {
+    fn rank_admitted(&mut self, roster: &Roster, me: &ServerId) {
         let Replicas::Best(count) = self.replicas else { return };
         let admitted = HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it));
         let admitted = Vec::from_iter(admitted.copied());
         for (id, circle) in &mut self.own {
-            let me = self.holders[circle.replicas[circle.me]].id();
-            circle.narrow_gap(&self.holders, |gap| {
-                let best = self.replicas.ranking(&admitted, *id, &me).into_iter().take(count);
+            if let Some(gap) = &mut circle.gap {
+                let best = self.replicas.ranking(&admitted, *id, me).into_iter().take(count);
                 gap.rightful = best.map(|it| admitted[it].id()).collect();
+            }
+        }
+        self.close_gaps();
+    }
+
+    /// A gap that has closed stays so. Faults of a tenth leave few circles dark, and a start of the
+    /// whole fleet leaves all.
+    fn close_gaps(&mut self) {
+        let Some(any) = self.own.values().next() else { return };
+        let me = self.holders[any.replicas[any.me]].id();
+        let is_dark = |it: &&Circle| it.gap.iter().any(|gap| gap.is_dark(&me, it.replicas.len()));
+        let dark = self.own.values().filter(is_dark).count();
+        let is_common = dark >= (self.own.len() / 8).max(2);
+        for circle in self.own.values_mut() {
+            circle.gap.take_if(|gap| {
+                gap.is_common |= is_common;
+                gap.is_closed(&me, circle.replicas.len())
             });
         }
     }
@@ -225,15 +245,30 @@ impl Circles {
         }))
     }
 
+    /// The circles in which this server has no gap.
+    pub fn whole(&self) -> BTreeSet<CircleId> {
+        self.own.iter().filter(|it| it.1.gap.is_none()).map(|it| *it.0).collect()
+    }
+
+    /// The peer says that it has no gap in those that are `whole`.
+    pub fn note_claim(&mut self, peer: &ServerId, whole: &BTreeSet<CircleId>) {
+        let Some(place) = place(&self.holders, peer) else { return };
+        for (id, circle) in &mut self.own {
+            let is_claimed = whole.contains(id) && circle.replicas.contains(&place);
+            circle.gap.iter_mut().for_each(|it| it.claimants.extend(is_claimed.then_some(*peer)));
+        }
+    }
+
     /// `buckets` ascend. The peer had no gap in those that are `whole`.
     pub fn note_compared(&mut self, peer: &ServerId, buckets: &[Bucket], whole: &BTreeSet<Bucket>) {
         let Some(place) = place(&self.holders, peer) else { return };
         for (id, circle) in &mut self.own {
             if self.replicas.buckets_of(*id).all(|it| buckets.binary_search(&it).is_ok()) {
                 circle.compared.extend((!circle.compared.contains(&place)).then_some(place));
-                circle.narrow_gap(&self.holders, |it| it.note_compared(*peer, whole.contains(id)));
+                circle.gap.iter_mut().for_each(|it| it.note_compared(*peer, whole.contains(id)));
             }
         }
+        self.close_gaps();
     }
 
     /// Every partner of the circles that were joined by `then` has been tried.
@@ -254,15 +289,6 @@ impl Circle {
         let gap = (kind != Replicas::All).then(Gap::default);
         let (replicas, compared, joined) = (Vec::new(), Vec::new(), Instant::now());
         Self { replicas, me: 0, joined, compared, has_tried: false, is_caught_up: false, gap }
-    }
-
-    /// A gap that has closed stays so.
-    fn narrow_gap(&mut self, holders: &[Member], learn: impl FnOnce(&mut Gap)) {
-        let me = holders[self.replicas[self.me]].id();
-        self.gap.take_if(|gap| {
-            learn(gap);
-            gap.is_closed(&me, self.replicas.len())
-        });
     }
 
     fn others(&self) -> impl Iterator<Item = usize> {

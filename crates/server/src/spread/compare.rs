@@ -66,6 +66,7 @@ async fn compare<S: Set>(set: &Arc<S>, peer: Member, turns: &Semaphore) -> Optio
     let asked = Summary::<S>(spread.circles.lock().shared_with(&peer.id()), PhantomData);
     // Asked first, since the items that close the peer's gap may come later.
     let whole = whole_at(&**set, &peer, &asked.0).await?;
+    spread.circles.lock().note_claim(&peer.id(), &whole);
     let digests = spread.node.peers.call(&peer.contact, &asked, CALL_TIMEOUT).await.ok()?;
     let theirs = asked.0.into_iter().zip(digests).filter_map(|(it, digest)| Some((it, digest?)));
     let theirs = BTreeMap::from_iter(theirs);
