@@ -8,3 +8,7 @@ Issuing doubles the allowance in the first (PASS1), and waiting stops a sound ma
 The keys date a change only to within two periods, so the wait can also follow a change up to three months old.
 
 **Tests.** `catching_up::ledgers_from_0_6_are_not_taken_…` is the first history, and `histories::known_bug_b2141_…` the second.
+
+**Checked by another model: it holds** for a pass that was granted before the change, in the period of the change. Servers know nothing of draws, and a ledger from 0.6 does not say whose slots it copied. Its records of who served do not date the change either, since C may have been off.
+
+The argument does not cover a pass that is first granted afterwards, which waits too. Serving those would not end the bug, and was not tried. A steward would have to know that no earlier stewards had issued for the pass, and a grant has no date.

@@ -27,3 +27,5 @@ Seeds have since given a backup its own period and the next, with their raises (
 
 - **No backup.** The tokens would have to follow from the pass, which is the attempt above.
 - **A backup of a home that had not run since two periods before.** A home that is off does not change, so this has the bytes of a copy taken when it last ran. Whatever it can make, that copy can, and can watch being spent (K47). Seeds for *n* periods would serve a home that lay idle for fewer, and let every thief watch for *n*. A home can lie idle for any time, so no *n* keeps both PASS5 and an end to what a stolen copy shows. We keep two, since a raise mends the loss and nothing mends the leak.
+
+**Checked by another model: it holds.** One way was missing from it. The home could leave its unspent tokens with the stewards, shared among them, and renew that at each check-in. But a home that is seized after a publish and before the next check-in would get the spent token's key back with its pass. Renewing at the publish would tell the stewards when it was. What the first attempt breaks is the erasing of spent tokens (R22) and not PASS10, since salts hide what a token paid for.

@@ -31,4 +31,16 @@ A tenth can hold six of a token's witnesses, and they can stop just after it is 
 
 That argument covers witnesses who stay silent. But after ten tokens had paid, the client gave the next one up at the second refusal, so a brief restart lost it. Each token now waits 10 s, which is what such a stripe costs more. `setbacks::a_token_outlasts_a_restart_of_its_witnesses` shows it.
 
-Between the two lies an outage with the stewards up. The seats move after the grace period, and the token would then pay. That is possible, and was not built: it holds a publish for five minutes, where a transfer gives up after one without progress.
+## Waiting for the seats to move
+
+With the stewards up, the seats move after the grace period, and the token then pays. So a client was built that gives up no token until the grace period and 30 s have passed. It ran in the simulator, on 63 servers with the usual five minutes.
+
+| Outage | Now | With the wait |
+|---|---|---|
+| Six of a token's witnesses, stewards up | 14 s, 1 token lost | 303 s, none lost |
+| The same, stewards down | 14 s, 1 lost | 333 s, 1 lost |
+| A random third, 20 stripes | 91 s, 3 lost | 387 s, 3 lost |
+
+It works in the first case only. In the third the stewards drop nobody for 15 minutes, since over a quarter are silent. In all three the publish stands still for five minutes, where GET5 promises an end after one, and two lying couriers could do that to any publish. It was not landed.
+
+No wait under a minute reaches the new seats. So in such an outage a client must stand still (GET5), fail (PUB9), or lose the token (PASS5).

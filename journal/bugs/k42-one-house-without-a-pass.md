@@ -26,4 +26,14 @@ Two operators of different houses could always do this, so 0.4's rule stopped on
 
 The argument shows that two operators cannot be refused. It does not show that they cannot be bounded, which is all that R22 asks: real blocks take room on the pair's disks, and invented ones need not.
 
-That was not built. It means charging every copy to its source, and not only one that no second operator has. Honest holders then become sources of the invented blocks' further copies, so a pair could use up honest budgets and stop real repair. The charge would have to follow a block from holder to holder, and no disk records where a block came from. So this half is open, and not shown to be impossible.
+**An attempt.** Each holder kept a second account for each operator, of the same size as the first. Every seconded copy was charged to its source, and every decode to the operator with the most columns. It ran in the simulator, on eight holders.
+
+| | Without | With |
+|---|---|---|
+| Copies that a pair with the least budget placed, of 12, 24 and 48 stripes | 863, 1,726, 3,452 | 800, 827, 828 |
+| Outages of one holder until honest repair was refused, with disks half full | None in 70 | 17 |
+| Real blocks short of a copy 30 minutes after that holder was then lost | 0 | 16 |
+
+So the pair is bounded, but one server that keeps leaving and returning uses up the budgets of honest operators, and real repair stops for weeks. It need not be dishonest. That breaks P4 to protect room, and was not landed.
+
+Refunding a copy when it is deleted as surplus would need each block's source, which no disk may record. A larger budget only takes more outages, and the present one already lets a pair fill a fleet of this size. Write-backs were not charged, so a whole bound would cost more. This half has failed once, and is not shown to be impossible.

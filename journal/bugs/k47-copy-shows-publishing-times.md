@@ -8,3 +8,5 @@
 
 **Paying would be noticed, and asking is not.** So could the silent way alone be closed? A backup must refuse a publish that it cannot afford before it pays (PASS3). Whether it refuses tells it how many tokens are left, with none spent, and the same backup can be restored and tried again each hour.
 Whoever limited or reported those tries would have to tie them to the pass, and so the pass to its tokens (PASS9), or else mark the tokens as asked about. Marks could warn the owner afterwards, but hide nothing. They were not built.
+
+**Checked by another model: it holds.** It needs only that a backup's unspent tokens pay and its spent ones do not. A secret outside the home would separate the thief from the owner, but the thief of a whole backup has that too.
