@@ -5,7 +5,7 @@
 //! most one block in 40 on average, or else [`Tenth::has_too_few_holders`] is set. All of it is
 //! worked out in whole numbers, so that every machine gets the same ring.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use crate::{
     identity::ServerId,
@@ -58,22 +58,17 @@ impl Tenth {
             return self;
         }
         ranks.sort_unstable_by_key(|it| Reverse(*it));
-        let points = holders.map(|house| {
-            let mut points = Vec::from_iter(house.iter().map(|it| it.points));
-            points.sort_unstable_by_key(|it| Reverse(*it));
-            points
-        });
         // Once three quarters of the holders are alike, going lower would only cost room.
         let floor = ranks[ranks.len() * 3 / 4].0;
         let largest = ranks[0].0.min(self.bound.unwrap_or(u16::MAX));
         let mut bound = largest;
-        while bound > floor && exposed(&points, count, bound) > tolerated {
+        while bound > floor && exposed(holders, count, bound) > tolerated {
             bound = step_down(bound).max(floor);
         }
-        let is_unsafe = exposed(&points, count, bound) > tolerated;
+        let is_unsafe = exposed(holders, count, bound) > tolerated;
         Self {
             bound: (bound < largest).then_some(bound).or(self.bound),
-            exposed: exposed(&points, promised, bound),
+            exposed: exposed(holders, promised, bound),
             has_too_few_holders: self.has_too_few_holders || is_unsafe,
             last: Some(ranks[count - 1]),
         }
@@ -99,29 +94,117 @@ fn step_down(bound: u16) -> u16 {
     (bound - 1) >> dropped << dropped
 }
 
-/// The blocks in a million that the worst `count` holders have all copies of. Each house's `points`
-/// descend. A block has a copy in each house, and the third on any other holder.
-fn exposed(points: &[Vec<u16>; 2], count: usize, bound: u16) -> u64 {
-    let sums = points.each_ref().map(|house| {
-        let sums = house.iter().scan(0, |sum, it| {
-            *sum += u128::from(bound.min(*it));
-            Some(*sum)
-        });
-        Vec::from_iter([0].into_iter().chain(sums))
+/// The blocks in a million that the worst `count` of `holders` have all copies of.
+fn exposed(holders: [&[Member]; 2], count: usize, bound: u16) -> u64 {
+    let houses = holders.map(|it| shares(it, bound));
+    let whole = houses.each_ref().map(|it| it.iter().map(|it| it.points).sum());
+    // With each holder taken for an operator of its own, so that operators never raise a bound.
+    let [middles, couriers] = houses.each_ref().map(|house| {
+        let alone = |(operator, it): (usize, &Share)| Share::alone(operator, it.points);
+        losses(house.iter().enumerate().map(alone).take(count))
     });
-    let whole = sums.each_ref().map(|it| it[it.len() - 1]);
+    let mut worst = exposed_by([&middles, &couriers], whole, count);
+    if houses.iter().flatten().any(|it| it.turn > 0) {
+        // The largest holders, or the largest of each operator by turns.
+        let [middles, couriers] = houses.map(|mut house| {
+            let largest = losses(house.iter().copied().take(count));
+            house.sort_by_key(|it| it.turn);
+            [largest, losses(house.into_iter().take(count))]
+        });
+        for (middles, couriers) in middles.iter().flat_map(|a| couriers.iter().map(move |b| (a, b)))
+        {
+            worst = worst.max(exposed_by([middles, couriers], whole, count));
+        }
+    }
+    worst
+}
+
+/// A holder's part of the ring.
+#[derive(Clone, Copy)]
+struct Share {
+    points: u128,
+    operator: usize,
+    /// The points of all its operator's holders.
+    of_operator: u128,
+    /// Whether that is the house's largest operator.
+    is_of_largest: bool,
+    /// How many of its operator's holders come before it.
+    turn: usize,
+}
+
+impl Share {
+    fn alone(operator: usize, points: u128) -> Self {
+        Self { points, operator, of_operator: points, is_of_largest: false, turn: 0 }
+    }
+}
+
+/// The largest first, and of equals those of the largest operator.
+fn shares(house: &[Member], bound: u16) -> Vec<Share> {
+    let points = |it: &Member| u128::from(bound.min(it.points));
+    let mut house = Vec::from_iter(house.iter().map(|it| (it.operator, Reverse(points(it)))));
+    house.sort_unstable();
+    let mut shares = Vec::with_capacity(house.len());
+    for (operator, own) in house.chunk_by(|a, b| a.0 == b.0).enumerate() {
+        let of_operator = own.iter().map(|it| it.1.0).sum();
+        let share = |points, turn| Share { of_operator, turn, ..Share::alone(operator, points) };
+        shares.extend(own.iter().zip(0..).map(|(it, turn)| share(it.1.0, turn)));
+    }
+    let largest = shares.iter().max_by_key(|it| it.of_operator).map(|it| it.operator);
+    shares.iter_mut().for_each(|it| it.is_of_largest = Some(it.operator) == largest);
+    shares.sort_by_key(|it| Reverse((it.points, it.of_operator)));
+    shares
+}
+
+/// What some holders of one house have: those of its largest operator, and the others.
+type Loss = [Part; 2];
+
+#[derive(Clone, Copy, Default)]
+struct Part {
+    holders: u128,
+    points: u128,
+    /// Summed over the holders: the points of each one's operator, in the loss and in all.
+    barred: u128,
+    barred_in_all: u128,
+}
+
+/// For none of `shares`, the first, the first two, and so on.
+fn losses(shares: impl Iterator<Item = Share>) -> Vec<Loss> {
+    let (mut loss, mut operators) = (Loss::default(), BTreeMap::<_, (u128, u128)>::new());
+    let mut losses = vec![loss];
+    for share in shares {
+        let part = &mut loss[usize::from(!share.is_of_largest)];
+        let (holders, points) = operators.entry(share.operator).or_default();
+        part.barred += *points + (*holders + 1) * share.points;
+        (*holders, *points) = (*holders + 1, *points + share.points);
+        part.holders += 1;
+        part.points += share.points;
+        part.barred_in_all += share.of_operator;
+        losses.push(loss);
+    }
+    losses
+}
+
+/// The blocks in a million for the worst split of `count` over houses with `whole` points. A block
+/// has a copy in each house, and the third on any holder of another operator.
+fn exposed_by(losses: [&[Loss]; 2], whole: [u128; 2], count: usize) -> u64 {
     let with_middles = |middles: usize| {
-        let lost = [*sums[0].get(middles)?, *sums[1].get(count - middles)?];
-        let (taken, all) = (lost[0] + lost[1], whole[0] + whole[1]);
-        let (lost, whole, counts) = match whole.contains(&0) {
-            true => ([taken; 2], [all; 2], [count; 2]),
-            false => (lost, whole, [middles, count - middles]),
+        let lost = [*losses[0].get(middles)?, *losses[1].get(count - middles)?];
+        let taken: u128 = lost.iter().flatten().map(|it| it.points).sum();
+        let all = whole[0] + whole[1];
+        let (lost, whole) = match whole.iter().position(|it| *it == 0) {
+            Some(empty) => ([lost[1 - empty]; 2], [all; 2]),
+            None => (lost, whole),
         };
-        // The points of the first two holders, times `scale`.
-        let [middles, couriers] = counts.map(|it| it as u128);
-        let (two, scale) = (lost[0] * couriers + lost[1] * middles, middles * couriers);
-        let hits = u128::from(MILLION) * lost[0] * lost[1] * (taken * scale).checked_sub(two)?;
-        hits.checked_div(whole[0] * whole[1] * (all * scale - two))
+        let with_first_two = |(a, b): (Part, Part)| {
+            // What they leave for the third on average, times both numbers of holders.
+            let left = |points: u128, of_a: u128, of_b: u128| {
+                (points * a.holders * b.holders).checked_sub(of_a * b.holders + of_b * a.holders)
+            };
+            let hits = u128::from(MILLION) * a.points * b.points * left(taken, a.barred, b.barred)?;
+            hits.checked_div(whole[0] * whole[1] * left(all, a.barred_in_all, b.barred_in_all)?)
+        };
+        let pairs = lost[0].into_iter().flat_map(|a| lost[1].map(|b| (a, b)));
+        Some(pairs.filter_map(with_first_two).sum::<u128>())
     };
     (0..=count).filter_map(with_middles).max().unwrap_or(0) as u64
 }
@@ -136,9 +219,9 @@ mod tests {
     use super::*;
     use crate::{
         identity::Contact,
-        placement::Placement,
+        placement::{Placement, holders},
         ring::{Admitted, Ring},
-        roster::House,
+        roster::{House, Operator},
     };
 
     const BLOCKS: usize = 1000;
@@ -199,5 +282,81 @@ mod tests {
             }
         }
         assert!(too_few < 36, "{too_few} fleets were not tried");
+    }
+
+    /// In each house, the first so many holders have one operator, and about one in eight is large.
+    fn sponsored_ring(sizes: [usize; 3], sponsored: [usize; 3], rng: &mut StdRng) -> Ring {
+        let admitted = House::ALL.map(|house| {
+            let member = |number| {
+                let id = ServerId(PublicKey(rng.random()));
+                let contact = Contact { id, address: ([127, 0, 0, 1], 1).into() };
+                let number = if number < sponsored[house.index()] { 0 } else { number + 1 };
+                let operator = Operator::named(&format!("{house} {number}"));
+                let points = if rng.random_ratio(1, 8) { 4096 } else { 256 };
+                Member { points, operator, ..Member::new(contact, house, [7; 8]) }
+            };
+            let mut members = Vec::from_iter((0..sizes[house.index()]).map(member));
+            members.sort_by_key(Member::id);
+            Arc::new(Admitted::new([1; 32], members))
+        });
+        Ring::new(admitted, |_| true, BTreeSet::new())
+    }
+
+    /// How many of `blocks` real ones the worst `count` holders have all copies of, by a search
+    /// that swaps one holder at a time and knows nothing of operators.
+    fn worst_loss(ring: &Ring, count: usize, blocks: usize, rng: &mut StdRng) -> usize {
+        let all = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| ring.admitted(*it).members()));
+        let bit = |holder: &&Member| 1_u128 << all.iter().position(|it| it == holder).unwrap();
+        let mut place = || -> u128 { holders(ring, rng.random()).iter().map(bit).sum() };
+        let mut triples = BTreeMap::<u128, usize>::new();
+        (0..blocks).for_each(|_| *triples.entry(place()).or_default() += 1);
+        let triples = Vec::from_iter(triples);
+        let lost = |set: &u128| -> usize {
+            triples.iter().filter(|it| it.0 & !set == 0).map(|it| it.1).sum()
+        };
+        let mut set = triples.iter().max_by_key(|it| it.1).unwrap().0;
+        for _ in 0..2 * count {
+            let bits = (0..all.len()).map(|it| 1_u128 << it);
+            set = bits
+                .clone()
+                .filter(|it| set & it == 0)
+                .map(|it| set | it)
+                .max_by_key(lost)
+                .unwrap();
+            if set.count_ones() as usize > count {
+                set = bits.filter(|it| set & it != 0).map(|it| set ^ it).max_by_key(lost).unwrap();
+            }
+        }
+        // Other blocks, since the search has picked the luckiest tenth for those.
+        (0..blocks).filter(|_| place() & !set == 0).count()
+    }
+
+    #[test]
+    fn b2420_no_tenth_has_many_blocks_whatever_share_of_a_house_one_operator_runs() {
+        let (mut rng, mut too_few, blocks) = (StdRng::seed_from_u64(2420), 0, 4000);
+        for _ in 0..120 {
+            let sizes = [10, rng.random_range(2..30), rng.random_range(12..50)];
+            // One house may be all one operator's. The other has two at least.
+            let sponsored = [0, rng.random_range(0..sizes[1]), sizes[2] - rng.random_range(0..8)];
+            let ring = sponsored_ring(sizes, sponsored, &mut rng);
+            let count = sizes.iter().sum::<usize>().div_ceil(10);
+            if ring.tenth().has_too_few_holders {
+                too_few += 1;
+                continue;
+            }
+            let lost = worst_loss(&ring, count, blocks, &mut rng);
+            // One in 80, and chance: a small ring has few points, and these are few blocks.
+            assert!(lost <= blocks / 40, "B2420: {lost} with {sponsored:?} of {sizes:?}");
+        }
+        assert!(too_few < 24, "{too_few} fleets were not tried");
+    }
+
+    #[test]
+    fn b2420_two_middles_are_too_few_beside_one_operators_couriers() {
+        let ring = |sponsored| {
+            sponsored_ring([4, 2, 24], [0, 0, sponsored], &mut StdRng::seed_from_u64(1))
+        };
+        assert!(ring(24).tenth().has_too_few_holders);
+        assert!(!ring(0).tenth().has_too_few_holders);
     }
 }

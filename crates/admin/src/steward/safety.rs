@@ -65,8 +65,8 @@ fn judge(
     let answering: usize = percents.iter().map(|it| it.0).sum();
     let (unmoved, exposed) = of_worst(lost, percents);
     let why = if tenth.has_too_few_holders {
-        "too few of them are holders. Admit more middles and couriers, and revoke any servers that \
-         are gone for good"
+        "too few of them are holders of different operators. Admit more middles and couriers, and \
+         revoke any servers that are gone for good"
             .to_owned()
     } else if tenth.bound.is_some() && replies.contains(&Err(CallError::Unsupported)) {
         "the largest holders have too much, and some run version 0.6. Ask all holders to upgrade"
