@@ -22,3 +22,14 @@ The alarm now goes by the files' real sizes, and ends when they fit.
 
 A volunteer can set a `capacity` below what the server has signed for. Keeping it (OPS1) would then drop blocks or spent tokens (P7, OPS8). `known_bug_b312_a_smaller_capacity_is_always_kept` shows that, beside the test that no record is lost.
 The moment in which a file and its copy both exist could be paid for with 128 MiB of every store. That has not been built.
+
+## Resizing in place (the copy is gone)
+
+**Fix** (`records/resizing.rs`). The two files are no longer copied. One that grows gets noise appended. One that shrinks packs its records into free pages, and is then cut.
+Either way its used pages are then spread evenly and the old ones overwritten, or their places would show their age (R14). A file that an earlier version left with no free page borrows one page, where it was copied too.
+
+**Cost.** A crash just after a file has reached its larger size leaves the old records in the old part, until they are rewritten.
+
+**Tests.** `resizing::tests::b312_…` fails the disk at every call of five kinds of resize, with and without a power cut, and watches the length. `records::tests::b312_…` checks that a real file stays the same file.
+
+**Left.** The shrink below what the server has signed for, as above. No fix can keep both promises there.

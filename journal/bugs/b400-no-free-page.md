@@ -12,6 +12,6 @@
 
 **Cost.** One page of each file. A crowded file takes more flushes. The rewrite needs room for a second file for a moment. No format changes.
 
-**Tests.** All four failed without the fix: in `store/src/records.rs`, `batches_that_each_leave_a_few_records_…`, `a_page_whose_records_are_all_on_others_too_…` and `a_full_disk_is_failing_until_…`; in `volunteer/records.rs`, `a_file_with_a_needed_record_on_every_page_takes_new_ones`.
+**Tests.** All four failed without the fix: in `store/src/records/mod.rs`, `batches_that_each_leave_a_few_records_…`, `a_page_whose_records_are_all_on_others_too_…` and `a_full_disk_is_failing_until_…`; in `volunteer/records.rs`, `a_file_with_a_needed_record_on_every_page_takes_new_ones`.
 
 **On real processes.** The tester's script, which had failed in 7 of 7 runs, passed in one run of a test build: no holder was stuck, and 48 publishes cost 48 tokens. Only the unit test shows the rewrite of a stuck file.

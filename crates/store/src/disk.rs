@@ -6,7 +6,10 @@ use std::{
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use crate::page::PAGE_BYTES;
@@ -14,13 +17,18 @@ use crate::page::PAGE_BYTES;
 /// Linux caches a file in units of up to this, and drops only those that a range covers whole.
 const CACHE_UNIT_MAX: u64 = 2 << 20;
 
-/// A fixed number of bytes. A write may be torn or lost until the next `sync` returns.
+/// A number of bytes. A write may be torn or lost until the next `sync` returns.
 #[expect(clippy::len_without_is_empty, reason = "an empty disk is of no use")]
 pub trait Disk: Send + Sync {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     fn len(&self) -> u64;
+
+    /// Changes the length, so that `bytes` at `offset` are the last. Not every disk can.
+    fn end_with(&self, _offset: u64, _bytes: &[u8]) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
 
     /// Says that from now on, reads and writes are small and scattered.
     fn expect_random_access(&self) {}
@@ -48,7 +56,7 @@ pub struct FileDisk {
     file: File,
     /// The same file past the system's cache, if its filesystem allows that.
     direct: Option<File>,
-    len: u64,
+    len: AtomicU64,
     /// If `file` cannot be written: where it may be opened again, and the handle once that worked.
     read_only: Option<(Option<PathBuf>, OnceLock<File>)>,
 }
@@ -86,7 +94,12 @@ impl FileDisk {
 
     fn new(file: File, path: &Path, len: u64, read_only: bool) -> Self {
         let direct = open_direct(path).filter(|direct| inode(direct) == inode(&file));
-        Self { file, direct, len, read_only: read_only.then(|| (None, OnceLock::new())) }
+        Self {
+            file,
+            direct,
+            len: len.into(),
+            read_only: read_only.then(|| (None, OnceLock::new())),
+        }
     }
 
     /// The file to write to. One that was opened for reading only may have become writable.
@@ -127,7 +140,15 @@ impl Disk for FileDisk {
     }
 
     fn len(&self) -> u64 {
-        self.len
+        self.len.load(Relaxed)
+    }
+
+    fn end_with(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let len = offset + bytes.len() as u64;
+        self.write_at(offset, bytes)?;
+        self.writable()?.set_len(len)?;
+        self.len.store(len, Relaxed);
+        Ok(())
     }
 
     /// Drops the file's cached pages and turns read-ahead off. Linux caches bulk writes and reads in

@@ -56,6 +56,10 @@ impl Disk for Watched {
         self.disk.len()
     }
 
+    fn end_with(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.call(|disk| disk.end_with(offset, bytes))
+    }
+
     fn expect_random_access(&self) {
         self.disk.expect_random_access();
     }

@@ -9,7 +9,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use prometheus_client::metrics::gauge::Gauge;
 use shelf_net::identity::Identity;
 use shelf_runtime::random;
@@ -80,7 +79,7 @@ impl Folder {
                 thread::sleep(REOPEN_PAUSE);
                 let Some(disk) = waiting.upgrade() else { return };
                 if folder.file(&name).try_exists().is_ok_and(|exists| !exists) {
-                    let _ = folder.make_records(&name, size, &key, Vec::new());
+                    let _ = folder.make_records(&name, size, &key);
                 }
                 match FileDisk::open(&folder.file(&name)) {
                     Ok(file) if file.len() == size => return drop(disk.1.set(file)),
@@ -95,43 +94,28 @@ impl Folder {
     fn open_or_make(&self, name: &str, size: u64, key: &StoreKey) -> Result<Records, StoreError> {
         let disk = match FileDisk::open(&self.file(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                return self.make_records(name, size, key, Vec::new());
+                return self.make_records(name, size, key);
             }
             disk => disk?,
         };
-        let mover = |size, failure: &'static str| {
-            let (folder, name, key) = (self.clone(), name.to_owned(), key.clone());
-            move |all| {
-                let made = folder.make_records(&name, size, &key, all);
-                made.inspect_err(|it| log::warn!("`{name}` {failure}: {it}")).ok()
-            }
-        };
         let old_size = disk.len();
         let mut records = Records::open(Arc::new(disk), key, random())?;
-        records.rescue_with(mover(old_size, "cannot be written anew"));
         if old_size != size {
-            records.move_to(size, mover(size, "keeps its old size"));
+            let name = name.to_owned();
+            records.resize(size, move |error| log::warn!("`{name}` keeps its old size: {error}"));
         }
-        if records.is_moving() {
+        if records.is_resizing() {
             log::info!("`{name}` keeps its old size until what it must remember fits the new one");
         }
         Ok(records)
     }
 
-    /// An error means that any old file is still in its place.
-    fn make_records(
-        &self,
-        name: &str,
-        size: u64,
-        key: &StoreKey,
-        content: Vec<Bytes>,
-    ) -> Result<Records, StoreError> {
+    fn make_records(&self, name: &str, size: u64, key: &StoreKey) -> Result<Records, StoreError> {
         let draft = self.file(format!("{name}.new"));
         let make = || {
             let disk = FileDisk::create(&draft, size)?;
             Records::format(&disk, random())?;
-            let mut records = Records::open(Arc::new(disk), key, random())?;
-            records.put(content)?;
+            let records = Records::open(Arc::new(disk), key, random())?;
             let folder = fs::File::open(self.path())?;
             fs::rename(&draft, self.file(name))?;
             if let Err(error) = folder.sync_all() {
@@ -213,6 +197,7 @@ impl Disk for LateDisk {
 mod tests {
     use std::sync::mpsc;
 
+    use bytes::Bytes;
     use shelf_format::signing::SigningKey;
     use shelf_net::{
         identity::{Contact, ServerId},
@@ -315,6 +300,14 @@ mod tests {
                 assert_eq!(folder.file(SPENT).metadata().unwrap().len(), pages_after << 12);
             }
         }
+    }
+
+    #[test]
+    fn b312_a_file_is_resized_with_no_copy_beside_it() {
+        let (_temp, folder, identity, _) = filled();
+        let old = fs::File::open(folder.file(SPENT)).unwrap();
+        folder.open_records(SPENT, Some(200 << 12), &identity).unwrap();
+        assert_eq!(old.metadata().unwrap().len(), 200 << 12, "B312: it is another file");
     }
 
     /// No record may be dropped, so the file passes the room that `capacity` gives it.
