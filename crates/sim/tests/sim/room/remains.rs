@@ -1,0 +1,60 @@
+//! What becomes of uploads that were not sealed.
+
+use super::*;
+
+#[test]
+fn remains_are_kept_for_resuming_until_their_room_is_needed() {
+    for grace in [5, 20] {
+        World::run(7, async |world| {
+            let cluster = with_room(&world, 12, 12_500_000, grace);
+            let (content, record) = (world.random_bytes(11 * MB), Arc::new(Record::default()));
+            killed_publish(&cluster, &content, record.clone()).await;
+            sleep(100 * SECOND).await;
+            assert_eq!(cluster.metric("holder_reclaimed_blocks"), 0.0);
+            let (client, first_run) =
+                (cluster.client(Lane::Newsroom).await, stripes_written(&cluster));
+            let draft = Draft { checkpoint: Some(record), ..Draft::new("file", Kind::File) };
+            let key = client.publish(draft, &content[..], &Progress::default()).await.unwrap();
+            assert!(first_run >= 18 && stripes_written(&cluster) <= stacks(content.len()) + 2);
+            assert!(client.fetch_bytes(&key).await.unwrap() == content);
+        });
+    }
+}
+
+#[test]
+fn remains_give_way_within_two_grace_periods_and_a_resumed_publish_uploads_them_again() {
+    World::run(8, async |world| {
+        let cluster = with_room(&world, 12, 20 * MB, 5);
+        let (content, record) = (world.random_bytes(8 * MB), Arc::new(Record::default()));
+        killed_publish(&cluster, &content, record.clone()).await;
+        killed_publish(&cluster, &world.random_bytes(12 * MB), Arc::default()).await;
+        sleep(2 * cluster.plan.grace).await;
+        let client = cluster.client(Lane::Newsroom).await;
+        assert!(try_publish(&client, &world.random_bytes(8 * MB)).await.is_some());
+        assert!(cluster.metric("holder_reclaimed_blocks") > 0.0);
+
+        let draft = Draft { checkpoint: Some(record), ..Draft::new("file", Kind::File) };
+        let key = client.publish(draft, &content[..], &Progress::default()).await.unwrap();
+        assert!(client.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
+
+#[test]
+fn a_publish_whose_uploads_gave_way_while_it_slept_uploads_them_again() {
+    World::run(9, async |world| {
+        let cluster = with_room(&world, 12, 16 * MB, 5);
+        let (sleeper, content) = (cluster.client(Lane::Desk).await, world.random_bytes(5 * MB));
+        let (publisher, copy) = (sleeper.clone(), content.clone());
+        let publish =
+            sleeper.machine.spawn(async move { publisher.publish_bytes("file", copy).await });
+        sleep(16 * SECOND).await;
+        sleeper.machine.pause();
+        sleep(10 * SECOND).await;
+        killed_publish(&cluster, &world.random_bytes(15 * MB), Arc::default()).await;
+        assert!(cluster.metric("holder_reclaimed_blocks") > 0.0);
+        sleep(10 * SECOND).await;
+        sleeper.machine.resume();
+        let key = timeout(120 * SECOND, publish).await.unwrap().unwrap().unwrap();
+        assert!(sleeper.fetch_bytes(&key).await.unwrap() == content);
+    });
+}
