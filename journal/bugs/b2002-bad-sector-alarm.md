@@ -8,4 +8,4 @@
 
 **Turned down.** Writing over the sector, which would mend it, and destroy its records if the fault would have passed.
 
-**Test.** `records::tests::b2002_…`. It has not been run without the fix.
+**Test.** `records::tests::b2002_…`. It fails without the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** That rule went with [B2004](b2004-no-bound-under-30.md). A retired holder is present for as long as it runs, as in 0.6.
 
-**Test.** `repair::uneven::b2003_…`.
+**Test.** `repair::uneven::b2003_…`. It fails with that rule put back.

@@ -13,3 +13,11 @@
 **Cost.** Status asks up to 128 holders, where it asked 64. It can miss founders that are under a fiftieth of a fleet of thousands.
 
 **Tests.** `repair::uneven::b2200_…` and `safety::tests::b2200_b2220_…`.
+
+## A second reader on "no fix"
+
+**It holds for the files.** At the moment of an admission no byte has moved, so whichever servers could destroy a file before still can. No rule of placement or repair changes that, and `known_bug_b2200_…`, which kills at that moment, can never pass.
+
+**It does not show that P3 must be broken.** Stewards could admit in steps, each once status passes, so that a tenth is never too many of the founders. That keeps the letter of P3, and leaves the same deaths fatal for longer. So it is rightly advice and not a rule.
+
+**The window could be shorter.** It ends when two copies of nearly every block have moved, in no order, at the lowest priority. Moving one copy of each block first would make the files safe after about a third of the traffic. That is by calculation, and is not built.

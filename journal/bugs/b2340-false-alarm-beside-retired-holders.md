@@ -6,4 +6,4 @@
 
 **Fix.** They do, by the rule that receipts use.
 
-**Check.** The tester's script. There is no test.
+**Check.** The tester's script, and `repair::uneven::b2340_…`, in which an heir reports 12% without the fix.

@@ -2,7 +2,7 @@
 
 **Found by** an earlier review, in [repair](../repair.md).
 
-## Two blocks at one position (fixed, but for one case)
+## Two blocks at one position (fixed)
 
 It had never been tested, for want of a pair. A block's proof may end in any hash, so a search with distinguished points found one in 5 billion tries, about two minutes of one core. So anyone with a pass can make one too.
 
@@ -34,3 +34,14 @@ Writes that are lost within a day are now found in ten minutes at most ([B7](b07
 
 The pair's case has a test of its cause: `known_bug_k33_one_that_has_no_copy_is_not_taken_for_the_other`. A fix was designed and not built: the search would ask a holder for `Twins` before it counts a column, and decode one that is hidden.
 Its test needs a twin of a block in a real stripe, which takes about 2^36 tries against a table of 2^28 real positions.
+
+## The pair's case (fixed)
+
+**Fix** (`restore_hidden`). The search need not read a disk after all. Each slot's hint is in memory, and two blocks at one position have different hints.
+So the search also asks the first holder `Hides`, by address. If that names a true twin, the searcher decodes the block and sends it to the holders.
+
+**Cost.** One more call for each batch of columns and first holder. A holder on 0.6 answers "unknown", and hides the block as before.
+
+**Test.** `repair::twins::k33_…` loses the block with its holders, and from their disks alone. It failed without the fix. It replaces the expected failure, which asked `Holdings`, a call that the search does not make.
+
+**Finding the pair.** Stripes that differ in their last four bytes cost about 100 compressions each. A table of 2^30 of their positions, and 5 billion forged blocks, took three minutes on four cores. A first search with half the table had no luck in 60 billion.

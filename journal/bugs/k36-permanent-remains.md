@@ -42,3 +42,18 @@ Take two histories. In one, a holder got an upload and lost power. In the other 
 R16 forbids the copy to give way in the second history, so it cannot in the first, as R17 would have it. `remains::all_other_operators_cannot_have_the_last_copies_…` is the second.
 
 **Next to try,** for a restart of the process alone: hand the marks over in memory that outlives it. That is not built.
+
+## Erasing at a clean stop, built and measured
+
+A holder erased some of its unsaved copies just before each restart. In the simulator, all eight holders then restarted in turn, two minutes after an upload of 6 MB, with a grace period of 20 s.
+
+| It erases | A killed publish leaves, of 720 copies | Its resumption sends | A pipe that is still open |
+|---|---|---|---|
+| Nothing, as today | 720 | 2 stripes | Gets its key |
+| What the publisher has abandoned | 720 | 2 stripes | Gets its key |
+| What may already give way | 0 | 12 stripes | **Fails** |
+| All | 0 | 12 stripes | **Fails** |
+
+A holder cannot tell a dead upload from a slow one. So each rule that frees the room also destroys paid work that cannot be read again, on a network with plenty of room. A publish abandons its copies only when room is short. None of this was kept.
+
+Handing the marks over is still not built. A file in shared memory can be swapped to disk, and outlives a stop, which breaks R2 and R14. The place for them would be systemd's store of file descriptors.

@@ -26,9 +26,10 @@ const USABLE_PERCENT: u64 = 99;
 const FULL_RING_PERCENT_MAX: u64 = 60;
 /// What full holders turn away goes to the rest, of whose ring a tenth of the servers may have this much.
 const TENTH_OF_OPEN_RING_MAX: f64 = 0.4;
-/// A block can go only to the first [`DEPTH`] of a house. The house is full once a block would find
-/// all of those full with a greater chance than this.
-const SHUT_OUT_CHANCE_MAX: f64 = 0.001;
+/// Only four blocks of a stripe can go past the first [`DEPTH`] of a house. The house is full once
+/// a block would find all of those full with a greater chance than this, at which one stripe in
+/// 10,000 has five such blocks.
+const SHUT_OUT_CHANCE_MAX: f64 = 0.02;
 /// No publish is larger than this, 4 TiB.
 const AMPLE_STRIPES: u32 = 1 << 23;
 /// Publishes take turns once uploads under way have one part in this many of the room.
@@ -349,10 +350,10 @@ mod tests {
 
     #[test]
     fn a_house_is_full_once_blocks_may_find_all_their_candidates_in_it_full() {
-        for (full, roomy) in [(24, 1), (10, 1), (15, 5), (30, 18)] {
+        for (full, roomy) in [(24, 1), (10, 1), (16, 4), (34, 14)] {
             assert_eq!(room(full, roomy), 0, "{full} and {roomy}");
         }
-        for (full, roomy) in [(0, 25), (3, 1), (9, 1), (10, 10), (20, 28)] {
+        for (full, roomy) in [(0, 25), (3, 1), (9, 1), (10, 10), (20, 28), (15, 5), (30, 18)] {
             assert_eq!(room(full, roomy), 990 * roomy as u32, "{full} and {roomy}");
         }
     }

@@ -151,6 +151,11 @@ pub struct Prove {
 #[derive(Serialize, Deserialize)]
 pub struct Twins(pub Vec<BlockAddress>);
 
+/// Asks, for each of these blocks, whether the server lists its position only for another block.
+/// The answer comes from memory.
+#[derive(Serialize, Deserialize)]
+pub struct Hides(pub Vec<BlockAddress>);
+
 /// From a guard that still has blocks from version 0.2: "store these, and then prove those".
 #[derive(Serialize, Deserialize)]
 pub struct Drain {
@@ -207,6 +212,7 @@ calls! {
     76: Twins => Vec<Option<BlockAddress>>;
     103: Stranded => ();
     115: TakeOver => Vec<bool>;
+    116: Hides => Vec<bool>;
     130: ListCharges => Vec<Charge>;
     131: IsOverBudget => bool;
     132: AskExposure => Option<u8>;

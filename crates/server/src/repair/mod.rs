@@ -84,6 +84,8 @@ pub struct Repair {
     delays: Mutex<RangeInclusiveMap<u64, Delay>>,
     /// Where blocks have found no place among their usual candidates, and are not settled yet.
     cramped: Mutex<Ranges>,
+    /// When this server last told another that it has no room for moves.
+    said_full_at: Mutex<Option<Instant>>,
     returns: Mutex<Returns>,
     exposure: Exposure,
     reports: Reports,
@@ -122,6 +124,7 @@ impl Repair {
             budget: Mutex::default(),
             delays: Mutex::default(),
             cramped: Mutex::default(),
+            said_full_at: Mutex::default(),
             returns: Mutex::new(Returns::new()),
             exposure: Exposure::default(),
             reports: Reports::default(),
@@ -287,6 +290,15 @@ impl Repair {
         } else {
             Intake::Open
         }
+    }
+
+    /// [`Self::room`], for another server to act on.
+    fn tell_room(&self) -> Intake {
+        let room = self.room();
+        if room >= Intake::Reserve {
+            *self.said_full_at.lock() = Some(Instant::now());
+        }
+        room
     }
 
     fn space_for(&self, need: Need) -> Space {

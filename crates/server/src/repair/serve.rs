@@ -21,13 +21,13 @@ use tokio::{
 use super::{
     Repair,
     calls::{
-        AskExposure, BLOCKS_MAX, Digest, Digests, Drain, Drained, IsOverBudget, LIST_MAX,
+        AskExposure, BLOCKS_MAX, Digest, Digests, Drain, Drained, Hides, IsOverBudget, LIST_MAX,
         ListCharges, Need, Nudge, PROOFS_MAX, Prove, Pull, RANGES_MAX, Rebuild, Refill, Retiring,
         STRANDED_MAX, Stranded, Supply, TakeOver, Twins, Which, proof,
     },
     machine::{Capacity, Event, FetchQueue},
 };
-use crate::holder::Space;
+use crate::{holder::Space, spares::Spares};
 
 /// A guard gets its answer at a multiple of this after asking, so it cannot time the holder's disk.
 const DRAIN_TICK: Duration = Duration::from_millis(250);
@@ -62,7 +62,7 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     });
     service.route(router, |repair, _, call| repair.digests(&call));
     service.route(router, |repair, _, Which(positions)| {
-        (repair.room(), repair.possessions(at_most(&positions, LIST_MAX)))
+        (repair.tell_room(), repair.possessions(at_most(&positions, LIST_MAX)))
     });
     service.route(router, |repair, _, Retiring(positions)| {
         let held = at_most(&positions, LIST_MAX).iter().map(|it| repair.has_saved(*it));
@@ -114,7 +114,15 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     service.route(router, |repair, _, Twins(addresses)| {
         at_most(&addresses, PROOFS_MAX).iter().map(|it| repair.twin_of(it)).collect()
     });
-    service.route(router, |repair, peer, Refill| repair.handle(Event::PeerWiped(peer)));
+    service.route(router, |repair, _, Hides(addresses)| {
+        at_most(&addresses, LIST_MAX).iter().map(|it| repair.store.has_only_twin_of(it)).collect()
+    });
+    service.route(router, |repair, peer, Refill| {
+        repair.handle(Event::PeerWiped(peer));
+        if let Some(spares) = Spares::of(&repair.node) {
+            spares.note_wiped(peer);
+        }
+    });
     let own = service.clone();
     router.route::<Nudge>(move |peer, call| own.clone().nudge(peer, call));
     let own = service.clone();
@@ -238,7 +246,7 @@ impl Repair {
             |range| (self.summary(range), self.machine.lock().queue.has_any(range.clone()));
         let summaries =
             ranges.iter().take(if is_sound { RANGES_MAX } else { 0 }).map(summarise).collect();
-        Digests { room: self.room(), is_empty: self.store.is_empty(), summaries }
+        Digests { room: self.tell_room(), is_empty: self.store.is_empty(), summaries }
     }
 
     /// Says for each item whether its block is here, or `enqueue` has accepted it. A move gets the

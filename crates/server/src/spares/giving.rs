@@ -53,6 +53,8 @@ const READS_MAX: usize = 1 << 16;
 const READS_FOR: Duration = Duration::from_secs(24 * 3600);
 
 type Secret = Zeroizing<[u8; 32]>;
+/// Says whether a pass offers the block at a position.
+type Filter = Arc<dyn Fn(u64) -> bool + Send + Sync>;
 
 pub struct Giving {
     secret: OnceLock<Secret>,
@@ -137,7 +139,10 @@ impl Spares {
             biased;
             blocks.for_each_concurrent(BATCHES_AT_ONCE, |batch| self.clone().give(batch)),
             stripes.for_each_concurrent(BATCHES_AT_ONCE, |it| self.clone().tell_holders(it)),
-            self.run_passes(),
+            async {
+                sleep(FIRST_PASS_AFTER * self.grace()).await;
+                tokio::join!(biased; self.run_passes(), self.run_mender());
+            },
         );
     }
 
@@ -153,21 +158,28 @@ impl Spares {
     /// Each pass starts at the same place. One that a day is too short for gets further than the
     /// last, since renewing is quick.
     async fn run_passes(self: &Arc<Self>) {
-        sleep(FIRST_PASS_AFTER * self.grace()).await;
         let start = u64::from_le_bytes(self.node.host.random());
         loop {
             let end = Instant::now() + PASS_EVERY;
             for range in [start..=u64::MAX, 0..=start] {
-                let _ = timeout_at(end, self.pass(range)).await;
+                let _ = timeout_at(end, self.pass(range, None)).await;
             }
             sleep_until(end).await;
         }
     }
 
-    async fn pass(self: &Arc<Self>, mut range: RangeInclusive<u64>) {
+    pub(super) async fn pass(
+        self: &Arc<Self>,
+        mut range: RangeInclusive<u64>,
+        only: Option<Filter>,
+    ) {
         loop {
-            let positions = self.store.positions_after(range.clone(), BATCH_MAX);
+            let mut positions = self.store.positions_after(range.clone(), BATCH_MAX);
             let last = positions.last().copied().filter(|it| it < range.end());
+            if let Some(only) = only.clone() {
+                let choose = move || positions.into_iter().filter(|it| only(*it)).collect();
+                positions = self.node.host.blocking(choose).await;
+            }
             self.clone().give(positions.into_iter().map(|it| (Cause::Pass, it)).collect()).await;
             let Some(last) = last else { return };
             range = last + 1..=*range.end();
@@ -197,9 +209,7 @@ impl Spares {
         let (roster, mut groups) = (self.node.directory.current(), BTreeMap::<_, Vec<_>>::new());
         for (cause, position) in BTreeSet::from_iter(blocks) {
             if !self.holder.is_unsaved(position) {
-                let lot =
-                    self.lot(&[&position.to_le_bytes(), &[draw, (cause == Cause::Decoy).into()]]);
-                let keeper = self.keeper_at(&roster, lot, position);
+                let keeper = self.keeper_at(&roster, self.draw(position, draw, cause), position);
                 groups.entry((cause, keeper)).or_default().push(position);
             }
         }
@@ -212,6 +222,15 @@ impl Spares {
         known.extend(roster.admitted(&self.node.id));
         let mut near = placement::holders(roster.ring(), lot).into_iter();
         near.find(|it| known.iter().all(|other| other.operator != it.operator)).map(|it| it.contact)
+    }
+
+    /// The lots by which a pass may have chosen a block's keeper.
+    pub(super) fn lots(&self, position: u64) -> impl Iterator<Item = u64> {
+        (0..DRAWS).map(move |draw| self.draw(position, draw, Cause::Pass))
+    }
+
+    fn draw(&self, position: u64, draw: u8, cause: Cause) -> u64 {
+        self.lot(&[&position.to_le_bytes(), &[draw, (cause == Cause::Decoy).into()]])
     }
 
     fn lot(&self, parts: &[&[u8]]) -> u64 {

@@ -1,13 +1,14 @@
 //! Spare copies, at places that nobody can work out. `docs/reference/storage.md` describes them.
 //!
 //! Each public holder of a block is a *giver*, and hands one copy to a *keeper* of its own choice
-//! ([`giving`], [`keeping`]). A keeper shows a copy only when the public holders have failed it, and
-//! only after it has passed the block on to new keepers ([`showing`]).
+//! ([`giving`], [`mending`], [`keeping`]). A keeper shows a copy only when the public holders have
+//! failed it, and only after it has passed the block on to new keepers ([`showing`]).
 
 pub mod calls;
 mod giving;
 mod keeping;
 mod ledger;
+mod mending;
 mod showing;
 
 use std::{
@@ -35,6 +36,7 @@ use self::{
     calls::{Give, Offer, Seek, Shelter, Wanted},
     giving::Giving,
     keeping::Keeping,
+    mending::Mending,
     showing::Showing,
 };
 use crate::{Node, holder::Holder, repair::Repair};
@@ -51,6 +53,7 @@ pub(crate) struct Spares {
     started: Instant,
     giving: Giving,
     keeping: Keeping,
+    mending: Mending,
     showing: Showing,
     metrics: Metrics,
 }
@@ -88,6 +91,7 @@ impl Spares {
             started: Instant::now(),
             giving,
             keeping: Keeping::default(),
+            mending: Mending::default(),
             showing: Showing::new(),
             metrics: Metrics::new(registry),
         });

@@ -61,6 +61,13 @@ impl Store {
         (found, (slots.end < self.slots()).then_some(slots.end))
     }
 
+    /// Whether the hints show that every block at the position of `address` is another one.
+    pub fn has_only_twin_of(&self, address: &BlockAddress) -> bool {
+        let (slots, own) = (self.slots_at(address.position()), hint_of(address));
+        let is_other = |slot: &u32| ![0, own].contains(&self.hints[*slot as usize].load(Relaxed));
+        !slots.is_empty() && slots.iter().all(is_other)
+    }
+
     /// About how many blocks have no hint in memory. A search may have to read their labels.
     pub fn unread(&self) -> usize {
         self.unread.load(Relaxed)

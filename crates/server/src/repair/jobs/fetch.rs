@@ -15,6 +15,7 @@ use crate::{
         calls::{Need, Pull},
         machine::{Delivery, Event, Fetch},
     },
+    spares::Spares,
 };
 
 /// The time that a pull gets on top of its wait for a turn.
@@ -22,7 +23,7 @@ const TRANSFER_TIME: Duration = Duration::from_secs(8);
 
 impl Repair {
     pub(super) async fn fetch(self: &Arc<Self>, fetch: Fetch) -> Event {
-        let (deliveries, received) = if self.has_saved(fetch.positions[0]) {
+        let (deliveries, received): (Vec<_>, _) = if self.has_saved(fetch.positions[0]) {
             // A write-back was quicker.
             let arrived = fetch.positions.iter().take_while(|it| self.has_saved(**it));
             (arrived.map(|_| Delivery::Kept).collect(), 0)
@@ -38,6 +39,14 @@ impl Repair {
                 None => (vec![Delivery::Unanswered], 0),
             }
         };
+        let kept = fetch.positions.iter().zip(&deliveries).filter(|it| *it.1 == Delivery::Kept);
+        let kept = Vec::from_iter(kept.map(|it| *it.0));
+        if let Some(spares) = Spares::of(&self.node) {
+            kept.iter().for_each(|it| spares.note_brought(*it));
+        }
+        if fetch.need == Need::Move {
+            self.report_moves(kept);
+        }
         Event::Fetched { fetch, deliveries, received }
     }
 

@@ -58,12 +58,16 @@ impl Repair {
         };
 
         let (mut settled, mut lost, mut unproven) = (Vec::new(), BTreeSet::new(), Vec::new());
+        let mut listed = BTreeMap::new();
         for (address, group) in self.look_up(waits.keys().copied().collect()).await {
             match group.holders(0).len() {
                 0 => lost.extend(is_lost(&address, &group).then_some(address)),
                 1 if graces(&address) == 0 => {}
                 1 => unproven.push((address, group.candidates[group.holders(0)[0]].id)),
-                _ => settled.push(address),
+                _ => {
+                    let holders = group.holders(0).into_iter().map(|it| group.candidates[it].id);
+                    listed.insert(address, holders.collect());
+                }
             }
         }
         // A copy that stays alone for so long may be a lie, so it has to be shown.
@@ -124,6 +128,9 @@ impl Repair {
         }
         let lost = takers.keys().filter(|it| !waits.contains_key(it)).copied().collect();
         self.request_rebuilds(takers).await;
+        // A hidden block stays a suspect until a check finds it.
+        let hidden = self.restore_hidden(&listed).await;
+        settled.extend(listed.into_keys().filter(|it| !hidden.contains(it)));
         Event::Rescued { settled, lost }
     }
 

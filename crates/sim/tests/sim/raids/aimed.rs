@@ -139,8 +139,7 @@ fn known_bug_b1804_a_stripe_that_is_read_again_just_after_a_flood_has_spare_copi
 }
 
 #[test]
-#[should_panic(expected = "B2202")]
-fn known_bug_b2202_spare_copies_that_go_with_their_keepers_are_made_again() {
+fn b2202_spare_copies_that_go_with_their_keepers_are_made_again() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { grace: MINUTE / 3, ..spec(60) });
         let block = addresses(File::publish(&cluster, 1000).await.root()[0]).next().unwrap();
@@ -151,5 +150,37 @@ fn known_bug_b2202_spare_copies_that_go_with_their_keepers_are_made_again() {
         lost.iter().for_each(|it| it.kill());
         sleep(10 * MINUTE).await;
         assert!(!keepers(&cluster, block).is_empty(), "B2202");
+    });
+}
+
+#[test]
+fn b2202_every_block_keeps_three_spare_copies_through_losses() {
+    let wipe: fn(&SimServer) = |it| {
+        it.wipe();
+        it.restart();
+    };
+    crate::in_parallel([SimServer::kill, wipe], |lose| {
+        World::run(2, async |world| {
+            let plan = ClusterSpec { grace: MINUTE / 3, slots: 200, ..spec(75) };
+            let cluster = Cluster::start(&world, plan);
+            let blocks = Vec::from_iter(cluster.seed_stripes.iter().copied().flat_map(addresses));
+            // A keeper has one copy of a block, however many give it one.
+            let short = || blocks.iter().filter(|it| keepers(&cluster, **it).len() < 3).count();
+            sleep(3 * MINUTE).await;
+            for six in Vec::from_iter(working(&cluster))[..18].chunks(6) {
+                six.iter().for_each(|it| lose(it));
+                sleep(3 * MINUTE).await;
+            }
+            assert!(
+                short() <= blocks.len() / 8,
+                "B2202: {} of {} are short",
+                short(),
+                blocks.len()
+            );
+            assert!(blocks.iter().all(|it| !keepers(&cluster, *it).is_empty()));
+            let given = cluster.metric("spare_given_blocks");
+            sleep(MINUTE).await;
+            assert_eq!(cluster.metric("spare_given_blocks"), given);
+        });
     });
 }

@@ -1,23 +1,24 @@
 //! Two blocks at one ring position.
 
-use shelf_format::{BLOCK_BYTES, Block, CheckedBlock, Stamp};
-use shelf_net::rpc::Peers;
-use shelf_server::holder::calls::{Held, Holdings};
+use shelf_format::{BLOCK_BYTES, Block, CheckedBlock, STRIPE_DATA_BYTES, Stamp, Stripe};
 
 use super::*;
 
-/// Two blocks of zeros whose proofs differ in eight bytes, from a search of 5 billion.
+/// A block of zeros, with eight bytes in its proof that a search has found.
+fn forged(found: u64) -> CheckedBlock {
+    let (data, mut proof) = (vec![0; BLOCK_BYTES], [[0; 32]; 5]);
+    proof[4][..8].copy_from_slice(&found.to_le_bytes());
+    let parent = |left: [u8; 32], right: &[u8; 32]| {
+        blake3::derive_key("lanternshelf 1 stripe node", &[left, *right].concat())
+    };
+    let root = proof.iter().fold(blake3::derive_key("lanternshelf 1 block", &data), parent);
+    let address = first_block(StripeName(root));
+    Block { address, proof, stamp: Stamp::NONE, data: data.into() }.check().unwrap()
+}
+
+/// Two such blocks at one position, from a search of 5 billion.
 fn twins() -> [CheckedBlock; 2] {
-    let twins = [0x72d4_ec45_f185_ed4f_u64, 0x9cfe_3487_bbac_6f37].map(|found| {
-        let (data, mut proof) = (vec![0; BLOCK_BYTES], [[0; 32]; 5]);
-        proof[4][..8].copy_from_slice(&found.to_le_bytes());
-        let parent = |left: [u8; 32], right: &[u8; 32]| {
-            blake3::derive_key("lanternshelf 1 stripe node", &[left, *right].concat())
-        };
-        let root = proof.iter().fold(blake3::derive_key("lanternshelf 1 block", &data), parent);
-        let address = first_block(StripeName(root));
-        Block { address, proof, stamp: Stamp::NONE, data: data.into() }.check().unwrap()
-    });
+    let twins = [0x72d4_ec45_f185_ed4f, 0x9cfe_3487_bbac_6f37].map(forged);
     assert_eq!(twins[0].address.position(), twins[1].address.position());
     twins
 }
@@ -72,16 +73,42 @@ fn one_that_only_a_fallback_has_reaches_the_holders_of_the_other() {
     });
 }
 
-/// The search for lost columns goes by such answers, and so asks nobody to decode this one.
+/// Plants a whole stripe, and gives one of its blocks and a twin of that. The search set the
+/// blocks of 2^26 such stripes against 5 billion forged ones.
+fn plant_with_twin(cluster: &Cluster) -> [CheckedBlock; 2] {
+    let (mut data, twin) = (vec![0; STRIPE_DATA_BYTES], forged(0x7_0000_49bd_7508));
+    data[BLOCK_BYTES - 4..BLOCK_BYTES].copy_from_slice(&u32::to_le_bytes(11_036_723));
+    let (stripe, roster) = (Stripe::encode(data.into()), cluster.servers[0].directory().current());
+    let blocks = Vec::from_iter((0..COLUMNS as u8).map(|it| stripe.block(it, Stamp::NONE)));
+    for block in &blocks {
+        for holder in placement::holders(roster.ring(), block.address.position()) {
+            cluster.server(&holder.id()).store().put(std::slice::from_ref(block)).unwrap();
+        }
+    }
+    let real = blocks.into_iter().find(|it| it.address.position() == twin.address.position());
+    [real.unwrap(), twin]
+}
+
 #[test]
-#[should_panic(expected = "K33:")]
-fn known_bug_k33_one_that_has_no_copy_is_not_taken_for_the_other() {
-    World::run(5, async |world| {
-        let (cluster, [kept, lost]) = (settled(&world, ClusterSpec::default()).await, twins());
-        let (holder, asker) = (&cluster.servers[1], &cluster.servers[2]);
-        holder.store().put(&[kept]).unwrap();
-        let peers = Peers::new(asker.machine.host(), asker.id());
-        let said = peers.call(&holder.member.contact, &Holdings(vec![lost.address]), PROMPT).await;
-        assert_eq!(said.unwrap(), [Held::No], "K33: a block that nobody has is counted");
-    });
+fn k33_one_that_has_lost_every_copy_is_rebuilt_although_the_other_has_three() {
+    for is_raid in [true, false] {
+        World::run(5, async |world| {
+            let cluster = settled(&world, ClusterSpec { servers: 30, ..Default::default() }).await;
+            let ([lost, twin], roster) =
+                (plant_with_twin(&cluster), cluster.servers[0].directory().current());
+            let rightful = copies(&cluster, &lost);
+            let place = placement::Placement::of(roster.ring(), lost.address.position());
+            let heirs = place.choose(|it| !is_raid || !place.holders().contains(&it));
+            for holder in &rightful {
+                if is_raid { holder.kill() } else { holder.store().remove(&lost.address).unwrap() }
+            }
+            for heir in heirs {
+                cluster.server(&heir.id()).store().put(std::slice::from_ref(&twin)).unwrap();
+            }
+            // With no change of the roster, it is for the scrub to find.
+            sleep(if is_raid { cluster.plan.grace + 4 * PROMPT } else { P4 }).await;
+            assert_eq!([&lost, &twin].map(|it| copies(&cluster, it).len()), [3, 3], "K33");
+            assert_eq!(cluster.metric("repair_failed_audits"), 0.0);
+        });
+    }
 }

@@ -122,6 +122,19 @@ fn what_0_6_left_on_the_largest_tenth_moves_and_the_stewards_see_when() {
     });
 }
 
+/// In these runs, some rightful holders are full at first, and have room a few seconds later.
+#[test]
+fn b2100_a_fallback_that_had_settled_hears_when_another_holder_has_moved_its_block() {
+    crate::in_parallel([1, 8], |seed| {
+        World::run(*seed, async |world| {
+            let cluster = upgraded_with(20, Cluster::start(&world, uneven(90, 60)));
+            assert!(exposure(&cluster).await > 50);
+            sleep(4 * PROMPT).await;
+            assert_in_place(&cluster);
+        });
+    });
+}
+
 #[test]
 fn b1580_once_most_large_holders_have_died_the_rest_cannot_destroy_a_file() {
     the_last_large_holders_cannot_destroy_a_file(SimServer::kill);
@@ -205,6 +218,17 @@ fn b2003_the_stewards_do_not_miss_a_retired_holder_that_runs() {
     });
 }
 
+#[test]
+fn b2340_the_heirs_of_retired_holders_that_run_do_not_call_their_blocks_exposed() {
+    World::run(7, async |world| {
+        let cluster = settled(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() }).await;
+        all_holders(&cluster)[10..18].iter().for_each(|it| _ = it.with(|server| server.retire()));
+        sleep(cluster.plan.grace + 8 * PROMPT).await;
+        assert_in_place(&cluster);
+        assert_eq!(exposure(&cluster).await, 0);
+    });
+}
+
 /// Their disks cannot erase, so they stay in the roster, as large ones do for hours.
 #[test]
 fn b1583_publishes_go_on_while_most_holders_retire() {
@@ -285,17 +309,30 @@ fn known_bug_b1703_the_room_of_large_disks_counts_after_others_have_died() {
     });
 }
 
-/// Only one block in 60 finds all ten of its candidates among the middles full, and may go further.
-#[test]
-#[should_panic(expected = "B2007: NetworkFull")]
-fn known_bug_b2007_a_file_fits_while_a_quarter_of_a_house_has_room() {
+/// Publishes with so many of the 20 middles full.
+fn publish_beside_full_middles(full: usize, bytes: usize) {
     World::run(10, async |world| {
         let plan = ClusterSpec { servers: 60, seed_stripes: 8, ..ClusterSpec::default() };
         let cluster = Cluster::start(&world, plan);
-        for middle in cluster.house(House::Middle).take(15) {
+        for middle in cluster.house(House::Middle).take(full) {
             move_to_a_disk_of(middle.store().len() * 5 / 4, middle, &cluster);
         }
         sleep(PROMPT).await;
-        cluster.publish(&"memo".into()).await.expect("B2007");
+        let content = world.random_bytes(bytes);
+        let key = cluster.publish(&content).await.expect("B2007");
+        assert!(cluster.fetch(&key).await.unwrap() == content);
     });
+}
+
+/// Only one block in 60 finds all ten of its candidates among the middles full, and may go further.
+#[test]
+fn b2007_a_file_fits_while_a_quarter_of_a_house_has_room() {
+    publish_beside_full_middles(15, 5_000_000);
+}
+
+/// One stripe in 300 would find no place, so a small file nearly always would.
+#[test]
+#[should_panic(expected = "B2007: NetworkFull")]
+fn known_bug_b2007_a_small_file_fits_while_a_fifth_of_a_house_has_room() {
+    publish_beside_full_middles(16, 4);
 }
