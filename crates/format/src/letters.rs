@@ -57,7 +57,7 @@ const PLAIN: [u8; 256] = {
 };
 const SPECIAL: u8 = 0xff;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Letters {
     /// What waits for the next piece, before each layer of escapes and after the last.
     waiting: [Zeroizing<Vec<u8>>; ESCAPE_LAYERS_MAX + 1],

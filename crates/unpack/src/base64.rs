@@ -21,6 +21,12 @@ pub fn next_piece(window: &mut Window) -> io::Result<Option<Vec<u8>>> {
                 digits.push(byte)
             }
             Some(byte) if byte.is_ascii_whitespace() => {}
+            // JSON escapes line ends, and may escape slashes.
+            Some(b'\\') => match window.peek(2).get(1) {
+                Some(b'r' | b'n') => window.consume(1),
+                Some(b'/') => {}
+                _ => break,
+            },
             _ => break,
         }
         window.consume(1);

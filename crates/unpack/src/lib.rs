@@ -12,6 +12,7 @@ mod parts;
 mod secrets;
 mod seven_zip;
 mod sought;
+mod uuencoding;
 mod window;
 
 pub use inner::{InnerName, Place, for_each_inner_name};

@@ -13,7 +13,7 @@ use oxiarc_bzip2::BzDecoder;
 use regex::bytes::{Regex, RegexBuilder};
 use ruzstd::decoding::{StreamingDecoder, errors::FrameDecoderError};
 
-use crate::{ReadWith, base64, lzma, seven_zip, window::Window};
+use crate::{ReadWith, base64, lzma, seven_zip, uuencoding, window::Window};
 
 /// What a decompressor may remember.
 #[derive(Clone, Copy)]
@@ -42,7 +42,7 @@ pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &mut dyn Read);
 type Unpack = fn(&mut Window, Lookback, Visit) -> io::Result<()>;
 
 /// No two marks start with one byte, which is given first.
-const KINDS: [(&[u8], &str, Unpack); 13] = [
+const KINDS: [(&[u8], &str, Unpack); 15] = [
     (b"P", r"PK\x03\x04", zip_member),
     (b"u", r"ustar[\x00 ]", tar_member),
     (b"\x1f", r"\x1f\x8b\x08[\x00-\x1f]", |from, _, visit| pass(MultiGzDecoder::new(from), visit)),
@@ -55,11 +55,14 @@ const KINDS: [(&[u8], &str, Unpack); 13] = [
     (b"s", r"stream\r?\n[\x08\x18\x28\x38\x48\x58\x68\x78]", pdf_stream),
     (b"Cc", r"(?i:content-transfer-encoding:[ \t]{0,8}base64)", attachment),
     (b";", r"(?i:;base64,)", data_address),
+    (b"b", r"begin(?:-base64)? [0-7]{3,4} ", uuencoded),
+    (b"E", r"ENCODING=(?:BASE64|[Bb])(?:;[^:]{0,100})?:", card_value),
     (b"A", r"ACK\x00\x00\x00[\x02\x03]", git_pack),
 ];
 
 static MARKS: LazyLock<Regex> = LazyLock::new(|| pattern(&KINDS.map(|kind| kind.1).join("|")));
-static EMPTY_LINE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\n\r?\n|\r\r"));
+/// The last is how a string of JSON writes one.
+static EMPTY_LINE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\n\r?\n|\r\r|\\n(?:\\r)?\\n"));
 
 pub(crate) fn pattern(shape: &str) -> Regex {
     RegexBuilder::new(shape).unicode(false).build().expect("the tests compile every pattern")
@@ -223,6 +226,20 @@ fn attachment(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
 
 fn data_address(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     from.skip_until(b',')?;
+    pass_and_step_back(Pieces::new(|| base64::next_piece(from)), visit)
+}
+
+fn uuencoded(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
+    let is_base64 = from.peek(6).starts_with(b"begin-");
+    let line_bytes = uuencoding::line_at(from).len();
+    from.consume(line_bytes);
+    let next = if is_base64 { base64::next_piece } else { uuencoding::next_piece };
+    pass_and_step_back(Pieces::new(|| next(from)), visit)
+}
+
+/// A file in a calendar's entry or a contact's card.
+fn card_value(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
+    from.skip_until(b':')?;
     pass_and_step_back(Pieces::new(|| base64::next_piece(from)), visit)
 }
 

@@ -3,11 +3,13 @@
 //! It reads them as the parsers of those secrets do, so whatever they would accept is found.
 
 mod records;
+mod untagged;
 
 use encoding_rs::{Decoder, Encoding, UTF_8};
 use memchr::memmem;
 use zeroize::Zeroizing;
 
+use self::untagged::Untagged;
 use crate::{letters::Letters, pasted};
 
 const BECH32: &[u8] = pasted::ALPHABET.as_bytes();
@@ -63,10 +65,26 @@ pub struct Search {
     before: Overlap,
     /// For UTF-16 with such a mark. Without one its zeros are dropped, like any other gap.
     decoder: Option<Decoder>,
+    plain: Reading,
+    /// From the first tag on. It cannot be the only reading, since a tag may itself hold a secret.
+    untagged: Option<(Untagged, Reading)>,
+    seeks_file_keys: bool,
+    found: Found,
+}
+
+/// What a [`Search`] has found.
+#[derive(Clone, Copy, Default)]
+pub struct Found {
+    pub secret: bool,
+    /// Only if it seeks them.
+    pub file_key: bool,
+}
+
+/// The last letters of a text.
+#[derive(Clone, Default)]
+struct Reading {
     filter: Letters,
     letters: Zeroizing<Vec<u8>>,
-    seeks_file_keys: bool,
-    is_found: bool,
 }
 
 impl Search {
@@ -92,13 +110,19 @@ impl Search {
             self.decoder = marked.map(|(encoding, _)| encoding.new_decoder_without_bom_handling());
         }
         rest.chunks(STEP_BYTES).for_each(|bytes| self.step(bytes, false));
-        self.is_found
+        self.found.secret || self.found.file_key
     }
 
     /// Whether there was a secret in all that was pushed.
-    pub fn finish(mut self) -> bool {
+    pub fn finish(self) -> bool {
+        let found = self.into_found();
+        found.secret || found.file_key
+    }
+
+    /// As [`finish`](Self::finish), but it tells a file's key from a secret.
+    pub fn into_found(mut self) -> Found {
         self.step(&[], true);
-        self.is_found
+        self.found
     }
 
     fn keep_start(&mut self, mut piece: &[u8]) {
@@ -112,14 +136,14 @@ impl Search {
             };
             self.start.extend(more);
             if record_end == Some(self.start.len()) {
-                self.is_found |=
+                self.found.secret |=
                     records::starts_with_record(&self.start[1..], &(0..=RECORD_BYTES_MAX));
             }
         }
     }
 
     fn step(&mut self, bytes: &[u8], is_last: bool) {
-        self.is_found |= !bytes.is_empty() && records::ends_in(bytes, &mut self.before);
+        self.found.secret |= !bytes.is_empty() && records::ends_in(bytes, &mut self.before);
         let decoded = self.decoder.as_mut().map(|decoder| {
             let room = decoder.max_utf8_buffer_length(bytes.len()).expect("a step is small");
             let mut text = Zeroizing::new(String::with_capacity(room));
@@ -127,6 +151,20 @@ impl Search {
             text
         });
         let bytes = decoded.as_ref().map_or(bytes, |text| text.as_bytes());
+        // A file with zeros is no markup, and what is packed in it gets a search of its own.
+        let is_text = memchr::memchr(0, bytes).is_none();
+        if self.untagged.is_none() && is_text && memchr::memchr(b'<', bytes).is_some() {
+            self.untagged = Some((Untagged::default(), self.plain.clone()));
+        }
+        self.plain.push(bytes, is_last, self.seeks_file_keys, &mut self.found);
+        if let Some((untagged, reading)) = self.untagged.as_mut().filter(|_| is_text) {
+            reading.push(&untagged.push(bytes), is_last, self.seeks_file_keys, &mut self.found);
+        }
+    }
+}
+
+impl Reading {
+    fn push(&mut self, bytes: &[u8], is_last: bool, seeks_file_keys: bool, found: &mut Found) {
         self.filter.push(bytes, is_last, &mut self.letters);
         let has = |prefix: &[u8], alphabet: &[u8], chars| {
             let starts = memmem::find_iter(&self.letters, prefix).map(|at| at + prefix.len());
@@ -134,8 +172,8 @@ impl Search {
                 body.iter().filter(|letter| !alphabet.contains(letter)).count() <= STRAY_CHARS_MAX
             })
         };
-        self.is_found |= KINDS.iter().any(|(prefix, alphabet)| has(prefix, alphabet, BODY_CHARS))
-            || self.seeks_file_keys && has(KEY_PREFIX, BECH32, KEY_CHARS);
+        found.secret |= KINDS.iter().any(|(prefix, alphabet)| has(prefix, alphabet, BODY_CHARS));
+        found.file_key |= seeks_file_keys && has(KEY_PREFIX, BECH32, KEY_CHARS);
         let searched = self.letters.len().saturating_sub(KEPT_CHARS);
         self.letters.drain(..searched);
     }

@@ -150,6 +150,50 @@ fn b2244_b2300_a_key_is_found_in_a_bounce_and_between_bare_returns() {
     }
 }
 
+fn uuencoded(bytes: &[u8]) -> String {
+    let mut rules = data_encoding::Specification::new();
+    rules.symbols.extend(std::iter::once('`').chain('!'..='_'));
+    let digits = rules.encoding().unwrap();
+    let line = |it: &[u8]| format!("{}{}\n", char::from(b' ' + it.len() as u8), digits.encode(it));
+    format!("begin 644 p.txt\n{}`\nend\n", String::from_iter(bytes.chunks(45).map(line)))
+}
+
+#[test]
+fn b2440_a_pass_is_refused_between_tags_or_encoded_even_where_keys_are_allowed() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    let pass = Pass::rationed([1; 32]).expose_text().to_string();
+    for (text, is_secret) in [(pass.clone(), true), (pass.replace("shelf", "shell"), false)] {
+        let (start, rest) = text.split_at(40);
+        let (uuencoded, base64) = (uuencoded(text.as_bytes()), BASE64_MIME.encode(text.as_bytes()));
+        let mail =
+            |encoding, body| format!("From: a@b\nContent-Transfer-Encoding: {encoding}\n\n{body}");
+        let check = |source: &str| {
+            let publish = client.run("publish --dry-run --allow-keys-in *").arg(source);
+            if is_secret { publish.fails_with(&["holds one of"]) } else { publish.ok() }
+        };
+        // Only the reader of HTML sees this one.
+        client.write("entity/a.html", format!("&#115;{}", &text[1..]));
+        check("entity");
+        for (name, written) in [
+            ("a.html", format!("<div>{start}</div><div class=a>{rest}</div>")),
+            ("b.eml", mail("x-uuencode", &uuencoded)),
+            ("c.eml", mail("7bit", &uuencoded).replace('\n', "\r\n")),
+            ("d.txt", format!("begin-base64 644 p.txt\n{base64}====\n")),
+            ("e.json", serde_json::json!([mail("base64", &base64)]).to_string()),
+            (
+                "f.ics",
+                format!("ATTACH;ENCODING=BASE64;VALUE=BINARY:{}", base64.replace('\n', "\n ")),
+            ),
+        ] {
+            client.write(name, written);
+            client.shell(&format!("tar -czf {name}.tgz {name}")).ok();
+            check(name);
+            check(&format!("{name}.tgz"));
+        }
+    }
+}
+
 #[test]
 fn a_secret_is_refused_in_a_part_that_is_too_large_for_memory() {
     let net = Net::shared();

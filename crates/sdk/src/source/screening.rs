@@ -1,9 +1,9 @@
-//! What shows only once a file is opened: a key in its text, or an excluded entry inside it.
+//! What shows only once a file is opened: a secret or a key in its text, or an excluded entry inside it.
 
 use std::{cell::RefCell, ops::ControlFlow, path::Path};
 
 use shelf_document::{Extracted, Kind, Parser};
-use shelf_format::secrets::Search;
+use shelf_format::secrets::{Found, Search};
 use shelf_unpack::{InnerName, Place, for_each_inner_name, for_each_name, is_archive_name};
 
 use super::{
@@ -156,10 +156,10 @@ impl<'a> Screening<'a> {
                 path: self.path.into(),
             });
         }
-        if self.keys.is_some_and(Search::finish) {
-            self.source.refuse_key_in(self.path)
-        } else {
-            Ok(())
+        match self.keys.map(Search::into_found).unwrap_or_default() {
+            Found { secret: true, .. } => Err(SourceError::Secret(self.path.into())),
+            Found { file_key: true, .. } => self.source.refuse_key_in(self.path),
+            _ => Ok(()),
         }
     }
 }
