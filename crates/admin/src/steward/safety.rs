@@ -8,13 +8,17 @@ use shelf_net::{
     rpc::CallError,
     tenth::Tenth,
 };
-use shelf_server::repair::calls::AskExposure;
+use shelf_server::repair::calls::{AskExposure, Exposed};
 
 use super::remote::Remote;
 
 const ASKED_MAX: usize = 128;
 /// Writes that met a busy or full holder leave some blocks so. Parity covers far more.
 const EXPOSED_PERCENT_MAX: usize = 2;
+/// So many blocks lack a copy once a twentieth of the ring is lost.
+const SHORT_PERCENT_MAX: usize = 10;
+
+type Reply = Result<Option<Exposed>, CallError>;
 
 /// Why files are not safe, if they are not. It asks holders of every size.
 pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>> {
@@ -53,17 +57,16 @@ pub fn advice(directory: &Directory) -> Option<String> {
 
 /// Each reply counts by its holder's admitted `points`, which is how version 0.6 gave it blocks.
 /// A tenth of the servers could be `lost` of those that were asked.
-fn judge(
-    tenth: Tenth,
-    lost: usize,
-    points: &[usize],
-    replies: &[Result<Option<u8>, CallError>],
-) -> Option<String> {
+fn judge(tenth: Tenth, lost: usize, points: &[usize], replies: &[Reply]) -> Option<String> {
     let said = points.iter().zip(replies);
-    let percents =
-        Vec::from_iter(said.filter_map(|(points, it)| Some((*points, usize::from(it.ok()??)))));
-    let answering: usize = percents.iter().map(|it| it.0).sum();
-    let (unmoved, exposed) = of_worst(lost, percents);
+    let is_silent = |it: &Reply| it.is_err_and(|it| it != CallError::Unsupported);
+    let silent = replies.iter().filter(|it| is_silent(it)).count();
+    let said = Vec::from_iter(said.filter_map(|(points, it)| Some((*points, it.ok()??))));
+    let answering: usize = said.iter().map(|it| it.0).sum();
+    let short =
+        said.iter().map(|it| it.0 * usize::from(it.1.short)).sum::<usize>() / answering.max(1);
+    let (unmoved, exposed) =
+        of_worst(lost, said.iter().map(|it| (it.0, it.1.unmoved.into())).collect());
     let why = if tenth.has_too_few_holders {
         "too few of them are holders of different operators. Admit more middles and couriers, and \
          revoke any servers that are gone for good"
@@ -80,6 +83,13 @@ fn judge(
     } else if tenth.bound.is_some() && 2 * answering < points.iter().sum() {
         "most large holders do not say where their blocks' other copies are. Check that they run"
             .to_owned()
+    } else if short > SHORT_PERCENT_MAX {
+        format!(
+            "{short}% of the blocks lack a copy. Revoke nobody until repair has made them again"
+        )
+    } else if silent >= COPIES && 20 * silent > points.len() {
+        // Their points prove nothing: founders may have every copy of far more.
+        format!("{silent} holders do not answer. Check that they run")
     } else {
         return None;
     };
@@ -104,24 +114,28 @@ fn of_worst(lost: usize, mut holders: Vec<(usize, usize)>) -> (usize, usize) {
 mod tests {
     use super::{CallError::*, *};
 
+    fn left(unmoved: u8) -> Reply {
+        Ok(Some(Exposed { unmoved, short: 0 }))
+    }
+
     #[test]
     fn a_bounded_fleet_is_safe_only_once_its_large_holders_say_that_their_blocks_have_moved() {
         let mut tenth = Tenth::default();
         assert_eq!(judge(tenth, 3, &[1; 3], &[Err(Unsupported); 3]), None);
         tenth.bound = Some(100);
         let why = |replies: [_; 3]| judge(tenth, 3, &[1; 3], &replies).unwrap_or_default();
-        assert!(why([Ok(Some(0)), Ok(Some(0)), Err(Unsupported)]).contains("upgrade"));
-        assert!(why([Ok(Some(0)), Ok(Some(0)), Ok(Some(60))]).contains("20%"));
-        assert!(why([Ok(Some(0)), Ok(None), Err(TimedOut)]).contains("do not say"));
-        assert_eq!(why([Ok(Some(0)), Ok(Some(1)), Err(TimedOut)]), "");
-        let diluted = judge(tenth, 3, &[32, 2, 2], &[Ok(Some(8)), Ok(Some(0)), Ok(Some(0))]);
+        assert!(why([left(0), left(0), Err(Unsupported)]).contains("upgrade"));
+        assert!(why([left(0), left(0), left(60)]).contains("20%"));
+        assert!(why([left(0), Ok(None), Err(TimedOut)]).contains("do not say"));
+        assert_eq!(why([left(0), left(1), Err(TimedOut)]), "");
+        let diluted = judge(tenth, 3, &[32, 2, 2], &[left(8), left(0), left(0)]);
         assert!(diluted.unwrap().contains("7%"));
     }
 
     #[test]
     fn b2200_b2220_like_disks_are_unsafe_while_few_of_them_have_much_left_to_move() {
         let is_safe = |old: usize, percent: u8| {
-            let replies = (0..40).map(|it| Ok(Some(if it < old { percent } else { 0 })));
+            let replies = (0..40).map(|it| left(if it < old { percent } else { 0 }));
             judge(Tenth::default(), 6, &[1; 40], &Vec::from_iter(replies)).is_none()
         };
         assert!(!is_safe(8, 77) && !is_safe(8, 6) && !is_safe(3, 30));
@@ -130,7 +144,26 @@ mod tests {
 
     #[test]
     fn b2341_large_empty_newcomers_do_not_hide_the_founders() {
-        let replies = [98, 98, 98, 98, 0, 0].map(|it| Ok(Some(it)));
+        let replies = [98, 98, 98, 98, 0, 0].map(left);
         assert!(judge(Tenth::default(), 6, &[1, 1, 1, 1, 64, 64], &replies).is_some());
+    }
+
+    #[test]
+    fn b2421_a_fleet_is_unsafe_until_a_large_loss_is_repaired() {
+        let why = |short| {
+            judge(Tenth::default(), 3, &[1; 17], &[Ok(Some(Exposed { unmoved: 0, short })); 17])
+        };
+        assert!(why(28).unwrap().contains("28% of the blocks lack a copy"));
+        assert_eq!(why(2), None);
+    }
+
+    #[test]
+    fn b2422_founders_that_do_not_answer_do_not_count_as_safe() {
+        let why = |silent| {
+            let replies = (0..34).map(|it| if it < silent { Err(TimedOut) } else { left(0) });
+            judge(Tenth::default(), 6, &[1; 34], &Vec::from_iter(replies))
+        };
+        assert!(why(4).unwrap().contains("4 holders do not answer"));
+        assert_eq!(why(2), None);
     }
 }

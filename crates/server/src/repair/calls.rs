@@ -113,10 +113,18 @@ pub struct IsOverBudget;
 #[derive(Serialize, Deserialize)]
 pub struct ListCharges;
 
-/// Asks what percentage of a holder's blocks are out of place, and on under two rightful holders.
-/// It tells only a steward.
+/// Asks how many of a holder's blocks are less safe than they should be. It tells only a steward.
 #[derive(Serialize, Deserialize)]
 pub struct AskExposure;
+
+/// In percent of a holder's blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Exposed {
+    /// Out of place, and on under two rightful holders.
+    pub unmoved: u8,
+    /// With under three copies, when they were last counted.
+    pub short: u8,
+}
 
 /// Fetches blocks from a server that offered to [`Supply`] them. The reply covers as many of the
 /// first positions as the sender's cap allows.
@@ -215,6 +223,6 @@ calls! {
     116: Hides => Vec<bool>;
     130: ListCharges => Vec<Charge>;
     131: IsOverBudget => bool;
-    132: AskExposure => Option<u8>;
+    132: AskExposure => Option<Exposed>;
     205: Missing => ();
 }

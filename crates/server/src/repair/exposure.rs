@@ -2,30 +2,46 @@
 //! the large ones of a fleet from version 0.6.
 //!
 //! Repair moves them like any that are out of place. This tells the stewards how far it has come,
-//! and holds back the moves that a holder of 0.6, whose ring has no bound, would undo.
+//! and how many blocks lack a copy. It also holds back the moves that a holder of 0.6, whose ring
+//! has no bound, would undo.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use parking_lot::Mutex;
 use shelf_net::{identity::ServerId, placement, rpc::CallError};
 
-use super::{CALL_TIMEOUT, Repair, calls::AskExposure, each, machine::Ranges, plan::Group};
+use super::{
+    CALL_TIMEOUT, Repair,
+    calls::{AskExposure, Exposed},
+    each,
+    machine::Ranges,
+    plan::Group,
+};
 
 #[derive(Default)]
 pub struct Exposure {
     /// Where the last survey found each block on two of its rightful holders.
     spread: Mutex<Ranges>,
+    /// In each group, as many blocks as the last survey found with under three copies.
+    short: Mutex<Ranges>,
     /// The holders that are known to bound their ring.
     upgraded: Mutex<BTreeSet<ServerId>>,
 }
 
 impl Repair {
-    /// The share of this store that is out of place, and not known to be on two rightful holders.
-    pub(super) fn exposed_percent(&self) -> u8 {
+    pub(super) fn exposed(&self) -> Exposed {
         let mut safe = self.exposure.spread.lock().clone();
         safe.extend(placement::segments_of(self.roster().ring(), &self.node.id));
-        let exposed: u64 = safe.gaps(&(0..=u64::MAX)).map(|it| self.summary(&it).count).sum();
-        (100 * exposed).div_ceil(self.store.len().max(1) as u64).min(100) as u8
+        let short = self.exposure.short.lock().clone();
+        Exposed {
+            unmoved: self.percent_in(safe.gaps(&(0..=u64::MAX))),
+            short: self.percent_in(short.into_iter()),
+        }
+    }
+
+    fn percent_in(&self, ranges: impl Iterator<Item = RangeInclusive<u64>>) -> u8 {
+        let count: u64 = ranges.map(|it| self.summary(&it).count).sum();
+        (100 * count).div_ceil(self.store.len().max(1) as u64).min(100) as u8
     }
 
     pub(super) fn note_spread(&self, group: &Group) {
@@ -36,11 +52,17 @@ impl Repair {
             member.is_some_and(|it| placement.is_rightful(roster.ring(), it))
         };
         let is_spread = |block| group.holders(block).into_iter().filter(is_rightful).count() >= 2;
-        if group.runs().iter().all(|run| is_spread(run.start)) {
+        let runs = group.runs();
+        if runs.iter().all(|run| is_spread(run.start)) {
             self.exposure.spread.lock().insert(group.range.clone());
         } else {
             self.exposure.spread.lock().remove(group.range.clone());
         }
+        let lacking = runs.iter().filter(|run| group.holders(run.start).len() < placement::COPIES);
+        let last = lacking.map(|run| run.len()).sum::<usize>().checked_sub(1);
+        let mut short = self.exposure.short.lock();
+        short.remove(group.range.clone());
+        short.extend(last.map(|it| group.positions[0]..=group.positions[it]));
     }
 
     /// For the parts of the ring whose holders have changed.

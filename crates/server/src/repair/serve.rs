@@ -90,7 +90,7 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         repair.node.directory.network().steward(&peer).map_or(Vec::new(), |_| repair.charges())
     });
     service.route(router, |repair, peer, AskExposure| {
-        repair.node.directory.network().steward(&peer).map(|_| repair.exposed_percent())
+        repair.node.directory.network().steward(&peer).map(|_| repair.exposed())
     });
     service.route(router, |repair, peer, IsOverBudget| repair.refuses(&peer));
     service.route(router, |repair, peer, TakeOver(positions)| {

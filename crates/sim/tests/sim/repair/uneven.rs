@@ -7,7 +7,7 @@ use shelf_net::{
     receipt::{Receipt, Shortfall, Stage, StripeReceipts},
     rpc::Peers,
 };
-use shelf_server::repair::calls::AskExposure;
+use shelf_server::repair::calls::{AskExposure, Exposed};
 
 use super::*;
 
@@ -38,9 +38,31 @@ fn upgraded_with(stripes: u8, mut cluster: Cluster) -> Cluster {
 
 /// What the first large holder tells a steward.
 async fn exposure(cluster: &Cluster) -> u8 {
+    exposed(cluster).await.unmoved
+}
+
+async fn exposed(cluster: &Cluster) -> Exposed {
     let steward = &cluster.stewards[0].machine;
     let peers = Peers::new(steward.host(), steward.contact().id);
     peers.call(&cluster.servers[1].member.contact, &AskExposure, PROMPT).await.unwrap().unwrap()
+}
+
+#[test]
+fn b2421_a_holder_tells_the_stewards_of_lost_copies_until_they_are_made_again() {
+    World::run(1, async |world| {
+        let spec = ClusterSpec { servers: 30, slots: 600, seed_stripes: 40, ..Default::default() };
+        let cluster = settled(&world, spec).await;
+        assert_eq!(exposed(&cluster).await.short, 0);
+        [2, 4, 5].iter().for_each(|it| cluster.servers[*it].kill());
+        let mut most = 0;
+        for _ in 0..2000 {
+            sleep(Duration::from_millis(50)).await;
+            most = most.max(exposed(&cluster).await.short);
+        }
+        assert!(most > 10, "{most}");
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(exposed(&cluster).await.short, 0);
+    });
 }
 
 #[test]
