@@ -147,8 +147,8 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
         [House::Middle, House::Courier].map(|house| Weights::of(roster.admitted_in(house)));
     let ranked =
         |draw: &[u8], weights, from: &ServerId| ranked(secret, roster, draw, weights, from);
-    let (middles, too_near) =
-        (ranked(&draw, &weights[0], &guard.contact.id), too_near(roster, guard, House::Courier));
+    let middles = far_first(ranked(&draw, &weights[0], &guard.contact.id), roster, guard);
+    let too_near = too_near(roster, guard, House::Courier);
     let mut paths: Vec<Path> = Vec::new();
     for middle in middles.iter().map(Member::id).cycle().take(PATHS_PER_GUARD) {
         let draw = [&draw[..], middle.as_bytes()].concat();
@@ -163,6 +163,20 @@ pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec
         paths.extend(least_used);
     }
     paths
+}
+
+/// Puts the middles of the guard's zone last. One still gets the last path, if one other zone's
+/// loss would take them all.
+fn far_first(mut middles: Vec<Member>, roster: &Roster, guard: &Guard) -> Vec<Member> {
+    let too_near = too_near(roster, guard, House::Middle);
+    middles.sort_by_key(|it| too_near.contains(&it.id()));
+    if let Some((used, rest)) = middles.split_at_mut_checked(PATHS_PER_GUARD - 1)
+        && !too_near.is_empty()
+        && used.iter().all(|it| it.shares_zone(&used[0]))
+    {
+        rest.sort_by_key(|it| it.shares_zone(&used[0]));
+    }
+    middles
 }
 
 /// The same for a visit: any middles, each behind an usher of its own, and with paths for a link's

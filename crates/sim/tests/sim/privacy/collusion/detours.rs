@@ -115,6 +115,29 @@ fn b803_b2201_ushers_and_middles_avoid_their_guards_zone_and_do_not_all_share_an
     });
 }
 
+#[test]
+fn b2540_steady_middles_and_fallbacks_avoid_their_guards_zone_and_outlast_any_other() {
+    crate::in_parallel([2, 3, 6], |&zones| {
+        World::run(1, async |world| {
+            let spec = ClusterSpec { servers: 54, zones: Some(zones), ..ClusterSpec::default() };
+            let roster = Cluster::start(&world, spec).servers[0].directory().current();
+            let zone = |id| roster.member(&id).unwrap().zone;
+            for secret in (0..=u8::MAX).map(|it| [it; 32]) {
+                let guard = paths::guards(&secret, &roster, Lane::Reader)[0];
+                let steady = paths::paths(&secret, &roster, &guard, 0);
+                let zones = Vec::from_iter(steady.iter().map(|it| zone(it.middle)));
+                assert!(zones.iter().any(|it| *it != zones[0]));
+                let reserve =
+                    zones[..5].iter().all(|it| *it == zones[0]).then_some(steady[5].middle);
+                for path in [steady, paths::fallbacks(&secret, &roster, &guard, 0)].concat() {
+                    let is_near = zone(path.middle) == zone(guard.contact.id);
+                    assert!(!is_near || Some(path.middle) == reserve, "B2540");
+                }
+            }
+        })
+    });
+}
+
 /// The guard lets visits reach only one of the ten other guards.
 #[test]
 fn a_guard_can_steer_a_visit_only_among_three_ushers() {
