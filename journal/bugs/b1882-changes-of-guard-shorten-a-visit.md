@@ -8,6 +8,6 @@
 
 **Wrong guess.** That the check could not be met, since the cap on bytes, the timetable and the handshakes cannot all hold. Time is still lost, but it need not be the last.
 
-**Cost.** Once the slack is used, each change of guard on `pocket` leaves about 30 s on the steady lane, which has no usher. A reader who leaves early would never have met the old loss.
+**Cost.** Once the slack was used, each change of guard on `pocket` left about 30 s on the steady lane, which has no usher. That became [B2361](b2361-a-paused-visit-is-slow.md).
 
-**Test.** `visits::timetable::b1882_…`, which was the expected failure. It now looks for the visit two marks after the last kill, not one, since the pause falls there.
+**Test.** `visits::timetable::b1882_…`, which was the expected failure. Until B2361 was fixed, it looked for the visit two marks after the last kill, and not one.

@@ -16,6 +16,8 @@ use crate::{
 pub const PUZZLE_BITS_MAX: u8 = 22;
 /// The guard's first byte when it has no room. Any other is a puzzle's bits, and 0 is no puzzle.
 const FULL: u8 = 0xfd;
+/// Set in a visit's age to ask for a brief opening, and in the crowd to grant one.
+pub const BRIEF: u8 = 0x80;
 /// The unit of [`Welcome::since_mark`] on the wire.
 const MARK_UNIT: Duration = Duration::from_millis(100);
 
@@ -28,6 +30,8 @@ pub struct Welcome {
     pub since_mark: Duration,
     /// About how many clients the network has online. It is sent as a power of two.
     pub crowd: u64,
+    /// Whether the link opens without room for headlines. A guard on 0.6 never grants that.
+    pub is_brief: bool,
 }
 
 /// Asks for a number whose hash under `challenge` starts with `bits` zero bits.
@@ -62,18 +66,22 @@ pub async fn visit(
     stream: &mut dyn Stream,
     asked: Lane,
     age: Duration,
+    wants_brief: bool,
 ) -> Result<Welcome, LinkError> {
-    send(stream, &[asked as u8, age.div_duration_f32(MARK) as u8]).await?;
+    let flag = BRIEF * u8::from(wants_brief);
+    send(stream, &[asked as u8, age.div_duration_f32(MARK) as u8 | flag]).await?;
     let answer = stream.read_u8().await.ok();
     let lane = asked.and_below().find(|it| Some(*it as u8) == answer).ok_or(LinkError::Refused)?;
     let since_mark = MARK.min(MARK_UNIT * stream.read_u8().await?.into());
-    Ok(Welcome { lane, since_mark, crowd: 1 << stream.read_u8().await?.min(63) })
+    let last = stream.read_u8().await?;
+    Ok(Welcome { lane, since_mark, crowd: 1 << (last & !flag).min(63), is_brief: last & flag != 0 })
 }
 
 /// The guard's only word before a visit's link starts.
 pub async fn welcome(stream: &mut dyn Stream, welcome: Welcome) -> io::Result<()> {
     let since_mark = welcome.since_mark.div_duration_f32(MARK_UNIT) as u8;
-    send(stream, &[welcome.lane as u8, since_mark, welcome.crowd.max(1).ilog2() as u8]).await
+    let last = welcome.crowd.max(1).ilog2() as u8 | (BRIEF * u8::from(welcome.is_brief));
+    send(stream, &[welcome.lane as u8, since_mark, last]).await
 }
 
 /// Sets the client a puzzle, and fails unless it sends the answer.

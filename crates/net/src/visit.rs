@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{
     lane::{Direction, Lane},
-    link::schedule::{Beat, Mode},
+    link::schedule::{Beat, Mode, Opening},
 };
 
 /// The longest that a visit lasts.
@@ -64,8 +64,8 @@ pub fn steady_bytes(lane: Lane, mode: Mode, time: Duration) -> u64 {
 }
 
 /// And how much more while it opens.
-pub fn opening_bytes(lane: Lane, mode: Mode, time: Duration) -> u64 {
-    metered(Beat::opening, lane, mode, time) - steady_bytes(lane, mode, time)
+pub fn opening_bytes(lane: Lane, mode: Mode, Opening { beat, time }: Opening) -> u64 {
+    metered(beat, lane, mode, time) - steady_bytes(lane, mode, time)
 }
 
 /// What a link sends and receives in `time`, with headers, and an acknowledgement for every other packet.
@@ -83,10 +83,7 @@ fn metered(beat: fn(Lane, Mode, Direction) -> Beat, lane: Lane, mode: Mode, time
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        lane::WARM_LINKS,
-        link::schedule::{opening_time, opening_time_in},
-    };
+    use crate::{lane::WARM_LINKS, link::schedule::Schedule, time::Instant};
 
     #[test]
     fn ten_minutes_on_all_of_a_visitors_links_cost_no_more_than_is_promised() {
@@ -96,13 +93,15 @@ mod tests {
             };
             assert!(bytes_max(lane) + links(steady_bytes, LENGTH) <= promised, "{lane}");
 
-            let opening = |mode| opening_bytes(lane, mode, opening_time_in(lane, mode));
+            let opening = |mode| {
+                opening_bytes(lane, mode, Schedule::new(lane, mode, Instant::now()).opening())
+            };
             let mut whole = opening(Mode::Active) + WARM_LINKS as u64 * opening(Mode::Warm);
             let mut from = Duration::ZERO;
             for Step { lane, until } in steps(lane) {
                 whole +=
                     steady_bytes(lane, Mode::Active, until - std::mem::replace(&mut from, until));
-                whole += opening_bytes(lane, Mode::Active, opening_time(lane));
+                whole += opening_bytes(lane, Mode::Active, Opening::of_visit(lane, false));
             }
             assert!(
                 (bytes_max(lane) / 100 * 95..bytes_max(lane)).contains(&whole),

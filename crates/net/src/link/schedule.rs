@@ -20,6 +20,8 @@ const POCKET_WARM_BEAT: Beat = Beat { tick: Lane::Pocket.tick(), bytes: 500 };
 const POCKET_WARM_TICKS: u32 = 40;
 /// What a visit's link has for headlines on each of those ticks, with a sixth more of its own rate.
 const HEADLINES_BYTES: usize = 3000;
+/// An opening that only builds legs lasts this long.
+const BRIEF_OPENING: Duration = Duration::from_secs(4);
 /// What TLS adds to a record, which holds 16 KiB at most.
 const RECORD_BYTES: usize = 22;
 
@@ -43,7 +45,25 @@ pub enum Mode {
 pub struct Schedule {
     lane: Lane,
     mode: Mode,
+    opening: Opening,
     opening_until: Option<Instant>,
+}
+
+/// The faster beat that a link begins with.
+#[derive(Clone, Copy)]
+pub struct Opening {
+    pub beat: fn(Lane, Mode, Direction) -> Beat,
+    pub time: Duration,
+}
+
+impl Opening {
+    /// That of a visit's link. One that `is_brief` has no room for headlines.
+    pub fn of_visit(lane: Lane, is_brief: bool) -> Self {
+        match is_brief {
+            true => Self { beat: Beat::brief_opening, time: BRIEF_OPENING },
+            false => Self { beat: Beat::opening, time: opening_time(lane) },
+        }
+    }
 }
 
 /// For this long after it opens or changes mode, a link has room to build all its circuits. After
@@ -99,11 +119,19 @@ impl Beat {
                     (true, Direction::Down) => HEADLINES_BYTES + lane.down_rate() as usize / 64,
                     _ => HANDSHAKE_BEAT.bytes,
                 };
-                let share =
-                    bytes as u128 * lane.tick().as_millis() / HANDSHAKE_BEAT.tick.as_millis();
-                Self { bytes: steady.bytes + share as usize, ..steady }
+                steady.with_room(bytes)
             }
         }
+    }
+
+    const fn brief_opening(lane: Lane, mode: Mode, direction: Direction) -> Self {
+        Self::steady(lane, mode, direction).with_room(HANDSHAKE_BEAT.bytes)
+    }
+
+    /// With `bytes` more in the time of each of [`HANDSHAKE_BEAT`]'s ticks.
+    const fn with_room(self, bytes: usize) -> Self {
+        let share = bytes as u128 * self.tick.as_millis() / HANDSHAKE_BEAT.tick.as_millis();
+        Self { bytes: self.bytes + share as usize, ..self }
     }
 
     /// Bytes a second, with TLS.
@@ -116,7 +144,19 @@ impl Beat {
 impl Schedule {
     /// The schedule of a link that enters `mode` at `now`.
     pub fn new(lane: Lane, mode: Mode, now: Instant) -> Self {
-        Self { lane, mode, opening_until: Some(now + opening_time_in(lane, mode)) }
+        let opening = Opening { beat: Beat::opening, time: opening_time_in(lane, mode) };
+        Self { lane, mode, opening, opening_until: Some(now + opening.time) }
+    }
+
+    /// That of a visit's link that begins at `now`.
+    pub fn of_visit(lane: Lane, is_brief: bool, now: Instant) -> Self {
+        let opening = Opening::of_visit(lane, is_brief);
+        Self { lane, mode: Mode::Active, opening, opening_until: Some(now + opening.time) }
+    }
+
+    /// How it begins.
+    pub fn opening(&self) -> Opening {
+        self.opening
     }
 
     /// The mode that the link is in.
@@ -141,7 +181,7 @@ impl Schedule {
 
     /// The present beat.
     pub fn beat(&self, direction: Direction) -> Beat {
-        let beat = if self.is_opening() { Beat::opening } else { Beat::steady };
+        let beat = if self.is_opening() { self.opening.beat } else { Beat::steady };
         beat(self.lane, self.mode, direction)
     }
 

@@ -91,9 +91,16 @@ impl ClientLink {
         link
     }
 
-    pub fn of_visit(relay: Arc<Relay>, port: Arc<Port>, place: Option<Place>, loan: Grant) -> Self {
+    pub fn of_visit(
+        relay: Arc<Relay>,
+        port: Arc<Port>,
+        place: Option<Place>,
+        loan: Grant,
+        is_brief: bool,
+    ) -> Self {
         let active = relay.admission.fast_links.take(1).map(|share| (share, vec![loan]));
-        Self { active, place, ..Self::in_mode(Mode::Active, relay, port) }
+        let schedule = Schedule::of_visit(port.lane, is_brief, Instant::now());
+        Self { active, place, schedule, ..Self::in_mode(Mode::Active, relay, port) }
     }
 
     fn in_mode(mode: Mode, relay: Arc<Relay>, port: Arc<Port>) -> Self {

@@ -6,7 +6,7 @@ use futures::{future::OptionFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use shelf_net::{
-    entry::{self, PUZZLE_BITS_MAX, Welcome},
+    entry::{self, BRIEF, PUZZLE_BITS_MAX, Welcome},
     host::{Pool, Stream},
     lane::{Direction, Lane},
     link::{
@@ -121,7 +121,8 @@ impl Relay {
         asked: Lane,
     ) -> io::Result<()> {
         let (Self { admission, node, .. }, sources) = (&**self, &self.entrance.sources);
-        let age = read_first_byte(&mut stream).await?;
+        let byte = read_first_byte(&mut stream).await?;
+        let (age, is_brief) = (byte & !BRIEF, byte & BRIEF != 0);
         let began = visit::marks(node.host.unix_time()).saturating_sub(age.into());
         let weight = |lane| self.weight(lane, Mode::Active);
         let fits = asked.and_below().find(|lane| sources.can_lend(source, weight(*lane)));
@@ -132,13 +133,16 @@ impl Relay {
         };
         let (place, displaced) = source.bridge().map(|_| sources.add(source, weight(lane))).unzip();
         let since_mark = visit::since_mark(node.host.unix_time());
-        entry::welcome(&mut *stream, Welcome { lane, since_mark, crowd: admission.crowd(node) })
-            .await?;
+        entry::welcome(
+            &mut *stream,
+            Welcome { lane, since_mark, crowd: admission.crowd(node), is_brief },
+        )
+        .await?;
         let relay = self.clone();
         node.host.spawn(Pool::Paced, async move {
             let Ok(()) = stream.adopt() else { return };
             let (port, waker) = (Port::new(lane, &relay.admission.backlog), AtomicWaker::new());
-            let mut end = ClientLink::of_visit(relay.clone(), port.clone(), place, loan);
+            let mut end = ClientLink::of_visit(relay.clone(), port.clone(), place, loan, is_brief);
             tokio::select! {
                 biased;
                 Some(_) = OptionFuture::from(displaced) => {}

@@ -4,8 +4,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shelf_net::{
+    entry::BRIEF,
     lane::{Direction, Lane},
-    link::schedule::{Beat, Mode, opening_time},
+    link::schedule::{Beat, Mode, Opening},
     visit::{LENGTH, WARM_FROM, steps},
 };
 
@@ -34,6 +35,8 @@ struct Link {
     /// The mark that its visit counts from, once this link or an earlier one has been granted.
     origin: Option<Duration>,
     has_answer: bool,
+    /// Whether it has asked for a brief opening, which only one that replaces another may.
+    is_brief: bool,
     /// The times of the first and the last batch: up, and down.
     batches: [Option<(Duration, Duration)>; 2],
 }
@@ -74,7 +77,9 @@ impl Watch {
             link.lane.lower() == Some(lane) && link.ends_at().abs_diff(asked_at) < DIAL_TIME
         });
         let (has_answer, batches) = (false, [None; 2]);
-        let link = Link { client, client_lane, lane, asked_at, origin, has_answer, batches };
+        let is_brief = packet.bytes[1] & BRIEF != 0 && earlier.is_some() && !is_next_step;
+        let link =
+            Link { client, client_lane, lane, asked_at, origin, has_answer, is_brief, batches };
         self.links.insert(packet.connection, link);
         let is_allowed = steps(client_lane).any(|step| step.lane == lane);
         (!is_next_step)
@@ -130,9 +135,10 @@ impl Link {
         let batches = &mut self.batches[usize::from(direction == Direction::Down)];
         let (first, last) = (batches.map_or(at, |it| it.0), batches.map(|it| it.1));
         *batches = Some((first, at));
-        let (age, tick, opening) =
-            (at.saturating_sub(first), self.lane.tick(), opening_time(self.lane));
-        let [is_opening, is_steady] = [Beat::opening, Beat::steady]
+        let (age, tick) = (at.saturating_sub(first), self.lane.tick());
+        let Opening { beat: opening_beat, time: opening } =
+            Opening::of_visit(self.lane, self.is_brief);
+        let [is_opening, is_steady] = [opening_beat, Beat::steady]
             .map(|beat| beat(self.lane, Mode::Active, direction).bytes == size);
         // The link begins up to a tick before its first batch.
         let may_be_steady = age + tick >= opening;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shelf_net::{
     lane::Lane,
-    link::schedule::{Mode, Schedule},
+    link::schedule::{Mode, Opening, Schedule},
     time::Instant,
     visit::{LENGTH, opening_bytes, steady_bytes},
 };
@@ -31,7 +31,8 @@ impl Cost {
 
     /// Counts what a tick of any link takes beyond its steady beat. Its first stands for its dial too.
     pub fn add_batch(&mut self, lane: Lane, schedule: &Schedule, is_first: bool) {
-        let opening = schedule.tick() * schedule.is_opening().into();
+        let time = schedule.tick() * schedule.is_opening().into();
+        let opening = Opening { time, ..schedule.opening() };
         *if lane.is_spare() { &mut self.own } else { &mut self.steady } +=
             opening_bytes(lane, schedule.mode(), opening) + DIAL_BYTES * u64::from(is_first);
     }

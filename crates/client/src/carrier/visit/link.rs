@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
+    entry::Welcome,
     host::Stream,
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Endpoint, LinkError, Outbox,
         frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
-        schedule::{Mode, Schedule},
+        schedule::Schedule,
     },
     time::Instant,
 };
@@ -68,7 +69,7 @@ impl VisitLink {
     pub fn new(
         shared: Arc<Shared>,
         guard: Guard,
-        lane: Lane,
+        Welcome { lane, is_brief, .. }: Welcome,
         round_trip: Duration,
         takes_over: bool,
         ushers: Ushers,
@@ -84,7 +85,7 @@ impl VisitLink {
             builds_at: now,
             shared,
             lane,
-            schedule: Schedule::new(lane, Mode::Active, now),
+            schedule: Schedule::of_visit(lane, is_brief, now),
             outbox: Outbox::default(),
             line: LineMonitor::new(lane, round_trip),
             patience: Patience::new(lane, now),

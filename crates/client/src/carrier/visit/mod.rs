@@ -17,7 +17,7 @@ use shelf_net::{
     lane::{Direction, Lane},
     link::{
         LinkError,
-        schedule::{Mode, Schedule, opening_time},
+        schedule::{Mode, Opening, Schedule, opening_time},
     },
     time::{Instant, sleep, timeout},
     visit::{MARK, Step, WARM_FROM, bytes_max, opening_bytes, steady_bytes, steps},
@@ -81,6 +81,8 @@ struct Visit<'a> {
     began: Instant,
     /// That of its latest link.
     guard: Option<Guard>,
+    /// Whether that guard denied it a brief opening. It then reckons with a whole one next.
+    was_denied_brief: bool,
 }
 
 /// Why a link ended without breaking.
@@ -186,7 +188,8 @@ impl<'a> Visit<'a> {
         state.record.filter(|it| it.allows_visit(date))?;
         (state.latest, state.marked_at) = (Some((date, Cost::default())), Some(Instant::now()));
         let lane = steps(shared.lane).next().map(|step| step.lane);
-        Some(Self { shared, lane, origin: None, began: Instant::now(), guard: None })
+        let (began, was_denied_brief) = (Instant::now(), false);
+        Some(Self { shared, lane, origin: None, began, guard: None, was_denied_brief })
     }
 
     /// Asks each guard that becomes active for what is left.
@@ -222,9 +225,20 @@ impl<'a> Visit<'a> {
     fn step(&mut self) -> Option<Step> {
         let (age, most) = (self.age(), self.lane?.down_rate());
         let step = steps(self.shared.lane).find(|it| age < it.until && it.lane.down_rate() <= most);
-        let step = step.filter(|it| self.can_afford(it.lane, opening(it.lane)));
+        let step = step.filter(|it| self.can_afford(it.lane, self.next_opening(it.lane)));
         self.lane = step.map(|it| it.lane);
         step
+    }
+
+    /// Whether a new link can do without headlines. On `stroll` they cost half a minute of the visit.
+    fn wants_brief(&self, lane: Lane) -> bool {
+        let has_had_them = self.origin.is_some_and(|it| it.started.elapsed() >= opening_time(lane));
+        lane == Lane::Stroll && has_had_them
+    }
+
+    /// What a new link on `lane` will probably take to open.
+    fn next_opening(&self, lane: Lane) -> u64 {
+        opening(lane, self.wants_brief(lane) && !self.was_denied_brief)
     }
 
     /// Whether its budget covers `lane` until the next mark, and `more` bytes.
@@ -240,7 +254,7 @@ impl<'a> Visit<'a> {
         let (mut from, mut rest) = (self.age(), more);
         for step in steps(self.shared.lane).skip_while(|it| it.lane != lane) {
             rest += steady_bytes(step.lane, Mode::Active, step.until.saturating_sub(from));
-            rest += if step.lane == lane { 0 } else { opening(step.lane) };
+            rest += if step.lane == lane { 0 } else { opening(step.lane, false) };
             from = from.max(step.until);
         }
         let (last_mark, state) = (from.saturating_sub(MARK), self.shared.visit.lock());
@@ -251,7 +265,7 @@ impl<'a> Visit<'a> {
     /// Goes without a link for as long as saves what a new one on `lane` needs, and says if it did.
     /// A fault is paid for when it happens, or the visit's end would stand out minutes later.
     async fn pauses(&mut self, lane: Lane) -> bool {
-        let debt = self.debt(lane, opening(lane) + RESERVE_BYTES);
+        let debt = self.debt(lane, self.next_opening(lane) + RESERVE_BYTES);
         if debt == 0 || self.origin.is_none() {
             return false;
         }
@@ -320,11 +334,11 @@ impl<'a> Visit<'a> {
     /// Runs one link, until it is time for a lower step. That is a new link, which also drops what
     /// the old one had queued on the line.
     async fn link(&mut self, guard: Guard, asked: Lane, ushers: Ushers) -> Result<End, LinkError> {
-        let shared = self.shared;
+        let (shared, wants_brief) = (self.shared, self.wants_brief(asked));
         let dial = async {
             let mut stream = shared.host.dial(&guard.contact, Purpose::ClientLink).await?;
             let asked_at = Instant::now();
-            let welcome = entry::visit(&mut *stream, asked, self.age()).await?;
+            let welcome = entry::visit(&mut *stream, asked, self.age(), wants_brief).await?;
             Ok::<_, LinkError>((stream, welcome, asked_at.elapsed()))
         };
         let detour = (VISIT_GAP_MAX / 2).max(shared.guards.lock().head_start());
@@ -338,7 +352,7 @@ impl<'a> Visit<'a> {
         });
         let end_of = |step: Option<Step>| step.map_or(Duration::ZERO, |it| it.until);
         let ends_at = now + end_of(steps(shared.lane).next_back()).saturating_sub(self.age());
-        self.lane = Some(lane);
+        (self.lane, self.was_denied_brief) = (Some(lane), wants_brief && !welcome.is_brief);
         {
             let mut state = shared.visit.lock();
             state.set_running(Some(RunningVisit { lane, began: self.began, ends_at }));
@@ -350,7 +364,8 @@ impl<'a> Visit<'a> {
         let takes_over = self.guard.replace(guard).is_some_and(|last| last != guard)
             && ushers == Ushers::Expected
             && shared.guards.lock().was_served_within(VISIT_GAP_MAX, now);
-        let mut end = VisitLink::new(shared.clone(), guard, lane, round_trip, takes_over, ushers);
+        let mut end =
+            VisitLink::new(shared.clone(), guard, welcome, round_trip, takes_over, ushers);
         let waker = AtomicWaker::new();
         let until = end_of(steps(shared.lane).find(|step| step.lane == lane));
         let error = tokio::select! {
@@ -373,8 +388,8 @@ impl<'a> Visit<'a> {
     }
 }
 
-fn opening(lane: Lane) -> u64 {
-    opening_bytes(lane, Mode::Active, opening_time(lane))
+fn opening(lane: Lane, is_brief: bool) -> u64 {
+    opening_bytes(lane, Mode::Active, Opening::of_visit(lane, is_brief))
 }
 
 fn next_mark(age: Duration) -> Duration {

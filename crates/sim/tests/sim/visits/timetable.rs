@@ -139,7 +139,7 @@ fn b1882_a_pocket_visit_ends_on_time_after_changes_of_guard() {
                 sleep(MARK).await;
                 cluster.server(guard).kill();
             }
-            sleep(2 * MARK).await;
+            sleep(MARK).await;
             let lost = twins.iter().map(async |twin| {
                 let visit = twin.carrier().visit().unwrap();
                 while step(twin).is_some() {
@@ -156,16 +156,47 @@ fn b1882_a_pocket_visit_ends_on_time_after_changes_of_guard() {
 }
 
 #[test]
+fn b2361_a_change_of_guard_every_40_seconds_leaves_most_of_a_pocket_visit() {
+    let medians = crate::in_parallel(1..=4, |seed| {
+        World::run(*seed, async |world| {
+            let cluster =
+                Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
+            let document = Document::publish(&cluster, 50_000).await;
+            go_wide(&world);
+            let (client, mut waits) = (visit(&cluster, Lane::Pocket).await, Vec::new());
+            for round in 0..18 {
+                if round % 3 == 2 {
+                    cluster.server(&client.carrier().paths()[0][0]).kill();
+                }
+                waits.push(tokio::join!(document.wait(&client), sleep(seconds(13.3))).0);
+            }
+            waits.sort();
+            waits[waits.len() / 2]
+        })
+    });
+    assert!(medians.iter().all(|it| *it < seconds(6.0)), "B2361: {medians:.1?}");
+}
+
+#[test]
+fn b743_fifty_kilobytes_on_pocket_take_a_median_of_five_seconds_through_raids() {
+    // Twenty raids on a tenth of the servers take one client's guard in eight this often.
+    fetch_through_raids(&[4, 9, 14, 19]);
+}
+
+#[test]
 #[should_panic(expected = "B743:")]
-fn known_bug_b743_fifty_kilobytes_on_pocket_take_a_median_of_five_seconds_through_raids() {
+fn known_bug_b743_so_they_do_through_seven_changes_of_guard() {
+    fetch_through_raids(&[2, 5, 8, 11, 14, 17, 20]);
+}
+
+fn fetch_through_raids(rounds: &[usize]) {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
         let document = Document::publish(&cluster, 50_000).await;
         go_wide(&world);
         let (client, mut waits) = (visit(&cluster, Lane::Pocket).await, Vec::new());
         for round in 0..40 {
-            // Twenty raids on a tenth of the servers take one client's guard in eight this often.
-            if [4, 9, 14, 19].contains(&round) {
+            if rounds.contains(&round) {
                 cluster.server(&client.carrier().paths()[0][0]).kill();
             }
             waits.push(tokio::join!(document.wait(&client), sleep(LENGTH / 40)).0);
