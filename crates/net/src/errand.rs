@@ -12,6 +12,7 @@ use crate::{
     parcel::{Parcel, Recipe},
     permit::{Action, Permit},
     receipt::Nonce,
+    roster::Versions,
     token::{Payment, draw::Draw, witness::TokenId},
     wire,
 };
@@ -26,6 +27,8 @@ pub const ANSWER_WITHIN: Duration = Duration::from_secs(8);
 pub const STORING_BANDWIDTH_MIN: u64 = 1_300_000;
 /// The most tokens that one [`Errand::LookUp`] asks about.
 pub const LOOK_UP_TOKENS_MAX: usize = 16;
+/// The most that an [`Errand::Roster`] brings. A short tail has the time for that on every lane.
+pub const ROSTER_BYTES_MAX: usize = 160 * 1024;
 /// How long the room that an [`Errand::Room`] was granted stays reserved, unless it is asked again.
 pub const ROOM_RESERVED_FOR: Duration = Duration::from_secs(10);
 
@@ -69,6 +72,8 @@ pub enum Errand {
     Assemble { name: StripeName, payment: Payment, filler: [u8; 32], nonce: Nonce, recipe: Recipe },
     /// Has another courier run a [`Self::Pick`]. Answer: its [`SignedPick`] for `nonce`.
     PickVia { courier: ServerId, count: u8, nonce: Nonce, permit: Permit },
+    /// Answer: the `Vec<Update>` that a node with `versions` lacks, up to [`ROSTER_BYTES_MAX`].
+    Roster { versions: Versions },
 }
 
 /// A courier's pick, which the courier that passes it on cannot alter.
@@ -175,6 +180,7 @@ impl Errand {
         match self {
             Self::Read { .. } | Self::Store { .. } | Self::Check { .. } | Self::Feed(_) => None,
             Self::Pay { .. } | Self::Draw { .. } | Self::Assemble { .. } => None,
+            Self::Roster { .. } => None,
             Self::Deposit { parcel, permit } => Some((permit, Action::Deposit(&parcel.id))),
             Self::LookUp { permit, .. } => Some((permit, Action::LookUp)),
             Self::Pick { permit, .. } | Self::PickVia { permit, .. } => {
@@ -205,6 +211,7 @@ impl Errand {
             Self::Pay { .. } => "pay",
             Self::Draw { .. } => "draw",
             Self::LookUp { .. } => "look_up",
+            Self::Roster { .. } => "roster",
         }
     }
 }

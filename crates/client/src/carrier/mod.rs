@@ -18,6 +18,7 @@ pub mod paths;
 mod patience;
 mod pipe;
 mod pulse;
+mod roster_check;
 mod roster_intake;
 mod shortage;
 mod slots;
@@ -30,6 +31,7 @@ mod weights;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use shelf_net::{
     errand::STORING_BANDWIDTH_MIN,
@@ -195,10 +197,14 @@ impl Carrier {
                 .push(host.spawn_owned(Pool::Paced, guards::supervise(shared.clone(), generation)));
         }
         let dispatcher = host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox));
+        // A task's own copy must not hold the tasks, or they would never stop.
+        let bare = Self { shared, _dispatcher: Arc::new(dispatcher), links: Arc::default() };
         if fast_record.is_some() && !offline {
-            tasks.push(host.spawn_owned(Pool::Paced, visit::supervise(shared.clone())));
+            let both =
+                join(visit::supervise(bare.shared.clone()), roster_check::supervise(bare.clone()));
+            tasks.push(host.spawn_owned(Pool::Paced, both.map(drop)));
         }
-        Self { shared, _dispatcher: Arc::new(dispatcher), links: Arc::new(Mutex::new(tasks)) }
+        Self { links: Arc::new(Mutex::new(tasks)), ..bare }
     }
 
     /// Ends every link for good, for a client that is stopping and may be slow to save.

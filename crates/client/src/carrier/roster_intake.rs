@@ -46,10 +46,7 @@ impl RosterIntake {
         let check = async move {
             while let Some((bytes, _room)) = waiting.recv().await {
                 let Ok(update) = wire::decode::<Update>(&bytes) else { continue };
-                let _ = match update.is_decision() {
-                    true => ours.save_first(|it| it.apply(update.clone())).await,
-                    false => ours.apply(update),
-                };
+                take_in(&ours, update).await;
             }
         };
         Self {
@@ -82,4 +79,12 @@ impl RosterIntake {
         }
         Ok(())
     }
+}
+
+/// Applies `update` if the stewards signed it and it fits.
+pub async fn take_in(directory: &Directory, update: Update) {
+    let _ = match update.is_decision() {
+        true => directory.save_first(|it| it.apply(update.clone())).await,
+        false => directory.apply(update),
+    };
 }

@@ -160,6 +160,10 @@ pub const SERVED_FOR: Duration = tenths(MEMORY, 40);
 pub const BUSY_FOR: Duration = MEMORY;
 /// A reader that has stepped down tries its own lane again after this long. Each try interrupts it.
 pub const STEP_UP_AFTER: Range<Duration> = tenths(MEMORY, 100)..tenths(MEMORY, 200);
+/// What a visitor's guard gets to bring the roster up to date. An old one tells when it was last online.
+pub const RECAP_TIME: Duration = tenths(LINE_PAUSE, 200);
+/// How much later it asks a courier. That is random, so that the question does not date its start.
+pub const ROSTER_CHECK_AFTER: Range<Duration> = Duration::ZERO..tenths(LINE_PAUSE, 400);
 /// How long `ready` waits for the whole lane once part of it works.
 pub const FULL_RATE_WAIT: Duration = tenths(LINE_PAUSE, 20);
 pub const READY_POLL: Duration = Duration::from_millis(20);

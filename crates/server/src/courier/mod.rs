@@ -11,6 +11,7 @@ mod reach;
 mod read;
 mod rescue;
 mod room;
+mod roster;
 mod search;
 mod second_pick;
 mod spare_reads;
@@ -162,6 +163,9 @@ impl Courier {
             Errand::Measure { nonce, .. } => questions.run(room::measure(gatherer, nonce)).await,
             Errand::Pay { name, payment } => questions.run(redeem(node, &name, payment)).await,
             Errand::LookUp { tokens, .. } => questions.run(look_up(node, tokens)).await,
+            Errand::Roster { versions } => {
+                questions.run(async { Ok(roster::news(&node.directory, &versions)) }).await
+            }
             Errand::Draw { steward, draw } => {
                 let _turn = self.draws.try_acquire().map_err(|_| Refusal::Busy)?;
                 let stewards = node.directory.network().stewards.clone();

@@ -79,6 +79,7 @@ pub const ERRAND: Target = Target {
                 Errand::measure(nonce, &cluster.pass),
                 Errand::seal(name, nonce, &cluster.pass),
                 Errand::Check { name },
+                Errand::Roster { versions: Default::default() },
             ];
             errands.iter().map(wire::encode).collect()
         })

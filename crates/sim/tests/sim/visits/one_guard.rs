@@ -1,14 +1,22 @@
 //! A visitor shows itself to other guards only when it needs one, or its visit is over (B801).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    sync::Arc,
+};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use shelf_client::carrier::{Carrier, Settings};
+use shelf_client::carrier::{Carrier, Settings, paths};
 use shelf_net::{
+    errand::Refusal,
+    host::Purpose,
     identity::ServerId,
     roster::House,
     visit::{LENGTH, MARK, WARM_FROM},
 };
+use shelf_server::steward::Order;
 use shelf_sim::{ClusterSpec, world::Tap};
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -60,17 +68,42 @@ fn b1167_a_fast_clock_shows_a_visitor_to_no_other_guard() {
 }
 
 #[test]
-#[should_panic(expected = "it asks no other guard")]
-fn known_bug_b2260_a_visitor_whose_lists_stay_old_asks_other_guards() {
+fn b2260_a_short_visitor_gets_the_roster_that_its_guard_keeps_from_it() {
+    // The last is the control: couriers that do not know the errand, as on 0.6.
+    let cases = [(Lane::Reader, 7, true), (Lane::Pocket, 13, true), (Lane::Reader, 9, false)];
+    let outcomes = crate::in_parallel(cases, |it| hears_of_revocation(it.0, it.1 * MARK, it.2));
+    assert_eq!(outcomes, [true, true, false]);
+}
+
+#[test]
+#[should_panic(expected = "B2542:")]
+fn known_bug_b2542_so_does_one_who_stays_for_half_a_minute() {
+    assert!(hears_of_revocation(Lane::Reader, seconds(30.0), true), "B2542: it left too soon");
+}
+
+fn hears_of_revocation(lane: Lane, stay: Duration, couriers_answer: bool) -> bool {
     World::run(2, async |world| {
-        let cluster = Cluster::start(&world, ClusterSpec::default());
-        // To a visitor, this looks the same as a guard that withholds the roster.
-        cluster.stewards.iter().for_each(|it| it.machine.kill());
-        sleep(seconds(3.1 * 3600.0)).await;
-        let client = cluster.visitor(world.machine(None), Lane::Pocket, None, [1; 32]);
-        assert_eq!(guards_in(&world, &client, 3 * MARK).await, 1);
-        assert_eq!(guards_in(&world, &client, 2 * MARK).await, 3, "it asks no other guard");
-    });
+        let (cluster, secret) = (start(&world), [1; 32]);
+        let old = cluster.network.directory().current();
+        let guard = cluster.server(&paths::guards(&secret, &old, lane)[0].contact.id);
+        // It passes on only what it hears, which is nothing.
+        let deaf = guard.machine.id();
+        let _no_calls = world.tap(move |it| {
+            it.reset = it.purpose == Some(Purpose::Calls) && [it.from, it.to].contains(&deaf);
+        });
+        let revoked = cluster.house(House::Guard).find(|it| it.id() != guard.id()).unwrap().id();
+        sleep(MARK).await;
+        assert_eq!(cluster.order(Order::Revoke(revoked)).await, 3);
+        sleep(6 * MARK).await;
+        assert!(cluster.house(House::Courier).all(|it| !it.directory().knows(&revoked)));
+        for courier in cluster.house(House::Courier).filter(|_| !couriers_answer) {
+            courier.set_courier_lie(Some(Arc::new(|_, _| ready(Err(Refusal::Malformed)).boxed())));
+        }
+        let client = cluster.visitor(world.machine(None), lane, None, secret);
+        assert_eq!(guards_in(&world, &client, stay).await, 1);
+        assert!(guard.directory().knows(&revoked) && guard_of(&client) == guard.id());
+        !client.carrier().directory().knows(&revoked)
+    })
 }
 
 fn start(world: &World) -> Cluster {
@@ -252,6 +285,30 @@ fn b1960_a_guard_whose_line_keeps_pausing_is_left() {
         });
         sleep(seconds(20.0)).await;
         assert_ne!(guard_of(&client), guard, "B1960");
+    });
+}
+
+#[test]
+#[should_panic(expected = "B2360:")]
+fn known_bug_b2360_a_guard_whose_line_keeps_pausing_for_half_a_second_costs_a_fetch_little() {
+    World::run(6, async |world| {
+        let cluster = start(&world);
+        let document = Document::publish(&cluster, 3_000_000).await;
+        go_wide(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        sleep(seconds(5.0)).await;
+        assert!(document.wait(&client).await < seconds(8.0));
+        let (machine, began) = (cluster.server(&guard_of(&client)).machine.id(), world.elapsed());
+        let _pauses = world.tap(move |it| {
+            let phase = seconds(it.at.saturating_sub(began).as_secs_f64() % 1.5);
+            let is_hit = it.from == machine || it.to == machine;
+            // TCP waits a little longer before it sends again.
+            it.delay = seconds(0.7).saturating_sub(phase) * is_hit.into();
+        });
+        for _ in 0..4 {
+            let wait = document.wait(&client).await;
+            assert!(wait < seconds(12.0), "B2360: {wait:?}");
+        }
     });
 }
 
