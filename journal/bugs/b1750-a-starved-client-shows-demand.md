@@ -25,4 +25,5 @@ Debug builds on `newsroom`, two clients on one core, 6 to 10 slots of 4 s. Each 
 
 **Left.** The last 3%, and up to 4 s before work is lowered. Nothing changes under a control group for the processor, as in a container and on many desktops, nor for the SDK or on other systems.
 
-**Test.** `starving::b1750_…` checks the threads' priorities on a real client, and not its rate.
+**Tests.** `starving::b1750_…` checks the threads' priorities on a real client, and not its rate. It fails on a build from before the fix.
+`privacy::starved::known_bug_b1750_…` shows what is left. Where nothing lowers the work, and each job holds the processor for 120 ms, a busy `desk` client sends 68 batches of 120.

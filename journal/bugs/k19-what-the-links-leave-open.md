@@ -1,4 +1,4 @@
-# K17, K19, K39 and K40: why they stay open
+# K17 and K19: why they stay open
 
 Each was read again for a small fix. None of these was built.
 
@@ -7,10 +7,6 @@ Each was read again for a small fix. None of these was built.
 | K17: a reporter on 0.3 loses tokens in an upgrade | Change how it tries tokens | That code is in the old program. [The switch-over](../switch-over.md) has what servers could do, and why they must not |
 | K19: with `--no-steady`, a publish after a fetch shows to the guard | Hold a publish until the fetch would have ended on the steady lane | That can take minutes, and undoes what `--no-steady` is for. A steady client, the default, already behaves so |
 | | Hold every publish until a fast start would be over | A fetch that the grant shortened can end long after that, and each publish after a start would wait three minutes |
-| K39: a lossy path cannot carry a fast lane without BBR | Several connections for a link | It needs [14 to 28](../congestion.md), a new kind of link, and new measurements of what its packets show |
-| | Slow down under loss | A client may not change its lane (R8) |
-| K40: a guard limits bytes, but not packets | A limit on packets | A guard cannot read its provider's limit, so this is a new setting. A lower `bandwidth` already has that effect |
-| | Refuse newcomers while its links are late | Clients decide how fast they acknowledge, so a few could then shut a guard to everyone else |
 
 [K14](k52-what-stays-open.md), [K15](k38-guards-that-cannot-be-judged.md), [K23](b77-grants-test.md) and [B159](b159-one-circuit-cannot-publish.md) have their reasons elsewhere, and those still hold.
 For K14, a fetch could wait for the next circuit as [a publish now does](k60-made-up-offers.md). On `pocket` that would still pass 60 s, and a key to a missing file would take two minutes to fail.

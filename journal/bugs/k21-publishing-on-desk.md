@@ -6,4 +6,4 @@
 
 **A lead.** Both times the strongest feature was the delay of acknowledgements, and not of batches.
 
-**Test.** None but `scripts/observer/record.py --clients desk+ --activities publish`.
+**Tests.** `scripts/observer/record.py --clients desk+ --activities publish` measures it. `privacy::starved::known_bug_k21_…` shows the likely mechanism: if a courier's jobs hold its processor for 15 ms, 10 of 240 batches are late during a publish, and none otherwise.

@@ -5,6 +5,7 @@ use std::{
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
@@ -63,6 +64,9 @@ struct Quirks {
     clock_error_seconds: i64,
     time_asleep: Duration,
     job_time_max: Duration,
+    job_hold: Duration,
+    /// When the last job gives the processor back.
+    busy_until: Instant,
 }
 
 /// One life of a machine. After a kill it can start no task and make no connection.
@@ -85,6 +89,8 @@ impl Machine {
             clock_error_seconds: 0,
             time_asleep: Duration::ZERO,
             job_time_max,
+            job_hold: Duration::ZERO,
+            busy_until: Instant::now(),
         });
         Self(Arc::new(Hardware {
             world,
@@ -190,6 +196,12 @@ impl Machine {
         self.0.quirks.lock().job_time_max = longest;
     }
 
+    /// In programs that start from now on, each blocking job holds up all tasks for `time`, as on
+    /// one slow processor. Links go first between two jobs.
+    pub fn set_job_hold(&self, time: Duration) {
+        self.0.quirks.lock().job_hold = time;
+    }
+
     /// While set, no blocking job ends, as when a disk that hangs has taken every thread.
     pub fn set_disk_hung(&self, is_hung: bool) {
         self.0.is_disk_hung.send_replace(is_hung);
@@ -203,6 +215,20 @@ impl Machine {
 impl Running {
     fn world(&self) -> &World {
         &self.machine.0.world
+    }
+
+    /// Runs `task` only while no job has the processor.
+    async fn take_turns(self, pool: Pool, mut task: BoxFuture<'static, ()>) {
+        let after_links = Duration::from_millis(matches!(pool, Pool::Work).into());
+        poll_fn(|context| {
+            let turn_at = self.machine.0.quirks.lock().busy_until + after_links;
+            if Instant::now() < turn_at {
+                self.world().0.scheduler.wake_at(turn_at, context.waker().clone());
+                return Poll::Pending;
+            }
+            task.as_mut().poll(context)
+        })
+        .await;
     }
 
     async fn connect(self, to: Contact) -> io::Result<Box<dyn Stream>> {
@@ -229,7 +255,9 @@ impl Running {
 }
 
 impl Platform for Running {
-    fn spawn(&self, _: Pool, task: BoxFuture<'static, ()>) {
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
+        let is_free = self.machine.0.quirks.lock().job_hold.is_zero();
+        let task = if is_free { task } else { self.clone().take_turns(pool, task).boxed() };
         self.world().0.scheduler.spawn(self.life, task);
     }
 
@@ -240,12 +268,15 @@ impl Platform for Running {
         };
         let (wait, mut is_hung) =
             (sleep(Duration::from_millis(takes)), self.machine.0.is_disk_hung.subscribe());
+        let machine = self.machine.clone();
         let run = async move {
             wait.await;
             if *is_hung.borrow() {
                 let _ = is_hung.wait_for(|is_hung| !is_hung).await;
             }
             job();
+            let quirks = &mut *machine.0.quirks.lock();
+            quirks.busy_until = Instant::now() + quirks.job_hold;
         };
         self.spawn(Pool::Work, run.boxed());
     }

@@ -13,6 +13,7 @@ mod paths;
 mod seizure;
 mod shelf;
 mod starts;
+mod starved;
 mod tails;
 mod views;
 

@@ -26,12 +26,29 @@ fn known_bug_b1911_a_frozen_guard_adds_no_more_than_another_hop() {
     (1..=4).for_each(|seed| freeze_each_hop(seed, seconds(0.0)));
 }
 
+#[test]
+#[should_panic(expected = "B2541:")]
+fn known_bug_b2541_a_megabyte_takes_no_longer_than_before_the_ushers_cushion() {
+    let waits = crate::in_parallel(1..=6, |seed| {
+        World::run(*seed, async |world| {
+            let (_cluster, document, client) = start_wide(&world).await;
+            document.wait(&client).await
+        })
+    });
+    assert!(waits.iter().all(|it| *it < seconds(2.3)), "B2541: {waits:.2?}");
+}
+
+async fn start_wide(world: &World) -> (Cluster, Document, SimClient) {
+    let cluster = start(world);
+    let document = Document::publish(&cluster, MIB).await;
+    go_wide(world);
+    let client = visit(&cluster, Lane::Reader).await;
+    (cluster, document, client)
+}
+
 fn freeze_each_hop(seed: u64, guards_extra: std::time::Duration) {
     World::run(seed, async |world| {
-        let cluster = start(&world);
-        let document = Document::publish(&cluster, MIB).await;
-        go_wide(&world);
-        let client = visit(&cluster, Lane::Reader).await;
+        let (cluster, document, client) = start_wide(&world).await;
         // The usher keeps cells for 225 ms, in each of two round trips.
         assert!(document.wait(&client).await < seconds(2.3 + 2.0 * 0.225));
         for hop in [2, 1, 0] {
