@@ -26,6 +26,7 @@ from browsing import (
     leaks,
     memory,
     office,
+    overload,
     paying,
     publishing,
     reading,
@@ -52,6 +53,7 @@ PLACES = ["local", "site"]
 SUITES = [
     *visits.SUITES,
     *ways.SUITES,
+    *overload.SUITES,
     *interruptions.SUITES,
     *paying.SUITES,
     *stories.SUITES,

@@ -12,6 +12,6 @@
 
 **Cost.** One press on a first visit.
 
-**Left (B712).** A private window cannot remember, so it still draws new guards at each load. No fix can exist.
+**Left (B712).** A private window cannot remember, so it still draws new guards at each load. See [its own entry](b712-private-window-draws-guards.md).
 
 **Tests.** `browsing/ways.py`, and `tab.py check`.

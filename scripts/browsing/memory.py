@@ -14,16 +14,25 @@ from .desk import MEGABYTE, NEWEST
 from .visitor import Visitor
 
 
+def family_of(pid: int) -> list[int]:
+    """A process, and then all below it."""
+    family = [pid]
+    with suppress(OSError):
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            with suppress(OSError):
+                for child in children.read_text().split():
+                    family += family_of(int(child))
+    return family
+
+
 def used_by(pid: int) -> int:
     """By a process and all below it, without the files that they map. A shared page counts once."""
     total = 0
-    with suppress(OSError):
-        for line in Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines():
-            if line.startswith(("Pss_Anon", "Pss_Shmem")):
-                total += 1024 * int(line.split()[1])
-        for children in Path(f"/proc/{pid}/task").glob("*/children"):
-            with suppress(OSError):
-                total += sum(used_by(int(it)) for it in children.read_text().split())
+    for member in family_of(pid):
+        with suppress(OSError):
+            for line in Path(f"/proc/{member}/smaps_rollup").read_text().splitlines():
+                if line.startswith(("Pss_Anon", "Pss_Shmem")):
+                    total += 1024 * int(line.split()[1])
     return total
 
 

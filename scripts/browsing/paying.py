@@ -177,6 +177,29 @@ def a_post_is_priced_first_and_keeps_its_draft_if_it_fails(desk: Desk) -> None:
     assert tab.value(f"{query('#post-key')}.value") == key
 
 
+def a_post_behind_one_with_more_copies_says_so_and_goes_on(desk: Desk) -> None:
+    """B1840. The story's copy takes far longer than the other post."""
+    tab, feed = desk.tab, desk.folder / "pier.feed"
+    run("feed", "create", "--output", feed, "--name", "Pier News")
+    memo = desk.publish(desk.write("memo.bin", os.urandom(1000)))
+    film = desk.publish(desk.write("film.bin", os.urandom(8 * MEGABYTE)))
+    start_with_pass(desk, "40MiB")
+    tab.click("#post-tab")
+    desk.pick("#choose-feed", feed)
+    tab.fill("#post-title", "Film")
+    tab.fill("#post-key", film)
+    tab.value(f"{query('#post-copies')}.value = 2")
+    tab.click("#send-post")
+    for question in ("safer to post later", "Post this?"):
+        tab.shows("#question", question)
+        tab.click("#question-yes")
+    wait_for(lambda: any(desk.home.glob("saved-progress/*")), "its copy has begun")
+    post = ["--home", desk.publisher, "--feed", feed, "--title", "Memo"]
+    run("feed", "post", *post, "--copies", 5, stdin=memo)
+    tab.shows(NEWEST, "Posted as no. 2")
+    assert "more than was said" in tab.text(NEWEST)
+
+
 def tokens_that_stand_out_are_spent_only_after_a_question(desk: Desk) -> None:
     tab, stewards = desk.tab, desk.net.dir / "stewards"
     rationed, feed = desk.folder / "marked.pass", desk.folder / "dock.feed"
@@ -230,8 +253,11 @@ SUITES = [
     )
 ] + [
     Suite(
+        "desk", [a_post_behind_one_with_more_copies_says_so_and_goes_on], is_slow=True
+    ),
+    Suite(
         "desk",
         [tokens_that_stand_out_are_spent_only_after_a_question],
         has_own_network=True,
-    )
+    ),
 ]

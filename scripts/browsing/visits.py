@@ -30,10 +30,14 @@ Object.defineProperty(MessagePort.prototype, "onmessage", {set(listen) {
     listen(event);
   }));
 }});"""
+# Saves then keep only their first piece in memory, as if they were far larger.
+SPOOL_EARLY = """void ((post) => Worker.prototype.postMessage = function (message, ports) {
+  post.call(this, message?.memoryBytes ? {...message, memoryBytes: 1} : message, ports);
+})(Worker.prototype.postMessage)"""
 
 
 def spooled() -> tuple[str, bytes]:
-    """A mark, and a file with it that is so large that the browser spools it to its disk."""
+    """A mark, and a file with it that is so large that the browser would spool it to its disk."""
     mark = os.urandom(16).hex()
     return mark, b"".join(mark.encode() + os.urandom(100_000) for _ in range(120))
 
@@ -46,6 +50,7 @@ def a_link_shows_its_file_and_save_leaves_no_other_copy(desk: Visitor) -> None:
     tab.shows("#item-name", "report.bin")
     assert not any("shelf1" in it for it in desk.site.requests)
     desk.await_all_parts()
+    tab.value(SPOOL_EARLY)
     desk.save()
     assert (desk.downloads / "report.bin").read_bytes() == content
     tab.check_fit()
@@ -59,11 +64,26 @@ def a_link_shows_its_file_and_save_leaves_no_other_copy(desk: Visitor) -> None:
 
 
 @at_site
-def known_bug_b721_a_kill_would_leave_chromiums_copy_of_a_save(desk: Visitor) -> None:
+def a_save_that_fits_in_memory_has_no_copy_that_a_kill_would_leave(
+    desk: Visitor,
+) -> None:
+    """B721. A copy would last for ten seconds after the handover."""
+    mark, content = spooled()
+    desk.look_up(desk.publish(desk.write("held.bin", content)))
+    desk.save()
+    assert not is_in_profile(desk, mark)
+    assert (desk.downloads / "held.bin").read_bytes() == content
+
+
+@at_site
+def known_bug_b721_a_kill_would_leave_chromiums_copy_of_a_larger_save(
+    desk: Visitor,
+) -> None:
     if desk.tab.driver.name != "chrome":
         return
     mark, content = spooled()
     desk.look_up(desk.publish(desk.write("spooled.bin", content)))
+    desk.tab.value(SPOOL_EARLY)
     desk.start("#save")
     wait_for(lambda: is_in_profile(desk, mark), "a copy is there. B721 may be fixed")
     desk.await_download(set())
@@ -268,6 +288,7 @@ def the_single_file_reads_and_saves_from_the_disk(desk: Visitor) -> None:
 
     mark, content = spooled()
     desk.look_up(desk.publish(desk.write("long.bin", content)))
+    tab.value(SPOOL_EARLY)
     desk.save()
     wait_for(lambda: not is_in_profile(desk, mark), "the browser's copy is gone")
 
@@ -339,7 +360,8 @@ SUITES = [
         "desk",
         [
             a_link_shows_its_file_and_save_leaves_no_other_copy,
-            known_bug_b721_a_kill_would_leave_chromiums_copy_of_a_save,
+            a_save_that_fits_in_memory_has_no_copy_that_a_kill_would_leave,
+            known_bug_b721_a_kill_would_leave_chromiums_copy_of_a_larger_save,
             a_link_waits_after_each_start_until_the_crowd_hides_it,
             the_single_file_reads_and_saves_from_the_disk,
             without_webassembly_it_says_what_to_do,

@@ -319,6 +319,23 @@ def known_bug_b1342_firefox_comes_back_late_to_its_one_bridge(desk: Visitor) -> 
     assert time.monotonic() - back > 16, "B1342 may be fixed"
 
 
+@at_site
+def known_bug_b712_a_window_that_keeps_nothing_draws_new_guards(desk: Visitor) -> None:
+    def secrets() -> list[list[int]]:
+        """The record of the guards begins with the secret that ranks them."""
+        kept = desk.tab.value(STORED).items()
+        return [it[:32] for name, it in kept if name.endswith(" guards")]
+
+    wait_for(secrets, "it has guards")
+    first = secrets()
+    erase(desk.tab)
+    desk.visit(desk.origin)
+    answer_if_asked(desk.tab)
+    wait_for(secrets, "it has guards again")
+    assert secrets() != first, "B712 may be fixed"
+    desk.tidy()
+
+
 SUITES = [
     Suite(
         "reader",
@@ -346,6 +363,7 @@ SUITES = [
             pasted_bridges_are_used_at_once_and_remembered,
             an_older_tab_brings_back_no_replaced_bridge,
             erasing_stops_the_other_tabs,
+            known_bug_b712_a_window_that_keeps_nothing_draws_new_guards,
             bridges_outlast_cleared_storage_in_a_tab_that_runs,
             bridges_reach_a_tab_that_was_open_before,
             after_bridges_that_could_not_be_stored_it_asks_again,

@@ -6,6 +6,8 @@ import saverSource from "./saver.js" with { type: "text" };
 
 /** By then the browser's download has a hold of its own on the file. */
 const HANDOVER_MS = 10_000;
+/** A save takes this much memory, or twice that in Firefox, before the rest goes to the disk. */
+const SAVE_MEMORY_BYTES = 128 << 20;
 const [NUDGE_BYTES, NUDGE_MS, NUDGES_MAX] = [128 << 20, 500, 40];
 
 const collected = new FinalizationRegistry((watch) => (watch.isCollected = true));
@@ -41,7 +43,7 @@ async function startParser({ command }, line, leash) {
 function startSaver({ name }, line, leash) {
   const worker = leashed(saverAddress, leash);
   // Chromium gives a local file's workers origins of their own, so their addresses are of no use here.
-  worker.postMessage({ wantsBlob: isFromDisk }, [line]);
+  worker.postMessage({ wantsBlob: isFromDisk, memoryBytes: SAVE_MEMORY_BYTES }, [line]);
   worker.onmessage = ({ data }) => {
     const href = isFromDisk ? URL.createObjectURL(data) : data;
     make("a", { href, download: name }).click();

@@ -1,20 +1,25 @@
 // A worker that gathers one save's bytes into a blob.
 //
-// Browsers spool a response's body to a temporary file, where they would keep other blobs in memory.
-// They delete it when nothing holds it, and ending this worker is the only sure way to let go.
+// The first `memoryBytes` stay in memory, so that a killed browser leaves nothing of them on the disk.
+// The rest is a response's body, which browsers spool to a temporary file. They delete that when
+// nothing holds it, and ending this worker is the only sure way to let go.
 
-onmessage = async ({ data: { wantsBlob }, ports: [client] }) => {
+onmessage = async ({ data: { wantsBlob, memoryBytes }, ports: [client] }) => {
   let size = 0;
-  const pull = (stream) =>
+  const next = () =>
     new Promise((resolve) => {
       client.onmessage = ({ data }) => {
         size += data?.length ?? 0;
-        resolve(data ? stream.enqueue(data) : stream.close());
+        resolve(data);
       };
       client.postMessage(null);
     });
+  const pull = (stream) => next().then((data) => (data ? stream.enqueue(data) : stream.close()));
   try {
-    const blob = await new Response(new ReadableStream({ pull }), { headers: { "Content-Type": "application/octet-stream" } }).blob();
+    const parts = [];
+    for (let data; size < memoryBytes && (data = await next()); ) parts.push(new Blob([data]));
+    if (size >= memoryBytes) parts.push(await new Response(new ReadableStream({ pull })).blob());
+    const blob = new Blob(parts, { type: "application/octet-stream" });
     // A blob that found no room may fail only when it is read.
     await blob.slice(-1).arrayBuffer();
     if (blob.size !== size) throw new Error("the blob is short");
