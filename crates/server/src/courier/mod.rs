@@ -4,6 +4,7 @@
 
 mod cache;
 mod gather;
+mod gathering;
 mod hedge;
 mod metrics;
 mod parcels;

@@ -23,7 +23,7 @@ use shelf_net::{
     permit::Permit,
     placement::{COPIES, PER_HOUSE, Placement},
     receipt::{FAR_COLUMNS_MAX, Nonce, Receipt, StripeReceipts},
-    roster::Member,
+    roster::{House, Member},
     rpc::{Call, CallError},
     token::{Payment, witness::Voucher},
 };
@@ -34,6 +34,7 @@ use tokio::{
 
 use super::{
     gather::{Gatherer, Rebuilt, Shortage},
+    gathering::is_gathered,
     parcels::Gaps,
     search::Search,
 };
@@ -92,6 +93,8 @@ struct Signed {
     rightful: usize,
     /// Whether all are from the largest tenth of the servers.
     is_exposed: bool,
+    /// Where the copies would be if only full holders were passed over.
+    unhurried: Vec<ServerId>,
     met_full: bool,
 }
 
@@ -203,9 +206,11 @@ impl StripeWrite<'_> {
         let column = async |column| (column, self.column(column).await);
         let mut columns: FuturesUnordered<_> = (0..COLUMNS as u8).map(column).collect();
         let (mut receipts, mut well_placed, mut met_full) = (StripeReceipts::default(), 0, false);
-        let mut exposed = 0;
+        let (mut exposed, mut placed, mut unhurried) = (0, Vec::new(), Vec::new());
         while let Some((column, signed)) = columns.next().await {
             let signed = signed?;
+            placed.push(signed.receipts.iter().map(|it| it.server).collect());
+            unhurried.push(signed.unhurried);
             signed.receipts.into_iter().for_each(|receipt| receipts.add(column, receipt));
             well_placed += usize::from(signed.rightful > 0);
             exposed += usize::from(signed.is_exposed);
@@ -216,6 +221,12 @@ impl StripeWrite<'_> {
         // The client would reject these receipts, and could not tell why they fall short.
         if well_placed < DATA_COLUMNS || exposed > PARITY_COLUMNS {
             return Err(if met_full { Refusal::Full } else { Refusal::Unreachable });
+        }
+        // The quick holders must not get the stripe to themselves (P3). The next try asks the slow again.
+        let roster = self.writer.gatherer.node.directory.current();
+        let servers = House::ALL.iter().map(|it| roster.admitted_in(*it).len()).sum();
+        if is_gathered(placed, servers) && !is_gathered(unhurried, servers) {
+            return Err(Refusal::Unreachable);
         }
         Ok(receipts)
     }
@@ -230,20 +241,23 @@ impl StripeWrite<'_> {
         let mut attempts = FuturesUnordered::new();
         let mut asked: BTreeMap<ServerId, Arc<OwedSince>> = BTreeMap::new();
         let (mut signed, mut failed) = (BTreeMap::new(), BTreeSet::new());
-        let (mut refusal, mut full, began) = (Refusal::Unreachable, 0, Instant::now());
+        let (mut refusal, mut full, began) =
+            (Refusal::Unreachable, BTreeSet::new(), Instant::now());
         let mut is_far = false;
         loop {
             let signers = placement.choose(|it| signed.contains_key(&it.id()));
             if signers.len() == COPIES {
                 let rightful = signers.iter().filter(|it| placement.is_rightful(roster.ring(), it));
+                let unhurried = placement.choose(|it| !full.contains(&it.id()));
                 return Ok(Signed {
                     receipts: signers.iter().map(|it| signed[&it.id()]).collect(),
                     rightful: rightful.count(),
                     is_exposed: roster.ring().tenth().has_all(&signers),
-                    met_full: full > 0,
+                    unhurried: unhurried.into_iter().map(Member::id).collect(),
+                    met_full: !full.is_empty(),
                 });
             }
-            if full >= MANY_FULL && began.elapsed() >= SEARCH_MAX {
+            if full.len() >= MANY_FULL && began.elapsed() >= SEARCH_MAX {
                 return Err(Refusal::Full);
             }
             // A holder that is merely slow keeps its turn: another copy would only add to the load.
@@ -305,7 +319,7 @@ impl StripeWrite<'_> {
                 Ok(Some((id, Ok(receipt)))) => drop(signed.insert(id, receipt)),
                 Ok(Some((id, Err(Failure::Theirs(theirs))))) => {
                     failed.insert(id);
-                    full += usize::from(theirs == Refusal::Full);
+                    full.extend((theirs == Refusal::Full).then_some(id));
                     if theirs != Refusal::Unreachable {
                         refusal = theirs;
                     }

@@ -6,6 +6,7 @@ mod busy;
 mod capped;
 mod crash_loops;
 mod failing;
+mod gathering;
 mod growth;
 mod healing;
 mod late_losses;
