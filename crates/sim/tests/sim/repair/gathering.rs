@@ -1,11 +1,16 @@
 //! Writes that pass over so many holders that the rest could destroy the stripe.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, future::ready};
 
 use bytes::Bytes;
 use rand::Rng;
 use shelf_format::{DATA_COLUMNS, PARITY_COLUMNS, Stripe};
-use shelf_net::{errand::Errand, roster::Member, token::Payment};
+use shelf_net::{
+    errand::{Errand, Refusal},
+    roster::Member,
+    token::Payment,
+};
+use shelf_server::holder::calls::Put;
 
 use super::*;
 
@@ -17,8 +22,8 @@ fn b2400_a_stripe_that_three_quick_holders_could_destroy_waits_for_the_slow_ones
         let (all, roster) = (all_holders(&cluster), cluster.servers[0].directory().current());
         let (quick, slow) = all.split_at(4);
         let is_quick = |it: &Member| quick.iter().any(|server| server.id() == it.id());
-        // A stripe with enough rightful holders among the quick, of whom three get nine blocks.
-        let gathers = |filler: &[u8; 32]| {
+        // Whether the quick are rightful holders of enough blocks, and whether three get nine.
+        let judge = |filler: &[u8; 32]| {
             let (mut triples, mut well_placed) = (BTreeMap::<_, usize>::new(), 0);
             for address in addresses(Stripe::padded(&[], filler).name()) {
                 let place = placement::Placement::of(roster.ring(), address.position());
@@ -27,29 +32,29 @@ fn b2400_a_stripe_that_three_quick_holders_could_destroy_waits_for_the_slow_ones
                 triple.sort_unstable();
                 *triples.entry(triple).or_default() += 1;
             }
-            well_placed >= DATA_COLUMNS && triples.values().any(|it| *it > PARITY_COLUMNS)
+            (well_placed >= DATA_COLUMNS, triples.values().any(|it| *it > PARITY_COLUMNS))
         };
-        let filler = std::iter::repeat_with(|| world.rng().random()).find(gathers).unwrap();
-        let (name, courier) = (Stripe::padded(&[], &filler).name(), cluster.courier());
-        let store = || {
+        let [spread, gathered] = [false, true].map(|gathers| {
+            let mut fillers = std::iter::repeat_with(|| world.rng().random());
+            fillers.find(|it| judge(it) == (true, gathers)).unwrap()
+        });
+        let store = async |filler| {
+            let (name, nonce, used) = (Stripe::padded(&[], &filler).name(), [1; 16], Bytes::new());
             let payment = Payment::Unlimited(cluster.pass.stamp(&name));
-            courier.answer(Errand::Store {
-                name,
-                payment,
-                filler,
-                nonce: [1; 16],
-                used: Bytes::new(),
-            })
+            let errand = Errand::Store { name, payment, filler, nonce, used };
+            cluster.courier().answer(errand).await.map(drop)
         };
 
-        slow.iter().for_each(|it| it.kill());
-        // A courier's first tries run out of time, while it learns who does not answer.
-        for _ in 0..4 {
-            assert!(store().await.is_err(), "B2400: it was stored");
+        for holder in slow {
+            holder.restart_answering(|_, router| {
+                router.route::<Put>(|_, _| ready(Err(Refusal::Unreachable)));
+            });
         }
-        assert!(addresses(name).all(|it| holders(&cluster, &it).len() >= 3));
+        sleep(PROMPT).await;
+        assert_eq!(store(spread).await, Ok(()));
+        assert_eq!(store(gathered).await, Err(Refusal::Unreachable), "B2400");
         slow.iter().for_each(|it| it.restart());
-        sleep(4 * PROMPT).await;
-        store().await.unwrap();
+        sleep(PROMPT).await;
+        assert_eq!(store(gathered).await, Ok(()));
     });
 }
