@@ -20,7 +20,8 @@ fn b2400_a_stripe_that_three_quick_holders_could_destroy_waits_for_the_slow_ones
         let spec = ClusterSpec { servers: 30, grace: P4, ..ClusterSpec::default() };
         let cluster = settled(&world, spec).await;
         let (all, roster) = (all_holders(&cluster), cluster.servers[0].directory().current());
-        let (quick, slow) = all.split_at(4);
+        // The test's courier has the key of one of the first, and cannot call that.
+        let (slow, quick) = all.split_at(16);
         let is_quick = |it: &Member| quick.iter().any(|server| server.id() == it.id());
         // Whether the quick are rightful holders of enough blocks, and whether three get nine.
         let judge = |filler: &[u8; 32]| {
