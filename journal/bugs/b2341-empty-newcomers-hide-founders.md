@@ -6,4 +6,4 @@
 
 **Fix.** No holder weighs more than the one with the most left to move. Counts of blocks would be exact, but the reply has only a percentage.
 
-**Test.** `safety::tests::b2341_…`.
+**Test.** `safety::tests::b2341_…`. It fails without the fix.

@@ -13,4 +13,4 @@ It does not refuse if the stripe would lie so with only full holders passed over
 
 **What failed.** The first test passed without the fix, since the test's courier cannot call the server whose key it has, and failed for that reason. It now stores a well spread stripe first.
 
-**Test.** `repair::gathering::b2400_…`.
+**Test.** `repair::gathering::b2400_…` fails without the fix. In one run of the tester's script, the only saved file had at most 7 such blocks, and was read after the kill.

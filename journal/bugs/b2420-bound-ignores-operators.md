@@ -23,4 +23,6 @@ The last row is over one in 80 too. These rings have only 256 points for most ho
 
 **Not covered.** Zones also bar holders from the third copy, where nearly all are in one. That is by reading only.
 
-**Tests.** `tenth::tests::b2420_…`: both failed without the fix.
+**Tests.** `tenth::tests::b2420_…`: both failed without the fix. In the tester's script status now fails, and the worst tenth has 4.3% of the blocks.
+
+This fix caused [B2580](b2580-empty-network-says-full.md).

@@ -29,6 +29,7 @@ pub struct Tenth {
     pub bound: Option<u16>,
     /// Of a million new blocks, how many get every copy on the worst tenth, rounded down as P3
     /// counts it. It limits the room, and "full" must not be said for the sake of a margin.
+    /// So it goes by points alone, and leaves operators out.
     pub exposed: u64,
     /// Whether no bound keeps the invariant, as a tenth of the servers is too many of the holders.
     pub has_too_few_holders: bool,
@@ -68,7 +69,7 @@ impl Tenth {
         let is_unsafe = exposed(holders, count, bound) > tolerated;
         Self {
             bound: (bound < largest).then_some(bound).or(self.bound),
-            exposed: exposed(holders, promised, bound),
+            exposed: exposed_by_points(&holders.map(|it| shares(it, bound)), promised),
             has_too_few_holders: self.has_too_few_holders || is_unsafe,
             last: Some(ranks[count - 1]),
         }
@@ -97,13 +98,8 @@ fn step_down(bound: u16) -> u16 {
 /// The blocks in a million that the worst `count` of `holders` have all copies of.
 fn exposed(holders: [&[Member]; 2], count: usize, bound: u16) -> u64 {
     let houses = holders.map(|it| shares(it, bound));
-    let whole = houses.each_ref().map(|it| it.iter().map(|it| it.points).sum());
-    // With each holder taken for an operator of its own, so that operators never raise a bound.
-    let [middles, couriers] = houses.each_ref().map(|house| {
-        let alone = |(operator, it): (usize, &Share)| Share::alone(operator, it.points);
-        losses(house.iter().enumerate().map(alone).take(count))
-    });
-    let mut worst = exposed_by([&middles, &couriers], whole, count);
+    // Operators never raise a bound.
+    let (whole, mut worst) = (points_in(&houses), exposed_by_points(&houses, count));
     if houses.iter().flatten().any(|it| it.turn > 0) {
         // The largest holders, or the largest of each operator by turns.
         let [middles, couriers] = houses.map(|mut house| {
@@ -117,6 +113,19 @@ fn exposed(holders: [&[Member]; 2], count: usize, bound: u16) -> u64 {
         }
     }
     worst
+}
+
+/// The same, with each holder taken for an operator of its own.
+fn exposed_by_points(houses: &[Vec<Share>; 2], count: usize) -> u64 {
+    let [middles, couriers] = houses.each_ref().map(|house| {
+        let alone = |(operator, it): (usize, &Share)| Share::alone(operator, it.points);
+        losses(house.iter().enumerate().map(alone).take(count))
+    });
+    exposed_by([&middles, &couriers], points_in(houses), count)
+}
+
+fn points_in(houses: &[Vec<Share>; 2]) -> [u128; 2] {
+    houses.each_ref().map(|house| house.iter().map(|it| it.points).sum())
 }
 
 /// A holder's part of the ring.
@@ -358,5 +367,15 @@ mod tests {
         };
         assert!(ring(24).tenth().has_too_few_holders);
         assert!(!ring(0).tenth().has_too_few_holders);
+    }
+
+    /// Two middles of four have gone. That is for the stewards to mend, and the disks are not full.
+    #[test]
+    fn b2580_operators_do_not_make_a_fleet_look_fuller() {
+        let tenth = |sponsored| {
+            sponsored_ring([14, 2, 14], [0, 0, sponsored], &mut StdRng::seed_from_u64(1)).tenth()
+        };
+        assert!(tenth(14).has_too_few_holders);
+        assert!(tenth(14).exposed <= tenth(0).exposed, "B2580: {:?}", tenth(14));
     }
 }
