@@ -8,4 +8,4 @@
 
 **Left.** Founders who are under a twentieth of the holders can still go unheard, for one grace period. Above 128 holders status asks only a sample.
 
-**Test.** `safety::tests::b2422_…`.
+**Test.** `safety::tests::b2422_b2581_…`.

@@ -59,8 +59,7 @@ pub fn advice(directory: &Directory) -> Option<String> {
 /// A tenth of the servers could be `lost` of those that were asked.
 fn judge(tenth: Tenth, lost: usize, points: &[usize], replies: &[Reply]) -> Option<String> {
     let said = points.iter().zip(replies);
-    let is_silent = |it: &Reply| it.is_err_and(|it| it != CallError::Unsupported);
-    let silent = replies.iter().filter(|it| is_silent(it)).count();
+    let silent = replies.iter().filter(|it| it.is_err()).count();
     let said = Vec::from_iter(said.filter_map(|(points, it)| Some((*points, it.ok()??))));
     let answering: usize = said.iter().map(|it| it.0).sum();
     let short =
@@ -89,7 +88,7 @@ fn judge(tenth: Tenth, lost: usize, points: &[usize], replies: &[Reply]) -> Opti
         )
     } else if silent >= COPIES && 20 * silent > points.len() {
         // Their points prove nothing: founders may have every copy of far more.
-        format!("{silent} holders do not answer. Check that they run")
+        format!("{silent} holders do not answer. Check that they run, with version 0.7 or later")
     } else {
         return None;
     };
@@ -121,7 +120,7 @@ mod tests {
     #[test]
     fn a_bounded_fleet_is_safe_only_once_its_large_holders_say_that_their_blocks_have_moved() {
         let mut tenth = Tenth::default();
-        assert_eq!(judge(tenth, 3, &[1; 3], &[Err(Unsupported); 3]), None);
+        assert_eq!(judge(tenth, 3, &[1; 3], &[Err(Unsupported), left(0), left(0)]), None);
         tenth.bound = Some(100);
         let why = |replies: [_; 3]| judge(tenth, 3, &[1; 3], &replies).unwrap_or_default();
         assert!(why([left(0), left(0), Err(Unsupported)]).contains("upgrade"));
@@ -158,12 +157,14 @@ mod tests {
     }
 
     #[test]
-    fn b2422_founders_that_do_not_answer_do_not_count_as_safe() {
-        let why = |silent| {
-            let replies = (0..34).map(|it| if it < silent { Err(TimedOut) } else { left(0) });
+    fn b2422_b2581_founders_that_do_not_answer_do_not_count_as_safe() {
+        let why = |silent, error| {
+            let replies = (0..34).map(|it| if it < silent { Err(error) } else { left(0) });
             judge(Tenth::default(), 6, &[1; 34], &Vec::from_iter(replies))
         };
-        assert!(why(4).unwrap().contains("4 holders do not answer"));
-        assert_eq!(why(2), None);
+        for error in [TimedOut, Unsupported] {
+            assert!(why(4, error).unwrap().contains("4 holders do not answer"));
+            assert_eq!(why(2, error), None);
+        }
     }
 }

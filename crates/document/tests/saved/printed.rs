@@ -27,3 +27,10 @@ fn b2444_a_name_with_reading_aids_is_found_and_shown_as_it_is_written() {
     saved("ruby.doc").is_whole_with(&["大臣の山田太郎は", "やまだ"]);
     assert_eq!(saved("ruby.doc").text().trim(), "大臣の山田太郎は知っていた");
 }
+
+#[test]
+fn b2560_cells_and_columns_that_touch_are_read_one_after_the_other() {
+    saved("calc.pdf").is_whole_with(&["company or from its owners", "October which together"]);
+    saved("columns.pdf").is_whole_with(&["company"]);
+    saved("flex.pdf").is_whole_with(&["wife"]);
+}

@@ -9,11 +9,13 @@ use hayro::kurbo::{Affine, Point, Vec2};
 
 use super::{
     letters::Letter,
-    lines::{LINE_GAP, WIDE_SPACING, WORD_GAP, step},
+    lines::{LINE_GAP, WIDE_SPACING, WORD_GAP, is_right_to_left, step},
 };
 
 /// How far two letters of a word may reach into each other.
 const KERNING_MAX: f64 = 0.3;
+/// How exactly a browser sets a word after the space before it.
+const SPACE_SLACK: f64 = 0.005;
 /// Places are compared in these parts of the page's width.
 const GRID: f64 = 4000.0;
 
@@ -111,10 +113,21 @@ impl Run {
         });
         let gap = |it: &Run| (it.left - self.right).max(self.left - it.right) / self.size;
         let neighbours = Vec::from_iter(neighbours.map(|(_, at)| &earlier[*at]));
-        let is_free = neighbours.iter().all(|it| gap(it) > -WORD_GAP);
+        if neighbours.iter().any(|it| gap(it) <= -WORD_GAP) {
+            return None;
+        }
+        // The next cell or column touches a line too, but only at its end, and seldom exactly.
+        let belongs_to = |it: &Run| {
+            let is_after = |other: &&Run| other.turn.line == it.turn.line && other.left > self.left;
+            let is_ltr = !self.letters.iter().any(|it| is_right_to_left(&it.text));
+            earlier.last().is_some_and(|last| last.turn.line == it.turn.line)
+                || is_ltr && neighbours.iter().any(is_after)
+                || it.last().text == " " && gap(it).abs() < SPACE_SLACK
+        };
         // A large initial touches several lines.
-        let touches =
-            |it: &&Run| gap(it) < WORD_GAP && (0.75..1.33).contains(&(it.size / self.size));
-        neighbours.into_iter().find(touches).filter(|_| is_free).map(|it| it.turn.line)
+        let is_alike = |it: &Run| (0.75..1.33).contains(&(it.size / self.size));
+        let home =
+            neighbours.iter().find(|it| gap(it) < WORD_GAP && is_alike(it) && belongs_to(it));
+        home.map(|it| it.turn.line)
     }
 }
