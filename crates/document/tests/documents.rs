@@ -433,8 +433,9 @@ fn no_word_is_lost_where_a_bodys_line_looks_like_the_start_of_a_message() {
         let is_found = |line| all.values().any(|(text, _)| text.contains(line));
         assert!(lines.lines().all(is_found), "{all:?}");
     }
-    let saved = Parser::unconfined().message(first.as_bytes(), "1 One.eml").unwrap().bytes;
-    assert!(saved.starts_with(b"From: a@b"));
+    let saved = Parser::unconfined().message(first.as_bytes(), "1 One.eml").unwrap();
+    assert_eq!(saved.doubt, None);
+    assert!(saved.bytes.starts_with(b"From: a@b"));
 }
 
 #[test]

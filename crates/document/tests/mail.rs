@@ -197,11 +197,12 @@ fn a_garbled_name_is_mended_and_still_leads_to_its_file() {
     }
     let message = b"From: a@b\nSubject: B\xe4r\nContent-Type: text/plain; charset=latin1\n\nHi\n";
     let written = [ENVELOPE.as_bytes(), message, b"\n"].concat();
-    let named = |name| Parser::unconfined().message(&written, name).map(|it| it.bytes.to_vec());
+    let named =
+        |name| Parser::unconfined().message(&written, name).map(|it| (it.bytes.to_vec(), it.doubt));
     assert!(searched("a.mbox", &written).0.starts_with("<1 Bär.eml>"));
     assert_eq!(
         ["1 Bär.eml", "1 B\u{fffd}r.eml"].map(named),
-        [Ok(message.into()), Ok(message.into())]
+        [Ok((message.into(), None)), Ok((message.into(), None))]
     );
     assert_eq!(named("1 Other.eml"), Err(Error::NoSuchAttachment));
 }
@@ -247,7 +248,7 @@ fn b2242_a_message_is_saved_without_the_line_before_it() {
         let message = format!("{head}\nSubject: One\n\nHi\n");
         let saved =
             Parser::unconfined().message(format!("{line}{message}\n").as_bytes(), "1 One.eml");
-        assert_eq!(saved.unwrap().bytes, message, "B2242");
+        assert_eq!(saved.map(|it| (it.bytes, it.doubt)), Ok((message.into(), None)), "B2242");
     }
 }
 

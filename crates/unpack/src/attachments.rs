@@ -10,6 +10,7 @@ use regex::bytes::Regex;
 
 use crate::{
     inner::{InnerName, Place, letters},
+    json,
     parts::pattern,
 };
 
@@ -22,11 +23,13 @@ pub struct Attachments<'a> {
     piece: Vec<u8>,
     /// Whether the stream has had a header that only mail has.
     is_mail: bool,
+    /// Whether it has had a header that tells of an encoding. A quoted file needs one.
+    has_encoding: bool,
 }
 
 impl<'a> Attachments<'a> {
     pub fn new(take: &'a dyn Fn(InnerName)) -> Self {
-        Self { take, piece: Vec::new(), is_mail: false }
+        Self { take, piece: Vec::new(), is_mail: false, has_encoding: false }
     }
 
     pub fn push(&mut self, bytes: &[u8]) {
@@ -48,7 +51,14 @@ impl<'a> Attachments<'a> {
     fn in_piece(&mut self, piece: &[u8], done: usize) {
         static WIDE: LazyLock<Regex> =
             LazyLock::new(|| pattern(r"(?i)o\x00n\x00t\x00e\x00n\x00|b\x00e\x00g\x00i\x00"));
+        static IN_JSON: LazyLock<Regex> =
+            LazyLock::new(|| pattern(r"(?i)\\n[> ]*(?:content-|begin(?:-base64)? [0-7])"));
         self.in_text(piece, done, Place::Attached);
+        if IN_JSON.is_match(piece) {
+            // `done` may cut the escape before a header.
+            let done = json::unescaped(&piece[..done]).len() + 1;
+            self.in_text(&json::unescaped(piece), done, Place::Attached);
+        }
         let Some(mark) = WIDE.find(piece) else { return };
         let orders: [fn([u8; 2]) -> u16; 2] = [u16::from_le_bytes, u16::from_be_bytes];
         for (shift, order) in orders.into_iter().enumerate() {
@@ -68,6 +78,10 @@ impl<'a> Attachments<'a> {
                 r"|(?:begin(?:-base64)? [0-7]{3,4} |=ybegin .*?name=)(.+))",
             ))
         });
+        static DOUBLED: LazyLock<Regex> = LazyLock::new(|| pattern("\"\""));
+        static ENCODING: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?i)transfer-encoding"));
+        self.has_encoding = self.has_encoding || ENCODING.is_match(text);
+        let quoted = if self.has_encoding { Place::Encoded } else { Place::Mentioned };
         self.is_mail = self.is_mail || MAIL.is_match(text);
         for found in MARK.captures_iter(text).take_while(|it| it.get_match().start() < done) {
             let (quotes, rest) = (&found[1], &text[found.get_match().end()..]);
@@ -77,8 +91,12 @@ impl<'a> Attachments<'a> {
                 continue;
             }
             let value = value_at(&rest[..rest.len().min(HEADER_BYTES_MAX)], quotes);
-            let place = if quotes.is_empty() { place } else { Place::Encoded };
+            let place = if quotes.is_empty() { place } else { quoted };
             self.in_value(&value, place);
+            // CSV doubles each quotation mark.
+            if DOUBLED.is_match(&value) {
+                self.in_value(&DOUBLED.replace_all(&value, b"\""), place);
+            }
             // A mail may itself be attached as quoted-printable.
             if value.windows(3).any(|it| it == b"=3D") {
                 self.in_value(&quoted_printable_decode(&value).unwrap_or_default(), Place::Encoded);

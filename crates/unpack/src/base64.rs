@@ -14,12 +14,23 @@ static BASE64: LazyLock<data_encoding::Encoding> = LazyLock::new(|| {
 
 /// Decodes the next piece. `None` at the first byte that is neither a digit nor a space.
 pub fn next_piece(window: &mut Window) -> io::Result<Option<Vec<u8>>> {
+    next_piece_of(window, false)
+}
+
+/// As [`next_piece`], and takes the two digits that addresses use too.
+pub fn next_url_piece(window: &mut Window) -> io::Result<Option<Vec<u8>>> {
+    next_piece_of(window, true)
+}
+
+fn next_piece_of(window: &mut Window, is_for_url: bool) -> io::Result<Option<Vec<u8>>> {
     let mut digits = Vec::new();
     while digits.len() < 16 << 10 {
         match window.peek(1).first() {
             Some(&byte) if byte.is_ascii_alphanumeric() || b"+/".contains(&byte) => {
                 digits.push(byte)
             }
+            Some(b'-') if is_for_url => digits.push(b'+'),
+            Some(b'_') if is_for_url => digits.push(b'/'),
             Some(byte) if byte.is_ascii_whitespace() => {}
             // JSON escapes line ends, and may escape slashes.
             Some(b'\\') => match window.peek(2).get(1) {

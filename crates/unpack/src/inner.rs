@@ -2,6 +2,7 @@
 
 use std::{borrow::Cow, cell::Cell, io::Read, sync::LazyLock};
 
+use mail_parser::decoders::charsets::map::charset_decoder;
 use regex::bytes::Regex;
 
 use crate::{
@@ -16,6 +17,8 @@ use crate::{
 const START_BYTES: u64 = 262;
 /// So many names may wait until it shows whether their zip is an office file.
 const WAITING_MAX: usize = 4096;
+/// Those in which a real name can be valid UTF-8 by chance.
+const CODE_PAGES: [&str; 6] = ["gbk", "big5", "euc-kr", "euc-jp", "shift_jis", "ibm866"];
 
 pub struct InnerName<'a> {
     pub name: &'a str,
@@ -39,8 +42,20 @@ pub enum Place {
 /// An office file is a zip too, but nobody means its parts.
 pub fn for_each_inner_name(stream: &mut dyn Read, size: u64, take: &dyn Fn(InnerName)) -> bool {
     let bytes_left = Cell::new(size.saturating_mul(BYTES_PER_BYTE).saturating_add(FIRST_BYTES));
+    let take = &|found: InnerName| {
+        if !found.is_guess && !found.name.is_ascii() {
+            other_readings(found.name).for_each(|it| take(InnerName { name: &it, ..found }));
+        }
+        take(found);
+    };
     let walk = Walk { bytes_left, take };
     walk.in_parts(stream, 0, true) && walk.bytes_left.get() > 0
+}
+
+/// What the bytes of `name` spell in each code page in which they are valid too.
+fn other_readings(name: &str) -> impl Iterator<Item = String> {
+    let decoders = CODE_PAGES.into_iter().filter_map(|it| charset_decoder(it.as_bytes()));
+    decoders.map(|decode| decode(name.as_bytes())).filter(|it| !it.contains('\u{fffd}'))
 }
 
 struct Walk<'a> {
@@ -99,7 +114,8 @@ impl Members {
         static OFFICE_PART: LazyLock<Regex> = LazyLock::new(|| {
             pattern(concat!(
                 r"\.(?:xml|rels|rdf)\z|\A(?:mimetype\z|layout-cache\z|(?:word|xl|ppt|_rels|docProps",
-                r"|customXml|META-INF|Configurations2|Thumbnails|Pictures|Fonts|Object[^/]*)/)",
+                r"|customXml|META-INF|Configurations2|Thumbnails|Pictures|Fonts|Object[^/]*",
+                r"|media|\[trash\])/)",
             ))
         });
         if !header.is_plausible() {

@@ -6,6 +6,7 @@
 mod attachments;
 mod base64;
 mod inner;
+mod json;
 mod lzma;
 mod names;
 mod parts;

@@ -41,8 +41,8 @@ pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &mut dyn Read);
 /// Visits what starts at a mark. An error means that the mark may have been chance.
 type Unpack = fn(&mut Window, Lookback, Visit) -> io::Result<()>;
 
-/// No two marks start with one byte, which is given first.
-const KINDS: [(&[u8], &str, Unpack); 15] = [
+/// No two marks start with one byte, which is given first. At a `~`, a line may be folded.
+const KINDS: [(&[u8], &str, Unpack); 16] = [
     (b"P", r"PK\x03\x04", zip_member),
     (b"u", r"ustar[\x00 ]", tar_member),
     (b"\x1f", r"\x1f\x8b\x08[\x00-\x1f]", |from, _, visit| pass(MultiGzDecoder::new(from), visit)),
@@ -56,11 +56,13 @@ const KINDS: [(&[u8], &str, Unpack); 15] = [
     (b"Cc", r"(?i:content-transfer-encoding:[ \t]{0,8}base64)", attachment),
     (b";", r"(?i:;base64,)", data_address),
     (b"b", r"begin(?:-base64)? [0-7]{3,4} ", uuencoded),
-    (b"E", r"ENCODING=(?:BASE64|[Bb])(?:;[^:]{0,100})?:", card_value),
+    (b"E", r"E~N~C~O~D~I~N~G~=~(?:B~A~S~E~6~4|[Bb])~(?:;[^:]{0,100})?:", card_value),
+    (b"r", r#"raw": ?"[A-Za-z0-9+/_-]{16}"#, raw_mail),
     (b"A", r"ACK\x00\x00\x00[\x02\x03]", git_pack),
 ];
 
-static MARKS: LazyLock<Regex> = LazyLock::new(|| pattern(&KINDS.map(|kind| kind.1).join("|")));
+static MARKS: LazyLock<Regex> =
+    LazyLock::new(|| pattern(&KINDS.map(|kind| kind.1).join("|").replace('~', r"(?:\r?\n[ \t])?")));
 /// The last is how a string of JSON writes one.
 static EMPTY_LINE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\n\r?\n|\r\r|\\n(?:\\r)?\\n"));
 
@@ -231,10 +233,27 @@ fn data_address(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> 
 
 fn uuencoded(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     let is_base64 = from.peek(6).starts_with(b"begin-");
-    let line_bytes = uuencoding::line_at(from).len();
-    from.consume(line_bytes);
-    let next = if is_base64 { base64::next_piece } else { uuencoding::next_piece };
-    pass_and_step_back(Pieces::new(|| next(from)), visit)
+    let mut open = |from: &mut Window, is_json| {
+        let lines = uuencoding::Lines::begin(from, is_json);
+        let next = || if is_base64 { base64::next_piece(from) } else { lines.next_piece(from) };
+        pass_and_step_back(Pieces::new(next), visit)
+    };
+    // That is a line's end in JSON, or else a part of the file's path.
+    if memchr::memmem::find(uuencoding::line_at(from), br"\n").is_some() {
+        let (mark, outcome) = (from.position(), open(from, true));
+        from.go_to(mark);
+        if from.position() != mark {
+            return outcome;
+        }
+    }
+    open(from, false)
+}
+
+/// A whole mail in a string of JSON, as Gmail gives it to programs.
+fn raw_mail(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
+    from.skip_until(b':')?;
+    from.skip_until(b'"')?;
+    pass_and_step_back(Pieces::new(|| base64::next_url_piece(from)), visit)
 }
 
 /// A file in a calendar's entry or a contact's card.
