@@ -34,3 +34,8 @@ fn b2560_cells_and_columns_that_touch_are_read_one_after_the_other() {
     saved("columns.pdf").is_whole_with(&["company"]);
     saved("flex.pdf").is_whole_with(&["wife"]);
 }
+
+#[test]
+fn b2561_a_late_word_is_read_in_place_beside_a_footnotes_mark() {
+    saved("footnote.pdf").is_whole_with(&["Orlov did not take the money"]);
+}

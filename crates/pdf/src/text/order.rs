@@ -16,6 +16,8 @@ use super::{
 const KERNING_MAX: f64 = 0.3;
 /// How exactly a browser sets a word after the space before it.
 const SPACE_SLACK: f64 = 0.005;
+/// A browser rounds baselines to its pixels.
+const BASELINE_SLACK: f64 = 0.06;
 /// Places are compared in these parts of the page's width.
 const GRID: f64 = 4000.0;
 
@@ -106,7 +108,8 @@ impl Run {
             return None;
         }
         let ((slope, baseline, is_invisible), left) = (self.track, (self.left * GRID) as i64);
-        let neighbours = (-1..=1).flat_map(|shift| {
+        let reach = (self.size * BASELINE_SLACK * GRID).ceil().clamp(1.0, 8.0) as i64;
+        let neighbours = (-reach..=reach).flat_map(|shift| {
             let track = (slope, baseline.saturating_add(shift), is_invisible);
             let before = drawn.range((track, i64::MIN)..(track, left)).next_back();
             before.into_iter().chain(drawn.range((track, left)..=(track, i64::MAX)).next())
