@@ -194,6 +194,7 @@ def is_beyond_chance(steps: list[int]) -> bool:
 def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
     """The busy and the idle ones, less those in which a link came or went."""
     opened: dict[str, float] = {}
+    slowed: set[str] = set()
     for first, second in pairwise(samples):
         old, new = first["links"], second["links"]
         for link in new:
@@ -207,8 +208,16 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
         gains = {it: [new[it][way] - old[it][way] for way in [0, 1]] for it in old}
         for link in gains if first["lane"] == "pocket" else []:
             age = first["start"] - opened.get(link, samples[0]["start"])
-            if is_warming(gains[link], age, end - start, link in opened):
+            surplus = [
+                it / WARMING_BATCH - (end - start) / WARMING_TICK for it in gains[link]
+            ]
+            if link not in slowed and is_warming(
+                surplus, age, end - start, link in opened
+            ):
                 gains[link] = [WARM_RATE * (end - start)] * 2
+            # An opening ends once.
+            if min(surplus) < -1 and link not in opened:
+                slowed.add(link)
         up, down = (sum(it[way] for it in gains.values()) for way in [0, 1])
         share = busy_share(start, end, transfers)
         if share == 0 or share > 0.5:
@@ -221,9 +230,10 @@ def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
             yield Window(share > 0, len(old), rates, is_opening, (start, end), received)
 
 
-def is_warming(gain: list[int], age: float, seconds: float, saw_start: bool) -> bool:
+def is_warming(
+    surplus: list[float], age: float, seconds: float, saw_start: bool
+) -> bool:
     """Whether a link kept to that opening's beat, within a batch. It was first seen `age` ago."""
-    surplus = [it / WARMING_BATCH - seconds / WARMING_TICK for it in gain]
     # It may have begun a whole window before it was seen.
     may_have_ended = not saw_start or age + 2 * seconds > WARMING_SECONDS
     is_whole = may_have_ended or min(surplus) >= -1

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from history.judge import PROMISES, judge
+from history.judge_links import windows
 from history.record import MARKER, Event
 from history.timeline import stacks
 
@@ -813,6 +814,19 @@ class JudgeTest(unittest.TestCase):
         self.assertIn("P6", broken(record("pocket", 25, burst=2_000_000)))
         for rate in [700, 970, 1200]:
             self.assertEqual(broken(record("pocket", 25, rate=rate)), ["P6"])
+
+    def test_a_link_that_was_there_at_the_first_look_ends_its_opening_once(
+        self,
+    ) -> None:
+        def rates(rate: int) -> list[int]:
+            looks = [
+                look("d", at, {LINK: [1 + rate * at] * 2}) | {"lane": "pocket"}
+                for at in range(0, 25, 5)
+            ]
+            return [round(it.rates[0]) for it in windows(looks, [])]
+
+        self.assertEqual(rates(835), [20] * 4)
+        self.assertEqual(rates(400), [20, 400, 400, 400])
 
     def test_one_look_can_show_a_visit(self) -> None:
         for received, expected in [(FAST_RATE, []), (35000, ["R23"])]:

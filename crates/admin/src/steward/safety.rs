@@ -16,7 +16,7 @@ const ASKED_MAX: usize = 128;
 /// Writes that met a busy or full holder leave some blocks so. Parity covers far more.
 const EXPOSED_PERCENT_MAX: usize = 2;
 /// So many blocks lack a copy once a twentieth of the ring is lost.
-const SHORT_PERCENT_MAX: usize = 10;
+const SHORT_PERCENT_MAX: u64 = 10;
 
 type Reply = Result<Option<Exposed>, CallError>;
 
@@ -62,8 +62,9 @@ fn judge(tenth: Tenth, lost: usize, points: &[usize], replies: &[Reply]) -> Opti
     let silent = replies.iter().filter(|it| it.is_err()).count();
     let said = Vec::from_iter(said.filter_map(|(points, it)| Some((*points, it.ok()??))));
     let answering: usize = said.iter().map(|it| it.0).sum();
-    let short =
-        said.iter().map(|it| it.0 * usize::from(it.1.short)).sum::<usize>() / answering.max(1);
+    let blocks = said.iter().map(|it| (u64::from(it.1.blocks), u64::from(it.1.short)));
+    let short = blocks.clone().map(|it| it.0 * it.1).sum::<u64>()
+        / blocks.map(|it| it.0).sum::<u64>().max(1);
     let (unmoved, exposed) =
         of_worst(lost, said.iter().map(|it| (it.0, it.1.unmoved.into())).collect());
     let why = if tenth.has_too_few_holders {
@@ -114,7 +115,7 @@ mod tests {
     use super::{CallError::*, *};
 
     fn left(unmoved: u8) -> Reply {
-        Ok(Some(Exposed { unmoved, short: 0 }))
+        Ok(Some(Exposed { unmoved, ..Exposed::default() }))
     }
 
     #[test]
@@ -150,7 +151,12 @@ mod tests {
     #[test]
     fn b2421_a_fleet_is_unsafe_until_a_large_loss_is_repaired() {
         let why = |short| {
-            judge(Tenth::default(), 3, &[1; 17], &[Ok(Some(Exposed { unmoved: 0, short })); 17])
+            judge(
+                Tenth::default(),
+                3,
+                &[1; 17],
+                &[Ok(Some(Exposed { blocks: 500, unmoved: 0, short })); 17],
+            )
         };
         assert!(why(28).unwrap().contains("28% of the blocks lack a copy"));
         assert_eq!(why(2), None);
@@ -166,5 +172,12 @@ mod tests {
             assert!(why(4, error).unwrap().contains("4 holders do not answer"));
             assert_eq!(why(2, error), None);
         }
+    }
+
+    #[test]
+    fn b2582_large_empty_newcomers_do_not_hide_that() {
+        let old = Ok(Some(Exposed { blocks: 500, unmoved: 0, short: 33 }));
+        let why = judge(Tenth::default(), 3, &[1, 1, 1, 32], &[old, old, old, left(0)]);
+        assert!(why.unwrap().contains("33% of the blocks"));
     }
 }

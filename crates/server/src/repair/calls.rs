@@ -117,9 +117,10 @@ pub struct ListCharges;
 #[derive(Serialize, Deserialize)]
 pub struct AskExposure;
 
-/// In percent of a holder's blocks.
+/// Shares are in percent of the holder's blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Exposed {
+    pub blocks: u32,
     /// Out of place, and on under two rightful holders.
     pub unmoved: u8,
     /// With under three copies, when they were last counted.

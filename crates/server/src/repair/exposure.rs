@@ -34,6 +34,7 @@ impl Repair {
         safe.extend(placement::segments_of(self.roster().ring(), &self.node.id));
         let short = self.exposure.short.lock().clone();
         Exposed {
+            blocks: self.store.len().try_into().unwrap_or(u32::MAX),
             unmoved: self.percent_in(safe.gaps(&(0..=u64::MAX))),
             short: self.percent_in(short.into_iter()),
         }

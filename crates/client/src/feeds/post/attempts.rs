@@ -1,6 +1,9 @@
 //! One post's tries: read the feed, pay, publish a page and announce it, until one is confirmed.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use super::{
     Post, PostError, Posted, Terms,
@@ -92,10 +95,11 @@ impl<'a> Attempts<'a> {
     pub(super) async fn run(&mut self, proposer: &mut Proposer<'_>) -> Result<Posted, PostError> {
         for _ in 0..ATTEMPTS_MAX {
             let base = proposer.claim(self.placed()).await?;
+            let awaits_tokens = AtomicBool::new(false);
             let own = tokio::select! {
                 biased;
-                own = self.prepare(&base) => own?,
-                never = proposer.keep_turn() => match never {},
+                own = self.prepare(&base, &awaits_tokens) => own?,
+                never = proposer.keep_turn(|| !awaits_tokens.load(Relaxed)) => match never {},
             };
             let number = own.map_or(base.pointer.last() + 1, |own| own.number);
             self.announced_from = Some(number.min(self.announced_from.unwrap_or(number)));
@@ -114,7 +118,11 @@ impl<'a> Attempts<'a> {
     }
 
     /// Finds the posts in `base`, or else sees to it that `draft` adds them.
-    async fn prepare(&mut self, base: &Base) -> Result<Option<Posted>, PostError> {
+    async fn prepare(
+        &mut self,
+        base: &Base,
+        awaits_tokens: &AtomicBool,
+    ) -> Result<Option<Posted>, PostError> {
         let pointer = &base.pointer;
         if self.draft.as_ref().is_some_and(|(.., built_on)| built_on == pointer) {
             return Ok(None);
@@ -136,9 +144,11 @@ impl<'a> Attempts<'a> {
             self.pay(base).await?;
         }
         let (placed, entries) = self.paid.as_mut().expect("it has just been paid for");
-        if let Some((surcharge, tell)) =
-            placed.reprice(base).await?.zip(self.terms.on_surcharge.as_ref())
-        {
+        // That can take many minutes, for which other machines must not wait.
+        awaits_tokens.store(true, Relaxed);
+        let surcharge = placed.reprice(base).await?;
+        awaits_tokens.store(false, Relaxed);
+        if let Some((surcharge, tell)) = surcharge.zip(self.terms.on_surcharge.as_ref()) {
             tell(surcharge);
         }
         let mut entries = entries.clone();

@@ -105,13 +105,15 @@ impl<'a> Proposer<'a> {
         Err(PostError::Contended)
     }
 
-    /// Keeps the turn for as long as it runs. If that fails, the announcement will show it.
-    pub(super) async fn keep_turn(&mut self) -> Infallible {
+    /// Keeps the turn while `is_wanted`. If that fails, the announcement will show it.
+    pub(super) async fn keep_turn(&mut self, is_wanted: impl Fn() -> bool) -> Infallible {
         let (place, editions) = (Place { since: 0, poster: self.poster }, self.delivery.editions);
         loop {
             // That leaves time for a claim to miss a moment.
             sleep((place_kept_for(editions) / 2).saturating_sub(editions.moment_gap())).await;
-            let _ = self.delivery.put(|_| Step::Claim(place)).await;
+            if is_wanted() {
+                let _ = self.delivery.put(|_| Step::Claim(place)).await;
+            }
         }
     }
 

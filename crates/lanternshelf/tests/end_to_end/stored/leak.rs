@@ -36,6 +36,12 @@ fn what_version_0_6_stored_opens_whole() {
     assert_opens(&archive("0.6"));
 }
 
+/// The same kinds of file, with a steward's ledger and homes as 0.7 writes them.
+#[test]
+fn what_version_0_7_stored_opens_whole() {
+    assert_opens(&archive("0.7"));
+}
+
 pub fn assert_opens(archive: &Path) {
     let net = Net::unmade();
     unpack(archive, &net);

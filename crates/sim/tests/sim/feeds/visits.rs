@@ -129,18 +129,25 @@ fn a_new_home_has_ten_feeds_within_seconds_on_every_lane() {
 
 #[test]
 fn news_reaches_a_visitor_whose_fetches_fill_its_lane() {
-    news_beside_fetches(Lane::Desk, 100, 30 * SECOND);
+    news_beside_fetches(Lane::Desk, &[100], 30 * SECOND);
 }
 
 /// B2121. The steady lane could not carry these in time.
 #[test]
 fn so_does_a_story_that_only_the_visit_can_bring_in_time() {
     in_parallel([(Lane::Pocket, 300_000), (Lane::Reader, 3_000_000)], |&(lane, size)| {
-        news_beside_fetches(lane, size, 78 * SECOND);
+        news_beside_fetches(lane, &[size], 78 * SECOND);
     });
 }
 
-fn news_beside_fetches(lane: Lane, size: usize, limit: Duration) {
+#[test]
+#[should_panic(expected = "the story")]
+fn known_bug_b2600_nor_is_it_held_up_by_one_that_is_too_large_for_that() {
+    news_beside_fetches(Lane::Pocket, &[900_000, 300_000], 200 * SECOND);
+}
+
+/// Posts a story of each size, and waits for one of them.
+fn news_beside_fetches(lane: Lane, sizes: &[usize], limit: Duration) {
     World::run(4, async |world| {
         let stand = Newsstand::open(&world, 1).await;
         let key = stand.reporter.publish(&world, 4_000_000).await;
@@ -153,9 +160,11 @@ fn news_beside_fetches(lane: Lane, size: usize, limit: Duration) {
         }));
         let reading = async {
             sleep(20 * SECOND).await;
-            let story = stand.reporter.publish(&world, size).await;
-            let posted = stand.reporter.post(&stand.feeds[0], "News", &story).await;
-            stand.reporter.wait_for_edition(posted).await;
+            for size in sizes {
+                let story = stand.reporter.publish(&world, *size).await;
+                let posted = stand.reporter.post(&stand.feeds[0], "News", &story).await;
+                stand.reporter.wait_for_edition(posted).await;
+            }
             wait_for("the story", limit, || reader.ready().len() == 1).await;
         };
         tokio::select! {

@@ -292,7 +292,7 @@ fn tokens_stand_out_until_a_steward_that_was_down_or_refused_signs_within_ten_mi
     }
 }
 
-fn refuse_draws_at(refusing: ServerId) -> Lie {
+pub(super) fn refuse_draws_at(refusing: ServerId) -> Lie {
     Arc::new(move |honest, errand| match errand {
         Errand::Draw { steward, .. } if steward == refusing => {
             async { Err(Refusal::Unreachable) }.boxed()

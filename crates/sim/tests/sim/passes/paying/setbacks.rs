@@ -185,6 +185,41 @@ fn post_behind_one_with_twice_the_copies(copies: usize, allowance: u32) -> Behin
     })
 }
 
+#[test]
+fn b2601_a_post_that_waits_for_tokens_for_its_surcharge_holds_up_no_other_machine() {
+    World::run(5, async |world| {
+        let cluster = patient(&world, 12);
+        let [ahead, behind] = [Reporter::new(&cluster, 12).await, Reporter::new(&cluster, 4).await];
+        let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
+        let key = ahead.home.memo(&cluster).await.unwrap();
+        let titled =
+            |title: &str, copies| feeds::Post { title: title.into(), ..post(&key, copies) };
+        // Only the tokens that the plan needs have every signature.
+        set_grant(&cluster, &behind.pass, Grant::Tokens(30)).await;
+        let refusing =
+            crate::passes::stewards::refuse_draws_at(cluster.stewards[2].machine.contact().id);
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(Some(refusing.clone())));
+        assert_eq!(behind.home.refresh().await.standing_out, 26);
+        let (first, second) = (ahead.feeds(), behind.feeds());
+        first.post(&feed, titled("One", 1)).await.unwrap();
+
+        let late = async {
+            ahead.home.wallet().wait_for(|it| it.unspent <= 5).await;
+            second.post(&feed, titled("Late", 2)).await
+        };
+        let others = async {
+            first.post(&feed, titled("Two", 4)).await.unwrap();
+            sleep(20 * SECOND).await;
+            timeout(120 * SECOND, first.post(&feed, titled("Three", 1))).await
+        };
+        tokio::select! {
+            biased;
+            outcome = late => panic!("it did not wait: {outcome:?}"),
+            posted = others => assert_eq!(posted.expect("it was held up").unwrap().number, 3),
+        }
+    });
+}
+
 /// B1440.
 #[test]
 fn posts_with_and_without_copies_buy_the_feeds_room_once() {
