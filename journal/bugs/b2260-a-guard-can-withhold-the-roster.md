@@ -9,7 +9,7 @@ The question names the client's versions, which its guard could make unique. So 
 
 **Wrong guess.** That the visitor must tell the three cases apart, and so needs a new field in its home.
 
-**Cost.** A new errand, which couriers on 0.6 refuse. Each visit takes one short-lived steady tail, or two after a refusal: 12 to 18 s on `reader`, and 90 to 124 s on `pocket`. That courier learns that someone behind its middle began a visit in the last few minutes.
+**Cost.** A new errand, which couriers on 0.6 refuse. Each visit takes one short-lived steady tail ([at first two](b2641-roster-check-delays-feeds.md), after a refusal): 12 to 18 s on `reader`, and 90 to 124 s on `pocket`. That courier learns that someone behind its middle began a visit in the last few minutes.
 
 **Left.** [B2542](b2542-what-a-courier-cannot-bring.md).
 

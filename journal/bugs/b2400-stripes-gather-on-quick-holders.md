@@ -7,6 +7,8 @@
 **Fix** (`courier/gathering.rs`). The courier looks among the stripe's own signers for a tenth of the servers, and at most ten, that has every copy of nine blocks. If there is one, it refuses, and the next try asks the slow holders again.
 It does not refuse if the stripe would lie so with only full holders passed over. No retry would change that, and the bound and the room's estimate keep it rare.
 
+It also does not refuse for [a tenth that is down](b2620-a-tenth-down-stops-publishes.md).
+
 **Limits.** The search drops the holders with the fewest copies until twelve are left, so it is exact only up to twelve. The client does not repeat it, so a courier on 0.6 or a lying one can still place a stripe so.
 
 **Cost.** Where the slow holders stay overloaded, such a publish now fails where it got an unsafe key. Most publishes in the tester's burst failed already (B2401).

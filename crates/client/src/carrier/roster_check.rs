@@ -19,10 +19,7 @@ use super::{
     timing::{RECAP_TIME, ROSTER_CHECK_AFTER},
 };
 
-/// Couriers on 0.6 all refuse, and each try takes a tail.
-const TRIES: usize = 2;
-
-/// Asks once in each visit.
+/// Asks once in each visit. A second try would take another tail from the followed feeds.
 pub async fn supervise(carrier: Carrier) {
     loop {
         sleep(RECAP_TIME).await;
@@ -36,11 +33,7 @@ pub async fn supervise(carrier: Carrier) {
 async fn check(carrier: Carrier) {
     let wait = carrier.host().rng().random_range(ROSTER_CHECK_AFTER);
     sleep(wait).await;
-    for _ in 0..TRIES {
-        if ask(&carrier).await.is_some() {
-            return;
-        }
-    }
+    ask(&carrier).await;
 }
 
 async fn ask(carrier: &Carrier) -> Option<()> {

@@ -39,3 +39,8 @@ fn b2560_cells_and_columns_that_touch_are_read_one_after_the_other() {
 fn b2561_a_late_word_is_read_in_place_beside_a_footnotes_mark() {
     saved("footnote.pdf").is_whole_with(&["Orlov did not take the money"]);
 }
+
+#[test]
+fn b2621_so_are_cells_that_are_drawn_from_the_right() {
+    saved("mirrored.pdf").is_whole_with(&["transfers to his wife between March and October"]);
+}

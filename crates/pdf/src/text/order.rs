@@ -9,12 +9,12 @@ use hayro::kurbo::{Affine, Point, Vec2};
 
 use super::{
     letters::Letter,
-    lines::{LINE_GAP, WIDE_SPACING, WORD_GAP, is_right_to_left, step},
+    lines::{LINE_GAP, WIDE_SPACING, WORD_GAP, step},
 };
 
 /// How far two letters of a word may reach into each other.
 const KERNING_MAX: f64 = 0.3;
-/// How exactly a browser sets a word after the space before it.
+/// How exactly a browser sets a word beside a space.
 const SPACE_SLACK: f64 = 0.005;
 /// A browser rounds baselines to its pixels.
 const BASELINE_SLACK: f64 = 0.06;
@@ -119,13 +119,15 @@ impl Run {
         if neighbours.iter().any(|it| gap(it) <= -WORD_GAP) {
             return None;
         }
-        // The next cell or column touches a line too, but only at its end, and seldom exactly.
+        // The next cell or column touches a line too, but only at an end, and seldom exactly.
         let belongs_to = |it: &Run| {
-            let is_after = |other: &&Run| other.turn.line == it.turn.line && other.left > self.left;
-            let is_ltr = !self.letters.iter().any(|it| is_right_to_left(&it.text));
+            let of_line = || neighbours.iter().filter(|other| other.turn.line == it.turn.line);
+            let is_in_hole = of_line().any(|other| other.left < self.left)
+                && of_line().any(|other| other.left > self.left);
+            let beside = if it.left < self.left { it.last() } else { &it.letters[0] };
             earlier.last().is_some_and(|last| last.turn.line == it.turn.line)
-                || is_ltr && neighbours.iter().any(is_after)
-                || it.last().text == " " && gap(it).abs() < SPACE_SLACK
+                || is_in_hole
+                || beside.text == " " && self.last().text != " " && gap(it).abs() < SPACE_SLACK
         };
         // A large initial touches several lines.
         let is_alike = |it: &Run| (0.75..1.33).contains(&(it.size / self.size));

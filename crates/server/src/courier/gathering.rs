@@ -10,8 +10,21 @@ const FEW_MAX: usize = 10;
 /// Every choice is tried among this many holders.
 const TRIED_MAX: usize = 12;
 
+/// Whether a stripe that is `placed` so should wait for the `missed` holders, who would have it
+/// lie `unhurried`. A tenth may be down for long, and publishes must go on then.
+pub fn must_wait(
+    placed: Vec<Vec<ServerId>>,
+    unhurried: Vec<Vec<ServerId>>,
+    missed: usize,
+    servers: usize,
+) -> bool {
+    missed > servers.div_ceil(10)
+        && is_gathered(placed, servers)
+        && !is_gathered(unhurried, servers)
+}
+
 /// Whether a tenth of `servers`, and only a few, have every copy of more of `blocks` than parity covers.
-pub fn is_gathered(mut blocks: Vec<Vec<ServerId>>, servers: usize) -> bool {
+fn is_gathered(mut blocks: Vec<Vec<ServerId>>, servers: usize) -> bool {
     let few = FEW_MAX.min(servers / 10);
     while blocks.len() > PARITY_COLUMNS {
         let mut copies = BTreeMap::<_, usize>::new();
@@ -28,4 +41,19 @@ pub fn is_gathered(mut blocks: Vec<Vec<ServerId>>, servers: usize) -> bool {
         blocks.retain(|it| it.iter().all(|holder| Some(*holder) != least));
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_net::identity::Identity;
+
+    use super::*;
+
+    #[test]
+    fn b2620_no_stripe_waits_for_a_tenth_that_is_down() {
+        let ids = Vec::from_iter((0..26).map(|it| ServerId::of(&Identity::from_seed([it; 32]))));
+        let spread = Vec::from_iter(ids.windows(3).map(<[_]>::to_vec));
+        let waits = |missed| must_wait(vec![ids[..3].to_vec(); 24], spread.clone(), missed, 30);
+        assert!(!waits(3) && waits(4));
+    }
 }

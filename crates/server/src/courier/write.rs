@@ -34,7 +34,7 @@ use tokio::{
 
 use super::{
     gather::{Gatherer, Rebuilt, Shortage},
-    gathering::is_gathered,
+    gathering::must_wait,
     parcels::Gaps,
     search::Search,
 };
@@ -95,6 +95,8 @@ struct Signed {
     is_exposed: bool,
     /// Where the copies would be if only full holders were passed over.
     unhurried: Vec<ServerId>,
+    /// Those of them that failed or were too slow.
+    missed: Vec<ServerId>,
     met_full: bool,
 }
 
@@ -207,10 +209,12 @@ impl StripeWrite<'_> {
         let mut columns: FuturesUnordered<_> = (0..COLUMNS as u8).map(column).collect();
         let (mut receipts, mut well_placed, mut met_full) = (StripeReceipts::default(), 0, false);
         let (mut exposed, mut placed, mut unhurried) = (0, Vec::new(), Vec::new());
+        let mut missed = BTreeSet::new();
         while let Some((column, signed)) = columns.next().await {
             let signed = signed?;
             placed.push(signed.receipts.iter().map(|it| it.server).collect());
             unhurried.push(signed.unhurried);
+            missed.extend(signed.missed);
             signed.receipts.into_iter().for_each(|receipt| receipts.add(column, receipt));
             well_placed += usize::from(signed.rightful > 0);
             exposed += usize::from(signed.is_exposed);
@@ -225,7 +229,7 @@ impl StripeWrite<'_> {
         // The quick holders must not get the stripe to themselves (P3). The next try asks the slow again.
         let roster = self.writer.gatherer.node.directory.current();
         let servers = House::ALL.iter().map(|it| roster.admitted_in(*it).len()).sum();
-        if is_gathered(placed, servers) && !is_gathered(unhurried, servers) {
+        if must_wait(placed, unhurried, missed.len(), servers) {
             return Err(Refusal::Unreachable);
         }
         Ok(receipts)
@@ -249,11 +253,16 @@ impl StripeWrite<'_> {
             if signers.len() == COPIES {
                 let rightful = signers.iter().filter(|it| placement.is_rightful(roster.ring(), it));
                 let unhurried = placement.choose(|it| !full.contains(&it.id()));
+                let unhurried = Vec::from_iter(unhurried.into_iter().map(Member::id));
+                let is_missed = |id: &&ServerId| {
+                    !signed.contains_key(*id) && (asked.contains_key(*id) || peers.is_suspect(id))
+                };
                 return Ok(Signed {
                     receipts: signers.iter().map(|it| signed[&it.id()]).collect(),
                     rightful: rightful.count(),
                     is_exposed: roster.ring().tenth().has_all(&signers),
-                    unhurried: unhurried.into_iter().map(Member::id).collect(),
+                    missed: unhurried.iter().filter(is_missed).copied().collect(),
+                    unhurried,
                     met_full: !full.is_empty(),
                 });
             }

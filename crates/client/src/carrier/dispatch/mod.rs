@@ -25,8 +25,8 @@ use super::{
     timing,
 };
 
-/// Far above the largest honest answer, which is one stripe's receipts.
-const ANSWER_BYTES_MAX: usize = 64 * 1024;
+/// Above the largest honest answer, which is the roster's news.
+const ANSWER_BYTES_MAX: usize = shelf_net::errand::ROSTER_BYTES_MAX * 5 / 4;
 const EVENTS_PER_ROUND: usize = 256;
 
 pub struct Dispatcher {

@@ -10,14 +10,15 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use shelf_client::carrier::{Carrier, Settings, paths};
 use shelf_net::{
-    errand::Refusal,
+    errand::{Errand, ROSTER_BYTES_MAX, Refusal},
     host::Purpose,
     identity::ServerId,
-    roster::House,
+    roster::{House, Update},
     visit::{LENGTH, MARK, WARM_FROM},
+    wire,
 };
 use shelf_server::steward::Order;
-use shelf_sim::{ClusterSpec, world::Tap};
+use shelf_sim::{ClusterSpec, cluster::Lie, world::Tap};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::*;
@@ -71,17 +72,38 @@ fn b1167_a_fast_clock_shows_a_visitor_to_no_other_guard() {
 fn b2260_a_short_visitor_gets_the_roster_that_its_guard_keeps_from_it() {
     // The last is the control: couriers that do not know the errand, as on 0.6.
     let cases = [(Lane::Reader, 7, true), (Lane::Pocket, 13, true), (Lane::Reader, 9, false)];
-    let outcomes = crate::in_parallel(cases, |it| hears_of_revocation(it.0, it.1 * MARK, it.2));
+    let outcomes = crate::in_parallel(cases, |it| {
+        let refusing: Lie = Arc::new(|_, _| ready(Err(Refusal::Malformed)).boxed());
+        hears_of_revocation(it.0, it.1 * MARK, (!it.2).then_some(refusing))
+    });
     assert_eq!(outcomes, [true, true, false]);
+}
+
+#[test]
+fn b2640_an_answer_of_nearly_the_greatest_size_is_taken_in() {
+    let repeating: Lie = Arc::new(|honest, errand| {
+        async move {
+            let is_roster = matches!(errand, Errand::Roster { .. });
+            let answer = honest.answer(errand).await?;
+            if !is_roster {
+                return Ok(answer);
+            }
+            let news = wire::decode::<Vec<Update>>(&answer).unwrap();
+            let count = news.len() * (ROSTER_BYTES_MAX / answer.len());
+            Ok(wire::encode(&Vec::from_iter(news.iter().cycle().take(count))).into())
+        }
+        .boxed()
+    });
+    assert!(hears_of_revocation(Lane::Reader, 7 * MARK, Some(repeating)));
 }
 
 #[test]
 #[should_panic(expected = "B2542:")]
 fn known_bug_b2542_so_does_one_who_stays_for_half_a_minute() {
-    assert!(hears_of_revocation(Lane::Reader, seconds(30.0), true), "B2542: it left too soon");
+    assert!(hears_of_revocation(Lane::Reader, seconds(30.0), None), "B2542: it left too soon");
 }
 
-fn hears_of_revocation(lane: Lane, stay: Duration, couriers_answer: bool) -> bool {
+fn hears_of_revocation(lane: Lane, stay: Duration, lie: Option<Lie>) -> bool {
     World::run(2, async |world| {
         let (cluster, secret) = (start(&world), [1; 32]);
         let old = cluster.network.directory().current();
@@ -96,9 +118,7 @@ fn hears_of_revocation(lane: Lane, stay: Duration, couriers_answer: bool) -> boo
         assert_eq!(cluster.order(Order::Revoke(revoked)).await, 3);
         sleep(6 * MARK).await;
         assert!(cluster.house(House::Courier).all(|it| !it.directory().knows(&revoked)));
-        for courier in cluster.house(House::Courier).filter(|_| !couriers_answer) {
-            courier.set_courier_lie(Some(Arc::new(|_, _| ready(Err(Refusal::Malformed)).boxed())));
-        }
+        cluster.house(House::Courier).for_each(|it| it.set_courier_lie(lie.clone()));
         let client = cluster.visitor(world.machine(None), lane, None, secret);
         assert_eq!(guards_in(&world, &client, stay).await, 1);
         assert!(guard.directory().knows(&revoked) && guard_of(&client) == guard.id());

@@ -188,8 +188,9 @@ fn post_behind_one_with_twice_the_copies(copies: usize, allowance: u32) -> Behin
 #[test]
 fn b2601_a_post_that_waits_for_tokens_for_its_surcharge_holds_up_no_other_machine() {
     World::run(5, async |world| {
-        let cluster = patient(&world, 12);
-        let [ahead, behind] = [Reporter::new(&cluster, 12).await, Reporter::new(&cluster, 4).await];
+        let spec = ClusterSpec { seed_stripes: 24, slots: 1000, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, spec);
+        let [ahead, behind] = [Reporter::new(&cluster, 22).await, Reporter::new(&cluster, 4).await];
         let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
         let key = ahead.home.memo(&cluster).await.unwrap();
         let titled =
@@ -204,7 +205,7 @@ fn b2601_a_post_that_waits_for_tokens_for_its_surcharge_holds_up_no_other_machin
         first.post(&feed, titled("One", 1)).await.unwrap();
 
         let late = async {
-            ahead.home.wallet().wait_for(|it| it.unspent <= 5).await;
+            ahead.home.wallet().wait_for(|it| it.unspent <= 15).await;
             second.post(&feed, titled("Late", 2)).await
         };
         let others = async {
