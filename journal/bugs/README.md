@@ -323,8 +323,10 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B605](b605-first-tails-on-quiet-links.md): on a quiet link a courier can guess a client's first tail (open)
 - [A visit counts time asleep, and the bytes of dropped connections (B610, B702)](b610-b702-a-visits-clock-and-budget.md): 
 - [B620](b620-wrong-clock.md): a wrong clock left feeds unconfirmed
-- [B680, B683 to B685, B1800, B1804](b680-aimed-raids.md): aimed raids (open)
+- [B680, B683 to B685, B1800, B1804](b680-aimed-raids.md): aimed raids (open but for B680)
 - [B704, B705](b704-late-index-and-shared-tails.md): a late index, and a tail with a feed and a key
+- [B712](b712-private-window-draws-guards.md): a private window draws new guards at each load (no fix)
+- [B721](b721-copy-of-a-save.md): a killed Chromium leaves a copy of a save (fixed up to 128 MiB)
 - [B743](b743-pocket-through-raids.md): through raids, 50 KB on `pocket` takes a median of over 5 s (open)
 - [B771](b771-too-many-seals.md): too many seals at once, and none ended
 - [B781](b781-old-key-goes-unasked.md): `--yes` published an earlier edition's key
@@ -336,9 +338,10 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute (not seen again)
 - [B840](b840-full-while-retiring.md): a network with room was called full while many holders retired
 - [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open)
+- [B860](b860-a-starved-guard.md): a starved guard seemed to send busy clients less (not found)
 - [B880](b880-a-starved-guard-lowers-the-step.md): on an overloaded machine, visits ran slowly from their start
 - [B890](b890-stalled-broadcast.md): titles are minutes late while the broadcast stalls (open)
-- [B891](b891-firefox-while-servers-fail.md): a fetch in Firefox failed, and one took 70 s (not seen again)
+- [B891](b891-firefox-while-servers-fail.md): a fetch in Firefox failed, and one took 70 s (open)
 - [B920](b920-rarer-escapes.md): search misses words beside rarer escapes, or split by tags in JSON
 - [B922](b922-tab-check-waited-for-nothing.md): the tab's check waited for nothing, and its Caddy listened everywhere
 - [B1000](b1000-read-errors.md): a passing spell of read errors hid a full holder's blocks until it restarted
@@ -531,7 +534,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2004](b2004-no-bound-under-30.md): no bound on ring points under 30 present servers
 - [B2005](b2005-retired-with-unread-records.md): "safe to switch off" with unread records
 - [B2006](b2006-repair-judged-by-old-figures.md): `steward status` judged repair by figures an hour old
-- [B2007](b2007-full-beside-room-in-a-house.md): "full" while part of a house has room (open)
+- [B2007](b2007-full-beside-room-in-a-house.md): "full" while part of a house has room (narrowed)
 - [B2020](b2020-slot-names-fewer-keys.md): a backup got nothing if a steward's keys came after the draw
 - [B2021](b2021-growth-spoils-tokens.md): growing from one steward spoilt a lowered or stopped pass's tokens
 - [B2022](b2022-one-ledger-proves-nothing.md): a backup got nothing of a draw that only one ledger had kept
@@ -547,38 +550,77 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2063](b2063-full-middles.md): on full middles a reader steps down, and a port is passed (open)
 - [B2070](b2070-all-three-holders-retire.md): a block was decoded while its three holders retired
 - [B2071](b2071-planted-bugs-by-luck.md): the desks' planted bugs rested on luck
-- [B2100](b2100-surplus-after-a-large-move.md): surplus copies stay after a large move (open)
-- [B2120](b2120-two-stranded-posts.md): after two stranded posts, a repeat can still move a confirmed entry (open)
-- [B2121](b2121-large-story-behind-fetches.md): in a visit on `pocket`, fetches keep out a story of 300 kB (open)
+- [B2100](b2100-surplus-after-a-large-move.md): surplus copies stayed after a large move
+- [B2120](b2120-two-stranded-posts.md): after two stranded posts, a repeat moved a confirmed entry
+- [B2121](b2121-large-story-behind-fetches.md): in a visit on `pocket`, fetches kept out a story of 300 kB
 - [B2122](b2122-losses-beyond-the-cushion.md): a long loss still shows at the guard (open)
-- [B2140](b2140-most-keepers-forget.md): a token pays again if six keepers do not know it and the rest are away (open)
+- [B2140](b2140-most-keepers-forget.md): a token pays again if most keepers do not know it and the rest are away (narrowed from 6 to 18)
 - [B2141](b2141-upgrade-soon-after-a-change.md): an upgrade soon after a change of stewards needs them all (open)
-- [B2142](b2142-slots-without-proof.md): a slot with no proof comes back only within the allowance (open)
+- [B2142](b2142-slots-without-proof.md): a slot with no proof came back only within the allowance
 - [B2200](b2200-all-clear-after-growth.md): after a large growth, a tenth destroyed files, and `steward status` passed
 - [B2201](b2201-middle-in-the-guards-zone.md): a visit's middle was often in its guard's zone
-- [B2202](b2202-lost-spare-copies-wait-a-day.md): spare copies that go with their keepers wait for the daily pass (open)
+- [B2202](b2202-lost-spare-copies-wait-a-day.md): spare copies that went with their servers waited for the daily pass
 - [B2203](b2203-reads-stall-after-growth.md): reads stall after a large growth on narrow ports (open)
 - [B2220](b2220-all-clear-after-enlarging.md): `steward status` passed as soon as the small disks were enlarged
 - [B2221](b2221-first-zone-cannot-be-withdrawn.md): a first zone could not be withdrawn
 - [B2240](b2240-excluded-attachment-goes-out.md): `--exclude` let out an attachment of that name
 - [B2241](b2241-a-date-swallows-the-next-header.md): a date swallowed the next header, and an attachment was saved as base 64
-- [B2242](b2242-message-keeps-its-from-line.md): a message was saved with its mailbox's `From ` line (open)
+- [B2242](b2242-message-keeps-its-from-line.md): a message was saved with its mailbox's `From ` line
 - [B2243](b2243-message-cut-at-a-patch.md): a message was saved cut short
 - [B2244](b2244-pass-in-a-mail-with-bare-returns.md): a pass went out in a mail whose lines end in CR
-- [B2260](b2260-a-guard-can-withhold-the-roster.md): a guard can withhold the roster from a visitor (open)
-- [B2261](b2261-exclusion-refused-for-a-guess.md): a pattern that fits nothing can stop a publish (open)
+- [B2260](b2260-a-guard-can-withhold-the-roster.md): a guard could withhold the roster from a visitor
+- [B2261](b2261-exclusion-refused-for-a-guess.md): a pattern that fits nothing can stop a publish (narrowed, open)
 - [B2300](b2300-secret-in-a-bounce.md): a pass or an old key went out inside a bounce
-- [B2302](b2302-more-excluded-attachments.md): `--exclude` still lets out some attachments (open)
+- [B2301](b2301-pass-in-a-mail-with-bare-returns.md): the first fix for B2244 changed nothing in the real program
+- [B2302](b2302-more-excluded-attachments.md): `--exclude` still let out some attachments
+- [B2303](b2303-search-misses-after-from-address.md): the first fix for B2242 made search miss words in silence
 - [B2304](b2304-needless-refusals.md): the fix for B2240 refused harmless folders
-- [B2305](b2305-wrong-lengths.md): one wrong `Content-Length` spoils other saves (open)
-- [B2306](b2306-interrupted-post-moves.md): one interrupted post and a fork are enough for B2120 (open)
+- [B2305](b2305-wrong-lengths.md): one wrong `Content-Length` spoiled other saves
+- [B2306](b2306-interrupted-post-moves.md): one interrupted post and a fork were enough for B2120
+- [B2307](b2307-from-line-stays.md): after the first fix for B2242, drafts still kept the mailbox's line
 - [B2320](b2320-gap-never-closes.md): with a zone down, no witness signed for a network's first pass
-- [B2321](b2321-lone-pledge-stays.md): a lone pledge stays if the other backer withdraws twice (open)
-- [B2322](b2322-withdrawal-beside-0-6.md): `change withdraw` fails beside stewards on 0.6 (open)
+- [B2321](b2321-lone-pledge-stays.md): a lone pledge stayed if the other backer withdrew twice
+- [B2322](b2322-withdrawal-beside-0-6.md): `change withdraw` failed beside stewards on 0.6
 - [B2340](b2340-false-alarm-beside-retired-holders.md): `steward status` kept failing while retired holders ran
 - [B2341](b2341-empty-newcomers-hide-founders.md): large, empty newcomers hid the founders from `steward status`
 - [B2360](b2360-a-guard-with-short-stalls-is-kept.md): a guard with very short stalls is kept (open)
-- [B2361](b2361-a-paused-visit-is-slow.md): the fix for B1882 slows `pocket` under raids (open)
+- [B2361](b2361-a-paused-visit-is-slow.md): the fix for B1882 slowed `pocket` under raids
+- [B2400](b2400-stripes-gather-on-quick-holders.md): a key was given for a stripe that three quick holders could destroy
+- [B2401](b2401-burst-beside-monthly-plans.md): a burst of publishes beside monthly plans fails (open)
+- [B2420](b2420-bound-ignores-operators.md): the bound ignored operators, so a tenth destroyed files while status passed
+- [B2421](b2421-status-passes-during-repair.md): `steward status` passed while repair was under way
+- [B2422](b2422-status-ignores-silent-holders.md): `steward status` passed if the holders that had everything did not answer
+- [B2440](b2440-pass-taken-for-a-key.md): a pass went out uuencoded, or cut by HTML's tags
+- [B2441](b2441-pdf-in-drawing-order.md): a PDF's line was read in the order of drawing
+- [B2442](b2442-soft-hyphen.md): a word that Chromium broke at a soft hyphen was not found
+- [B2443](b2443-sign-splits-a-word.md): a sign with no width split a Hindi word
+- [B2444](b2444-reading-aids-in-doc.md): a name with furigana was not found in a .doc
+- [B2460](b2460-message-cut-or-joined-by-a-guess.md): a guess at a `From ` line cut or joined a saved message
+- [B2461](b2461-quote-removed-that-was-never-added.md): a save removed a `>` that the mailbox had not added
+- [B2462](b2462-senders-own-quote.md): a sender's own `>From ` can lose its `>` (open)
+- [B2520](b2520-stalled-post-moves.md): a post that stood still moves an entry that another home had confirmed (open)
+- [B2521](b2521-repeat-is-refused.md): the repeat of a confirmed entry is refused while its number is shared (no fix in this protocol)
+- [B2522](b2522-post-costs-more.md): a post can cost more than its preview said (no fix)
+- [B2523](b2523-long-story-behind-fetches.md): fetches keep out a story that the lane cannot carry in 30 s (open)
+- [B2540](b2540-steady-middles-in-the-guards-zone.md): steady middles, and so a visit's fallbacks, ignored the guard's zone
+- [B2541](b2541-the-cushion-slows-a-megabyte.md): the usher's cushion takes a megabyte past 2.3 s (open)
+- [B2542](b2542-what-a-courier-cannot-bring.md): what is left of a guard's hold on the roster (open)
+- [B2560](b2560-cells-are-spliced.md): neighbouring cells of a PDF were spliced line by line
+- [B2561](b2561-late-word-beside-a-mark.md): B2441 still showed on a line with a footnote's mark
+- [B2562](b2562-exclude-misses-names.md): `--exclude` missed a GBK name, and attachments of mail in CSV or JSON
+- [B2563](b2563-pass-in-wrapped-encodings.md): a pass went out in Gmail's JSON, a folded calendar, or quoted uuencoding
+- [B2564](b2564-needless-refusals.md): a bare `--exclude` stopped at an office file's parts, and at a quoted header
+- [B2580](b2580-empty-network-says-full.md): an empty network said "full" beside one operator's couriers
+- [B2581](b2581-status-ignores-holders-on-0-6.md): `steward status` passed while founders on 0.6 had every copy
+- [B2582](b2582-newcomers-dilute-the-shortage.md): large empty holders hid missing copies from `steward status`
+- [B2600](b2600-news-behind-a-large-story.md): a story that gets no share of a visit keeps out news that would (open)
+- [B2601](b2601-surcharge-holds-the-turn.md): a post that waited for its surcharge held up the whole feed
+- [B2620](b2620-a-tenth-down-stops-publishes.md): with a tenth of the servers down, some publishes failed
+- [B2621](b2621-cells-drawn-from-the-right.md): texts side by side were still spliced if the left one was drawn later
+- [B2622](b2622-upload-is-gone.md): with a tenth down beside one operator's couriers, a publish hears "part of the upload is gone" (open)
+- [B2640](b2640-large-roster-news.md): a client threw away a courier's roster news of over 64 KiB
+- [B2641](b2641-roster-check-delays-feeds.md): the question for the roster held up a `pocket` reporter's feeds
+- [B2660](b2660-quoted-or-unmarked-base-64.md): base 64 is not opened behind quotes, or with no header
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
@@ -588,7 +630,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [K12](k12-slow-couriers.md): slow couriers alone could not publish
 - [K16](k16-capped-repair.md): capped repair has little to spare
 - [K18](k18-token-with-silent-witnesses.md): a token whose witnesses are silent is lost (open)
-- [K17, K19, K39 and K40](k19-what-the-links-leave-open.md): why they stay open
+- [K17 and K19](k19-what-the-links-leave-open.md): why they stay open
 - [K20](k20-narrow-lossy-lines.md): reply times show recent reads on a narrow, lossy line (open)
 - [K21](k21-publishing-on-desk.md): a courier's timing hints at a publish on `desk` (open)
 - [K22](k22-order-of-key-circuits.md): an idle and a busy twin ran different key circuits
@@ -602,6 +644,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [K35](k35-retiring-hangs.md): retiring hung although others had room
 - [K36](k36-permanent-remains.md): a restart makes unfinished uploads permanent
 - [K15 and K38](k38-guards-that-cannot-be-judged.md): what a client cannot know about its guards (open)
+- [K39](k39-cubic-and-fast-lanes.md): without BBR, a lossy path cannot carry a fast lane (open)
+- [K40](k40-a-limit-on-packets.md): a guard limits bytes, but not packets (open)
 - [K42](k42-one-house-without-a-pass.md): no rule both heals a stripe in one house and keeps a house from writing (open)
 - [K43 and K44](k43-two-lying-witnesses.md): two lying witnesses (fixed), and half of a group lost (no fix)
 - [K45](k45-rival-amendments.md): a steward who signs both sides can split the chain

@@ -54,6 +54,12 @@ fn the_first_seeds_with_uneven_fleets_and_passing_read_errors_keep_every_promise
     });
 }
 
+#[test]
+#[should_panic(expected = "reclaimed a copy that it had sealed")]
+fn known_bug_b2700_a_retiring_holder_erases_no_copy_on_old_proofs() {
+    assert_eq!(Scenario::from_seed(100_601_260).run().violations, []);
+}
+
 fn keep_every_promise(seeds: Range<u64>, all: &[Story]) {
     let runs = in_parallel(seeds.clone(), |&seed| {
         let scenario = Scenario::from_seed(seed);
