@@ -20,5 +20,6 @@ The same command, on a host that other work sometimes slowed. No fetch failed.
 |---|---|---|---|
 | bd16d191 | 0.99, 0.75, 0.93 | 0.94, 0.81, 0.87 | 1.76, 1.13 |
 | ccab745a | 0.94, 0.98, 0.83 | 0.89, 0.87, 0.83 | 2.90, 1.20 |
+| c7a7d31a | 0.89, 0.84, 0.95 | 0.83, 1.02, 0.85 | 1.19, 1.72 |
 
 At ccab745a servers took 8.5, 10.5 and 9.7 ms for a reader's second, against 6.9, 9.0 and 9.8. The worst fetch is not traced.

@@ -621,6 +621,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2640](b2640-large-roster-news.md): a client threw away a courier's roster news of over 64 KiB
 - [B2641](b2641-roster-check-delays-feeds.md): the question for the roster held up a `pocket` reporter's feeds
 - [B2660](b2660-quoted-or-unmarked-base-64.md): base 64 is not opened behind quotes, or with no header
+- [B2700](b2700-erased-on-old-proofs.md): a retiring holder erased a copy on proofs that were over five seconds old (open)
+- [B2701](b2701-late-words-at-a-lines-end.md): some words that a PDF draws late still stay out of turn (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
