@@ -1,7 +1,7 @@
 //! The hash ring: the order of each house's servers at a position. `placement` picks from it.
 //!
-//! Points are laid out for every admitted server, and silent ones are skipped during a lookup. So
-//! a raid rebuilds nothing; only admitting or revoking a server does, in that one house.
+//! Points are laid out for every server that counts, and silent ones are skipped during a lookup. So
+//! a raid rebuilds nothing; only a server that joins or leaves for good does, in that one house.
 //! The exception is when so many holders die or retire that the rest need a lower bound.
 //! A holder has no more points than [`Tenth::bound`], and keeps the first of them if that falls.
 
@@ -76,9 +76,19 @@ impl Ring {
         is_present: impl Fn(&Member) -> bool,
         retiring: BTreeSet<ServerId>,
     ) -> Self {
+        let counted = admitted.each_ref().map(|it| it.members());
+        Self::counting(counted, admitted.clone(), is_present, retiring)
+    }
+
+    /// Like [`Self::new`], with a bound that goes by the `counted` servers alone.
+    pub(crate) fn counting(
+        counted: [&[Member]; 3],
+        admitted: [Arc<Admitted>; 3],
+        is_present: impl Fn(&Member) -> bool,
+        retiring: BTreeSet<ServerId>,
+    ) -> Self {
         let is_open = |it: &Member| is_present(it) && !retiring.contains(&it.id());
-        let houses = admitted.each_ref().map(|it| it.members());
-        let tenths = [Tenth::of(houses, is_open), Tenth::of(houses, |_| true)];
+        let tenths = [Tenth::of(counted, is_open), Tenth::of(counted, |_| true)];
         Self { retiring, ..Self::under(tenths, admitted, &is_present) }
     }
 
@@ -245,7 +255,13 @@ impl Circle {
 
 impl PartialEq for Circle {
     fn eq(&self, other: &Self) -> bool {
-        self.present == other.present && self.admitted.members == other.admitted.members
+        self.present == other.present && self.admitted == other.admitted
+    }
+}
+
+impl PartialEq for Admitted {
+    fn eq(&self, other: &Self) -> bool {
+        self.members == other.members
     }
 }
 

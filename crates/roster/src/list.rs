@@ -1,4 +1,4 @@
-//! What one steward sees now: who is silent, and the time. A list decides nothing for good.
+//! What one steward sees now: how each server stands, and the time. A list decides nothing for good.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -12,6 +12,8 @@ use crate::{
 };
 
 const LABEL: &str = "lanternshelf 6 list";
+/// A server can be silent, retiring, and either new or away.
+const TAGS_MAX: usize = 3 * SERVERS_MAX + STEWARDS_MAX;
 
 /// The start of a server's or steward's id. Nobody can make a key that has another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,8 +24,9 @@ pub struct List {
     pub version: u64,
     /// Seconds since 1970 by the steward's clock.
     pub signed_at: u64,
-    /// The servers that have not answered for the grace period, the stewards lately down, and
-    /// [the holders that retire](Tag::of_retiring).
+    /// The servers that have not answered for the grace period, and the stewards lately down. Under
+    /// other tags, also those that [retire](Tag::of_retiring), are [new](Tag::of_new) or are
+    /// [away](Tag::of_away).
     pub silent: BTreeSet<Tag>,
     /// Its part in a change of stewards. Servers keep it, so that it outlasts the steward's disk.
     pub backing: Option<Backing>,
@@ -53,7 +56,21 @@ impl Tag {
 
     /// In a list, it says that the holder `id` retires. To version 0.6 it names nobody.
     pub fn of_retiring(id: &ServerId) -> Self {
-        Self(Self::of(id).0.map(|byte| !byte))
+        Self::masked(id, 0xff)
+    }
+
+    /// In a list, it says that blocks have yet to spread to `id`. To version 0.7 it names nobody.
+    pub fn of_new(id: &ServerId) -> Self {
+        Self::masked(id, 0x55)
+    }
+
+    /// In a list, it says that the silent server `id` has left. To version 0.7 it names nobody.
+    pub fn of_away(id: &ServerId) -> Self {
+        Self::masked(id, 0xaa)
+    }
+
+    fn masked(id: &ServerId, mask: u8) -> Self {
+        Self(Self::of(id).0.map(|byte| byte ^ mask))
     }
 }
 
@@ -84,7 +101,7 @@ impl SignedList {
         if !steward.id.signed(LABEL, &wire::encode(&(network.id, &self.list)), &self.signature) {
             return Err(BadUpdate::Forged);
         }
-        let is_sound = self.list.silent.len() <= 2 * SERVERS_MAX
+        let is_sound = self.list.silent.len() <= TAGS_MAX
             && self.list.backing.as_ref().is_none_or(|it| it.stewards.len() <= STEWARDS_MAX);
         is_sound.then_some(()).ok_or(BadUpdate::Damaged)
     }

@@ -11,6 +11,7 @@ use shelf_format::pass::PassKey;
 use super::{Fact, House, Known, Member, PassState, Standing, Subject, Table, Tag, TokenKeys};
 use crate::{
     identity::{Contact, ServerId},
+    placement::{COPIES, HOLDER_HOUSES},
     ring::{Admitted, Ring},
     wire,
 };
@@ -24,32 +25,36 @@ const PERIODS_IN_USE: usize = 4;
 
 /// What a majority of the stewards say at one moment.
 ///
-/// "Present" servers are the ones in use. "Admitted" also counts those that are silent for now.
+/// "Present" servers are the ones in use. "Counted" ones also include those that are silent for
+/// now, and "admitted" ones also those that are [away](Self::is_away).
 #[derive(PartialEq)]
 pub struct Roster {
     /// By house, sorted by id.
     present: [Vec<Member>; 3],
+    admitted: [Arc<Admitted>; 3],
+    new: BTreeSet<ServerId>,
     passes: BTreeMap<PassKey, PassState>,
     issuers: Vec<(Contact, Bytes)>,
     token_keys: Vec<Arc<TokenKeys>>,
     absent: Vec<ServerId>,
     table: Arc<Table>,
     ring: Ring,
+    /// `None` unless the fleet is growing.
+    settled_ring: Option<Ring>,
 }
 
 impl Roster {
     /// The ring of a house that is as in `last` is not laid out again.
     pub(super) fn of(known: &Known, last: Option<&Self>) -> Self {
-        let (network, table, missed) = (known.network(), known.table().clone(), known.missed());
-        let is_missed = |id: &ServerId| missed.contains(&Tag::of(id));
-        let (mut admitted, mut present) = ([const { Vec::new() }; 3], [const { Vec::new() }; 3]);
-        let (mut passes, mut token_keys) = (BTreeMap::new(), Vec::new());
+        let network = known.network();
+        let table = known.table().clone();
+        let mut members = [const { Vec::new() }; 3];
+        let mut passes = BTreeMap::new();
+        let mut token_keys = Vec::new();
         for row in table.rows() {
             match &row.fact {
                 Fact::Server(it) if network.may_dial_all(&it.member) => {
-                    admitted[it.member.house.index()].push(it.member);
-                    present[it.member.house.index()]
-                        .extend((!is_missed(&it.member.id())).then_some(it.member));
+                    members[it.member.house.index()].push(it.member);
                 }
                 Fact::Pass(key) => _ = passes.insert(*key, PassState::Current),
                 Fact::Retired(key) => _ = passes.insert(*key, PassState::Retired),
@@ -57,33 +62,65 @@ impl Roster {
                 _ => {}
             }
         }
-        let houses = House::ALL.map(|house| {
-            let members = std::mem::take(&mut admitted[house.index()]);
-            match last.map(|last| last.ring.admitted(house)) {
-                Some(last) if last.members() == members => last.clone(),
-                _ => Arc::new(Admitted::new(network.id, members)),
-            }
+
+        let agreed = known.missed();
+        let is_missed = |id: &ServerId| agreed.contains(&Tag::of(id));
+        let is_present = |it: &Member| !is_missed(&it.id());
+        let is_counted = |it: &Member| is_present(it) || !agreed.contains(&Tag::of_away(&it.id()));
+        let is_new = |it: &Member| is_counted(it) && agreed.contains(&Tag::of_new(&it.id()));
+        let present = only(&members, is_present);
+        let new = BTreeSet::from_iter(only(&members, is_new).iter().flatten().map(Member::id));
+        let present_ids = present.iter().flatten().map(Member::id);
+        let retiring: BTreeSet<_> =
+            present_ids.filter(|id| agreed.contains(&Tag::of_retiring(id))).collect();
+
+        let mut layouts = Layouts::new(network.id, last);
+        let counted = layouts.of(only(&members, is_counted));
+        let ring = Ring::new(counted, is_present, retiring.clone());
+
+        let settled = only(&members, |it| is_counted(it) && !is_new(it));
+        let settled_holders: usize = HOLDER_HOUSES.iter().map(|it| settled[it.index()].len()).sum();
+        // A fleet that is being founded has stored nothing on fewer holders.
+        let is_growing = !new.is_empty() && settled_holders >= COPIES;
+        let settled_ring = is_growing.then(|| {
+            // Those that are away keep their points here, to show whose blocks the new may lack.
+            let before_growth = layouts.of(only(&members, |it| !is_new(it)));
+            let settled = settled.each_ref().map(Vec::as_slice);
+            Ring::counting(settled, before_growth, is_present, retiring)
         });
-        let ids = present.iter().flatten().map(Member::id);
-        let retiring = ids.filter(|id| missed.contains(&Tag::of_retiring(id))).collect();
-        let ring = Ring::new(houses, |member| !is_missed(&member.id()), retiring);
+
+        let admitted = layouts.of(members);
         let issuers =
             network.stewards.iter().map(|it| (*it, issuer(&it.id, &token_keys))).collect();
         let absent = network.stewards.iter().map(|it| it.id).filter(is_missed).collect();
-        Self { present, passes, issuers, token_keys, absent, table, ring }
+        Self {
+            present,
+            admitted,
+            new,
+            passes,
+            issuers,
+            token_keys,
+            absent,
+            table,
+            ring,
+            settled_ring,
+        }
     }
 
     /// The roster as it would be if `gone` were silent too.
     pub fn without(&self, gone: &BTreeSet<ServerId>) -> Self {
         let stays = |it: &Member| !gone.contains(&it.id()) && self.member(&it.id()).is_some();
         Self {
-            present: self.present.each_ref().map(|all| all.iter().copied().filter(stays).collect()),
+            present: only(&self.present, stays),
+            admitted: self.admitted.clone(),
+            new: self.new.clone(),
             passes: self.passes.clone(),
             issuers: self.issuers.clone(),
             token_keys: self.token_keys.clone(),
             absent: self.absent.clone(),
             table: self.table.clone(),
             ring: self.ring.with_only(stays),
+            settled_ring: self.settled_ring.as_ref().map(|it| it.with_only(stays)),
         }
     }
 
@@ -111,15 +148,36 @@ impl Roster {
         self.len() == 0
     }
 
-    /// A server that is present or silent.
+    /// A server that is present, silent or away.
     pub fn admitted(&self, id: &ServerId) -> Option<&Member> {
         House::ALL.into_iter().find_map(|house| find(self.admitted_in(house), id))
     }
 
-    /// A house's present and silent servers, sorted by id. A client draws its guards from these,
-    /// so neither an outage nor an old snapshot changes its list.
+    /// A house's present, silent and away servers, sorted by id. A client draws its guards from
+    /// these, so neither an outage nor an old snapshot changes its list.
     pub fn admitted_in(&self, house: House) -> &[Member] {
+        self.admitted[house.index()].members()
+    }
+
+    /// The same without those that are away. Every share or size of the fleet goes by these.
+    pub fn counted_in(&self, house: House) -> &[Member] {
         self.ring.admitted(house).members()
+    }
+
+    /// Whether the server has been silent for days, or another has taken its place. It may still
+    /// come back, and is then new.
+    pub fn is_away(&self, id: &ServerId) -> bool {
+        self.admitted(id).is_some_and(|it| find(self.counted_in(it.house), id).is_none())
+    }
+
+    /// Whether the server has joined or come back, and blocks have not been seen to spread since.
+    pub fn is_new(&self, id: &ServerId) -> bool {
+        self.new.contains(id)
+    }
+
+    /// Whether blocks may still lie by a [settled ring](Self::settled_ring) that is not the ring.
+    pub fn is_growing(&self) -> bool {
+        self.settled_ring.is_some()
     }
 
     pub fn standing(&self, id: &ServerId) -> Standing {
@@ -167,6 +225,12 @@ impl Roster {
         &self.ring
     }
 
+    /// The ring without the new servers, which is where blocks lay before the fleet grew. It is
+    /// [the ring](Self::ring) itself unless the fleet [is growing](Self::is_growing).
+    pub fn settled_ring(&self) -> &Ring {
+        self.settled_ring.as_ref().unwrap_or(&self.ring)
+    }
+
     /// The present servers of the next house that `id` relays to, best first.
     pub fn neighbours(&self, id: &ServerId) -> Vec<Member> {
         let Some(from) = self.admitted(id) else { return Vec::new() };
@@ -183,6 +247,40 @@ impl Roster {
         let closer = self.house(to.house).iter().filter(|other| distance(from, other) < limit);
         from.house.next() == Some(to.house) && closer.count() < NEIGHBOURS + NEIGHBOURS_SLACK
     }
+}
+
+/// The houses that rings have had, so that the same servers' points are laid out only once.
+struct Layouts {
+    network_id: [u8; 32],
+    known: Vec<Arc<Admitted>>,
+}
+
+impl Layouts {
+    fn new(network_id: [u8; 32], last: Option<&Roster>) -> Self {
+        let mut known = Vec::new();
+        if let Some(last) = last {
+            for ring in [last.ring(), last.settled_ring()] {
+                known.extend(House::ALL.map(|house| ring.admitted(house).clone()));
+            }
+        }
+        Self { network_id, known }
+    }
+
+    fn of(&mut self, houses: [Vec<Member>; 3]) -> [Arc<Admitted>; 3] {
+        houses.map(|members| {
+            if let Some(same) = self.known.iter().find(|it| it.members() == members) {
+                return same.clone();
+            }
+            let house = Arc::new(Admitted::new(self.network_id, members));
+            self.known.push(house.clone());
+            house
+        })
+    }
+}
+
+/// Those of each house that are `wanted`.
+fn only(houses: &[Vec<Member>; 3], wanted: impl Fn(&Member) -> bool) -> [Vec<Member>; 3] {
+    houses.each_ref().map(|house| house.iter().copied().filter(&wanted).collect())
 }
 
 /// One steward's rows among `all`, as an encoded [`crate::token::IssuerKeys`].

@@ -1,4 +1,5 @@
 mod recap;
+mod standings;
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
