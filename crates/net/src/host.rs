@@ -152,7 +152,16 @@ pub trait Platform: Send + Sync + 'static {
     fn time_asleep(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// Sets a whole visit aside in the ration for the day of `date`, or says that it has no room.
+    /// It matters only where several clients share one ration, as a browser's tabs do (R23).
+    fn book_visit(&self, _date: Duration) -> BoxFuture<'static, Option<Booking>> {
+        async { Some(Box::new(()) as Booking) }.boxed()
+    }
 }
+
+/// Keeps a visit's room in the day's ration, until it is dropped.
+pub type Booking = Box<dyn Send + Sync>;
 
 /// What a connection is for: its second byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -162,7 +162,7 @@ pub async fn supervise(shared: Arc<Shared>) {
     // The date is read once, so that no step of it passes for an absence, or renews the ration.
     let calendar = Stopwatch::start(&shared, shared.host.unix_time());
     let date = || calendar.read(&shared);
-    let begin = || Visit::begin(&shared, date()).map(|visit| Box::pin(visit.run()));
+    let begin = || Some(Box::pin(book_and_run(&shared, date())));
     let (mut visit, mut heard, mut linked_at) = (begin(), None, None);
     loop {
         let latest = shared.guards.lock().active().and_then(|(_, heard)| heard);
@@ -178,6 +178,14 @@ pub async fn supervise(shared: Arc<Shared>) {
             Some(running) => visit = timeout(pause, running).await.err().and(visit.take()),
             None => sleep(pause).await,
         }
+    }
+}
+
+/// Ends at once if the day's ration has no room for the visit.
+async fn book_and_run(shared: &Arc<Shared>, date: Duration) {
+    let Some(_booking) = shared.host.platform().book_visit(date).await else { return };
+    if let Some(visit) = Visit::begin(shared, date) {
+        visit.run().await;
     }
 }
 

@@ -29,11 +29,21 @@ impl FastRecord {
 
     /// Whether the day's ration has room for a whole visit. A part of one would stand out.
     pub fn allows_visit(&self, date: Duration) -> bool {
-        self.day != date.as_secs() / DAY || self.parts <= (WHOLE_VISITS_A_DAY - 1) * PARTS
+        self.whole_visits_left(date) > 0
+    }
+
+    /// For how many whole visits the day's ration has room.
+    pub fn whole_visits_left(&self, date: Duration) -> u64 {
+        let spent = if self.day == date.as_secs() / DAY { self.parts } else { 0 };
+        WHOLE_VISITS_A_DAY.saturating_sub(spent.div_ceil(PARTS))
     }
 
     /// This, and what another tab's record has gained from `old` to `new`.
     pub fn with_growth(self, old: Self, new: Self) -> Self {
+        let began_on_an_earlier_day = old.day == new.day && new.day < self.day;
+        if began_on_an_earlier_day {
+            return self;
+        }
         let parts = |record: Self| if record.day == new.day { record.parts } else { 0 };
         Self { day: new.day, parts: parts(self) + new.parts.saturating_sub(parts(old)) }
     }
@@ -58,6 +68,15 @@ mod tests {
         {
             assert_eq!(old.with_growth(old, new).with_growth(old, new), both);
         }
+    }
+
+    /// B3221.
+    #[test]
+    fn a_visit_from_before_midnight_does_not_renew_the_ration_of_other_tabs() {
+        let record = |visits, day| FastRecord::after(visits, Duration::from_secs(day * DAY));
+        assert_eq!(record(4, 8).with_growth(record(1, 7), record(2, 7)), record(4, 8));
+        // A clock that is put back begins a new count.
+        assert_eq!(record(4, 8).with_growth(record(4, 8), record(1, 7)), record(1, 7));
     }
 
     #[test]
