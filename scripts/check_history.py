@@ -41,7 +41,7 @@ def parse() -> argparse.Namespace:
 
     it = command("raids", "record and judge a test network under faults")
     it.add_argument("--servers", type=int, default=300)
-    it.add_argument("--capacity", default="16MiB")
+    it.add_argument("--capacity", default="24MiB")
     it.add_argument("--spread", type=int, default=4, help="how many times disks differ")
     it.add_argument("--faults", nargs="+", choices=VERBS, default=list(VERBS))
     it.add_argument("--raids", type=int, default=len(RAIDS))

@@ -69,7 +69,7 @@ def pid_of(client: Client) -> int:
 
 def check(args: argparse.Namespace) -> None:
     """Checks and indexes DOCUMENTS on 8 cores. The pass has no limit, so nothing is priced."""
-    with network(12, "--capacity", "16MiB") as net:
+    with network(12, "--capacity", "24MiB") as net:
         home = net.client("reader").home
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:8])
         it = measure("publish", "--home", home, "--dry-run", "--json", args.documents)

@@ -167,7 +167,7 @@ def main() -> None:
     parser.add_argument("--grace", type=int, default=300, help="in seconds")
     parser.add_argument("--random", action="store_true", help="have no zones")
     args = parser.parse_args()
-    options = ["--grace", f"{args.grace}s", "--capacity", "40MiB"]
+    options = ["--grace", f"{args.grace}s", "--capacity", "59MiB"]
     with network(150, *options, *([] if args.random else ["--zones", "3"])) as net:
         sys.exit(0 if measure(net, args.grace, args.random) else 1)
 

@@ -21,7 +21,7 @@ from typing import TypeVar
 
 from history import evidence
 from history.record import STRIPE_BYTES
-from history.timeline import COLUMNS, COPIES, SEED_STRIPES
+from history.timeline import COLUMNS, COPIES, PUBLISH_FILL, SEED_STRIPES
 from subcommands import Subcommands
 from testnet import Client, CommandError, Document, Network, in_parallel, network, run
 
@@ -59,13 +59,13 @@ def attempt(client: Client, size: int, has_rivals: bool = True) -> Attempt:
 def capacity_for(room_bytes: int, servers: int) -> str:
     """The size of each disk that leaves about this much room for files."""
     copies = (room_bytes / STRIPE_BYTES + SEED_STRIPES) * COLUMNS * COPIES
-    return f"{copies / 0.8 / (servers * 2 / 3) * SLOT_BYTES / 1024 + 300:.0f}KiB"
+    return f"{copies / PUBLISH_FILL / (servers * 2 / 3) * SLOT_BYTES / 1024 + 300:.0f}KiB"
 
 
 def free_bytes(net: Network) -> float:
     holders = net.metrics(it for it in net.running() if it % 3)
     slots = sum(
-        math.floor(it["holder_slots"] * 0.8)
+        math.floor(it["holder_slots"] * PUBLISH_FILL)
         - it["holder_blocks"]
         + it["holder_unsaved_blocks"]
         for it in holders
@@ -203,7 +203,7 @@ def reuse(args: argparse.Namespace) -> None:
 
 def zeros(args: argparse.Namespace) -> None:
     """The client's peak memory while it publishes a file of zeros."""
-    with network(12, "--capacity", "200MiB") as net:
+    with network(12, "--capacity", "291MiB") as net:
         client, path = net.client("newsroom"), net.folder / "zeros"
         path.touch()
         os.truncate(path, args.gigabytes * 1000 * MB)

@@ -183,7 +183,7 @@ def filled(servers: int, sizes: list[int], *options: object) -> Iterator[Network
 def visited() -> None:
     """Loses a tenth of the servers, all holders, while visits want every port."""
     scale, port, visitors, stay = 5, 400_000, 15, 100
-    options = ["--bandwidth", port, "--capacity", "400MB", "--grace", "60s"]
+    options = ["--bandwidth", port, "--capacity", "582MB", "--grace", "60s"]
     fetches: list[tuple[float, float, str]] = []
     stop = threading.Event()
 
@@ -272,7 +272,7 @@ def storm() -> None:
 
 def thrice() -> None:
     """Loses a tenth of the servers three times, each after the repair of the last."""
-    with network(60, "--capacity", "48MiB") as net:
+    with network(60, "--capacity", "70MiB") as net:
         net.fill([MB] * 60)
         with load(net, 3) as record:
             for turn in (1, 2, 3):
@@ -323,7 +323,7 @@ def disks() -> None:
             now = net.totals([index])["holder_blocks"]
             report(f"{what}: it held {held} blocks, and now {now}", ok=now >= held)
 
-    with network(30, "--capacity", "48MiB") as net:
+    with network(30, "--capacity", "70MiB") as net:
         blocks = [net.server_dir(index) / "blocks" for index in range(net.size)]
         net.fill([MB] * 20)
         old = [
@@ -412,7 +412,7 @@ def blocks_short(net: Network) -> int:
 
 def outage() -> None:
     """Takes 30% and then 50% of the servers down for longer than the grace period."""
-    with network(60, "--capacity", "48MiB") as net:
+    with network(60, "--capacity", "70MiB") as net:
         net.fill([MB] * 60)
         failed = 0
         for percent in (30, 50):
@@ -446,7 +446,7 @@ def outage() -> None:
 
 def refill() -> None:
     """Wipes one of 12 servers with no cap, to see how fast repair can go."""
-    with network(12, "--capacity", "600MiB") as net:
+    with network(12, "--capacity", "873MiB") as net:
         net.fill([20 * MB] * 30)
         held = net.totals([1])["holder_blocks"]
         net.fault("kill", [1])
@@ -464,7 +464,7 @@ def refill() -> None:
 
 def scale(servers: int) -> None:
     """Counts one server's repair calls at rest and after a loss, with 60 blocks on each holder."""
-    with network(servers, "--capacity", "6MiB") as net:
+    with network(servers, "--capacity", "9MiB") as net:
         net.fill([2 * MB] * (servers * 14 // 100))
         time.sleep(10)
         before = net.totals()

@@ -74,7 +74,7 @@ def round_trips(net: Network, lane: str, size: int, runs: int) -> Document:
 
 
 def gigabyte() -> None:
-    with network(SERVERS, "--capacity", "640MiB", "--grace", "5m") as net:
+    with network(SERVERS, "--capacity", "931MiB", "--grace", "5m") as net:
         seed(net, 4096)
         round_trips(net, "newsroom", 10**9, runs=1)
 
@@ -147,7 +147,7 @@ def visitors() -> None:
         with visit() as client, frozen(net, [busiest(net, house)], after):
             return timed_fetch(client, document)
 
-    with network(SERVERS, "--capacity", "80MiB", "--grace", "5m") as net:
+    with network(SERVERS, "--capacity", "117MiB", "--grace", "5m") as net:
         seed(net, 400)
         net.fill([10**4, 10**6, 10**8])
         memo, filing, film = net.documents
@@ -163,7 +163,7 @@ def visitors() -> None:
 
 
 def main() -> None:
-    with network(SERVERS, "--capacity", "160MiB", "--grace", "5m") as net:
+    with network(SERVERS, "--capacity", "233MiB", "--grace", "5m") as net:
         idle_memory(net, "idle_memory_mb")
         seed(net, 400)
         round_trips(net, "newsroom", 10**8, runs=1)

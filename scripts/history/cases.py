@@ -34,7 +34,7 @@ CALM_SECONDS = 6
 EASY_SERVERS_MAX = 1000
 SETTLING_SECONDS_MAX, QUIET_SECONDS, RUNNABLE_MAX = 240, 6, 100
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
-SIEGE_CAPACITY, SIEGE_REST_SECONDS, SIEGE_BYTES = "48MiB", 30, 20_000_000
+SIEGE_CAPACITY, SIEGE_REST_SECONDS, SIEGE_BYTES = "70MiB", 30, 20_000_000
 RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 6, 4
 # Before each visit.
 RETURNS_AWAY_SECONDS = [0, 1, 7.5, 16, *[1] * 9]
@@ -190,7 +190,7 @@ def await_repair(record: Recorder, net: Network) -> None:
 def ambush(record: Recorder, servers: int, lanes: list[str]) -> None:
     """Faults under load, each aimed at a new file's holders just after its key."""
     promises = all_but(*SIEGE_ONLY, "R7")
-    with stage(record, promises, servers, "--capacity", "96MiB") as (net, load):
+    with stage(record, promises, servers, "--capacity", "140MiB") as (net, load):
         issue_passes(net)
         mix = Mix(load, lanes, rest_seconds=3, has_twins=False)
         ambusher = Ambusher(record, net, load)

@@ -242,7 +242,7 @@ def one_column_short() -> Record:
 
 
 def refused(error: str, slots: int) -> Record:
-    """One more publish fails. Six holders of 270 slots fit the seeds and the first file."""
+    """One more publish fails. Six holders of 393 slots fit the seeds and the first file."""
     record = changed("plan", slots=slots)
     return record | {"refused": publish(5, name="more", size=1, error=error)}
 
@@ -483,8 +483,8 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "a failure with a tenth down": changed("outage", servers=["4"]),
         "a failure with one zone down": changed("plan", zones=3),
         "a failure after the outage": changed("mend", end=100.5),
-        "full, with room": refused("the network is full", 400),
-        "another error that says full": refused("the local disk is full", 270),
+        "full, with room": refused("the network is full", 582),
+        "another error that says full": refused("the local disk is full", 393),
         "no allowance, with some left": refused(NO_ALLOWANCE, 270),
         "a post fails": changed("post 2", number=None, error="too few answer"),
         "a fetch hangs, and then meets an outage": changed(
@@ -839,7 +839,7 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(broken(strolling(590, 35_000)), ["R23"])
 
     def test_a_full_network_may_say_so(self) -> None:
-        self.assertEqual(broken(refused("the network is full", 270)), [])
+        self.assertEqual(broken(refused("the network is full", 393)), [])
 
     def test_only_an_unconfirmed_post_may_be_overtaken(self) -> None:
         self.assertEqual(broken(overtaken(forked=True)), [])

@@ -15,7 +15,7 @@ COLUMNS, COPIES, SEED_STRIPES = 24, 3, 16
 # Server I is in house I mod 3.
 HOUSES, GUARDS = {0, 1, 2}, 0
 # The share of a disk that publishes may fill.
-PUBLISH_FILL = 0.8
+PUBLISH_FILL = 0.55
 # For this long after a fault's or a mend's note, it may move a client's links. What was begun
 # just before the note may meet it too.
 UNSETTLED_SECONDS, LEAD_SECONDS = 60, 5

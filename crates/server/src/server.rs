@@ -171,7 +171,7 @@ impl Parts {
             roster_servers: node.directory.current().len(),
             blocks: holder.store().len(),
             slots: holder.store().slots(),
-            publish_room: holder.room(Space::Open),
+            publish_room: holder.room(Space::Publish),
             disk: holder.disk_state(),
             retiring: holder.is_retiring(),
             remains: if holder.is_retiring() { holder.unsaved_len() } else { 0 },

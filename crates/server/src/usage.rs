@@ -119,7 +119,7 @@ impl RepairMeans {
 impl Usage {
     /// `lane_rate` is the bytes a second that the server has allotted to lanes.
     fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
-        let (used, free) = (holder.store().len() as u64, holder.room(Space::Open) as u64);
+        let (used, free) = (holder.store().len() as u64, holder.room(Space::Publish) as u64);
         // Unrounded, the sum would follow the uploads that are under way.
         let slots = holder.store().slots() as u64;
         let room = slots * u64::from(percent(used + free, slots)) / 100;

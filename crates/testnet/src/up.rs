@@ -79,9 +79,9 @@ impl Options {
     pub fn capacity_for(servers: usize, sizes: impl IntoIterator<Item = u64>) -> ByteSize {
         let stack = shelf_format::STRIPE_DATA_BYTES as u64;
         let stacks: u64 = sizes.into_iter().map(|size| size.div_ceil(stack) + 1).sum();
-        // Parity and copies make 4.5 times the data. The rest is slot overhead, reserve and luck.
+        // Parity and copies make 4.5 times the data. The rest is labels, spare copies and luck.
         let holders = (0..servers).filter(|index| Node::Server(*index).is_holder()).count();
-        ByteSize::mib(16) + ByteSize(stacks * stack * 8 / holders.max(1) as u64)
+        ByteSize::mib(16) + ByteSize(stacks * stack * 12 / holders.max(1) as u64)
     }
 }
 

@@ -13,7 +13,7 @@ use shelf_net::{
 };
 use shelf_runtime::Threads;
 use shelf_sdk::{Entrance, PublishError};
-use shelf_server::holder::REPAIR_RESERVE_PERCENT;
+use shelf_server::holder::PUBLISH_FILL_PERCENT;
 
 /// Stripes between two steps of the progress bar.
 const BATCH: u64 = 250;
@@ -78,7 +78,7 @@ fn ensure_room(directory: &Directory, count: u64) -> Result<()> {
     let capacity = holders
         .map(|it| Member { points: roster.ring().tenth().points_of(it), ..*it }.capacity(usual))
         .fold(0, u64::saturating_add);
-    let room = capacity / 100 * (100 - REPAIR_RESERVE_PERCENT as u64);
+    let room = capacity / 100 * PUBLISH_FILL_PERCENT as u64;
     if count.saturating_mul(STORED_BYTES) > room / 2 { Err(too_many(count, 0)) } else { Ok(()) }
 }
 

@@ -53,7 +53,7 @@ fn a_reader_outlives_its_frozen_guard_and_a_killed_middle_and_courier() {
 
 #[test]
 fn a_publish_with_servers_down_still_makes_three_copies() {
-    let net = Net::up("--servers 12 --capacity 16MiB --grace 10m");
+    let net = Net::up("--servers 12 --capacity 24MiB --grace 10m");
     net.fault("pause", [4]);
     net.fault("kill", [5]);
     let (file, publisher) = (net.file(100_000), net.publisher("--lane desk"));
@@ -80,7 +80,7 @@ fn flipped_bits_never_reach_the_output() {
 
 #[test]
 fn a_loss_and_a_wipe_heal() {
-    let net = Net::up("--servers 12 --capacity 16MiB --grace 3s");
+    let net = Net::up("--servers 12 --capacity 24MiB --grace 3s");
     let blocks = net.census()["blocks"].clone();
     net.fault("kill", [0, 1]);
     net.fault("wipe", [1]);

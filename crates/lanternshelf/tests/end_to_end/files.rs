@@ -12,7 +12,7 @@ pub fn boundary_sizes() -> impl Iterator<Item = u64> {
 
 #[test]
 fn boundary_sizes_outlive_their_publisher_and_a_restart_of_the_network() {
-    let net = Net::up("--servers 12 --capacity 24MiB");
+    let net = Net::up("--servers 12 --capacity 35MiB");
     let publisher = net.publisher("--lane newsroom");
     let pid = publisher.pid();
     let files = boundary_sizes().chain([3_000_000]).map(|size| net.file(size));

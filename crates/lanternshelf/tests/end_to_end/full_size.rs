@@ -26,7 +26,7 @@ fn assert_client_is_small(role: &str, pid: u32) {
 #[test]
 #[ignore = "takes minutes and 10 GB of disk"]
 fn every_size_comes_back_before_and_after_a_restart() {
-    let net = Net::up("--servers 60 --capacity 128MiB");
+    let net = Net::up("--servers 60 --capacity 187MiB");
     let publisher = net.publisher("--lane newsroom");
     let pid = publisher.pid();
     let publish = |size| {
@@ -57,7 +57,7 @@ fn every_size_comes_back_before_and_after_a_restart() {
 #[test]
 #[ignore = "takes minutes and 10 GB of disk"]
 fn a_gigabyte_is_published_with_a_tenth_of_300_servers_down() {
-    let net = Net::up("--servers 300 --capacity 32MiB --grace 1h");
+    let net = Net::up("--servers 300 --capacity 47MiB --grace 1h");
     // Every tenth index reaches all three houses alike.
     net.fault("kill", (0..300).step_by(20));
     net.fault("pause", (10..300).step_by(20));
@@ -72,7 +72,7 @@ fn a_gigabyte_is_published_with_a_tenth_of_300_servers_down() {
 #[test]
 #[ignore = "takes minutes"]
 fn every_fetch_finishes_with_a_tenth_of_60_servers_down() {
-    let net = Net::up("--servers 60 --capacity 16MiB --grace 1h");
+    let net = Net::up("--servers 60 --capacity 24MiB --grace 1h");
     let file = net.file(100_000);
     let key = net.publisher("--lane desk").publish(&file);
     let proxy = Proxy::start();
@@ -98,7 +98,7 @@ fn every_fetch_finishes_with_a_tenth_of_60_servers_down() {
 fn hopeless_transfers_fail_with_a_reason_and_leave_nothing() {
     thread::scope(|scope| {
         scope.spawn(|| {
-            let net = Net::up("--servers 12 --capacity 16MiB --grace 1h");
+            let net = Net::up("--servers 12 --capacity 24MiB --grace 1h");
             let client = net.publisher("--lane desk");
             let (key, output) = (client.publish(net.file(400_000)), net.fresh_path());
             net.testnet("down").ok();
@@ -111,7 +111,7 @@ fn hopeless_transfers_fail_with_a_reason_and_leave_nothing() {
             assert!(!output.exists());
         });
         scope.spawn(|| {
-            let net = Net::up("--servers 12 --capacity 16MiB --grace 1h");
+            let net = Net::up("--servers 12 --capacity 24MiB --grace 1h");
             let client = net.publisher("--lane desk");
             net.fault("kill", (0..12).filter(|index| index % 3 == 1));
             let publish = client.run("publish --yes").arg(net.file(1000));
@@ -130,7 +130,7 @@ fn hopeless_transfers_fail_with_a_reason_and_leave_nothing() {
 #[test]
 #[ignore = "measures memory, so it needs a release build"]
 fn an_idle_server_stays_under_20_mib() {
-    let net = Net::up("--servers 300 --capacity 16MiB");
+    let net = Net::up("--servers 300 --capacity 24MiB");
     sleep(Duration::from_secs(30));
     let mut sizes: Vec<_> =
         (0..300).map(|index| mebibytes(net.server_pid(index), "VmRSS")).collect();

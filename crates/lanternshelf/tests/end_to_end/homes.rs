@@ -370,7 +370,7 @@ fn client_outlives_its_start(signal: rustix::process::Signal) -> bool {
 /// Whether the home names what it has published: with room set aside, with none, and after a start
 /// with room on the disk. `None` without containers.
 fn publish_on_a_full_disk() -> Option<[bool; 3]> {
-    let net = Net::up("--servers 12 --capacity 32MiB");
+    let net = Net::up("--servers 12 --capacity 47MiB");
     let (pass, client) = (net.fresh_path(), net.newcomer("home"));
     if !has_containers(&client) {
         return None;

@@ -32,7 +32,7 @@ fn reacts_to_a_pause(net: &Net, pause: Duration) -> bool {
 #[test]
 #[ignore = "needs a quiet machine"]
 fn a_pause_of_the_line_changes_no_guard_and_causes_no_burst() {
-    let net = Net::up("--servers 18 --capacity 16MiB");
+    let net = Net::up("--servers 18 --capacity 24MiB");
     let reactions = [300, 700, 1500].map(|millis| {
         thread::scope(|scope| {
             let attempt = || reacts_to_a_pause(&net, Duration::from_millis(millis));
@@ -46,7 +46,7 @@ fn a_pause_of_the_line_changes_no_guard_and_causes_no_burst() {
 #[test]
 #[ignore = "sleeps for two minutes"]
 fn a_fetch_and_a_publish_go_on_after_two_minutes_of_sleep() {
-    let net = Net::up("--servers 12 --capacity 128MiB --grace 10m");
+    let net = Net::up("--servers 12 --capacity 187MiB --grace 10m");
     let (old, new) = (net.file(4_000_000), net.file(4_000_001));
     let client = net.publisher("--lane desk");
     let copy = net.fresh_path();

@@ -113,7 +113,7 @@ fn the_page_lets_in_only_its_own_tab_and_serves_files_as_inert_ranges() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_paused_publish_does_not_pay_again_for_a_file_that_has_been_published_since() {
-    let net = Net::up("--servers 12 --capacity 32MiB");
+    let net = Net::up("--servers 12 --capacity 47MiB");
     let (pass, home) = (net.fresh_path(), net.newcomer("home"));
     net.testnet("pass --allowance 16MiB").flag("--output", &pass).ok();
     home.start("--lane desk").flag("--pass", &pass).ok();
@@ -147,7 +147,7 @@ fn a_paused_publish_does_not_pay_again_for_a_file_that_has_been_published_since(
 
 #[test]
 fn a_publish_pays_no_more_than_its_summary_said() {
-    let net = Net::up("--servers 12 --capacity 32MiB");
+    let net = Net::up("--servers 12 --capacity 47MiB");
     let (pass, home) = (net.fresh_path(), net.newcomer("home"));
     net.testnet("pass --allowance 4MiB").flag("--output", &pass).ok();
     home.start("--lane newsroom").flag("--pass", &pass).ok();
@@ -169,7 +169,7 @@ fn a_publish_pays_no_more_than_its_summary_said() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_publish_whose_key_nobody_has_taken_is_not_paid_for_again_after_a_stop() {
-    let (net, open) = (Net::up("--servers 12 --capacity 32MiB"), "open --no-browser");
+    let (net, open) = (Net::up("--servers 12 --capacity 47MiB"), "open --no-browser");
     let (pass, home) = (net.fresh_path(), net.newcomer("home"));
     net.testnet("pass --allowance 1MiB").flag("--output", &pass).ok();
     home.start("--lane newsroom").flag("--pass", &pass).ok();

@@ -23,7 +23,7 @@ fn steward(net: &Net, index: usize, words: &str) -> Run {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_pass_publishes_its_allowance_with_the_stewards_down_and_its_copies_get_no_more() {
-    let (net, size) = (Net::up("--servers 12 --capacity 32MiB"), 400_000);
+    let (net, size) = (Net::up("--servers 12 --capacity 47MiB"), 400_000);
     let pass = net.fresh_path();
     net.testnet("pass --allowance 4MiB").flag("--output", &pass).ok();
     net.testnet("pass --allowance 4MiB").flag("--output", &pass).fails_with(&["exists"]);
@@ -64,7 +64,7 @@ fn a_pass_publishes_its_allowance_with_the_stewards_down_and_its_copies_get_no_m
 
 #[test]
 fn a_start_with_no_pass_keeps_the_allowance() {
-    let net = Net::up("--servers 12 --capacity 32MiB");
+    let net = Net::up("--servers 12 --capacity 47MiB");
     let pass = net.fresh_path();
     net.testnet("pass --allowance 1MiB").flag("--output", &pass).ok();
     let home = reporter(&net, &pass);
@@ -78,7 +78,7 @@ fn a_start_with_no_pass_keeps_the_allowance() {
 
 #[test]
 fn a_publish_whose_key_was_lost_at_the_very_end_does_not_pay_again() {
-    let net = Net::up("--servers 12 --capacity 32MiB");
+    let net = Net::up("--servers 12 --capacity 47MiB");
     let pass = net.fresh_path();
     net.testnet("pass --allowance 1MiB").flag("--output", &pass).ok();
     let home = reporter(&net, &pass);
@@ -93,7 +93,7 @@ fn a_publish_whose_key_was_lost_at_the_very_end_does_not_pay_again() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaired() {
-    let net = Net::up("--servers 12 --capacity 32MiB --grace 5s");
+    let net = Net::up("--servers 12 --capacity 47MiB --grace 5s");
     let (old, file) = (net.publisher("--lane newsroom"), net.file(MIB));
     let key = old.publish(&file);
     let (folder, list) = (net.fresh_path(), net.fresh_path());
@@ -166,7 +166,7 @@ fn stewards_issue_raise_and_stop_and_what_a_retired_pass_stored_is_still_repaire
 
 #[test]
 fn a_stewards_status_shows_versions_and_fails_while_another_is_down() {
-    let (net, version) = (Net::up("--servers 12 --capacity 32MiB"), env!("CARGO_PKG_VERSION"));
+    let (net, version) = (Net::up("--servers 12 --capacity 47MiB"), env!("CARGO_PKG_VERSION"));
     eventually("all have said", || steward(&net, 0, "status").json()["versions"][version] == 12);
     let text = steward(&net, 0, "status --all").ok();
     assert_eq!(text.matches(&format!("stewards, version {version}")).count(), 12, "{text}");

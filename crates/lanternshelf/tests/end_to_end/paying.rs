@@ -35,7 +35,7 @@ fn under_way(home: &Home, publish: impl FnOnce() -> Child) -> Child {
 
 /// `change` gives the source's new name. Returns what both tries have paid beyond one publish.
 fn overpaid_after(change: impl FnOnce(&Home) -> &'static str) -> u64 {
-    let net = Net::up("--servers 12 --capacity 64MiB");
+    let net = Net::up("--servers 12 --capacity 94MiB");
     let home = reporter(&net);
     home.write("video", noise(STRIPES as usize * STRIPE - 100_000, 1));
     let before = left(&home);
@@ -93,7 +93,7 @@ fn a_source_that_has_lost_bytes_which_went_up_starts_afresh() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_folder_that_takes_its_own_key_is_paid_for_once_and_so_is_one_that_an_app_publishes() {
-    let net = Net::up("--servers 12 --capacity 64MiB");
+    let net = Net::up("--servers 12 --capacity 94MiB");
     let home = reporter(&net);
     home.write("leak/video", noise(STRIPES as usize * STRIPE - 100_000, 2));
     let before = left(&home);
@@ -124,7 +124,7 @@ fn a_folder_that_takes_its_own_key_is_paid_for_once_and_so_is_one_that_an_app_pu
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_publish_that_starts_as_another_of_its_source_ends_pays_nothing() {
-    let net = Net::up("--servers 12 --capacity 32MiB");
+    let net = Net::up("--servers 12 --capacity 47MiB");
     let home = reporter(&net);
     home.write("video", noise(4 * STRIPE - 100_000, 3));
     let (before, first) = (left(&home), home.run("publish --yes video").begin());
@@ -138,7 +138,7 @@ fn a_publish_that_starts_as_another_of_its_source_ends_pays_nothing() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn the_cost_is_said_first_and_a_post_that_cannot_be_afforded_spends_nothing() {
-    let net = Net::up("--servers 12 --capacity 32MiB");
+    let net = Net::up("--servers 12 --capacity 47MiB");
     let (pass, home) = (net.fresh_path(), net.newcomer("home"));
     net.testnet("pass --allowance 4MiB").flag("--output", &pass).ok();
     home.write("memo", "twelve bytes");
@@ -171,7 +171,7 @@ fn the_cost_is_said_first_and_a_post_that_cannot_be_afforded_spends_nothing() {
 
 #[test]
 fn a_killed_folder_resumes_and_its_next_edition_pays_for_what_differs() {
-    let net = Net::up("--servers 12 --capacity 64MiB");
+    let net = Net::up("--servers 12 --capacity 94MiB");
     let home = reporter(&net);
     (0..200).for_each(|at| home.write(&format!("leak/{}/{at}", at % 3), noise(25_000, at)));
     let quote = |flags: &str| {
@@ -204,7 +204,7 @@ fn a_killed_folder_resumes_and_its_next_edition_pays_for_what_differs() {
 
 #[test]
 fn copies_of_an_edition_are_priced_by_its_content() {
-    let net = Net::up("--servers 12 --capacity 64MiB");
+    let net = Net::up("--servers 12 --capacity 94MiB");
     let home = reporter(&net);
     home.write("leak/a", noise(2 * STRIPE, 0));
     home.write("first.key", home.publish("leak"));
@@ -227,7 +227,7 @@ fn copies_of_an_edition_are_priced_by_its_content() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_post_behind_one_with_more_copies_says_its_new_cost_and_goes_on() {
-    let net = Net::up("--servers 12 --capacity 64MiB --grace 4s");
+    let net = Net::up("--servers 12 --capacity 94MiB --grace 4s");
     let (ahead, behind) = (net.publisher("--lane newsroom"), reporter(&net));
     let (feed, memo) = (ahead.at("feed"), ahead.publish(net.file(1000)));
     let video = ahead.publish(net.file(STRIPES * STRIPE as u64 - 100_000));

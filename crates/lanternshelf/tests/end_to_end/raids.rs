@@ -9,7 +9,7 @@ use crate::support::Net;
 
 #[test]
 fn a_file_comes_while_the_holders_of_nine_columns_are_frozen() {
-    let net = Net::up("--servers 60 --capacity 8MiB --grace 10m");
+    let net = Net::up("--servers 60 --capacity 12MiB --grace 10m");
     let (file, client) = (net.file(10_000), net.publisher("--lane desk"));
     let key = client.publish(&file);
     let printed = client.run("testnet holders").flag("--dir", net.dir()).input(&key).ok();

@@ -76,7 +76,7 @@ fn a_killed_folder_fetch_asks_only_for_what_is_missing_or_damaged() {
 #[test]
 fn a_killed_publish_keeps_the_stacks_that_it_had_stored() {
     // A network of its own, because it counts blocks.
-    let net = Net::up("--servers 12 --capacity 40MiB");
+    let net = Net::up("--servers 12 --capacity 59MiB");
     let stripes = || {
         let census = net.testnet("census --json").ok();
         let census: serde_json::Value = serde_json::from_str(&census).unwrap();

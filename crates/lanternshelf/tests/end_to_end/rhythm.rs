@@ -68,7 +68,7 @@ fn apart(first_ms: f64, second_ms: f64, lane: Lane) -> f64 {
 #[test]
 #[ignore = "measures timing, so it needs a quiet machine"]
 fn a_link_looks_the_same_idle_fetching_and_publishing() {
-    let [net, other] = [(); 2].map(|()| Net::up("--servers 30 --capacity 32MiB"));
+    let [net, other] = [(); 2].map(|()| Net::up("--servers 30 --capacity 47MiB"));
     // A reader's random delays are narrower, so its phase is held closer.
     for (lane, fetched, published, drift_ms) in [
         (Lane::Reader, 750_000, 10_000, TOLERANCE_MS / 2.0),

@@ -219,7 +219,7 @@ fn a_source_that_only_mentions_a_secret_is_published_whole() {
 
 #[test]
 fn copies_of_a_homes_secret_and_tokens_are_refused_and_a_refused_pipe_costs_nothing() {
-    let net = Net::up("--servers 12 --capacity 32MiB");
+    let net = Net::up("--servers 12 --capacity 47MiB");
     let (pass, client) = (net.fresh_path(), net.newcomer("home"));
     net.testnet("pass --allowance 3MiB").flag("--output", &pass).ok();
     client.start("--lane newsroom").flag("--pass", &pass).ok();

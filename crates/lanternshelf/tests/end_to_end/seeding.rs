@@ -9,7 +9,7 @@ use crate::support::{Net, embedded, noise, program};
 
 #[test]
 fn a_steward_whose_room_a_publish_has_taken_is_told_what_a_steward_can_do() {
-    let net = Net::up("--servers 12 --capacity 24MiB");
+    let net = Net::up("--servers 12 --capacity 35MiB");
     let seed = program("steward seed --count 10")
         .flag("--network", net.dir().join("network.toml"))
         .flag("--pass", net.dir().join("publish.pass"));

@@ -78,7 +78,7 @@ fn cause_errors(net: &Net) {
 #[test]
 fn seized_folders_hold_noise_and_name_nothing() {
     let net =
-        Net::up_with("--servers 12 --capacity 16MiB", |up| up.env("LANTERNSHELF_LOG", "trace"));
+        Net::up_with("--servers 12 --capacity 24MiB", |up| up.env("LANTERNSHELF_LOG", "trace"));
     let home = net.publisher("--lane newsroom");
     let (text, zeros) = (net.fresh_path().with_file_name(FILE_NAME), net.fresh_path());
     fs::write(&text, SENTENCE.repeat(15_000)).unwrap();

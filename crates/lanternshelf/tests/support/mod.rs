@@ -119,7 +119,7 @@ impl Net {
     }
 
     pub fn small() -> Self {
-        Self::up("--servers 12 --capacity 16MiB")
+        Self::up("--servers 12 --capacity 24MiB")
     }
 
     /// One network for the tests that run at the same time and do it no harm. It must hold all
@@ -128,7 +128,7 @@ impl Net {
         static SHARED: Mutex<Weak<Net>> = Mutex::new(Weak::new());
         let mut shared = SHARED.lock().unwrap();
         let net =
-            shared.upgrade().unwrap_or_else(|| Self::up("--servers 12 --capacity 160MiB").into());
+            shared.upgrade().unwrap_or_else(|| Self::up("--servers 12 --capacity 233MiB").into());
         *shared = Arc::downgrade(&net);
         net
     }

@@ -52,7 +52,9 @@ impl Holder {
             Reason::WriteBack => inquiry(Held::Saved).is_known(address).await,
         };
         is_allowed.then_some(()).ok_or(Refusal::BadPass)?;
-        self.write(block, reason.stage(), Space::Open, *reason != Reason::WriteBack).await
+        let is_publish = *reason != Reason::WriteBack;
+        let space = if is_publish { Space::Publish } else { Space::Open };
+        self.write(block, reason.stage(), space, is_publish).await
     }
 
     /// Stores a copy of a block that repair has admitted. `Ok` means that it is

@@ -49,6 +49,9 @@ use self::{
 };
 use crate::{Node, expiring::Expiring};
 
+/// The share of the slots that publishes may fill. Two spare copies of every block take two thirds
+/// as many again, and so fit until saved blocks take 60%.
+pub const PUBLISH_FILL_PERCENT: usize = 55;
 /// The share of the slots that only repair may fill (R6). Losing a tenth of the fleet adds a ninth
 /// to each survivor; the rest is for uneven losses and for small networks.
 pub const REPAIR_RESERVE_PERCENT: usize = 20;
@@ -81,7 +84,9 @@ async fn mend_hints(holder: std::sync::Weak<Holder>) {
 /// How much of the disk a write may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Space {
-    /// All but the repair reserve.
+    /// [`PUBLISH_FILL_PERCENT`] of it.
+    Publish,
+    /// All but the repair reserve. Saved blocks can so still move in a network that is full.
     Open,
     /// The repair reserve too.
     Reserve,
@@ -284,6 +289,9 @@ impl Holder {
     /// The slots that a write in `space` must leave empty.
     fn kept_empty(&self, space: Space) -> usize {
         match space {
+            Space::Publish => {
+                self.store.slots() - self.slots_on_ring() * PUBLISH_FILL_PERCENT / 100
+            }
             Space::Open => self.store.slots() - self.slots_on_ring() + self.reserve(),
             Space::Reserve => 0,
         }

@@ -205,7 +205,7 @@ impl Holder {
             let dropped = (usize::BITS - slots.leading_zeros()).saturating_sub(ROOM_BITS);
             (slots >> dropped << dropped) as u64
         };
-        let usable = self.room(Space::Open);
+        let usable = self.room(Space::Publish);
         let free = usable.saturating_sub(self.unsaved.lock().under_way(Instant::now()));
         Slots { free: round(free), usable: round(usable) }
     }

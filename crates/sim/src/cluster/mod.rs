@@ -70,7 +70,7 @@ impl Default for ClusterSpec {
             large_operators: 0,
             zones: None,
             stewards: 3,
-            slots: 400,
+            slots: 582,
             large: None,
             grace: Duration::from_secs(20),
             limits: Limits::default(),

@@ -7,6 +7,7 @@ use rand::{Rng, seq::IndexedRandom};
 use shelf_client::{Draft, Kind, Progress, PublishError};
 use shelf_format::{BLOCK_BYTES, COLUMNS, STRIPE_DATA_BYTES};
 use shelf_net::{lane::Lane, roster::House, visit};
+use shelf_server::holder::PUBLISH_FILL_PERCENT;
 use shelf_server::{Server, steward::Order};
 use tokio::{
     io::AsyncReadExt,
@@ -96,7 +97,9 @@ impl Story {
             Self::Newsday | Self::Upheaval => 60,
             _ => 40,
         };
-        STRIPE_SLOTS * stripes / (servers * 2 / 3)
+        // Publishes have room for four fifths of these stripes.
+        let for_publishes = STRIPE_SLOTS * stripes / (servers * 2 / 3) * 4 / 5;
+        (for_publishes * 100).div_ceil(PUBLISH_FILL_PERCENT)
     }
 
     pub(super) async fn tell(self, stage: &Stage) {

@@ -18,7 +18,7 @@ type File = (FileKey, Bytes);
 
 /// Publishes files of these sizes, and then limits each server to `bandwidth` and a small cache.
 async fn capped(world: &World, bandwidth: u64, sizes: &[usize]) -> (Cluster, Vec<File>) {
-    let slots = 400 + sizes.iter().sum::<usize>() / 50_000;
+    let slots = 582 + sizes.iter().sum::<usize>() / 34_375;
     let cluster =
         Cluster::start(world, ClusterSpec { servers: SERVERS, slots, ..ClusterSpec::default() });
     let (reporter, mut files) = (cluster.client(Lane::Newsroom).await, Vec::new());

@@ -136,7 +136,7 @@ fn a_receipt_outlives_a_power_cut() {
 #[test]
 fn publishes_leave_room_for_repair_and_writes_share_flushes() {
     World::run(1, async |world| {
-        let caller = Caller::new(&world, ClusterSpec { slots: 50, ..ClusterSpec::default() });
+        let caller = Caller::new(&world, ClusterSpec { slots: 73, ..ClusterSpec::default() });
         caller.holder.machine.set_job_time(Duration::from_millis(20));
         let blocks: Vec<_> = (0..60).map(|_| caller.block()).collect();
         let outcomes = join_all(blocks.iter().map(|block| caller.upload(block))).await;
@@ -151,7 +151,7 @@ fn publishes_leave_room_for_repair_and_writes_share_flushes() {
 #[test]
 fn abandoned_then_old_uploads_give_way_and_sealed_or_restarted_ones_never_do() {
     World::run(1, async |world| {
-        let caller = Caller::new(&world, ClusterSpec { slots: 5, ..ClusterSpec::default() });
+        let caller = Caller::new(&world, ClusterSpec { slots: 8, ..ClusterSpec::default() });
         let blocks: Vec<_> = (0..8).map(|_| caller.own_block()).collect();
         let upload = async |index: usize| {
             sleep(Duration::from_secs(1)).await;
@@ -413,7 +413,7 @@ fn a_peer_that_floods_the_disk_waits_behind_itself() {
 #[test]
 fn a_bad_disk_earns_no_receipt_and_raises_the_alarm() {
     World::run(1, async |world| {
-        let caller = Caller::new(&world, ClusterSpec { slots: 4, ..ClusterSpec::default() });
+        let caller = Caller::new(&world, ClusterSpec { slots: 6, ..ClusterSpec::default() });
         let disk_state = || caller.holder.status().unwrap().disk;
         let (old, new) = (caller.block(), caller.block());
         caller.upload(&old).await.unwrap();

@@ -135,7 +135,7 @@ fn news_a_check_and_a_publish_get_through_beside_many_fetches() {
 fn a_story_gets_its_turns_beside_feeds_that_keep_posting_smaller_ones() {
     crate::in_parallel([(100_000, 1), (1_200_000, 6)], |&(size, rounds)| {
         World::run(4, async |world| {
-            let cluster = start(&world, 12);
+            let cluster = Cluster::start(&world, ClusterSpec { slots: 2910, ..Default::default() });
             let (reporter, reader) =
                 (User::reporter(&cluster, Lane::Desk).await, User::reader(&cluster).await);
             let feeds = [(); 5].map(|()| new_feed(&world, "Lantern"));

@@ -105,7 +105,7 @@ fn patient(world: &World, servers: usize) -> Cluster {
     let grace = 600 * SECOND;
     Cluster::start(
         world,
-        ClusterSpec { servers, seed_stripes: 24, slots: 1000, grace, ..ClusterSpec::default() },
+        ClusterSpec { servers, seed_stripes: 24, slots: 1455, grace, ..ClusterSpec::default() },
     )
 }
 

@@ -66,7 +66,7 @@ async fn fill(
     bytes_max: f64,
     by_popularity: bool,
 ) -> (Cluster, Truth) {
-    let slots = 300 + files * 16;
+    let slots = 437 + files * 24;
     let cluster =
         Cluster::start(world, ClusterSpec { slots, seed_stripes: 16, ..ClusterSpec::default() });
     let truth = Arc::new(Mutex::new(Truth::default()));

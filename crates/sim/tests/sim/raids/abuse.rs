@@ -120,7 +120,7 @@ fn repair_takes_no_longer_where_spare_copies_fill_the_free_slots() {
 fn searches_do_not_feed_an_overload() {
     World::run(2, async |world| {
         let cluster =
-            Cluster::start(&world, ClusterSpec { servers: 45, slots: 820, ..Default::default() });
+            Cluster::start(&world, ClusterSpec { servers: 45, slots: 1193, ..Default::default() });
         let (reporter, mut keys) = (cluster.client(Lane::Newsroom).await, Vec::new());
         for _ in 0..30 {
             keys.push(reporter.publish_bytes("file", world.random_bytes(700_000)).await.unwrap());

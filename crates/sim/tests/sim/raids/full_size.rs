@@ -7,7 +7,7 @@ use shelf_sim::world::Conditions;
 use super::*;
 
 /// Disks as small as these fill unevenly, so a fuller fleet refuses to publish.
-const PUBLISHING_MAX: usize = 56;
+const PUBLISHING_MAX: usize = 38;
 
 pub(super) fn setting(name: &str, usual: usize) -> usize {
     std::env::var(name).map_or(usual, |it| it.parse().expect("a number"))

@@ -10,7 +10,7 @@ use super::*;
 fn spare_copies_cost_saved_blocks_no_room_and_count_for_nothing() {
     World::run(1, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { grace: MINUTE / 12, ..spec(60) });
-        fill(&cluster, 50);
+        fill(&cluster, 35);
         let counts = || {
             let room = working(&cluster).map(|it| it.status().unwrap().publish_room);
             (room.sum::<usize>(), cluster.census().copies())
@@ -92,7 +92,7 @@ fn a_file_gets_spare_copies_back_when_several_read_it_and_not_when_one_does() {
 fn a_publish_that_fills_the_fleet_takes_the_oldest_spare_copies() {
     World::run(4, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec { slots: 120, ..spec(60) });
-        want(&cluster, &fill(&cluster, 60)).await;
+        want(&cluster, &fill(&cluster, 41)).await;
         let file = File::publish(&cluster, 10_000).await;
         let copies = || file.root().map(|it| spare_copies(&cluster, it)).iter().sum::<usize>();
         let before = copies();

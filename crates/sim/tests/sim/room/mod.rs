@@ -24,6 +24,7 @@ use shelf_net::{
     token::Payment,
     wire,
 };
+use shelf_server::holder::PUBLISH_FILL_PERCENT;
 use shelf_server::holder::calls::ReserveRoom;
 use shelf_sim::{
     Cluster, ClusterSpec, World,
@@ -56,10 +57,10 @@ impl Checkpoint for Record {
     }
 }
 
-/// A network with room for `bytes` of files beside its seeds and its repair reserve.
+/// A network with room for `bytes` of files beside its seeds.
 fn with_room(world: &World, servers: usize, bytes: usize, grace: u32) -> Cluster {
     let copies = (bytes.div_ceil(STRIPE_DATA_BYTES) + SEEDS) * COLUMNS * 3;
-    let slots = copies * 5 / 4 / (servers * 2 / 3);
+    let slots = copies * 100 / PUBLISH_FILL_PERCENT / (servers * 2 / 3);
     let plan = ClusterSpec {
         servers,
         slots,

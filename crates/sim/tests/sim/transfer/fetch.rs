@@ -18,7 +18,7 @@ fn assert_about_a_minute(began: Instant) {
 #[test]
 fn files_around_a_block_and_a_stripe_come_back_exact() {
     World::run(1, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         let (publisher, reader) =
             (rig.publisher(Lane::Newsroom).await, rig.client(Lane::Newsroom, None).await);
         let sizes = [1, BLOCK_BYTES, STRIPE_DATA_BYTES].into_iter().flat_map(|n| [n - 1, n, n + 1]);
@@ -34,7 +34,7 @@ fn files_around_a_block_and_a_stripe_come_back_exact() {
 #[test]
 fn the_lane_is_full_from_the_first_request() {
     World::run(2, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         let reader = rig.client(Lane::Reader, None).await;
         for size in [10_000, 530_000, 1_000_000] {
             let key = rig.published(&world.random_bytes(size)).await;
@@ -51,7 +51,7 @@ fn the_lane_is_full_from_the_first_request() {
 #[test]
 fn a_range_costs_only_its_own_pieces() {
     World::run(3, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         // Long enough for an index of two levels, and of both compressed and plain pieces.
         let content =
             Bytes::from([vec![b'x'; 17_000_000], world.random_bytes(900_000).to_vec()].concat());
@@ -73,7 +73,7 @@ fn a_range_costs_only_its_own_pieces() {
 #[test]
 fn a_resumed_fetch_asks_only_for_what_is_missing_or_damaged() {
     World::run(4, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         let content = world.random_bytes(40 * BLOCK_BYTES);
         let key = rig.published(&content).await;
         let mut earlier = content[..38 * BLOCK_BYTES + 5].to_vec();
@@ -91,7 +91,7 @@ fn a_resumed_fetch_asks_only_for_what_is_missing_or_damaged() {
 fn a_lying_or_refusing_courier_is_gone_round_and_only_a_liar_is_dropped() {
     for (seed, lies) in [(5, true), (6, false)] {
         World::run(seed, async |world| {
-            let rig = Rig::new(&world, 4, 400);
+            let rig = Rig::new(&world, 4, 582);
             let content = world.random_bytes(700_000);
             let key = rig.published(&content).await;
             let reader = rig.client(Lane::Desk, None).await;
@@ -122,7 +122,7 @@ fn a_lying_or_refusing_courier_is_gone_round_and_only_a_liar_is_dropped() {
 fn so_is_the_courier_of_a_links_first_long_lived_circuit() {
     for (seed, lies) in [(5, true), (6, false)] {
         World::run(seed, async |world| {
-            let rig = Rig::new(&world, 4, 400);
+            let rig = Rig::new(&world, 4, 582);
             let content = world.random_bytes(700_000);
             let key = rig.published(&content).await;
             let reader = rig.client(Lane::Desk, None).await;
@@ -149,7 +149,7 @@ fn so_is_the_courier_of_a_links_first_long_lived_circuit() {
 #[test]
 fn each_way_of_failing_has_its_own_error_and_blames_no_courier() {
     World::run(7, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         let key = rig.published(&world.random_bytes(1000)).await;
         let reader = rig.client(Lane::Reader, None).await;
         let failure = async || {
@@ -176,7 +176,7 @@ fn each_way_of_failing_has_its_own_error_and_blames_no_courier() {
 #[test]
 fn paused_streams_and_a_crowd_of_fetches_stop_nobody() {
     World::run(8, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         let (memo, video) = (world.random_bytes(3000), Bytes::from(vec![1; 40_000_000]));
         let keys = [rig.published(&memo).await, rig.published(&video).await];
         let reader = rig.client(Lane::Newsroom, None).await;
@@ -196,7 +196,7 @@ fn paused_streams_and_a_crowd_of_fetches_stop_nobody() {
 #[test]
 fn paused_streams_do_not_slow_another_fetch_and_resume_where_they_stopped() {
     World::run(8, async |world| {
-        let rig = Rig::new(&world, 4, 1200);
+        let rig = Rig::new(&world, 4, 1746);
         let rows = (0..3_000_000u32)
             .flat_map(|row| [row.to_le_bytes(), *b"paid", *b"EUR\n", *b"\0\0\0\0"]);
         let (table, video) = (Bytes::from_iter(rows.flatten()), world.random_bytes(8 << 20));
@@ -231,7 +231,7 @@ fn paused_streams_do_not_slow_another_fetch_and_resume_where_they_stopped() {
 #[test]
 fn slow_streams_fetch_little_twice() {
     World::run(8, async |world| {
-        let rig = Rig::new(&world, 4, 1200);
+        let rig = Rig::new(&world, 4, 1746);
         let video = world.random_bytes(24 << 20);
         let key = rig.published(&video).await;
         let publication = rig.client(Lane::Newsroom, None).await.open(&key).await.unwrap();
@@ -258,7 +258,7 @@ fn slow_streams_fetch_little_twice() {
 #[test]
 fn check_tells_whole_from_degraded_and_unreadable() {
     World::run(9, async |world| {
-        let rig = Rig::new(&world, 8, 400);
+        let rig = Rig::new(&world, 8, 582);
         let key = rig.published(&world.random_bytes(600_000)).await;
         let reader = rig.client(Lane::Desk, None).await;
         let health = reader.check(&key).await.unwrap();

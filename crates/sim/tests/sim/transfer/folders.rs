@@ -79,7 +79,7 @@ async fn stripes(client: &Client, key: &FileKey) -> BTreeSet<StripeName> {
 #[test]
 fn a_screen_or_a_path_of_a_large_folder_takes_a_few_small_reads() {
     World::run(1, async |world| {
-        let (rig, manifest) = (Rig::new(&world, 4, 400), manifest(100, 1500, 0));
+        let (rig, manifest) = (Rig::new(&world, 4, 582), manifest(100, 1500, 0));
         let key = publish(&rig.publisher(Lane::Newsroom).await, &tree(&manifest, b""), None)
             .await
             .unwrap();
@@ -109,7 +109,7 @@ fn a_screen_or_a_path_of_a_large_folder_takes_a_few_small_reads() {
 #[test]
 fn a_folder_of_0_5_reads_as_a_tree_does_and_so_does_a_copy_of_either() {
     World::run(2, async |world| {
-        let (rig, manifest) = (Rig::new(&world, 4, 400), manifest(3, 4, 10));
+        let (rig, manifest) = (Rig::new(&world, 4, 582), manifest(3, 4, 10));
         let client = rig.publisher(Lane::Newsroom).await;
         let mut flat = manifest.encode();
         for entry in manifest.depth_first().map(|(index, _)| &manifest.entries()[index]) {
@@ -152,7 +152,7 @@ fn a_folder_of_0_5_reads_as_a_tree_does_and_so_does_a_copy_of_either() {
 #[test]
 fn an_edition_stores_what_it_is_quoted_and_gets_no_key_without_receipts_for_the_rest() {
     World::run(3, async |world| {
-        let (rig, manifest) = (Rig::new(&world, 4, 400), manifest(4, 50, 10_000));
+        let (rig, manifest) = (Rig::new(&world, 4, 582), manifest(4, 50, 10_000));
         let client = rig.publisher(Lane::Newsroom).await;
         let first = publish(&client, &tree(&manifest, b""), None).await.unwrap();
         let base = Some(Arc::new(client.open(&first).await.unwrap().base().await.unwrap()));

@@ -56,7 +56,7 @@ async fn publish(
 fn randomizers_are_distinct_and_sealing_follows_the_last_upload() {
     World::run(1, async |world| {
         // The file needs four fifths of what is stored, and still repeats nothing.
-        let rig = Rig::new(&world, 15, 600);
+        let rig = Rig::new(&world, 15, 873);
         let publisher = rig.publisher(Lane::Newsroom).await;
         let key = publisher.publish_bytes("file", world.random_bytes(3_000_000)).await.unwrap();
         let heard = rig.heard();
@@ -77,7 +77,7 @@ fn randomizers_are_distinct_and_sealing_follows_the_last_upload() {
 #[test]
 fn each_stack_has_randomizers_from_two_couriers_and_none_that_is_plain_or_its_own() {
     World::run(2, async |world| {
-        let rig = Rig::new(&world, 0, 400);
+        let rig = Rig::new(&world, 0, 582);
         let plain = Stripe::encode(vec![b'a'; STRIPE_DATA_BYTES].into());
         rig.cluster.plant(&plain);
         // Each courier has one good stripe of its own to offer, and mostly offers bad ones.
@@ -111,7 +111,7 @@ fn each_stack_has_randomizers_from_two_couriers_and_none_that_is_plain_or_its_ow
 #[test]
 fn a_courier_that_alters_downloads_and_receipts_only_costs_time() {
     World::run(3, async |world| {
-        let rig = Rig::new(&world, 8, 400);
+        let rig = Rig::new(&world, 8, 582);
         let publisher = rig.publisher(Lane::Desk).await;
         let bad = publisher.carrier().couriers()[0];
         rig.meddle(move |courier, errand, answer| {
@@ -128,7 +128,7 @@ fn a_courier_that_alters_downloads_and_receipts_only_costs_time() {
 fn a_courier_that_refuses_or_invents_every_pick_is_replaced() {
     for invents in [false, true] {
         World::run(11, async |world| {
-            let rig = Rig::new(&world, 8, 400);
+            let rig = Rig::new(&world, 8, 582);
             let publisher = rig.publisher(Lane::Desk).await;
             let (bad, mut rng) = (lasting_courier(&publisher).await, world.rng());
             rig.meddle(move |courier, errand, answer| match errand {
@@ -147,7 +147,7 @@ fn a_courier_that_refuses_or_invents_every_pick_is_replaced() {
 #[test]
 fn made_up_names_do_not_keep_a_publish_from_reusing_the_few_real_stripes() {
     World::run(1, async |world| {
-        let rig = Rig::new(&world, 2, 400);
+        let rig = Rig::new(&world, 2, 582);
         let names = world.clone();
         rig.meddle(move |_, errand, answer| {
             let Errand::Pick { count: 2.., .. } = errand else { return answer };
@@ -165,7 +165,7 @@ fn made_up_names_do_not_keep_a_publish_from_reusing_the_few_real_stripes() {
 #[test]
 fn made_up_names_make_no_publish_repeat_a_randomizer() {
     World::run(1, async |world| {
-        let (rig, names) = (Rig::new(&world, 30, 600), world.clone());
+        let (rig, names) = (Rig::new(&world, 30, 873), world.clone());
         let baits = rig.cluster.seed_stripes[..2].to_vec();
         // Lying holders put a made-up name, or one of the same two, before each honest offer.
         rig.meddle(move |_, errand, answer| {
@@ -190,7 +190,7 @@ fn made_up_names_make_no_publish_repeat_a_randomizer() {
 /// stripes, with or without made-up ones, and pass no pick on.
 fn repeats_beside_narrow_offers(seed: u64, liars: usize, made_up: u8) -> bool {
     World::run(seed, async |world| {
-        let rig = Rig::new(&world, 30, 600);
+        let rig = Rig::new(&world, 30, 873);
         let publisher = rig.publisher(Lane::Desk).await;
         let baits = rig.cluster.seed_stripes[..2].to_vec();
         let all = rig.cluster.house(House::Courier).map(|it| it.id());
@@ -236,7 +236,7 @@ fn known_bug_k60_nor_do_all_that_the_client_has_a_path_to() {
 fn each_circuit_draws_its_own_couriers_to_pass_picks_on_to() {
     World::run(1, async |world| {
         // The client's own six couriers are never drawn. Among four others, fair draws often agree.
-        let rig = Rig::with_servers(&world, 60, 30, 600);
+        let rig = Rig::with_servers(&world, 60, 30, 873);
         let baits = rig.cluster.seed_stripes[..2].to_vec();
         rig.meddle(move |_, errand, answer| match errand {
             Errand::Pick { .. } => Ok(wire::encode(&baits).into()),
@@ -262,7 +262,7 @@ fn each_circuit_draws_its_own_couriers_to_pass_picks_on_to() {
 #[test]
 fn a_publish_on_a_used_up_store_waits_only_one_turn_for_a_third_courier_that_is_dead() {
     World::run(1, async |world| {
-        let rig = Rig::with_servers(&world, 9, 2, 600);
+        let rig = Rig::with_servers(&world, 9, 2, 873);
         rig.cluster.house(House::Courier).next().unwrap().kill();
         let (publisher, content) = (rig.publisher(Lane::Desk).await, world.random_bytes(3_000_000));
         let publish = publisher.publish_bytes("file", content.clone());
@@ -274,7 +274,7 @@ fn a_publish_on_a_used_up_store_waits_only_one_turn_for_a_third_courier_that_is_
 #[test]
 fn replayed_receipts_give_no_key() {
     World::run(4, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         // Each seal is answered with the true receipts for the nonce of the seal before it.
         let mut earlier = BTreeMap::new();
         rig.meddle(move |_, errand, answer| match errand {
@@ -289,7 +289,7 @@ fn replayed_receipts_give_no_key() {
 #[test]
 fn a_courier_that_stages_and_never_seals_gets_no_key() {
     World::run(4, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         let publisher = rig.publisher(Lane::Desk).await;
         // Each seal is answered with the holders' true receipts for its nonce, but staged ones.
         let (roster, servers) =
@@ -314,7 +314,7 @@ fn a_courier_that_stages_and_never_seals_gets_no_key() {
 #[test]
 fn refusals_that_waiting_cannot_mend_come_quickly() {
     World::run(5, async |world| {
-        let rig = Rig::new(&world, 4, 60);
+        let rig = Rig::new(&world, 4, 88);
         let refusal = async |pass: Option<&Pass>| {
             let client = rig.client(Lane::Newsroom, pass).await;
             let publish = client.publish_bytes("file", world.random_bytes(10_000_000));
@@ -332,7 +332,7 @@ fn refusals_that_waiting_cannot_mend_come_quickly() {
 #[test]
 fn an_empty_network_must_be_seeded_first() {
     World::run(6, async |world| {
-        let rig = Rig::new(&world, 0, 400);
+        let rig = Rig::new(&world, 0, 582);
         let publisher = rig.publisher(Lane::Desk).await;
         let outcome = publisher.publish_bytes("file", "memo".into()).await;
         assert!(matches!(outcome, Err(PublishError::NoRandomizers)));
@@ -350,7 +350,7 @@ fn an_empty_network_must_be_seeded_first() {
 fn a_stocked_desk_publishes_a_megabyte_without_downloading() {
     let runs = crate::in_parallel(7..19, |seed| {
         World::run(*seed, async |world| {
-            let rig = Rig::new(&world, 16, 400);
+            let rig = Rig::new(&world, 16, 582);
             let (publisher, mut times) = (rig.publisher(Lane::Desk).await, Vec::new());
             for idle in [0, 15] {
                 sleep(Duration::from_secs(idle)).await;
@@ -369,7 +369,7 @@ fn a_stocked_desk_publishes_a_megabyte_without_downloading() {
 #[test]
 fn a_resumed_publish_skips_what_is_staged_and_its_record_tells_nothing() {
     World::run(8, async |world| {
-        let rig = Rig::new(&world, 8, 400);
+        let rig = Rig::new(&world, 8, 582);
         let (publisher, file) = (rig.publisher(Lane::Newsroom).await, Arc::new(File::default()));
         let mut content = world.random_bytes(8 * STRIPE_DATA_BYTES - 9000).to_vec();
         let (_open, stuck) = tokio::io::duplex(1);
@@ -402,7 +402,7 @@ fn a_resumed_publish_skips_what_is_staged_and_its_record_tells_nothing() {
 #[test]
 fn a_publish_that_an_older_version_began_is_cut_as_it_was_then() {
     World::run(8, async |world| {
-        let rig = Rig::new(&world, 8, 400);
+        let rig = Rig::new(&world, 8, 582);
         let publisher = rig.publisher(Lane::Newsroom).await;
         let content = world.random_bytes(2 * STRIPE_DATA_BYTES);
         for (version, root_kib) in [(1, 129), (2, 129), (3, 481)] {
@@ -419,7 +419,7 @@ fn a_publish_that_an_older_version_began_is_cut_as_it_was_then() {
 #[test]
 fn each_version_of_a_checkpoint_finds_a_stack_by_a_pinned_tag() {
     World::run(8, async |world| {
-        let rig = Rig::new(&world, 8, 400);
+        let rig = Rig::new(&world, 8, 582);
         let publisher = rig.publisher(Lane::Newsroom).await;
         let mut content = vec![0; STRIPE_DATA_BYTES + 100_000];
         blake3::Hasher::new().finalize_xof().fill(&mut content);
@@ -453,7 +453,7 @@ fn a_source_that_fails_at_its_last_read_gives_no_key() {
         }
     }
     World::run(9, async |world| {
-        let rig = Rig::new(&world, 4, 400);
+        let rig = Rig::new(&world, 4, 582);
         let publisher = rig.publisher(Lane::Desk).await;
         let content = world.random_bytes(8 * STRIPE_DATA_BYTES);
         let outcome = publish(&publisher, &Arc::default(), content[..].chain(Changed)).await;
@@ -465,7 +465,7 @@ fn a_source_that_fails_at_its_last_read_gives_no_key() {
 #[test]
 fn a_store_that_is_mostly_staged_still_offers_randomizers() {
     World::run(12, async |world| {
-        let rig = Rig::new(&world, 2, 2250);
+        let rig = Rig::new(&world, 2, 3273);
         let (_open, stuck) = tokio::io::duplex(1);
         let (content, first) =
             (world.random_bytes(80_000_000), rig.publisher(Lane::Newsroom).await);
@@ -482,7 +482,7 @@ fn a_store_that_is_mostly_staged_still_offers_randomizers() {
 #[test]
 fn an_upload_outlasts_roving_circuits_on_the_reader_lane() {
     World::run(13, async |world| {
-        let rig = Rig::new(&world, 8, 400);
+        let rig = Rig::new(&world, 8, 582);
         let publisher = rig.publisher(Lane::Reader).await;
         for _ in 0..2 {
             let publish = publisher.publish_bytes("file", world.random_bytes(60_000));
@@ -494,7 +494,7 @@ fn an_upload_outlasts_roving_circuits_on_the_reader_lane() {
 #[test]
 fn a_dead_network_fails_a_publish_in_a_minute() {
     World::run(14, async |world| {
-        let rig = Rig::new(&world, 8, 400);
+        let rig = Rig::new(&world, 8, 582);
         let (publisher, began) = (rig.publisher(Lane::Desk).await, Instant::now());
         sleep(Duration::from_millis(100)).await;
         rig.cluster.servers.iter().for_each(|server| server.kill());
@@ -507,7 +507,7 @@ fn a_dead_network_fails_a_publish_in_a_minute() {
 #[test]
 fn more_publishes_than_places_all_finish() {
     World::run(10, async |world| {
-        let rig = Rig::new(&world, 8, 600);
+        let rig = Rig::new(&world, 8, 873);
         let publisher = rig.publisher(Lane::Newsroom).await;
         let publishes =
             (0..14).map(|_| publisher.publish_bytes("file", world.random_bytes(1_100_000)));
@@ -518,7 +518,7 @@ fn more_publishes_than_places_all_finish() {
 #[test]
 fn stalled_pipes_keep_no_other_publish_waiting() {
     World::run(15, async |world| {
-        let rig = Rig::new(&world, 8, 1200);
+        let rig = Rig::new(&world, 8, 1746);
         let (publisher, start) =
             (rig.publisher(Lane::Newsroom).await, world.random_bytes(1_600_000));
         let (ends, pipes): (Vec<_>, Vec<_>) = (0..30).map(|_| tokio::io::duplex(1)).unzip();

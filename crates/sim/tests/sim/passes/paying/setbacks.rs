@@ -188,7 +188,7 @@ fn post_behind_one_with_twice_the_copies(copies: usize, allowance: u32) -> Behin
 #[test]
 fn b2601_a_post_that_waits_for_tokens_for_its_surcharge_holds_up_no_other_machine() {
     World::run(5, async |world| {
-        let spec = ClusterSpec { seed_stripes: 24, slots: 1000, ..ClusterSpec::default() };
+        let spec = ClusterSpec { seed_stripes: 24, slots: 1455, ..ClusterSpec::default() };
         let cluster = Cluster::start(&world, spec);
         let [ahead, behind] = [Reporter::new(&cluster, 22).await, Reporter::new(&cluster, 4).await];
         let feed = FeedSecret::new([1; 32], "Lantern").unwrap();
