@@ -18,6 +18,13 @@ There every file has a list, so the new file gets the old one's in place of what
 
 It was run on ntfs-3g. NFSv4 and SMB could not be mounted, so only the unit tests in `marks.rs` cover them.
 
-**Left.** The lists of macOS and Windows themselves. Nothing was built for them.
-On Windows, by reading, the new file keeps its private list, so nobody is let in. On macOS, `fcopyfile` would copy the old file's own entries, but would not drop those that the new one has inherited, and a copied "deny delete" could stop our own rename. That needs a Mac to try it on.
-`known_bug_b22_…` compiles and runs only on macOS, since Linux has no such lists.
+## Third fix: macOS
+
+`macos_lists.rs` answers the same two questions as Linux's code does: has the old file a list, and can the new one's inherited list be dropped? So a file that replaces one with a list is for its owner alone there too.
+Copying the list was turned down, since a copied "deny delete" could stop our own rename.
+
+The crate `exacl` was tried first. Its build script chooses its bindings and `-lacl` by the machine that builds, so it cannot be built for macOS on Linux, as releases are. The four calls are declared by hand.
+
+**It is type-checked, and has never run.** Its test, `b22_whom_a_list_of_macos_kept_out_stays_out`, compiles only on macOS.
+
+**Left.** On Windows, by reading, the new file keeps its private list. Nobody is let in, and a colleague must be let in again, as on Linux.

@@ -187,8 +187,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "B22:")]
-    fn known_bug_b22_whom_a_list_of_macos_kept_out_stays_out() {
+    fn b22_whom_a_list_of_macos_kept_out_stays_out() {
         let root = tempfile::tempdir().unwrap();
         let [old, new] = ["old", "new"].map(|name| root.path().join(name));
         [&old, &new].iter().for_each(|path| std::fs::write(path, "text").unwrap());

@@ -4,7 +4,11 @@ use std::{fs::File, path::Path};
 
 use rustix::io::Errno;
 
+#[cfg(target_os = "macos")]
+pub use super::macos_lists::{has_access_list, remove_access_list};
+
 /// Where Linux keeps the users and groups that a file lets in or keeps out, beyond its mode.
+#[cfg(not(target_os = "macos"))]
 const ACCESS_LIST: &str = "system.posix_acl_access";
 
 /// The same on NFSv4, on a Windows share and on NTFS. There every file has a list.
@@ -56,11 +60,13 @@ pub fn mark_downloaded(file: &File) {
 }
 
 /// Whether the file has an access list, or may have one.
+#[cfg(not(target_os = "macos"))]
 pub fn has_access_list(path: &Path) -> bool {
     !rustix::fs::getxattr(path, ACCESS_LIST, &mut [0_u8; 0]).is_err_and(means_none)
 }
 
 /// Drops the list that a file inherited from its folder, and says whether it now has none.
+#[cfg(not(target_os = "macos"))]
 pub fn remove_access_list(file: &File) -> bool {
     rustix::fs::fremovexattr(file, ACCESS_LIST).err().is_none_or(means_none)
 }

@@ -3,6 +3,8 @@
 pub mod disk;
 mod folder;
 pub mod local;
+#[cfg(target_os = "macos")]
+mod macos_lists;
 mod marks;
 mod naming;
 pub(crate) mod process;
