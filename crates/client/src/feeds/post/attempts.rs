@@ -11,6 +11,7 @@ use super::{
     given::Given,
     history::History,
     order::{Placed, PlannedPosts},
+    own_work::OwnWork,
     proposer::{Base, Proposer},
 };
 use crate::{Client, PublishError, feeds::ENTRIES_MAX};
@@ -35,8 +36,7 @@ pub(super) struct Attempts<'a> {
     paid: Option<(Placed<'a>, Vec<Entry>)>,
     /// The page that was last published, its link, and the state that it builds on.
     draft: Option<(Page, Link, Pointer)>,
-    /// The numbers that its pages have given the first entry.
-    drafted: Vec<u64>,
+    own_work: OwnWork,
     /// The lowest number that the first entry has been announced under.
     announced_from: Option<u64>,
 }
@@ -66,7 +66,7 @@ impl<'a> Attempts<'a> {
             history,
             paid: None,
             draft: None,
-            drafted: Vec::new(),
+            own_work: OwnWork::default(),
             announced_from: None,
         };
         this.read(&base).await?;
@@ -113,6 +113,7 @@ impl<'a> Attempts<'a> {
             if let Some(edition) = proposer.announce(self.placed(), &base, page, next).await? {
                 return Ok(own.unwrap_or(Posted { number, edition }));
             }
+            self.own_work.editions.clone_from(proposer.sent_editions());
         }
         Err(PostError::Contended)
     }
@@ -168,12 +169,12 @@ impl<'a> Attempts<'a> {
         let page = Page::after(self.secret.name(), pointer, self.history.newest.as_ref(), &entries);
         let link =
             Link { number: page.last(), edition: 0, keys: placed.page(&page, pointer).await? };
-        self.drafted.push(pointer.last() + 1);
+        self.own_work.note_page(pointer.last() + 1, &link);
         self.draft = Some((page, link, pointer.clone()));
         Ok(None)
     }
 
-    /// An entry gives up a number that it shares only if this very command put it there, and keeps it
+    /// An entry gives up a number that it shares only if this command alone put it there, and keeps it
     /// only if this client saw it confirmed. A try that failed earlier proves nothing, since another
     /// home may have finished it.
     fn must_move(&self, places: &[usize]) -> Result<bool, PostError> {
@@ -183,8 +184,8 @@ impl<'a> Attempts<'a> {
         let Some(label) = shared.filter(|_| !self.given.has(self.secret, self.posts, first)) else {
             return Ok(false);
         };
-        let can_move =
-            self.drafted.contains(&first) && places.iter().all(|at| entries[*at].1.can_move());
+        let can_move = self.own_work.is_sole_poster(&self.history, places[0])
+            && places.iter().all(|at| entries[*at].1.can_move());
         if can_move { Ok(true) } else { Err(PostError::Contested(label)) }
     }
 

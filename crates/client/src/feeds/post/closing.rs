@@ -101,7 +101,7 @@ impl Closing {
         delivery.needs_pass = self.seen.is_empty();
         let outcome = self.announce(client, secret, &mut delivery).await;
         outcome.map_err(|error| match error {
-            PostError::NoQuorum if delivery.has_sent_notice => PostError::Unconfirmed,
+            PostError::NoQuorum if !delivery.sent_editions.is_empty() => PostError::Unconfirmed,
             // It needs one only if a thief has made the feed's notice shorter than the one seen.
             PostError::Publish(PublishError::PassRefused) if !self.seen.is_empty() => {
                 PostError::Changed

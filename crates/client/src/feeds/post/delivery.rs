@@ -1,6 +1,10 @@
 //! Gets a proposal to a feed's seats, through a courier that holds it until the next moment.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -50,8 +54,8 @@ pub(super) struct Delivery<'a> {
     pub(super) vouchers: BTreeMap<u8, Voucher>,
     /// If false, steps are stamped with a key that is no pass's.
     pub(super) needs_pass: bool,
-    /// Whether a notice has left this client, so that it may yet appear.
-    pub(super) has_sent_notice: bool,
+    /// The editions of the notices that have left this client, and so may yet appear.
+    pub(super) sent_editions: BTreeSet<u64>,
     /// A courier's time since 1970, and when it came.
     clock: Option<(Duration, Instant)>,
     /// The courier of the last try, if that failed.
@@ -79,7 +83,7 @@ impl<'a> Delivery<'a> {
             editions: Editions::of(&network, secret.address().id()),
             vouchers: BTreeMap::new(),
             needs_pass: true,
-            has_sent_notice: false,
+            sent_editions: BTreeSet::new(),
             clock: None,
             failed: None,
         }
@@ -120,7 +124,7 @@ impl<'a> Delivery<'a> {
             let mut proposal = Proposal::new(self.secret, &pass, make(moment), moment, nonce);
             let needed = self.vouchers.range(..proposal.step.shares());
             proposal.vouchers = needed.map(|(share, it)| (*share, it.clone())).collect();
-            self.has_sent_notice |= proposal.step.notice().is_some();
+            self.sent_editions.extend(proposal.step.notice().map(|it| it.edition));
             let miss = match self.try_once(courier, &proposal, due).await {
                 Ok(verdict) => {
                     self.failed = None;

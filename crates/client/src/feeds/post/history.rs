@@ -1,7 +1,10 @@
 //! Reads a feed's pages for its owner, from the newest back.
 
-use shelf_format::feed::{
-    Address, Entry, Headlines, Link, Notice, PAGE_BYTES_MAX, Page, Pointer, Version, versions,
+use shelf_format::{
+    FileKey,
+    feed::{
+        Address, Entry, Headlines, Link, Notice, PAGE_BYTES_MAX, Page, Pointer, Version, versions,
+    },
 };
 
 use crate::{Client, FetchError};
@@ -25,6 +28,8 @@ pub(super) struct History {
     pub(super) gap: Option<u64>,
     /// The last number of such a page that gave no answer, and may well come at another try.
     pub(super) in_doubt: Option<u64>,
+    /// The edition of each notice that joins no branches, with the first key of its newest page.
+    pub(super) lone_pages: Vec<(u64, FileKey)>,
     /// The pages that were read.
     pages: Vec<(Link, Page)>,
 }
@@ -99,6 +104,15 @@ impl History {
         self.entries.retain(|(at, old)| !moved.iter().any(|(to, it)| it.is_move_of(*to, old, *at)));
         self.versions = versions(&Vec::from_iter(self.entries.iter().map(|it| (it.0, &it.1))));
         self.pointer = pointer.clone();
+        self.lone_pages = Vec::from_iter(notices.iter().filter_map(|it| lone_page(it, address)));
+    }
+
+    /// The editions in which the entry at `place` appeared. Each try that got it in has its own.
+    pub(super) fn editions_of(&self, place: usize) -> impl Iterator<Item = u64> {
+        let (number, entry) = &self.entries[place];
+        let in_pages = self.pages.iter().flat_map(|(_, page)| page.numbered());
+        let alike = in_pages.filter(move |(at, other)| at == number && other.is_like(entry));
+        alike.map(|(_, other)| other.edition).chain([entry.edition])
     }
 
     /// The entries with this number, each with its place.
@@ -119,6 +133,11 @@ impl History {
             }
         }
     }
+}
+
+fn lone_page(notice: &Notice, address: &Address) -> Option<(u64, FileKey)> {
+    let pointer = notice.open(address).ok().filter(|it| it.merged.is_empty())?;
+    Some((notice.edition, pointer.newest?.keys[0].clone()))
 }
 
 fn headlines_of(link: &Link, address: &Address, notices: &[Notice]) -> Option<Headlines> {

@@ -11,6 +11,7 @@ mod delivery;
 mod given;
 mod history;
 mod order;
+mod own_work;
 mod proposer;
 mod repeats;
 

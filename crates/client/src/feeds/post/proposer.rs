@@ -1,6 +1,6 @@
 //! A poster's steps at the feed's seats: waiting for its turn, and announcing a notice.
 
-use std::{convert::Infallible, ops::Range, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, ops::Range, time::Duration};
 
 use shelf_format::{
     feed::{FeedSecret, Notice, Page, Pointer, heads},
@@ -79,7 +79,12 @@ impl<'a> Proposer<'a> {
 
     /// Whether a notice has left this client, so that it may yet appear.
     pub(super) fn may_have_announced(&self) -> bool {
-        self.delivery.has_sent_notice
+        !self.sent_editions().is_empty()
+    }
+
+    /// The editions of those notices.
+    pub(super) fn sent_editions(&self) -> &BTreeSet<u64> {
+        &self.delivery.sent_editions
     }
 
     /// Waits for its turn, and reads the feed.

@@ -294,9 +294,34 @@ fn a_repeat_does_not_move_an_entry_that_another_home_had_confirmed() {
     });
 }
 
+/// How another home comes to print a number for the post of a command that stands still.
+#[derive(PartialEq)]
+enum Finished {
+    /// It has not heard of the command's announcement, and posts the entry itself.
+    ByItsOwnPage,
+    /// The announcement turns up, and it confirms that.
+    ByARepeat,
+    /// The same, and a later post has joined the branches before the command goes on.
+    ByARepeatBeforeAMerge,
+}
+
+#[test]
+fn b2520_nor_does_a_command_that_stood_still_while_another_home_posted_the_entry() {
+    stand_still_until(Finished::ByItsOwnPage);
+}
+
+#[test]
+fn b2520_nor_one_whose_entry_another_home_repeated() {
+    stand_still_until(Finished::ByARepeat);
+}
+
 #[test]
 #[should_panic(expected = "B2520:")]
-fn known_bug_b2520_nor_does_a_command_that_stood_still_meanwhile() {
+fn known_bug_b2520_nor_if_a_later_post_has_joined_the_branches() {
+    stand_still_until(Finished::ByARepeatBeforeAMerge);
+}
+
+fn stand_still_until(finished: Finished) {
     World::run(3, async |world| {
         let (cluster, feed) = (start(&world, 12), new_feed(&world, "Lantern"));
         let reporter = User::reporter(&cluster, Lane::Desk).await;
@@ -304,10 +329,18 @@ fn known_bug_b2520_nor_does_a_command_that_stood_still_meanwhile() {
         let key = reporter.publish(&world, 1000).await;
         reporter.post(&feed, "First", &key).await;
         let mut command = pin!(reporter.feeds.post(&feed, post("One", &key)));
-        stall(&cluster, &mut command).await;
+        let announcement = stall(&cluster, &mut command).await;
         let rival = strand(&cluster, &other, &feed, post("Rival", &key)).await;
+        if finished != Finished::ByItsOwnPage {
+            tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, &announcement).await;
+            sleep(40 * SECOND).await;
+        }
         let given = other.post(&feed, "One", &key).await;
+        assert_eq!(given.number, 2);
         bring_back(&cluster, &rival).await;
+        if finished == Finished::ByARepeatBeforeAMerge {
+            other.post(&feed, "Later", &key).await;
+        }
         assert!(command.await.ok().is_none_or(|it| it.number == given.number), "B2520: it moved");
     });
 }
