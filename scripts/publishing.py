@@ -59,7 +59,9 @@ def attempt(client: Client, size: int, has_rivals: bool = True) -> Attempt:
 def capacity_for(room_bytes: int, servers: int) -> str:
     """The size of each disk that leaves about this much room for files."""
     copies = (room_bytes / STRIPE_BYTES + SEED_STRIPES) * COLUMNS * COPIES
-    return f"{copies / PUBLISH_FILL / (servers * 2 / 3) * SLOT_BYTES / 1024 + 300:.0f}KiB"
+    return (
+        f"{copies / PUBLISH_FILL / (servers * 2 / 3) * SLOT_BYTES / 1024 + 300:.0f}KiB"
+    )
 
 
 def free_bytes(net: Network) -> float:

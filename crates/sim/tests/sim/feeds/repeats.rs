@@ -298,7 +298,7 @@ fn a_repeat_does_not_move_an_entry_that_another_home_had_confirmed() {
 #[derive(PartialEq)]
 enum Finished {
     /// It has not heard of the command's announcement, and posts the entry itself.
-    ByItsOwnPage,
+    OnItsOwnPage,
     /// The announcement turns up, and it confirms that.
     ByARepeat,
     /// The same, and a later post has joined the branches before the command goes on.
@@ -307,7 +307,7 @@ enum Finished {
 
 #[test]
 fn b2520_nor_does_a_command_that_stood_still_while_another_home_posted_the_entry() {
-    stand_still_until(Finished::ByItsOwnPage);
+    stand_still_until(Finished::OnItsOwnPage);
 }
 
 #[test]
@@ -331,7 +331,7 @@ fn stand_still_until(finished: Finished) {
         let mut command = pin!(reporter.feeds.post(&feed, post("One", &key)));
         let announcement = stall(&cluster, &mut command).await;
         let rival = strand(&cluster, &other, &feed, post("Rival", &key)).await;
-        if finished != Finished::ByItsOwnPage {
+        if finished != Finished::OnItsOwnPage {
             tell(&cluster.servers[1], &cluster.servers[2], &cluster.pass, &announcement).await;
             sleep(40 * SECOND).await;
         }
