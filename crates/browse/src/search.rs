@@ -65,7 +65,8 @@ pub struct Search {
 }
 
 impl Browser {
-    /// Looks for the files that have all these words. Those in quotes must follow each other.
+    /// Looks for the files that have all these words. Those in quotes must follow each other, and of
+    /// those with `OR` between them one is enough. Other operators give a [`QueryError`].
     pub async fn search(&self, words: &str) -> Result<Search, SearchError> {
         self.search_in(b"", words).await
     }
@@ -240,7 +241,7 @@ impl Search {
         self.index.unread_at_most()
     }
 
-    /// How many are known to be. It is fewer only for an index that 0.6 made.
+    /// How many are known to be. It is fewer only for an index that 0.6 or 0.7 made.
     pub fn not_indexed_at_least(&self) -> u64 {
         self.index.counts().unread
     }

@@ -9,7 +9,7 @@
 //! | `lists`, `paths` | The table's two kinds of entry |
 //! | `table` | Lays entries out in blocks, and finds them again |
 //! | `builder`, `sorter` | From files in any order to the table, in bounded memory |
-//! | `query`, `reader` | What was asked, and which files may have it |
+//! | `syntax`, `query`, `reader` | What was asked, and which files may have it |
 //! | `matcher` | Makes sure of a phrase in a file's text, and picks a snippet |
 
 mod bits;
@@ -21,6 +21,7 @@ mod query;
 mod reader;
 mod snippet;
 mod sorter;
+mod syntax;
 mod table;
 mod words;
 

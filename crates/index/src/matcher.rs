@@ -29,11 +29,13 @@ struct Phrases<'a> {
     query: &'a Query,
     /// For each phrase, bit *n* says that the latest words are its first *n* + 1.
     progress: Vec<u64>,
-    /// A bit for each phrase.
+    /// A bit for each of the query's groups of alternatives.
     lacking: u64,
     /// Where the latest words began, newest first.
     starts: VecDeque<u64>,
-    /// The longest phrase is likely to say most, so its first match is shown.
+    /// For each phrase, its group.
+    groups: Vec<usize>,
+    /// The longest phrase is likely to say most, so the first match of its group is shown.
     longest: usize,
     shown: Option<Range<u64>>,
 }
@@ -43,12 +45,16 @@ impl<'a> Matcher<'a> {
         let count = query.phrases.len();
         let length =
             |at: &usize| query.phrases[*at].iter().map(|it| it.folded.len()).sum::<usize>();
+        let groups = query.groups.iter().enumerate();
+        let groups =
+            Vec::from_iter(groups.flat_map(|(group, phrases)| phrases.clone().map(move |_| group)));
         let phrases = Phrases {
             query,
             progress: vec![0; count],
-            lacking: u64::MAX >> (u64::BITS as usize - count),
+            lacking: u64::MAX >> (u64::BITS as usize - query.groups.len()),
             starts: VecDeque::new(),
-            longest: (0..count).rev().max_by_key(length).unwrap_or(0),
+            longest: (0..count).rev().max_by_key(length).map_or(0, |at| groups[at]),
+            groups,
             shown: None,
         };
         Self {
@@ -108,8 +114,8 @@ impl Phrases<'_> {
     fn take(&mut self, word: Word) {
         self.starts.truncate(WORDS_MAX - 1);
         self.starts.push_front(word.place.start);
-        for (at, (phrase, progress)) in
-            self.query.phrases.iter().zip(&mut self.progress).enumerate()
+        for ((phrase, progress), &group) in
+            self.query.phrases.iter().zip(&mut self.progress).zip(&self.groups)
         {
             let fits = phrase.iter().rev().fold(0, |fits, wanted| {
                 let is_near_enough = word.is_joined || !wanted.is_joined;
@@ -117,8 +123,8 @@ impl Phrases<'_> {
             });
             *progress = (*progress << 1 | 1) & fits;
             if *progress >> (phrase.len() - 1) == 1 {
-                self.lacking &= !(1 << at);
-                if at == self.longest {
+                self.lacking &= !(1 << group);
+                if group == self.longest {
                     self.shown.get_or_insert(self.starts[phrase.len() - 1]..word.place.end);
                 }
             }

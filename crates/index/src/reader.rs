@@ -4,14 +4,15 @@
 #![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
 #![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use shelf_format::ranged::Ranged;
 
 use crate::{
     Counts, FILES_MAX, IndexError, Numbers, Query, Result, ensure,
-    lists::{self, COLUMNS, Column, Posting},
+    lists::{self, COLUMNS, Column, Posting, Term},
     paths,
+    query::Clause,
     table::Table,
 };
 
@@ -42,6 +43,12 @@ struct Wanted {
 }
 
 impl Wanted {
+    fn of_clause(clause: Clause) -> Vec<Vec<Self>> {
+        let wanted =
+            |(term, followers): (Term, u16)| Self { key: lists::key(&term).to_vec(), followers };
+        clause.into_iter().map(|terms| terms.into_iter().map(wanted).collect()).collect()
+    }
+
     fn suffix<'a>(&self, key: &'a [u8]) -> Result<&'a [u8]> {
         key.strip_prefix(self.key.as_slice()).ok_or(IndexError::Malformed)
     }
@@ -63,7 +70,7 @@ impl<R: Ranged> Index<R> {
         self.table.counts
     }
 
-    /// How many files may have words that are not in it. Until 0.6, that could be any of them.
+    /// How many files may have words that are not in it. Until 0.7, that could be any of them.
     pub fn unread_at_most(&self) -> u64 {
         let Counts { indexed, unread } = self.table.counts;
         if self.table.is_proven { unread } else { unread.saturating_add(indexed.into()) }
@@ -81,12 +88,12 @@ impl<R: Ranged> Index<R> {
     }
 
     async fn find(&mut self, query: &Query, lists_bytes_max: u64) -> Result<(Vec<u32>, bool)> {
-        let (mut terms, mut leaves, mut guides) = (Vec::new(), Vec::new(), Vec::new());
-        for (term, followers) in query.terms() {
-            let term = Wanted { key: lists::key(&term).to_vec(), followers };
+        let clauses = Vec::from_iter(query.clauses().into_iter().map(Wanted::of_clause));
+        let terms = Vec::from_iter(clauses.iter().flatten().flatten());
+        let (mut leaves, mut guides) = (Vec::new(), Vec::new());
+        for term in &terms {
             leaves.push((term.keys(Column::Weights), WEIGHT_LEAVES));
             guides.push(term.key.clone()..term.keys(Column::Followers).end);
-            terms.push(term);
         }
         let all_paths = [path_keys(0..FILES_MAX)];
         if self.table.guide_bytes(&all_paths[0]) <= PATH_GUIDES_BYTES_MAX {
@@ -95,12 +102,14 @@ impl<R: Ranged> Index<R> {
         self.table.forget_leaves();
         self.table.read_guides(&guides, guides.get(..terms.len()).unwrap_or_default()).await?;
         let lists = || terms.iter().map(|term| term.keys(Column::Files));
-        let is_all = lists().map(|keys| self.table.leaf_bytes(&keys)).sum::<u64>()
-            <= lists_bytes_max
+        // The starts of alternatives' lists end at different files, so they would leave gaps.
+        let has_alternatives = clauses.iter().any(|clause| clause.len() > 1);
+        let is_all = has_alternatives
+            || lists().map(|keys| self.table.leaf_bytes(&keys)).sum::<u64>() <= lists_bytes_max
             || lists().any(|keys| self.table.leaves_of(&keys).count() <= 2 * START_LEAVES);
         leaves.extend(lists().map(|keys| (keys, if is_all { ALL } else { START_LEAVES })));
         self.table.read_leaves(&leaves, &all_paths).await?;
-        let mut found = self.having_all(&terms)?;
+        let mut found = self.meeting(&clauses)?;
 
         let worth = FOLLOWERS_BYTES_MAX.min(FILE_COST_BYTES.saturating_mul(found.len() as u64));
         leaves.clear();
@@ -113,10 +122,42 @@ impl<R: Ranged> Index<R> {
         if !leaves.is_empty() {
             drop(found);
             self.table.read_leaves(&leaves, &[]).await?;
-            found = self.having_all(&terms)?;
+            found = self.meeting(&clauses)?;
         }
         found.sort_unstable_by(|one, other| other.1.total_cmp(&one.1).then(one.0.cmp(&other.0)));
         Ok((found.into_iter().map(|(file, _)| file).collect(), is_all))
+    }
+
+    /// The files that meet every clause, in rising order.
+    fn meeting(&self, clauses: &[Vec<Vec<Wanted>>]) -> Result<Vec<Scored>> {
+        let Some((first, others)) = clauses.split_first() else { return Ok(Vec::new()) };
+        let mut found = self.having_any(first)?;
+        for clause in others {
+            let mut also = self.having_any(clause)?.into_iter().peekable();
+            found.retain_mut(|(file, score)| {
+                while also.next_if(|it| it.0 < *file).is_some() {}
+                also.next_if(|it| it.0 == *file).inspect(|it| *score += it.1).is_some()
+            });
+        }
+        Ok(found)
+    }
+
+    /// A file that has several of the alternatives scores for each.
+    fn having_any(&self, alternatives: &[Vec<Wanted>]) -> Result<Vec<Scored>> {
+        let Some((first, others)) = alternatives.split_first() else { return Ok(Vec::new()) };
+        let mut found = self.having_all(first)?;
+        for terms in others {
+            found.extend(self.having_all(terms)?);
+            found.sort_by_key(|(file, _)| *file);
+            found.dedup_by(|later, kept| {
+                let is_same = later.0 == kept.0;
+                if is_same {
+                    kept.1 += later.1;
+                }
+                is_same
+            });
+        }
+        Ok(found)
     }
 
     /// Goes by the leaves that are read.
@@ -150,7 +191,7 @@ impl<R: Ranged> Index<R> {
 
     /// Passes on a term's postings in order, with as much of their columns as is read.
     fn postings(&self, term: &Wanted, mut visit: impl FnMut(Posting)) -> Result<()> {
-        let mut others = std::collections::BTreeMap::new();
+        let mut others = BTreeMap::new();
         for column in [Column::Weights, Column::Followers] {
             self.table.scan(&term.keys(column), |key, value| {
                 others.insert((column as u8, first_file(term.suffix(key)?)?), value);

@@ -261,7 +261,54 @@ fn an_index_from_0_6_is_searched_but_its_count_is_not_believed() {
     let (proven, [.., high, low, _]) = (in_doubt(long.clone().into()), &long[..]) else { panic!() };
     let mark = long.len() - 4 - usize::from(u16::from_be_bytes([*high, *low]));
     long[mark] = 0;
+    assert_eq!(in_doubt(long.clone().into()), proven + 500);
+    // B3007: 0.7 made this mark, and counted scans as whole that it had read backwards.
+    long[mark] = 1;
     assert_eq!(in_doubt(long.into()), proven + 500);
+}
+
+#[test]
+fn b3010_or_finds_either_word_or_phrase() {
+    let files = named(&[
+        ("a", "Orlov took the bribe"),
+        ("b", "Berg took the fee"),
+        ("c", "a bribe for Berg and Orlov"),
+        ("d", "Portland, OR"),
+    ]);
+    for (query, expected) in [
+        ("Orlov OR Berg", "abc"),
+        ("Orlov OR nobody", "ac"),
+        ("nobody OR nothing", ""),
+        ("took Orlov OR Berg", "ab"),
+        ("Orlov OR Berg fee OR for", "bc"),
+        ("\"the fee\" OR \"a bribe\" | Portland", "bcd"),
+        ("Orlov AND Berg", "c"),
+        ("Portland OR", "d"),
+        ("Orlov \"OR\" Berg", ""),
+        ("Orlov or Berg", ""),
+    ] {
+        let mut listed = candidates(build(&files), query).unwrap();
+        listed.sort();
+        assert_eq!(listed.concat(), expected, "{query}");
+        let matching = files.iter().filter(|(_, text)| snippet(text, query).is_some());
+        assert_eq!(String::from_iter(matching.map(|(name, _)| &**name)), expected, "{query}");
+    }
+    assert_eq!(candidates(build(&files), "Orlov OR Berg").unwrap()[0], "c");
+}
+
+#[test]
+fn b3010_an_operator_that_is_not_supported_is_refused() {
+    for (queries, error) in [
+        (&["Orl*", "*lov", "\"Viktor Orl*\"", "Orl?v", "Orlov~"][..], Some(QueryError::Wildcard)),
+        (&["a NOT b", "NOT b", "a -b", "a -\"b c\""], Some(QueryError::Exclusion)),
+        (&["a NEAR b", "a NEAR/3 b", "a w/5 b", "\"a b\"~3"], Some(QueryError::Nearness)),
+        (&["(a b) OR c"], Some(QueryError::Brackets)),
+        (&["who paid?", "x.org/a?id=3", "a - b", "a -", "-5 b", "\"DO NOT COPY\"", "(a) b"], None),
+    ] {
+        for query in queries {
+            assert_eq!(query.parse::<Query>().err(), error, "{query}");
+        }
+    }
 }
 
 /// Bytes that end with `tail`. It notes the length of each round of reads.

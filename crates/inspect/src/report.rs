@@ -66,6 +66,8 @@ impl Serialize for Detail {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Topic {
+    /// Text that somebody meant to remove, and only hid.
+    Covered,
     /// Where somebody was.
     Location,
     /// Who made or handled the file.
@@ -100,6 +102,7 @@ macro_rules! kinds {
 }
 
 kinds! {
+    CoveredText: Covered, "covered text";
     Position: Location, "GPS position";
     Place: Location, "place";
     NetworkAddress: Location, "network address";
@@ -153,6 +156,8 @@ pub enum Reason {
     TooMany,
     /// The check crashed on it, or ran out of time or memory.
     BrokeOff,
+    /// A page could not be drawn in full, so it may have covered text.
+    NotDrawn,
 }
 
 impl fmt::Display for Reason {
@@ -166,6 +171,7 @@ impl fmt::Display for Reason {
             Self::TooDeep => "nested too deeply",
             Self::TooMany => "more than can be listed",
             Self::BrokeOff => "the check broke off",
+            Self::NotDrawn => "could not be examined for covered text",
         })
     }
 }

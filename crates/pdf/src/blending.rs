@@ -21,7 +21,11 @@ impl Groups {
     }
 
     pub fn draw(&mut self, blend: BlendMode) {
-        // The renderer isolates every group, so a highlight in one hides the text under it.
-        self.is_misdrawn |= blend != BlendMode::Normal && self.is_open_below.last() == Some(&true);
+        self.is_misdrawn |= self.misdraws(blend);
+    }
+
+    /// The renderer isolates every group, so a highlight in one hides the text under it.
+    pub fn misdraws(&self, blend: BlendMode) -> bool {
+        blend != BlendMode::Normal && self.is_open_below.last() == Some(&true)
     }
 }

@@ -40,7 +40,7 @@ fn border(annotation: &Dict<'_>) -> Option<(Vec<Rect>, PremulRgba8)> {
     sides(annotation, width).zip(colour(&parts))
 }
 
-fn width(annotation: &Dict<'_>) -> Option<f64> {
+pub fn width(annotation: &Dict<'_>) -> Option<f64> {
     if let Some(style) = annotation.get::<Dict<'_>>("BS") {
         return style.get("W").or(Some(1.0));
     }
@@ -59,7 +59,7 @@ fn sides(annotation: &Dict<'_>, width: f64) -> Option<Vec<Rect>> {
 }
 
 /// `None` if it is transparent.
-fn colour(parts: &[f64]) -> Option<PremulRgba8> {
+pub fn colour(parts: &[f64]) -> Option<PremulRgba8> {
     let parts = match *parts {
         [grey] => [grey; 3],
         [red, green, blue] => [red, green, blue],
@@ -70,7 +70,7 @@ fn colour(parts: &[f64]) -> Option<PremulRgba8> {
     Some(PremulRgba8 { r, g, b, a: u8::MAX })
 }
 
-fn numbers(dict: &Dict<'_>, key: &str) -> Option<Vec<f64>> {
+pub fn numbers(dict: &Dict<'_>, key: &str) -> Option<Vec<f64>> {
     Some(dict.get::<Array<'_>>(key)?.filter_iter::<f64>().take(5).collect())
 }
 

@@ -35,7 +35,7 @@ pub use self::{
     arrived::{Texts, read_arrived},
     render::{WIDTH_MAX, draw},
     strings::decode_string,
-    text::{Text, Transcriber, Word},
+    text::{Covered, Examiner, Text, Transcriber, Word},
     whole::{PageText, read_whole},
     worker::{WORKER_COMMAND, Worker, serve, work},
 };

@@ -11,8 +11,8 @@ use shelf_format::printable::{printable, printable_path};
 use shelf_net::lane::Lane;
 use shelf_sdk::{Cost, source::Source};
 
-use super::{Tally, names_with_keys, publish_time, with_reports};
-use shelf_inspect::{Coverage, Detail, Report, Unread};
+use super::{Tally, names_with_keys, publish_time, tally::COVERED_NEXT_STEP, with_reports};
+use shelf_inspect::{Coverage, Detail, Kind, Report, Unread};
 
 const VERSION: u32 = 1;
 
@@ -61,7 +61,11 @@ pub fn write_json(
         object.serialize_entry("unlisted", &files.unlisted)?;
     }
     let kinds = files.tally.into_inner().kinds.into_iter().map(|(kind, tally)| {
-        json!({"topic": kind.topic(), "kind": kind.label(), "values": tally.values(), "files": tally.files})
+        let mut row = json!({"topic": kind.topic(), "kind": kind.label(), "values": tally.values(), "files": tally.files});
+        if kind == Kind::CoveredText {
+            row["next_step"] = COVERED_NEXT_STEP.into();
+        }
+        row
     });
     object.serialize_entry("kinds", &kinds.collect::<Vec<_>>())?;
     object.end()?;

@@ -35,6 +35,8 @@ pub fn summarise(
     lines_max: usize,
     out: &mut impl Write,
 ) -> io::Result<()> {
+    let tally = tally(source, lines_max);
+    tally.write_covered(out)?;
     let name = printable(&source.name);
     match (source.folder(), source.size()) {
         (None, None) => writeln!(out, "To publish: a pipe of unknown size, named \"{name}\"")?,
@@ -65,8 +67,6 @@ pub fn summarise(
         Some(size) => {
             let time = humantime::format_duration(publish_time(size, lane));
             writeln!(out, "Time: about {time} on the {lane} lane")?;
-            let mut tally = Tally::new(lines_max);
-            with_reports(source, |all| all.for_each(|(name, report)| tally.add(&name, &report)));
             tally.write(out)?;
         }
         None => {
@@ -79,6 +79,26 @@ pub fn summarise(
         }
     }
     writeln!(out, "Publishing cannot be undone. Whoever has the key can read all this, names too.")
+}
+
+/// The part of the summary that is shown even to a user who has asked for none.
+pub fn warn_of_covered_text(
+    source: &Source,
+    lines_max: usize,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    let tally = tally(source, lines_max);
+    tally.write_covered(out)?;
+    tally.write_unexamined(out)
+}
+
+/// Checks every file. A pipe can be read only once, so it is not checked.
+fn tally(source: &Source, lines_max: usize) -> Tally {
+    let mut tally = Tally::new(lines_max);
+    if source.size().is_some() {
+        with_reports(source, |all| all.for_each(|(name, report)| tally.add(&name, &report)));
+    }
+    tally
 }
 
 fn names_with_keys(source: &Source) -> impl Iterator<Item = String> {

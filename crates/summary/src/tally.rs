@@ -6,7 +6,11 @@ use std::{
     io::{self, Write},
 };
 
-use shelf_inspect::{Coverage, Kind, Report, Topic, Unread};
+use shelf_inspect::{Coverage, Kind, Reason, Report, Topic, Unread};
+
+/// What to do about covered text.
+pub const COVERED_NEXT_STEP: &str = "If it is meant to be secret, delete it with a tool that \
+    applies redactions, or publish pictures of the pages instead. Then check the new file.";
 
 /// The first lines of a list, and a count of all of them.
 pub struct List {
@@ -68,6 +72,17 @@ impl KindTally {
     pub fn values(&self) -> usize {
         self.hashes.len()
     }
+
+    fn write(&self, kind: Kind, out: &mut impl Write) -> io::Result<()> {
+        writeln!(out, "  {}: {} in {}", kind.label(), self.values(), files(self.files))?;
+        for (value, holders) in &self.shown {
+            writeln!(out, "    {value} (in {})", holders.joined(", "))?;
+        }
+        match self.values() - self.shown.len() {
+            0 => Ok(()),
+            more => writeln!(out, "    and {more} more"),
+        }
+    }
 }
 
 /// What the files hold, and which of them were not fully checked.
@@ -80,14 +95,15 @@ pub struct Tally {
     partial: List,
     not_checked: List,
     unreadable: List,
+    unexamined: List,
 }
 
 impl Tally {
     /// An empty tally whose lists stop at `lines_max`.
     pub fn new(lines_max: usize) -> Self {
-        let [partial, not_checked, unreadable] = [lines_max; 3].map(List::new);
+        let [partial, not_checked, unreadable, unexamined] = [lines_max; 4].map(List::new);
         let (kinds, hasher) = Default::default();
-        Self { kinds, lines_max, hasher, checked: 0, partial, not_checked, unreadable }
+        Self { kinds, lines_max, hasher, checked: 0, partial, not_checked, unreadable, unexamined }
     }
 
     /// Adds one file, whose name is already printable.
@@ -96,12 +112,20 @@ impl Tally {
             Ok(report) => report,
             Err(error) => return self.unreadable.push(format!("{name}: {error}")),
         };
+        let stops_examining = |it: &Unread| match it.reason {
+            Reason::NotDrawn | Reason::BrokeOff => true,
+            Reason::TooLarge => it.part.is_empty(),
+            _ => false,
+        };
+        if report.unread.iter().any(stops_examining) {
+            self.unexamined.push(name.into());
+        }
         // How many files or parts one line names.
         let names_max = self.lines_max.div_ceil(7);
         for details in report.details.chunk_by(|a, b| a.kind == b.kind) {
             let kind = details[0].kind;
             let values_max = match kind.topic() {
-                Topic::Location | Topic::Person => self.lines_max,
+                Topic::Covered | Topic::Location | Topic::Person => self.lines_max,
                 Topic::Device | Topic::Other => self.lines_max.div_ceil(4),
             };
             let tally = self.kinds.entry(kind).or_default();
@@ -130,20 +154,35 @@ impl Tally {
         }
     }
 
-    /// Writes the details, then the files that may hold more.
+    /// Writes the text that is hidden but not removed, and what to do about it.
+    pub fn write_covered(&self, out: &mut impl Write) -> io::Result<()> {
+        let Some(tally) = self.kinds.get(&Kind::CoveredText) else { return Ok(()) };
+        writeln!(
+            out,
+            "WARNING: text is covered, but not removed. Readers can copy it and search for it:"
+        )?;
+        tally.write(Kind::CoveredText, out)?;
+        writeln!(out, "{COVERED_NEXT_STEP}")
+    }
+
+    /// Writes the files whose pages were not all examined for covered text.
+    pub fn write_unexamined(&self, out: &mut impl Write) -> io::Result<()> {
+        if self.unexamined.count == 0 {
+            return Ok(());
+        }
+        writeln!(out, "Not fully examined for covered text ({}):", files(self.unexamined.count))?;
+        self.unexamined.write(out)
+    }
+
+    /// Writes the other details, then the files that may hold more.
     pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
-        if !self.kinds.is_empty() {
+        let others = Vec::from_iter(self.kinds.iter().filter(|it| *it.0 != Kind::CoveredText));
+        if !others.is_empty() {
             let warning = "These details could identify you or a source.";
             writeln!(out, "{warning} They will be published as they are:")?;
         }
-        for (kind, tally) in &self.kinds {
-            writeln!(out, "  {}: {} in {}", kind.label(), tally.values(), files(tally.files))?;
-            for (value, holders) in &tally.shown {
-                writeln!(out, "    {value} (in {})", holders.joined(", "))?;
-            }
-            if tally.values() > tally.shown.len() {
-                writeln!(out, "    and {} more", tally.values() - tally.shown.len())?;
-            }
+        for (kind, tally) in others {
+            tally.write(*kind, out)?;
         }
         for (heading, list) in [
             ("Only partly checked, so they may hold more", &self.partial),

@@ -75,3 +75,42 @@ fn json_has_every_file_and_kind() {
     });
     assert_eq!(files[251], partial);
 }
+
+#[test]
+fn b3003_covered_text_comes_first_with_the_next_step() {
+    let (above, _) = folder();
+    let folder = above.path().join("leak");
+    let content = "BT /F 10 Tf 10 50 Td (Orlov) Tj ET 5 45 50 15 re f";
+    let filing = format!(
+        "%PDF-1.7\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n\
+         2 0 obj<</Type/Pages/Kids[3 0 R]/Count 1>>endobj\n\
+         3 0 obj<</Type/Page/Parent 2 0 R/MediaBox[0 0 99 99]/Contents 4 0 R\
+         /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Courier>>>>>>>>endobj\n\
+         4 0 obj<</Length {}>>stream\n{content}\nendstream endobj\ntrailer<</Root 1 0 R>>\n%%EOF\n",
+        content.len()
+    );
+    fs::write(folder.join("filing.pdf"), &filing).unwrap();
+    fs::write(folder.join("torn.pdf"), filing.replace("5 45 50 15 re f", "/Gone        Do"))
+        .unwrap();
+    let source = Source::survey(&folder, false).unwrap();
+    let lane = "reader".parse().unwrap();
+    let [mut summary, mut warning, mut json] = [const { Vec::new() }; 3];
+    summarise(&source, lane, 20, &mut summary).unwrap();
+    crate::warn_of_covered_text(&source, 20, &mut warning).unwrap();
+    write_json(&source, lane, None, 0, &mut json).unwrap();
+
+    let [summary, warning] = [summary, warning].map(|it| String::from_utf8(it).unwrap());
+    for text in [&summary, &warning] {
+        let lines = Vec::from_iter(text.lines());
+        assert!(lines[0].starts_with("WARNING: text is covered"), "{text}");
+        assert_eq!(lines[2], "    Orlov (in leak/filing.pdf > page 1)");
+        assert!(lines[3].contains("applies redactions"), "{text}");
+    }
+    assert!(
+        warning.ends_with("examined for covered text (1 file):\n  leak/torn.pdf\n"),
+        "{warning}"
+    );
+    let first = &serde_json::from_slice::<Value>(&json).unwrap()["kinds"][0];
+    assert_eq!(first["topic"], "covered");
+    assert!(first["next_step"].as_str().unwrap().contains("applies redactions"));
+}

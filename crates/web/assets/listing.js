@@ -70,11 +70,18 @@ async function moreFiles(listing, signal) {
   const screen = await call("files", { item: item.item, entry, filter, from: listing.next ?? 0 }, { signal });
   Object.assign(listing, { folder: screen, next: screen.next, hasMore: screen.next !== null });
   listing.status = describe(screen, filter, (listing.rows?.length ?? 0) + screen.rows.length);
-  if (filter) listing.notIndexed = "Names inside zips and mail were not searched.";
+  if (filter) listing.notIndexed = scopeOfNames(screen);
   // What it adds above the list would move the rows from under the pointer.
   await actions.onListed();
   signal.throwIfAborted();
   return screen.rows.map((it) => row(it));
+}
+
+/** What a search for names has left out. */
+function scopeOfNames({ way }) {
+  // The marks keep a name that is written from right to left from turning the sentence around.
+  const where = way.length > 1 ? `Only “\u2068${way.at(-1).name}\u2069” and its folders were searched, not the whole publication. ` : "";
+  return `${where}Names inside zips and mail were not searched.`;
 }
 
 function describe({ children, entries, isShort, next }, filter, count) {

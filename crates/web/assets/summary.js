@@ -14,6 +14,7 @@ const REASONS = {
   too_deep: "nested too deeply",
   too_many: "too many details",
   broke_off: "the check broke off",
+  not_drawn: "could not be examined for covered text",
 };
 
 /** A list that opens under `title`, and makes its rows a page at a time. `values` needs a `length`, and a `slice` that may be async. */
@@ -45,15 +46,18 @@ export function describe({ id, counts, idleExcludes, base, summary: { name, byte
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
   const count = counts ? `${counted(counts[0], "file")}, ` : "";
   const paths = counts && { length: counts[1], slice: (from) => attempt("publish-error", () => call("review-paths", { id, from })) };
+  const hidden = kinds.find(({ topic }) => topic === "covered");
+  const others = kinds.filter((kind) => kind !== hidden);
   return [
+    ...(hidden ? coveredText(hidden, files) : []),
     strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size - (index?.bytes ?? 0))}`),
     ...idleExcludes.map((pattern) => make("p", { className: "caution" }, "Nothing in the folder fits “", foreign(pattern), "”, so it leaves nothing out.")),
     base !== null && make("p", {}, "This is a new edition of “", foreign(base), "”. The old key still opens the old one, and whoever has both keys can see that they are related."),
     paths && make("p", {}, index ? `Its search index adds ${bytes(index.bytes)}, and does not cover ${counted(index.not_indexed, "file")}.` : "Readers will not be able to search its text."),
     make("p", {}, `Time: about ${duration(seconds)} on the ${lane.name} lane.`),
     cost && make("p", {}, costLine(cost)),
-    kinds.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),
-    ...detailLists(kinds, files),
+    others.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),
+    ...detailLists(others, files),
     with_keys.length > 0 && make("p", { className: "caution" }, "Readers can open the keys in these files. Make sure that none is an earlier edition's."),
     list("Files with keys", with_keys, (path) => foreign(path)),
     list("Files only partly checked", covered("partial"), withGaps),
@@ -64,6 +68,11 @@ export function describe({ id, counts, idleExcludes, base, summary: { name, byte
     make("p", {}, "No check finds everything, and none reads what the documents say or show."),
     strong("Publishing cannot be undone. Whoever has the key can read all this, names too."),
   ].filter(Boolean);
+}
+
+function coveredText(kind, files) {
+  const warning = make("p", { className: "caution strong" }, "Text is covered, but not removed. Readers can copy it and search for it.");
+  return [warning, ...detailLists([kind], files), make("p", {}, kind.next_step)];
 }
 
 function detailLists(kinds, files) {

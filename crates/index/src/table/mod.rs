@@ -11,9 +11,10 @@ pub use read::Table;
 pub use write::TableWriter;
 
 const VERSION: u8 = 1;
-/// Ends the padding of an index in which a file counts as whole only with proof. Until 0.6 that was
-/// all zeros, and no reader looked at it.
-const PROVEN: u8 = 1;
+/// Ends the padding of an index in which a file counts as whole only with proof. It rises whenever
+/// files turn out to have been read wrongly. Until 0.6 it was 0. In 0.7 it was 1, when recognised
+/// Arabic and Hebrew were read backwards.
+const PROVEN: u8 = 2;
 /// The last block. It ends with the root, and starts with the guides if they fit too.
 const TAIL_BYTES: usize = 32 << 10;
 /// That mark, the root's length and the version.

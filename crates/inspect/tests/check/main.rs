@@ -1,6 +1,7 @@
 //! The check, on small files that the tests build themselves.
 
 mod build;
+mod covered;
 mod documents;
 mod limits;
 mod media;

@@ -34,7 +34,7 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    /// A file must have them all. Put a phrase in quotes
+    /// A file must have them all. Put a phrase in quotes, and OR between alternatives
     #[arg(value_name = "WORD", required = true)]
     words: Vec<String>,
 }
@@ -104,15 +104,27 @@ fn search(args: Args) -> Result<usize> {
         };
         eprintln!("Files found: {count}{more}. Files not indexed, or only in part: {lacking}.");
     }
+    let has_operator = |it: &&String| [" AND ", " NOT ", " -"].iter().any(|sign| it.contains(sign));
+    if let Some(phrase) = args.words.iter().find(has_operator).filter(|_| count == 0) {
+        eprintln!(
+            "note: {} was searched as one phrase. Give its words as separate arguments",
+            printable(phrase)
+        );
+    }
     if count == 0 && !unchecked.is_empty() {
         bail!("it is not known whether any file has the phrase");
     }
     Ok(count)
 }
 
-/// The shell takes the quotes off a phrase, and leaves it as one argument.
+/// The shell takes the quotes off a phrase, and leaves it as one argument. One with `OR` in it
+/// is far more often a whole query.
 fn query_of(arguments: &[String]) -> String {
-    let quoted = |it: &String| match it.contains(Query::QUOTES) {
+    let is_as_typed = |it: &str| {
+        let is_choice = it.contains(" OR ") && it.parse::<Query>().is_ok();
+        it.contains(Query::QUOTES) || !it.contains(char::is_whitespace) || is_choice
+    };
+    let quoted = |it: &String| match is_as_typed(it) {
         true => it.clone(),
         false => format!("\"{it}\""),
     };

@@ -24,7 +24,7 @@ use crate::{blending::Groups, decode_string};
 const LETTERS_MAX: usize = 200_000;
 const LETTER_CHARS_MAX: usize = 64;
 /// Glyphs are measured in thousandths of the font's size.
-const EM: f64 = 1000.0;
+pub const EM: f64 = 1000.0;
 /// A file may name the characters of a ligature or a cluster. Longer claims could hide the text.
 const CLUSTER_GLYPHS_MAX: usize = 8;
 /// A font with more blank glyphs than it has kinds of space is damaged.
@@ -48,6 +48,12 @@ pub struct Letter {
 }
 
 impl Letter {
+    /// Whether it is written from right to left, as Tesseract writes what it has recognised in
+    /// Arabic and Hebrew. The page's own space is upside down, so other letters are flipped.
+    pub fn is_mirrored(&self) -> bool {
+        self.is_invisible && self.place.determinant() > 0.0
+    }
+
     /// How far `letters` reach to the left and right, in this letter's space.
     pub fn extent_of<'a>(&self, letters: impl IntoIterator<Item = &'a Self>) -> (f64, f64) {
         let inverse = self.place.inverse();
@@ -169,10 +175,24 @@ impl<'f> Letters<'f> {
         self.tiles = Some((area + place.area(), span.union(place)));
     }
 
+    /// Whether further letters are dropped.
+    pub fn is_full(&self) -> bool {
+        self.letters.len() >= LETTERS_MAX
+    }
+
+    /// In the order of drawing.
+    pub fn so_far(&self) -> &[Letter] {
+        &self.letters
+    }
+
+    pub fn into_letters(self) -> Vec<Letter> {
+        self.letters
+    }
+
     pub fn into_text(mut self) -> Text {
         let runs = self.letters.split(|letter| !letter.text.is_empty());
         let unknown_run = runs.map(<[_]>::len).max().unwrap_or(0);
-        let is_cut = self.letters.len() >= LETTERS_MAX;
+        let is_cut = self.is_full();
         let has_broken_word =
             self.letters.windows(2).any(|pair| lines::is_broken(&pair[0], &pair[1]));
         self.pictures.extend(self.tiles.filter(|it| it.0 > 2.0 * SCAN_AREA_MIN).map(|it| it.1));

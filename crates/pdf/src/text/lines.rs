@@ -8,7 +8,7 @@ use std::{
 use hayro::kurbo::{Point, Vec2};
 use unicode_bidi::{BidiClass, Level, ParagraphBidiInfo, bidi_class};
 
-use super::{Seam, Word, letters::Letter, order};
+use super::{Seam, Word, letters::Letter, order, spacing::doubt_spaces};
 
 pub const LINE_GAP: f64 = 0.6;
 const COLUMN_GAP: f64 = 2.0;
@@ -30,7 +30,9 @@ pub fn words(mut letters: Vec<Letter>) -> Vec<Word> {
     let (letters, mut words) = (order::as_placed(letters), Vec::<Word>::new());
     for line in letters.chunk_by(|a, b| step(a, b).y.abs() <= LINE_GAP) {
         let mut line = without_copies(line);
-        let is_mixed = line.iter().any(|letter| is_right_to_left(&letter.text));
+        // A mirrored line is drawn in the order of reading already.
+        let is_mixed = line.iter().any(|letter| is_right_to_left(&letter.text))
+            && !line.iter().any(|letter| letter.is_mirrored());
         if is_mixed {
             // Programs draw such a line from either end, or word by word. A mark goes by its middle.
             let inverse = line[0].place.inverse();
@@ -87,6 +89,7 @@ pub fn words(mut letters: Vec<Letter>) -> Vec<Word> {
                 }
             }));
         }
+        doubt_spaces(&mut words[first..]);
         if let Some(last) = words[first..].last_mut() {
             last.text.push('\n');
         }
@@ -210,6 +213,7 @@ fn is_explicit(character: char) -> bool {
 fn placed(letters: &[&Letter]) -> Word {
     let place = letters[0].place;
     let (left, right) = letters[0].extent_of(letters.iter().copied());
+    let (left, right) = if letters[0].is_mirrored() { (right, left) } else { (left, right) };
     let [start, end, top] =
         [(left, 0.0), (right, 0.0), (left, 1.0)].map(|point| place * Point::from(point));
     Word {

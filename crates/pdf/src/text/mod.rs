@@ -4,13 +4,16 @@
 //! order of reading and finds the words.
 
 mod accents;
+mod covered;
 mod letters;
 mod lines;
 mod order;
 mod readings;
+mod spacing;
 
 use std::sync::LazyLock;
 
+pub use covered::{Covered, Examiner};
 use hayro::{
     hayro_interpret::{
         Context, InterpreterCache, InterpreterSettings, RenderContent, TransformExt, interpret,

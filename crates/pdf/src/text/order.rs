@@ -104,6 +104,10 @@ impl Run {
 
     /// The line of an earlier run that this one touches, if it covers none.
     fn home(&self, earlier: &[Run], drawn: &Drawn) -> Option<usize> {
+        // Recognised text is in the order of reading already, and its places are rough.
+        if self.last().is_invisible {
+            return None;
+        }
         if self.last().is_vertical || self.letters.iter().all(|it| it.text.trim().is_empty()) {
             return None;
         }

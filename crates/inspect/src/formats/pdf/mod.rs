@@ -1,6 +1,7 @@
 //! PDF. The file is read from start to end, not through its index, so that the objects of
 //! earlier revisions are seen too.
 
+mod covered;
 mod pages;
 mod stream;
 mod tokens;
@@ -187,6 +188,12 @@ impl Document {
         for object in self.text_streams.iter().filter(|object| !pages.streams.contains(object)) {
             scan.unread(&format!("object {object} > text"), UnknownFormat);
         }
+        // This takes longest, so it comes last.
+        match open(input, input.len())? {
+            Some(pdf) => covered::scan(&pdf, scan),
+            None if !pages.streams.is_empty() => scan.unread("", Reason::NotDrawn),
+            None => {}
+        }
         Ok(())
     }
 
@@ -210,6 +217,7 @@ impl Document {
         }
         self.resolve(scan);
         Pages::default().scan(&pdf, scan);
+        covered::scan(&pdf, scan);
         Ok(())
     }
 

@@ -53,7 +53,7 @@ const NO_TERMINAL: &str = "publishing cannot be undone, and there is no terminal
 pub struct Args {
     #[command(flatten)]
     home: HomeArg,
-    /// Publish without the summary and the question
+    /// Publish without the summary and the question. Covered text is still warned of
     #[arg(long, short)]
     yes: bool,
     // Off, since a server could link what such tokens pay for. It saves the wait for a missing
@@ -152,7 +152,10 @@ pub fn run(args: Args) -> Result<()> {
         let _bar = StepsBar::start(&steps);
         source.ensure_unchanged()?;
     } else {
+        let mut warning = Vec::new();
+        summary::warn_of_covered_text(&source, SUMMARY_LINES_MAX, &mut warning)?;
         drop(bar);
+        io::stderr().write_all(&warning)?;
         summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
         match (&cost, &status.allowance) {
             // The client may yet draw the rest, and otherwise says why it cannot.

@@ -1,0 +1,33 @@
+//! Text that a PDF's pages hold but do not show.
+
+use shelf_pdf::{
+    Examiner,
+    syntax::{Pdf, object::Dict},
+};
+
+use crate::{Kind::CoveredText, Reason::NotDrawn, scan::Scan};
+
+/// What is paid for drawing a page, so that a small file cannot have thousands drawn.
+const DRAWING_COST: u64 = 64 << 10;
+
+/// Examines each page of the last revision.
+pub fn scan(pdf: &Pdf, scan: &mut Scan) {
+    if scan.seeks_secrets() {
+        return;
+    }
+    let catalog = pdf.xref().get::<Dict>(pdf.xref().root_id()).unwrap_or_default();
+    let count = catalog.get::<Dict>("Pages").and_then(|tree| tree.get::<usize>("Count"));
+    if count.is_some_and(|count| count > pdf.pages().len()) {
+        scan.unread("missing pages", NotDrawn);
+    }
+    let mut examiner = Examiner::default();
+    for (index, page) in pdf.pages().iter().enumerate() {
+        scan.part(&format!("page {}", index + 1), |scan| {
+            scan.spend(page.page_stream().map_or(0, |content| content.len() as u64))?;
+            let covered = examiner.page(page);
+            covered.passages.iter().for_each(|passage| scan.add(CoveredText, passage));
+            scan.spend(if covered.was_drawn { DRAWING_COST } else { 0 })?;
+            if covered.is_doubtful { Err(NotDrawn) } else { Ok(()) }
+        });
+    }
+}
