@@ -9,6 +9,7 @@ use crate::{
     identity::{Identity, ServerId},
     placement::{COPIES, PER_HOUSE, Placement},
     roster::{Member, Roster},
+    safety,
 };
 
 /// It bounds the signatures that a courier can make a client check.
@@ -123,7 +124,7 @@ impl StripeReceipts {
         }
         if well_placed < DATA_COLUMNS {
             Err(Shortfall::Misplaced)
-        } else if exposed > PARITY_COLUMNS {
+        } else if safety::destroys_stripe(exposed) {
             Err(Shortfall::Exposed)
         } else {
             Ok(())

@@ -17,7 +17,7 @@ use crate::{
     identity::ServerId,
     placement::HOLDER_HOUSES,
     roster::{House, Member, SERVERS_MAX},
-    tenth::Tenth,
+    safety::Tenth,
 };
 
 /// How many servers of each house the ring allows for a block.
@@ -118,7 +118,7 @@ impl Ring {
     }
 
     /// The same points, as one server sees them. Only the stewards' word moves the bound.
-    pub(crate) fn with_only(&self, is_present: impl Fn(&Member) -> bool) -> Self {
+    pub fn with_only(&self, is_present: impl Fn(&Member) -> bool) -> Self {
         let retiring = self.retiring.clone();
         Self {
             retiring,

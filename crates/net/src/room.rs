@@ -13,7 +13,6 @@ use crate::{
     receipt::{Nonce, hint},
     ring::DEPTH,
     roster::{Member, Roster},
-    tenth::MILLION,
     wire,
 };
 
@@ -24,8 +23,6 @@ const USABLE_PERCENT: u64 = 99;
 /// With more of the ring on full holders, too many blocks of a stripe reach none of their rightful
 /// holders, and its receipts fall short.
 const FULL_RING_PERCENT_MAX: u64 = 60;
-/// What full holders turn away goes to the rest, of whose ring a tenth of the servers may have this much.
-const TENTH_OF_OPEN_RING_MAX: f64 = 0.4;
 /// Only four blocks of a stripe can go past the first [`DEPTH`] of a house. The house is full once
 /// a block would find all of those full with a greater chance than this, at which one stripe in
 /// 10,000 has five such blocks.
@@ -292,12 +289,8 @@ fn stripes_well_placed(
     points: u64,
     count: fn(&Slots) -> u64,
 ) -> u32 {
-    let tenth = (roster.ring().tenth().exposed as f64 / MILLION as f64).cbrt();
-    if tenth > TENTH_OF_OPEN_RING_MAX {
-        return 0;
-    }
-    let percent_max =
-        FULL_RING_PERCENT_MAX.min((100.0 - 100.0 * tenth / TENTH_OF_OPEN_RING_MAX) as u64);
+    let Some(safe_percent) = roster.ring().tenth().full_ring_percent_max() else { return 0 };
+    let percent_max = FULL_RING_PERCENT_MAX.min(safe_percent);
     let holders = filling_order(answers, points, count);
     let (sampled, mut full) = (holders.iter().map(|(_, own)| own).sum::<u64>(), 0);
     let last = holders.into_iter().find(|(_, own)| {

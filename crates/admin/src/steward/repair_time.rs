@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use shelf_net::{placement::HOLDER_HOUSES, roster::Directory};
+use shelf_net::{placement::HOLDER_HOUSES, roster::Directory, safety::FleetSize};
 use shelf_server::{
     repair::{share_to_send, time_for_repair},
     usage::{AskRepairMeans, RepairMeans},
@@ -27,7 +27,8 @@ pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>>
     let mut points =
         Vec::from_iter(holders.iter().map(|it| u64::from(roster.ring().tenth().points_of(it))));
     points.sort_unstable();
-    let (left, lost) = points.split_at(points.len().saturating_sub((roster.len() / 10).max(1)));
+    let (left, lost) =
+        points.split_at(points.len().saturating_sub(FleetSize(roster.len()).tenth().max(1)));
     let seconds = share_to_send(lost.iter().sum(), left.iter().sum()) * seconds_for_all(&means);
     Ok(judge(seconds, grace))
 }

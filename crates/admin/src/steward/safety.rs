@@ -3,29 +3,24 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use shelf_net::{
-    placement::{COPIES, HOLDER_HOUSES},
-    roster::{Directory, House, Member},
+    placement::HOLDER_HOUSES,
+    roster::{Directory, Member},
     rpc::CallError,
-    tenth::Tenth,
+    safety::{self, Danger, Exposed, FleetSize, Report, Tenth},
 };
-use shelf_server::repair::calls::{AskExposure, Exposed};
+use shelf_server::repair::calls::AskExposure;
 
 use super::remote::Remote;
 
 const ASKED_MAX: usize = 128;
-/// Writes that met a busy or full holder leave some blocks so. Parity covers far more.
-const EXPOSED_PERCENT_MAX: usize = 2;
-/// So many blocks lack a copy once a twentieth of the ring is lost.
-const SHORT_PERCENT_MAX: u64 = 10;
 
 type Reply = Result<Option<Exposed>, CallError>;
 
 /// Why files are not safe, if they are not. It asks holders of every size.
 pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>> {
     let roster = directory.current();
-    let lost =
-        House::ALL.iter().map(|it| roster.admitted_in(*it).len()).sum::<usize>().div_ceil(10);
-    if lost < COPIES {
+    let lost = FleetSize::of(&roster).tenth_with_margin();
+    if !safety::can_expose(lost) {
         return Ok(None);
     }
     let mut holders = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)));
@@ -55,59 +50,34 @@ pub fn advice(directory: &Directory) -> Option<String> {
     ))
 }
 
-/// Each reply counts by its holder's admitted `points`, which is how version 0.6 gave it blocks.
-/// A tenth of the servers could be `lost` of those that were asked.
+/// `replies` are from holders with these `points`, of which a tenth of the servers could be `lost`.
 fn judge(tenth: Tenth, lost: usize, points: &[usize], replies: &[Reply]) -> Option<String> {
-    let said = points.iter().zip(replies);
-    let silent = replies.iter().filter(|it| it.is_err()).count();
-    let said = Vec::from_iter(said.filter_map(|(points, it)| Some((*points, it.ok()??))));
-    let answering: usize = said.iter().map(|it| it.0).sum();
-    let blocks = said.iter().map(|it| (u64::from(it.1.blocks), u64::from(it.1.short)));
-    let short = blocks.clone().map(|it| it.0 * it.1).sum::<u64>()
-        / blocks.map(|it| it.0).sum::<u64>().max(1);
-    let (unmoved, exposed) =
-        of_worst(lost, said.iter().map(|it| (it.0, it.1.unmoved.into())).collect());
-    let why = if tenth.has_too_few_holders {
-        "too few of them are holders of different operators. Admit more middles and couriers, and \
-         revoke any servers that are gone for good"
-            .to_owned()
-    } else if tenth.bound.is_some() && replies.contains(&Err(CallError::Unsupported)) {
-        "the largest holders have too much, and some run version 0.6. Ask all holders to upgrade"
-            .to_owned()
-    } else if exposed > EXPOSED_PERCENT_MAX {
-        format!(
-            "{unmoved}% of some holders' blocks have yet to spread over the fleet. They move by \
+    let reports = points.iter().zip(replies).map(|(&points, &reply)| Report { points, reply });
+    let why = match safety::danger(tenth, lost, &Vec::from_iter(reports))? {
+        Danger::TooFewHolders => "too few of them are holders of different operators. Admit more \
+             middles and couriers, and revoke any servers that are gone for good"
+            .to_owned(),
+        Danger::BoundUnknownToSome => {
+            "the largest holders have too much, and some run version 0.6. Ask all holders to upgrade"
+                .to_owned()
+        }
+        Danger::Unmoved { percent } => format!(
+            "{percent}% of some holders' blocks have yet to spread over the fleet. They move by \
              themselves, to holders that have room and run version 0.7 or later. If this \
              does not fall, admit more large disks, or enlarge the small ones"
-        )
-    } else if tenth.bound.is_some() && 2 * answering < points.iter().sum() {
-        "most large holders do not say where their blocks' other copies are. Check that they run"
-            .to_owned()
-    } else if short > SHORT_PERCENT_MAX {
-        format!(
-            "{short}% of the blocks lack a copy. Revoke nobody until repair has made them again"
-        )
-    } else if silent >= COPIES && 20 * silent > points.len() {
-        // Their points prove nothing: founders may have every copy of far more.
-        format!("{silent} holders do not answer. Check that they run, with version 0.7 or later")
-    } else {
-        return None;
+        ),
+        Danger::LargeHoldersUnheard => {
+            "most large holders do not say where their blocks' other copies are. Check that they run"
+                .to_owned()
+        }
+        Danger::Short { percent } => format!(
+            "{percent}% of the blocks lack a copy. Revoke nobody until repair has made them again"
+        ),
+        Danger::Unheard { holders } => {
+            format!("{holders} holders do not answer. Check that they run, with version 0.7 or later")
+        }
     };
     Some(format!("Losing a tenth of the servers could destroy files: {why}"))
-}
-
-/// For the `lost` holders with the most left to move, by their points and percentages: the
-/// percentage of their blocks that is left, and an estimate of that which they alone have.
-fn of_worst(lost: usize, mut holders: Vec<(usize, usize)>) -> (usize, usize) {
-    let left = |some: &[(usize, usize)]| some.iter().map(|it| it.0 * it.1).sum::<usize>();
-    holders.sort_by_key(|it| std::cmp::Reverse(it.0 * it.1));
-    let worst = &holders[..lost.min(holders.len())];
-    // A larger holder with less to move may be new and empty, so its points must not dilute this.
-    let most = worst.first().map_or(0, |it| it.0);
-    let unmoved = left(worst) / worst.iter().map(|it| it.0.min(most)).sum::<usize>().max(1);
-    // Such a block's other two copies lie where the rest of what is left does.
-    let share = left(worst) as f64 / left(&holders).max(1) as f64;
-    (unmoved, (unmoved as f64 * share * share) as usize)
 }
 
 #[cfg(test)]

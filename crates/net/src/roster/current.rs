@@ -78,15 +78,15 @@ impl Roster {
         let counted = layouts.of(only(&members, is_counted));
         let ring = Ring::new(counted, is_present, retiring.clone());
 
-        let settled = only(&members, |it| is_counted(it) && !is_new(it));
-        let settled_holders: usize = HOLDER_HOUSES.iter().map(|it| settled[it.index()].len()).sum();
+        // Those that are away keep their points here, to show whose blocks the new may lack.
+        let before_growth = only(&members, |it| !is_new(it));
+        let holders: usize = HOLDER_HOUSES.iter().map(|it| before_growth[it.index()].len()).sum();
         // A fleet that is being founded has stored nothing on fewer holders.
-        let is_growing = !new.is_empty() && settled_holders >= COPIES;
+        let is_growing = !new.is_empty() && holders >= COPIES;
         let settled_ring = is_growing.then(|| {
-            // Those that are away keep their points here, to show whose blocks the new may lack.
-            let before_growth = layouts.of(only(&members, |it| !is_new(it)));
+            let settled = only(&before_growth, is_counted);
             let settled = settled.each_ref().map(Vec::as_slice);
-            Ring::counting(settled, before_growth, is_present, retiring)
+            Ring::counting(settled, layouts.of(before_growth), is_present, retiring)
         });
 
         let admitted = layouts.of(members);

@@ -4,7 +4,6 @@
 
 mod cache;
 mod gather;
-mod gathering;
 mod hedge;
 mod metrics;
 mod parcels;

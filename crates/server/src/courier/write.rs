@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use shelf_format::{
-    BLOCK_BYTES, BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, PARITY_COLUMNS,
-    STRIPE_DATA_BYTES, Stripe, StripeName,
+    BLOCK_BYTES, BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, STRIPE_DATA_BYTES, Stripe,
+    StripeName,
 };
 use shelf_net::{
     errand::{ANSWER_WITHIN, Refusal},
@@ -23,8 +23,9 @@ use shelf_net::{
     permit::Permit,
     placement::{COPIES, PER_HOUSE, Placement},
     receipt::{FAR_COLUMNS_MAX, Nonce, Receipt, StripeReceipts},
-    roster::{House, Member},
+    roster::Member,
     rpc::{Call, CallError},
+    safety::{self, FleetSize},
     token::{Payment, witness::Voucher},
 };
 use tokio::{
@@ -34,7 +35,6 @@ use tokio::{
 
 use super::{
     gather::{Gatherer, Rebuilt, Shortage},
-    gathering::must_wait,
     parcels::Gaps,
     search::Search,
 };
@@ -223,13 +223,12 @@ impl StripeWrite<'_> {
             moved.inc_by((COPIES - signed.rightful) as u64);
         }
         // The client would reject these receipts, and could not tell why they fall short.
-        if well_placed < DATA_COLUMNS || exposed > PARITY_COLUMNS {
+        if well_placed < DATA_COLUMNS || safety::destroys_stripe(exposed) {
             return Err(if met_full { Refusal::Full } else { Refusal::Unreachable });
         }
         // The quick holders must not get the stripe to themselves (P3). The next try asks the slow again.
         let roster = self.writer.gatherer.node.directory.current();
-        let servers = House::ALL.iter().map(|it| roster.admitted_in(*it).len()).sum();
-        if must_wait(placed, unhurried, missed.len(), servers) {
+        if safety::must_wait(placed, unhurried, missed.len(), FleetSize::of(&roster)) {
             return Err(Refusal::Unreachable);
         }
         Ok(receipts)

@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{Block, BlockAddress, CheckedBlock};
+pub use shelf_net::safety::Exposed;
 use shelf_net::{identity::ServerId, roster::Tag, rpc::Call};
 use shelf_store::Summary;
 
@@ -116,16 +117,6 @@ pub struct ListCharges;
 /// Asks how many of a holder's blocks are less safe than they should be. It tells only a steward.
 #[derive(Serialize, Deserialize)]
 pub struct AskExposure;
-
-/// Shares are in percent of the holder's blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Exposed {
-    pub blocks: u32,
-    /// Out of place, and on under two rightful holders.
-    pub unmoved: u8,
-    /// With under three copies, when they were last counted.
-    pub short: u8,
-}
 
 /// Fetches blocks from a server that offered to [`Supply`] them. The reply covers as many of the
 /// first positions as the sender's cap allows.

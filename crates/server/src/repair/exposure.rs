@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use parking_lot::Mutex;
-use shelf_net::{identity::ServerId, placement, rpc::CallError};
+use shelf_net::{identity::ServerId, placement, rpc::CallError, safety};
 
 use super::{
     CALL_TIMEOUT, Repair,
@@ -52,7 +52,8 @@ impl Repair {
             let member = roster.member(&group.candidates[*at].id);
             member.is_some_and(|it| placement.is_rightful(roster.ring(), it))
         };
-        let is_spread = |block| group.holders(block).into_iter().filter(is_rightful).count() >= 2;
+        let is_spread =
+            |block| safety::is_spread(group.holders(block).into_iter().filter(is_rightful).count());
         let runs = group.runs();
         if runs.iter().all(|run| is_spread(run.start)) {
             self.exposure.spread.lock().insert(group.range.clone());

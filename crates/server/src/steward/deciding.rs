@@ -45,9 +45,13 @@ impl Shared {
         let checks = join_all(orders.iter().map(|it| self.check(it, &table))).await;
         let drafting = self.drafting.lock().await;
         // The stewards who admit a server that is off are enough to keep it silent.
-        let unheard = Vec::from_iter(checks.iter().flatten().flatten().map(Tag::of));
-        if !unheard.is_empty() {
-            self.amend(|list| list.silent.extend(unheard)).await?;
+        let mut tags = Vec::from_iter(checks.iter().flatten().flatten().map(Tag::of));
+        // And to make it new from its first moment in the roster.
+        let passed = orders.iter().zip(&checks).filter(|(_, check)| check.is_ok());
+        let ids = passed.filter_map(|(order, _)| Some(wanted(order, &table)?.member.id()));
+        tags.extend(ids.filter(|id| table.listing(id).is_none()).map(|id| Tag::of_new(&id)));
+        if !tags.is_empty() {
+            self.amend(|list| list.silent.extend(tags)).await?;
         }
         let mut pen = self.desk.pen.lock().await;
         let (network, table) = (self.directory.network(), self.desk.table());

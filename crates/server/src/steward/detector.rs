@@ -227,6 +227,16 @@ impl FailureDetector {
         self.servers.iter().filter(|(_, server)| server.is_missing).map(|(id, _)| *id)
     }
 
+    /// Every server that is followed.
+    pub fn watched(&self) -> impl Iterator<Item = ServerId> {
+        self.servers.keys().copied()
+    }
+
+    /// How much of the server's present silence we have timed while we trusted ourselves.
+    pub fn silence_of(&self, id: &ServerId) -> Duration {
+        self.servers.get(id).map_or(Duration::ZERO, |server| server.silence)
+    }
+
     pub fn unanswered_for(&self, id: &ServerId, now: Instant) -> Duration {
         let since = self.servers.get(id).and_then(|server| server.unanswered_since);
         since.map_or(Duration::ZERO, |since| now - since)

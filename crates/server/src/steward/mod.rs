@@ -20,7 +20,9 @@ mod orders;
 mod oversight;
 mod probes;
 mod requests;
+mod settling;
 mod signer;
+mod standings;
 mod unpaid;
 mod voting;
 mod withdrawal;
@@ -71,7 +73,7 @@ pub use self::{
     unpaid::Unpaid,
     withdrawal::{AskOutlook, Outlook},
 };
-use self::{carrying::Legacy, detector::FailureDetector, probes::Probes};
+use self::{carrying::Legacy, detector::FailureDetector, probes::Probes, standings::Standings};
 use crate::{
     gossip,
     mint::{Ledger, Mint},
@@ -132,6 +134,7 @@ struct Shared {
     /// Whether files from before 0.6 hold votes that the journal lacks.
     needs_old_files: AtomicBool,
     detector: Mutex<FailureDetector>,
+    standings: Mutex<Standings>,
     probes: Mutex<Probes>,
     missing: Mutex<Arc<Missing>>,
     /// The revisions of the directory and the desk that the detector has followed.
@@ -185,6 +188,7 @@ impl Steward {
             drafting: tokio::sync::Mutex::default(),
             backed_at: Mutex::default(),
             needs_old_files: needs_old_files.into(),
+            standings: Mutex::new(Standings::new(directory.network().grace)),
             probes: Mutex::default(),
             missing: Mutex::default(),
             followed: Mutex::default(),
@@ -233,6 +237,7 @@ impl Steward {
             shared.host.spawn_owned(Pool::Work, shared.clone().ask_memories()),
             shared.host.spawn_owned(Pool::Work, shared.clone().compare_ledgers()),
             shared.host.spawn_owned(Pool::Work, shared.desk.clone().keep_grants(grants)),
+            shared.host.spawn_owned(Pool::Work, shared.clone().keep_settling()),
         ];
         Self { shared, _tasks }
     }

@@ -7,10 +7,13 @@ use std::{
 };
 
 use futures::FutureExt;
-use shelf_net::roster::{List, Shelf, Standing, Tag};
+use shelf_net::{
+    identity::ServerId,
+    roster::{List, Shelf, Standing, Tag},
+};
 use tokio::time::{Instant, sleep};
 
-use super::{Memory, OrderError, Save, Shared, detector::TICK};
+use super::{Memory, OrderError, Save, Shared, detector::TICK, standings::Sight};
 
 /// An unchanged list is signed again this often, so that clients can tell a wrong clock.
 const RENEWAL: Duration = Duration::from_secs(3600);
@@ -84,7 +87,7 @@ impl Shared {
     fn sign_verdicts(&self, is_due: bool) -> bool {
         let (own, network) = (self.own_list(), self.directory.network());
         self.follow_detector(&own);
-        let mut silent = BTreeSet::from_iter(self.detector.lock().silent().map(|it| Tag::of(&it)));
+        let mut silent = self.server_tags(&own);
         // Stewards matter only where tokens are issued.
         if self.desk.has_grants() {
             let probes = self.probes.lock();
@@ -95,20 +98,49 @@ impl Shared {
             });
             silent.extend(absent.map(|it| Tag::of(&it.id)));
         }
-        let was_named = |id: &_| own.silent.contains(&Tag::of_retiring(id));
-        silent.extend(self.detector.lock().retiring(was_named).iter().map(Tag::of_retiring));
         if !is_due && silent == own.silent {
             return false;
         }
-        let (gone, back) =
-            (silent.difference(&own.silent).count(), own.silent.difference(&silent).count());
-        if gone + back > 0 {
-            log::info!("{gone} servers went silent or began to retire, and {back} returned");
-        }
         let list = List { silent, backing: own.backing.clone(), ..*own };
+        self.log_changes(&own, &list);
         list.sign(&network, &self.identity, self.host.unix_time())
             .map(|it| self.announce(self.directory.take_list(it) != Ok(false)))
             .is_some()
+    }
+
+    /// All that our next list should say of the servers, after `own`.
+    fn server_tags(&self, own: &List) -> BTreeSet<Tag> {
+        let mut detector = self.detector.lock();
+        let sight = Sight {
+            roster: &self.directory.current(),
+            own,
+            watched: detector.watched().collect(),
+            silent: detector.silent().map(|id| (id, detector.silence_of(&id))).collect(),
+        };
+        let mut tags = self.standings.lock().tags(&sight, Instant::now());
+        tags.extend(sight.silent.keys().map(Tag::of));
+        let was_named = |id: &_| own.silent.contains(&Tag::of_retiring(id));
+        tags.extend(detector.retiring(was_named).iter().map(Tag::of_retiring));
+        tags
+    }
+
+    fn log_changes(&self, old: &List, new: &List) {
+        let watched = Vec::from_iter(self.detector.lock().watched());
+        let log = |tag: fn(&ServerId) -> Tag, state: &str| {
+            let named = |by: &List, not_by: &List| {
+                let tags = watched.iter().map(tag);
+                tags.filter(|it| by.silent.contains(it) && !not_by.silent.contains(it)).count()
+            };
+            let more = named(new, old);
+            let fewer = named(old, new);
+            if more + fewer > 0 {
+                log::info!("{more} more servers are {state}, and {fewer} no longer");
+            }
+        };
+        log(Tag::of, "silent");
+        log(Tag::of_retiring, "retiring");
+        log(Tag::of_new, "new");
+        log(Tag::of_away, "away");
     }
 
     /// Has the detector watch every server that is admitted, or that we have voted for.

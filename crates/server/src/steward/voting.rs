@@ -190,7 +190,7 @@ impl Shared {
     fn reaches_enough(&self, reaches: impl Fn(&Probes, &ServerId) -> bool) -> bool {
         let (network, roster) = (self.directory.network(), self.directory.current());
         let probes = self.probes.lock();
-        let servers = House::ALL.iter().flat_map(|it| roster.admitted_in(*it));
+        let servers = House::ALL.iter().flat_map(|it| roster.counted_in(*it));
         let reached = servers.clone().filter(|it| reaches(&probes, &it.id())).count();
         let (all, mut others) =
             (servers.count(), network.stewards.iter().filter(|it| it.id != self.id));

@@ -9,6 +9,7 @@ mod restores;
 mod revocations;
 mod scale;
 mod snapshots;
+mod standings;
 mod withdrawals;
 
 use std::time::Duration;

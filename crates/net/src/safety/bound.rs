@@ -1,24 +1,23 @@
 //! Keeps any tenth of the servers from having so much of the ring that its loss destroys files (P3).
 //!
 //! Points follow disks, up to a bound. The invariant is the same for every fleet: take a tenth of
-//! all admitted servers, rounded up. So many of the holders that take blocks have every copy of at
+//! the [fleet](FleetSize), rounded up. So many of the holders that take blocks have every copy of at
 //! most one block in 40 on average, or else [`Tenth::has_too_few_holders`] is set. All of it is
 //! worked out in whole numbers, so that every machine gets the same ring.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use crate::{
-    identity::ServerId,
-    placement::{COPIES, HOLDER_HOUSES},
-    roster::Member,
-};
+use super::{FleetSize, can_expose};
+use crate::{identity::ServerId, placement::HOLDER_HOUSES, roster::Member};
 
-pub const MILLION: u64 = 1_000_000;
+const MILLION: u64 = 1_000_000;
 /// Of a million blocks, how many may have every copy on one tenth of the servers. A stripe outlasts
 /// the loss of eight blocks, so that tenth destroys about one stripe in 10^11.
-pub const EXPOSED_MAX: u64 = 12_500;
+const EXPOSED_MAX: u64 = 12_500;
 /// The same while some holders are silent or retire, so that everyday outages move no other blocks.
 const EXPOSED_IN_OUTAGE_MAX: u64 = 2 * EXPOSED_MAX;
+/// What full holders turn away goes to the rest, of whose ring a tenth of the servers may have this much.
+const TENTH_OF_OPEN_RING_MAX: f64 = 0.4;
 /// A bound has this many significant bits, so that few admissions change it.
 const BOUND_BITS: u32 = 4;
 
@@ -40,22 +39,22 @@ pub struct Tenth {
 type Rank = (u16, ServerId);
 
 impl Tenth {
-    /// For these admitted servers, by house, if only the `open` ones take blocks. Writes and repair
+    /// For these counted servers, by house, if only the `open` ones take blocks. Writes and repair
     /// gather every copy there. The bound is never higher for that, as the others may return.
-    pub fn of(admitted: [&[Member]; 3], is_open: impl Fn(&Member) -> bool) -> Self {
-        let servers = admitted.iter().map(|it| it.len()).sum();
-        let holders = HOLDER_HOUSES.map(|it| admitted[it.index()]);
+    pub fn of(counted: [&[Member]; 3], is_open: impl Fn(&Member) -> bool) -> Self {
+        let servers = FleetSize(counted.iter().map(|it| it.len()).sum());
+        let holders = HOLDER_HOUSES.map(|it| counted[it.index()]);
         let open = holders.map(|house| Vec::from_iter(house.iter().copied().filter(&is_open)));
         let of_all = Self::default().fitted_to(holders, servers, EXPOSED_MAX);
         of_all.fitted_to(open.each_ref().map(Vec::as_slice), servers, EXPOSED_IN_OUTAGE_MAX)
     }
 
     /// Lowers the bound until a tenth of `servers`, among these holders, exposes at most `tolerated`.
-    fn fitted_to(self, holders: [&[Member]; 2], servers: usize, tolerated: u64) -> Self {
+    fn fitted_to(self, holders: [&[Member]; 2], servers: FleetSize, tolerated: u64) -> Self {
         let mut ranks = Vec::from_iter(holders.iter().copied().flatten().map(rank));
-        let [count, promised] = [servers.div_ceil(10), servers / 10].map(|it| it.min(ranks.len()));
-        // So few have every copy of no block.
-        if count < COPIES {
+        let count = servers.tenth_with_margin().min(ranks.len());
+        let promised = servers.tenth().min(ranks.len());
+        if !can_expose(count) {
             return self;
         }
         ranks.sort_unstable_by_key(|it| Reverse(*it));
@@ -78,6 +77,15 @@ impl Tenth {
     /// A holder's points on the ring.
     pub fn points_of(&self, holder: &Member) -> u16 {
         holder.points.min(self.bound.unwrap_or(u16::MAX))
+    }
+
+    /// How much of the ring, in percent, may be on full holders before the others get so many of the
+    /// new blocks that a tenth could destroy a file. `None` if that is so already.
+    pub fn full_ring_percent_max(&self) -> Option<u64> {
+        // A block has three copies, so this is about the tenth's share of the ring.
+        let share = (self.exposed as f64 / MILLION as f64).cbrt();
+        (share <= TENTH_OF_OPEN_RING_MAX)
+            .then(|| (100.0 - 100.0 * share / TENTH_OF_OPEN_RING_MAX) as u64)
     }
 
     /// Whether all of `holders` are among the largest tenth of the servers.
@@ -219,7 +227,7 @@ fn exposed_by(losses: [&[Loss]; 2], whole: [u128; 2], count: usize) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::{collections::BTreeSet, sync::Arc};
 
     use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -228,7 +236,7 @@ mod tests {
     use super::*;
     use crate::{
         identity::Contact,
-        placement::{Placement, holders},
+        placement::{COPIES, Placement, holders},
         ring::{Admitted, Ring},
         roster::{House, Operator},
     };
@@ -236,7 +244,7 @@ mod tests {
     const BLOCKS: usize = 1000;
 
     /// Disks of two sizes or of any, of which the large ones are the likelier to die or retire.
-    fn random_ring(servers: usize, rng: &mut StdRng) -> Ring {
+    pub fn random_ring(servers: usize, rng: &mut StdRng) -> Ring {
         let (mut houses, mut gone) = ([const { Vec::new() }; 3], [const { BTreeSet::new() }; 2]);
         let (large, leaving) = (rng.random_range(0.0..0.7), rng.random_range(0.0..0.9));
         let has_two_sizes = rng.random();
@@ -293,8 +301,25 @@ mod tests {
         assert!(too_few < 36, "{too_few} fleets were not tried");
     }
 
+    /// Blocks move whenever a bound changes, so every version must work out the same ones.
+    #[test]
+    fn the_bounds_are_those_of_version_0_7() {
+        let mut rng = StdRng::seed_from_u64(7);
+        let mut all = blake3::Hasher::new();
+        for servers in (6..400).step_by(3) {
+            let sizes = [servers / 3, rng.random_range(2..30), rng.random_range(12..50)];
+            let sponsored = [0, rng.random_range(0..sizes[1]), rng.random_range(0..sizes[2])];
+            for ring in [random_ring(servers, &mut rng), sponsored_ring(sizes, sponsored, &mut rng)]
+            {
+                let Tenth { bound, exposed, has_too_few_holders, last } = ring.tenth();
+                all.update(&crate::wire::encode(&(bound, exposed, has_too_few_holders, last)));
+            }
+        }
+        assert_eq!(all.finalize().to_hex()[..16], *"c16c55a0bbacccef");
+    }
+
     /// In each house, the first so many holders have one operator, and about one in eight is large.
-    fn sponsored_ring(sizes: [usize; 3], sponsored: [usize; 3], rng: &mut StdRng) -> Ring {
+    pub fn sponsored_ring(sizes: [usize; 3], sponsored: [usize; 3], rng: &mut StdRng) -> Ring {
         let admitted = House::ALL.map(|house| {
             let member = |number| {
                 let id = ServerId(PublicKey(rng.random()));
