@@ -5,6 +5,7 @@
 //! Nothing here touches a socket, a thread or a clock. `docs/reference/roster.md` has the formats.
 
 mod address;
+mod and_port;
 mod book;
 mod chain;
 pub mod identity;
@@ -25,13 +26,14 @@ pub mod wire;
 mod zone;
 
 pub use address::is_public;
+pub use and_port::AndPort;
 pub use book::{Book, Entry, Stance};
 pub use chain::{Amendment, Chain};
 pub use known::Known;
 pub use list::{List, SignedList, Tag};
 pub use member::{
     BANDWIDTH_MAX, BANDWIDTH_USUAL, House, Member, Operator, POINTS_MAX, POINTS_USUAL, PassState,
-    Standing,
+    Standing, are_rates_sound,
 };
 pub use network::{BadNetwork, CAPACITY_USUAL, FILE_VERSION, Network, STEWARDS_MAX};
 pub use snapshot::{Delta, Mark, Seal, Snapshot};

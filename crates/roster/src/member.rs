@@ -2,10 +2,10 @@
 
 use std::{fmt, net::SocketAddr, str::FromStr};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Zone,
+    AndPort, Zone,
     identity::{Contact, ServerId},
 };
 
@@ -32,6 +32,7 @@ pub struct Operator(pub [u8; 4]);
 
 /// An admitted server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Member {
     pub contact: Contact,
     pub house: House,
@@ -40,12 +41,27 @@ pub struct Member {
     pub operator: Operator,
     /// Drawn by a steward after the server chose its key, so trying many keys gains it nothing.
     pub salt: [u8; 8],
-    /// The bytes a second that the stewards count on it to send, from 1 to [`BANDWIDTH_MAX`].
+    /// The bytes a second that the stewards count on it to send all month, from 1 to [`BANDWIDTH_MAX`].
     pub bandwidth: u64,
     /// `None` for a zone of its own.
     pub zone: Option<Zone>,
     /// An IPv6 address if the contact's is IPv4, or the other way round.
     pub other_address: Option<SocketAddr>,
+    /// The bytes a second that its line can send for a while, if that is more than `bandwidth`.
+    pub port: Option<u64>,
+}
+
+/// A [`Member`] as it is signed, stored and sent.
+#[derive(Serialize, Deserialize)]
+struct Encoded {
+    contact: Contact,
+    house: House,
+    points: u16,
+    operator: Operator,
+    salt: [u8; 8],
+    bandwidth: u64,
+    zone: Option<Zone>,
+    rest: AndPort<SocketAddr>,
 }
 
 /// What the roster says about a server.
@@ -113,8 +129,22 @@ impl Member {
     /// A server of the usual size that is its operator's only one.
     pub fn new(contact: Contact, house: House, salt: [u8; 8]) -> Self {
         let operator = Operator::named(&contact.id.to_string());
-        let (points, bandwidth) = (POINTS_USUAL, BANDWIDTH_USUAL);
-        Self { contact, house, points, operator, salt, bandwidth, zone: None, other_address: None }
+        Self {
+            contact,
+            house,
+            points: POINTS_USUAL,
+            operator,
+            salt,
+            bandwidth: BANDWIDTH_USUAL,
+            zone: None,
+            other_address: None,
+            port: None,
+        }
+    }
+
+    /// The most bytes a second that it can send: its port's, or with none listed its bandwidth.
+    pub fn peak_rate(&self) -> u64 {
+        self.port.unwrap_or(self.bandwidth)
     }
 
     pub fn id(&self) -> ServerId {
@@ -141,5 +171,35 @@ impl Member {
     pub fn points_for(capacity_bytes: u64, usual_bytes: u64) -> u16 {
         let points = u128::from(capacity_bytes) * u128::from(POINTS_USUAL);
         (points / u128::from(usual_bytes.max(1))).clamp(1, POINTS_MAX.into()) as u16
+    }
+}
+
+/// Whether a server may be listed with this [bandwidth](Member::bandwidth) and [port](Member::port).
+pub fn are_rates_sound(bandwidth: u64, port: Option<u64>) -> bool {
+    (1..=BANDWIDTH_MAX).contains(&bandwidth)
+        && port.is_none_or(|port| bandwidth < port && port <= BANDWIDTH_MAX)
+}
+
+impl Serialize for Member {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let Self { contact, house, points, operator, salt, bandwidth, zone, other_address, port } =
+            *self;
+        let rest = AndPort::join(other_address, port);
+        Encoded { contact, house, points, operator, salt, bandwidth, zone, rest }.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Member {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let Encoded { contact, house, points, operator, salt, bandwidth, zone, rest } =
+            Encoded::deserialize(from)?;
+        let (other_address, port) = rest.split();
+        Ok(Self { contact, house, points, operator, salt, bandwidth, zone, other_address, port })
     }
 }

@@ -15,7 +15,7 @@ use crate::{
 pub const STEWARDS_MAX: usize = 15;
 const GRACE_MAX: Duration = Duration::from_secs(7 * 86_400);
 /// The newest format of `network.toml`.
-pub const FILE_VERSION: u32 = 3;
+pub const FILE_VERSION: u32 = 4;
 pub const CAPACITY_USUAL: u64 = 256 << 30;
 
 /// A network's fixed settings, and its stewards.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shelf_format::PassKey;
 
-use crate::{BANDWIDTH_MAX, House, Member, POINTS_MAX, identity::ServerId, wire};
+use crate::{House, Member, POINTS_MAX, are_rates_sound, identity::ServerId, wire};
 
 /// The most servers that are admitted at one time.
 pub const SERVERS_MAX: usize = 8192;
@@ -150,7 +150,7 @@ impl Fact {
                 let Listing { member, web_address, .. } = &**listing;
                 let is_short = |it: &String| it.len() <= FIELD_BYTES_MAX;
                 (1..=POINTS_MAX).contains(&member.points)
-                    && (1..=BANDWIDTH_MAX).contains(&member.bandwidth)
+                    && are_rates_sound(member.bandwidth, member.port)
                     && web_address
                         .as_ref()
                         .is_none_or(|it| member.house == House::Guard && is_short(it))

@@ -1,8 +1,8 @@
 //! How full a server is, as it tells the stewards, and the guards for repair's sake.
 //!
-//! The answer is in whole percents and is renewed seldom, so a steward that asks often still cannot
-//! see a publish or a reader arrive. Only [`RepairMeans::stored`] is always fresh, as is the free
-//! room that any client may ask for.
+//! The answer is in whole percents. What follows lanes is renewed seldom, so a steward that asks often
+//! still cannot see a reader arrive. What follows the disk is always fresh, as is the free room that
+//! any client may ask for.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
@@ -74,7 +74,12 @@ pub(crate) fn routes(
         |node: &Node, peer: &ServerId| node.directory.network().steward(peer).is_some();
     let parts = (holder.clone(), relay.clone());
     let measure = move |node: &Node| Usage::of(node, &parts.0, parts.1.lane_rate());
-    route::<AskUsage, _>(node.clone(), router, is_steward, measure, |it| it);
+    let parts = (node.clone(), holder.clone());
+    let freshen = move |old: Usage| Usage {
+        lanes_percent: old.lanes_percent,
+        ..Usage::of(&parts.0, &parts.1, 0)
+    };
+    route::<AskUsage, _>(node.clone(), router, is_steward, measure, freshen);
 
     let may_ask = move |node: &Node, peer: &ServerId| {
         let house = node.directory.current().admitted(peer).map(|it| it.house);
@@ -129,7 +134,7 @@ impl Usage {
         });
         Self {
             room: room * SLOT_BYTES as u64,
-            room_percent: percent(used, room),
+            room_percent: percent(rounded(used, slots), room),
             lanes_percent: percent(lane_rate, budget.unwrap_or(u64::MAX)),
         }
     }

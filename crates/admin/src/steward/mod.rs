@@ -6,6 +6,7 @@ mod founding;
 mod health;
 mod houses;
 mod orders;
+mod overfill;
 mod passes;
 mod queue;
 mod remote;

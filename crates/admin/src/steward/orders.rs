@@ -33,13 +33,16 @@ pub struct Admit {
     /// What the server can send, which sets its share of the clients and circuits
     #[arg(long, value_name = "RATE", value_parser = parse_rate, default_value = "1Gbit/s")]
     bandwidth: u64,
+    /// How fast its line is [default: its bandwidth]
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    port_speed: Option<u64>,
     /// The company that hosts it [default: as listed, or a zone of its own]
     #[arg(long, value_name = "NAME")]
     zone: Option<Zone>,
 }
 
 pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
-    let Admit { card, house, operator, capacity, bandwidth, zone } = admit;
+    let Admit { card, house, operator, capacity, bandwidth, port_speed, zone } = admit;
     ensure!(!operator.trim().is_empty(), "--operator needs a label");
     ensure!(
         !card.address.ip().is_unspecified() && card.address.port() != 0,
@@ -64,6 +67,7 @@ pub fn admit(remote: &Remote, admit: &Admit) -> Result<()> {
         points,
         operator: Operator::named(operator),
         bandwidth: *bandwidth,
+        port: port_speed.filter(|it| it != bandwidth),
         zone: zone.or(base.zone),
         ..base
     };
@@ -179,10 +183,11 @@ pub fn in_zone(zone: Option<Zone>) -> String {
 }
 
 /// More of that line.
-pub fn further_addresses(listing: &Listing) -> String {
+pub fn further_details(listing: &Listing) -> String {
+    let port = listing.member.port.map(|it| format!(", port speed {}", exact_rate(it)));
     let other = listing.member.other_address.map(|it| format!(", also at {it}"));
     let web = listing.web_address.as_ref().map(|it| format!(", web address {it:?}"));
-    other.into_iter().chain(web).collect()
+    [port, other, web].into_iter().flatten().collect()
 }
 
 /// In words, how `new` differs from `old`.
@@ -196,6 +201,7 @@ pub fn differences(old: &Listing, new: &Listing, usual_capacity: u64) -> String 
             ("web address", web_address.as_ref().map_or("(none)".into(), |it| format!("{it:?}"))),
             ("capacity", capacity_of(it, usual_capacity)),
             ("bandwidth", exact_rate(it.bandwidth)),
+            ("port speed", it.port.map_or("(none)".into(), exact_rate)),
             ("zone", it.zone.map_or("(none)".into(), String::from)),
         ]
     };

@@ -62,12 +62,14 @@ struct QueueRow<'a> {
     house: House,
     capacity: Option<u64>,
     bandwidth: u64,
+    /// Its peak rate, which is its bandwidth unless it names a faster port.
+    port: u64,
     operator: &'a str,
     zone: Option<Zone>,
     other_address: Option<SocketAddr>,
     web_address: Option<&'a str>,
     #[serde(skip)]
-    further_addresses: String,
+    further_details: String,
     note: &'a str,
     /// What it would change about a server that is already listed.
     change: Option<String>,
@@ -238,10 +240,11 @@ impl Proposal {
             zone: self.wanted.member.zone,
             capacity: application.request.capacity,
             bandwidth: application.request.bandwidth,
+            port: self.wanted.member.peak_rate(),
             operator: &application.operator,
             other_address: self.wanted.member.other_address,
             web_address: self.wanted.web_address.as_deref(),
-            further_addresses: orders::further_addresses(&self.wanted),
+            further_details: orders::further_details(&self.wanted),
             note: &application.note,
             change: old.map(|old| orders::differences(old, &self.wanted, usual_capacity)),
             was_revoked: self.was_revoked,
@@ -268,7 +271,7 @@ fn table(lines: &[QueueRow]) -> Result<String> {
             let disk = capacity.map_or("no disk".into(), |bytes| ByteSize(bytes).to_string());
             write!(text, "{disk}, {}, operator {:?}", exact_rate(*bandwidth), printable(operator))?;
             text.push_str(&orders::in_zone(line.zone));
-            text.push_str(&line.further_addresses);
+            text.push_str(&line.further_details);
         }
         if !note.is_empty() {
             write!(text, ", note {:?}", printable(note))?;

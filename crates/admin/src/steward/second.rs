@@ -63,6 +63,6 @@ fn describe(listing @ Listing { member, .. }: &Listing, usual_capacity: u64) -> 
     format!(
         "{house}, {disk}{rate}, operator {operator}{}{}",
         orders::in_zone(*zone),
-        orders::further_addresses(listing)
+        orders::further_details(listing)
     )
 }

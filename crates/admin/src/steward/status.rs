@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Write as _,
     io::Write as _,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Result, ensure};
@@ -23,6 +24,7 @@ use super::{
     health::{self, Trouble},
     houses::HOUSE_SERVERS_MIN,
     orders::{front_page_name, in_zone, pass_id},
+    overfill,
     remote::Remote,
     repair_time, safety,
     succession::command_for,
@@ -57,6 +59,8 @@ struct Status {
     room: Option<Outlook>,
     /// The bytes of files that fit in the free room, after parity and copies.
     room_for_files: Option<u64>,
+    /// How long ago the steward added up the room.
+    room_age_seconds: Option<u64>,
     /// By house, in bytes a second.
     bandwidth: BTreeMap<House, Outlook>,
     unpaid: Vec<UnpaidStatus>,
@@ -89,7 +93,12 @@ struct ServerStatus {
     zone: Option<Zone>,
     points: u16,
     bandwidth: u64,
+    /// Its peak rate, which is its bandwidth unless a faster port is listed.
+    port: u64,
     standing: &'static str,
+    is_new: bool,
+    /// Whether it is silent, and no longer counts.
+    is_away: bool,
     /// As it last told this steward.
     version: Option<String>,
     /// Stewards that back exactly these details: all of them, once it is decided.
@@ -184,6 +193,7 @@ impl Status {
             front_page: roster.front_page().map(front_page_name),
             room: Outlook::of_room(report),
             room_for_files: Outlook::of_room(report).map(|it| files_in(it.free)),
+            room_age_seconds: report.usage.map(|it| seconds_since(it.at)),
             bandwidth: House::ALL.into_iter().filter_map(lanes).collect(),
             unpaid: report.unpaid.iter().map(UnpaidStatus::new).collect(),
             zones: ZoneStatus::all(roster.members()),
@@ -194,7 +204,8 @@ impl Status {
         };
         status.problems.extend(status.unpaid.iter().filter_map(UnpaidStatus::problem));
         if status.is_steward && status.caught_up {
-            status.next = [status.needs(), open_decisions(directory, agenda, me)].concat();
+            let needs = status.needs(overfill::advice(directory, report));
+            status.next = [needs, open_decisions(directory, agenda, me)].concat();
         }
         status
     }
@@ -204,7 +215,7 @@ impl Status {
     }
 
     /// What the fleet needs, most urgent first.
-    fn needs(&self) -> Vec<String> {
+    fn needs(&self, overfill: Option<String>) -> Vec<String> {
         let mut next = Vec::new();
         if self.doubt == Some(Distrust::ManyMissing) {
             next.push(
@@ -218,7 +229,7 @@ impl Status {
             next.push(format!("Ask the {old} servers that speak another protocol to upgrade"));
         }
         if self.room.is_some_and(|room| room.is_short()) {
-            next.push("Room is running out. Find volunteers with disks".into());
+            next.push(overfill.unwrap_or("Room is running out. Find volunteers with disks".into()));
         }
         for house in House::ALL {
             let count = self.count(house, "present");
@@ -269,11 +280,18 @@ impl Status {
                 None => writeln!(text)?,
             }
         }
+        if let count @ 1.. = self.servers.iter().filter(|it| it.is_new).count() {
+            writeln!(text, "new       {count} servers, until blocks have spread to them")?;
+        }
+        if let count @ 1.. = self.servers.iter().filter(|it| it.is_away).count() {
+            writeln!(text, "away      {count} of the silent servers, which no longer count")?;
+        }
         let room = self.room.map(|room| {
             let files = outlook(&room, |bytes| ByteSize(files_in(bytes)).to_string());
             format!(
-                "for files: {files}. With parity and copies, that is {} of disk",
-                ByteSize(room.free)
+                "for files: {files}. With parity and copies, that is {} of disk. Measured {} ago",
+                ByteSize(room.free),
+                age_in_words(self.room_age_seconds.unwrap_or(0))
             )
         });
         writeln!(text, "room      {}", room.as_deref().unwrap_or("not measured yet"))?;
@@ -309,16 +327,28 @@ impl Status {
                 zone,
                 points,
                 bandwidth,
+                port,
                 standing,
+                is_new,
+                is_away,
                 version,
                 votes,
                 ours,
             } = server;
-            let (rate, us) = (rough_rate(*bandwidth), if *ours { "" } else { ", not this one" });
+            let mut rate = rough_rate(*bandwidth);
+            if port != bandwidth {
+                write!(rate, " on a port of {}", rough_rate(*port))?;
+            }
+            let us = if *ours { "" } else { ", not this one" };
+            let note = match (is_away, is_new) {
+                (true, _) => ", away",
+                (_, true) => ", new",
+                _ => "",
+            };
             writeln!(
                 text,
                 "server    {card} {standing}, {house}, operator {operator}{}, {points} points, \
-                 {rate}, listed by {votes} of {stewards} stewards{us}{}",
+                 {rate}, listed by {votes} of {stewards} stewards{us}{}{note}",
                 in_zone(*zone),
                 running(version.as_deref())
             )?;
@@ -361,6 +391,9 @@ fn servers(
             zone: member.zone,
             points: member.points,
             bandwidth: member.bandwidth,
+            port: member.peak_rate(),
+            is_new: roster.is_new(id),
+            is_away: roster.is_away(id),
             standing: match roster.standing(id) {
                 Standing::Present if overdue.contains(id) => "overdue",
                 Standing::Present => "present",
@@ -397,6 +430,18 @@ fn open_decisions(directory: &Directory, agenda: &Agenda, me: &ServerId) -> Vec<
         }
     }
     next
+}
+
+/// The steward runs on this machine, so its dates are by this clock.
+fn seconds_since(date: u64) -> u64 {
+    UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs().saturating_sub(date))
+}
+
+fn age_in_words(seconds: u64) -> String {
+    match seconds {
+        ..120 => format!("{seconds} s"),
+        _ => format!("{} minutes", seconds / 60),
+    }
 }
 
 fn running(version: Option<&str>) -> String {

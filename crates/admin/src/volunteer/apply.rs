@@ -92,6 +92,7 @@ pub fn note_request(
         zone,
         other_address: settings.other_address,
         web_address: settings.web_address()?.map(|it| it.to_string()),
+        port: settings.offered_port(),
     };
     let table = directory.table();
     let is_listed =

@@ -117,7 +117,9 @@ impl Outsider {
         let capacity = self.settings.capacity.map(|bytes| flag("capacity", exact_size(bytes)));
         let bandwidth = flag("bandwidth", exact_rate(self.settings.offered_bandwidth()));
         let zone = zone.map(|it| flag("zone", it.into()));
-        format!("{card}{}{bandwidth}{}", capacity.unwrap_or_default(), zone.unwrap_or_default())
+        let port = self.settings.offered_port().map(|it| flag("port-speed", exact_rate(it)));
+        let flags: String = [capacity, Some(bandwidth), port, zone].into_iter().flatten().collect();
+        format!("{card}{flags}")
     }
 
     /// The stewards list only servers that they reach, which makes this the test from outside.
@@ -235,6 +237,9 @@ pub async fn run(folder: &Folder, machine: &Machine) -> Result<()> {
         println!(
             "WARNING The stewards count on a bandwidth of {listed}, but it is {ours}. {APPLY}"
         );
+    }
+    if member.is_some_and(|it| it.port != outsider.settings.offered_port()) {
+        println!("WARNING The stewards do not list port_speed as {SETTINGS} has it. {APPLY}");
     }
     if member.is_some_and(|it| it.zone.is_none()) {
         println!(

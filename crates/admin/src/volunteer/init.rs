@@ -35,6 +35,9 @@ pub struct Args {
     /// both ways, and "20TB/month out" only what is sent
     #[arg(long, value_name = "RATE", default_value = "1Gbit/s")]
     bandwidth: super::Bandwidth,
+    /// How fast the line is, such as 1Gbit/s, if --bandwidth is a plan
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    port_speed: Option<u64>,
     /// A further limit on what it sends for repair
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     repair_rate: Option<u64>,
@@ -59,6 +62,7 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
     let mut settings = Settings::new(args.listen.unwrap_or(listen_for(address)), args.capacity);
     settings.address = (address != settings.listen).then_some(address);
     settings.bandwidth = Some(args.bandwidth);
+    settings.port_speed = args.port_speed;
     settings.repair_rate = args.repair_rate;
     settings.metrics = args.metrics;
     if let Some(blocks) = args.blocks {

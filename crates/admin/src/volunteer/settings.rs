@@ -49,6 +49,9 @@ pub struct Settings {
     // No cap by default, since only the volunteer knows the line. Set one on a shared or metered
     // line. What it gains was not measured (journal/uneven-fleet.md).
     pub bandwidth: Option<Bandwidth>,
+    /// Bytes a second that the line can send, if `bandwidth` is less.
+    #[serde(default, deserialize_with = "amounts::rate")]
+    pub port_speed: Option<u64>,
     // No cap by default, since one slows repair: losing a tenth is 800 s of work at the target's.
     // Set one if repair crowds out other traffic (journal/repair.md).
     #[serde(default, deserialize_with = "amounts::rate")]
@@ -81,6 +84,7 @@ impl Settings {
             web_address: None,
             capacity,
             bandwidth: None,
+            port_speed: None,
             repair_rate,
             clients_max,
             revoked_bridges: Vec::new(), // Memory is not returned once used, and small servers run by the hundred on one machine.
@@ -103,6 +107,11 @@ impl Settings {
         ensure!(
             self.bandwidth.is_none_or(|it| it.rate() >= BANDWIDTH_MIN),
             "the bandwidth must be at least 1 Mbit/s, which is 855 GB/month, or 428 GB/month out"
+        );
+        ensure!(
+            self.port_speed.is_none_or(|it| it >= self.offered_bandwidth()),
+            "the port speed must be at least the bandwidth, which is {}",
+            exact_rate(self.offered_bandwidth())
         );
         ensure!(self.repair_rate != Some(0), "the repair rate must be more than 0");
         ensure!(
@@ -150,6 +159,11 @@ impl Settings {
     /// The bandwidth to ask the stewards for.
     pub fn offered_bandwidth(&self) -> u64 {
         self.bandwidth.map_or(BANDWIDTH_USUAL, Bandwidth::rate).min(BANDWIDTH_MAX)
+    }
+
+    /// The port to ask them for, if it is faster than that.
+    pub fn offered_port(&self) -> Option<u64> {
+        self.port_speed.map(|it| it.min(BANDWIDTH_MAX)).filter(|it| *it > self.offered_bandwidth())
     }
 
     /// All the bytes that the server may write.
@@ -228,6 +242,7 @@ impl Settings {
                 optional("capacity", self.capacity.map(|it| quoted(&exact_size(it))), "\"500 GB\""),
             bandwidth =
                 optional("bandwidth", self.bandwidth.map(|it| quoted(&it)), "\"500 Mbit/s\""),
+            port_speed = optional("port_speed", rate(self.port_speed), "\"1 Gbit/s\""),
             repair_rate = optional("repair_rate", rate(self.repair_rate), "\"300 Mbit/s\""),
             clients_max = self.clients_max,
             revoked_bridges = toml::Value::from(self.revoked_bridges.clone()),
@@ -254,6 +269,7 @@ mod tests {
             other_address: Some("127.0.0.1:7401".parse().unwrap()),
             web_address: Some("example.org/a".into()),
             bandwidth: Some(Bandwidth::Rate(12_500_000)),
+            port_speed: Some(125_000_000),
             repair_rate: Some(9321),
             blocks: "/mnt/a \"disk\"/b\\locks".into(),
             metrics: Some("127.0.0.1:9740".parse().unwrap()),

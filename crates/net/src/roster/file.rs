@@ -15,6 +15,8 @@ use crate::{
     wire,
 };
 
+/// A file in which no server has a port is written in this format, which 0.6 and 0.7 read too.
+const VERSION_WITHOUT_PORTS: u32 = 3;
 const LINE_CHARS: usize = 96;
 const DAMAGED: BadNetwork = BadNetwork::Snapshot(BadUpdate::Damaged);
 
@@ -116,15 +118,16 @@ impl NetworkFile {
         ))
     }
 
-    /// The file, in the newest format version.
+    /// The file's text.
     pub fn to_toml(&self) -> String {
         let Network { id, stewards, grace, private, usual_capacity, chain: _ } = &self.network;
         let steward = |steward: &Contact| StewardText {
             id: steward.id.to_string(),
             address: steward.address,
         };
+        let has_ports = self.known.table().listings().any(|it| it.member.port.is_some());
         let text = Text {
-            version: FILE_VERSION,
+            version: if has_ports { FILE_VERSION } else { VERSION_WITHOUT_PORTS },
             id: HEXLOWER_PERMISSIVE.encode(id),
             grace_seconds: grace.as_secs(),
             private: *private,

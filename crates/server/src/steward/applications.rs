@@ -12,7 +12,7 @@ use shelf_net::{
     host::Purpose,
     identity::{Contact, ServerId},
     records::{Saved, State},
-    roster::{BANDWIDTH_MAX, Fact, House, Listing, Network, Reason, SERVERS_MAX, Shelf, Subject},
+    roster::{Fact, House, Listing, Network, Reason, SERVERS_MAX, Shelf, Subject, are_rates_sound},
     rpc::Call,
 };
 use tokio::time::timeout;
@@ -67,7 +67,9 @@ pub enum Progress {
 /// Why a steward did not take an application.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ApplyError {
-    #[error("an address is not public, or the bandwidth, label or note is out of range")]
+    #[error(
+        "an address is not public, or the bandwidth, port speed, label or note is out of range"
+    )]
     Invalid,
     #[error("a new server needs --operator, a label for whoever runs it")]
     NoOperator,
@@ -141,7 +143,7 @@ impl Application {
         can_dial(*address)
             && other_address.is_none_or(|it| can_dial(it) && it.is_ipv4() != address.is_ipv4())
             && web_address.as_ref().is_none_or(|it| network.may_list(it))
-            && (1..=BANDWIDTH_MAX).contains(&self.request.bandwidth)
+            && are_rates_sound(self.request.bandwidth, self.request.port)
             && self.operator.len() <= OPERATOR_BYTES_MAX
             && self.note.len() <= NOTE_BYTES_MAX
     }
@@ -395,6 +397,7 @@ mod tests {
             zone: None,
             other_address: None,
             web_address: None,
+            port: None,
         };
         let application = Application { request, operator, note };
         Queued { number: 0, id: ServerId(PublicKey([server; 32])), received: 0, application }
@@ -402,6 +405,21 @@ mod tests {
 
     fn add(queue: &mut Queue, new: Queued) -> Result<(), ApplyError> {
         queue.add(new, false, false).map(|record| record.map_or((), |it| queue.apply(it)))
+    }
+
+    #[test]
+    fn a_request_without_a_port_has_the_bytes_of_version_0_7_and_one_with_a_port_keeps_it() {
+        use shelf_net::wire::{decode, encode};
+        for web_address in [None, Some("wss://a.example/".to_owned())] {
+            let plain = queued(1, "[2a00::1]:7").application.request;
+            let plain = Request { web_address: web_address.clone(), ..plain };
+            let none = None::<u8>;
+            let old = encode(&(0_u64, plain.address, none, 9_u64, none, none, web_address));
+            assert_eq!(encode(&plain), old);
+            assert_eq!(decode(&old), Ok(plain.clone()));
+            let faster = Request { port: Some(90), ..plain };
+            assert_eq!(decode(&encode(&faster)), Ok(faster));
+        }
     }
 
     #[test]

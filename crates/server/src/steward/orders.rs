@@ -79,7 +79,7 @@ pub enum OrderError {
     OtherHouse(House),
     #[error(
         "it is out of range: a server has 1 to {POINTS_MAX} ring points, and a bandwidth of more \
-         than 0 and at most 100 Gbit/s"
+         than 0 and at most 100 Gbit/s. A port speed lies between its bandwidth and that"
     )]
     Range,
     #[error("the steward cannot save its vote, so nothing changed; check its disk and log")]

@@ -5,10 +5,10 @@
 use std::net::SocketAddr;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use shelf_net::{
     identity::Contact,
-    roster::{House, Listing, Member, Network, Zone},
+    roster::{AndPort, House, Listing, Member, Network, Zone},
     rpc::{Call, Peers},
 };
 
@@ -16,6 +16,7 @@ use super::{OrderError, Shared, desk::ORDER_PATIENCE};
 
 /// What a volunteer wants the roster to say of a server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Request {
     /// Higher in each later request.
     #[serde(default)]
@@ -31,6 +32,20 @@ pub struct Request {
     pub other_address: Option<SocketAddr>,
     /// Where browsers reach it. Only a guard's is listed.
     pub web_address: Option<String>,
+    /// Bytes a second, if its line can send more than `bandwidth` for a while.
+    pub port: Option<u64>,
+}
+
+/// A [`Request`] as it is sent, and stored in a steward's queue.
+#[derive(Serialize, Deserialize)]
+struct Encoded {
+    serial: u64,
+    address: SocketAddr,
+    capacity: Option<u64>,
+    bandwidth: u64,
+    zone: Option<Zone>,
+    other_address: Option<SocketAddr>,
+    rest: AndPort<String>,
 }
 
 /// Asks a server for its volunteer's latest request, if there is one. It answers only stewards.
@@ -49,6 +64,7 @@ impl Request {
         member.contact.address = self.address;
         member.points = Member::points_for(self.capacity.unwrap_or(0), network.usual_capacity);
         member.bandwidth = self.bandwidth;
+        member.port = self.port;
         member.zone = self.zone.or(member.zone);
         member.other_address = self.other_address;
         listing.web_address = self.web_address.clone().filter(|_| member.house == House::Guard);
@@ -72,6 +88,30 @@ impl Request {
     pub(super) fn is_behind(&self, network: &Network, listed: &Listing, wanted: &Listing) -> bool {
         let moves_to = wanted.moving_to.filter(|it| Some(*it) != listed.moving_to);
         self.is_granted(network, wanted) && moves_to.is_none_or(|it| it == self.address)
+    }
+}
+
+impl Serialize for Request {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let Self { serial, address, capacity, bandwidth, zone, other_address, web_address, port } =
+            self.clone();
+        let rest = AndPort::join(web_address, port);
+        Encoded { serial, address, capacity, bandwidth, zone, other_address, rest }.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Request {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let Encoded { serial, address, capacity, bandwidth, zone, other_address, rest } =
+            Encoded::deserialize(from)?;
+        let (web_address, port) = rest.split();
+        Ok(Self { serial, address, capacity, bandwidth, zone, other_address, web_address, port })
     }
 }
 

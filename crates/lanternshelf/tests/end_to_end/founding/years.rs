@@ -289,3 +289,51 @@ fn a_stewards_damaged_files_are_named_and_fetched_again() {
     });
     eventually("cy runs", || net.status("cy")["servers"][11].is_object());
 }
+
+#[test]
+fn a_port_speed_is_applied_for_approved_and_changed_in_place() {
+    let (mut net, stewards, servers) = Coalition::with_fleet("");
+    assert_eq!(net.listed("ann", &servers[0])["port"], 62_500_000);
+    let card = net.applicant("metered", "--bandwidth 20TB/month --port-speed 1Gbit/s");
+    net.kill("bo");
+    net.start("steward", "bo");
+    eventually("bo is back", || net.status("bo")["caught_up"] == true);
+    assert!(net.steward("bo", "queue").ok().contains("port speed 1000 Mbit/s"));
+    net.approve_latest();
+    net.await_present(13);
+    let listed = net.listed("cy", &card);
+    assert!(listed["port"] == 125_000_000 && listed["bandwidth"] == 2_923_976, "{listed}");
+    assert_eq!(listed["is_new"], true);
+
+    net.edit("metered/server.toml", "\nport_speed = \"1000", "\nport_speed = \"300");
+    assert!(net.server("metered", "check").ok().contains("do not list port_speed"));
+    net.server("metered", "apply").ok();
+    let queue = net.steward("ann", "queue").json();
+    let change = queue.as_array().unwrap().last().unwrap();
+    assert_eq!(change["change"], "port speed 1000 Mbit/s to 300 Mbit/s");
+    net.steward("ann", &format!("approve {}", change["number"])).ok();
+    net.steward("cy", &format!("second {} --yes", &stewards[0][..8])).ok();
+    eventually("it is in force", || net.listed("bo", &card)["port"] == 37_500_000);
+
+    net.edit("metered/server.toml", "\nport_speed = \"300", "\nport_speed = \"3");
+    net.server("metered", "apply").fails_with(&["at least the bandwidth"]);
+}
+
+#[test]
+fn b3027_the_free_room_follows_a_publish_within_a_grace_period_and_shows_its_age() {
+    let (net, _, _) = Coalition::with_fleet("--grace 4s");
+    let free = |status: &Value| status["room"]["free"].as_u64().unwrap_or(0);
+    eventually("the room is measured", || free(&net.status("ann")) > 50_000_000);
+    let before = free(&net.status("ann"));
+    net.publish();
+    // Holders used to repeat their answer for twelve grace periods.
+    let published = std::time::Instant::now();
+    let status = std::cell::RefCell::new(Value::Null);
+    eventually("it is measured again", || {
+        let waited = published.elapsed().as_secs();
+        status.replace(net.status("ann"));
+        status.borrow()["room_age_seconds"].as_u64().is_some_and(|age| age + 2 < waited)
+    });
+    assert!(free(&status.borrow()) < before - 8_000_000, "B3027: {}", status.borrow()["room"]);
+    assert!(net.steward("ann", "status").ok().contains(" s ago"));
+}

@@ -1,3 +1,4 @@
+mod ports;
 mod recap;
 mod standings;
 

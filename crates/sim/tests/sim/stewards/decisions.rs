@@ -186,6 +186,7 @@ pub(super) async fn apply(
         request: Request {
             other_address: None,
             web_address: None,
+            port: None,
             zone: None,
             serial: factor,
             address: server.member.contact.address,

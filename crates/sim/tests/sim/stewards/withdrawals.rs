@@ -18,6 +18,7 @@ async fn correct(server: &SimServer, to: &[&SimSteward], member: Member) -> Vec<
         zone: None,
         other_address: None,
         web_address: None,
+        port: None,
     };
     let application = Application { request: request.clone(), operator, note };
     server.with(|it| it.read_request_with(move || Some(request.clone())));
