@@ -13,7 +13,7 @@ use shelf_browse::names::{Natural, Words, folded};
 
 use super::{
     Answer, Refusal, Room,
-    shelf::{Choice, Pasted},
+    shelf::Pasted,
     timeline::{self, ReadMarks, Row, file_digest},
 };
 
@@ -33,6 +33,15 @@ pub struct Filter {
     more: usize,
     /// Whether the timeline is on the screen.
     in_view: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct OfItem {
+    item: String,
+    /// Only opening marks a story as read. A correction that comes later may never be seen.
+    #[serde(default)]
+    is_opening: bool,
 }
 
 /// The feeds, and the newest stories that pass the filter.
@@ -69,14 +78,16 @@ pub async fn mark_read(room: Arc<Room>, filter: Filter) -> Answer<()> {
     Ok(())
 }
 
-/// The stories that list an open item's key. They are read from now on.
-pub async fn of_item(room: Arc<Room>, choice: Choice) -> Answer {
-    let (item, host) = (room.shelf.find(&choice.item)?, room.host().clone());
+/// The stories that list an open item's key.
+pub async fn of_item(room: Arc<Room>, asked: OfItem) -> Answer {
+    let (item, host) = (room.shelf.find(&asked.item)?, room.host().clone());
     let find = move || {
         let stories = room.owner.feeds().stories();
         let describe = |row: Row| {
             let story = row.versions().find(|it| it.keys.contains(&item.key))?;
-            room.read.add(story);
+            if asked.is_opening {
+                room.read.add(story);
+            }
             let is_current = story.place == row.story.place;
             let corrected = Row::of_version(story, Some(row.story));
             let mut view = view(if is_current { &row } else { &corrected }, &room);

@@ -22,7 +22,7 @@ pub struct Row<'a> {
     pub correction: Option<&'a Story>,
 }
 
-/// The files that the reader has opened. They are never written anywhere (R21).
+/// The entries that the reader has opened. They are never written anywhere (R21).
 #[derive(Default)]
 pub struct ReadMarks(Mutex<BTreeSet<[u8; 32]>>);
 
@@ -71,23 +71,33 @@ impl<'a> Row<'a> {
 
 impl ReadMarks {
     pub fn add(&self, story: &Story) {
-        let (mark, mut marks) = (file_digest(story), self.0.lock());
+        let mut marks = self.0.lock();
         if marks.len() >= MARKS_MAX {
             marks.pop_first();
         }
-        marks.insert(mark);
+        marks.insert(entry_digest(story));
     }
 
-    /// A correction that only changes the title leaves a story read.
+    /// A correction is unread, even with the same file: its title may be a retraction.
     pub fn has(&self, story: &Story) -> bool {
         let marks = self.0.lock();
-        !marks.is_empty() && marks.contains(&file_digest(story))
+        !marks.is_empty() && marks.contains(&entry_digest(story))
     }
 
     /// Whether it came since the reader's last visit, and has not been opened.
     pub fn is_new(&self, story: &Story) -> bool {
         story.is_new && !self.has(story)
     }
+}
+
+/// Stands for what an entry says, in its feed. The same entry under another number has the same.
+fn entry_digest(story: &Story) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(story.address.expose_text().as_bytes());
+    hasher.update(&file_digest(story));
+    hasher.update(&story.replaces.unwrap_or(0).to_le_bytes());
+    hasher.update(story.title.as_bytes());
+    hasher.finalize().into()
 }
 
 /// Stands for the file that an entry was posted with, whichever copy has arrived.
@@ -160,6 +170,21 @@ mod tests {
         stories.extend(feed(2, &[(2, Some(1)), (3, None), (4, Some(1))]));
         assert_eq!(numbers(&stories), [vec![5, 4, 3, 1], vec![2], vec![4, 2], vec![3]]);
         assert!(rows(&stories)[0].matches(&Words::of("title1")));
+    }
+
+    /// B3006. All of these entries have one file.
+    #[test]
+    fn a_read_mark_covers_neither_a_correction_nor_another_feeds_entry() {
+        let mut stories = feed(1, &[(1, None), (2, Some(1)), (3, Some(2)), (4, None)]);
+        stories.reverse();
+        stories.extend(feed(2, &[(1, None)]));
+        // The third brings the first title back, and the fourth repeats the first entry.
+        stories[2].title = stories[0].title.clone();
+        stories[3].title = stories[0].title.clone();
+        let marks = ReadMarks::default();
+        marks.add(&stories[0]);
+        let are_new = Vec::from_iter(stories.iter().map(|it| marks.is_new(it)));
+        assert_eq!(are_new, [false, true, true, false, true]);
     }
 
     /// B1542.

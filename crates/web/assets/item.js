@@ -38,7 +38,7 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
   // The latest choice wins, whichever tab it was made in.
   signal = AbortSignal.any([nextOpening(), signal].filter(Boolean));
   const found = await call("open", { key }, { signal });
-  const stories = await call("item-stories", { item: found.item }, { signal });
+  const stories = await call("item-stories", { item: found.item, isOpening: true }, { signal });
   const savedShare = await call("saved-share", { item: found.item }, { signal });
   closeItem();
   showItem({ ...found, savedShare, key, into, onClose, copies, stories, changes: state.feeds.changes });
@@ -50,7 +50,6 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
 function showItem(opened) {
   const { into, copies, stories, name, size, viewer } = (item = opened);
   showStories(stories);
-  setText(byId("item-name"), (copies.length > 0 && stories[0]?.title) || item.name || "Untitled");
   // A folder's size counts its list of files until that has come.
   setText(byId("item-size"), `${item.folder ? "at most " : ""}${bytes(item.size)}`);
   setText(byId("save"), item.folder ? "Save the whole folder" : "Save");
@@ -143,6 +142,8 @@ async function updateSavedShare(transfers) {
 
 function showStories(stories) {
   item.stories = stories;
+  // A correction may change the title while the story is open.
+  setText(byId("item-name"), (item.copies.length > 0 && stories[0]?.title) || item.name || "Untitled");
   // A notice has only a story's first key. Its page, which may come later, has the others.
   const keys = stories.map((story) => story.keys).find((keys) => keys.length > item.copies.length);
   if (keys && item.copies.length > 0) item.copies = keys;

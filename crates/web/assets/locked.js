@@ -15,6 +15,7 @@ function showLocked({ detail }) {
   byId("page").replaceWith(make("main", {}, notice, keys));
   byId("connection").dataset.state = "stopped";
   setText(byId("connection"), "Not connected");
+  setText(byId("fast-left"), "");
   notice.focus();
 }
 

@@ -11,7 +11,7 @@ import { closeViewer, view } from "./viewer.js";
 /** A browser keeps only 50 entries of history. */
 const TRAIL_MAX = 30;
 
-const [card, viewer] = [byId("item"), byId("viewer")];
+const card = byId("item");
 const nextMove = latest();
 /** The current place comes last. */
 let trail = [];

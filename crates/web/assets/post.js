@@ -5,6 +5,7 @@ import { call } from "./api.js";
 import { bytes, counted, moment } from "./format.js";
 import { arrowKeys } from "./input.js";
 import { keyBox } from "./key.js";
+import * as form from "./post-form.js";
 import { pick } from "./picker.js";
 import { ask } from "./question.js";
 import { onState, refresh, state } from "./state.js";
@@ -16,20 +17,14 @@ import { attempt, button, byId, foreign, latest, make, quiet, setText } from "./
 /** The lane with the largest crowd. */
 const CROWDED_LANE = "reader";
 
-const fields = ["post-title", "post-key", "post-replaces", "post-copies"].map(byId);
-
 let feed = null;
-/** The last post's transfer, and what the form held for it. The form keeps that until it is saved. */
-let sent = null;
+/** The drafts of this tab's posts that are not saved yet, by their transfers. */
+const sent = new Map();
 let isReviewing = false;
 /** The feed's entries, once the reporter has asked for them. */
 let entries = [];
-/** What choosing an entry to correct has put in the fields. */
-let filledIn = [];
 
 const nextListing = latest();
-const typed = () => fields.map(({ value }) => value);
-const chosenEntry = () => entries.find(({ label }) => label === byId("post-replaces").value.trim());
 const inTab = (work) => () => attempt("post-error", work);
 const rareLaneAdvice = (lane) =>
   `Few clients use the ${lane} lane, and a feed links its posts, so whoever watches who is online can narrow them down to you. ` +
@@ -38,16 +33,8 @@ const rareLaneAdvice = (lane) =>
 /** Opens the form with a key filled in. */
 export function draftPost(key) {
   showPanel("post");
-  // What was sent belongs to another story.
-  if (sent) resetSent(() => true);
-  byId("post-key").value = key;
+  form.setKey(key);
   byId(feed ? "post-title" : "choose-feed").focus();
-}
-
-/** Empties those of the fields that `isChosen` and that still hold what was sent. */
-function resetSent(isChosen) {
-  fields.filter((field, index) => isChosen(field) && field.value === sent.values[index]).forEach((field) => (field.value = field.defaultValue));
-  showCorrected();
 }
 
 async function choose() {
@@ -67,7 +54,7 @@ async function create() {
 }
 
 function show(chosen) {
-  if (feed && feed.address !== chosen.address) correct(null);
+  if (feed && feed.address !== chosen.address) form.correct(null);
   feed = chosen;
   clearEntries();
   byId("post-feed").replaceChildren("Post to ", foreign(feed.name));
@@ -89,7 +76,6 @@ async function listEntries() {
   const [count, last] = [entries.length, entries[0]?.number];
   setText(byId("entries-status"), count === 0 ? "No entry was found." : counted(count, "entry", "entries") + (count < last ? ` of ${last}. Type the number of any other.` : "."));
   byId("entries").replaceChildren(...entries.map(entryRow));
-  showCorrected();
 }
 
 /** Returns the signal for the next listing. */
@@ -97,7 +83,6 @@ function clearEntries() {
   entries = [];
   byId("entries").replaceChildren();
   setText(byId("entries-status"), "");
-  showCorrected();
   return nextListing();
 }
 
@@ -108,34 +93,31 @@ function entryRow(entry) {
   return make("li", {}, name, button("Correct", `no. ${label}, ${title}`, () => correct(entry)));
 }
 
-/** Starts from the entry's title, key and copies, but leaves alone what the reporter has typed. */
 function correct(entry) {
-  const values = entry ? [entry.written, entry.key, entry.label, entry.copies].map(String) : fields.map((it) => it.defaultValue);
-  filledIn = fields.map((field, index) => {
-    const isFree = field.id === "post-replaces" || [field.defaultValue, filledIn[index]].includes(field.value);
-    return isFree ? (field.value = values[index]) : null;
-  });
-  showCorrected();
+  form.correct(entry);
   byId("post-title").focus();
 }
 
-function showCorrected() {
-  const entry = chosenEntry();
-  byId("correcting").hidden = !entry;
-  if (entry) byId("corrected").replaceChildren(`This corrects no. ${entry.label}, “`, foreign(entry.title), "”. Change the title, the key or both.");
-}
-
 async function post() {
-  if (isReviewing || !fields.every((field) => field.reportValidity())) return;
-  const values = typed();
-  const [title, key, replaces, copies] = values;
-  const draft = { feed: feed.place, title, key, replaces: chosenEntry()?.exact ?? (replaces.trim() || null), copies: Number(copies) };
+  if (isReviewing || !form.reportValidity()) return;
+  const held = form.read();
+  const { title, key, replaces, copies } = held.values;
+  const { place, address } = feed;
+  const draft = { feed: place, title, key, replaces: held.corrected?.exact ?? (replaces.trim() || null), copies: Number(copies) };
   // The review asks the feed's servers, so this comes first.
   if (!(await acceptsRisks(key))) return;
   const reviewed = await review(draft);
+  if (!form.holds(held) || feed.address !== address) throw new Error("nothing was posted, since the form was changed meanwhile. Press Post again");
   if (!(await acceptsCaution(reviewed.caution)) || !(await acceptsGap(reviewed.gap)) || !(await confirmed({ ...draft, replaces: replaces.trim() }, reviewed))) return;
-  const sending = (sent = { values });
-  sending.id = await call("post", { ...draft, standsOut: Boolean(reviewed.caution), despiteGaps: Boolean(reviewed.gap) });
+  // Left in the form, it would pass into the next post.
+  form.clear();
+  try {
+    const id = await call("post", { ...draft, standsOut: Boolean(reviewed.caution), despiteGaps: Boolean(reviewed.gap) });
+    sent.set(id, { held, address, wasListed: false, hasFailed: false });
+  } catch (error) {
+    form.putBack(held);
+    throw error;
+  }
   byId("transfers-card").hidden = false;
   byId("transfers-title").focus();
   refresh();
@@ -168,7 +150,7 @@ async function review(draft) {
   }
 }
 
-function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print, story, size, isFolder, corrects, cost }) {
+function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print, story, size, isFolder, corrects, changesFile, cost }) {
   const line = (...parts) => make("span", {}, ...parts);
   const quoted = (text) => ["“", foreign(text), "”"];
   return ask(
@@ -178,17 +160,29 @@ function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print
     line("Feed: ", ...quoted(name), ", fingerprint ", fingerprint(print)),
     line("Story: ", ...quoted(story), `, ${isFolder ? "at most " : ""}${bytes(size)}, in ${counted(copies, "copy", "copies")}`),
     replaces ? line(`Corrects no. ${replaces}`, ...(corrects === null ? [", whose title could not be read"] : [": ", ...quoted(corrects)])) : "It corrects nothing.",
+    changesFile === true && line(make("strong", {}, "It changes the file. "), "Followers will get ", ...quoted(story), ` in place of the file of no. ${replaces}.`),
+    changesFile === false && `It keeps the file of no. ${replaces}.`,
     cost && costLine(cost),
     "A post cannot be taken back, only corrected.",
   );
 }
 
+/** A post that has failed or was cancelled comes back to the form, until it is tried again. */
+function followPost(post, transfer) {
+  post.wasListed ||= Boolean(transfer);
+  const hasFailed = transfer ? transfer.phase === "failed" : post.wasListed;
+  if (hasFailed && !post.hasFailed && feed.address === post.address) form.putBack(post.held);
+  if (!hasFailed && post.hasFailed) form.takeOut(post.held);
+  post.hasFailed = hasFailed;
+}
+
 onState(({ transfers }) => {
-  if (!sent || !transfers.some(({ id, posted }) => id === sent.id && posted)) return;
-  const isUntouched = typed().every((value, index) => value === sent.values[index]);
-  resetSent((field) => isUntouched || field.id === "post-replaces");
-  sent = null;
-  clearEntries();
+  for (const [id, post] of sent) {
+    const transfer = transfers.find((it) => it.id === id);
+    followPost(post, transfer);
+    if (transfer?.posted) clearEntries();
+    if (transfer?.posted || (post.wasListed && !transfer)) sent.delete(id);
+  }
 });
 onState(({ hasPass, lane }) => {
   byId("post-tab").hidden = !hasPass;
@@ -196,12 +190,12 @@ onState(({ hasPass, lane }) => {
 });
 // A draft is stored nowhere, since it names a story.
 addEventListener("beforeunload", (event) => {
-  if (fields.some(({ value, defaultValue }) => value !== defaultValue)) event.preventDefault();
+  if (!form.isEmpty()) event.preventDefault();
 });
 arrowKeys(byId("entries"));
 byId("list-entries").onclick = inTab(listEntries);
 byId("correct-nothing").onclick = () => correct(null);
-byId("post-replaces").oninput = showCorrected;
+byId("post-replaces").oninput = ({ target }) => form.followNumber(entries.find(({ label }) => label === target.value.trim()));
 byId("choose-feed").onclick = inTab(choose);
 byId("create-feed").onclick = inTab(create);
 byId("send-post").onclick = inTab(post);

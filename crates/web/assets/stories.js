@@ -8,7 +8,14 @@ import { arrowKeys } from "./input.js";
 import { ask } from "./question.js";
 import { onState, state } from "./state.js";
 import { cancelOpening, storyRow } from "./story-row.js";
-import { attempt, byId, foreign, keyedRows, latest, onChange, relabel, setText } from "./view.js";
+import { attempt, byId, foreign, keyedRows, latest, make, onChange, relabel, setText } from "./view.js";
+
+/** By whether follows are kept. */
+const WHAT_IS_NEW = {
+  yes: "Stories that were posted after you followed their feed, and that you have not seen.",
+  no: "This page has no record of earlier visits. It lists here only what was posted since you followed the feed this time.",
+  locked: "The feeds that you keep are locked, so their stories are not listed here.",
+};
 
 const [list, search] = [byId("timeline"), byId("story-search")];
 const nextLoad = latest();
@@ -57,7 +64,7 @@ function show({ feeds: followed, stories, matches }) {
   byId("reader").hidden = feeds.length === 0;
   showTabCount(countNew(feeds));
   showChooser(feeds, chosen);
-  showHead([chosen, state.state, feed ?? feeds.map((it) => [nameOf(it), it.forked, it.unconfirmed, it.incomplete])]);
+  showHead([chosen, state.state, state.feeds.kept, feed ?? feeds.map((it) => [nameOf(it), it.forked, it.unconfirmed, it.incomplete])]);
   const lookalikes = new Set(feeds.filter((it) => it.hasLookalike).map((it) => it.fingerprint));
   showRows(stories.map((story) => ({ ...story, showsFeed: !feed, hasLookalike: lookalikes.has(story.fingerprint) })));
   byId("mark-read").hidden = countNew(feed ? [feed] : feeds) === 0 || search.value.trim() !== "";
@@ -75,8 +82,9 @@ const offerFollowing = onChange((isEmpty) => {
 
 const showHead = onChange(() => {
   const feed = chosenFeed();
-  byId("timeline-title").replaceChildren(feed ? foreign(nameOf(feed)) : chosen === NEW ? "New since your last visit" : "All stories");
+  byId("timeline-title").replaceChildren(feed ? foreign(nameOf(feed)) : chosen === NEW ? "New stories" : "All stories");
   byId("feed-notes").replaceChildren(...(feed ? feedNotes(feed) : timelineNotes(feeds)));
+  if (chosen === NEW) byId("feed-notes").prepend(make("p", { className: "quiet" }, WHAT_IS_NEW[state.feeds.kept]));
   byId("unfollow").hidden = !feed;
   if (feed) relabel(byId("unfollow"), "Unfollow", `${nameOf(feed)} ${feed.fingerprint}`);
 });
@@ -85,7 +93,15 @@ function statusOf(matches) {
   if (search.value.trim()) return matches > 0 ? `${counted(matches, "story", "stories")} found` : "No title has all of these words.";
   if (chosenFeed() || matches > 0) return "";
   if (state.state !== "offline" && feeds.some(({ checking }) => checking)) return "Looking for the newest stories…";
-  return chosen === NEW ? "Nothing new." : "No stories yet. Choose a feed to see why.";
+  return chosen === NEW ? whyNoneIsNew() : "No stories yet. Choose a feed to see why.";
+}
+
+/** "Nothing new" takes a record of earlier visits, and feeds that have been read to their end. */
+function whyNoneIsNew() {
+  if (state.state !== "online") return "New stories cannot be looked for until the client is connected.";
+  if (feeds.some(({ unconfirmed, incomplete }) => unconfirmed || incomplete)) return "None has come, but some may be missing.";
+  if (state.feeds.kept === "yes") return "Nothing new.";
+  return "None is known to be new. Look under All stories for any that you have not seen.";
 }
 
 async function unfollow() {

@@ -8,7 +8,8 @@ const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: 
 
 let toastTimer;
 
-export const byId = (id) => document.getElementById(id);
+/** For the page's own elements, which are there until it is locked. @param {string} id */
+export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
 export function make(tag, properties = {}, ...children) {
   const element = Object.assign(document.createElement(tag), properties);

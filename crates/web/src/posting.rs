@@ -96,7 +96,7 @@ pub async fn entries(site: Shared, Json(place): Json<Place>) -> Answer {
 pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
     let (feed, post) = draft.check(&site).await?;
     let review = async {
-        let Preview { plan, story, corrects, gap } =
+        let Preview { plan, story, corrects, changes_file, gap } =
             site.service.feeds().despite_gaps(true).preview_post(&feed, &post).await?;
         let cost = site.service.client().cost(&plan).await?;
         anyhow::Ok(json!({
@@ -104,7 +104,7 @@ pub async fn review(site: Shared, Json(draft): Json<Draft>) -> Answer {
             "story": printable(&story.name), "size": story.size,
             "isFolder": story.kind == Kind::Folder,
             "caution": cost.as_ref().and_then(|cost| cost.caution.as_ref()),
-            "corrects": corrects.map(printable), "gap": gap,
+            "corrects": corrects.map(printable), "changesFile": changes_file, "gap": gap,
             "cost": cost.map(|cost| json!({ "fits": cost.fits(), "text": cost.to_string() })),
         }))
     };

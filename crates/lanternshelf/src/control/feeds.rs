@@ -202,7 +202,8 @@ async fn preview(
     despite_gaps: bool,
 ) -> Result<FeedReply> {
     let feeds = service.feeds().despite_gaps(despite_gaps);
-    let Preview { plan, story, corrects, .. } = feeds.preview_post(feed, &post).await?;
+    let Preview { plan, story, corrects, changes_file, .. } =
+        feeds.preview_post(feed, &post).await?;
     let (title, name, size) =
         (printable(&post.title), printable(feed.name()), ByteSize(story.size));
     let mut text = format!("To post: \"{title}\", to the feed \"{name}\"\n");
@@ -211,6 +212,11 @@ async fn preview(
     if let Some(number) = post.replaces {
         let title = corrects.map_or("its title could not be read".into(), printable);
         writeln!(text, "Corrects no. {number}: {title}")?;
+    }
+    match changes_file {
+        Some(true) => writeln!(text, "It changes that entry's file.")?,
+        Some(false) => writeln!(text, "It keeps that entry's file.")?,
+        None => {}
     }
     let cost = service.client().cost(&plan).await?;
     cost.iter().try_for_each(|cost| writeln!(text, "{cost}"))?;

@@ -230,6 +230,7 @@ impl Poster {
         let old =
             history.entries.iter().find(|(at, it)| label.is_some_and(|own| own.fits(*at, it)));
         (preview.corrects, preview.gap) = (old.map(|(_, it)| it.title.clone()), history.gap);
+        preview.changes_file = old.map(|(_, it)| !it.keys.contains(&post.key));
         Ok(preview)
     }
 

@@ -34,6 +34,8 @@ pub struct Preview {
     pub story: About,
     /// The title of the entry that it corrects, if that could be read.
     pub corrects: Option<String>,
+    /// Whether that entry has another file than the post, if it could be read.
+    pub changes_file: Option<bool>,
     /// Entries up to this number could not be read. See [`crate::Feeds::despite_gaps`].
     pub gap: Option<u64>,
 }
@@ -83,6 +85,7 @@ impl<'a> PlannedPosts<'a> {
         Preview {
             story: self.stories[0].about().clone(),
             corrects: None,
+            changes_file: None,
             gap: None,
             plan: self.plan,
         }

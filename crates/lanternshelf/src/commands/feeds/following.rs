@@ -101,7 +101,13 @@ pub fn stories(StoriesArgs { list: args, new }: StoriesArgs) -> Result<()> {
     };
     warn_of_missing(&feeds);
     const NONE: &str = "No stories yet. `lanternshelf follows` lists the feeds that are followed.";
-    let none = if new { "No new stories so far." } else { NONE };
+    const NONE_KNOWN: &str = "No story has been posted since this client began to follow. Follows are \
+        not kept, so older ones may be new to you: `lanternshelf stories` lists them.";
+    let none = match keeping {
+        _ if !new => NONE,
+        Keeping::No => NONE_KNOWN,
+        _ => "No new stories so far.",
+    };
     explain(keeping, (stories.is_empty() && !args.json).then_some(none));
     if args.json {
         write_json(&stories)?;
