@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Uses the local page and the site in headless Chromium and Firefox, on a throwaway network.
+"""Uses the local page and the site in Chromium, Firefox and WebKit, on a throwaway network.
 
 Run it through `.ci/browsers`, which installs what it needs.
 """
@@ -20,6 +20,7 @@ from pathlib import Path
 
 from browsing import (
     articles,
+    correcting,
     documents,
     folders,
     interruptions,
@@ -34,29 +35,32 @@ from browsing import (
     starting,
     stories,
     styles,
+    tabs,
     truth,
     visits,
     waits,
     ways,
 )
 from browsing.browser import NARROW, browser
-from browsing.desk import MEGABYTE, Case, Desk, Suite
+from browsing.desk import MEGABYTE, USUAL_BROWSERS, Case, Desk, Suite
 from browsing.line import line
 from browsing.samples import page_saying, pdf
 from browsing.visitor import Visitor, serving, site_of
 from selenium.common.exceptions import WebDriverException
 from testnet import CommandError, Network, in_parallel, network
 
-BROWSERS = ["chromium", "firefox"]
+BROWSERS = ["chromium", "firefox", "webkit"]
 PLACES = ["local", "site"]
 # The longest come first.
 SUITES = [
     *visits.SUITES,
     *ways.SUITES,
+    *tabs.SUITES,
     *overload.SUITES,
     *interruptions.SUITES,
     *paying.SUITES,
     *stories.SUITES,
+    *correcting.SUITES,
     *articles.SUITES,
     *saving.SUITES,
     *reading.SUITES,
@@ -145,6 +149,7 @@ def check(arguments: argparse.Namespace) -> None:
             (name, it)
             for it in SUITES
             for name in names
+            if name in it.browsers
             if it.is_at_site == (place == "site") and it.has_own_network == is_apart
         ]
         for place in ([arguments.at] if arguments.at else PLACES)
@@ -157,7 +162,8 @@ def check(arguments: argparse.Namespace) -> None:
     ):
         publisher = net.client("newsroom").home
         start = starting.a_browser_outlasts_a_stall
-        starts = pool.map(start, names if arguments.only in start.__name__ else [])
+        stalled = [it for it in names if it in USUAL_BROWSERS]
+        starts = pool.map(start, stalled if arguments.only in start.__name__ else [])
         failures = sum(
             sum(pool.map(lambda run: run_suite(*run), runs)) for runs in rounds
         )

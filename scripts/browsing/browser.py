@@ -1,4 +1,4 @@
-"""Drives headless Chromium and Firefox by WebDriver, with real mouse and keyboard events."""
+"""Drives Chromium, Firefox and WebKit by WebDriver, with real mouse and keyboard events."""
 
 from __future__ import annotations
 
@@ -7,9 +7,10 @@ import math
 import os
 import shutil
 import socket
+import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -195,6 +196,9 @@ class Tab:
             }
             self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
             return self.until(f"innerWidth == {width}")
+        if isinstance(self.driver, webdriver.WebKitGTK):
+            self.driver.set_window_size(width, height)
+            return
         self.driver.browsing_context.set_viewport(
             context=self.handle, viewport={"width": width, "height": height}
         )
@@ -257,12 +261,16 @@ def program(*names: str) -> str:
 
 @contextmanager
 def browser(name: str, folder: Path) -> Iterator[WebDriver]:
-    """Chromium or Firefox, which can reach only loopback and writes only under `folder`."""
+    """It reaches only loopback, and writes only under `folder`."""
     for part in ("profile", "downloads"):
         (folder / part).mkdir(parents=True)
     environment = {**os.environ, "HOME": str(folder / "profile")}
-    start = {"chromium": chromium, "firefox": firefox}[name]
-    with kept_port() as port, start(folder, environment, port) as driver:
+    start = {"chromium": chromium, "firefox": firefox, "webkit": webkit}[name]
+    with ExitStack() as cleanup:
+        if name == "webkit":
+            environment["DISPLAY"] = cleanup.enter_context(unseen_screen())
+        port = cleanup.enter_context(kept_port())
+        driver = cleanup.enter_context(start(folder, environment, port))
         # Selenium would give up on a busy browser sooner than we do.
         executor: Any = driver.command_executor
         executor.client_config.timeout = PATIENCE_S
@@ -306,3 +314,30 @@ def firefox(folder: Path, environment: dict[str, str], port: int) -> WebDriver:
     # Selenium's choice of a port may be taken before Firefox has started.
     service.service_args = ["--websocket-port", "0"]
     return webdriver.Firefox(options, service)
+
+
+def webkit(folder: Path, environment: dict[str, str], port: int) -> WebDriver:
+    """WebKitGTK, which has Safari's engine. Its windows share a storage that lasts as long as it runs."""
+    options = webdriver.WebKitGTKOptions()
+    # The driver starts Debian's MiniBrowser by itself.
+    settings = folder / "profile/.config"
+    settings.mkdir()
+    downloads = f'XDG_DOWNLOAD_DIR="{folder / "downloads"}"\n'
+    (settings / "user-dirs.dirs").write_text(downloads)
+    service = webdriver.WebKitGTKService(
+        program("WebKitWebDriver"), port, env=environment
+    )
+    return webdriver.WebKitGTK(options, service)
+
+
+@contextmanager
+def unseen_screen() -> Iterator[str]:
+    """Gives the name of a display, for a browser that cannot do without one."""
+    size = ["-screen", "0", "1600x1200x24"]
+    command = [program("Xvfb"), "-displayfd", "1", "-nolisten", "tcp", *size]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        assert server.stdout
+        try:
+            yield f":{server.stdout.readline().strip()}"
+        finally:
+            server.terminate()

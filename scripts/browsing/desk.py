@@ -21,6 +21,7 @@ from .line import Line
 
 NEWEST = "#transfers > li:first-child"
 MEGABYTE = 1_000_000
+USUAL_BROWSERS = ("chromium", "firefox")
 
 
 class Desk:
@@ -190,3 +191,4 @@ class Suite:
     is_at_site: bool = False
     # It takes minutes, and runs only when a case is named.
     is_slow: bool = False
+    browsers: Sequence[str] = USUAL_BROWSERS

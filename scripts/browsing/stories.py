@@ -137,7 +137,7 @@ def stories_arrive_with_their_source_and_corrections(desk: Desk) -> None:
     # A correction of the correction also replaces the first entry.
     correct_and_retitle(desk, feed, 2)
     await_titles(desk, "Six ships")
-    tab.shows(row("Six ships"), "Read")
+    tab.shows(row("Six ships"), "New")
 
     feed.command("close", "--after", 1, "--yes")
     await_titles(desk, "Six ships", "Six shps", "Five ships", "Four ships")
@@ -177,7 +177,7 @@ def a_second_correction_of_one_entry_replaces_the_first(desk: Desk) -> None:
     correct_and_retitle(desk, feed, 1)
     await_titles(desk, "Six ships", "Calm seas", "Five ships")
     tab.shows(row("Five ships"), "Corrected by no. 4")
-    tab.shows(row("Six ships"), "Read")
+    tab.shows(row("Six ships"), "New")
 
     feed.command("close", "--after", 1, "--yes")
     titles = {"Six ships", "Six shps", "Calm seas", "Five ships", "Four ships"}
@@ -245,7 +245,7 @@ def one_timeline_is_searched_and_marks_what_is_new_or_read(desk: Desk) -> None:
     tab.click("#feeds .new button")
     await_titles(desk, quay)
     tab.click("#mark-read")
-    tab.shows("#timeline-status", "Nothing new")
+    tab.shows("#timeline-status", "None is known to be new")
     assert not tab.text("#new-count")
     unfollow_all(desk)
 
@@ -401,6 +401,8 @@ def a_story_that_was_never_on_the_screen_is_new_after_a_restart(desk: Desk) -> N
         tab.press(Keys.ENTER)
         await_titles(desk, "Unseen", "Seen")
         assert tab.texts("#timeline .is-new .title") == ["Unseen"][:count]
+    tab.click("#feeds .new button")
+    tab.shows("#timeline-status", "cannot be looked for")
 
 
 def a_story_on_its_way_shows_progress_and_can_be_cancelled(desk: Desk) -> None:

@@ -112,9 +112,17 @@ def site_of(net: Network) -> Path:
 
 def answer_if_asked(tab: Tab) -> None:
     """With no stored answer, the site connects only after a press."""
-    tab.until(f"{query('#page')}?.hidden === false")
+    resume_lane_if_asked(tab)
     if tab.sees("#welcome"):
         tab.click("#unmetered")
+
+
+def resume_lane_if_asked(tab: Tab) -> None:
+    """Only a stored answer with a lane above `reader` leads to this question."""
+    tab.until(f"{query('#page')}?.hidden === false")
+    if tab.sees("#last-lane"):
+        tab.click("#last-lane")
+        tab.until(f"{query('#welcome')}.hidden")
 
 
 def open_held(tab: Tab) -> None:
@@ -164,6 +172,8 @@ class Visitor(Desk):
     def visit(self, url: str) -> None:
         self.tab.go("about:blank")
         self.tab.go(url)
+        if url.startswith(self.origin):
+            resume_lane_if_asked(self.tab)
 
     def tidy(self) -> None:
         self.tab.activate()

@@ -22,6 +22,7 @@ from .visitor import (
     is_in_profile,
     linked,
     open_held,
+    resume_lane_if_asked,
     with_factory,
 )
 
@@ -49,10 +50,11 @@ ASKS = "Nothing connects until you answer"
 
 
 @contextmanager
-def second_tab(desk: Visitor) -> Iterator[Tab]:
+def second_tab(desk: Visitor, url: str = "") -> Iterator[Tab]:
     first = desk.tab
-    desk.tab = Tab(first.driver, desk.origin)
+    desk.tab = Tab(first.driver, url or desk.origin)
     try:
+        resume_lane_if_asked(desk.tab)
         yield desk.tab
     finally:
         first.driver.close()

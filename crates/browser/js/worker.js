@@ -3,7 +3,9 @@
 import * as wasm from "shelf_browser";
 import startLoader, { unpack } from "shelf_loader";
 import { serve } from "../site/calls.js";
-import { recallBytes, replaceBytes, setLocal, storedBridges } from "./storage.js";
+import { bookVisit } from "./bookings.js";
+import { recallBytes, replaceBytes, setLocal } from "./storage.js";
+import { Way } from "./way.js";
 
 // A timer of 0 ms would wait 4.
 function turns() {
@@ -19,19 +21,20 @@ function turns() {
 
 onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pacer] }) => {
   setLocal(isLocal);
-  let known = [];
-  const dialling = new Set();
-  // A tab that was frozen may dial before its page hears that another has set bridges.
-  new BroadcastChannel("bridges").onmessage = ({ data }) => {
-    // On the disk the message lacks the lines.
-    if (data?.bridges ? !known.includes(data.bridges) : !known.some(Boolean)) known = [];
+  /** The sockets that are open, or wait for their grant. */
+  const sockets = new Set();
+  const close = (id) => sockets.delete(id) && pacer.postMessage({ id });
+  const cut = (id) => {
+    close(id);
+    wasm.socketClosed(id);
   };
+  const way = new Way(isLocal, () => sockets.forEach(cut), (news) => page.postMessage({ news }));
   const open = async (id, url) => {
-    dialling.add(id);
-    const stored = await storedBridges();
-    if (!dialling.delete(id)) return;
-    if (!known.includes(stored)) wasm.socketClosed(id);
-    else pacer.postMessage({ id, url });
+    sockets.add(id);
+    const isGranted = await way.grantsDial();
+    if (!sockets.has(id)) return;
+    if (isGranted) pacer.postMessage({ id, url });
+    else cut(id);
   };
   globalThis.lantern = {
     crashed: (place) => postMessage({ failure: `it crashed at ${place}` }),
@@ -40,7 +43,8 @@ onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pac
     open,
     send: (id, bytes, after) =>
       pacer.postMessage({ id, bytes, at: after && performance.timeOrigin + performance.now() + after }, [bytes.buffer]),
-    close: (id) => dialling.delete(id) || pacer.postMessage({ id }),
+    close,
+    bookVisit,
     recallBytes,
     replaceBytes,
   };
@@ -52,7 +56,8 @@ onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pac
       // The module has its own copy, so this one need not wait for the garbage collector.
       (value?.buffer ?? value)?.transfer?.(0);
     };
-    serve(page, wasm, async (chosen) => (known = ["", chosen, await storedBridges()]));
+    await way.join();
+    serve(page, wasm, way);
     postMessage({});
   } catch (error) {
     postMessage({ failure: String(error), isUnsupported: error instanceof WebAssembly.CompileError });

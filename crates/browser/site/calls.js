@@ -1,9 +1,10 @@
 // Answers the page's calls, in the client's worker. A reply that is a string is JSON.
 
+import { forget, hasSealed } from "../js/storage.js";
 import { Helper } from "./helper.js";
 import { Save } from "./saves.js";
 
-export function serve(page, wasm, beforeStart) {
+export function serve(page, wasm, way) {
   /** How to cancel each call that the client is working on. */
   const running = new Map();
   /** Each has the `choice` that it was asked for with. */
@@ -31,10 +32,14 @@ export function serve(page, wasm, beforeStart) {
     lanes: () => wasm.lanes(),
     "bridge-lines": ({ text }) => wasm.bridgeLines(text),
     "hang-up": hangUp,
+    "tell-other-tabs": (news) => way.withdrawFromOthers(news),
+    // WebKit gives a local page and its workers a storage each, and the records are in this one's.
+    "has-sealed": hasSealed,
+    forget,
     async start({ lane, steady, bridges, areBridgesNew, needsBridges, passphrase }) {
       hangUp();
-      await beforeStart(bridges);
-      reader = await wasm.Reader.start(lane, steady, bridges, areBridgesNew, needsBridges, passphrase, follows);
+      const chosen = await way.choose(bridges, areBridgesNew);
+      reader = await wasm.Reader.start(lane, steady, chosen, areBridgesNew, needsBridges, passphrase, follows);
       starts++;
       onStart();
       return { bridges: reader.bridges() };

@@ -44,7 +44,8 @@ function startSaver({ name }, line, leash) {
   const worker = leashed(saverAddress, leash);
   // Chromium gives a local file's workers origins of their own, so their addresses are of no use here.
   worker.postMessage({ wantsBlob: isFromDisk, memoryBytes: SAVE_MEMORY_BYTES }, [line]);
-  worker.onmessage = ({ data }) => {
+  worker.onmessage = async ({ data }) => {
+    if (isFromDisk && !(await isReadable(data))) return leash.postMessage("failed");
     const href = isFromDisk ? URL.createObjectURL(data) : data;
     make("a", { href, download: name }).click();
     leash.onmessage = null;
@@ -52,6 +53,8 @@ function startSaver({ name }, line, leash) {
     setTimeout(release, HANDOVER_MS, href, worker, isFromDisk && watched(data));
   };
 }
+
+const isReadable = (blob) => blob.slice(-1).arrayBuffer().then(() => true, () => false);
 
 function watched(blob) {
   const watch = { isCollected: false };

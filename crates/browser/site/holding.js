@@ -1,16 +1,24 @@
+// @ts-check
 // Holds back what the page would fetch by itself at a start, unless the crowd hides that.
 // A request that follows a start at once points to whoever has just started.
 
-import { byId } from "../../web/assets/view.js";
+import { announce, byId, make } from "../../web/assets/view.js";
 import { call } from "./transport.js";
 
 const WAIT_MS = { least: 5000, most: 60_000 };
 const POLL_MS = 100;
 /** A locked screen's time does not count, since waking shows as a start does. */
 const STEP_MS_MAX = 1000;
+const SET_ASIDE = "A file that you asked for earlier has not been opened, since you went on to another.";
 
-const [notice, item] = ["held", "item"].map(byId);
+const notice = byId("held");
+const item = byId("item");
+const box = /** @type {HTMLTextAreaElement} */ (byId("key"));
+
+/** @type {{open: () => void} | null} */
 let held = null;
+
+export const isHolding = () => held !== null;
 
 /** What waits to be opened, if anything. It then waits no longer. */
 export function takeHeld() {
@@ -20,21 +28,44 @@ export function takeHeld() {
   return open;
 }
 
-/** Calls `open` once the crowd hides it, or at a random time. It takes the place of what was held. */
+/**
+ * Calls `open` once the crowd hides it, or at a random time. What was held before is offered instead.
+ * So is this, if the reader has gone on to something else by then.
+ * @param {() => void} open
+ */
 export async function hold(open) {
+  setHeldAside();
   const mine = (held = { open });
+  const typed = box.value;
   const share = crypto.getRandomValues(new Uint32Array(1))[0] / 2 ** 32;
   let left = WAIT_MS.least + share * (WAIT_MS.most - WAIT_MS.least);
   for (;;) {
-    const [before, { state, launchIsHidden }] = [performance.now(), await call("state")];
+    const before = performance.now();
+    const { state, launchIsHidden } = await call("state");
     if (held !== mine || !notice.isConnected) return;
-    if (!item.hidden) return void takeHeld();
-    if (launchIsHidden || left <= 0) return void takeHeld()();
+    if (launchIsHidden || left <= 0) break;
     if (state === "online") notice.hidden = false;
     await new Promise((resolve) => setTimeout(resolve, POLL_MS));
     if (state === "online") left -= Math.min(performance.now() - before, STEP_MS_MAX);
   }
+  const hasGoneOn = !item.hidden || ![typed, ""].includes(box.value);
+  if (hasGoneOn) setHeldAside();
+  else takeHeld()?.();
+}
+
+/** Offers what is held, until the reader opens it or turns it down. */
+function setHeldAside() {
+  const open = takeHeld();
+  if (!open) return;
+  const offer = make("p", { className: "notice set-aside" }, SET_ASIDE);
+  const accept = () => {
+    offer.remove();
+    open();
+  };
+  offer.append(" ", make("button", { className: "link", onclick: accept }, "Open it"));
+  offer.append(" ", make("button", { className: "link", onclick: () => offer.remove() }, "Forget it"));
+  notice.after(offer);
+  announce("A file that you asked for earlier is waiting at the top of the page.");
 }
 
 byId("open-held").onclick = () => takeHeld()?.();
-byId("key").addEventListener("input", takeHeld);

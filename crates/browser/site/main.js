@@ -9,8 +9,8 @@ import "../../web/assets/reader.js";
 import { onState, poll, state } from "../../web/assets/state.js";
 import { byId, onChange, setText } from "../../web/assets/view.js";
 import { NoWebAssembly } from "../js/launch.js";
-import { hold, takeHeld } from "./holding.js";
-import { beginReading, erase, hasUnfinishedSaves, stop } from "./settings.js";
+import { hold, isHolding } from "./holding.js";
+import { beginReading, erase, hasUnfinishedSaves, stop, takeNews } from "./settings.js";
 import * as transport from "./transport.js";
 
 const NO_WEB_ASSEMBLY = `This reader needs WebAssembly, which this browser lacks or has turned off.
@@ -20,7 +20,7 @@ If you need those protections, keep them, and install the Lanternshelf program o
 function openAddress(isAtStart) {
   const text = location.hash.slice(1);
   if (!text || !state || !byId("page")) return;
-  if (takeHeld() || isAtStart) hold(() => lookUpText(text));
+  if (isHolding() || isAtStart) hold(() => lookUpText(text));
   else lookUpText(text);
 }
 
@@ -29,7 +29,7 @@ async function main() {
   if (top !== self) return setText(byId("starting"), "This reader does not run inside another page. Open it in a tab of its own.");
   setText(byId("starting"), "Loading the reader…");
   useTransport(transport);
-  await transport.connect();
+  await transport.connect(takeNews);
   byId("starting").hidden = true;
   await beginReading();
   transport.supplyParsers();

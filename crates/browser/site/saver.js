@@ -20,8 +20,8 @@ onmessage = async ({ data: { wantsBlob, memoryBytes }, ports: [client] }) => {
     for (let data; size < memoryBytes && (data = await next()); ) parts.push(new Blob([data]));
     if (size >= memoryBytes) parts.push(await new Response(new ReadableStream({ pull })).blob());
     const blob = new Blob(parts, { type: "application/octet-stream" });
-    // A blob that found no room may fail only when it is read.
-    await blob.slice(-1).arrayBuffer();
+    // A blob that found no room may fail only when it is read. From the disk, WebKit lets only the page try.
+    if (!wantsBlob) await blob.slice(-1).arrayBuffer();
     if (blob.size !== size) throw new Error("the blob is short");
     postMessage(wantsBlob ? blob : URL.createObjectURL(blob));
   } catch (error) {

@@ -9,7 +9,7 @@ import { ask } from "../../web/assets/question.js";
 import { hourlyBytes } from "../../web/assets/reader.js";
 import { refresh, state } from "../../web/assets/state.js";
 import { attempt, byId, make, setText } from "../../web/assets/view.js";
-import { SETTINGS, forget, hasSealed, moveIntoBucket, remove, update } from "../js/storage.js";
+import { SETTINGS, moveIntoBucket, remove, update } from "../js/storage.js";
 import { hold, takeHeld } from "./holding.js";
 import { isFromDisk } from "./parts.js";
 import { answerHere, call } from "./transport.js";
@@ -20,9 +20,6 @@ const NO_BRIDGES = "no bridges are kept";
 const DIRECT = "whoever watches your connection will see you connect to Lanternshelf's public servers.";
 const UNSEALED = ["Connect without your passphrase?", { yes: "Connect directly", no: "Enter it" }, `It keeps your guards and any bridges. Without it, ${DIRECT}`];
 const NONE_SEALED = ["Connect without bridges?", { yes: "Connect directly", no: "Not now" }, `This browser has no bridges under that passphrase. Unless you paste bridges, ${DIRECT}`];
-
-/** A message says that all is "erased", or that bridges are set. On the disk it lacks them, since other files can listen. */
-const otherTabs = new BroadcastChannel("bridges");
 
 /** This tab's own. Other tabs change the stored ones too, so only what the reader changes is written. */
 let settings = { lane: LANES.unmetered, steady: false, bridges: "", isAnswered: false };
@@ -35,6 +32,7 @@ let onStarted;
 let lastChange = Promise.resolve();
 
 const looksMetered = () => Boolean(navigator.connection?.saveData || navigator.connection?.type === "cellular");
+const hasSealed = () => call("has-sealed");
 const answered = () => ({ isAnswered: true, lookedMetered: looksMetered() });
 
 export const hasUnfinishedSaves = () => state?.transfers.some(({ phase }) => phase !== "done");
@@ -53,7 +51,10 @@ async function restore() {
   settings = { ...settings, ...(await recall()) };
   // "Not metered" was said of another line.
   if (looksMetered() && settings.lane !== LANES.metered && !settings.lookedMetered) settings.isAnswered = false;
-  showCosts(await call("lanes"));
+  const lanes = await call("lanes");
+  showCosts(lanes);
+  // A faster lane was chosen for one occasion, and can cost gigabytes an hour.
+  if (settings.isAnswered && !Object.values(LANES).includes(settings.lane)) offerLastLane(lanes);
   byId("sealing").open = isFromDisk && (await hasSealed());
   // A new visitor looks just like one whose browser has lost their bridges.
   if (settings.isAnswered) await attempt("welcome-error", () => start(settings));
@@ -67,6 +68,19 @@ function showCosts(lanes) {
     setText(byId(id).lastElementChild, `${cost} Starts at ${bytes(lane.visitRate)}/s.`);
   }
   byId("lane-choice").append(...lanes.map(({ name }) => make("option", {}, name)));
+}
+
+/** Asks the first question again, with the last visit's lane as a third answer. */
+function offerLastLane(lanes) {
+  settings.isAnswered = false;
+  const lane = lanes.find(({ name }) => name === settings.lane);
+  if (!lane) return;
+  const choice = byId("last-lane");
+  const visit = settings.steady ? "" : `, plus up to ${bytes(lane.visitBytes)} in ten minutes`;
+  setText(choice.firstElementChild, `As last time: the ${lane.name} lane`);
+  setText(choice.lastElementChild, `${bytes(hourlyBytes(lane))} an hour${visit}.`);
+  choice.onclick = () => attempt("welcome-error", () => answer(lane.name));
+  choice.hidden = false;
 }
 
 function show() {
@@ -90,7 +104,8 @@ async function start(wanted) {
   onStarted();
   refresh();
   const text = byId("key").value;
-  const open = takeHeld() || takeItem() || (text && (() => lookUpText(text)));
+  const reopenItem = takeItem();
+  const open = takeHeld() || reopenItem || (text && (() => lookUpText(text)));
   if (open) hold(open);
 }
 
@@ -144,15 +159,21 @@ export function stop(last) {
   });
 }
 
-export function erase() {
-  otherTabs.postMessage("erased");
-  return stop(() => forget().then(() => "what this page had stored is erased. To remove its traces from the disk, also clear this site's data in the browser's settings", () => "the browser refused to erase it. Clear this site's data in its settings"));
-}
+export const erase = () =>
+  stop(async () => {
+    try {
+      await call("tell-other-tabs", { reason: "erased" });
+      await call("forget");
+      return "what this page had stored is erased. To remove its traces from the disk, also clear this site's data in the browser's settings";
+    } catch {
+      return "the browser refused to erase it. Close any other tabs of this page, and clear this site's data in the browser's settings";
+    }
+  });
 
 answerHere("bridges", async ({ text }) => {
   const lines = await call("bridge-lines", { text });
   await change({ bridges: lines.join("\n") });
-  if (lines.length > 0) otherTabs.postMessage({ bridges: !isFromDisk && settings.bridges });
+  if (lines.length > 0) await call("tell-other-tabs", { reason: "bridges", bridges: settings.bridges });
   return lines.length;
 });
 
@@ -165,13 +186,14 @@ async function takeBridges(bridges) {
   return bridges === settings.bridges;
 }
 
-otherTabs.onmessage = async ({ data }) => {
-  if (!onStarted || !byId("page")) return;
-  if (data === "erased") return stop(() => "what this page had stored was erased in another tab, so this one has stopped");
+/** Another tab has withdrawn this one's leave to connect, and its links are closed. */
+export async function takeNews({ reason, bridges }) {
+  if (!byId("page")) return;
+  if (reason === "erased") return stop(() => "what this page had stored was erased in another tab, so this one has stopped");
   // The other tab tells its reader that they connect only through those bridges.
   if (isRunning) byId("question").close();
-  if (!(await inTurn(() => takeBridges(data?.bridges)).catch(() => false))) stop(() => "you set bridges in another tab, so this one has stopped, and so have its saves");
-};
+  if (!(await inTurn(() => takeBridges(bridges)).catch(() => false))) stop(() => "you set bridges in another tab, so this one has stopped, and so have its saves");
+}
 
 /** On the disk, the passphrase that is given, or left out, may not bring the bridges that the reader expects. */
 async function answer(lane) {

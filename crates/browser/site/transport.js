@@ -17,9 +17,14 @@ const answeredHere = new Map();
 let port;
 let lastId = 0;
 
-export async function connect() {
+/** `onNews` hears when another tab has withdrawn this one's leave to connect (js/way.js). */
+export async function connect(onNews) {
   port = await launch((error) => lock(`the client has stopped, because ${error.message}. Load the page again`));
-  port.onmessage = ({ data, ports }) => (data.helper ? startHelper(data, ports) : waiting.get(data.id)?.(data));
+  port.onmessage = ({ data, ports }) => {
+    if (data.helper) startHelper(data, ports);
+    else if (data.news) onNews(data.news);
+    else waiting.get(data.id)?.(data);
+  };
 }
 
 /** For a call that concerns the page's own settings. */

@@ -6,6 +6,7 @@
 
 mod page;
 mod platform;
+mod ration;
 mod record;
 mod socket;
 mod start;

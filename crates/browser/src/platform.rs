@@ -5,7 +5,7 @@ use std::{cell::Cell, io, sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use shelf_net::{
     bridge::{self, Line},
-    host::{Accepted, Platform, Pool, Stream},
+    host::{Accepted, Booking, Platform, Pool, Stream},
     identity::Contact,
     obstacle::{Obstacle, Obstacles},
     roster::{Directory, WebAddress},
@@ -13,7 +13,7 @@ use shelf_net::{
     tls,
 };
 
-use crate::{socket::Socket, tasks};
+use crate::{ration, socket::Socket, storage::Storage, tasks};
 
 /// A smaller step of the date is only a correction, or a browser's rounding.
 const SLEEP_MIN: Duration = Duration::from_secs(1);
@@ -24,6 +24,7 @@ pub(crate) struct Browser {
     /// If there are any, nothing else is connected to.
     pub bridges: Arc<[Line]>,
     pub obstacles: Obstacles,
+    pub storage: Arc<Storage>,
 }
 
 impl Browser {
@@ -80,6 +81,10 @@ impl Platform for Browser {
 
     fn unix_time(&self) -> Duration {
         Duration::from_millis(js_sys::Date::now() as u64)
+    }
+
+    fn book_visit(&self, date: Duration) -> BoxFuture<'static, Option<Booking>> {
+        ration::book(self.storage.clone(), date).boxed()
     }
 
     /// Only the date runs on while the machine sleeps, so a date that is put forward counts too.

@@ -123,7 +123,13 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
         fast_record: (!steady).then_some(kept.visits),
         ..Settings::new(lane, directory.clone(), *kept.secret)
     };
-    let browser = Browser { directory, bridges: bridges.into(), obstacles: obstacles.clone() };
+    let storage = Arc::new(storage);
+    let browser = Browser {
+        directory,
+        bridges: bridges.into(),
+        obstacles: obstacles.clone(),
+        storage: storage.clone(),
+    };
     let client = Client::start(Host::new(Arc::new(browser)), settings, None);
     let (saving, _saving) =
         keep_saved(storage, client.carrier().clone(), kept, owns_guards).remote_handle();
@@ -143,7 +149,7 @@ impl Kept {
 
 /// Storage that is damaged meanwhile stops no reader. The next start reports it. What has been
 /// erased meanwhile stays erased.
-async fn keep_saved(storage: Storage, carrier: Carrier, mut saved: Kept, owns_guards: bool) {
+async fn keep_saved(storage: Arc<Storage>, carrier: Carrier, mut saved: Kept, owns_guards: bool) {
     let directory = carrier.directory();
     let (mut revision, mut roster_at) = (directory.revision(), Instant::now());
     loop {
