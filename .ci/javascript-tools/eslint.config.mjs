@@ -1,0 +1,28 @@
+// ESLint's recommended rules, and a few that keep a stranger's text from becoming markup or code.
+
+import js from "@eslint/js";
+import globals from "globals";
+
+const MARKUP = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
+
+export default [
+  js.configs.recommended,
+  {
+    languageOptions: { globals: { ...globals.browser, ...globals.worker } },
+    linterOptions: { reportUnusedDisableDirectives: "error" },
+    rules: {
+      eqeqeq: ["error", "smart"],
+      // Documents' texts come with control characters as marks.
+      "no-control-regex": "off",
+      "no-eval": "error",
+      "no-implied-eval": "error",
+      "no-new-func": "error",
+      // A key must never reach the browser's log.
+      "no-console": "error",
+      "no-restricted-properties": ["error", ...MARKUP.map((property) => ({ property, message: "Use make() and text nodes." }))],
+      "no-var": "error",
+      "prefer-const": ["error", { destructuring: "all" }],
+    },
+  },
+  { files: ["**/*.mjs"], languageOptions: { globals: globals.node } },
+];
