@@ -42,14 +42,13 @@ from browsing import (
     ways,
 )
 from browsing.browser import NARROW, browser
-from browsing.desk import MEGABYTE, USUAL_BROWSERS, Case, Desk, Suite
+from browsing.desk import BROWSERS, MEGABYTE, USUAL_BROWSERS, Case, Desk, Suite
 from browsing.line import line
 from browsing.samples import page_saying, pdf
 from browsing.visitor import Visitor, serving, site_of
 from selenium.common.exceptions import WebDriverException
 from testnet import CommandError, Network, in_parallel, network
 
-BROWSERS = ["chromium", "firefox", "webkit"]
 PLACES = ["local", "site"]
 # The longest come first.
 SUITES = [

@@ -145,6 +145,7 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
         )
     )
     reads(tab, "body > h1:first-child", TITLE)
+    assert tab.value(f"{FRAME}.sandbox.value") == "allow-same-origin"
     tab.until(f"{inside('img')}[0]?.naturalWidth == 1200")
     assert each(tab, "td[align=right]") == ["14", "0", "9", "1"]
     check_fit(tab)
@@ -196,6 +197,15 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
     reads(tab, "h1", "archive.md")
     tab.click("#viewer [aria-label^='Show the source']")
     tab.shows("#viewer pre", "No heading.")
+
+
+def links_answer_to_a_press(desk: Desk) -> None:
+    """B3024."""
+    desk.write("linked/index.md", b"[The statement](statement.txt)")
+    folder = desk.write("linked/statement.txt", b"I left the gate open.").parent
+    desk.look_up(desk.publish(folder))
+    click(desk.tab, "[shelf=link]", "The statement")
+    desk.tab.shows("#viewer pre", "gate open")
 
 
 def a_hostile_article_runs_nothing_and_calls_nobody(desk: Desk) -> None:
@@ -363,5 +373,14 @@ SUITES = [
             an_article_that_has_arrived_needs_no_network,
         ],
         can_be_cut=True,
-    )
+    ),
+    *(
+        Suite(
+            "reader",
+            [links_answer_to_a_press, a_hostile_article_runs_nothing_and_calls_nobody],
+            is_at_site=is_at_site,
+            browsers=("webkit",),
+        )
+        for is_at_site in (False, True)
+    ),
 ]

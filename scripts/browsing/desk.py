@@ -22,6 +22,7 @@ from .line import Line
 NEWEST = "#transfers > li:first-child"
 MEGABYTE = 1_000_000
 USUAL_BROWSERS = ("chromium", "firefox")
+BROWSERS = (*USUAL_BROWSERS, "webkit")
 
 
 class Desk:

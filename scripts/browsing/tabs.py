@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager
 
 from . import articles, stories
 from .browser import Tab, query, wait_for
-from .desk import Suite
+from .desk import BROWSERS, Suite
 from .visitor import (
     STORED,
     Visitor,
@@ -20,7 +20,6 @@ from .visitor import (
 )
 from .ways import ASKS, erase, second_tab, stays_offline_once_cut_off, use_bridge
 
-EVERY_BROWSER = ("chromium", "firefox", "webkit")
 # Runs a script in the page and in each of its workers, before any of their own.
 EVERYWHERE = """<head><script>%(script)s
 window.Blob = class extends Blob {
@@ -248,7 +247,7 @@ SUITES = [
             the_file_saves_more_than_a_megabyte,
         ],
         is_at_site=True,
-        browsers=EVERY_BROWSER,
+        browsers=BROWSERS,
     ),
     Suite(
         "pocket",

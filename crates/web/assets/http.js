@@ -65,7 +65,8 @@ export function openFile({ item, entry }, _note, signal) {
 }
 
 export async function loadFrame(frame, hasQuirks, attach) {
-  frame.src = hasQuirks ? "/article-quirks.html" : "/article.html";
+  const path = hasQuirks ? "/article-quirks.html" : "/article.html";
+  frame.src = frame.sandbox.contains("allow-scripts") ? `${path}?listeners` : path;
   await new Promise((resolve) => {
     frame.onload = resolve;
     attach();
