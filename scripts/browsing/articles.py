@@ -23,6 +23,8 @@ from .stories import Feed, unfollow_all
 
 FRAME = query(".article iframe")
 INSIDE = f"{FRAME}?.contentDocument"
+# In WebKit, the page's buttons over the links follow them four times a second.
+FOLLOW_S = 1
 TITLE = "The night shift"
 OUR_ATTRIBUTES = {"shelf", "dir", "lang", "role", "tabindex"}
 OUR_ATTRIBUTES |= {"alt", "src", "width", "height"}
@@ -94,9 +96,11 @@ def click(tab: Tab, selector: str, words: str) -> None:
     reads(tab, selector, words)
     # A picture that came in now would move what is aimed at.
     tab.until("!" + saying("[shelf=absent]", "not here yet"))
+    tab.value(f"{saying(selector, words)}.scrollIntoView({{block: 'center'}})")
+    if tab.sees(".presses"):
+        time.sleep(FOLLOW_S)
     point = tab.value(
         f"""((it) => {{
-          it.scrollIntoView({{block: "center"}});
           const [box, frame] = [it.getClientRects()[0], {FRAME}.getBoundingClientRect()];
           return [frame.x + box.x + box.width / 2, frame.y + box.y + box.height / 2].map(Math.floor);
         }})({saying(selector, words)})"""
@@ -145,7 +149,7 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
         )
     )
     reads(tab, "body > h1:first-child", TITLE)
-    assert tab.value(f"{FRAME}.sandbox.value") == "allow-same-origin"
+    assert not tab.sees(".presses")
     tab.until(f"{inside('img')}[0]?.naturalWidth == 1200")
     assert each(tab, "td[align=right]") == ["14", "0", "9", "1"]
     check_fit(tab)
@@ -201,10 +205,19 @@ def a_folder_opens_as_an_article_that_keys_can_read(desk: Desk) -> None:
 
 def links_answer_to_a_press(desk: Desk) -> None:
     """B3024."""
-    desk.write("linked/index.md", b"[The statement](statement.txt)")
+    desk.write("linked/index.md", b"![](chart.png)\n\n[The statement](statement.txt)")
+    desk.write("linked/chart.png", png(300, 100))
     folder = desk.write("linked/statement.txt", b"I left the gate open.").parent
     desk.look_up(desk.publish(folder))
+    desk.tab.until(f"{inside('img')}[0]?.naturalWidth == 300")
     click(desk.tab, "[shelf=link]", "The statement")
+    desk.tab.shows("#viewer pre", "gate open")
+    desk.tab.click("#view")
+    reads(desk.tab, "[shelf=link]", "The statement")
+    assert desk.tab.value(f"{FRAME}.sandbox.value") == "allow-same-origin"
+    desk.tab.check_accessibility()
+    desk.tab.value(f"{query('.presses button')}.focus()")
+    desk.tab.press(Keys.ENTER)
     desk.tab.shows("#viewer pre", "gate open")
 
 

@@ -335,7 +335,10 @@ def unseen_screen() -> Iterator[str]:
     """Gives the name of a display, for a browser that cannot do without one."""
     size = ["-screen", "0", "1600x1200x24"]
     command = [program("Xvfb"), "-displayfd", "1", "-nolisten", "tcp", *size]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+    # It complains of each number that is taken, and goes on to the next.
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+    ) as server:
         assert server.stdout
         try:
             yield f":{server.stdout.readline().strip()}"

@@ -4,10 +4,13 @@
 // on how far the reader has scrolled.
 
 import { Locked, call } from "./api.js";
+import { runsListeners } from "./article-presses.js";
 import { aside, marked } from "./article-links.js";
 import { bytes, counted, decoded } from "./format.js";
 import { make, setText } from "./view.js";
 
+/** Where no event says that a picture has loaded. */
+const LOAD_POLL_MS = 20;
 const FILES_MAX = 200;
 const IMPORTS_MAX = 20;
 const BYTES_MAX = 200_000_000;
@@ -149,5 +152,8 @@ async function imageOf(base64, owner, signal) {
   const src = URL.createObjectURL(new Blob([content], { type: "image/png" }));
   signal.addEventListener("abort", () => URL.revokeObjectURL(src));
   const image = owner.createElement("img");
-  return new Promise((resolve) => Object.assign(image, { onload: () => resolve(image), onerror: () => resolve(null), src }));
+  if (runsListeners(owner)) return new Promise((resolve) => Object.assign(image, { onload: () => resolve(image), onerror: () => resolve(null), src }));
+  image.src = src;
+  while (!image.complete && !signal.aborted) await new Promise((resolve) => setTimeout(resolve, LOAD_POLL_MS));
+  return image.naturalWidth > 0 ? image : null;
 }

@@ -1,5 +1,6 @@
 // An article's links. None has an address that the browser could follow, look up or fetch ahead.
 
+import { onPress } from "./article-presses.js";
 import { sentence } from "./format.js";
 import { ask } from "./question.js";
 import { announce, copyText, make, relabel, setText } from "./view.js";
@@ -41,14 +42,6 @@ export function linker(root, actions, isStyled, signal) {
     missing: (element, { name }) => element.append(" ", aside(`(${name} is not included)`)),
   };
   return (element, target) => kinds[target.kind]?.(element, target);
-}
-
-/** The second half of a double click does nothing. */
-function onPress(element, action) {
-  element.addEventListener("click", (event) => {
-    event.stopPropagation();
-    if (event.detail < 2) action();
-  });
 }
 
 function inward(element, action) {

@@ -4,6 +4,7 @@ import { call, loadFrame } from "./api.js";
 import { withImports } from "./article-imports.js";
 import { supplier } from "./article-files.js";
 import { aside, linker, marked } from "./article-links.js";
+import { catchPresses } from "./article-presses.js";
 import { counted } from "./format.js";
 import { make, setText } from "./view.js";
 
@@ -14,7 +15,6 @@ const HIDDEN = " They hide some of this article's text. The saved file has it.";
 const LEFT_OUT = " Scripts, controls, embedded content and notes for programs are left out of this view. The saved file has them.";
 
 const OMISSIONS = { formula: "A formula", control: "A field or button", embedded: "A drawing or frame" };
-const SANDBOX = "allow-same-origin";
 const MATHML = "http://www.w3.org/1998/Math/MathML";
 
 /** The article is past a limit. Its source can still be shown. */
@@ -28,7 +28,7 @@ export async function showArticle(place, file, note, actions, signal) {
   const article = await call("article", { ...place, entry: file.entry }, { signal });
   if (article.refused) throw new Refused(article.refused);
   const { isStyled, isPlain, hasQuirks } = article;
-  const frame = make("iframe", { title: "The article", sandbox: sandbox() });
+  const frame = make("iframe", { title: "The article", sandbox: "allow-same-origin" });
   const files = supplier(place, file.entry, article, signal);
   const hidden = make("span");
   const caption = make("p", { className: "quiet" }, place.review ? PREVIEW_CAPTION : CAPTION, isStyled && STYLED, hidden, article.leftOut && LEFT_OUT);
@@ -47,6 +47,7 @@ export async function showArticle(place, file, note, actions, signal) {
   inside.addEventListener("keydown", ({ key }) => key === "Escape" && frame.dispatchEvent(new KeyboardEvent("keydown", { key, bubbles: true })));
   files.start();
   warn();
+  catchPresses(frame, signal);
 
   function warn() {
     const missing = article.targets.filter(({ kind }) => kind === "missing").length;
@@ -61,20 +62,6 @@ export async function showArticle(place, file, note, actions, signal) {
     for (const it of [inside.documentElement, root]) if (getComputedStyle(it).display === "none") it.style.setProperty("display", "block", "important");
     hidden.textContent = isStyled && hidesText(root) ? HIDDEN : "";
   }
-}
-
-/**
- * WebKit runs not even the page's own listeners in a frame that may run no scripts, so links would
- * do nothing. There, only the client's lists and the frame's policy keep an article's scripts out.
- */
-function sandbox() {
-  const trial = make("iframe", { sandbox: SANDBOX, hidden: true });
-  let isHeard = false;
-  document.body.append(trial);
-  trial.contentDocument.addEventListener("trial", () => (isHeard = true));
-  trial.contentDocument.dispatchEvent(new Event("trial"));
-  trial.remove();
-  return isHeard ? SANDBOX : `${SANDBOX} allow-scripts`;
 }
 
 /** Whether some text is not drawn. What a reader can unfold does not count. */

@@ -65,8 +65,7 @@ export function openFile({ item, entry }, _note, signal) {
 }
 
 export async function loadFrame(frame, hasQuirks, attach) {
-  const path = hasQuirks ? "/article-quirks.html" : "/article.html";
-  frame.src = frame.sandbox.contains("allow-scripts") ? `${path}?listeners` : path;
+  frame.src = hasQuirks ? "/article-quirks.html" : "/article.html";
   await new Promise((resolve) => {
     frame.onload = resolve;
     attach();

@@ -33,12 +33,9 @@ const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'sel
 const ARTICLE_PATHS: [&str; 2] = ["/article.html", "/article-quirks.html"];
 /// It runs no script, sends no form, opens no window, and has only the pictures that it is handed.
 /// This alone keeps an article's own styles from loading anything.
-const ARTICLE_POLICY: &str = "default-src 'none'; style-src 'self'; img-src blob:; \
-    base-uri 'none'; form-action 'none'; frame-ancestors 'self'; \
-    require-trusted-types-for 'script'; sandbox allow-same-origin";
-/// The query of a browser that needs `allow-scripts` to run the page's own listeners in the frame.
-/// The policy still names no script that may run.
-const NEEDS_LISTENERS: &str = "listeners";
+const ARTICLE_POLICY: &str = "sandbox allow-same-origin; default-src 'none'; style-src 'self'; \
+    img-src blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'self'; \
+    require-trusted-types-for 'script'";
 
 const EVERY_RESPONSE: [(&str, &str); 7] = [
     ("content-security-policy", PAGE_POLICY),
@@ -116,7 +113,6 @@ impl Gate {
 /// Wraps every request.
 pub async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
     let is_article = ARTICLE_PATHS.contains(&request.uri().path());
-    let needs_listeners = request.uri().query() == Some(NEEDS_LISTENERS);
     let mut response = if site.gate.is_from_here(request.headers()) {
         next.run(request).await
     } else {
@@ -124,8 +120,7 @@ pub async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) 
         (StatusCode::FORBIDDEN, advice).into_response()
     };
     if is_article {
-        let more = if needs_listeners { " allow-scripts" } else { "" };
-        let policy = HeaderValue::try_from(format!("{ARTICLE_POLICY}{more}")).expect("it is ASCII");
+        let policy = HeaderValue::from_static(ARTICLE_POLICY);
         response.headers_mut().insert(header::CONTENT_SECURITY_POLICY, policy);
     }
     for (name, value) in EVERY_RESPONSE {
