@@ -77,6 +77,23 @@ def a_typed_number_brings_its_own_entrys_key_or_none(desk: Desk) -> None:
     assert value(desk, "key") == typed
 
 
+def a_form_that_changes_while_it_is_checked_is_not_posted(desk: Desk) -> None:
+    tab, feed = desk.tab, Feed(desk, "Quay News")
+    feed.post("Six shps", "ships")
+    list_entries(desk, feed)
+    press_correct(desk, 1)
+    tab.fill("#post-title", "Six sheeps")
+    tab.value(f"""void (window.fetch = ((real) => (path, ...rest) => {{
+      if (path == "/api/review-post") {query("#post-title")}.value = "Six ships";
+      return real(path, ...rest);
+    }})(window.fetch.bind(window)))""")
+    tab.click("#send-post")
+    tab.click("#question-yes")
+    tab.shows("#post-error", "the form was changed")
+    assert "Six ships" in last_question(desk)
+    tab.click("#question-no")
+
+
 def a_retraction_in_the_title_alone_is_new(desk: Desk) -> None:
     """B3006. The second comes while its story is still open."""
     tab, feed = desk.tab, Feed(desk, "Court Watch")
@@ -109,6 +126,7 @@ SUITES = [
         [
             a_correction_takes_nothing_from_a_post_that_is_going_out,
             a_typed_number_brings_its_own_entrys_key_or_none,
+            a_form_that_changes_while_it_is_checked_is_not_posted,
         ],
     ),
     Suite("desk", [a_retraction_in_the_title_alone_is_new], starts_fast=True),
