@@ -23,6 +23,7 @@ use super::{
     guard_set::{LinkHealth, LinkRole},
     legs::Legs,
     liveness::Liveness,
+    meter::Meter,
     paths::{Guard, PATHS_PER_GUARD},
     pipe::CircuitRole,
     roster_intake::RosterIntake,
@@ -54,6 +55,7 @@ pub struct GuardLink {
     liveness: Liveness,
     shortage: Shortage,
     throughput: Throughput,
+    meter: Meter,
     legs: Legs,
     /// What has come of the guard's batches since the circuits were last judged.
     unjudged_bytes: usize,
@@ -79,6 +81,7 @@ impl GuardLink {
             liveness: Liveness::new(lane, round_trip, now),
             shortage: Shortage::new(lane),
             throughput: Throughput::new(lane, now),
+            meter: Meter::new(lane, timing::meter_window(lane)),
             unjudged_bytes: 0,
         };
         link.schedule.end_opening();
@@ -102,6 +105,7 @@ impl GuardLink {
         }
         self.liveness.set_mode(mode, now);
         self.shortage = Shortage::new(self.lane);
+        self.meter = Meter::new(self.lane, timing::meter_window(self.lane));
         self.throughput = Throughput::new(self.lane, now);
         self.legs
             .close_where(&mut self.outbox, now, false, |it| it.is_sending() || it.is_draining());
@@ -299,6 +303,9 @@ impl Endpoint for GuardLink {
         if self.liveness.lateness(now) >= DEAD_AFTER {
             return Err(LinkError::Silent);
         }
+        if let Some(reading) = self.meter.tick().filter(|_| self.is_active()) {
+            self.shared.guards.lock().carried(&self.guard, reading, now);
+        }
         self.schedule.advance(now);
         for circuit in self.legs.circuits.values_mut().filter(|it| it.is_relieved(now)) {
             circuit.drain(&mut self.outbox, now);
@@ -311,6 +318,7 @@ impl Endpoint for GuardLink {
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
+        self.meter.sent_batch();
         self.legs.fill(&self.schedule, &mut self.outbox, now, batch);
     }
 
@@ -346,6 +354,7 @@ impl Endpoint for GuardLink {
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
         self.unjudged_bytes += count;
         self.throughput.count_bytes(count);
+        self.meter.received(count);
         let mut guards = self.shared.guards.lock();
         if let Some(delay) = self.liveness.heard(now) {
             guards.link_patience.observe(delay, now);

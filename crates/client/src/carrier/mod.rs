@@ -14,6 +14,7 @@ mod guard_set;
 mod guards;
 mod legs;
 mod liveness;
+mod meter;
 pub mod paths;
 mod patience;
 mod pipe;
@@ -191,12 +192,12 @@ impl Carrier {
         });
         let generation = shared.directory.generation();
         guards::renew(&shared, &guards);
+        let dispatcher = host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox));
         let mut tasks = Vec::new();
         if !offline {
             tasks
                 .push(host.spawn_owned(Pool::Paced, guards::supervise(shared.clone(), generation)));
         }
-        let dispatcher = host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox));
         // A task's own copy must not hold the tasks, or they would never stop.
         let bare = Self { shared, _dispatcher: Arc::new(dispatcher), links: Arc::default() };
         if fast_record.is_some() && !offline {

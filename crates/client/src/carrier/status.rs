@@ -13,7 +13,7 @@ pub struct Status {
     pub state: State,
     /// Circuits that are running now.
     pub circuits: usize,
-    /// Why none runs, or [`Outage::Full`] if servers have room for only part of the lane.
+    /// Why none runs, or why those that do carry only part of the lane.
     pub outage: Option<Outage>,
 }
 
@@ -41,6 +41,8 @@ pub enum Outage {
     NoPath,
     /// Servers have no room for this lane, or have given its room to slower ones.
     Full,
+    /// The client's own connection cannot carry this lane.
+    SlowLine,
 }
 
 impl Carrier {
@@ -63,6 +65,12 @@ impl Carrier {
         let is_short = circuits < lane.links() * CIRCUITS_PER_LINK;
         let outage = (circuits == 0 || is_short && outage == Outage::Full).then_some(outage);
         let outage = outage.or(is_lowered.then_some(Outage::Full));
+        // A narrow line also starves handshakes, so it explains a lack of paths too.
+        let is_narrow = self.shared.guards.lock().line.is_proved();
+        let outage = match outage {
+            None | Some(Outage::NoPath | Outage::Full) if is_narrow => Some(Outage::SlowLine),
+            other => other,
+        };
         Status { ready: circuits > 0, state, circuits, outage }
     }
 }

@@ -115,6 +115,11 @@ pub fn throughput_period(lane: Lane) -> Duration {
     lane.longer_of(LINE_PAUSE * 4, 24)
 }
 
+/// Whether the client's own line carries its lane is judged over windows of this length.
+pub fn meter_window(lane: Lane) -> Duration {
+    lane.longer_of(LINE_PAUSE, 8)
+}
+
 // Guards.
 
 /// Generous, because a SOCKS5 proxy may have to build a circuit of its own first.

@@ -1,6 +1,7 @@
 //! What a running client says about itself.
 
 mod allowance;
+mod slow_line;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -15,6 +16,7 @@ pub use self::allowance::Allowance;
 use crate::{
     Client, FetchError, PublishError,
     carrier::{self, GuardChanges, Outage},
+    wallet::DrawState,
 };
 
 /// Below these, a few spies or one observer can cover most paths.
@@ -190,8 +192,10 @@ impl Status {
         let launch = format!("too few people {few} {TO_HIDE_A_LAUNCH}");
         let stale_pass = "the network does not accept this pass. Ask a steward for the current one";
         let trouble = self.trouble();
+        let has_trouble =
+            self.has_slow_line() || self.outage.is_some() && self.state != State::Connecting;
         [
-            (self.outage.is_some() && self.state != State::Connecting, trouble.as_str()),
+            (has_trouble, trouble.as_str()),
             (self.too_small_to_hide_in, small.as_str()),
             (self.bridged_guards.is_some_and(|it| it <= WARM_LINKS), FEW_BRIDGES),
             (self.launch_stands_out, launch.as_str()),
@@ -204,8 +208,22 @@ impl Status {
         .map(|(_, warning)| warning)
         .map(str::to_owned)
         .chain(self.obstacles.iter().filter(|_| self.ready).map(Obstacle::to_string))
-        .chain(self.allowance.iter().flat_map(Allowance::warnings))
+        .chain(self.allowance_warnings())
         .collect()
+    }
+
+    /// Whether its own connection cannot carry its lane.
+    pub fn has_slow_line(&self) -> bool {
+        self.outage == Some(Outage::SlowLine)
+    }
+
+    /// The allowance's warnings. On a line that is too slow, the stewards are not to blame.
+    pub fn allowance_warnings(&self) -> Vec<String> {
+        let Some(Allowance { mut balance, .. }) = self.allowance else { return Vec::new() };
+        if self.has_slow_line() && balance.supply == DrawState::Unreachable {
+            balance.supply = DrawState::Drawing;
+        }
+        balance.warnings()
     }
 
     /// An operation's error as one message for the user.
@@ -217,6 +235,7 @@ impl Status {
         let is_offline = offline.iter().any(|it| causes.contains(it));
         match self.outage {
             _ if self.offline && is_offline => self.trouble(),
+            Some(Outage::SlowLine) if slow_line::explains(&causes) => self.trouble(),
             // The transfer knows only that nothing came, and the links know why.
             Some(_) if !self.ready && is_offline => {
                 format!("nothing has come for 60 s; {}", self.trouble())
@@ -229,11 +248,13 @@ impl Status {
     pub fn trouble(&self) -> String {
         let obstacles = Vec::from_iter(self.obstacles.iter().map(|it| &*it.text)).join("; ");
         let obstructed = format!("offline: {obstacles}");
+        let too_slow = slow_line::words(self.lane);
         let trouble = match self.outage {
             _ if self.offline => {
                 "offline: the client was started without the network, so only kept stories can be \
                  read. To go online, stop it and start it again"
             }
+            Some(Outage::SlowLine) => &too_slow,
             Some(Outage::Full) if self.lane.is_fast() => {
                 "network busy: servers have no room for this lane, and fast lanes give way to \
                  readers. Try later, or use a slower lane"

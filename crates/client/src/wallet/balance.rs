@@ -110,9 +110,7 @@ impl Balance {
             (DrawState::NotGranted | DrawState::Unsaved, Some(obstacle)) => obstacle,
             (_, Some(obstacle)) if !is_past_all => obstacle,
             (DrawState::Drawing, _) if !is_past_all => {
-                return "the pass's allowance is still being drawn, or other publishes need it. \
-                        Leave the client running, and try again later"
-                    .into();
+                return STILL_DRAWING.into();
             }
             _ => self.loss().unwrap_or_else(|| {
                 format!(
@@ -150,8 +148,8 @@ impl Balance {
                     .into()
             }
             DrawState::Unreachable => format!(
-                "too few stewards have answered to draw {rest}. Leave the client running: it tries \
-                 again within ten minutes"
+                "{TOO_FEW_STEWARDS} to draw {rest}. Leave the client running: it tries again within \
+                 ten minutes"
             ),
             DrawState::WrongDate => {
                 "this computer's date is far ahead of the stewards' lists, so the \
@@ -183,6 +181,9 @@ impl Balance {
     }
 }
 
+pub(crate) const TOO_FEW_STEWARDS: &str = "too few stewards have answered";
+pub(crate) const STILL_DRAWING: &str = "the pass's allowance is still being drawn, or other \
+    publishes need it. Leave the client running, and try again later";
 pub(super) const STANDS_OUT: &str = "would stand out: a steward has not signed it. \
     A server could tell that what it pays for has one publisher. The \
     client asks again within ten minutes; if this lasts, tell a steward";

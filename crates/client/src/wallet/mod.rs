@@ -36,7 +36,13 @@ pub use self::{
     balance::{Amount, Balance, DrawState},
     budget::WalletError,
 };
-pub(crate) use self::{budget::Budget, contents::Tag, offers::Purpose, spending::PendingToken};
+pub(crate) use self::{
+    balance::{STILL_DRAWING, TOO_FEW_STEWARDS},
+    budget::Budget,
+    contents::Tag,
+    offers::Purpose,
+    spending::PendingToken,
+};
 use self::{
     contents::{Contents, Place, Record},
     holdings::{Holdings, Issuers},

@@ -41,10 +41,15 @@ pub fn run(args: &Args) -> Result<()> {
         }
         None => writeln!(out, "This pass has no limit.")?,
     }
-    for warning in status.allowance.iter().flat_map(shelf_sdk::Allowance::warnings) {
+    for warning in status.allowance_warnings() {
         eprintln!("warning: {warning}");
     }
-    let is_unheard = status.allowance.is_some_and(|it| it.supply == DrawState::Unreachable);
+    let is_unheard =
+        status.allowance.as_ref().is_some_and(|it| it.supply == DrawState::Unreachable);
+    if status.has_slow_line() {
+        ensure!(!(args.refresh && is_unheard), "{}", status.trouble());
+        eprintln!("warning: {}", status.trouble());
+    }
     ensure!(!(args.refresh && is_unheard), "too few stewards answered, so that may be out of date");
     Ok(())
 }

@@ -86,7 +86,10 @@ fn show(status: &Status, json: bool) -> Result<()> {
         return Ok(writeln!(out, "{}", serde_json::to_string(status)?)?);
     }
     let yes_or_no = |yes| if yes { "yes" } else { "no" };
-    writeln!(out, "Ready:       {}", yes_or_no(status.ready))?;
+    match status.has_slow_line() {
+        true => writeln!(out, "Ready:       no, the connection is too slow for this lane")?,
+        false => writeln!(out, "Ready:       {}", yes_or_no(status.ready))?,
+    }
     writeln!(out, "Lane:        {}", status.lane)?;
     writeln!(out, "Speed:       {}/s", ByteSize(status.down_bytes_per_second).display().si())?;
     match (status.fast_seconds_left, status.visit_seconds_left) {

@@ -54,7 +54,9 @@ impl World {
         let (seed, began) = (seed.wrapping_add(shift), std::time::Instant::now());
         let output = runtime.block_on(tokio::task::unconstrained(async {
             let Ending(world) = &Ending(Self::new(seed));
-            world.0.scheduler.drive(world.rng(), main(world.clone())).await
+            let output = world.0.scheduler.drive(world.rng(), main(world.clone())).await;
+            world.0.trace.finish(seed);
+            output
         }));
         // That stops every thread for a moment, and fuzzing runs thousands of small worlds.
         if began.elapsed() >= Duration::from_secs(1) {

@@ -144,7 +144,9 @@ impl Scheduler {
                 }
                 batch.sort_unstable();
                 batch.dedup();
-                batch.shuffle(&mut order);
+                if !self.trace.is_compared() {
+                    batch.shuffle(&mut order);
+                }
                 for id in batch {
                     polls += 1;
                     assert!(polls < POLLS_PER_INSTANT_MAX, "a task spins without ever waiting");

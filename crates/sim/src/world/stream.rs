@@ -79,7 +79,7 @@ impl AsyncWrite for SimStream {
             Some(purpose) => packet.purpose = Some(purpose),
             None => parts.taps.show(&mut packet),
         }
-        parts.trace.note((end.connection, packet.bytes.len()));
+        parts.trace.note_packet(&packet);
         parts.network.lock().send(end, packet);
         self.has_written = true;
         Poll::Ready(Ok(bytes.len()))

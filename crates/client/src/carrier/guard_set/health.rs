@@ -4,6 +4,7 @@ use shelf_net::time::Instant;
 
 use super::{Connection, Entry, GuardSet, LinkHealth, LinkRole, changes::Reason};
 use crate::carrier::{
+    meter::Reading,
     paths::Guard,
     timing::{self, NO_CIRCUIT_TIMEOUT},
 };
@@ -72,6 +73,13 @@ impl GuardSet {
             } else if link.is_sound() && now - link.since >= NO_CIRCUIT_TIMEOUT {
                 *failures = 0;
             }
+        }
+    }
+
+    /// Takes in what an active link has carried, unless a visit's link may have been in its way.
+    pub fn carried(&mut self, guard: &Guard, reading: Reading, now: Instant) {
+        if self.crowded_until <= Some(now) {
+            self.line.observe(guard.contact.id, reading, self.entries.len());
         }
     }
 

@@ -6,6 +6,7 @@ mod alone;
 mod changes;
 mod dials;
 mod health;
+mod narrow_line;
 mod outage;
 mod recall;
 mod refusals;
@@ -23,7 +24,7 @@ use shelf_net::{
 };
 
 pub use self::changes::GuardChanges;
-use self::{changes::Reason, recall::Recall};
+use self::{changes::Reason, narrow_line::NarrowLine, recall::Recall};
 use super::{
     paths::Guard,
     patience::Patience,
@@ -63,6 +64,7 @@ pub struct GuardSet {
     /// For the cells of running circuits.
     pub circuit_patience: Patience,
     pub changes: GuardChanges,
+    pub line: NarrowLine,
 }
 
 struct Entry {
@@ -163,6 +165,7 @@ impl GuardSet {
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
             changes: GuardChanges::default(),
+            line: NarrowLine::new(lane.links()),
         }
     }
 

@@ -15,6 +15,7 @@ mod reporters;
 mod restores;
 mod seats;
 mod slots;
+mod slow_lines;
 mod stewards;
 mod stops;
 mod thieves;

@@ -1,0 +1,74 @@
+//! Measures how much of an active link's rate gets through, each way.
+//!
+//! A link is always full, so this shows nothing of what it carries (R7).
+
+use std::time::Duration;
+
+use shelf_net::{
+    lane::{Direction, Lane},
+    link::schedule::{Beat, Mode},
+};
+
+/// A way is short if less than this share of its batches got through.
+pub const ENOUGH: f64 = 0.85;
+
+/// What a link carried in one window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reading {
+    pub ticks: u32,
+    /// A tick sends none while the connection has not taken the last.
+    pub batches_sent: u32,
+    pub batches_received: u32,
+    pub bytes_received: usize,
+}
+
+/// Counts in ticks, so that time for which the client did not run is not held against the line.
+pub struct Meter {
+    beat: Beat,
+    window: Duration,
+    so_far: Reading,
+}
+
+impl Reading {
+    /// Whether enough batches got through in `direction`.
+    pub fn keeps_up(&self, direction: Direction) -> bool {
+        let batches = match direction {
+            Direction::Up => self.batches_sent,
+            Direction::Down => self.batches_received,
+        };
+        f64::from(batches) >= f64::from(self.ticks) * ENOUGH
+    }
+
+    pub fn keeps_up_both_ways(&self) -> bool {
+        self.keeps_up(Direction::Up) && self.keeps_up(Direction::Down)
+    }
+
+    /// Whether nothing came at all, which says nothing about the rate.
+    pub fn is_outage(&self) -> bool {
+        self.bytes_received == 0
+    }
+}
+
+impl Meter {
+    pub fn new(lane: Lane, window: Duration) -> Self {
+        let beat = Beat::steady(lane, Mode::Active, Direction::Down);
+        Self { beat, window, so_far: Reading::default() }
+    }
+
+    pub fn sent_batch(&mut self) {
+        self.so_far.batches_sent += 1;
+    }
+
+    pub fn received(&mut self, bytes: usize) {
+        self.so_far.bytes_received += bytes;
+        self.so_far.batches_received = (self.so_far.bytes_received / self.beat.bytes) as u32;
+    }
+
+    /// Call it on each tick, before that tick's batch. Returns the window that has just ended.
+    pub fn tick(&mut self) -> Option<Reading> {
+        let is_over = self.beat.tick * self.so_far.ticks >= self.window;
+        let reading = is_over.then(|| std::mem::take(&mut self.so_far));
+        self.so_far.ticks += 1;
+        reading
+    }
+}
