@@ -11,7 +11,7 @@ use shelf_net::{identity::ServerId, lane::Lane, roster::House, time::Instant};
 
 use super::{
     Shared,
-    circuit::{Circuit, Wish},
+    link::circuit::{Circuit, Wish},
     paths::{self, Guard, Path},
     timing::{DISTRUST_FOR, JUST_LOST_FOR, lost_for},
     weights::Weights,

@@ -1,38 +1,35 @@
 //! Carries errands to couriers and their answers back, inside links that never change with them.
 //!
-//! Two halves meet only in [`pipe`]. The paced half ([`guards`], [`guard_link`], [`visit`],
-//! [`circuit`]) keeps the links and knows nothing of demand. The other ([`dispatch`]) spreads errands over
-//! whatever circuits are running, and cannot touch a link.
+//! Two halves meet only in [`pipe`]. The paced half keeps the links and knows nothing of demand:
+//!
+//! - [`link`] is the endpoint of a link on any lane. It says what it finds, as events.
+//! - [`control`] turns events into actions, with no lock and no clock. It owns every decision
+//!   about guards, lanes and visits.
+//! - [`driver`] is the one task that dials and sleeps for them, and [`port`] joins the three.
+//!
+//! The other half ([`dispatch`]) spreads errands over whatever circuits are running, and cannot
+//! touch a link.
 
 mod broadcast;
-mod circuit;
+mod control;
 mod couriers;
 mod dispatch;
+mod driver;
 mod flow;
-mod guard_link;
-mod guard_set;
-mod guards;
-mod legs;
-mod liveness;
-mod meter;
+mod link;
 pub mod paths;
 mod patience;
 mod pipe;
-mod pulse;
+mod port;
+mod rates;
 mod roster_check;
-mod roster_intake;
-mod shortage;
-mod slots;
 mod status;
-mod throughput;
 pub(crate) mod timing;
-mod visit;
 mod wakefulness;
 mod weights;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use shelf_net::{
     errand::STORING_BANDWIDTH_MIN,
@@ -49,20 +46,19 @@ pub(crate) use self::pipe::Cargo;
 pub(crate) use self::weights::Weights;
 use self::{
     broadcast::Heard,
+    control::{Control, Profile, Report},
     dispatch::Dispatcher,
+    driver::Driver,
     flow::Reach,
-    guard_set::GuardSet,
     pipe::{CircuitRole, Mailbox, Pipes},
     timing::{FULL_RATE_WAIT, READY_POLL},
-    visit::VisitState,
     wakefulness::Wakefulness,
 };
 pub use self::{
+    control::{FastRecord, GuardChanges, RunningVisit},
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
-    guard_set::GuardChanges,
     pipe::SteadyPace,
     status::{Outage, State, Status},
-    visit::{FastRecord, RunningVisit},
 };
 
 /// What a carrier starts with.
@@ -116,15 +112,15 @@ struct Shared {
     host: Host,
     /// The lane that it was started on.
     lane: Lane,
-    /// That of its steady links now: the same, or a step lower while servers have no room.
-    step: Mutex<Lane>,
     publishes: bool,
     directory: Directory,
     secret: Zeroizing<[u8; 32]>,
     offline: bool,
     bridged: Vec<ServerId>,
     by_web: bool,
-    guards: Mutex<GuardSet>,
+    /// The driver keeps these two up to date.
+    report: Mutex<Report>,
+    guards: Mutex<Vec<ServerId>>,
     mailbox: Arc<Mailbox>,
     /// The circuits of the steady links.
     pipes: Pipes,
@@ -132,10 +128,13 @@ struct Shared {
     heard: Arc<Mutex<Heard>>,
     /// Those of a visit. They are listed apart, so that they affect no steady link (R8).
     visit_pipes: Pipes,
-    visit: Mutex<VisitState>,
 }
 
 impl Shared {
+    fn report(&self) -> Report {
+        *self.report.lock()
+    }
+
     fn woke_at(&self) -> Instant {
         self.wakefulness.lock().woke_at(Instant::now(), self.host.platform().time_asleep())
     }
@@ -168,42 +167,39 @@ impl Carrier {
             publishes,
             offline,
         } = settings;
+        let now = Instant::now();
+        let asleep = host.platform().time_asleep();
+        let profile = Profile { lane, publishes, fast_record, date: host.unix_time() };
+        let dice = host.clone();
+        let control = Control::new(profile, Box::new(move || dice.rng()), asleep, now);
         let (mailbox, inbox) = Mailbox::new();
         let shared = Arc::new(Shared {
             host: host.clone(),
             lane,
-            step: Mutex::new(lane),
             publishes,
             directory,
             secret: Zeroizing::new(secret),
             offline,
             bridged,
             by_web,
-            guards: Mutex::new(GuardSet::new(lane, Instant::now())),
+            report: Mutex::new(control.report(now)),
+            guards: Mutex::default(),
             mailbox: mailbox.clone(),
             pipes: Pipes::new(),
-            wakefulness: Mutex::new(Wakefulness::new(
-                Instant::now(),
-                host.platform().time_asleep(),
-            )),
+            wakefulness: Mutex::new(Wakefulness::new(now, asleep)),
             heard: Heard::new(),
             visit_pipes: Pipes::new(),
-            visit: Mutex::new(VisitState::new(fast_record)),
         });
-        let generation = shared.directory.generation();
-        guards::renew(&shared, &guards);
+        let driver = Driver::new(shared.clone(), control, &guards);
         let dispatcher = host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox));
-        let mut tasks = Vec::new();
-        if !offline {
-            tasks
-                .push(host.spawn_owned(Pool::Paced, guards::supervise(shared.clone(), generation)));
-        }
         // A task's own copy must not hold the tasks, or they would never stop.
         let bare = Self { shared, _dispatcher: Arc::new(dispatcher), links: Arc::default() };
+        let mut tasks = Vec::new();
+        if !offline {
+            tasks.push(host.spawn_owned(Pool::Paced, driver.run()));
+        }
         if fast_record.is_some() && !offline {
-            let both =
-                join(visit::supervise(bare.shared.clone()), roster_check::supervise(bare.clone()));
-            tasks.push(host.spawn_owned(Pool::Paced, both.map(drop)));
+            tasks.push(host.spawn_owned(Pool::Paced, roster_check::supervise(bare.clone())));
         }
         Self { links: Arc::new(Mutex::new(tasks)), ..bare }
     }
@@ -231,7 +227,7 @@ impl Carrier {
 
     /// Whether a slow lane's links still send more than their steady rate, to build circuits.
     fn is_opening(&self) -> bool {
-        let opened = self.shared.guards.lock().last_opened().filter(|_| !self.lane().is_fast());
+        let opened = self.shared.report().last_opened.filter(|_| !self.lane().is_fast());
         opened.is_some_and(|at| at.elapsed() < opening_time(self.lane()))
     }
 
@@ -248,12 +244,12 @@ impl Carrier {
 
     /// The client's guards, best first, to be kept for its next start. Never log them (R15).
     pub fn guards(&self) -> Vec<ServerId> {
-        self.shared.guards.lock().ids()
+        self.shared.guards.lock().clone()
     }
 
     /// Why it has left guards so far.
     pub fn guard_changes(&self) -> GuardChanges {
-        self.shared.guards.lock().changes
+        self.shared.report().changes
     }
 
     /// Whether it was started [offline](Settings::offline).
@@ -263,7 +259,7 @@ impl Carrier {
 
     /// The lane that it was started on, or a step lower while servers have no room for that.
     pub fn lane(&self) -> Lane {
-        *self.shared.step.lock()
+        self.shared.report().lane
     }
 
     /// The roster, which guards keep up to date.

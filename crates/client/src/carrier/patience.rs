@@ -9,6 +9,7 @@ use shelf_net::{lane::Lane, time::Instant};
 use super::timing::{self, LOSS_DELAY_MAX};
 
 /// Twice the longest recent delay, within limits that suit the lane.
+#[derive(Clone, Copy)]
 pub struct Patience {
     lane: Lane,
     /// The longest delay in the last period, and in this one.

@@ -4,18 +4,11 @@
 //! choice and could name it, so the question has a circuit to itself.
 
 use rand::Rng;
-use shelf_net::{
-    errand::Errand,
-    host::Pool,
-    roster::Update,
-    time::{Instant, sleep},
-    visit::WARM_FROM,
-    wire,
-};
+use shelf_net::{errand::Errand, host::Pool, roster::Update, time::sleep, visit::WARM_FROM, wire};
 
 use super::{
     Carrier, Route,
-    roster_intake::take_in,
+    link::roster_intake::take_in,
     timing::{RECAP_TIME, ROSTER_CHECK_AFTER},
 };
 
@@ -23,7 +16,7 @@ use super::{
 pub async fn supervise(carrier: Carrier) {
     loop {
         sleep(RECAP_TIME).await;
-        if carrier.shared.guards.lock().keeps_alone(Instant::now()) {
+        if carrier.shared.report().keeps_alone {
             let _check = carrier.host().spawn_owned(Pool::Work, check(carrier.clone()));
             sleep(WARM_FROM).await;
         }

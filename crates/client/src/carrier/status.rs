@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shelf_net::{lane::CIRCUITS_PER_LINK, time::Instant};
 
-use super::{Carrier, timing::NO_CIRCUIT_TIMEOUT};
+use super::{Carrier, control::Report, timing::NO_CIRCUIT_TIMEOUT};
 
 /// How a carrier's links are doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,13 +50,11 @@ impl Carrier {
     pub fn status(&self) -> Status {
         let now = Instant::now();
         let (circuits, changed_at) = self.shared.pipes.count();
-        let outage = self.shared.guards.lock().outage(now);
-        let (lane, is_lowered) = (self.lane(), self.lane() != self.shared.lane);
+        let Report { lane, outage, is_shut_out, is_line_narrow, .. } = self.shared.report();
+        let is_lowered = lane != self.shared.lane;
         let state = match circuits {
             1.. => State::Online,
-            0 if lane.lower().is_none() && self.shared.guards.lock().is_shut_out(now) => {
-                State::Busy
-            }
+            0 if lane.lower().is_none() && is_shut_out => State::Busy,
             0 if now - changed_at < NO_CIRCUIT_TIMEOUT && !self.stays_offline() => {
                 State::Connecting
             }
@@ -66,9 +64,8 @@ impl Carrier {
         let outage = (circuits == 0 || is_short && outage == Outage::Full).then_some(outage);
         let outage = outage.or(is_lowered.then_some(Outage::Full));
         // A narrow line also starves handshakes, so it explains a lack of paths too.
-        let is_narrow = self.shared.guards.lock().line.is_proved();
         let outage = match outage {
-            None | Some(Outage::NoPath | Outage::Full) if is_narrow => Some(Outage::SlowLine),
+            None | Some(Outage::NoPath | Outage::Full) if is_line_narrow => Some(Outage::SlowLine),
             other => other,
         };
         Status { ready: circuits > 0, state, circuits, outage }

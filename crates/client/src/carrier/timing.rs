@@ -120,6 +120,12 @@ pub fn meter_window(lane: Lane) -> Duration {
     lane.longer_of(LINE_PAUSE, 8)
 }
 
+/// The same for a visit's lane, through a guard that is `link` away and back. On a long line it has
+/// three round trips, in each of which TCP doubles its rate.
+pub fn visit_meter_window(link: Duration) -> Duration {
+    Duration::from_secs(1).max(link.min(LINE_PAUSE) * 3)
+}
+
 // Guards.
 
 /// Generous, because a SOCKS5 proxy may have to build a circuit of its own first.
@@ -139,8 +145,12 @@ pub const LONE_HEAD_START: Duration = tenths(DIAL_TIMEOUT, 5);
 pub const RECALL_INTERVAL: Duration = tenths(LINE_PAUSE, 50);
 /// The wait before a lost guard is dialled again. It doubles with each failure, three times.
 pub const REDIAL_AFTER: Duration = tenths(LINE_PAUSE, 5);
-/// How often the set of links is looked over, while one is missing and while none is.
-pub const REVIEW_INTERVAL: [Duration; 2] = [Duration::from_millis(250), REDIAL_AFTER];
+/// How often the set of links is looked over while one is missing,
+pub const REVIEW_SOON: Duration = Duration::from_millis(250);
+/// and while none is.
+pub const REVIEW_CALM: Duration = REDIAL_AFTER;
+/// How often a visit looks which guard the steady link has.
+pub const GUARD_LOOK: Duration = Duration::from_millis(40);
 /// A new link gets this long to build its first circuits, before a quicker one may take its place.
 pub const FIRST_CIRCUITS_TIME: Duration = tenths(MEMORY, 2);
 /// When an active link has so many circuits and all its other paths have failed, they get this long

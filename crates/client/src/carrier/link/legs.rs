@@ -16,12 +16,14 @@ use shelf_net::{
 };
 
 use super::{
-    Shared,
     circuit::{Circuit, Wish},
+    slots::Slots,
+};
+use crate::carrier::{
+    Shared,
     couriers::Couriers,
     paths::{self, Guard, Path},
     pipe::CircuitRole,
-    slots::Slots,
     timing::{self, DISTRUST_DELAY},
 };
 
@@ -294,7 +296,6 @@ impl Legs {
             && !is_starting
             && slack < HANDSHAKE_ROOM_MIN
             && self.count(Circuit::is_running) == CIRCUITS_PER_LINK;
-        self.shared.count_batch(self.lane, schedule, self.batches == 0);
         self.batches += 1;
         let resting = crowded.then_some(self.batches % CIRCUITS_PER_LINK);
         let running = self.circuits.values_mut().filter(|circuit| circuit.is_sending());

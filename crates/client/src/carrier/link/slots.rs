@@ -2,8 +2,8 @@
 
 use shelf_net::time::Instant;
 
-use super::{
-    circuit::Circuit,
+use super::circuit::Circuit;
+use crate::carrier::{
     paths::Path,
     timing::{self, FULL_FOR},
 };

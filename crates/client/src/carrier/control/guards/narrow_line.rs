@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use shelf_net::{identity::ServerId, lane::Direction};
 
-use crate::carrier::meter::Reading;
+use crate::carrier::link::Reading;
 
 /// What a short window adds to the evidence. One that keeps up takes 1 away. A new connection's
 /// buffers hide a narrow line for a window or two, so those must count for less.

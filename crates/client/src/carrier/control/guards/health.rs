@@ -3,11 +3,7 @@
 use shelf_net::time::Instant;
 
 use super::{Connection, Entry, GuardSet, LinkHealth, LinkRole, changes::Reason};
-use crate::carrier::{
-    meter::Reading,
-    paths::Guard,
-    timing::{self, NO_CIRCUIT_TIMEOUT},
-};
+use crate::carrier::{paths::Guard, timing::NO_CIRCUIT_TIMEOUT};
 
 impl GuardSet {
     /// Notes that bytes came from the guard.
@@ -19,12 +15,7 @@ impl GuardSet {
             return;
         }
         let asked_at = link.asked_at;
-        for active in self.links_mut(LinkRole::Active).filter(|link| link.leave_at.is_none()) {
-            if let Some(pinged_at) = active.overdue_since {
-                active.leave_at = Some(now + timing::catch_up_time(now - pinged_at.max(asked_at)));
-                active.waker.wake();
-            }
-        }
+        self.note_witness(asked_at, now);
         // A silent active link may be waiting for just this.
         self.assign_roles(now);
     }
@@ -36,10 +27,9 @@ impl GuardSet {
         let (is_news, leave_at) = (link.overdue_since.is_none(), link.leave_at);
         link.overdue_since.get_or_insert(now);
         if is_news && link.role == LinkRole::Active {
-            for warm in self.links_mut(LinkRole::Warm) {
-                warm.should_ping = true;
-                warm.waker.wake();
-            }
+            let warm = Vec::from_iter(self.links(LinkRole::Warm).map(|(_, link)| link.guard));
+            self.woken.extend(warm);
+            self.links_mut(LinkRole::Warm).for_each(|link| link.should_ping = true);
         }
         if leave_at? <= now {
             self.assign_roles(now);
@@ -73,13 +63,6 @@ impl GuardSet {
             } else if link.is_sound() && now - link.since >= NO_CIRCUIT_TIMEOUT {
                 *failures = 0;
             }
-        }
-    }
-
-    /// Takes in what an active link has carried, unless a visit's link may have been in its way.
-    pub fn carried(&mut self, guard: &Guard, reading: Reading, now: Instant) {
-        if self.crowded_until <= Some(now) {
-            self.line.observe(guard.contact.id, reading, self.entries.len());
         }
     }
 

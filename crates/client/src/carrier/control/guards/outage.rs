@@ -1,11 +1,8 @@
 //! What the guards' failures say when all of them fail.
 
-use shelf_net::{
-    lane::{Lane, WARM_LINKS},
-    time::Instant,
-};
+use shelf_net::{lane::Lane, time::Instant};
 
-use super::{Connection, Entry, GuardSet, Link, Loss};
+use super::{Blame, Connection, Entry, GuardSet, Link, Loss};
 use crate::carrier::{Outage, paths::Guard};
 
 impl GuardSet {
@@ -26,15 +23,6 @@ impl GuardSet {
         }
     }
 
-    /// Whether a link or dial to `guard` has broken since `moment`.
-    pub fn was_lost_since(&mut self, guard: &Guard, moment: Instant) -> bool {
-        self.woke_at > Some(moment)
-            || self
-                .entry(guard)
-                .and_then(|it| it.last_loss)
-                .is_some_and(|(loss, at)| loss != Loss::Full && at > moment)
-    }
-
     /// The guards other than `guard`: first those that have not failed, and the best of those.
     pub fn others(&self, guard: &Guard) -> Vec<Guard> {
         let mut others = Vec::from_iter(self.entries.iter().filter(|it| it.guard != *guard));
@@ -51,12 +39,9 @@ impl GuardSet {
     /// If `guard` is the first to answer after all had failed, our own line was to blame, and it is
     /// first only by chance. Then its link is not taken, and the best are dialled at once (R9).
     pub(super) fn starts_over(&mut self, guard: &Guard, now: Instant) -> bool {
-        let starts_over = !self.has_started_over
-            && self.entries.iter().all(|it| it.link().is_none())
-            && self.entries.first().is_some_and(is_cut_off)
-            && self.entries[1..].iter().any(|it| it.guard == *guard && is_cut_off(it));
+        let starts_over = !self.has_started_over && self.blame_for_outage(guard) == Blame::OwnLine;
         self.has_started_over |= starts_over;
-        for entry in self.entries.iter_mut().filter(|it| starts_over && is_cut_off(it)) {
+        for entry in self.entries.iter_mut().filter(|it| starts_over && it.is_cut_off()) {
             entry.failures = 0;
             if let Connection::Down { retry_at } = &mut entry.state {
                 *retry_at = now;
@@ -64,13 +49,4 @@ impl GuardSet {
         }
         starts_over
     }
-
-    /// Whether more guards have failed than are dialled at once, which points to our own line.
-    pub(super) fn is_widely_cut_off(&self) -> bool {
-        self.entries.iter().filter(|it| is_cut_off(it)).count() > WARM_LINKS
-    }
-}
-
-fn is_cut_off(entry: &Entry) -> bool {
-    entry.failures > 0 && matches!(entry.last_loss, Some((Loss::Other | Loss::Gone, _)))
 }

@@ -8,7 +8,7 @@ use shelf_net::{
     time::Instant,
 };
 
-use super::timing::{self, LINE_PAUSE, LINK_ROUND_TRIP, LOSS_DELAY_MAX};
+use crate::carrier::timing::{self, LINE_PAUSE, LINK_ROUND_TRIP, LOSS_DELAY_MAX};
 
 /// The times at which one link's batches are due.
 pub struct Liveness {

@@ -10,7 +10,7 @@ use shelf_net::{
     time::Instant,
 };
 
-use super::timing;
+use crate::carrier::timing;
 
 /// What an active link knows of the circuits that it lacks.
 pub struct Shortage {

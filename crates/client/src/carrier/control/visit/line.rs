@@ -3,28 +3,22 @@
 
 use std::time::Duration;
 
-use shelf_net::{
-    lane::{Direction, Lane},
-    link::schedule::{Beat, Mode},
+use shelf_net::lane::{Direction, Lane};
+
+use crate::carrier::{
+    link::{ENOUGH, Reading},
+    timing,
 };
 
-const WINDOW: Duration = Duration::from_secs(1);
-/// On a long line a window has this many round trips, in each of which TCP doubles its rate.
-const ROUND_TRIPS: u32 = 3;
-/// A window is short if less than this share of its batches got through, either way.
-const ENOUGH: f64 = 0.85;
 /// Short windows in a row that end a step: before the line has once kept up, and after.
 const SHORT_WINDOWS_MAX: [u32; 2] = [2, 4];
 /// While each window brings this many times the last, TCP is still finding the line's rate.
 const RAMP: f64 = 2.5;
 
-/// Counts in ticks, so that time for which the client did not run is not held against the line.
+/// Judges the readings of one link.
 pub struct LineMonitor {
     lane: Lane,
     window: Duration,
-    ticks: u32,
-    batches_sent: u32,
-    bytes: usize,
     last_bytes: usize,
     has_kept_up: bool,
     short_windows: u32,
@@ -32,36 +26,20 @@ pub struct LineMonitor {
 
 impl LineMonitor {
     pub fn new(lane: Lane, round_trip: Duration) -> Self {
-        let (ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows) =
-            Default::default();
-        let window = WINDOW.max(round_trip * ROUND_TRIPS);
-        Self { lane, window, ticks, batches_sent, bytes, last_bytes, has_kept_up, short_windows }
+        let window = timing::visit_meter_window(round_trip);
+        Self { lane, window, last_bytes: 0, has_kept_up: false, short_windows: 0 }
     }
 
-    pub fn sent_batch(&mut self) {
-        self.batches_sent += 1;
-    }
-
-    pub fn received(&mut self, bytes: usize) {
-        self.bytes += bytes;
-    }
-
-    /// Call it on each tick, before that tick's batch.
-    pub fn tick(&mut self) {
-        let beat = Beat::steady(self.lane, Mode::Active, Direction::Down);
-        if beat.tick * self.ticks >= self.window {
-            let batches = (self.bytes / beat.bytes).min(self.batches_sent as usize);
-            let is_ramping =
-                self.last_bytes > 0 && self.bytes as f64 > self.last_bytes as f64 * RAMP;
-            if batches as f64 >= f64::from(self.ticks) * ENOUGH {
-                (self.has_kept_up, self.short_windows) = (true, 0);
-            } else if self.bytes > 0 && !is_ramping {
-                // Nothing at all is an outage, which says nothing about the rate.
-                self.short_windows += 1;
-            }
-            (self.last_bytes, self.bytes, self.ticks, self.batches_sent) = (self.bytes, 0, 0, 0);
+    pub fn observe(&mut self, reading: Reading) {
+        let bytes = reading.bytes_received;
+        let is_ramping = self.last_bytes > 0 && bytes as f64 > self.last_bytes as f64 * RAMP;
+        if reading.keeps_up_both_ways() {
+            self.has_kept_up = true;
+            self.short_windows = 0;
+        } else if !reading.is_outage() && !is_ramping {
+            self.short_windows += 1;
         }
-        self.ticks += 1;
+        self.last_bytes = bytes;
     }
 
     /// Whether the line carried the whole rate when it was last judged.
@@ -89,6 +67,9 @@ impl LineMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::carrier::link::Meter;
+
+    const WINDOW: Duration = Duration::from_secs(1);
 
     /// The lane that fits after seconds in which the line brings so many kilobytes.
     fn after(lane: Lane, seconds: &[usize]) -> Option<Lane> {
@@ -96,14 +77,15 @@ mod tests {
     }
 
     fn on_line(lane: Lane, round_trip: Duration, seconds: &[usize]) -> Option<Lane> {
-        let (mut line, ticks) =
-            (LineMonitor::new(lane, round_trip), lane.ticks_in(WINDOW) as usize);
+        let mut line = LineMonitor::new(lane, round_trip);
+        let mut meter = Meter::new(lane, line.window);
+        let ticks = lane.ticks_in(WINDOW) as usize;
         for kilobytes in seconds.iter().flat_map(|second| vec![second; ticks]) {
-            line.tick();
-            line.sent_batch();
-            line.received(kilobytes * 1000 / ticks);
+            meter.tick().into_iter().for_each(|reading| line.observe(reading));
+            meter.sent_batch();
+            meter.received(kilobytes * 1000 / ticks);
         }
-        line.tick();
+        meter.tick().into_iter().for_each(|reading| line.observe(reading));
         line.lane_that_fits()
     }
 

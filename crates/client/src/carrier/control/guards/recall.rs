@@ -6,7 +6,7 @@
 
 use shelf_net::time::Instant;
 
-use super::{Connection, GuardChanges, GuardSet, LinkRole, Loss};
+use super::{Blame, Connection, GuardChanges, GuardSet, LinkRole, Loss};
 use crate::carrier::{
     paths::Guard,
     timing::{LINK_ROUND_TRIP, RECALL_INTERVAL, RETURN_AFTER},
@@ -48,7 +48,7 @@ impl GuardSet {
         // It can feign a dead connection, so that earns no more returns than a steady client makes.
         let has_waited = |span| self.recalled_at.is_none_or(|at| now - at >= span);
         let may_be_dead = own.link().is_some_and(|link| link.is_unacknowledged == Some(true));
-        let is_our_fault = self.own.is_none() || self.is_widely_cut_off();
+        let is_our_fault = self.blame_for_loss() == Blame::OwnLine;
         let may_recall = self.is_visiting
             && self.active_wanted == 1
             && (is_our_fault && has_waited(RECALL_INTERVAL)

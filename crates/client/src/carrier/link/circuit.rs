@@ -23,11 +23,11 @@ use shelf_net::{
     time::Instant,
 };
 
-use super::{
+use super::pulse::Pulse;
+use crate::carrier::{
     Shared,
     paths::{self, Path},
     pipe::{CircuitRole, PipeEnd},
-    pulse::Pulse,
     timing::{self, KEPT_FOR},
 };
 

@@ -16,7 +16,7 @@ impl GuardSet {
     pub fn keeps_alone(&self, now: Instant) -> bool {
         let is_well = |entry: &Entry| match &entry.state {
             Connection::Linked(link) if link.role == LinkRole::Active => {
-                let is_silent = link.health.silent && self.crowded_until <= Some(now);
+                let is_silent = link.health.silent && !self.is_line_crowded(now);
                 !is_silent
                     && !link.is_starved()
                     && entry.unfit.is_none_or(|(_, at)| now - at >= UNFIT_FOR)
@@ -38,7 +38,13 @@ impl GuardSet {
         self.assign_roles(now);
         let free = self.active_wanted.saturating_sub(self.links(LinkRole::Active).count());
         if free == 0 {
-            self.links_mut(LinkRole::Warm).for_each(|it| it.set_role(LinkRole::Unneeded, now));
+            for entry in &mut self.entries {
+                if let Connection::Linked(link) = &mut entry.state
+                    && link.role == LinkRole::Warm
+                {
+                    link.set_role(LinkRole::Unneeded, now, &mut self.woken);
+                }
+            }
             // A dial that met a pause of the line has shown that guard nothing yet.
             let recalled = self.recalled(now);
             for entry in self.entries.iter_mut().filter(|it| Some(it.guard) != recalled) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shelf_net::{lane::Lane, link::schedule::Schedule};
 
-use super::timing;
+use crate::carrier::timing;
 
 /// What has lately come down one leg.
 pub struct Pulse {

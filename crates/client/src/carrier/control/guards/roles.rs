@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use shelf_net::time::Instant;
 
-use super::{Connection, GuardSet, Link, LinkRole, changes::Reason};
+use super::{Blame, Connection, GuardSet, Link, LinkRole, changes::Reason};
 use crate::carrier::timing::{FIRST_CIRCUITS_TIME, RETURN_AFTER};
 
 impl GuardSet {
@@ -42,7 +42,7 @@ impl GuardSet {
             self.online_at.get_or_insert(now);
         }
         if let Connection::Linked(link) = &mut self.entries[rank].state {
-            link.set_role(role, now);
+            link.set_role(role, now, &mut self.woken);
             link.is_failover = is_failover;
             if is_failover {
                 link.calm_since = now;
@@ -64,7 +64,6 @@ impl GuardSet {
         self.links(LinkRole::Active).rev().find_map(|(active_rank, active)| {
             let should_replace = |rank: usize, warm: &Link| {
                 let is_preferred = rank < active_rank && !self.entries[rank].was_full_lately(now);
-                let is_excused = active.health.silent && self.crowded_until > Some(now);
                 let is_unfit = |rank: usize| self.entries[rank].was_unfit_lately(now);
                 match active.is_sound() {
                     true if is_unfit(rank) => false,
@@ -74,13 +73,21 @@ impl GuardSet {
                     true => is_preferred && active.gives_back_to(warm, now),
                     false => {
                         warm.health.circuits == best.health.circuits
-                            && !is_excused
-                            && active.fails_over_to(warm, now)
+                            && self.fails_over(active, warm, now)
                     }
                 }
             };
             Some((active_rank, self.best_warm(should_replace)?.0))
         })
+    }
+
+    /// Whether a silent or starved `active` link should give its place to `warm`.
+    fn fails_over(&self, active: &Link, warm: &Link, now: Instant) -> bool {
+        if active.health.silent {
+            return self.blame_for_silence(active, warm, now) == Blame::Guard;
+        }
+        now - active.opened_at >= FIRST_CIRCUITS_TIME
+            && warm.health.circuits > active.health.circuits
     }
 
     fn best_warm(&self, fits: impl Fn(usize, &Link) -> bool) -> Option<(usize, &Link)> {
@@ -91,15 +98,6 @@ impl GuardSet {
 }
 
 impl Link {
-    /// Whether this silent or starved active link should give its place to `warm`.
-    fn fails_over_to(&self, warm: &Self, now: Instant) -> bool {
-        if self.health.silent {
-            // Otherwise it may be our own network that is down.
-            return self.leave_at.is_some_and(|at| at <= now) && warm.heard > self.overdue_since;
-        }
-        now - self.opened_at >= FIRST_CIRCUITS_TIME && warm.health.circuits > self.health.circuits
-    }
-
     /// Whether this sound active link should give its place to `better`. The spares that `better`
     /// has lost meanwhile do not put that off, since its own rate decides when it has new ones.
     fn gives_back_to(&self, better: &Self, now: Instant) -> bool {

@@ -1,8 +1,7 @@
 //! Which guards to dial, and what comes of each dial.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use futures::task::AtomicWaker;
 use shelf_net::{lane::WARM_LINKS, time::Instant};
 
 use super::{Connection, Entry, GuardSet, Link, LinkHealth, LinkRole, Loss, changes::Reason};
@@ -27,8 +26,7 @@ impl GuardSet {
         // A warm link can take minutes over a circuit, and builds them all in seconds once it is
         // active. So only the lack of an active one is a reason to look further (R7).
         let is_short = actives().filter(|link| !link.is_starved()).count() < self.active_wanted;
-        // Silence may be a pause of our own line, from which the links recover one by one.
-        let is_recovering = actives().any(|link| link.leave_at > Some(now));
+        let is_recovering = self.is_line_recovering(now);
         let silence_max = if is_in_need && !is_recovering { LINE_PAUSE } else { 2 * LINE_PAUSE };
         let ahead_until = now + self.head_start();
         // Otherwise second tries at the top of a long list would keep it from reaching the end.
@@ -46,7 +44,7 @@ impl GuardSet {
                 Connection::Down { .. } => {}
                 Connection::Dialling { .. } => hopeful += usize::from(entry.has_head_start(now)),
                 Connection::Linked(link) if link.role == LinkRole::Warm && sound >= wanted => {
-                    link.set_role(LinkRole::Unneeded, now);
+                    link.set_role(LinkRole::Unneeded, now, &mut self.woken);
                 }
                 Connection::Linked(link) => {
                     let is_useless = is_short
@@ -62,8 +60,8 @@ impl GuardSet {
         dials
     }
 
-    /// Notes that a dial succeeded. `waker` is woken when the link has something new to do.
-    pub fn linked(&mut self, guard: &Guard, waker: Arc<AtomicWaker>, now: Instant) {
+    /// Notes that a dial succeeded.
+    pub fn linked(&mut self, guard: &Guard, now: Instant) {
         if self.starts_over(guard, now) {
             return;
         }
@@ -77,6 +75,7 @@ impl GuardSet {
                 _ => now,
             };
             let link = Link {
+                guard: *guard,
                 role,
                 is_failover: false,
                 health,
@@ -90,7 +89,6 @@ impl GuardSet {
                 leave_at: None,
                 is_unacknowledged: Some(false),
                 should_ping: false,
-                waker,
             };
             entry.state = Connection::Linked(link);
         }

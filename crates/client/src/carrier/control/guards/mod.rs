@@ -3,6 +3,7 @@
 //! Its inputs are the links' health and the clock. Nothing here knows about demand (R7).
 
 mod alone;
+mod blame;
 mod changes;
 mod dials;
 mod health;
@@ -14,18 +15,17 @@ mod roles;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-use futures::task::AtomicWaker;
 use shelf_net::{
     identity::ServerId,
     lane::{CIRCUITS_PER_LINK, Lane, WARM_LINKS},
     time::Instant,
 };
 
-pub use self::changes::GuardChanges;
-use self::{changes::Reason, narrow_line::NarrowLine, recall::Recall};
-use super::{
+pub use self::{blame::Blame, changes::GuardChanges};
+use self::{blame::OwnLine, changes::Reason, recall::Recall};
+use crate::carrier::{
     paths::Guard,
     patience::Patience,
     timing::{RETURN_AFTER_REFUSAL, SERVED_FOR},
@@ -42,8 +42,6 @@ pub struct GuardSet {
     first_refused_at: Option<Instant>,
     /// The guards that refusals have come from since then.
     refusers: BTreeSet<ServerId>,
-    /// Until then a visit's link may be crowding our own line, so no guard is left for its silence.
-    pub crowded_until: Option<Instant>,
     /// Whether to keep no warm links while the active ones work.
     pub is_visiting: bool,
     /// When a cell last came.
@@ -64,7 +62,9 @@ pub struct GuardSet {
     /// For the cells of running circuits.
     pub circuit_patience: Patience,
     pub changes: GuardChanges,
-    pub line: NarrowLine,
+    line: OwnLine,
+    /// The guards whose links have something new to do, and have not been told yet.
+    woken: Vec<Guard>,
 }
 
 struct Entry {
@@ -98,6 +98,7 @@ enum Connection {
 }
 
 struct Link {
+    guard: Guard,
     role: LinkRole,
     /// Whether it got its role because another link failed.
     is_failover: bool,
@@ -119,7 +120,6 @@ struct Link {
     /// Whether its packets have gone unacknowledged since it was last heard, if the system tells.
     is_unacknowledged: Option<bool>,
     should_ping: bool,
-    waker: Arc<AtomicWaker>,
 }
 
 /// What a link is for.
@@ -135,7 +135,7 @@ pub enum LinkRole {
 pub struct LinkHealth {
     pub silent: bool,
     /// A warm link's spare circuits, up to as many as a link runs. An active link counts as having
-    /// them all, until its [`Shortage`](super::shortage::Shortage) shows that it cannot get them.
+    /// them all, until its `Shortage` shows that it cannot get them.
     pub circuits: usize,
 }
 
@@ -152,7 +152,6 @@ impl GuardSet {
             refused_at: None,
             first_refused_at: None,
             refusers: BTreeSet::new(),
-            crowded_until: None,
             is_visiting: false,
             served_at: None,
             has_started_over: false,
@@ -165,7 +164,8 @@ impl GuardSet {
             link_patience: Patience::new(lane, now),
             circuit_patience: Patience::new(lane, now),
             changes: GuardChanges::default(),
-            line: NarrowLine::new(lane.links()),
+            line: OwnLine::new(lane.links()),
+            woken: Vec::new(),
         }
     }
 
@@ -210,21 +210,29 @@ impl GuardSet {
     }
 
     /// Whether a dial or a link to `guard` should go on.
-    pub fn wants(&mut self, guard: &Guard) -> bool {
-        self.entry(guard).is_some_and(|it| !matches!(it.state, Connection::Down { .. }))
+    pub fn wants(&self, guard: &Guard) -> bool {
+        self.find(guard).is_some_and(|it| !matches!(it.state, Connection::Down { .. }))
     }
 
     /// What a link should be doing.
-    pub fn role(&mut self, guard: &Guard) -> LinkRole {
-        self.entry(guard)
-            .and_then(|entry| entry.link())
-            .map_or(LinkRole::Unneeded, |link| link.role)
+    pub fn role(&self, guard: &Guard) -> LinkRole {
+        self.link(guard).map_or(LinkRole::Unneeded, |link| link.role)
+    }
+
+    /// When an overdue guard may be left, once another has shown that our own line works.
+    pub fn leave_at(&self, guard: &Guard) -> Option<Instant> {
+        self.link(guard)?.leave_at
+    }
+
+    /// The guards whose links have had something new to do since the last call.
+    pub fn take_woken(&mut self) -> Vec<Guard> {
+        std::mem::take(&mut self.woken)
     }
 
     /// Whether an active link takes over a service that the client already had.
-    pub fn is_failover(&mut self, guard: &Guard, now: Instant) -> bool {
+    pub fn is_failover(&self, guard: &Guard, now: Instant) -> bool {
         self.was_served_within(SERVED_FOR, now)
-            && self.link_mut(guard).is_some_and(|link| link.is_failover)
+            && self.link(guard).is_some_and(|link| link.is_failover)
     }
 
     /// Whether cells came within the last `span`.
@@ -258,6 +266,14 @@ impl GuardSet {
         let Self { changes, is_visiting, online_at, .. } = *self;
         *self = Self { changes, is_visiting, online_at, ..Self::new(lane, now) };
         self.set_guards(guards, now);
+    }
+
+    fn find(&self, guard: &Guard) -> Option<&Entry> {
+        self.entries.iter().find(|entry| entry.guard == *guard)
+    }
+
+    fn link(&self, guard: &Guard) -> Option<&Link> {
+        self.find(guard)?.link()
     }
 
     fn entry(&mut self, guard: &Guard) -> Option<&mut Entry> {
@@ -324,12 +340,16 @@ impl Link {
         self.health == LinkHealth::SOUND
     }
 
-    fn set_role(&mut self, role: LinkRole, now: Instant) {
-        (self.role, self.since, self.overdue_since, self.leave_at) = (role, now, None, None);
+    /// Its guard is added to `woken`.
+    fn set_role(&mut self, role: LinkRole, now: Instant, woken: &mut Vec<Guard>) {
+        self.role = role;
+        self.since = now;
+        self.overdue_since = None;
+        self.leave_at = None;
         self.has_been_sound = false;
         if role == LinkRole::Active {
             self.health.circuits = CIRCUITS_PER_LINK;
         }
-        self.waker.wake();
+        woken.push(self.guard);
     }
 }

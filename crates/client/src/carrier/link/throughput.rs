@@ -10,7 +10,7 @@ use shelf_net::{
     time::Instant,
 };
 
-use super::timing;
+use crate::carrier::timing;
 
 /// One pause can span two periods.
 const BEHIND_MIN: u32 = 3;

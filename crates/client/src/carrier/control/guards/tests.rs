@@ -27,26 +27,26 @@ fn dialling() -> (GuardSet, Instant) {
 fn settled() -> (GuardSet, Instant) {
     let (mut guards, now) = dialling();
     (0..3).for_each(|rank| link(&mut guards, rank, now));
-    assert_eq!(active(&mut guards), [0]);
+    assert_eq!(active(&guards), [0]);
     (guards, now)
 }
 
 fn link(guards: &mut GuardSet, rank: u8, now: Instant) {
-    guards.linked(&guard(rank), Arc::default(), now);
+    guards.linked(&guard(rank), now);
     guards.report(&guard(rank), SOUND, now);
 }
 
-fn active(guards: &mut GuardSet) -> Vec<u8> {
+fn active(guards: &GuardSet) -> Vec<u8> {
     (0..5).filter(|rank| guards.role(&guard(*rank)) == LinkRole::Active).collect()
 }
 
 #[test]
 fn a_slow_dial_holds_up_worse_guards_only_briefly() {
     let (mut guards, now) = dialling();
-    guards.linked(&guard(1), Arc::default(), now);
-    assert!(guards.dial(now + SECOND).is_empty() && active(&mut guards).is_empty());
+    guards.linked(&guard(1), now);
+    assert!(guards.dial(now + SECOND).is_empty() && active(&guards).is_empty());
     assert_eq!(guards.dial(now + timing::DIAL_HEAD_START), [3, 4].map(guard));
-    assert_eq!(active(&mut guards), [1]);
+    assert_eq!(active(&guards), [1]);
 }
 
 #[test]
@@ -56,13 +56,13 @@ fn a_silent_guard_is_left_only_once_another_is_heard() {
     guards.overdue(&guard(0), now + SECOND / 2);
     assert_eq!([0, 1, 2, 2].map(|rank| guards.take_ping(&guard(rank))), [false, true, true, false]);
     guards.report(&guard(0), SILENT, now + SECOND);
-    assert_eq!(active(&mut guards), [0]);
+    assert_eq!(active(&guards), [0]);
     guards.heard(&guard(2), now + SECOND);
     let leave_at = guards.overdue(&guard(0), now + SECOND).unwrap();
     assert_eq!(leave_at, now + SECOND + timing::catch_up_time(SECOND / 2));
-    assert_eq!(active(&mut guards), [0]);
+    assert_eq!(active(&guards), [0]);
     guards.overdue(&guard(0), leave_at);
-    assert_eq!(active(&mut guards), [2]);
+    assert_eq!(active(&guards), [2]);
     assert_eq!(guards.changes, GuardChanges { silent: 1, ..GuardChanges::default() });
 }
 
@@ -74,9 +74,9 @@ fn a_starved_link_gives_way_only_to_one_with_more_circuits() {
         for rank in (0..3).rev() {
             guards.report(&guard(rank), LinkHealth { circuits, ..SOUND }, now);
         }
-        assert_eq!(active(&mut guards), [0]);
+        assert_eq!(active(&guards), [0]);
         guards.report(&guard(2), SOUND, now);
-        assert_eq!(active(&mut guards), [2]);
+        assert_eq!(active(&guards), [2]);
         assert_eq!(guards.changes, GuardChanges { no_paths: 1, ..GuardChanges::default() });
     }
 }
@@ -85,16 +85,16 @@ fn a_starved_link_gives_way_only_to_one_with_more_circuits() {
 fn a_better_guard_returns_after_a_sound_minute_and_its_replacement_is_dropped() {
     let (mut guards, now) = settled();
     guards.lost(&guard(0), Loss::Other, 0.0, now);
-    assert_eq!((active(&mut guards), guards.dial(now)), (vec![1], vec![guard(3)]));
+    assert_eq!((active(&guards), guards.dial(now)), (vec![1], vec![guard(3)]));
     link(&mut guards, 3, now);
 
     let back = now + SECOND;
     assert_eq!(guards.dial(back), [guard(0)]);
     link(&mut guards, 0, back);
     guards.dial(back + RETURN_AFTER - SECOND);
-    assert_eq!((active(&mut guards), guards.role(&guard(3))), (vec![1], LinkRole::Unneeded));
+    assert_eq!((active(&guards), guards.role(&guard(3))), (vec![1], LinkRole::Unneeded));
     guards.dial(back + RETURN_AFTER);
-    assert_eq!(active(&mut guards), [0]);
+    assert_eq!(active(&guards), [0]);
     assert_eq!(guards.changes, GuardChanges { closed: 1, returned: 1, ..GuardChanges::default() });
 }
 
@@ -118,14 +118,14 @@ fn neither_a_middles_crash_nor_a_step_on_the_way_puts_off_the_return() {
     let (mut guards, now) = settled();
     guards.report(&guard(1), LinkHealth { circuits: 1, ..SOUND }, now);
     guards.lost(&guard(0), Loss::Other, 0.0, now);
-    assert_eq!(active(&mut guards), [2]);
+    assert_eq!(active(&guards), [2]);
     guards.report(&guard(1), SOUND, now + SECOND);
     link(&mut guards, 0, now + 3 * SECOND);
     guards.report(&guard(0), LinkHealth { circuits: 0, ..SOUND }, now + 20 * SECOND);
     guards.report(&guard(0), SOUND, now + 30 * SECOND);
     for (second, rank) in [(59, 2), (60, 1), (62, 1), (63, 0)] {
         guards.dial(now + second * SECOND);
-        assert_eq!(active(&mut guards), [rank]);
+        assert_eq!(active(&guards), [rank]);
     }
 }
 
@@ -141,9 +141,9 @@ fn a_guard_that_fell_silent_or_starved_waits_its_minute_again() {
         guards.dial(back);
         guards.report(&guard(0), SOUND, back);
         guards.dial(back + RETURN_AFTER - SECOND);
-        assert_eq!(active(&mut guards), [1]);
+        assert_eq!(active(&guards), [1]);
         guards.dial(back + RETURN_AFTER);
-        assert_eq!(active(&mut guards), [0]);
+        assert_eq!(active(&guards), [0]);
     }
 }
 
@@ -163,18 +163,18 @@ fn a_silent_guard_is_not_left_for_a_link_without_circuits_while_a_better_one_may
     guards.overdue(&guard(0), now);
     guards.heard(&guard(1), now);
     guards.report(&guard(0), SILENT, now + SECOND);
-    guards.linked(&guard(3), Arc::default(), now + SECOND);
-    assert_eq!(active(&mut guards), [0]);
+    guards.linked(&guard(3), now + SECOND);
+    assert_eq!(active(&guards), [0]);
     guards.heard(&guard(2), now + SECOND);
-    assert_eq!(active(&mut guards), [2]);
+    assert_eq!(active(&guards), [2]);
 
     let later = now + 2 * SECOND;
     guards.overdue(&guard(2), now + SECOND);
     guards.heard(&guard(3), now + SECOND * 11 / 10);
     guards.report(&guard(2), SILENT, later);
-    assert_eq!(active(&mut guards), [2]);
+    assert_eq!(active(&guards), [2]);
     guards.report(&guard(1), SILENT, later);
-    assert_eq!(active(&mut guards), [3]);
+    assert_eq!(active(&guards), [3]);
 }
 
 #[test]
@@ -185,12 +185,12 @@ fn a_guard_that_had_no_room_is_not_returned_to_for_half_an_hour_and_then_as_a_ne
     assert!(guards.is_failover(&guard(1), now) && !guards.is_failover(&guard(1), now + SERVED_FOR));
     link(&mut guards, 0, now + SECOND);
     guards.dial(now + RETURN_AFTER_REFUSAL - SECOND);
-    assert_eq!(active(&mut guards), [1]);
+    assert_eq!(active(&guards), [1]);
 
     let later = now + RETURN_AFTER_REFUSAL;
     guards.served(later);
     guards.dial(later);
-    assert!(active(&mut guards) == [0] && !guards.is_failover(&guard(0), later));
+    assert!(active(&guards) == [0] && !guards.is_failover(&guard(0), later));
 }
 
 #[test]
@@ -202,7 +202,7 @@ fn an_unfit_guard_does_not_give_way_again_and_again_to_a_full_one() {
     }
     now += 2 * RETURN_AFTER;
     guards.unfit(&guard(0), true, now);
-    assert_eq!(active(&mut guards), [0]);
+    assert_eq!(active(&guards), [0]);
 }
 
 #[test]
@@ -212,7 +212,7 @@ fn a_client_that_finds_every_guard_unfit_tries_its_warm_ones_once_and_stays() {
         now += 2 * RETURN_AFTER;
         guards.unfit(&guard(unfit), false, now);
         assert!(guards.dial(now).is_empty());
-        assert_eq!(active(&mut guards), [then]);
+        assert_eq!(active(&guards), [then]);
     }
     assert_eq!(guards.changes, GuardChanges { silent: 2, ..GuardChanges::default() });
 }

@@ -1,0 +1,195 @@
+//! A visit's link. Its running legs share a middle, and all their tails are brief.
+
+use std::{sync::Arc, time::Duration};
+
+use shelf_net::{
+    entry::Welcome,
+    host::Stream,
+    lane::CIRCUITS_PER_LINK,
+    link::{
+        LinkError,
+        frame::{CircuitId, Frame, Kind},
+        schedule::Schedule,
+    },
+    time::Instant,
+};
+
+use super::{Link, Parts, Policy, circuit::Circuit, legs::Legs};
+use crate::carrier::{
+    Shared,
+    control::{LinkEvent, Ushers},
+    paths::{Guard, PATHS_PER_GUARD, Path},
+    patience::Patience,
+    pipe::CircuitRole,
+    port::Port,
+    timing::{self, LINE_PAUSE, LINK_ROUND_TRIP, OVERTAKE_AFTER, STANDBYS_WITHIN},
+};
+
+/// The pace of new legs, and how many may get ahead of it. A guard ends a link that asks for more.
+const BUILD_INTERVAL: Duration = Duration::from_millis(600);
+const BUILDS_AHEAD: u32 = 10;
+
+pub struct Visit {
+    patience: Patience,
+    /// When the next leg would be built at that pace.
+    builds_at: Instant,
+    /// Since when a built leg has waited for that of an earlier path.
+    overtaken_at: Option<Instant>,
+    /// Until then only legs with a standby run, since that is quicker than a beat.
+    takes_over_until: Instant,
+    ushers: Ushers,
+    /// For how long, in the guard's batches, new legs have had no answer and no other leg a cell.
+    unanswered_for: Option<Duration>,
+    /// How long the guard took to grant it.
+    round_trip: Duration,
+}
+
+impl Link<Visit> {
+    /// For a link that its guard has just granted, within `round_trip`.
+    pub(in crate::carrier) fn visit(
+        shared: Arc<Shared>,
+        port: Port,
+        guard: Guard,
+        Welcome { lane, is_brief, .. }: Welcome,
+        ushers: Ushers,
+        round_trip: Duration,
+        now: Instant,
+    ) -> Self {
+        let schedule = Schedule::of_visit(lane, is_brief, now);
+        let window = timing::visit_meter_window(round_trip);
+        let mut link = Parts::new(shared, port, guard, lane, schedule, window);
+        let mut policy = Visit {
+            patience: Patience::new(lane, now),
+            builds_at: now,
+            overtaken_at: None,
+            takes_over_until: now,
+            ushers,
+            unanswered_for: None,
+            round_trip: round_trip.min(LINE_PAUSE),
+        };
+        if link.port.orders(now).takes_over {
+            link.legs.hurry(now);
+            policy.takes_over_until = now + STANDBYS_WITHIN;
+        }
+        Self::new(link, guard, policy)
+    }
+}
+
+impl Policy for Visit {
+    /// Says so if no usher answers. No middle or courier can cause that (R8).
+    fn before_tick(&mut self, link: &Parts, now: Instant) {
+        let beyond_usual = 2 * self.round_trip.saturating_sub(LINK_ROUND_TRIP);
+        let longest = link.lane.shape().round_trip_max() + beyond_usual;
+        if self.ushers != Ushers::Awaited && self.unanswered_for > Some(longest) {
+            link.port.tell(LinkEvent::NoUsher, now);
+        }
+    }
+
+    fn tend_legs(&mut self, link: &mut Parts, now: Instant) {
+        link.legs.draw(&mut link.outbox, now);
+        self.run_legs(link, now);
+        self.build_legs(link, now);
+        link.port.tell(LinkEvent::LacksPaths(self.lacks_paths(&link.legs)), now);
+    }
+
+    fn handle_frame(
+        &mut self,
+        link: &mut Parts,
+        frame: Frame<'_>,
+        now: Instant,
+    ) -> Result<(), LinkError> {
+        // A server that has no room has answered too.
+        if frame.kind != Kind::Stalled && (frame.kind != Kind::Close || frame.flag()) {
+            self.unanswered_for = None;
+        }
+        if link.legs.handle_frame(frame, &mut link.outbox, now) {
+            link.port.tell(LinkEvent::Cell, now);
+        }
+        Ok(())
+    }
+
+    fn judge_legs(&mut self, link: &mut Parts, time: Duration, now: Instant) {
+        self.unanswered_for.iter_mut().for_each(|it| *it += time);
+        self.patience.observe(link.legs.age(time, &link.outbox), now);
+        let round_trip = link.legs.circuits.values().filter_map(Circuit::round_trip).min();
+        let round_trip = round_trip.unwrap_or(link.lane.shape().round_trip_max());
+        link.legs.judge(&link.schedule, self.patience.limit(round_trip), &mut link.outbox, now);
+    }
+
+    fn review(&mut self, link: &mut Parts, _: &dyn Stream, now: Instant) -> Option<Instant> {
+        self.run_legs(link, now);
+        None
+    }
+}
+
+impl Visit {
+    fn build_legs(&mut self, link: &mut Parts, now: Instant) {
+        if let Some(path) = spare_in_the_way(&link.legs, now) {
+            link.legs.close_where(&mut link.outbox, now, false, |it| it.path == path);
+        }
+        while link.legs.circuits.len() < PATHS_PER_GUARD
+            && self.builds_at <= now + BUILD_INTERVAL * BUILDS_AHEAD
+            && let Some(path) = next_path(&link.legs, now)
+        {
+            link.legs.build(path, &mut link.outbox);
+            self.unanswered_for = self.unanswered_for.or(path.usher.map(|_| Duration::ZERO));
+            self.builds_at = self.builds_at.max(now) + BUILD_INTERVAL;
+        }
+    }
+
+    /// Puts legs to work until the link runs its share, and orders the tails that are due.
+    fn run_legs(&mut self, link: &mut Parts, now: Instant) {
+        let role = if link.shared.publishes { CircuitRole::Unused } else { CircuitRole::Keys };
+        while let Some(id) = self.next_leg(&link.legs, now) {
+            link.legs.run(id, role, &mut link.outbox, now);
+        }
+        link.order_tails(now);
+    }
+
+    /// The leg to run, if one is missing.
+    ///
+    /// At a start they go in the order of their paths. Which handshake ends first is up to the
+    /// relays' ticks, so a later path goes first only when an earlier one is well behind it.
+    fn next_leg(&mut self, legs: &Legs, now: Instant) -> Option<CircuitId> {
+        let running = legs.count(Circuit::is_running);
+        let Some(best) = legs.best_ready(now).filter(|_| running < CIRCUITS_PER_LINK) else {
+            self.overtaken_at = None;
+            return None;
+        };
+        if running > 0 || legs.is_in_a_hurry(now) {
+            let may_run = now >= self.takes_over_until || legs.circuits[&best].is_spare();
+            return may_run.then_some(best);
+        }
+        let first = |fits: fn(&Circuit) -> bool| {
+            legs.circuits.iter().find(|(_, it)| fits(it)).map(|(id, _)| *id)
+        };
+        let built = first(Circuit::is_built);
+        let is_due = built == first(|it| !it.is_draining() && !it.is_stuck())
+            || now - *self.overtaken_at.get_or_insert(now) >= OVERTAKE_AFTER;
+        built.filter(|_| is_due)
+    }
+
+    /// Whether no leg brings cells, and as many paths as it tries at once have failed.
+    fn lacks_paths(&self, legs: &Legs) -> bool {
+        let failed = legs.slots.iter().filter(|slot| slot.failures > 0).count();
+        legs.count(Circuit::is_serving) == 0
+            && (self.ushers != Ushers::Expected
+                || failed >= legs.slots.iter().count().min(PATHS_PER_GUARD))
+    }
+}
+
+/// The best path that has no leg, and may have one by `now`.
+fn next_path(legs: &Legs, now: Instant) -> Option<Path> {
+    let is_free = |path| legs.count(|it| it.path == path) == 0;
+    let due = legs.slots.iter().filter(|it| it.retry_at <= now && is_free(it.path));
+    let due = due.filter(|it| legs.may_build(&it.path, now));
+    due.min_by_key(|it| (!legs.may_run(&it.path), it.failures)).map(|slot| slot.path)
+}
+
+/// A spare at another middle that has the place of a lone running leg's partner.
+fn spare_in_the_way(legs: &Legs, now: Instant) -> Option<Path> {
+    let is_blocked = legs.circuits.len() >= PATHS_PER_GUARD
+        && legs.count(|it| legs.may_run(&it.path)) < CIRCUITS_PER_LINK
+        && next_path(legs, now).is_some_and(|it| legs.may_run(&it));
+    legs.circuits.values().map(|it| it.path).rfind(|it| is_blocked && !legs.may_run(it))
+}
