@@ -1,6 +1,7 @@
 //! A simulated machine, and the `Platform` that its programs see.
 
 use std::{
+    collections::BTreeMap,
     future::{Future, poll_fn},
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
@@ -11,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use parking_lot::Mutex;
-use rand::{Rng, RngCore, rngs::StdRng};
+use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use shelf_net::{
     host::{Accepted, Host, Platform, Pool, Stream},
     identity::{Contact, ServerId},
@@ -61,6 +62,8 @@ struct Hardware {
 
 struct Quirks {
     rng: StdRng,
+    /// If each task has random numbers of its own: their seed, and the generators by task.
+    task_rngs: Option<(u64, BTreeMap<u64, StdRng>)>,
     clock_error_seconds: i64,
     time_asleep: Duration,
     job_time_max: Duration,
@@ -86,6 +89,7 @@ impl Machine {
         let job_time_max = JOB_TIME_USUAL;
         let quirks = Mutex::new(Quirks {
             rng: world.rng(),
+            task_rngs: None,
             clock_error_seconds: 0,
             time_asleep: Duration::ZERO,
             job_time_max,
@@ -189,6 +193,11 @@ impl Machine {
     /// Has it wake from a sleep that its timers missed. Move every machine's date on by as much.
     pub fn wake_after(&self, sleep: Duration) {
         self.0.quirks.lock().time_asleep += sleep;
+    }
+
+    /// From now on, one task's random numbers do not depend on how many the others have drawn.
+    pub fn separate_random_numbers(&self, seed: u64) {
+        self.0.quirks.lock().task_rngs = Some((seed, BTreeMap::new()));
     }
 
     /// Each blocking job takes a random time up to `longest`: a slow disk or a busy processor.
@@ -298,7 +307,15 @@ impl Platform for Running {
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
-        self.machine.0.quirks.lock().rng.fill_bytes(bytes);
+        let quirks = &mut *self.machine.0.quirks.lock();
+        let rng = match &mut quirks.task_rngs {
+            None => &mut quirks.rng,
+            Some((seed, rngs)) => {
+                let task = self.machine.0.world.running_task();
+                rngs.entry(task).or_insert_with(|| StdRng::seed_from_u64(*seed ^ task))
+            }
+        };
+        rng.fill_bytes(bytes);
     }
 
     fn time_asleep(&self) -> Duration {

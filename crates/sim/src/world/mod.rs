@@ -105,6 +105,12 @@ impl World {
         self.0.trace.digest()
     }
 
+    /// From now on, tasks that are ready together run oldest first. That is for comparing two runs,
+    /// since one more wake-up of any task would change every later shuffle.
+    pub fn keep_tasks_in_order(&self) {
+        *self.0.scheduler.keeps_order.lock() = true;
+    }
+
     pub fn set_conditions(&self, conditions: Conditions) {
         self.0.network.lock().conditions = conditions;
     }

@@ -35,6 +35,8 @@ pub(super) struct Scheduler {
     trace: Arc<Trace>,
     /// The task that is being polled.
     pub running: Mutex<u64>,
+    /// Whether tasks that are ready together run oldest first, and are not shuffled.
+    pub keeps_order: Mutex<bool>,
 }
 
 #[derive(Default)]
@@ -81,7 +83,8 @@ impl Ready {
 impl Scheduler {
     pub fn new(trace: Arc<Trace>) -> Self {
         let (tasks, ready, alarms, running) = Default::default();
-        Self { tasks, ready, alarms, trace, running }
+        let keeps_order = Mutex::new(trace.is_compared());
+        Self { tasks, ready, alarms, trace, running, keeps_order }
     }
 
     pub fn begin_life(&self) -> Life {
@@ -144,7 +147,7 @@ impl Scheduler {
                 }
                 batch.sort_unstable();
                 batch.dedup();
-                if !self.trace.is_compared() {
+                if !*self.keeps_order.lock() {
                     batch.shuffle(&mut order);
                 }
                 for id in batch {

@@ -34,8 +34,7 @@ impl Trace {
         Self { began: Instant::now(), hasher: Mutex::default(), packet_log }
     }
 
-    /// Whether this run is to be compared with one of another version. Its tasks then run oldest
-    /// first, since one more idle wake-up would change every later shuffle.
+    /// Whether this run is to be compared with one of another version.
     pub fn is_compared(&self) -> bool {
         self.packet_log.is_some()
     }

@@ -6,6 +6,7 @@ mod cache;
 mod cells;
 mod collusion;
 mod crowd;
+mod faults;
 mod last_visit;
 mod own_guard;
 mod passes;
