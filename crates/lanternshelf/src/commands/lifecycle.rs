@@ -65,8 +65,9 @@ pub fn run(command: Command) -> Result<()> {
             if status.offline {
                 return Ok(());
             }
+            let state = if status.has_slow_line() { "cannot keep up" } else { "is ready" };
             eprintln!(
-                "The client is ready on the {} lane. It uses over {} a month until you stop it.",
+                "The client {state} on the {} lane. It uses over {} a month until you stop it.",
                 status.lane,
                 ByteSize(monthly_bytes(status.lane)).display().si()
             );
@@ -86,8 +87,8 @@ fn show(status: &Status, json: bool) -> Result<()> {
         return Ok(writeln!(out, "{}", serde_json::to_string(status)?)?);
     }
     let yes_or_no = |yes| if yes { "yes" } else { "no" };
-    match status.has_slow_line() {
-        true => writeln!(out, "Ready:       no, the connection is too slow for this lane")?,
+    match status.ready && status.has_slow_line() {
+        true => writeln!(out, "Ready:       partly: the connection is too slow for this lane")?,
         false => writeln!(out, "Ready:       {}", yes_or_no(status.ready))?,
     }
     writeln!(out, "Lane:        {}", status.lane)?;
