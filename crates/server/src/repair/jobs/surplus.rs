@@ -10,22 +10,35 @@ use std::{
     time::Duration,
 };
 
-use shelf_format::CheckedBlock;
+use futures::future::join_all;
+use shelf_format::{BlockAddress, CheckedBlock};
 use shelf_net::{
     identity::ServerId,
     placement::{self, COPIES},
 };
-use tokio::time::Instant;
+use shelf_store::StoreError;
+use tokio::time::{Instant, timeout};
 
 use crate::repair::{
-    CALL_TIMEOUT, Repair,
+    Repair,
     calls::{PROOFS_MAX, Possession, Prove, Which, proof},
     each,
     machine::{Event, Ranges, Surplus},
 };
 
-/// If a round of proofs takes longer, the provers that answered early are asked again.
-const PROOFS_FRESH_FOR: Duration = Duration::from_secs(1);
+/// A prover whose word is older than this is asked again, and has as long to answer.
+const WORD_FRESH_FOR: Duration = Duration::from_secs(1);
+/// One round can drop a prover that has gone silent, and the next renews the others' word.
+const RENEWALS_MAX: usize = 2;
+/// A copy goes only within this time of the oldest of its three words.
+const ERASED_WITHIN: Duration = Duration::from_secs(2);
+
+/// The blocks that one server has proved, and when it last said that it has them.
+struct Word {
+    prover: ServerId,
+    blocks: Vec<CheckedBlock>,
+    at: Instant,
+}
 
 impl Repair {
     /// Returns the segments in which copies went.
@@ -45,35 +58,10 @@ impl Repair {
             for (block, provers) in &blocks {
                 provers.iter().for_each(|it| by_prover.entry(*it).or_default().push(block.clone()));
             }
-            let audit = |(prover, blocks): (_, Vec<_>)| async move {
-                (prover, self.audit(prover, &blocks).await, blocks)
-            };
-            let (mut proofs, mut useless) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
-            let (asked_at, mut kept) = (Instant::now(), Vec::new());
-            for (prover, proven, blocks) in each(by_prover, audit).await {
-                let proven = blocks.into_iter().zip(proven).filter(|it| it.1).map(|it| it.0);
-                kept.push((prover, Vec::from_iter(proven)));
-            }
-            // One prover's timeout is long enough for another to lose its disk.
-            if asked_at.elapsed() > PROOFS_FRESH_FOR {
-                let confirm =
-                    |(prover, blocks)| async move { (prover, self.listed(prover, blocks).await) };
-                kept = each(kept, confirm).await;
-            }
-            for (prover, blocks) in kept {
-                useless.extend(blocks.is_empty().then_some(prover));
-                blocks.iter().for_each(|block| *proofs.entry(block.address).or_default() += 1);
-            }
-            let mut gone: Vec<_> =
-                proofs.into_iter().filter(|it| it.1 == COPIES).map(|it| it.0).collect();
-            gone.retain(|it| self.holder.kept_for_key_until(it.position()).is_none());
-            let answered_at = Instant::now();
-            let remove = move |repair: &Self| {
-                // A disk that hangs, or a long job, can keep this waiting for any time.
-                let gone = if answered_at.elapsed() <= CALL_TIMEOUT { gone } else { Vec::new() };
-                repair.store.remove_all(&gone).map(|()| gone)
-            };
-            let gone = self.work(remove).await;
+            let words = self.fresh_words(by_prover).await;
+            let unproven = words.iter().filter(|word| word.blocks.is_empty());
+            let useless = BTreeSet::from_iter(unproven.map(|word| word.prover));
+            let gone = self.erase_proven(words).await;
             self.machine.lock().leaving.clear();
             // A disk that refuses has unlisted them all the same, so its retirement can end.
             let gone = gone.unwrap_or_default();
@@ -85,6 +73,54 @@ impl Repair {
             }
         }
         emptied
+    }
+
+    /// Has each server prove its blocks. While one is slow, another may lose its disk, so those
+    /// that answered early are asked again.
+    async fn fresh_words(
+        self: &Arc<Self>,
+        blocks: BTreeMap<ServerId, Vec<CheckedBlock>>,
+    ) -> Vec<Word> {
+        let prove = |(prover, blocks): (_, Vec<_>)| async move {
+            let asked_at = Instant::now();
+            let proven = self.audit(prover, &blocks).await;
+            // After a failed proof, the audit goes on for long after the good ones have come.
+            let at = if proven.contains(&false) { asked_at } else { Instant::now() };
+            let blocks = blocks.into_iter().zip(proven).filter(|it| it.1).map(|it| it.0).collect();
+            Word { prover, blocks, at }
+        };
+        let renew = |word: Word| async move {
+            if word.at.elapsed() <= WORD_FRESH_FOR {
+                return word;
+            }
+            let listed = timeout(WORD_FRESH_FOR, self.listed(word.prover, word.blocks)).await;
+            Word { prover: word.prover, blocks: listed.unwrap_or_default(), at: Instant::now() }
+        };
+        let mut words = each(blocks, prove).await;
+        for _ in 0..RENEWALS_MAX {
+            words = join_all(words.into_iter().map(renew)).await;
+        }
+        words
+    }
+
+    /// Erases the blocks for which three words are fresh when the disk's turn comes, and returns them.
+    async fn erase_proven(&self, words: Vec<Word>) -> Result<Vec<BlockAddress>, StoreError> {
+        let mut times = BTreeMap::<_, Vec<Instant>>::new();
+        for word in words {
+            for block in word.blocks {
+                times.entry(block.address).or_default().push(word.at);
+            }
+        }
+        times.retain(|address, _| self.holder.kept_for_key_until(address.position()).is_none());
+        let store = self.store.clone();
+        let erase = move || {
+            let is_fresh = |at: &Instant| at.elapsed() <= ERASED_WITHIN;
+            times.retain(|_, times| times.len() == COPIES && times.iter().all(is_fresh));
+            let gone = Vec::from_iter(times.into_keys());
+            store.remove_all(&gone).map(|()| gone)
+        };
+        // Not on the thread of repair's jobs, where a long survey could keep it waiting.
+        self.node.host.blocking(erase).await
     }
 
     /// Says which of `blocks` the peer proves, and reports it if it goes on listing one that it does not.
