@@ -58,14 +58,20 @@ struct Made {
 
 impl Displaced {
     /// The servers that had displaced copies near `position` when they were last asked, and its
-    /// former holders.
+    /// former holders: those of version 0.6, and those from before a growth.
     pub fn near<'a>(&self, roster: &'a Roster, position: u64) -> Vec<&'a Member> {
         let all = self.parts.lock();
         let near = all.iter().filter(|(_, parts)| parts.binary_search(&part_of(position)).is_ok());
         let mut near = Vec::from_iter(near.filter_map(|(id, _)| roster.member(id)));
         let mut former = placement::former_holders(roster.ring(), position);
-        former.retain(|it| !near.contains(it));
-        near.extend(former);
+        if roster.is_growing() {
+            former.extend(placement::holders(roster.settled_ring(), position));
+        }
+        for holder in former {
+            if !near.contains(&holder) {
+                near.push(holder);
+            }
+        }
         near
     }
 

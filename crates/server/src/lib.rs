@@ -17,6 +17,7 @@ mod late_records;
 pub mod mint;
 mod node;
 pub mod notices;
+mod orphans;
 pub mod relay;
 pub mod repair;
 mod retirement;

@@ -62,11 +62,18 @@ impl Reader {
     async fn block(&self, address: BlockAddress) -> Result<Bytes, Refusal> {
         let read = pin!(async {
             let mut search = Search::new(&self.gatherer, Some(&self.cache), address);
-            match search.first().await {
-                Some(block) => Ok(block),
+            let block = match search.first().await {
+                Some(block) => block,
                 // Boxed, so that the usual read does not carry the state of the rare one.
-                None => self.recover(address, search).boxed().await,
+                None => self.recover(address, &mut search).boxed().await?,
+            };
+            // Whoever served it may be keeping it from them. A newcomer waits for its moves.
+            for holder in search.lacking {
+                if !self.gatherer.node.directory.current().is_new(&holder.id) {
+                    self.write_back(holder, block.clone());
+                }
             }
+            Ok::<_, Refusal>(block)
         });
         Ok(self.gatherer.see_through(&self.cache, address, read).await?.into_inner().data)
     }
@@ -75,7 +82,7 @@ impl Reader {
     async fn recover(
         &self,
         address: BlockAddress,
-        mut search: Search<'_>,
+        search: &mut Search<'_>,
     ) -> Result<CheckedBlock, Refusal> {
         let detour = search.met_busy().then(|| self.detours.try_acquire()).transpose();
         let Ok(_detour) = detour else { return search.settle().await.ok_or(Refusal::Busy) };
@@ -94,7 +101,7 @@ impl Reader {
             Err(shortage) => return search.far().await.ok_or(shortage.refusal),
         };
         // A silent holder probably still has its copy, so only those that lack one are written to.
-        search.lacking.iter().for_each(|holder| self.write_back(*holder, block.clone()));
+        search.lacking.drain(..).for_each(|holder| self.write_back(holder, block.clone()));
         Ok(block)
     }
 

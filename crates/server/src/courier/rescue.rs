@@ -12,20 +12,25 @@ use futures::{
 };
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, PARITY_COLUMNS, StripeName};
+use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, StripeName};
 use shelf_net::{
     host::Pool,
-    placement::{self, COPIES, HOLDER_HOUSES, Placement},
+    placement::{COPIES, HOLDER_HOUSES, Placement},
 };
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout_at},
 };
 
-use super::{cache::Cache, gather::Gatherer, search::Search};
+use super::{
+    cache::Cache,
+    gather::{Gatherer, Rebuilt},
+    search::Search,
+};
 use crate::{
     expiring::Expiring,
     known::columns,
+    orphans,
     spares::{
         self, SEEK_CALL_MAX,
         calls::{Seek, Shelter},
@@ -147,17 +152,15 @@ impl Gatherer {
         Some(rescue)
     }
 
-    /// Whether the stewards have dropped so many of the stripe's holders that those who took their
-    /// places can have nothing of it.
+    /// The whole stripe, if its public holders and its keepers together have enough of it.
+    pub(crate) async fn ask_keepers(&self, stripe: StripeName) -> Option<Arc<Rebuilt>> {
+        self.decode(self.rescue(stripe, Vec::new())?.await?).ok()
+    }
+
+    /// Whether the stripe may exist although the servers that should have it do not.
     pub(super) fn has_lost_its_holders(&self, stripe: StripeName) -> bool {
         let roster = self.node.directory.current();
-        let ring = roster.ring().of_admitted();
-        let is_lost = |it: &BlockAddress| {
-            placement::holders(&ring, it.position())
-                .iter()
-                .all(|it| roster.member(&it.id()).is_none())
-        };
-        columns(stripe).filter(is_lost).count() > PARITY_COLUMNS
+        orphans::has_lost_its_holders(&roster, stripe, |it| self.peers.is_suspect(&it.id()))
     }
 
     /// Puts the `hidden` blocks where other couriers look before they search.

@@ -18,7 +18,7 @@ use shelf_net::{
 };
 
 use super::{
-    Holder, Space,
+    CopyChange, Holder, Space,
     calls::{Held, Reason, Spare},
 };
 use crate::known::Inquiry;
@@ -69,7 +69,10 @@ impl Holder {
 
     /// Like [`Self::keep_copy`], for a block that has no other copy, wherever it belongs.
     pub(crate) async fn keep_last_copy(&self, block: CheckedBlock) -> Result<(), Refusal> {
-        self.write(block, Stage::Sealed, Space::Reserve, false).await
+        let address = block.address;
+        self.write(block, Stage::Sealed, Space::Reserve, false).await?;
+        self.notify(CopyChange::Restored { address });
+        Ok(())
     }
 
     /// Succeeds if placement allows this server a copy of the block at `position`.

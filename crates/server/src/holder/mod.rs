@@ -97,6 +97,8 @@ pub enum Space {
 pub enum CopyChange {
     /// A copy has become permanent here.
     Saved { position: u64 },
+    /// A block that had no saved copy has one here. Others of its stripe may still have none.
+    Restored { address: BlockAddress },
     /// A copy was found damaged or unreadable, and is no longer listed.
     Lost { position: u64 },
     /// Copies that could not be read are listed again.
@@ -297,9 +299,10 @@ impl Holder {
         }
     }
 
-    /// The room outside the reserve, and the reserve, as if the whole disk were on the ring.
+    /// The room that publishes could still fill, and all that they must leave, as if the whole disk
+    /// were on the ring.
     pub(crate) fn room_for_last_copies(&self) -> (usize, usize) {
-        let reserve = (self.store.slots() * REPAIR_RESERVE_PERCENT).div_ceil(100);
+        let reserve = self.store.slots() - self.store.slots() * PUBLISH_FILL_PERCENT / 100;
         (self.room(Space::Reserve).saturating_sub(reserve), reserve)
     }
 

@@ -10,19 +10,27 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use shelf_format::{BlockAddress, COLUMNS};
+use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS};
 use shelf_net::{
     identity::ServerId,
     placement::{self, COPIES, HOLDER_HOUSES},
     roster::{House, Operator, Roster},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::{Repair, alarm};
+use super::{Repair, alarm, calls::Need};
 use crate::{holder::calls::Held, known::Inquiry};
 
 /// An operator whose every block is a last copy sends two disks' worth, which is half of this.
 const DISKS: f64 = 4.0;
+/// One operator's copies, with all that they draw after them, may take one part in this many of the
+/// room that publishes leave. That is 11% of a disk, and a tenth's repair needs 10% more.
+const RESERVE_PARTS: usize = 4;
+/// On a very small disk, chance alone brings more real last copies than that share.
+const CHARGES_MIN: usize = 4;
+/// A block that only moves has other holders. Just after an admission they may not yet answer the
+/// newcomer, so they are asked again after this long.
+const NEWS_TIME: Duration = Duration::from_secs(3);
 const REFILL_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// What one holder has charged to one operator.
@@ -47,7 +55,7 @@ pub(super) struct Budget {
 #[derive(Default)]
 struct Account {
     all: Tally,
-    /// Those that went into the repair reserve. If operators shared this limit, a rogue could use
+    /// Those that went into the room that publishes leave. If operators shared this limit, a rogue could use
     /// it up, and keep real last copies out.
     in_reserve: Tally,
     refused_at: Option<Instant>,
@@ -104,6 +112,12 @@ fn buckets(roster: &Roster, receiver: &ServerId, slots: usize) -> BTreeMap<Opera
     points.into_iter().map(limit).collect()
 }
 
+/// How many charged copies can fill `slots`. Each draws further copies and parity after it, which
+/// nobody is charged for.
+fn charges_that_fill(slots: usize) -> usize {
+    slots * DATA_COLUMNS / (COPIES * COLUMNS)
+}
+
 type Sums = BTreeMap<Operator, f64>;
 
 impl Tally {
@@ -122,6 +136,7 @@ impl Repair {
         &self,
         blocks: Vec<(BlockAddress, Option<ServerId>)>,
         source: ServerId,
+        need: Need,
     ) -> Bill {
         let roster = self.node.directory.current();
         let Some(source) = roster.admitted(&source) else {
@@ -131,7 +146,11 @@ impl Repair {
         let alone = blocks.into_iter().filter(|(_, other)| !other.is_some_and(counts));
         // An unsaved copy was paid for by its upload.
         let inquiry = Inquiry { node: &self.node, peers: &self.peers, least: Held::Unsaved };
-        let alone = inquiry.unseconded(BTreeSet::from_iter(alone.map(|it| it.0)), source).await;
+        let mut alone = inquiry.unseconded(BTreeSet::from_iter(alone.map(|it| it.0)), source).await;
+        if need == Need::Move && !alone.is_empty() {
+            sleep(NEWS_TIME).await;
+            alone = inquiry.unseconded(alone, source).await;
+        }
         let (covered, in_reserve) = self.draw(source.operator, alone.len(), true);
         let mut charged = Vec::from_iter(alone);
         Bill {
@@ -187,8 +206,8 @@ impl Repair {
             return (0, 0);
         }
         let (open, reserve) = self.holder.room_for_last_copies();
-        // A charged copy draws further ones after it, which nobody is charged for.
-        let (open, reserve) = (open / COPIES, reserve.div_ceil(2 * COPIES));
+        let open = charges_that_fill(open);
+        let reserve = charges_that_fill(reserve / RESERVE_PARTS).max(CHARGES_MIN);
         let (now, budget) = (Instant::now(), &mut *self.budget.lock());
         let limit = self.limit(budget, operator);
         let account = budget.accounts.entry(operator).or_default();

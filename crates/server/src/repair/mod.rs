@@ -10,6 +10,7 @@ mod budget;
 pub mod calls;
 pub mod drain;
 mod exposure;
+mod first_moves;
 mod jobs;
 mod machine;
 mod metrics;
@@ -47,6 +48,7 @@ use self::{
     budget::Budget,
     calls::{Intake, LIST_MAX, Need, Possession},
     exposure::Exposure,
+    first_moves::FirstMoves,
     machine::{Event, Machine, Ranges},
     metrics::Metrics,
     plan::Delay,
@@ -87,6 +89,8 @@ pub struct Repair {
     /// When this server last told another that it has no room for moves.
     said_full_at: Mutex<Option<Instant>>,
     returns: Mutex<Returns>,
+    first_moves: Mutex<FirstMoves>,
+    keeper_searches: Mutex<jobs::Ration>,
     exposure: Exposure,
     reports: Reports,
     calls: Mutex<Calls>,
@@ -126,6 +130,8 @@ impl Repair {
             cramped: Mutex::default(),
             said_full_at: Mutex::default(),
             returns: Mutex::new(Returns::new()),
+            first_moves: Mutex::default(),
+            keeper_searches: Mutex::default(),
             exposure: Exposure::default(),
             reports: Reports::default(),
             calls: Mutex::default(),
@@ -174,6 +180,7 @@ impl Repair {
                 for change in changes.drain(..) {
                     let event = match change {
                         CopyChange::Saved { position } => Event::Saved(position),
+                        CopyChange::Restored { address } => Event::Restored(address),
                         CopyChange::Lost { position } => Event::Damaged(position),
                         CopyChange::Relisted => Event::Check([0..=u64::MAX].into()),
                     };

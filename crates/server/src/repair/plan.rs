@@ -12,11 +12,14 @@ use std::{
 use shelf_net::{
     identity::ServerId,
     placement::{COPIES, PER_HOUSE},
-    roster::{House, Member, Operator, Zone},
+    roster::{House, Member, Operator, Roster, Zone},
 };
 use tokio::time::Instant;
 
-use super::calls::{Intake, Need, Possession};
+use super::{
+    calls::{Intake, Need, Possession},
+    first_moves::Moves,
+};
 
 /// Blocks that share their placement, and what is known of each candidate.
 pub struct Group {
@@ -32,6 +35,8 @@ pub struct Group {
     pub is_sparing: bool,
     /// Whether three copies are left where they are, as a holder would move them back.
     pub is_pinned: bool,
+    /// Which moves are offered.
+    pub moves: Moves,
     /// Whether every candidate is asked before a block counts as short.
     pub asks_all: bool,
     /// Whether to ask retiring servers which of the blocks they still have.
@@ -46,6 +51,8 @@ pub struct Candidate {
     zone: Option<Zone>,
     /// Whether its silence has lasted so long that it is passed over.
     pub is_out_of_reach: bool,
+    /// Whether it has joined in a growth that is not over.
+    pub is_new: bool,
     pub answer: Answer,
 }
 
@@ -124,8 +131,16 @@ impl Group {
             is_overdue: false,
             is_sparing: false,
             is_pinned: false,
+            moves: Moves::All,
             asks_all: false,
             asks_retiring: false,
+        }
+    }
+
+    /// Marks the candidates that `roster` says are new.
+    pub fn mark_newcomers(&mut self, roster: &Roster) {
+        for candidate in &mut self.candidates {
+            candidate.is_new = roster.is_growing() && roster.is_new(&candidate.id);
         }
     }
 
@@ -174,20 +189,46 @@ impl Group {
             let fillers = filled.iter().take(wanted).skip(covered.len());
             return self.offer_copies(block, &holders, awaiting.chain(fillers).copied().collect());
         };
-        // A move never eats into the repair reserve.
-        let roomy = walk.vacant.iter().filter(|it| self.room(**it) < Some(Intake::Reserve));
-        let mut best: Vec<_> = roomy.chain(&walk.expected).chain(&holders).copied().collect();
-        best.sort_unstable();
-        let mut better = self.one_per_operator(best);
-        better.truncate(COPIES);
-        better.retain(|it| !holders.contains(it));
-        let moves: Vec<_> =
-            better.iter().filter(|it| says(it, Possession::Lacks)).copied().collect();
+        let better = self.better_places(&walk, &holders);
+        let mut moves = match (self.moves, self.first_newcomer(&holders, &better)) {
+            (Moves::FirstAlone | Moves::OnlyFirsts, Some(first)) => vec![first],
+            (Moves::OnlyFirsts, None) => Vec::new(),
+            (Moves::All | Moves::FirstAlone, _) => better.clone(),
+        };
+        moves.retain(|it| says(it, Possession::Lacks));
         if moves.is_empty() || self.is_sparing || self.is_pinned {
             NextAction::Kept { provers, is_moving: !better.is_empty() }
         } else {
             NextAction::Offer(moves, Need::Move)
         }
+    }
+
+    /// The candidates that should take the place of one of `holders`.
+    fn better_places(&self, walk: &Walk, holders: &[usize]) -> Vec<usize> {
+        // A move never eats into the repair reserve.
+        let roomy = walk.vacant.iter().filter(|it| self.room(**it) < Some(Intake::Reserve));
+        let mut best: Vec<_> = roomy.chain(&walk.expected).chain(holders).copied().collect();
+        best.sort_unstable();
+        let mut better = self.one_per_operator(best);
+        better.truncate(COPIES);
+        better.retain(|it| !holders.contains(it));
+        better
+    }
+
+    /// The first newcomer among `better` that answers, unless one of `holders` is new already.
+    /// A rightful holder is not enough, since that may be one of the founders.
+    fn first_newcomer(&self, holders: &[usize], better: &[usize]) -> Option<usize> {
+        let is_new = |it: &usize| self.candidates[*it].is_new;
+        if holders.iter().any(is_new) {
+            return None;
+        }
+        better.iter().copied().filter(is_new).find(|it| self.room(*it).is_some())
+    }
+
+    /// Whether the block should move to a newcomer, and has reached none yet.
+    pub fn awaits_first_move(&self, block: usize) -> bool {
+        let holders = self.holders(block);
+        self.first_newcomer(&holders, &self.better_places(&self.walk(block), &holders)).is_some()
     }
 
     /// Copies that only replace those of retiring servers give way to the ones that are missing.
@@ -382,8 +423,15 @@ impl Candidate {
             house,
             zone,
             is_out_of_reach: false,
+            is_new: false,
             answer: Answer::NotAsked,
         }
+    }
+
+    /// Whether it has said that it lacks the block, awaits no copy, and takes what it is offered.
+    pub fn would_take(&self, block: usize) -> bool {
+        let lacks = State::Said(Possession::Lacks);
+        matches!(&self.answer, Answer::Given(Intake::Open, states) if states[block] == lacks)
     }
 
     /// Records the reply to an offer. `is_missing` is false if three staying servers have the block.
@@ -434,12 +482,13 @@ mod tests {
     use super::{Need::*, NextAction::*, *};
 
     /// One block, with a word for each candidate: its operator's digit, and what it said.
-    /// Operators from 7 up are couriers, and the rest middles. A star puts it in the one zone.
+    /// Operators from 7 up are couriers, and the rest middles. A star puts it in the one zone,
+    /// and a plus makes it new.
     fn group(words: &str) -> Group {
         let candidate = |word: &str| {
             let given = |room, said| Answer::Given(room, vec![State::Said(said)]);
             let zone = "star".parse().ok().filter(|_| word.ends_with('*'));
-            let answer = match word[1..].trim_end_matches('*') {
+            let answer = match word[1..].trim_end_matches(['*', '+']) {
                 "?" => Answer::NotAsked,
                 "silent" | "far" => Answer::Silent,
                 "other" => Answer::OtherVersion,
@@ -461,6 +510,7 @@ mod tests {
                 house,
                 zone,
                 is_out_of_reach: word.ends_with("far"),
+                is_new: word.ends_with('+'),
                 answer,
             }
         };
@@ -550,6 +600,26 @@ mod tests {
             ("1holds 2open 3holds 4holds", Kept { provers: [0, 2, 3], is_moving: true }),
         ] {
             assert_eq!(Group { is_sparing: true, ..group(answers) }.plan(0), plan, "{answers}");
+        }
+    }
+
+    #[test]
+    fn after_a_growth_a_block_goes_to_one_newcomer_and_then_waits_for_the_other_blocks() {
+        let waits = |provers| Kept { provers, is_moving: true };
+        let unmoved = "1open+ 7open+ 2open+ 3holds 8holds 4holds";
+        let moved_once = "1holds+ 7open+ 2open+ 3holds 8holds 4holds";
+        for (answers, moves, plan) in [
+            (unmoved, Moves::OnlyFirsts, Offer(vec![0], Move)),
+            (unmoved, Moves::FirstAlone, Offer(vec![0], Move)),
+            (unmoved, Moves::All, Offer(vec![0, 1, 2], Move)),
+            (moved_once, Moves::OnlyFirsts, waits([0, 3, 4])),
+            (moved_once, Moves::FirstAlone, Offer(vec![1, 2], Move)),
+            ("1holds 7open+ 2open+ 3holds 8holds", Moves::OnlyFirsts, Offer(vec![1], Move)),
+            ("1silent+ 7open+ 2holds 3holds 8holds", Moves::OnlyFirsts, Offer(vec![1], Move)),
+            // A missing copy never waits.
+            ("1holds+ 7holds 2open+", Moves::OnlyFirsts, Offer(vec![2], ThirdCopy)),
+        ] {
+            assert_eq!(Group { moves, ..group(answers) }.plan(0), plan, "{answers}");
         }
     }
 

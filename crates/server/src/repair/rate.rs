@@ -56,7 +56,7 @@ impl Departures {
     /// A server that starts cannot tell for how long the silent ones have been so. A holder counts
     /// them, which costs nothing unless there are blocks to send.
     fn new(roster: Arc<Roster>) -> Self {
-        let admitted = HOLDER_HOUSES.iter().flat_map(|it| roster.admitted_in(*it));
+        let admitted = HOLDER_HOUSES.iter().flat_map(|it| roster.counted_in(*it));
         let gone = admitted.map(|it| departure(&roster, it)).collect();
         Self { roster, gone }
     }

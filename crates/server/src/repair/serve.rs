@@ -213,7 +213,9 @@ impl Service {
         let spare = repair.machine.lock().queue.take_spare(start, offered);
         let blocks = blocks.into_iter().take(spare.unwrap_or(0));
         let mut blocks: Vec<_> = blocks.filter_map(|block| block.check().ok()).collect();
-        let bill = repair.charge(blocks.iter().map(|it| (it.address, None)).collect(), peer).await;
+        let bill = repair
+            .charge(blocks.iter().map(|it| (it.address, None)).collect(), peer, Need::ThirdCopy)
+            .await;
         repair.metrics.received.inc_by(blocks.len() as u64);
         blocks.retain(|block| !bill.refused.contains(&block.address));
         join_all(blocks.into_iter().map(|block| repair.holder.keep_copy(block, Space::Open))).await;

@@ -125,7 +125,9 @@ impl Repair {
             let group = |at| {
                 let placement = Placement::of(roster.ring(), at);
                 let candidates = placement.candidates().iter().copied();
-                Group { asks_retiring, ..Group::new(at..=at, vec![at], candidates) }
+                let mut group = Group::new(at..=at, vec![at], candidates);
+                group.mark_newcomers(&roster);
+                Group { asks_retiring, ..group }
             };
             (addresses.iter().map(BlockAddress::position).map(group).collect(), addresses)
         };

@@ -13,12 +13,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use shelf_format::{Block, BlockAddress, COLUMNS, CheckedBlock};
-use shelf_net::{
-    identity::ServerId,
-    placement::{self, HOLDER_HOUSES},
-    roster::{Member, Operator, Roster},
-    rpc::Busy,
-};
+use shelf_net::{identity::ServerId, placement, roster::Operator, rpc::Busy};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -33,6 +28,7 @@ use crate::{
     expiring::Expiring,
     holder::calls::{Get, Held},
     known::{Inquiry, Reach},
+    orphans::Loss,
 };
 
 /// How long a public holder has to send a block.
@@ -261,44 +257,4 @@ fn once<K: Hash + Eq, T: Clone>(
         all.insert(key, work.clone());
         work
     })
-}
-
-/// A change of the roster.
-struct Loss {
-    /// Also has the servers that were revoked since.
-    admitted: Arc<Roster>,
-    /// `None` at a start, when any silent server may just have left.
-    before: Option<Arc<Roster>>,
-    now: Arc<Roster>,
-}
-
-impl Loss {
-    fn is_any(&self) -> bool {
-        let mut holders = HOLDER_HOUSES.iter().flat_map(|it| self.admitted.admitted_in(*it));
-        let was_present = |id| self.before.as_ref().is_none_or(|it| it.member(&id).is_some());
-        holders.any(|it| self.is_gone(it) && was_present(it.id()))
-    }
-
-    fn is_gone(&self, holder: &Member) -> bool {
-        self.now.member(&holder.id()).is_none()
-    }
-
-    /// Those that have just lost a holder, and have none left of the last three or of the first.
-    fn orphans(&self, mut positions: Vec<u64>) -> Vec<u64> {
-        let first = self.admitted.ring().of_admitted();
-        let last = self.before.as_ref().map_or(&first, |it| it.ring());
-        positions.retain(|position| {
-            let gone = |ring| {
-                placement::holders(ring, *position)
-                    .into_iter()
-                    .filter(|it| self.is_gone(it))
-                    .count()
-            };
-            match gone(last) {
-                0 => false,
-                lost => lost.max(gone(&first)) == placement::COPIES,
-            }
-        });
-        positions
-    }
 }

@@ -1,6 +1,7 @@
 //! Whole runs, in which the seed picks the fleet, the weather, the story and every fault.
 
 mod faults;
+mod grown;
 mod guard_faults;
 mod lasting;
 mod logs;
@@ -35,6 +36,9 @@ pub const FIRST_LASTING_SEED: u64 = 2_000_000_000;
 
 /// Seeds from this one on tell the stories of [`Story::UNEVEN`].
 pub const FIRST_UNEVEN_SEED: u64 = 9_000_000_000;
+
+/// Seeds from this one on tell the stories of [`Story::GROWN`].
+pub const FIRST_GROWN_SEED: u64 = 10_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
@@ -79,6 +83,7 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let story = match seed {
+            FIRST_GROWN_SEED.. => one_of(rng, &Story::GROWN),
             FIRST_UNEVEN_SEED.. => one_of(rng, &Story::UNEVEN),
             FIRST_LASTING_SEED.. => one_of(rng, &Story::LASTING),
             FIRST_PARTIAL_SEED.. => one_of(rng, &Story::PARTIAL),
@@ -105,6 +110,8 @@ impl Scenario {
             lasting::adapt(&mut plan, story, rng);
         } else if Story::UNEVEN.contains(&story) {
             uneven::adapt(&mut plan, story, rng);
+        } else if Story::GROWN.contains(&story) {
+            grown::adapt(&mut plan, story, rng);
         }
         let ms = Duration::from_millis;
         let weather = Conditions {

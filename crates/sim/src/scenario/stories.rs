@@ -17,7 +17,7 @@ use tokio::{
 use super::{
     Bug,
     faults::{self, Fault},
-    lasting, one_of, partial,
+    grown, lasting, one_of, partial,
     stage::{Must, STARTING, Stage},
     uneven,
 };
@@ -70,6 +70,10 @@ pub enum Story {
     Duopoly,
     /// In a full fleet, one tenth after another fails every read for a while. Then one is lost.
     LooseCables,
+    /// The fleet grows sevenfold, and its first holders die before their blocks have moved.
+    LostFounders,
+    /// Volunteers leave and are replaced, until those that left are twice as many as the fleet.
+    Attrition,
 }
 
 impl Story {
@@ -81,6 +85,8 @@ impl Story {
     pub const PARTIAL: [Self; 3] = [Self::Limping, Self::Decay, Self::Growth];
 
     pub const UNEVEN: [Self; 3] = [Self::Lopsided, Self::Duopoly, Self::LooseCables];
+
+    pub const GROWN: [Self; 3] = [Self::LostFounders, Self::LostFounders, Self::Attrition];
 
     pub const LASTING: [Self; 16] = {
         use Story::*;
@@ -130,6 +136,7 @@ impl Story {
                 with_visitor(stage, Must::Try, async |_| blackout(stage, &desk).await).await
             }
             _ if Self::UNEVEN.contains(&self) => return uneven::tell(self, stage, desk).await,
+            _ if Self::GROWN.contains(&self) => return grown::tell(self, stage, desk).await,
             Self::Raids => return raids(stage, desk).await,
             _ => flood(stage, &desk).await,
         }

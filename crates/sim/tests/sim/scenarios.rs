@@ -14,7 +14,10 @@ use shelf_sim::{
     Cluster, ClusterSpec, Conditions, Packet, World,
     check::{Promise, kept, reclaimed, saved, steady},
     cluster::{SimServer, addresses},
-    scenario::{Bug, FIRST_LASTING_SEED, FIRST_PARTIAL_SEED, FIRST_UNEVEN_SEED, Scenario, Story},
+    scenario::{
+        Bug, FIRST_GROWN_SEED, FIRST_LASTING_SEED, FIRST_PARTIAL_SEED, FIRST_UNEVEN_SEED, Scenario,
+        Story,
+    },
 };
 
 use tokio::time::sleep;
@@ -55,8 +58,17 @@ fn the_first_seeds_with_uneven_fleets_and_passing_read_errors_keep_every_promise
 }
 
 #[test]
-#[should_panic(expected = "reclaimed a copy that it had sealed")]
-fn known_bug_b2700_a_retiring_holder_erases_no_copy_on_old_proofs() {
+fn the_first_seeds_with_lost_founders_and_turnover_keep_every_promise() {
+    in_parallel(BTreeSet::from(Story::GROWN), |story| {
+        let seed = (FIRST_GROWN_SEED..).find(|it| Scenario::from_seed(*it).story == *story);
+        let report = Scenario::from_seed(seed.unwrap()).run();
+        assert_eq!(report.violations, [], "{story:?}, seed {seed:?}");
+        assert!(report.faults >= 8 && report.publishes == 3 && report.fetches >= 2);
+    });
+}
+
+#[test]
+fn b2700_a_retiring_holder_erases_no_copy_on_old_proofs() {
     assert_eq!(Scenario::from_seed(100_601_260).run().violations, []);
 }
 

@@ -12,13 +12,17 @@ use shelf_net::{
 };
 use tokio::time::Instant;
 
-use crate::repair::{
-    Repair,
-    calls::Possession,
-    machine::{
-        Attempt, Event, Loss, REPAIR_DEADLINE, Ranges, Review, Risk, Surplus, Surveyed, Unsettled,
+use crate::{
+    orphans,
+    repair::{
+        Repair,
+        calls::Possession,
+        machine::{
+            Attempt, Event, Loss, REPAIR_DEADLINE, Ranges, Review, Risk, Surplus, Surveyed,
+            Unsettled,
+        },
+        plan::{Answer, Delay, Group, NextAction, State},
     },
-    plan::{Answer, Delay, Group, NextAction, State},
 };
 
 /// These bound a survey's memory.
@@ -42,23 +46,24 @@ impl Repair {
             changed.extend(ranges.iter().filter(|range| self.has_any(range)).cloned());
         };
         if !absent.is_empty() {
-            let ring = new.ring().of_admitted();
+            let rings = orphans::rings_of_admitted(&new, |it| absent.contains(&it.id()));
             for id in absent {
                 // Some have been gone for weeks, and as fallbacks they would put every block at risk.
-                let loss =
-                    Loss::new(now, &on_both(&ring, |it| placement::segments_of(it, &id)), &[]);
-                losses.insert(id, Arc::new(loss));
+                losses.insert(id, Arc::new(Loss::new(now, &held_by(&id, &rings), &[])));
                 lost.push(id);
             }
         }
-        let left = changed_holders(&old, &new).map(|member| (member.id(), &old));
-        for (id, roster) in left.chain(wiped.into_iter().map(|id| (id, &new))) {
-            let held = on_both(roster.ring(), |it| placement::segments_of(it, &id));
-            let allowed = on_both(roster.ring(), |it| it.arcs(&id, DEPTH));
-            note(&held);
-            note(&allowed);
-            losses.insert(id, Arc::new(Loss::new(now, &held, &allowed)));
-            lost.push(id);
+        let left = Vec::from_iter(changed_holders(&old, &new).map(Member::id));
+        for (ids, roster) in [(left, &old), (wiped, &new)] {
+            let rings = orphans::rings_of_present(roster, |it| ids.contains(&it.id()));
+            for id in ids {
+                let held = held_by(&id, &rings);
+                let allowed = on_both(roster.ring(), |it| it.arcs(&id, DEPTH));
+                note(&held);
+                note(&allowed);
+                losses.insert(id, Arc::new(Loss::new(now, &held, &allowed)));
+                lost.push(id);
+            }
         }
         if old.ring().tenth().bound != new.ring().tenth().bound {
             note(&[0..=u64::MAX]);
@@ -73,6 +78,9 @@ impl Repair {
             }
         }
         self.forget_spread(&changed);
+        if changed_holders(&new, &old).next().is_some() {
+            self.first_moves.lock().forget();
+        }
         let risk = if lost.is_empty() {
             Risk::default()
         } else {
@@ -87,6 +95,7 @@ impl Repair {
         let (mut groups, attempts): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
         self.add_displaced(&mut groups).await;
         self.pin_disputed(&mut groups).await;
+        self.put_first_moves_first(&mut groups);
         self.metrics.rounds.inc_by((!groups.is_empty()).into());
         let groups = self.survey(groups, Group::plan).await;
         self.audit_outliers(&groups).await;
@@ -95,6 +104,7 @@ impl Repair {
                 (Surveyed { postponed, ..Surveyed::default() }, Vec::new());
             for (group, attempt) in groups.iter().zip(attempts) {
                 repair.note_spread(group);
+                repair.note_first_moves(group);
                 repair.conclude(group, attempt, &mut surveyed);
                 twins.extend(repair.kept_twins(group).into_iter().map(|it| (it, attempt)));
             }
@@ -111,6 +121,24 @@ impl Repair {
             }
         }
         surveyed
+    }
+
+    fn put_first_moves_first(&self, groups: &mut [Group]) {
+        let roster = self.roster();
+        if !roster.is_growing() {
+            return self.first_moves.lock().forget();
+        }
+        let moves = self.first_moves.lock().moves(Instant::now());
+        for group in groups {
+            group.moves = moves;
+            group.mark_newcomers(&roster);
+        }
+    }
+
+    fn note_first_moves(&self, group: &Group) {
+        let waiting = group.runs().into_iter().filter(|run| group.awaits_first_move(run.start));
+        let blocks = Vec::from_iter(waiting.flatten().map(|block| group.positions[block]));
+        self.first_moves.lock().note(Instant::now(), &group.range, &blocks);
     }
 
     /// Each other prover of a position that has several blocks here. Its word covers only one.
@@ -242,6 +270,12 @@ impl Repair {
             surveyed.unsettled.push(Unsettled { range: group.range.clone(), attempt, is_short });
         }
     }
+}
+
+/// Where `id` is a rightful holder on any of `rings`.
+fn held_by(id: &ServerId, rings: &[Ring]) -> Vec<RangeInclusive<u64>> {
+    let held_on = |ring| on_both(ring, |it| placement::segments_of(it, id));
+    Vec::from_iter(Ranges::from_iter(rings.iter().flat_map(held_on)))
 }
 
 /// The `ranges` of this ring and of the unbounded one, since copies may lie by either.

@@ -8,7 +8,10 @@ use shelf_net::{errand::Refusal, placement::COPIES};
 use tokio::time::Instant;
 
 use crate::{
-    holder::{Space, calls::Held},
+    holder::{
+        Space,
+        calls::{Get, Held},
+    },
     known::Inquiry,
     repair::{
         Repair,
@@ -31,7 +34,10 @@ impl Repair {
             (vec![Delivery::Rejected], 0)
         } else {
             let fetched = match fetch.address {
-                Some(address) => Some(self.decode(address).await),
+                Some(address) => match self.copy_from_a_holder(address).await {
+                    Some(block) => Some((vec![Some(block)], 1)),
+                    None => Some(self.decode(address).await),
+                },
                 None => self.pull(&fetch).await,
             };
             match fetched {
@@ -80,6 +86,16 @@ impl Repair {
         Some((blocks, received))
     }
 
+    /// A block that nobody offers may still be served, which costs a sixteenth of a decode.
+    async fn copy_from_a_holder(self: &Arc<Self>, address: BlockAddress) -> Option<CheckedBlock> {
+        let group = self.look_up(vec![address]).await.remove(&address)?;
+        let holder = group.candidates[*group.holders(0).first()?].id;
+        let block = self.call(holder, &Get { address }).await??;
+        let block = block.check().ok().filter(|it| it.address == address)?;
+        self.metrics.received.inc();
+        Some(block)
+    }
+
     /// The block, rebuilt from its siblings, and how many of those came.
     async fn decode(&self, address: BlockAddress) -> (Vec<Option<CheckedBlock>>, usize) {
         match self.gatherer.rebuild(address.stripe, Vec::new()).await {
@@ -99,7 +115,7 @@ impl Repair {
     ) -> Vec<Delivery> {
         let offered = blocks.iter().zip(&fetch.seconders).filter(|_| fetch.address.is_none());
         let offered = offered.filter_map(|(block, other)| Some((block.as_ref()?.address, *other)));
-        let bill = self.charge(offered.collect(), fetch.source).await;
+        let bill = self.charge(offered.collect(), fetch.source, fetch.need).await;
         let mut unwanted = bill.refused.clone();
         // The reserve is for missing copies, so the source's word that one is missing is checked.
         // A retiring server's copy counts as missing here.

@@ -2,7 +2,9 @@
 
 mod copies;
 mod fetch;
+mod keepers;
 mod outliers;
+mod parked;
 mod reports;
 mod scrub;
 mod siblings;
@@ -12,6 +14,7 @@ mod sweep;
 
 use std::sync::Arc;
 
+pub use self::keepers::Ration;
 use super::{
     Repair,
     machine::{Event, Job},

@@ -77,20 +77,21 @@ impl Repair {
         each(groups, show).await.into_iter().flatten().collect()
     }
 
-    /// Has each fallback prove one block that is not urgent only because of its word.
+    /// Has each fallback prove one of the blocks that count as kept only because of its word.
     pub(super) async fn audit_outliers(self: &Arc<Self>, groups: &[Group]) {
+        // For each fallback, the block with the highest lot.
         let mut samples = BTreeMap::new();
         for group in groups {
-            let block =
-                u32::from_le_bytes(self.node.host.random()) as usize % group.positions.len();
-            if let NextAction::Kept { provers, is_moving: true } = group.plan(block) {
-                let outliers = provers.into_iter().filter(|it| *it >= COPIES);
-                samples
-                    .extend(outliers.map(|it| (group.candidates[it].id, group.positions[block])));
+            let lot = u32::from_le_bytes(self.node.host.random());
+            let block = lot as usize % group.positions.len();
+            let NextAction::Kept { provers, .. } = group.plan(block) else { continue };
+            for outlier in provers.into_iter().filter(|it| *it >= COPIES) {
+                let sample = samples.entry(group.candidates[outlier].id).or_default();
+                *sample = (lot, group.positions[block]).max(*sample);
             }
         }
         samples.remove(&self.node.id);
-        let audit = |(peer, position)| async move {
+        let audit = |(peer, (_, position))| async move {
             let block = self.work(move |repair| repair.store.get_at(position)).await.ok()??;
             Some(self.audit(peer, &[block]).await)
         };

@@ -9,8 +9,12 @@ use std::{
     time::Duration,
 };
 
-use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS};
-use shelf_net::{identity::ServerId, rpc::CallError};
+use shelf_format::{BlockAddress, PARITY_COLUMNS, StripeName};
+use shelf_net::{
+    identity::ServerId,
+    placement::COPIES,
+    rpc::{Busy, CallError},
+};
 
 use crate::{
     holder::calls::Get,
@@ -22,15 +26,67 @@ use crate::{
         machine::{Event, REPAIR_DEADLINE, SearchStep},
         plan::Group,
     },
+    spares,
 };
 
 /// Stripes whose columns are all looked up at once.
 const STRIPES_AT_ONCE: usize = 256;
+/// In one round, the blocks that must be shown because fallbacks are among the two that list them.
+/// Those that no rightful holder lists go first. In an overfull fleet a search meets millions.
+const DOUBTED_MAX: usize = 64;
 /// A holder that is too busy to show the last copy is believed for this long, as a decode would
 /// add 16 reads to the load. A liar can say it for ever, so there must be time left to decode.
 const BUSY_BELIEVED_FOR: Duration = Duration::from_secs(REPAIR_DEADLINE.as_secs() / 2);
 /// A retiring server gets this long to send the last copy, since a decode takes 16 blocks of a cap.
 const RETIRING_AWAITED_FOR: Duration = Duration::from_secs(REPAIR_DEADLINE.as_secs() / 4);
+
+/// The suspects of one round, each with the time since its first check.
+struct Suspects {
+    waits: BTreeMap<BlockAddress, Duration>,
+    grace: Duration,
+}
+
+/// What asking about each suspect has shown.
+#[derive(Default)]
+struct Findings {
+    /// A server has sent it.
+    shown: Vec<BlockAddress>,
+    /// Nobody has it, or those who say so have not sent it.
+    lost: BTreeSet<BlockAddress>,
+    /// Those who say that they have it are too busy to send it.
+    busy: BTreeSet<BlockAddress>,
+    /// The servers that list it, if there are several.
+    listed: BTreeMap<BlockAddress, Vec<ServerId>>,
+    /// Two rightful holders list it, or it is past [`DOUBTED_MAX`].
+    believed: Vec<BlockAddress>,
+    /// A rightful holder lacks it, and would take it.
+    left_out: BTreeSet<BlockAddress>,
+}
+
+impl Suspects {
+    /// For one grace period, what others say is believed. After that, each one tries another taker.
+    fn graces(&self, address: &BlockAddress) -> usize {
+        self.waits.get(address).map_or(0, |it| it.div_duration_f64(self.grace) as usize)
+    }
+
+    fn has_no_copy(&self, address: &BlockAddress, group: &Group) -> bool {
+        group.holders(0).is_empty()
+            && !group.is_unknown()
+            && (self.graces(address) > 0 || !group.is_expected(0))
+    }
+
+    /// The servers to ask for a decode of a block that is gone, in turn.
+    fn takers(&self, address: &BlockAddress, group: &Group) -> Vec<ServerId> {
+        // It stays a suspect, so a retiring server that is slow or lies only costs time.
+        if group.is_retiring(0) && self.waits.get(address) < Some(&RETIRING_AWAITED_FOR) {
+            return Vec::new();
+        }
+        let mut order = group.takers(0);
+        let passed_over = self.graces(address).saturating_sub(1) % order.len().max(1);
+        order.rotate_left(passed_over);
+        order
+    }
+}
 
 impl Repair {
     pub(super) fn search(&self, step: SearchStep) -> Event {
@@ -44,94 +100,144 @@ impl Repair {
         }
     }
 
-    pub(super) async fn rescue(self: &Arc<Self>, suspects: Vec<(BlockAddress, Duration)>) -> Event {
+    pub(super) async fn rescue(self: &Arc<Self>, waits: Vec<(BlockAddress, Duration)>) -> Event {
         let grace = self.node.directory.network().grace.max(Duration::from_secs(1));
-        let waits = BTreeMap::from_iter(suspects);
-        // For one grace period, what others say is believed. After that, each one tries another taker.
-        let graces = |address: &BlockAddress| {
-            waits.get(address).map_or(0, |it| it.div_duration_f64(grace) as usize)
-        };
-        let is_lost = |address: &_, group: &Group| {
-            group.holders(0).is_empty()
-                && !group.is_unknown()
-                && (graces(address) > 0 || !group.is_expected(0))
-        };
-
-        let (mut settled, mut lost, mut unproven) = (Vec::new(), BTreeSet::new(), Vec::new());
-        let mut listed = BTreeMap::new();
-        for (address, group) in self.look_up(waits.keys().copied().collect()).await {
-            match group.holders(0).len() {
-                0 => lost.extend(is_lost(&address, &group).then_some(address)),
-                1 if graces(&address) == 0 => {}
-                1 => unproven.push((address, group.candidates[group.holders(0)[0]].id)),
-                _ => {
-                    let holders = group.holders(0).into_iter().map(|it| group.candidates[it].id);
-                    listed.insert(address, holders.collect());
-                }
-            }
-        }
-        // A copy that stays alone for so long may be a lie, so it has to be shown.
-        let find = |(address, holder)| async move {
-            self.metrics.calls.inc();
-            let block = self.call_within(holder, &Get { address }, CALL_TIMEOUT).await;
-            (
-                address,
-                block.map(|it| it.is_some_and(|it| it.address == address && it.check().is_ok())),
-            )
-        };
-        let mut busy = BTreeSet::new();
-        for (address, is_found) in each(unproven, find).await {
-            match is_found {
-                Ok(true) => settled.push(address),
-                Err(CallError::Busy) => {
-                    busy.insert(address);
-                    lost.extend((waits[&address] >= BUSY_BELIEVED_FOR).then_some(address));
-                }
-                _ => _ = lost.insert(address),
-            }
-        }
+        let suspects = Suspects { waits: BTreeMap::from_iter(waits), grace };
+        let Findings { mut shown, lost, busy, listed, believed, left_out } =
+            self.check_suspects(&suspects).await;
 
         let mut stripes: Vec<_> = lost.iter().map(|address| address.stripe).collect();
         stripes.dedup();
         let mut takers = BTreeMap::new();
+        let mut given_up = Vec::new();
         for stripes in stripes.chunks(STRIPES_AT_ONCE) {
             let groups = self
                 .look_up_with_retiring(stripes.iter().copied().flat_map(columns).collect())
                 .await;
             let is_gone = |(it, group): &(&BlockAddress, &Group)| {
-                is_lost(it, group)
-                    || lost.contains(it) && graces(it) > 0 && group.holders(0).len() == 1
+                // Two that list it only now may have got it since.
+                let is_withheld =
+                    lost.contains(it) && (group.holders(0).len() == 1 || listed.contains_key(it));
+                suspects.has_no_copy(it, group) || is_withheld && suspects.graces(it) > 0
             };
             let gone = BTreeMap::from_iter(groups.iter().filter(is_gone).map(|it| (*it.0, it.1)));
-            let shown = self.shown_elsewhere(Vec::from_iter(gone.clone())).await;
-            settled.extend(&shown);
+            let elsewhere = self.shown_elsewhere(Vec::from_iter(gone.clone())).await;
+            shown.extend(&elsewhere);
             for stripe in stripes.iter().copied() {
                 let gone = Vec::from_iter(
-                    columns(stripe).filter(|it| gone.contains_key(it) && !shown.contains(it)),
+                    columns(stripe).filter(|it| gone.contains_key(it) && !elsewhere.contains(it)),
                 );
-                if gone.iter().filter(|it| !busy.contains(it)).count() > COLUMNS - DATA_COLUMNS {
+                if gone.iter().filter(|it| !busy.contains(it)).count() <= PARITY_COLUMNS {
+                    takers.extend(gone.iter().map(|it| (*it, suspects.takers(it, &groups[it]))));
+                } else if spares::can_hide(&self.node.directory.current()) {
+                    // Its suspects stay, so that the keepers are asked again if this fails.
+                    let waited = gone.iter().map(|it| suspects.graces(it)).max().unwrap_or(0);
+                    if waited >= self.graces_before_keepers(stripe, &groups) {
+                        self.metrics.beyond_repair.inc();
+                        self.ask_keepers(gone);
+                    }
+                } else {
                     // What is left of it stays (R6), since the missing servers may come back.
                     self.metrics.beyond_repair.inc();
-                    settled.extend(gone);
-                    continue;
-                }
-                for address in gone {
-                    let (group, wait) = (&groups[&address], waits.get(&address));
-                    // It stays a suspect, so a retiring server that is slow or lies only costs time.
-                    let is_awaited = group.is_retiring(0) && wait < Some(&RETIRING_AWAITED_FOR);
-                    let mut order = if is_awaited { Vec::new() } else { group.takers(0) };
-                    let passed_over = graces(&address).saturating_sub(1) % order.len().max(1);
-                    order.rotate_left(passed_over);
-                    takers.insert(address, order);
+                    given_up.extend(gone);
                 }
             }
         }
-        let lost = takers.keys().filter(|it| !waits.contains_key(it)).copied().collect();
+        let lost = takers.keys().filter(|it| !suspects.waits.contains_key(it)).copied().collect();
         self.request_rebuilds(takers).await;
+
         // A hidden block stays a suspect until a check finds it.
         let hidden = self.restore_hidden(&listed).await;
-        settled.extend(listed.into_keys().filter(|it| !hidden.contains(it)));
+        let mut settled = [shown, believed].concat();
+        settled.retain(|it| !hidden.contains(it));
+        // So does one that a rightful holder lacks. Honest moves get as long as a repair to bring it.
+        let parked = settled.extract_if(.., |it| left_out.contains(it));
+        let overdue = parked.filter(|it| suspects.waits[it] >= REPAIR_DEADLINE);
+        self.unpark(overdue.map(|it| it.stripe).collect()).await;
+        settled.extend(given_up);
         Event::Rescued { settled, lost }
+    }
+
+    async fn check_suspects(self: &Arc<Self>, suspects: &Suspects) -> Findings {
+        let mut findings = Findings::default();
+        let mut unproven = Vec::new();
+        let mut doubted = Vec::new();
+        for (address, group) in self.look_up(suspects.waits.keys().copied().collect()).await {
+            let ranks = group.holders(0);
+            let holders = Vec::from_iter(ranks.iter().map(|rank| group.candidates[*rank].id));
+            let rightful = ranks.iter().filter(|rank| **rank < COPIES).count();
+            if !self.left_out(&group).is_empty() {
+                findings.left_out.insert(address);
+            }
+            if holders.len() > 1 {
+                findings.listed.insert(address, holders.clone());
+            }
+            match holders.len() {
+                0 => {
+                    findings.lost.extend(suspects.has_no_copy(&address, &group).then_some(address))
+                }
+                // A copy that stays alone for longer may be a lie.
+                1 if suspects.graces(&address) == 0 => {}
+                1 => unproven.push((address, holders)),
+                _ if rightful > 1 => findings.believed.push(address),
+                _ => doubted.push((rightful, address, holders)),
+            }
+        }
+        doubted.sort_by_key(|(rightful, address, _)| (suspects.graces(address) == 0, *rightful));
+        for (index, (_, address, holders)) in doubted.into_iter().enumerate() {
+            if index >= DOUBTED_MAX {
+                findings.believed.push(address);
+            } else if suspects.graces(&address) > 0 {
+                unproven.push((address, holders));
+            }
+        }
+        let find =
+            |(address, holders)| async move { (address, self.shows(address, holders).await) };
+        for (address, is_shown) in each(unproven, find).await {
+            match is_shown {
+                Ok(true) => findings.shown.push(address),
+                Ok(false) => _ = findings.lost.insert(address),
+                Err(Busy) => {
+                    findings.busy.insert(address);
+                    if suspects.waits[&address] >= BUSY_BELIEVED_FOR {
+                        findings.lost.insert(address);
+                    }
+                }
+            }
+        }
+        findings
+    }
+
+    /// Whether one of `holders` sends the block.
+    async fn shows(&self, address: BlockAddress, holders: Vec<ServerId>) -> Result<bool, Busy> {
+        let mut outcome = Ok(false);
+        for holder in holders {
+            self.metrics.calls.inc();
+            match self.call_within(holder, &Get { address }, CALL_TIMEOUT).await {
+                Ok(Some(block)) if block.address == address && block.clone().check().is_ok() => {
+                    return Ok(true);
+                }
+                Err(CallError::Busy) => outcome = Err(Busy),
+                _ => {}
+            }
+        }
+        outcome
+    }
+
+    /// Keepers get a grace period to restore a stripe by themselves. Of the many that find it
+    /// lost, one then asks them, and the others only if that has not helped.
+    fn graces_before_keepers(
+        &self,
+        stripe: StripeName,
+        groups: &BTreeMap<BlockAddress, Group>,
+    ) -> usize {
+        let finder = |address: BlockAddress| {
+            let group = &groups[&address];
+            let is_next_lost = groups[&address.next_column()].holders(0).is_empty();
+            let first_holder = group.holders(0).first().map(|it| group.candidates[*it].id);
+            first_holder.filter(|_| is_next_lost)
+        };
+        if columns(stripe).find_map(finder) == Some(self.node.id) { 1 } else { 3 }
     }
 
     /// Asks each block's takers in turn, until one accepts.

@@ -43,6 +43,8 @@ pub enum Event {
     Check(Ranges),
     /// A copy has become permanent here.
     Saved(u64),
+    /// A block that had no saved copy has been saved here from a spare one.
+    Restored(BlockAddress),
     /// The store dropped a block that failed its check.
     Damaged(u64),
     SawFullServer,

@@ -174,6 +174,11 @@ impl Machine {
                     self.check_segment(position, now + WRITE_TIME);
                 }
             }
+            // The search after the loss had no column of this stripe to start from. Other keepers
+            // get a while to restore theirs, which costs less than decoding them.
+            Event::Restored(address) => {
+                self.suspect(vec![address.next_column()], now + self.back_off(u32::MAX));
+            }
             Event::Damaged(position) => {
                 self.damaged.extend((self.damaged.len() < LIST_MAX).then_some(position));
                 self.scrub.hurry();
@@ -224,6 +229,9 @@ impl Machine {
                     } else if fetch.need == Need::SecondCopy {
                         // Its source is watching it, and may be lost too.
                         self.check_segment(position, now + self.back_off(u32::MAX));
+                    } else if fetch.need == Need::Move && self.roster.is_new(&self.me) {
+                        // The founders send each block once, and leave the further moves to it.
+                        self.check_segment(position, now + WRITE_TIME);
                     }
                 }
             }

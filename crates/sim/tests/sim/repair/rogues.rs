@@ -351,9 +351,14 @@ fn known_bug_k42_two_operators_together_store_nothing_without_a_pass() {
     });
 }
 
-/// A rogue offers invented blocks to a nearly full network for `time`, and then a holder is lost.
+/// The free slots, of 200, on the fullest holder of a network that version 0.7 has nearly filled.
+const LEFT_BY_0_7: usize = 55;
+/// The same once publishes have stopped at 55%.
+const LEFT_BY_PUBLISHES: usize = 90;
+
+/// A rogue offers invented blocks for `time` to a network with so much `room`, and a holder is lost.
 /// Returns the least room that was free before that, and how many saved blocks stay short.
-fn after_a_flood_of(time: Duration, seed: u64) -> (usize, usize) {
+fn after_a_flood_of(time: Duration, room: usize, seed: u64) -> (usize, usize) {
     World::run(seed, async |world| {
         let cluster = settled(&world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
         let (mut invented, mut rng) = (std::collections::BTreeMap::new(), world.rng());
@@ -373,7 +378,7 @@ fn after_a_flood_of(time: Duration, seed: u64) -> (usize, usize) {
                     .unwrap();
             }
         }
-        while all_holders(&cluster).iter().all(|it| it.store().room() > 55) {
+        while all_holders(&cluster).iter().all(|it| it.store().room() > room) {
             cluster.plant_random();
         }
         let before = Vec::from_iter(all_holders(&cluster).iter().map(|it| it.store().room()));
@@ -409,25 +414,28 @@ fn after_a_flood_of(time: Duration, seed: u64) -> (usize, usize) {
 
 #[test]
 fn a_server_with_the_pass_is_charged_for_at_most_half_of_the_repair_reserve() {
-    assert_eq!(after_a_flood_of(6 * ClusterSpec::default().grace, 13).1, 0);
+    assert_eq!(after_a_flood_of(6 * ClusterSpec::default().grace, LEFT_BY_0_7, 13).1, 0);
 }
 
 /// B551 must get no worse. One seed says little: the fullest holder keeps 17 to 36 of its 40 slots.
 #[test]
 fn on_average_a_long_flood_leaves_half_of_the_reserve_and_few_blocks_short() {
-    let outcomes = crate::in_parallel(13..18, |seed| after_a_flood_of(P4 / 6, *seed));
+    let outcomes = crate::in_parallel(13..18, |seed| after_a_flood_of(P4 / 6, LEFT_BY_0_7, *seed));
     let (free, short) = outcomes.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     assert!(free >= 20 * outcomes.len() && short <= 3 * outcomes.len(), "{outcomes:?}");
 }
 
 #[test]
-#[should_panic(expected = "B551:")]
-fn known_bug_b551_it_cannot_take_the_room_that_saved_blocks_need() {
-    // It shows on most seeds, not all.
-    for seed in 13..18 {
-        let (least, short) = after_a_flood_of(P4 / 6, seed);
-        assert!(least >= 40 && short == 0, "B551: {least} free slots, and {short} blocks short");
-    }
+fn b551_it_cannot_take_the_room_that_saved_blocks_need() {
+    let outcomes =
+        crate::in_parallel(13..18, |seed| after_a_flood_of(P4 / 6, LEFT_BY_PUBLISHES, *seed));
+    assert!(outcomes.iter().all(|(least, short)| *least >= 40 && *short == 0), "{outcomes:?}");
+}
+
+#[test]
+fn b551_nor_does_a_flood_that_outlasts_every_deadline_leave_a_saved_block_short() {
+    let (least, short) = after_a_flood_of(P4 + P4 / 6, LEFT_BY_PUBLISHES, 15);
+    assert!(least >= 40 && short == 0, "{least} free slots, and {short} blocks short");
 }
 
 #[test]
