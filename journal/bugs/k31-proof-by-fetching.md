@@ -1,4 +1,4 @@
-# K31: a holder can pass a proof by fetching the block (open)
+# K31: a holder can pass a proof by fetching the block (a limit)
 
 **Found by** an earlier review, in [repair](../repair.md). A server that keeps its index, drops its data and fetches each block that it is asked to prove is counted as a copy.
 In the simulator 35 blocks still had two copies after 30 minutes.
@@ -28,3 +28,16 @@ I wrote no code, as each of these would at best turn the test green and leave th
 The asker refused to serve a block to the server that it was asking to prove it. That replaced the test's liar, and every block had three copies again.
 A liar that asks the third holder, a change of three lines, left the same 35 blocks short. Warning the third holder too would move the liar to a decode or to a fetch as a reader, which no server may refuse or can tell from any other.
 So the change was not kept, and the test now has the second liar.
+
+## Closed as a limit
+
+This is the argument for a second reader.
+
+**No proof would strengthen a promise.** Suppose a perfect one. A holder that passes it can still refuse the block to a reader, or erase it a moment later, at a time of its choosing. So a dishonest holder's copy is worth nothing with or without it.
+The checks of P3 therefore count dishonest holders among the tenth, like dead ones. K31 gives a liar one thing only: it saves its disk.
+
+**What it can cost.** Let a tenth of the servers fake their copies, and another tenth crash, which is twice what P3 covers. A block then has no copy with chance 0.2^3, and a stripe lacks nine of its 24 with chance 1.6 in 10^13. If all of them are holders, it is 0.3^3 and 7 in 10^9: two of the 340 million stripes in 800 TB, before spare copies. These figures are calculated.
+
+**One option was missing above.** With a trapdoor encoding, such as RSA, a holder can decode its copy and cannot make it again. But somebody must hold the trapdoor and encode every repaired copy. By calculation one raid then costs each survivor 46 core-hours, against P4's 30 minutes.
+
+The expected failure stays, to pin the limit. [The reference](../../docs/reference/storage.md#what-repair-cannot-see) states it.

@@ -45,3 +45,23 @@ So the search also asks the first holder `Hides`, by address. If that names a tr
 **Test.** `repair::twins::k33_…` loses the block with its holders, and from their disks alone. It failed without the fix. It replaces the expected failure, which asked `Holdings`, a call that the search does not make.
 
 **Finding the pair.** Stripes that differ in their last four bytes cost about 100 compressions each. A table of 2^30 of their positions, and 5 billion forged blocks, took three minutes on four cores. A first search with half the table had no luck in 60 billion.
+
+## Rot and B7: closed as a limit
+
+This is the argument for a second reader.
+
+**Nothing but a read shows it.** The device reports no error, and the block's digest, index entry and hint are intact. A proof, a scrub and a reader all come down to reading that slot. A sample of `n` of 8 million slots finds one bad block with chance `n` in 8 million, so there is no shortcut.
+
+| Option, for 8 million slots (calculated) | Found within | Read each year | Why not |
+|---|---|---|---|
+| Today: 16 blocks a second | 6 days | 19 TB | |
+| In slot order, for about the same disk time | 6 hours | 430 TB | It still misses 30 minutes twelvefold, for 23 times the wear and processor time |
+| As fast as P4 would need | 25 minutes | 6,200 TB | It takes 200 MB/s for ever, which is all of a hard disk |
+| Parity within one disk | 6 days | 19 TB | It mends a block without the network, and finds none sooner |
+
+**What the week costs.** Take a disk so bad that one block in 10,000 is rotten and not yet found, and let a tenth of the holders die. A copy is then missing with chance 0.1001, not 0.1, and a stripe is 3% likelier to be lost. Damage of that size is also found in about ten minutes, and the first find hurries the scrub.
+Only a single bad block takes the week, and that leaves its stripe 71 of 72 copies.
+
+**The promises.** OPS2 says that rot is found and repaired, and gives no time. P4's 30 minutes are checked from the loss of a server or a disk. If a second reader holds that they also run from one silent fault in one block, then P4 is broken on large disks, no fix exists for hard disks, and the row must stay a known issue.
+
+The expected failure stays, to pin the pace. [The reference](../../docs/reference/storage.md#what-repair-cannot-see) states the limit.
