@@ -137,3 +137,29 @@ fn b1734_a_letter_that_is_drawn_twice_counts_once() {
     });
     assert_eq!(quoted("a.pdf", &drawn(&[letters.collect()]), "Allen").unwrap(), "<Allen>");
 }
+
+/// In Courier of 10 points, where each letter is 6 wide. Each piece has its left end and its line.
+fn in_turn(pieces: &[(u32, u32, &str)]) -> Vec<u8> {
+    let piece = |(x, line, text): &(u32, u32, &str)| {
+        format!("BT /F 10 Tf {x} {} Td ({text}) Tj ET ", 700 - 12 * line)
+    };
+    drawn(&[pieces.iter().map(piece).collect()])
+}
+
+#[test]
+fn b2701_a_late_word_at_either_end_of_a_line_is_read_in_place() {
+    let first = (60, 0, "they said that he did");
+    let last = (60, 2, "and then he left town");
+    for (pieces, phrase) in [
+        (&[first, (90, 1, ", pay"), last, (60, 1, "Orlov")][..], "did Orlov pay"),
+        (&[first, (84, 1, "pay"), last, (60, 1, "not ")], "did not pay"),
+        (&[first, (60, 1, "what was un"), last, (126, 1, "lawful")], "was unlawful and"),
+        // A justified line has the same gap after each space.
+        (&[first, (60, 1, "or "), (82, 1, "did "), last, (110, 1, "not")], "did not and"),
+    ] {
+        assert!(quoted("a.pdf", &in_turn(pieces), phrase).is_some(), "{phrase}");
+    }
+    // A justified cell on the left that is drawn late is no such word.
+    let cells = [(120, 0, "right cell"), (60, 0, "the "), (96, 0, "left"), (60, 1, "one")];
+    assert!(quoted("a.pdf", &in_turn(&cells), "the left one").is_some());
+}

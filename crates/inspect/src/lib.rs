@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `formats` | One file for each format, and the table that picks one. **Add a format here** |
 //! | `metadata` | Exif, XMP and other blocks that several formats carry |
+//! | `blacked` | Text of office files that is highlighted or shaded in its own colour |
 //! | `names` | What a field holds, going by its name |
 //! | `shapes` | What paths, mail addresses and accounts look like |
 //! | `sweep` | Searches bytes of unknown layout for paths, addresses and embedded files |
@@ -15,6 +16,7 @@
 //! | `input`, `scan` | What a format reads from and reports to. They enforce the limits |
 //! | `worker` | The confined process, and its parent's hold on it |
 
+mod blacked;
 mod formats;
 mod input;
 mod metadata;

@@ -19,6 +19,8 @@ pub const WORKER_COMMAND: &str = "check-files";
 /// For one file, and a second more for each of these bytes.
 const TIME_MAX: Duration = Duration::from_secs(60);
 const BYTES_PER_SECOND_MIN: u64 = 1 << 20;
+/// How many times as long a byte may take where pages are drawn. A scan in black and white is small.
+const DRAWING_TIME_FACTOR: u64 = 10;
 /// How many times as long the plain search may take. It is the last, and may unpack far more.
 const PLAIN_TIME_FACTOR: u32 = 30;
 /// More than a sound worker sends for one file.
@@ -107,7 +109,10 @@ impl Checker {
     fn run(&mut self, task: Task, serve: Serve) -> io::Result<Option<Report>> {
         let time_for = |size| self.time_max + Duration::from_secs(size / BYTES_PER_SECOND_MIN);
         let limit = match task {
-            Task::Details(size) | Task::Secrets(size, _) => TimeLimit::InAll(time_for(size)),
+            Task::Details(size) => {
+                TimeLimit::InAll(time_for(size.saturating_mul(DRAWING_TIME_FACTOR)))
+            }
+            Task::Secrets(size, _) => TimeLimit::InAll(time_for(size)),
             Task::SecretsPlainly(size, _) => TimeLimit::InAll(time_for(size) * PLAIN_TIME_FACTOR),
             // One piece of a pipe may complete a whole archive, which is then searched from memory.
             Task::SecretsInStream(_) => TimeLimit::AfterEachRead(self.time_max * PLAIN_TIME_FACTOR),

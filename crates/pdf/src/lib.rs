@@ -7,6 +7,7 @@ mod annotations;
 mod arrived;
 mod blending;
 mod borders;
+pub mod colour;
 mod content;
 mod excerpt;
 mod fields;

@@ -46,7 +46,6 @@ fn b2621_so_are_cells_that_are_drawn_from_the_right() {
 }
 
 #[test]
-#[should_panic(expected = "lacks Orlov")]
-fn known_bug_b2701_a_late_word_that_begins_a_line_is_read_in_place_before_a_comma() {
+fn b2701_a_late_word_that_begins_a_line_is_read_in_place_before_a_comma() {
     saved("comma.pdf").is_whole_with(&["Orlov the court found"]);
 }

@@ -5,6 +5,7 @@ use encoding_rs::{Encoding, WINDOWS_1252};
 use crate::{
     Kind::{self, *},
     Reason::{Damaged, TooDeep, TooLarge},
+    blacked::rtf::Shading,
     input::{Input, Result},
     metadata::hex,
     scan::Scan,
@@ -38,6 +39,27 @@ struct Group {
     text: String,
     /// Whether it is marked as no part of the running text, as a bookmark's name is.
     is_aside: bool,
+    /// Whether it lies in such a group, or in a table of styles or fonts.
+    is_unprinted: bool,
+}
+
+impl Group {
+    fn is_printed(&self) -> bool {
+        self.holds == Holds::Content && !self.is_unprinted
+    }
+
+    fn push(
+        &mut self,
+        byte: u8,
+        shading: &mut Shading,
+        encoding: &'static Encoding,
+        scan: &mut Scan,
+    ) {
+        self.bytes.push(byte);
+        if self.is_printed() {
+            shading.byte(byte, encoding, scan);
+        }
+    }
 }
 
 /// Checks a document.
@@ -49,15 +71,24 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
     }
     let bytes = input.bytes()?;
     let (mut rest, mut groups, mut encoding) = (&bytes[..], Vec::<Group>::new(), WINDOWS_1252);
+    let mut shading = Shading::default();
     while let [byte, after @ ..] = rest {
         rest = after;
         if *byte == b'{' {
             scan.spend(GROUP_COST)?;
+            shading.open();
             // A list's entries are groups of their own, but a picture's inner groups are settings.
             let holds = groups.last().map(|outer| outer.holds);
             let holds = holds.filter(|holds| !matches!(holds, Holds::Hex | Holds::Object));
             let (bytes, text, is_aside) = Default::default();
-            groups.push(Group { holds: holds.unwrap_or(Holds::Content), bytes, text, is_aside });
+            let is_unprinted = groups.last().is_some_and(|outer| outer.is_unprinted);
+            groups.push(Group {
+                holds: holds.unwrap_or(Holds::Content),
+                bytes,
+                text,
+                is_aside,
+                is_unprinted,
+            });
             if groups.len() > DEPTH_MAX {
                 return Err(TooDeep);
             }
@@ -65,10 +96,11 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         }
         let group = groups.last_mut().ok_or(Damaged)?;
         match byte {
-            b'\\' => control(&mut rest, group, &mut encoding, scan)?,
+            b'\\' => control(&mut rest, group, &mut encoding, &mut shading, scan)?,
             b'\r' | b'\n' => {}
             b'}' => {
                 let inner = groups.pop().ok_or(Damaged)?;
+                shading.close();
                 // Each change of style starts a group, even inside an address.
                 if let Some(outer) = groups.last_mut().filter(|outer| outer.holds == Holds::Content)
                     && inner.holds == Holds::Content
@@ -81,11 +113,12 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
                 }
                 finish(inner, encoding, scan);
                 if groups.is_empty() {
+                    shading.end(encoding, scan);
                     scan.file("data after the end", scan.input(rest));
                     return Ok(());
                 }
             }
-            _ => group.bytes.push(*byte),
+            _ => group.push(*byte, &mut shading, encoding, scan),
         }
     }
     groups.into_iter().for_each(|group| finish(group, encoding, scan));
@@ -97,14 +130,22 @@ fn control(
     rest: &mut &[u8],
     group: &mut Group,
     encoding: &mut &'static Encoding,
+    shading: &mut Shading,
     scan: &mut Scan,
 ) -> Result {
     let word = take_while(rest, u8::is_ascii_alphabetic);
     if word.is_empty() {
         match *rest.split_off_first().ok_or(Damaged)? {
-            b'\'' => group.bytes.extend(hex(rest.split_off(..2).ok_or(Damaged)?)),
-            byte @ (b'\\' | b'{' | b'}') => group.bytes.push(byte),
-            b'*' => group.is_aside = true,
+            b'\'' => {
+                for byte in hex(rest.split_off(..2).ok_or(Damaged)?) {
+                    group.push(byte, shading, encoding, scan);
+                }
+            }
+            byte @ (b'\\' | b'{' | b'}') => group.push(byte, shading, encoding, scan),
+            b'*' => {
+                group.is_aside = true;
+                group.is_unprinted = true;
+            }
             _ => {}
         }
         return Ok(());
@@ -113,11 +154,18 @@ fn control(
     let number = str::from_utf8(digits).ok().and_then(|digits| digits.parse::<i32>().ok());
     let number = number.unwrap_or(0);
     *rest = rest.strip_prefix(b" ").unwrap_or(rest);
+    shading.control(word, number, encoding, scan);
     match word {
+        b"stylesheet" | b"fonttbl" => group.is_unprinted = true,
         b"ansicpg" => *encoding = codepage::to_encoding(number as u16).unwrap_or(WINDOWS_1252),
         b"u" => {
             group.text += &encoding.decode(&std::mem::take(&mut group.bytes)).0;
-            group.text.extend(char::from_u32((number as u16).into()));
+            if let Some(character) = char::from_u32((number as u16).into()) {
+                group.text.push(character);
+                if group.is_printed() {
+                    shading.character(character, encoding, scan);
+                }
+            }
             // Skips the stand-in for readers without Unicode.
             *rest = match *rest {
                 [b'\\', b'\'', _, _, after @ ..] | [b'?', after @ ..] => after,

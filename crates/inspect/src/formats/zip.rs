@@ -8,6 +8,7 @@ use super::{START_BYTES, any, document_part};
 use crate::{
     Kind,
     Reason::{Damaged, Encrypted, TooLarge, UnknownFormat},
+    blacked::package::{Package, Role},
     input::{Input, Reader, Result},
     metadata::{decode, owner, wide_text, xml},
     scan::Scan,
@@ -19,6 +20,8 @@ const LIST_BYTES_MAX: u64 = 4 << 20;
 const INNER_LIST_BYTES_MAX: u64 = 1 << 20;
 /// A member's sizes and checksum may follow it, in up to this many bytes.
 const DESCRIPTOR_BYTES_MAX: u64 = 24;
+/// A larger member waits its turn among a document's sheets or chapters.
+const SMALL_BYTES_MAX: u64 = 1 << 20;
 const END_RECORD_BYTES: u64 = 22;
 /// The folders whose parts are in Office's own vocabularies.
 const OFFICE_FOLDERS: [&str; 8] =
@@ -39,7 +42,13 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
 
     // Small members go first, so that a huge sheet cannot use up the work limit before the author.
     let mut order: Vec<_> = (0..archive.len()).collect();
-    order.sort_by_cached_key(|&index| archive.by_index_data(index).map_or(0, |entry| entry.size()));
+    order.sort_by_cached_key(|&index| {
+        let Ok(entry) = archive.by_index_data(index) else { return (None, 0) };
+        // But a document's styles must be known before its text.
+        let role = Role::of(&part_name(&decode(entry.name_raw()))).filter(|_| is_document);
+        (role.or((entry.size() > SMALL_BYTES_MAX).then_some(Role::Body)), entry.size())
+    });
+    let mut package = Package::default();
     let mut ranges = Vec::new();
     for index in order {
         let entry = archive.by_index_raw(index).map_err(|_| Damaged)?;
@@ -55,9 +64,10 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         ranges.push(entry.header_start()..start + packed.len());
         // Tools pad these fields with anything, so a flaw there is no damage.
         let _ = input.after(entry.header_start()).and_then(|header| owners(header, scan));
-        let read = |body: Input, scan: &mut Scan| {
+        let mut read = |body: Input, scan: &mut Scan| {
             if is_document {
-                part_of_document(&name, is_office, body, scan)
+                part_of_document(&name, is_office, body, scan)?;
+                package.part(&part_name(&name), body, scan)
             } else {
                 any(body, scan)
             }

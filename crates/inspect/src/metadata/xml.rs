@@ -20,9 +20,9 @@ use crate::{
     sweep,
 };
 
-const DEPTH_MAX: usize = 1000;
+pub const DEPTH_MAX: usize = 1000;
 /// A tag or attribute takes as long as this many bytes of plain reading.
-const EVENT_COST: u64 = 16;
+pub const EVENT_COST: u64 = 16;
 /// Text that is not UTF-8 is copied, and can triple in size.
 const COPIED_BYTES_MAX: usize = 8 << 20;
 /// Shorter base 64 is a hash or an id.
@@ -74,12 +74,7 @@ pub fn properties(input: Input, scan: &mut Scan) -> Result {
 
 fn document(input: Input, region: Region, scan: &mut Scan) -> Result {
     let bytes = input.bytes()?;
-    if bytes.len() > COPIED_BYTES_MAX
-        && (bytes[..4].contains(&0) || str::from_utf8(&bytes).is_err())
-    {
-        return Err(TooLarge);
-    }
-    let text = characters(&bytes);
+    let text = text_of(&bytes)?;
     // Four-byte characters, or not text at all.
     if text.trim_end_matches('\0').contains('\0') {
         scan.unread("", Damaged);
@@ -131,6 +126,15 @@ fn document(input: Input, region: Region, scan: &mut Scan) -> Result {
     }
 }
 
+/// A document's characters, unless decoding them would take too much memory.
+pub fn text_of(bytes: &[u8]) -> Result<Cow<'_, str>> {
+    if bytes.len() > COPIED_BYTES_MAX && (bytes[..4].contains(&0) || str::from_utf8(bytes).is_err())
+    {
+        return Err(TooLarge);
+    }
+    Ok(characters(bytes))
+}
+
 /// Editors cut a paragraph wherever its style or history changes, even inside an address.
 #[derive(Default)]
 struct Paragraph {
@@ -172,7 +176,7 @@ fn declared_encoding(bytes: &[u8]) -> Option<&'static Encoding> {
     (!encoding.is_ascii_compatible() || str::from_utf8(bytes).is_err()).then_some(encoding)
 }
 
-fn unescaped(text: &str) -> Cow<'_, str> {
+pub fn unescaped(text: &str) -> Cow<'_, str> {
     unescape(text).unwrap_or(text.into())
 }
 

@@ -1,5 +1,6 @@
 //! The check, on small files that the tests build themselves.
 
+mod blacked;
 mod build;
 mod covered;
 mod documents;

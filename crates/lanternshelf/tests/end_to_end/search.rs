@@ -76,3 +76,25 @@ fn a_phrase_of_many_files_is_checked_in_the_order_of_their_paths() {
     let words = ["--no-snippets", "--limit", "30", "\"pay in cash\""];
     assert_eq!(search(home, &home.publish("notes"), &words), (0, expected));
 }
+
+#[test]
+fn b3003_b3010_covered_text_is_warned_of_and_operators_are_understood_or_refused() {
+    let net = Net::shared();
+    let home = &net.publisher("--lane newsroom");
+    let boxed = PDF.replace("Length 35", "Length 51").replace("Tj ET", "Tj ET 9 9 60 30 re f ");
+    home.write("leak/bill.pdf", boxed);
+    home.write("leak/note", "Orlov");
+    let published = home.run("publish --yes leak").output();
+    let warning = String::from_utf8(published.stderr).unwrap();
+    assert!(warning.starts_with("WARNING: text is covered"), "{warning}");
+    assert!(warning.contains("Invoice (in leak/bill.pdf > page 1)"), "{warning}");
+
+    let key = &String::from_utf8(published.stdout).unwrap();
+    for words in [&["orlov", "OR", "invoice"][..], &["orlov OR invoice"]] {
+        let (code, found) = search(home, key, words);
+        assert_eq!((code, found.lines().count()), (0, 2), "{found}");
+    }
+    home.run("search Orl*").input(key).fails_with(&["only whole words", "Orlov OR Orlova"]);
+    home.run("search orlov NOT berg").input(key).fails_with(&["cannot leave words out"]);
+    home.run("search").arg("orlov AND berg").input(key).fails_with(&["as one phrase"]);
+}

@@ -4,6 +4,7 @@
 //! order of reading and finds the words.
 
 mod accents;
+mod blocks;
 mod covered;
 mod letters;
 mod lines;

@@ -4,6 +4,7 @@ use super::drawing;
 use crate::{
     Kind::*,
     Reason::{Encrypted, TooLarge, UnknownFormat},
+    blacked::xls::Cells,
     input::{Input, Result},
     metadata::{text, wide_text},
     scan::Scan,
@@ -23,6 +24,7 @@ pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
     }
     // Pictures are cut across records. The rest is swept in runs, between them.
     let (mut drawings, mut in_drawings, mut unswept) = (Vec::new(), false, input);
+    let mut cells = Cells::default();
     while input.len() >= 4 && !input.starts_with(&[0; 4]) {
         let before = input;
         let (kind, body) = (input.le(2)?, input.counted(2)?);
@@ -36,7 +38,7 @@ pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
             if drawings.len() > DRAWINGS_BYTES_MAX {
                 return Err(TooLarge);
             }
-        } else if let Err(reason) = record(kind, body, scan) {
+        } else if let Err(reason) = record(kind, body, scan).and(cells.record(kind, body, scan)) {
             scan.unread("", reason);
         }
     }

@@ -16,6 +16,7 @@ use cfb::CompoundFile;
 
 use crate::{
     Reason::{Damaged, Encrypted, TooLarge},
+    blacked,
     input::{Input, Reader, Result},
     metadata::{text, xml},
     scan::Scan,
@@ -77,17 +78,30 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
 fn stream(file: &mut CompoundFile<&mut Tracked>, path: &Path, scan: &mut Scan) -> Result {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let beside = |name: &str| -> PathBuf { path.with_file_name(name) };
+    let mut text_lists = None;
     if name == "WordDocument" {
         let mut header = Vec::new();
         file.open_stream(path)?.take(word::HEADER_BYTES).read_to_end(&mut header)?;
         let table = file.open_stream(beside(word::table_name(scan.input(&header))?))?;
-        scan.part("", |scan| scan.unpack(table, |table, scan| word::names(&header, table, scan)));
+        scan.part("", |scan| {
+            scan.unpack(table, |table, scan| {
+                let named = word::names(&header, table, scan);
+                text_lists = Some(word::text_lists(scan.input(&header), table)?);
+                named
+            })
+        });
     }
     let in_word = file.is_stream(beside("WordDocument"));
     let in_custom_xml = path.starts_with("/MsoDataStore");
     scan.unpack(file.open_stream(path)?, |body, scan| match &*name {
         "\x05SummaryInformation" | "\x05DocumentSummaryInformation" => properties::scan(body, scan),
-        "WordDocument" | "0Table" | "1Table" | "Data" if in_word => drawing::scan(body, scan),
+        "WordDocument" => {
+            if let Some(lists) = text_lists.filter(|_| !scan.seeks_secrets()) {
+                scan.part("", |scan| blacked::doc::scan(&lists, body, scan));
+            }
+            drawing::scan(body, scan)
+        }
+        "0Table" | "1Table" | "Data" if in_word => drawing::scan(body, scan),
         "Workbook" | "WORKBOOK" | "Book" => excel::scan(body, scan),
         "PowerPoint Document" => powerpoint::scan(body, scan),
         "Current User" => powerpoint::current_user(body, scan),

@@ -3,6 +3,7 @@
 use crate::{
     Kind::{self, *},
     Reason::{Encrypted, UnknownFormat},
+    blacked::doc::Lists,
     input::{Input, Result},
     metadata::wide_text,
     scan::Scan,
@@ -25,14 +26,23 @@ pub fn table_name(header: Input) -> Result<&'static str> {
     }
 }
 
+/// The list that the header's pair of this number points to.
+fn list<'a>(header: Input, table: Input<'a>, index: u64) -> Result<Input<'a>> {
+    let mut pair = header.after(PAIRS_OFFSET + 8 * index)?;
+    let (offset, len) = (pair.le(4)?, pair.le(4)?);
+    table.slice(if len == 0 { 0 } else { offset }, len)
+}
+
+/// Copies the lists that lead to the text and its styles.
+pub fn text_lists(header: Input, table: Input) -> Result<Lists> {
+    let copy = |index| list(header, table, index)?.copied();
+    Ok(Lists { runs: copy(12)?, paragraphs: copy(13)?, pieces: copy(33)? })
+}
+
 /// Reports who wrote, changed, commented on and saved the document.
 pub fn names(header: &[u8], table: Input, scan: &mut Scan) -> Result {
     let header = scan.input(header);
-    let list = |index: u64| {
-        let mut pair = header.after(PAIRS_OFFSET + 8 * index)?;
-        let (offset, len) = (pair.le(4)?, pair.le(4)?);
-        table.slice(if len == 0 { 0 } else { offset }, len)
-    };
+    let list = |index| list(header, table, index);
     // SttbfAssoc, SttbfRMark, SttbSavedBy (a name, then a path) and StwUser.
     let associated = |index| [(6, Author), (7, Editor)].into_iter().find(|(at, _)| *at == index);
     strings(list(32)?, |index| associated(index).map(|(_, kind)| kind), scan)?;

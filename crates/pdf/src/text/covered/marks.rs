@@ -11,8 +11,7 @@ use hayro::{
     kurbo::{BezPath, Ellipse, Line, ParamCurveNearest, Point, Rect, Shape},
 };
 
-use super::sight::is_dark;
-use crate::{annotations::UNSEEN, borders};
+use crate::{annotations::UNSEEN, borders, colour::is_dark};
 
 /// Text can be read through a mark that is less opaque.
 const OPACITY_MIN: f64 = 0.85;

@@ -9,15 +9,12 @@ use hayro::{
 };
 
 use super::{Look, strata::Trace};
-use crate::text::letters::EM;
+use crate::{
+    colour::{Colour, WHITE, distance, is_dark},
+    text::letters::EM,
+};
 
-/// Red, green and blue.
-pub type Colour = [u8; 3];
-pub const WHITE: Colour = [u8::MAX; 3];
-
-/// No eye tells colours apart whose parts are all below this.
-const DARK_MAX: u8 = 56;
-/// Nor any two that are this close. A faint watermark is further from its paper.
+/// No eye tells colours apart that are this close. A faint watermark is further from its paper.
 const DISTANCE_UNSEEN: u8 = 5;
 /// How far the grain of a scan's paper or ink strays from its colour.
 const GRAIN: u8 = 20;
@@ -136,14 +133,6 @@ fn pixel(picture: &Pixmap, at: Point) -> Option<Colour> {
     let all = Rect::new(0.0, 0.0, picture.width().into(), picture.height().into());
     let pixel = all.contains(at).then(|| picture.sample(at.x as u16, at.y as u16))?;
     Some([pixel.r, pixel.g, pixel.b])
-}
-
-pub fn is_dark(colour: Colour) -> bool {
-    colour.iter().all(|part| *part <= DARK_MAX)
-}
-
-pub fn distance(one: Colour, other: Colour) -> u8 {
-    one.iter().zip(other).map(|(one, other)| one.abs_diff(other)).max().unwrap_or(0)
 }
 
 /// `colours` is not empty.

@@ -10,9 +10,10 @@ use hayro::{
     kurbo::{Affine, BezPath, Point, Rect, Shape},
 };
 
-use super::sight::{Colour, Sight, WHITE, distance, is_dark};
+use super::sight::Sight;
 use crate::{
     blending::Groups,
+    colour::{Colour, WHITE, distance, is_dark},
     text::letters::{EM, Letter, Letters},
 };
 

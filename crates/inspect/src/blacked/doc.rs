@@ -1,0 +1,199 @@
+//! The text of a `.doc`, by the properties of its runs and paragraphs. [MS-DOC] names the parts.
+
+use std::ops::Range;
+
+use encoding_rs::WINDOWS_1252;
+
+use super::{Paint, Passage, Style, word::PALETTE};
+use crate::{
+    Reason::Damaged,
+    input::{Input, Result},
+    metadata::wide_text,
+    scan::Scan,
+};
+
+const PAGE_BYTES: u64 = 512;
+/// In a piece's offset. Such a piece has one byte for each character, at half the offset.
+const IS_NARROW: u64 = 1 << 30;
+const SOLID: u64 = 1;
+
+/// The lists, in the second stream, that tell where in the first stream things are.
+pub struct Lists {
+    /// PlcBteChpx.
+    pub runs: Vec<u8>,
+    /// PlcBtePapx.
+    pub paragraphs: Vec<u8>,
+    /// Clx.
+    pub pieces: Vec<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Owner {
+    Run,
+    Paragraph,
+}
+
+/// Some bytes of the document's stream that hold text.
+struct Piece {
+    place: Range<u64>,
+    is_narrow: bool,
+}
+
+pub fn scan(lists: &Lists, stream: Input, scan: &mut Scan) -> Result {
+    let mut shaded = Vec::new();
+    each_style(scan.input(&lists.paragraphs), stream, Owner::Paragraph, |place, style| {
+        shaded.extend(style.paragraph.is_some().then_some((place, style)));
+        Ok(())
+    })?;
+    let pieces = pieces(scan.input(&lists.pieces))?;
+    let mut passage = Passage::default();
+    each_style(scan.input(&lists.runs), stream, Owner::Run, |run, style| {
+        let paragraph = shaded.get(shaded.partition_point(|it| it.0.end <= run.start));
+        let paragraph = paragraph.filter(|it| it.0.contains(&run.start));
+        let style = paragraph.map_or(style.clone(), |(_, outer)| style.within(outer));
+        if !style.hides() {
+            passage.end(scan);
+            return Ok(());
+        }
+        scan.spend(pieces.len() as u64)?;
+        for piece in &pieces {
+            let start = piece.place.start.max(run.start);
+            let Some(len) = piece.place.end.min(run.end).checked_sub(start) else { continue };
+            let bytes = stream.slice(start, len)?;
+            let text = match piece.is_narrow {
+                true => WINDOWS_1252.decode(&bytes.bytes()?).0.into_owned(),
+                false => wide_text(bytes)?,
+            };
+            passage.push(&text.replace(char::is_control, " "), &style, scan);
+        }
+        Ok(())
+    })?;
+    passage.end(scan);
+    Ok(())
+}
+
+fn pieces(mut list: Input) -> Result<Vec<Piece>> {
+    if list.is_empty() {
+        return Ok(Vec::new());
+    }
+    while list.strip(&[1]) {
+        list.counted(2)?;
+    }
+    let mut list = list.after(1)?.counted(4)?;
+    // Each piece has the number of its first character, and then eight bytes about it.
+    let count = list.len().saturating_sub(4) / 12;
+    let mut starts = list.split(4 * (count + 1))?;
+    let mut start = starts.le(4)?;
+    let mut pieces = Vec::new();
+    for _ in 0..count {
+        let end = starts.le(4)?;
+        let characters = end.checked_sub(start).ok_or(Damaged)?;
+        let offset = list.split(8)?.after(2)?.le(4)?;
+        let is_narrow = offset & IS_NARROW != 0;
+        let place = match is_narrow {
+            true => (offset - IS_NARROW) / 2..(offset - IS_NARROW) / 2 + characters,
+            false => offset..offset + 2 * characters,
+        };
+        pieces.push(Piece { place, is_narrow });
+        start = end;
+    }
+    Ok(pieces)
+}
+
+/// Goes through the pages that `list` names. Each has some places in the stream, and their styles.
+fn each_style(
+    list: Input,
+    stream: Input,
+    owner: Owner,
+    mut take: impl FnMut(Range<u64>, Style) -> Result,
+) -> Result {
+    let pages = list.len().saturating_sub(4) / 8;
+    let entry_bytes = if owner == Owner::Run { 1 } else { 13 };
+    for index in 0..pages {
+        let number = list.after(4 * (pages + 1 + index))?.le(4)? & 0x3f_ffff;
+        let page = stream.slice(number * PAGE_BYTES, PAGE_BYTES)?;
+        let count = page.after(PAGE_BYTES - 1)?.le(1)?;
+        for entry in 0..count {
+            let mut bounds = page.after(4 * entry)?;
+            let place = bounds.le(4)?..bounds.le(4)?;
+            let offset = 2 * page.after(4 * (count + 1) + entry_bytes * entry)?.le(1)?;
+            let style = match offset {
+                0 => Style::default(),
+                _ => style_of(properties(page.after(offset)?, owner)?),
+            };
+            take(place, style)?;
+        }
+    }
+    Ok(())
+}
+
+/// A paragraph's properties have their length in one of two forms, and then a style's number.
+fn properties(mut stored: Input, owner: Owner) -> Result<Input> {
+    if owner == Owner::Run {
+        return stored.counted(1);
+    }
+    let len = match stored.le(1)? {
+        0 => 2 * stored.le(1)?,
+        words => 2 * words - 1,
+    };
+    stored.up_to(len).after(len.min(2))
+}
+
+/// Writers pad the list, so it ends at the first property that does not fit.
+fn style_of(mut properties: Input) -> Style {
+    let mut style = Style::default();
+    while set(&mut style, &mut properties).is_ok() {}
+    style
+}
+
+fn set(style: &mut Style, properties: &mut Input) -> Result {
+    let code = properties.le(2)?;
+    // The code's top bits give the value's size.
+    let mut value = match code >> 13 {
+        0 | 1 => properties.split(1)?,
+        3 => properties.split(4)?,
+        6 => properties.counted(1)?,
+        7 => properties.split(3)?,
+        _ => properties.split(2)?,
+    };
+    match code {
+        // sprmCHighlight, sprmCIco and sprmCCv.
+        0x2a0c => style.highlight = Some(of_palette(value.le(1)?)),
+        0x2a42 => style.ink = Some(of_palette(value.le(1)?)),
+        0x6870 => style.ink = Some(colour(&mut value)?),
+        // sprmCShd80, sprmCShd, sprmPShd80 and sprmPShd.
+        0x4866 => style.shading = Some(old_shading(value.le(2)?)),
+        0xca71 => {
+            style.shading = Some(shading(colour(&mut value)?, colour(&mut value)?, value.le(2)?))
+        }
+        0x442d => style.paragraph = Some(old_shading(value.le(2)?)),
+        0xc64d => {
+            style.paragraph = Some(shading(colour(&mut value)?, colour(&mut value)?, value.le(2)?))
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn of_palette(number: u64) -> Paint {
+    let known = (number as usize).checked_sub(1).and_then(|at| PALETTE.get(at));
+    known.map_or(Paint::Automatic, |(_, hex)| Paint::of_hex(hex))
+}
+
+fn colour(value: &mut Input) -> Result<Paint> {
+    let [red, green, blue, automatic] = value.array()?;
+    Ok(if automatic == 0 { Paint::Plain([red, green, blue]) } else { Paint::Automatic })
+}
+
+/// Two colours of five bits each, and then the pattern.
+fn old_shading(bits: u64) -> Paint {
+    shading(of_palette(bits & 31), of_palette(bits >> 5 & 31), bits >> 10)
+}
+
+fn shading(of_pattern: Paint, fill: Paint, pattern: u64) -> Paint {
+    match (pattern, of_pattern) {
+        (SOLID, Paint::Automatic) => Paint::BLACK,
+        (SOLID, paint) => paint,
+        _ => fill,
+    }
+}

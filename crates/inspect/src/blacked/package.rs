@@ -1,0 +1,78 @@
+//! The parts of an office file that is a zip, and the styles that they share.
+
+use std::collections::HashMap;
+
+use super::{Style, open_document, sheets::Workbook, slides, word};
+use crate::{
+    input::{Input, Result},
+    metadata::xml,
+    scan::Scan,
+};
+
+/// How many styles a style may be based on, in a row.
+const ANCESTORS_MAX: usize = 20;
+
+/// What a part holds, in the order in which parts must be read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Styles,
+    Strings,
+    Body,
+}
+
+impl Role {
+    /// `name` is in lower case.
+    pub fn of(name: &str) -> Option<Self> {
+        let (folder, file) = name.strip_suffix(".xml")?.rsplit_once('/').unwrap_or(("", name));
+        let file = file.trim_end_matches(".xml").trim_end_matches(|it: char| it.is_ascii_digit());
+        match (folder, file) {
+            ("" | "word" | "xl", "styles") => Some(Self::Styles),
+            ("xl", "sharedstrings") => Some(Self::Strings),
+            ("", "content")
+            | ("word", "document" | "header" | "footer" | "footnotes" | "endnotes" | "comments")
+            | ("xl/worksheets" | "ppt/slides" | "ppt/notesslides", _) => Some(Self::Body),
+            _ => None,
+        }
+    }
+}
+
+/// Styles by name, each with the name of the one that it is based on.
+#[derive(Default)]
+pub struct Styles(pub HashMap<String, (Style, Option<String>)>);
+
+impl Styles {
+    pub fn get(&self, name: &str) -> Style {
+        let ancestors = std::iter::successors(self.0.get(name), |it| self.0.get(it.1.as_ref()?));
+        ancestors.take(ANCESTORS_MAX).fold(Style::default(), |own, (base, _)| own.within(base))
+    }
+
+    /// Whether any of them has a ground.
+    pub fn may_hide(&self) -> bool {
+        self.0.values().any(|(it, _)| {
+            [&it.highlight, &it.shading, &it.paragraph, &it.cell].iter().any(|it| it.is_some())
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct Package {
+    styles: Styles,
+    workbook: Workbook,
+}
+
+impl Package {
+    /// Examines one part. `name` is in lower case.
+    pub fn part(&mut self, name: &str, body: Input, scan: &mut Scan) -> Result {
+        let Some(role) = Role::of(name).filter(|_| !scan.seeks_secrets()) else { return Ok(()) };
+        let bytes = body.bytes()?;
+        let text = xml::text_of(&bytes)?;
+        match (name.split_once('/').map_or("", |(folder, _)| folder), role) {
+            ("word", _) => word::scan(&text, &mut self.styles, scan),
+            ("xl", Role::Styles) => self.workbook.styles(&text, scan),
+            ("xl", Role::Strings) => self.workbook.strings(&text, scan),
+            ("xl", Role::Body) => self.workbook.sheet(&text, scan),
+            ("ppt", _) => slides::scan(&text, scan),
+            _ => open_document::scan(&text, &mut self.styles, scan),
+        }
+    }
+}

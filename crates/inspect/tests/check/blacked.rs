@@ -1,0 +1,77 @@
+//! B3003: text that an office file highlights or shades in its own colour.
+
+use crate::{build::*, covered::covered};
+
+fn saved(ending: &str) -> Vec<u8> {
+    let folder = env!("CARGO_MANIFEST_DIR");
+    std::fs::read(format!("{folder}/tests/check/saved/blacked.{ending}")).unwrap()
+}
+
+/// Each also has white text on black, yellow shading, and a dark cell with no colour for its text.
+#[test]
+fn black_text_on_black_is_found_in_each_format() {
+    for ending in ["docx", "odt", "rtf"] {
+        assert_eq!(
+            covered(&saved(ending)),
+            ["Cell", "Paragraph", "Viktor Orlov", "Берг"],
+            "{ending}"
+        );
+    }
+    let in_old_word = covered(&saved("doc"));
+    assert!(in_old_word.ends_with(&["Paragraph", "Viktor Orlov", "Берг"].map(String::from)));
+    assert!(!in_old_word.contains(&"Heading".into()));
+    for ending in ["xlsx", "ods"] {
+        assert_eq!(covered(&saved(ending)), ["Orlov"], "{ending}");
+    }
+    assert_eq!(covered(&saved("xls")), ["the cell in row 1, column 2 of sheet 1"]);
+}
+
+#[test]
+fn words_highlights_shading_and_styles_count_only_where_they_apply() {
+    let styles = "<w:styles><w:style w:styleId='Base'><w:rPr><w:highlight w:val='black'/></w:rPr>\
+        </w:style><w:style w:styleId='Gone'><w:basedOn w:val='Base'/></w:style></w:styles>";
+    let black = "<w:highlight w:val='black'/>";
+    for (paragraph, run, is_covered) in [
+        ("", black, true),
+        ("", "<w:shd w:val='clear' w:fill='0D0D0D'/>", true),
+        ("", "<w:shd w:val='solid' w:color='auto' w:fill='auto'/>", true),
+        ("", "<w:color w:val='FF0000'/><w:highlight w:val='red'/>", true),
+        ("", "<w:rStyle w:val='Gone'/>", true),
+        ("<w:pStyle w:val='Gone'/>", "", true),
+        ("", "<w:rStyle w:val='Gone'/><w:highlight w:val='none'/>", false),
+        ("", "<w:highlight w:val='yellow'/>", false),
+        ("", &format!("<w:color w:val='FFFFFF'/>{black}"), false),
+        ("", &format!("<w:rPrChange><w:rPr>{black}</w:rPr></w:rPrChange>"), false),
+        (&format!("<w:rPr>{black}</w:rPr>"), "", false),
+        ("<w:shd w:val='clear' w:fill='000000'/>", "", false),
+    ] {
+        let piece = |text| format!("<w:r><w:rPr>{run}</w:rPr><w:t>{text}</w:t></w:r>");
+        let body = format!("<w:p><w:pPr>{paragraph}</w:pPr>{}{}</w:p>", piece("Or"), piece("lov"));
+        let file = zip(&[
+            ("[Content_Types].xml", b"<Types/>"),
+            ("word/document.xml", body.as_bytes()),
+            ("word/styles.xml", styles.as_bytes()),
+        ]);
+        assert_eq!(covered(&file), Vec::from_iter(is_covered.then_some("Orlov")), "{body}");
+    }
+}
+
+#[test]
+fn a_slides_highlights_and_fills_are_found() {
+    let colour = |name| format!("<a:solidFill><a:schemeClr val='{name}'/></a:solidFill>");
+    let highlight = "<a:highlight><a:srgbClr val='000000'/></a:highlight>";
+    for (shape, run, is_covered) in [
+        (String::new(), highlight.into(), true),
+        (colour("tx1"), colour("tx1"), true),
+        (colour("accent1"), colour("accent1"), true),
+        (String::new(), colour("bg1") + highlight, false),
+        (colour("tx1"), String::new(), false),
+        (format!("<a:ln>{}</a:ln>", colour("tx1")), colour("tx1"), false),
+    ] {
+        let slide = format!(
+            "<p:sp><p:spPr>{shape}</p:spPr><a:p><a:r><a:rPr>{run}</a:rPr><a:t>Orlov</a:t></a:r></a:p></p:sp>"
+        );
+        let file = docx("ppt/slides/slide1.xml", slide.as_bytes());
+        assert_eq!(covered(&file), Vec::from_iter(is_covered.then_some("Orlov")), "{slide}");
+    }
+}
