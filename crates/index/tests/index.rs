@@ -401,6 +401,8 @@ fn the_first_files_with_very_common_words_need_only_the_starts_of_their_lists() 
     let last = *first.iter().max().unwrap();
     all.retain(|file| *file <= last);
     assert!(BTreeSet::from_iter(all) == BTreeSet::from_iter(first));
+    // The starts of alternatives' lists would leave gaps, so all of them are read.
+    assert!(now(index.first_candidates(&"a OR b c".parse().unwrap())).unwrap().1);
 }
 
 fn postcard(value: &impl serde::Serialize) -> Vec<u8> {

@@ -110,7 +110,10 @@ impl Tally {
     pub fn add(&mut self, name: &str, report: &io::Result<Report>) {
         let report = match report {
             Ok(report) => report,
-            Err(error) => return self.unreadable.push(format!("{name}: {error}")),
+            Err(error) => {
+                self.unexamined.push(name.into());
+                return self.unreadable.push(format!("{name}: {error}"));
+            }
         };
         let stops_examining = |it: &Unread| match it.reason {
             Reason::NotDrawn | Reason::BrokeOff => true,

@@ -16,6 +16,7 @@ const PAGE_BYTES: u64 = 512;
 /// In a piece's offset. Such a piece has one byte for each character, at half the offset.
 const IS_NARROW: u64 = 1 << 30;
 const SOLID: u64 = 1;
+const CELL_END: u8 = 7;
 
 /// The lists, in the second stream, that tell where in the first stream things are.
 pub struct Lists {
@@ -33,6 +34,16 @@ enum Owner {
     Paragraph,
 }
 
+/// What the properties of a run or a paragraph say.
+#[derive(Default)]
+struct Format {
+    style: Style,
+    is_in_table: bool,
+    ends_row: bool,
+    /// The grounds of that row's cells.
+    cells: Vec<Paint>,
+}
+
 /// Some bytes of the document's stream that hold text.
 struct Piece {
     place: Range<u64>,
@@ -40,14 +51,10 @@ struct Piece {
 }
 
 pub fn scan(lists: &Lists, stream: Input, scan: &mut Scan) -> Result {
-    let mut shaded = Vec::new();
-    each_style(scan.input(&lists.paragraphs), stream, Owner::Paragraph, |place, style| {
-        shaded.extend(style.paragraph.is_some().then_some((place, style)));
-        Ok(())
-    })?;
+    let shaded = shaded_paragraphs(scan.input(&lists.paragraphs), stream)?;
     let pieces = pieces(scan.input(&lists.pieces))?;
     let mut passage = Passage::default();
-    each_style(scan.input(&lists.runs), stream, Owner::Run, |run, style| {
+    each_style(scan.input(&lists.runs), stream, Owner::Run, |run, Format { style, .. }| {
         let paragraph = shaded.get(shaded.partition_point(|it| it.0.end <= run.start));
         let paragraph = paragraph.filter(|it| it.0.contains(&run.start));
         let style = paragraph.map_or(style.clone(), |(_, outer)| style.within(outer));
@@ -70,6 +77,30 @@ pub fn scan(lists: &Lists, stream: Input, scan: &mut Scan) -> Result {
     })?;
     passage.end(scan);
     Ok(())
+}
+
+/// The places of the paragraphs that have a ground, their own or their cell's, in rising order.
+fn shaded_paragraphs(list: Input, stream: Input) -> Result<Vec<(Range<u64>, Style)>> {
+    let mut shaded = Vec::new();
+    // A row's grounds come at its end. Until then its paragraphs wait, each with its column.
+    let mut row = Vec::new();
+    let mut column = 0;
+    each_style(list, stream, Owner::Paragraph, |place, format| {
+        let last = stream.slice(place.end.saturating_sub(2), 2)?.array()?;
+        row.push((place, format.style, column));
+        // Its last character has one byte or two.
+        column += usize::from(matches!(last, [_, CELL_END] | [CELL_END, 0]));
+        if format.ends_row || !format.is_in_table {
+            for (place, mut style, column) in row.drain(..) {
+                style.cell = format.cells.get(column).cloned();
+                let has_ground = style.paragraph.is_some() || style.cell.is_some();
+                shaded.extend(has_ground.then_some((place, style)));
+            }
+            column = 0;
+        }
+        Ok(())
+    })?;
+    Ok(shaded)
 }
 
 fn pieces(mut list: Input) -> Result<Vec<Piece>> {
@@ -105,7 +136,7 @@ fn each_style(
     list: Input,
     stream: Input,
     owner: Owner,
-    mut take: impl FnMut(Range<u64>, Style) -> Result,
+    mut take: impl FnMut(Range<u64>, Format) -> Result,
 ) -> Result {
     let pages = list.len().saturating_sub(4) / 8;
     let entry_bytes = if owner == Owner::Run { 1 } else { 13 };
@@ -117,11 +148,11 @@ fn each_style(
             let mut bounds = page.after(4 * entry)?;
             let place = bounds.le(4)?..bounds.le(4)?;
             let offset = 2 * page.after(4 * (count + 1) + entry_bytes * entry)?.le(1)?;
-            let style = match offset {
-                0 => Style::default(),
-                _ => style_of(properties(page.after(offset)?, owner)?),
+            let format = match offset {
+                0 => Format::default(),
+                _ => format_of(properties(page.after(offset)?, owner)?),
             };
-            take(place, style)?;
+            take(place, format)?;
         }
     }
     Ok(())
@@ -140,16 +171,22 @@ fn properties(mut stored: Input, owner: Owner) -> Result<Input> {
 }
 
 /// Writers pad the list, so it ends at the first property that does not fit.
-fn style_of(mut properties: Input) -> Style {
-    let mut style = Style::default();
-    while set(&mut style, &mut properties).is_ok() {}
-    style
+fn format_of(mut properties: Input) -> Format {
+    let mut format = Format::default();
+    while set(&mut format, &mut properties).is_ok() {}
+    format
 }
 
-fn set(style: &mut Style, properties: &mut Input) -> Result {
+fn set(format: &mut Format, properties: &mut Input) -> Result {
+    let style = &mut format.style;
     let code = properties.le(2)?;
     // The code's top bits give the value's size.
     let mut value = match code >> 13 {
+        // sprmTDefTable alone has a longer count, which is one too high.
+        _ if code == 0xd608 => {
+            let len = properties.le(2)?;
+            properties.split(len.saturating_sub(1))?
+        }
         0 | 1 => properties.split(1)?,
         3 => properties.split(4)?,
         6 => properties.counted(1)?,
@@ -163,13 +200,15 @@ fn set(style: &mut Style, properties: &mut Input) -> Result {
         0x6870 => style.ink = Some(colour(&mut value)?),
         // sprmCShd80, sprmCShd, sprmPShd80 and sprmPShd.
         0x4866 => style.shading = Some(old_shading(value.le(2)?)),
-        0xca71 => {
-            style.shading = Some(shading(colour(&mut value)?, colour(&mut value)?, value.le(2)?))
-        }
+        0xca71 => style.shading = Some(new_shading(&mut value)?),
         0x442d => style.paragraph = Some(old_shading(value.le(2)?)),
-        0xc64d => {
-            style.paragraph = Some(shading(colour(&mut value)?, colour(&mut value)?, value.le(2)?))
-        }
+        0xc64d => style.paragraph = Some(new_shading(&mut value)?),
+        // sprmPFInTable and sprmPFTtp.
+        0x2416 => format.is_in_table = value.le(1)? != 0,
+        0x2417 => format.ends_row = value.le(1)? != 0,
+        // sprmTDefTableShd80 and sprmTDefTableShd.
+        0xd609 => format.cells = std::iter::from_fn(|| value.le(2).ok().map(old_shading)).collect(),
+        0xd612 => format.cells = std::iter::from_fn(|| new_shading(&mut value).ok()).collect(),
         _ => {}
     }
     Ok(())
@@ -183,6 +222,10 @@ fn of_palette(number: u64) -> Paint {
 fn colour(value: &mut Input) -> Result<Paint> {
     let [red, green, blue, automatic] = value.array()?;
     Ok(if automatic == 0 { Paint::Plain([red, green, blue]) } else { Paint::Automatic })
+}
+
+fn new_shading(value: &mut Input) -> Result<Paint> {
+    Ok(shading(colour(value)?, colour(value)?, value.le(2)?))
 }
 
 /// Two colours of five bits each, and then the pattern.

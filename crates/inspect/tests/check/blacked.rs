@@ -10,16 +10,13 @@ fn saved(ending: &str) -> Vec<u8> {
 /// Each also has white text on black, yellow shading, and a dark cell with no colour for its text.
 #[test]
 fn black_text_on_black_is_found_in_each_format() {
-    for ending in ["docx", "odt", "rtf"] {
+    for ending in ["docx", "odt", "doc", "rtf"] {
         assert_eq!(
             covered(&saved(ending)),
             ["Cell", "Paragraph", "Viktor Orlov", "Берг"],
             "{ending}"
         );
     }
-    let in_old_word = covered(&saved("doc"));
-    assert!(in_old_word.ends_with(&["Paragraph", "Viktor Orlov", "Берг"].map(String::from)));
-    assert!(!in_old_word.contains(&"Heading".into()));
     for ending in ["xlsx", "ods"] {
         assert_eq!(covered(&saved(ending)), ["Orlov"], "{ending}");
     }

@@ -100,6 +100,10 @@ fn whatever_hides_a_name_it_is_found() {
         ("white in a scan", page(&recognised, "", &scan(Some(255)))),
         ("under a scan", page(&format!("{LINE} {OVER_PAGE} /X Do"), "", &scan(Some(10)))),
         ("box on a scan", page(&format!("{recognised} {BOX} f"), "", &scan(None))),
+        (
+            "labelled box on a scan",
+            page(&format!("{recognised} {BOX} f 0 Tr {label}"), "", &scan(None)),
+        ),
         ("in a zip", zip(&[("a.pdf", &drawn(&format!("{LINE} {BOX} f")))])),
     ] {
         assert_eq!(covered(&file), ["Orlov"], "{how}");

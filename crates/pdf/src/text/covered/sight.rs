@@ -99,6 +99,10 @@ fn look_without_outline(trace: &Trace, place: &[Colour], size: f64) -> Look {
         return Look::Shown;
     }
     let usual = median(place);
+    // A box that is drawn on a scan may be hatched, or bear a label.
+    if trace.is_recognised && trace.is_overpainted && is_dark(usual) {
+        return Look::Unseen;
+    }
     let is_speck =
         |it: &&Colour| distance(**it, usual) > GRAIN && !(is_dark(usual) && is_dark(**it));
     if place.iter().filter(is_speck).count() as f64 > SPECKS_SHARE * place.len() as f64 {
