@@ -13,4 +13,18 @@
 **Tried, and left out.** Only the first line of a page that can end the word was tried. That ends the example above. But of the five layouts in `a_word_goes_on_after_notes_margins_and_figures` it lost the real word in one, and two still gave a false one, such as "offdraft".
 No rule on the lines can do both: "off-", "draft", "shore" and "un-", "related", "lawful" have one shape, and the true end is the second line in one and the first in the other. It would take knowing the language.
 
+**Why no fix is possible, for a second reader.** Take two PDFs whose first page ends in "un-", and whose second has the lines "related" and "lawful". In one, "related" is the text and "lawful" follows it. In the other, "related" is a running header or the end of a figure's caption, and the text goes on with "lawful".
+The two files can be the same, byte for byte: a PDF need not say which lines are text. So no rule, even one that knows the language, gives "unlawful" for one and not for the other. Each rule must pick one of three errors:
+
+| Rule | Error |
+|---|---|
+| Never join across other lines | The word is missed in silence |
+| The same, and count the file as not fully indexed | The word is still missed, and most hyphenated reports would be counted, so the count would say little |
+| Join, and say that it is a guess | A file is listed for a word that it may lack |
+
+The third is the only one that a reader can check, and it is what we do. No promise is broken where a snippet is shown, since it says that it is a guess. With `--no-snippets`, or for a single word in a file of over 1 MB, there is only the path.
+A mark for guessed words in the index could say so there too. It would need a new version of the format, and would not end the guess.
+
+Text for `docs/reference/search.md`: "Where a page or column of a PDF ends inside a word, the file does not say which line goes on with it, so several are tried. A file can then be listed for a word that it lacks. Its snippet says that the lines were joined by a guess."
+
 **Tests.** `quotations::b1943_…` and `b1944_…`. `word_is_text_and_sheets_are_tables` has B1945.

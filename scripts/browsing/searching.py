@@ -13,6 +13,14 @@ def a_search_does_what_was_meant_or_says_why_not(desk: Desk) -> None:
     tab = desk.tab
     desk.write("cases/old/budget 1402.txt", b"Orlov")
     desk.look_up(desk.publish(desk.write("cases/budget 1403.txt", b"Berg").parent))
+    press(tab, "Open old")
+    lists(tab, "budget 1402.txt")
+    tab.fill("#filter", "1403")
+    tab.click("#search-names")
+    tab.shows("#not-indexed", "not the whole publication")
+    tab.click("#way li:first-child button")
+    tab.shows("#matches", "2 items")
+
     for words, place, answer in [
         ("Orlov OR Berg", "#matches", "2 files"),
         ("Orl*", "#listing-error", "only whole words"),
@@ -24,14 +32,6 @@ def a_search_does_what_was_meant_or_says_why_not(desk: Desk) -> None:
     tab.click("#search-names")
     lists(tab, "old/budget 1402.txt")
     assert "Only" not in tab.text("#not-indexed")
-
-    tab.fill("#filter", "")
-    tab.click("#search-names")
-    press(tab, "Open old")
-    lists(tab, "budget 1402.txt")
-    tab.fill("#filter", "1403")
-    tab.click("#search-names")
-    tab.shows("#not-indexed", "not the whole publication")
 
 
 def covered_text_comes_first_in_the_summary(desk: Desk) -> None:

@@ -7,6 +7,8 @@ use crate::scan::Scan;
 
 /// `\shading` counts in hundredths of a percent.
 const SOLID_MIN: i32 = 9000;
+/// The format numbers them in 16 bits.
+const COLOURS_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Shading {
@@ -87,7 +89,9 @@ impl Shading {
     /// Takes a byte of the running text, or of the table of colours.
     pub fn byte(&mut self, byte: u8, encoding: &'static Encoding, scan: &mut Scan) {
         if let Some(paint) = &mut self.defining {
-            self.colours.extend((byte == b';').then(|| std::mem::replace(paint, Paint::Automatic)));
+            if byte == b';' && self.colours.len() < COLOURS_MAX {
+                self.colours.push(std::mem::replace(paint, Paint::Automatic));
+            }
         } else if self.style.hides() {
             self.bytes.push(byte);
         } else {

@@ -56,8 +56,9 @@ fn search(args: Args) -> Result<usize> {
     let words = query_of(&args.words);
     words.parse::<Query>()?;
     let home = args.home.locate()?;
+    let link = read_link(&home)?;
     let request = Request::Search {
-        key: read_link(&home)?.expose_text(),
+        key: link.expose_text(),
         words,
         limit: if args.all { usize::MAX } else { args.limit.get() },
         with_snippets: !args.no_snippets,
@@ -103,6 +104,9 @@ fn search(args: Args) -> Result<usize> {
             ),
         };
         eprintln!("Files found: {count}{more}. Files not indexed, or only in part: {lacking}.");
+        if !link.path.is_empty() {
+            eprintln!("Only {} was searched, since the key names it.", printable(&link.path));
+        }
     }
     let has_operator = |it: &&String| [" AND ", " NOT ", " -"].iter().any(|sign| it.contains(sign));
     if let Some(phrase) = args.words.iter().find(has_operator).filter(|_| count == 0) {

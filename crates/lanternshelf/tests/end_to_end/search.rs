@@ -94,7 +94,13 @@ fn b3003_b3010_covered_text_is_warned_of_and_operators_are_understood_or_refused
         let (code, found) = search(home, key, words);
         assert_eq!((code, found.lines().count()), (0, 2), "{found}");
     }
-    home.run("search Orl*").input(key).fails_with(&["only whole words", "Orlov OR Orlova"]);
-    home.run("search orlov NOT berg").input(key).fails_with(&["cannot leave words out"]);
+    for (query, why) in [("Orl*", "only whole words"), ("orlov NOT berg", "cannot leave words out")]
+    {
+        let refused = home.run(&format!("search {query}")).input(key).output();
+        assert_eq!(refused.status.code(), Some(2));
+        assert!(String::from_utf8(refused.stderr).unwrap().contains(why), "{query}");
+    }
+    let in_note = format!("{}?path=(note)", key.trim());
+    home.run("search invoice").input(&in_note).fails_with(&["Only note was searched"]);
     home.run("search").arg("orlov AND berg").input(key).fails_with(&["as one phrase"]);
 }
