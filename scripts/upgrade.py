@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Upgrades a network of real 0.5 processes that is 80% full, and checks that nothing is lost.
+"""Upgrades a network of real processes of an older version, and checks that nothing is lost.
 
-    scripts/upgrade.py --old PROGRAM [--order random|changelog] [--seed 1]
+    scripts/upgrade.py --old PROGRAM [--order random|changelog] [--seed 1] [--overfull]
 
 The nodes restart one at a time, with pauses of several grace periods. Clients of both versions
 keep trying to publish and post, and may fail. Whatever was confirmed must be there afterwards.
+As soon as most stewards are upgraded they list a port speed, which no older node can read.
 Needs `cargo build --release --bins --example evidence`. LANTERNSHELF names another build.
 """
 
@@ -13,8 +14,12 @@ from __future__ import annotations
 import argparse
 import filecmp
 import json
+import math
 import random
+import re
 import shutil
+import socket
+import subprocess
 import sys
 import tempfile
 import threading
@@ -35,7 +40,11 @@ from testnet import PROGRAM, Client, CommandError, Document, in_parallel, run
 GRACE_SECONDS, WAIT_SECONDS_MAX = 5, 180
 SERVERS, STEWARDS, REVOKED_GUARD = 15, 3, 12
 PAUSES, PAUSE_SECONDS = 3, 4 * GRACE_SECONDS
-FULL_SHARE = 0.8
+CAPACITY_MIB = 96
+# Of the room that the old version gives publishes, which is four fifths of each disk. The first is
+# four fifths of what this version gives them, and the second is more than all of it.
+FULL_SHARE, OVERFULL_SHARE = 0.55, 0.8
+PORTED_GUARD, PORT_BYTES = 0, 1_250_000_000
 STRIPE_BYTES, COLUMNS, STRIPE_COPIES = 512 << 10, 24, 72
 # Each takes one stripe and one token.
 MEMO_BYTES = 10_000
@@ -55,6 +64,11 @@ def wait_until(is_done: Callable[[], bool]) -> bool:
                 return True
         time.sleep(1)
     return False
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
 
 
 def works(command: Callable[[], object]) -> bool:
@@ -81,7 +95,7 @@ class Fleet:
         self.folder = Path(cleanup.enter_context(scratch))
         self.dir = self.folder / "net"
         options = ["--servers", SERVERS, "--grace", f"{GRACE_SECONDS}s"]
-        self.testnet(old, "up", *options, "--capacity", "64MiB")
+        self.testnet(old, "up", *options, "--capacity", f"{CAPACITY_MIB}MiB")
         cleanup.callback(self.testnet, PROGRAM, "down")
         self.servers = [it for it in range(SERVERS) if it != REVOKED_GUARD]
 
@@ -149,6 +163,39 @@ class Fleet:
         client.run("client", "start", *options, *flags)
         return client
 
+    def approve(self, stewards: list[int], *flags: str) -> None:
+        """These upgraded stewards approve the last application."""
+        for index in stewards:
+            number = json.loads(self.steward(PROGRAM, index, "queue", "--json"))[-1][
+                "number"
+            ]
+            self.steward(PROGRAM, index, "approve", number, *flags)
+
+    def list_port(self, stewards: list[int]) -> None:
+        folder = self.dir / "servers" / str(PORTED_GUARD)
+        settings = folder / "server.toml"
+        settings.write_text('port_speed = "10 Gbit/s"\n' + settings.read_text())
+
+        def is_listed() -> bool:
+            run("server", "apply", "--dir", folder)
+            self.approve(stewards)
+            return True
+
+        if not wait_until(is_listed):
+            raise CommandError("the port speed was not approved")
+
+    def add_holder(self, number: int, house: str) -> None:
+        folder = self.dir / "servers" / str(number)
+        address = f"127.0.0.1:{free_port()}"
+        words = ["--network", self.dir / "network.toml", "--address", address]
+        words += ["--operator", f"added{number}", "--capacity", f"{CAPACITY_MIB}MiB"]
+        run("server", "init", "--dir", folder, *words)
+        command = [PROGRAM, "server", "run", "--dir", str(folder)]
+        server = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        self.cleanup.callback(server.wait)
+        self.cleanup.callback(server.kill)
+        self.approve(list(range(STEWARDS)), "--house", house)
+
     def upgrade(self, order: str, rng: random.Random) -> None:
         servers = [[str(it)] for it in rng.sample(self.servers, len(self.servers))]
         stewards = [["--stewards", str(it)] for it in range(STEWARDS)]
@@ -158,19 +205,26 @@ class Fleet:
         else:
             self.testnet(self.old, "fault", "kill", "--stewards", *range(STEWARDS))
         pauses = rng.sample(range(len(nodes) - 1), PAUSES)
+        upgraded: list[int] = []
         for place, node in enumerate(nodes):
             if order == "random" or node in servers:
                 self.testnet(PROGRAM, "fault", "kill", *node)
             self.testnet(PROGRAM, "fault", "restart", *node)
             print(f"upgraded {' '.join(node)}{', and pause' * (place in pauses)}")
+            if node in stewards:
+                upgraded.append(stewards.index(node))
+                if len(upgraded) == STEWARDS // 2 + 1:
+                    self.list_port(upgraded)
+                    print("listed a port speed")
             time.sleep(PAUSE_SECONDS if place in pauses else 2)
 
 
 class Check:
     """What was stored before and during the upgrade, and what is wrong with it afterwards."""
 
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, is_overfull: bool) -> None:
         self.fleet = fleet
+        self.is_overfull = is_overfull
         self.breaches: list[str] = []
         self.outcomes: Counter[str] = Counter()
         self.documents: list[Document] = []
@@ -184,7 +238,7 @@ class Check:
         self.store_feeds(desk)
         self.store_tokens()
         self.store_decisions()
-        while fleet.used_share() < FULL_SHARE:
+        while fleet.used_share() < (OVERFULL_SHARE if is_overfull else FULL_SHARE):
             self.documents += in_parallel(desk.publish, [3 * STRIPE_BYTES // 2] * 3)
         desk.run("client", "stop")
         self.keep_stories()
@@ -231,8 +285,8 @@ class Check:
         saver = self.fleet.client(self.fleet.old, "saver")
         self.fleet.start(saver, "--pass", self.savers_pass)
         self.expect(tokens_left(saver) == SAVER_TOKENS, "the first draw failed")
-        socket = shutil.ignore_patterns("control")
-        shutil.copytree(saver.home, self.fleet.folder / "copy", ignore=socket)
+        control = shutil.ignore_patterns("control")
+        shutil.copytree(saver.home, self.fleet.folder / "copy", ignore=control)
         for _ in range(SPENT_BEFORE):
             self.publish(saver)
         saver.run("client", "stop")
@@ -290,8 +344,11 @@ class Check:
             # The old poster must draw its tokens before the stewards go.
             wait_until(lambda: self.outcomes["old-poster: confirmed"] > 0)
             fleet.upgrade(order, random.Random(seed))
-            has_posted = wait_until(lambda: self.outcomes["new-poster: confirmed"] > 0)
-            self.expect(has_posted, "no new client could post after the upgrade")
+            if not self.is_overfull:
+                has_posted = wait_until(
+                    lambda: self.outcomes["new-poster: confirmed"] > 0
+                )
+                self.expect(has_posted, "no new client could post after the upgrade")
         for client in writers:
             works(partial(client.run, "client", "stop"))
         for outcome, times in sorted(self.outcomes.items()):
@@ -304,6 +361,32 @@ class Check:
             for name, value in now().items():
                 was = self.decided[name]
                 self.expect(value == was, f"steward {index}: {name} {was} is {value}")
+
+    def check_port(self) -> None:
+        for index in range(STEWARDS):
+            status = json.loads(self.fleet.steward(PROGRAM, index, "status", "--json"))
+            ports = [
+                it["port"] for it in status["servers"] if it["port"] != it["bandwidth"]
+            ]
+            self.expect(
+                ports == [PORT_BYTES], f"steward {index} lists the ports {ports}"
+            )
+
+    def check_advice(self) -> None:
+        """Only an overfull network is told what to add. That, and two disks more, must do."""
+        status = self.fleet.steward(PROGRAM, 0, "status")
+        advice = re.search(r"The holders are .* add over ([\d.]+) MiB.*", status)
+        self.expect(bool(advice) == self.is_overfull, f"the status was {status}")
+        if not advice:
+            return
+        print(advice[0])
+        for added in range(math.ceil(float(advice[1]) / CAPACITY_MIB) + 2):
+            self.fleet.add_holder(SERVERS + added, ["middle", "courier"][added % 2])
+        wait_until(lambda: "new       " in self.fleet.steward(PROGRAM, 0, "status"))
+        has_settled = wait_until(
+            lambda: "new       " not in self.fleet.steward(PROGRAM, 0, "status")
+        )
+        self.expect(has_settled, "the added holders did not settle")
 
     def check_blocks(self, order: str) -> None:
         """Old stewards that run take upgraded servers for lost, so copies may come and go."""
@@ -402,16 +485,25 @@ def tokens_left(client: Client) -> int:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old", required=True, help="the program of version 0.5")
+    parser.add_argument(
+        "--old", required=True, help="the program of version 0.5 to 0.7"
+    )
     parser.add_argument("--order", choices=["random", "changelog"], default="random")
     parser.add_argument("--seed", type=int, default=1, help="picks the order")
+    parser.add_argument(
+        "--overfull",
+        action="store_true",
+        help="start fuller than publishes may now fill",
+    )
     options = parser.parse_args()
     with ExitStack() as cleanup:
-        check = Check(Fleet(options.old, cleanup))
+        check = Check(Fleet(options.old, cleanup), options.overfull)
         check.upgrade_amid_writes(options.order, options.seed)
         steps: list[Callable[[], None]] = [
             check.check_decisions,
             partial(check.check_blocks, options.order),
+            check.check_port,
+            check.check_advice,
             check.check_feeds,
             check.check_kept_stories,
             check.check_tokens,
