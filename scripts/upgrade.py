@@ -51,6 +51,7 @@ MEMO_BYTES = 10_000
 # A writer rests after a success, so that all its writes fit in the room that is left.
 WRITES_MAX, REST_SECONDS = 6, 15
 SAVER_TOKENS, SPENT_BEFORE = 6, 3
+ROSTER_COLUMNS = ["card", "house", "operator", "points", "bandwidth", "standing"]
 PASSPHRASE = "a lantern on the shelf"
 
 Json = dict[str, Any]
@@ -131,8 +132,7 @@ class Fleet:
     def decisions(self, program: str, index: int) -> Json:
         """What one steward says is in force."""
         status = json.loads(self.steward(program, index, "status", "--json"))
-        columns = ["card", "house", "operator", "points", "bandwidth", "standing"]
-        rows = [[it[name] for name in columns] for it in status["servers"]]
+        rows = [[it[name] for name in ROSTER_COLUMNS] for it in status["servers"]]
         return {
             "roster": sorted(it for it in rows if it[-1] in ("present", "silent")),
             "fingerprint": status["fingerprint"],
@@ -243,6 +243,11 @@ class Check:
         desk.run("client", "stop")
         self.keep_stories()
         self.decided = fleet.decisions(fleet.old, 0)
+        # Its application for a port also says that it has no disk, which earns one point.
+        ported = fleet.server(fleet.old, PORTED_GUARD)["id"]
+        for row in self.decided["roster"]:
+            if row[0].startswith(ported):
+                row[ROSTER_COLUMNS.index("points")] = 1
         self.copies = fleet.copies()
         self.stripes = {stripe for _, stripe, _ in self.copies}
         print(f"{fleet.used_share():.0%} full, with {len(self.stripes)} stripes")

@@ -8,4 +8,4 @@
 
 **Cost.** A stripe that is written while up to a tenth is down or slow may not outlast the loss of another tenth until it has been repaired, as before B2400's fix.
 
-**Test.** `gathering::tests::b2620_…` pins the boundary.
+**Test.** `safety::stripe::tests::b2620_…` pins the boundary.

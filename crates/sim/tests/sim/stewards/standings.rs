@@ -87,7 +87,7 @@ fn b2004_servers_in_an_outage_count_for_three_days_of_the_stewards_own_time() {
         sleep(2 * SECOND).await;
         cluster.servers[9..].iter().for_each(SimServer::kill);
         trouble_the_stewards(&cluster, || assert_eq!(count(&cluster, Roster::is_away), 0)).await;
-        // The second steward to be restored has been running for 160 grace periods.
+        // The second steward to be restored has been running for 200 grace periods.
         sleep(650 * grace).await;
         assert_eq!(FleetSize::of(&roster(&cluster)), FleetSize(12));
         sleep(50 * grace).await;
