@@ -1,4 +1,4 @@
-# B551: one operator's invented blocks take the repair reserve (open)
+# B551: one operator's invented blocks take the repair reserve
 
 **Found by** a model, whose test failed after an unrelated change. [Last copies](../last-copies.md) has the first attempts.
 
@@ -20,3 +20,24 @@ By reading, the charge does not govern the fullest holder: a block is charged wh
 **Next to try.** Keep the last part of the reserve for first and second copies, whoever brings them.
 
 **Tests.** `rogues::known_bug_b551_…`. `on_average_a_long_flood_leaves_half_of_the_reserve_and_few_blocks_short` passes, and holds today's floor.
+
+## With publishes stopping at 55%
+
+**Fix** (`repair/budget.rs`). The charge now goes by the 45% that publishes leave. A charged copy counts as 4.5, with its further copies and parity, and not as 3. One operator may fill a quarter of that room, which is a charge of an eighteenth.
+
+Seeds 13 to 17 and a flood of five minutes, with 200 slots, of which the fullest holder had 90 free:
+
+| Rule | Free slots of the fullest holder | Saved blocks short after a loss |
+|---|---|---|
+| As in 0.7, with only the lower fill | 34, 33, 27, 32, 23 | 0 |
+| A twelfth of the 45%, counting 3, as designed | 34, 40, 28, 51, 40 | 0 |
+| **An eighteenth, counting 4.5** | 48, 61, 48, 60, 52 | 0 |
+
+So the lower fill alone kept saved blocks whole on these seeds, and the new charge keeps the last fifth free as well. In a fleet that 0.7 filled to 72%, the fullest holder keeps 34 to 41 slots, where it kept 17 to 36, and no block stays short.
+
+**Cost.** A full holder takes 2.5% of its disk in real last copies from one operator, where it took 3.3%. On disks of 44 slots that left a real block short in `healing::a_full_house_…`, so the allowance is at least four copies.
+
+**Left, for a second reader.** Accounts live in memory (R14), so each restart of a holder renews them, and they refill over 30 days. By calculation, an operator that is never revoked fills a fleet of a dozen servers in three or four rounds of restarts, with `steward status` failing in each. In a fleet of thousands its bucket binds first, at 18 to 36 of its own disks a round.
+A water line would end that, and would refuse real last copies in a fleet that has lost a zone or that 0.7 filled. The two cases look alike, as shown above, so I chose the real ones.
+
+**Tests.** `rogues::b551_…` (two) failed before. One floods for 35 minutes.

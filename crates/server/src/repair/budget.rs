@@ -89,7 +89,7 @@ pub fn bucket(roster: &Roster, receiver: &ServerId, slots: usize, operator: Oper
 /// large fleet, chance makes some pairs far closer, so it gets at least twice what they share.
 fn buckets(roster: &Roster, receiver: &ServerId, slots: usize) -> BTreeMap<Operator, u64> {
     let (mut points, mut present, mut shared) = <(Sums, Sums, Sums)>::default();
-    for member in House::ALL.iter().flat_map(|house| roster.admitted_in(*house)) {
+    for member in House::ALL.iter().flat_map(|house| roster.counted_in(*house)) {
         *points.entry(member.operator).or_default() += f64::from(member.points);
     }
     for member in HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house)) {
