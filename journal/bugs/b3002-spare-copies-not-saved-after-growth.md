@@ -22,4 +22,4 @@
 **Cost.** The third ring errs on the safe side. By calculation, a tenth lost during a fivefold growth makes keepers check 4.5% of their copies, not 0.1%, and each check shows a keeper and passes the copy on.
 Anyone can plant a lone column to cause a search, so a fleet starts two a second at most, after a burst of eight for each holder. What a search brings is charged to the finder's own operator.
 
-**Tests.** `repair::orphans::b3002_…` (two), and the `LostFounders` seeds from 10,000,000,000. All three failed on 0.7: seed 10,000,000,001 broke P3 and P4. No test depends on the third ring alone.
+**Tests.** `repair::orphans::b3002_…` (two), and the `LostFounders` seeds from 10,000,000,000. All three failed on 0.7: seed 10,000,000,001 broke P3 and P4. `orphans::tests::b3002_…` fails without the third ring.

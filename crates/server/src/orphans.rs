@@ -98,3 +98,64 @@ fn rings(
 fn holders_gone(ring: &Ring, position: u64, is_gone: impl Fn(&Member) -> bool) -> usize {
     placement::holders(ring, position).into_iter().filter(|holder| is_gone(holder)).count()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use shelf_format::Pass;
+    use shelf_net::{
+        identity::{Contact, Identity, ServerId},
+        roster::{self, House, List, Network, Tag},
+    };
+
+    use super::*;
+
+    const NOW: Duration = Duration::from_secs(1);
+    const STEWARD: u8 = u8::MAX;
+
+    fn contact(number: u8) -> Contact {
+        let id = ServerId::of(&Identity::from_seed([number; 32]));
+        Contact { id, address: ([127, 0, 0, 1], 1).into() }
+    }
+
+    /// A fleet of the first `servers`, of which some are new and some silent.
+    fn fleet(servers: u8, new: Range<u8>, silent: Range<u8>) -> Arc<Roster> {
+        let member = |number| Member::new(contact(number), House::ALL[number as usize % 3], [0; 8]);
+        let members = Vec::from_iter((0..servers).map(member));
+        let steward = Identity::from_seed([STEWARD; 32]);
+        let network = Network::new(vec![contact(STEWARD)], Duration::from_secs(300), true);
+        let pass = Pass::from_seed([0; 32]).key();
+        let directory =
+            roster::found(network, [&steward], &members, pass, NOW).unwrap().directory();
+
+        let mut tags = BTreeSet::from_iter(new.map(|it| Tag::of_new(&contact(it).id)));
+        tags.extend(silent.map(|it| Tag::of(&contact(it).id)));
+        let old = directory.list_of(&contact(STEWARD).id).unwrap();
+        let list = List { silent: tags, ..List::clone(&old) };
+        directory.take_list(list.sign(&directory.network(), &steward, NOW).unwrap()).unwrap();
+        directory.current()
+    }
+
+    #[test]
+    fn b3002_a_block_is_an_orphan_if_its_holders_are_gone_on_the_ring_of_any_stage_of_a_growth() {
+        let positions = Vec::from_iter(StdRng::seed_from_u64(1).random_iter().take(1000));
+        let before = fleet(150, 12..150, 0..0);
+        for (stage, lost) in [(12, 0..12), (30, 12..30), (30, 6..24), (150, 75..150)] {
+            let now = fleet(150, 12..150, lost);
+            let loss = Loss { admitted: before.clone(), before: Some(before.clone()), now };
+            let orphans = loss.orphans(positions.clone());
+
+            let then = fleet(stage, 0..0, 0..0);
+            let is_lost = |position: &&u64| {
+                holders_gone(then.ring(), **position, |it| loss.is_gone(it)) == COPIES
+            };
+            let lost = Vec::from_iter(positions.iter().filter(is_lost));
+            assert!(lost.len() > 50 && lost.iter().all(|it| orphans.contains(it)), "{stage}");
+        }
+        let now = fleet(150, 12..150, 1..3);
+        let loss = Loss { admitted: before.clone(), before: Some(before), now };
+        assert_eq!(loss.orphans(positions), [], "two holders are not three");
+    }
+}
