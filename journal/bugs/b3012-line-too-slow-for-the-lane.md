@@ -27,8 +27,12 @@ and so does every error that only says that answers did not come. No link change
 It took 49 on `reader`, and the test now allows twice the time that it allows for telling.
 
 **With real processes,** on lines of 1 and 2 Mbit/s up and of 2 down, `client start` with a pass gave the warning itself, and a line of 8 up never did. 0.7 said nothing on either line of 2 Mbit/s, though there its publishes did end, late.
+Default visitors on 100, 150 and 220 kbit/s were told 35 to 45 s after their start, and those on 350 to 1,500 never. We did not get the tester's very error with real processes, only in the simulator.
+
+**Lines that queue for many seconds.** With 1 MB queued for each connection, a simulated visit jammed lines of 350 and 400 kbit/s for minutes, and they were called too slow although `reader` fits them.
+Ignoring the 30 s after a visit's crowding did not cure that, so it was dropped. The test has 128 KiB, which is still 3 s. With such queues a visitor on 150 kbit/s is told only after three minutes, and mostly hears that no guard answers.
 
 **What is left.** A start with no allowance to draw ends before the verdict, so it still says "ready". A line that carries 85 to 99% of the lane is not named. If every guard that the client tries is slow, its line is blamed.
 An app that prints an error itself, and not through `explain`, gets the old words.
 
-**Tests.** `passes::slow_lines`.
+**Tests.** `passes::slow_lines`, and `b3012_…` in `carrier/control/tests.rs`.

@@ -317,3 +317,28 @@ fn stopping_ends_every_link_and_what_the_visit_has_cost_stays_as_it_was() {
     assert_eq!(bench.open, []);
     assert_eq!(bench.control.report(bench.now + 600 * SECOND).fast_record, record);
 }
+
+#[test]
+fn b3012_the_line_is_blamed_only_when_one_slow_guard_cannot_explain_it() {
+    let uplink_short = [(0, 9, 20); 3].to_vec();
+    let one_guard_short = [(0, 20, 9); 14].to_vec();
+    let stuck_with_it = [(0, 20, 9); 15].to_vec();
+    let two_guards_short = [(0, 20, 9), (0, 20, 9), (1, 20, 9)].to_vec();
+    let outage = [(0, 0, 0), (0, 0, 0), (1, 0, 0)].to_vec();
+    let mended = [&uplink_short[..], &[(0, 20, 20); 9]].concat();
+    for (windows, is_narrow) in [
+        (uplink_short, true),
+        (one_guard_short, false),
+        (stuck_with_it, true),
+        (two_guards_short, true),
+        (outage, false),
+        (mended, false),
+    ] {
+        let mut bench = Bench::new(Lane::Desk, None);
+        bench.pass(SECOND);
+        for &(rank, sent, received) in &windows {
+            bench.tell(steady(rank), reading(sent, received, received as usize * 27_000));
+        }
+        assert_eq!(bench.report().is_line_narrow, is_narrow, "{windows:?}");
+    }
+}

@@ -8,7 +8,7 @@ use shelf_client::{
 };
 use shelf_net::{lane::Lane, obstacle::Obstacles};
 use shelf_sim::{
-    Cluster, ClusterSpec, Packet, World,
+    Cluster, ClusterSpec, Conditions, Packet, World,
     world::{MachineId, Tap},
 };
 use tokio::time::sleep;
@@ -127,5 +127,24 @@ fn a_line_is_not_blamed_for_a_slow_guard_or_a_pause_or_for_being_just_enough() {
         let guard = cluster.server(&home.client.carrier().paths()[0][0]).machine.id();
         let _slow = line(&world, guard, 2000, 2000);
         assert_eq!(seconds_blamed(&home, 90).await, 0);
+    });
+}
+
+#[test]
+fn a_line_is_not_blamed_for_a_visit_that_is_too_fast_for_it() {
+    crate::in_parallel([350, 400, 700, 3000], |&down| {
+        World::run(1, async |world| {
+            // A real line drops packets, so TCP keeps no more than a few seconds queued on it.
+            world.set_conditions(Conditions { buffer_bytes: 128 << 10, ..Conditions::default() });
+            let cluster =
+                Cluster::start(&world, ClusterSpec { servers: 24, ..ClusterSpec::default() });
+            let client = cluster.visitor(world.machine(None), Lane::Reader, None, [1; 32]);
+            let _line = line(&world, client.machine.id(), 500, down);
+            for second in 0..240 {
+                sleep(SECOND).await;
+                let outage = client.carrier().status().outage;
+                assert_ne!(outage, Some(Outage::SlowLine), "{down} kbit/s, after {second} s");
+            }
+        });
     });
 }
