@@ -1,7 +1,7 @@
 //! A client's visits: one more link, to whichever guard is active, for its first minutes.
 //!
 //! This file says when a visit begins. [`course`] takes one from guard to guard and from link to
-//! link, [`timetable`] knows its steps and its budget, and [`line`] when it is too fast for the line.
+//! link, [`timetable`] knows its steps and its budget, and [`mod@line`] when it is too fast for the line.
 
 mod clock;
 mod cost;
