@@ -130,7 +130,7 @@ def check(arguments: argparse.Namespace) -> None:
         cases = [it for it in suite.cases if arguments.only in it.__name__]
         if not cases or suite.is_slow and not arguments.only:
             return 0
-        own = network(12, "--capacity", "24MiB", "--bridges", 1)
+        own = network(12, "--capacity", "36MiB", "--bridges", 1)
         with ExitStack() as cleanup:
             with starts_at_once:
                 used = cleanup.enter_context(own) if suite.has_own_network else net
@@ -157,7 +157,7 @@ def check(arguments: argparse.Namespace) -> None:
         for is_apart in (False, True)
     ]
     with (
-        network(12, "--capacity", "448MiB", "--bridges", 3) as net,
+        network(12, "--capacity", "652MiB", "--bridges", 3) as net,
         starting.taken_ports(),
         ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as pool,
     ):
@@ -176,7 +176,7 @@ def check(arguments: argparse.Namespace) -> None:
 
 def time_all(arguments: argparse.Namespace) -> None:
     with (
-        network(12, "--capacity", "192MiB") as net,
+        network(12, "--capacity", "280MiB") as net,
         desks(
             net,
             (publisher := net.client("newsroom")).home,
@@ -195,7 +195,7 @@ def time_all(arguments: argparse.Namespace) -> None:
 
 def save_large(arguments: argparse.Namespace) -> None:
     with (
-        network(12, "--capacity", f"{arguments.megabytes + 64}MiB") as net,
+        network(12, "--capacity", f"{(arguments.megabytes + 64) * 3 // 2}MiB") as net,
         desks(
             net, net.client("archive").home, arguments.browser or "chromium"
         ) as new_desk,

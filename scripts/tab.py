@@ -296,7 +296,7 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=12)
     parser.add_argument("--runs", type=int, default=5, help="for `time`")
     args = parser.parse_args()
-    capacity = f"{max(8, 1536 // args.servers)}MiB"
+    capacity = f"{max(12, 2240 // args.servers)}MiB"
     with network(args.servers, "--grace", "1h", "--capacity", capacity) as net:
         make_certificate(net)
         if args.job == "check":

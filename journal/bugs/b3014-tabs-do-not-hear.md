@@ -12,4 +12,6 @@
 
 **B3222.** A tab that stopped before its client had started was blank, in every browser: a style hid the reason. A stopped tab also went on showing its visit's time.
 
-**Tests.** `browsing/tabs.py`, in Chromium, Firefox and WebKitGTK.
+**B3223.** A short message's timer threw an unseen error if the page was locked within its five seconds. That failed `stopping_asks_and_loses_no_key` once.
+
+**Tests.** `browsing/tabs.py`, in Chromium, Firefox and WebKitGTK, and `a_toast_that_outlasts_the_client_throws_nothing`.

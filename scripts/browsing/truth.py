@@ -224,6 +224,16 @@ def a_question_never_takes_over_another(desk: Desk) -> None:
     tab.until("answers.length == 2 && !answers[1][1]")
 
 
+def a_toast_that_outlasts_the_client_throws_nothing(desk: Desk) -> None:
+    """B3223."""
+    desk.tab.value("""Promise.all([import("/view.js"), import("/api.js")]).then(([view, api]) => {
+      view.announce("Saving");
+      api.lock("it has stopped");
+      return new Promise((resolve) => setTimeout(resolve, 5500, null));
+    })""")
+    assert desk.tab.sees("#locked") and not desk.troubles()
+
+
 def the_next_story_does_not_inherit_a_correction(desk: Desk) -> None:
     tab, feed = desk.tab, Feed(desk, "Dock News")
     key = feed.post("First", "text")
@@ -297,6 +307,7 @@ SUITES = [
             only_a_picture_without_its_end_is_called_cut,
             a_damaged_key_closes_the_last_card,
             a_question_never_takes_over_another,
+            a_toast_that_outlasts_the_client_throws_nothing,
             the_next_story_does_not_inherit_a_correction,
             a_stale_correction_is_refused_and_its_draft_is_guarded,
             a_summary_says_at_once_that_another_has_replaced_it,

@@ -279,7 +279,7 @@ def bridges_that_version_0_6_stored_are_used(desk: Visitor) -> None:
 
 @at_site
 def after_refused_bridges_it_asks_again(desk: Visitor) -> None:
-    with network(12, "--capacity", "8MiB", "--bridges", 1) as other:
+    with network(12, "--capacity", "12MiB", "--bridges", 1) as other:
         foreign = (other.dir / "bridges.txt").read_text()
     desk.tab.click("#bridges summary")
     desk.tab.fill("#bridge-lines", foreign)

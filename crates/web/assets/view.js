@@ -49,9 +49,11 @@ export function setText(element, text) {
 
 /** Shows and speaks a short message, without moving anything on the page. */
 export function announce(text) {
-  byId("toast").textContent = text;
+  // The page may be locked, and the element gone from it, by the time that it is emptied.
+  const toast = byId("toast");
+  toast.textContent = text;
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => (byId("toast").textContent = ""), TOAST_MS);
+  toastTimer = setTimeout(() => (toast.textContent = ""), TOAST_MS);
 }
 
 /** Says whether the browser allowed it. */
