@@ -1,5 +1,7 @@
 # Spare copies against an aimed raid
 
+How copies are given and kept has since been [redesigned](spare-copies-by-timetable.md).
+
 Freezing 24 chosen servers of 1,000 hid a file. The raider has the key and a tenth of the fleet, half of it as spies. It strikes in waves, and reads the disks and keys that it takes.
 
 ## Two designs

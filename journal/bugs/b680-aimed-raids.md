@@ -1,4 +1,4 @@
-# B680, B683 to B685, B1800, B1804: aimed raids (open but for B680)
+# B680, B683 to B685, B1800, B1804: aimed raids (B684 is open)
 
 **Found by** [an independent raid](../independent-raid.md), a model's. B1800 and B1804 are the two scenes that [were made easier](../spare-copies.md#a-full-fleet) and called faults of the tests. They are limits of the product.
 
@@ -47,9 +47,19 @@ Allowing more detours made it worse: two files did not come.
 
 **Tests.** `raider::b680_…`, which fails on the old code, and `known_bug_b685_…`.
 
-## What cannot be fixed
+## What could not be fixed at 80%
 
 **B1800.** A full fleet has a fifth of its slots free, which is 18 for each stripe. A raid can take all 24 of a stripe's columns, so nearly all of those would have to survive it, with no spy among their givers or keepers. More copies would cost saved blocks their room (SPARE4).
 
 **That spare copies show a stripe as lately wanted** follows from the same shortage. With no rank for wanted copies, a file that several had read in a full fleet got 0 copies back, and two tests of `raids::room` failed.
 Either the stripes that have copies follow demand, which the disks then show, or a new file in a full fleet has none (SPARE2).
+
+## The fixes
+
+**B1800, B1804 and B683** went with [the redesign](../spare-copies-by-timetable.md). Their `known_bug_` tests, which fail on 138353d5, are now ordinary ones. A tap that lasts for weeks still learns the keepers.
+
+**B685** was not about busy holders. A trace of a file that never came showed a stripe with exactly 16 columns left. Each courier rebuilt it, in 4 s, and each reader's circuit had ended by then. Only a search left its blocks for the next courier, and none was needed.
+A rebuild that is seen through now does so too. All six raids and the second wave came on three seeds of three, in 11 to 42 s. A raider who also serves some blocks slowly was not tried.
+
+**B684** stays. A stripe that all its holders deny can be told from a made-up one only by asking keepers, and `a_made_up_key_starts_no_search_…` forbids that. A ration for such searches could be used up with made-up keys.
+A noisy "I may keep some of it" would need nearly every holder to be asked, and gives the raider a short list.

@@ -167,7 +167,7 @@ fn fill_and_search(args: &Args, path: &Path, slots: usize, identity: &Identity) 
     after_a_start("spare copies stored", &|store| {
         in_parallel(args.spares.div_ceil(COLUMNS), |number| {
             let stripe = stripe(u32::MAX - number as u32);
-            (0..COLUMNS as u8).try_for_each(|it| store.put_spare(&stripe.block(it, stamp)))
+            (0..COLUMNS as u8).try_for_each(|it| store.put_spare(&stripe.block(it, stamp), None))
         });
         store.spare_len()
     })

@@ -122,6 +122,11 @@ impl Server {
         &self.parts.courier
     }
 
+    /// For tools that put a block straight on the disk: gives its spare copies, as a seal would.
+    pub fn give_spare_copies(&self, position: u64) {
+        crate::spares::note_new_block(&self.parts.node, position);
+    }
+
     /// The metrics as OpenMetrics text.
     pub fn metrics_text(&self) -> String {
         self.parts.metrics_text()

@@ -57,8 +57,35 @@ impl Layout {
         offset: u64,
         rng: &mut StdRng,
     ) -> io::Result<()> {
-        let header = [VERSION, BLOCK_BYTES as u32, self.slots as u32].map(u32::to_le_bytes);
-        disk.write_at(offset, &key.seal(offset, header.as_flattened(), rng))
+        disk.write_at(offset, &key.seal(offset, self.fields().as_flattened(), rng))
+    }
+
+    /// Writes the second header with `note` after it. The first stays whole whatever happens.
+    pub fn write_note(
+        self,
+        disk: &dyn Disk,
+        key: &StoreKey,
+        note: &[u8],
+        rng: &mut StdRng,
+    ) -> io::Result<()> {
+        let [_, offset] = self.header_offsets();
+        let len = u8::try_from(note.len()).map_err(|_| io::Error::other("the note is too long"))?;
+        let content = [self.fields().as_flattened(), &[len], note].concat();
+        disk.write_at(offset, &key.seal(offset, &content, rng))
+    }
+
+    /// What [`Self::write_note`] wrote, unless that header has been damaged or replaced since.
+    pub fn read_note(self, disk: &dyn Disk, key: &StoreKey) -> Option<Vec<u8>> {
+        let [_, offset] = self.header_offsets();
+        let mut page = [0; PAGE_BYTES];
+        disk.read_at(offset, &mut page).ok()?;
+        let rest = key.open(offset, &mut page)?.strip_prefix(self.fields().as_flattened())?;
+        let (len, note) = rest.split_first()?;
+        Some(note[..usize::from(*len)].to_vec())
+    }
+
+    fn fields(self) -> [[u8; 4]; 3] {
+        [VERSION, BLOCK_BYTES as u32, self.slots as u32].map(u32::to_le_bytes)
     }
 
     /// Whether the page at `offset` is this layout's header.

@@ -6,7 +6,7 @@ use std::io;
 
 use bytes::Bytes;
 use rand::{Rng, RngCore, rngs::StdRng};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shelf_format::{Block, BlockAddress, CheckedBlock, Proof, Stamp};
 
 use crate::{
@@ -37,8 +37,27 @@ struct Label {
     data_tag: [u8; TAG_BYTES],
 }
 
+/// What follows the label, in its page. The variant's number is the version of that part.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Dating {
+    /// Zeros: a saved block, or a spare copy from version 0.6 or 0.7.
+    Undated,
+    /// A spare copy, with the round of the timetable in which it was due.
+    Round(u32),
+}
+
 impl Volume<'_> {
     pub fn write_block(&self, slot: u32, block: &CheckedBlock, rng: &mut StdRng) -> io::Result<()> {
+        self.write_dated(slot, block, Dating::Undated, rng)
+    }
+
+    pub fn write_dated(
+        &self,
+        slot: u32,
+        block: &CheckedBlock,
+        dating: Dating,
+        rng: &mut StdRng,
+    ) -> io::Result<()> {
         let offset = self.layout.slot_offset(slot);
         let mut bytes = vec![0; SLOT_BYTES];
         let (label_page, data) = bytes.split_at_mut(PAGE_BYTES);
@@ -46,8 +65,9 @@ impl Volume<'_> {
         let data_key = rng.random();
         let data_tag = page::encrypt(&data_key, data);
         let Block { address, proof, stamp, .. } = **block;
-        let label = postcard::to_stdvec(&Label { address, proof, stamp, data_key, data_tag });
-        label_page.copy_from_slice(&self.key.seal(offset, &label.expect("a label encodes"), rng));
+        let label = Label { address, proof, stamp, data_key, data_tag };
+        let content = postcard::to_stdvec(&(label, dating)).expect("a label encodes");
+        label_page.copy_from_slice(&self.key.seal(offset, &content, rng));
         self.disk.write_at(offset, &bytes)
     }
 
@@ -79,6 +99,15 @@ impl Volume<'_> {
         Ok(self.label(offset, &mut page)?.address)
     }
 
+    /// Like [`Self::read_address`]. A dating of a later version counts as damage.
+    pub fn read_dating(&self, slot: u32) -> Result<(BlockAddress, Dating), StoreError> {
+        let offset = self.layout.slot_offset(slot);
+        let mut page = [0; PAGE_BYTES];
+        self.disk.read_at(offset, &mut page)?;
+        let (label, dating): (Label, Dating) = self.unseal(offset, &mut page)?;
+        Ok((label.address, dating))
+    }
+
     /// Overwrites the label. Without its key, the data is noise.
     pub fn erase(&self, slot: u32, rng: &mut StdRng) -> io::Result<()> {
         let mut noise = [0; PAGE_BYTES];
@@ -87,6 +116,10 @@ impl Volume<'_> {
     }
 
     fn label(&self, offset: u64, page: &mut [u8]) -> Result<Label, StoreError> {
+        self.unseal(offset, page)
+    }
+
+    fn unseal<T: DeserializeOwned>(&self, offset: u64, page: &mut [u8]) -> Result<T, StoreError> {
         let content = self.key.open(offset, page).ok_or(StoreError::Damaged)?;
         postcard::from_bytes(content).map_err(|_| StoreError::Damaged)
     }

@@ -122,8 +122,12 @@ impl Gatherer {
             && !self.stats.is_surely_crowded()
             && Search::new(self, Some(cache), address).first().await.is_none()
             && self.stats.rescues.abandoned.admits(address.stripe)
+            && let Ok(found) = self.enough(address.stripe, Some(cache), Vec::new()).await
+            // A search leaves what it finds by itself.
+            && self.stats.rescues.hopeful(&address.stripe).is_none()
         {
-            let _ = self.enough(address.stripe, Some(cache), Vec::new()).await;
+            // The reader's next courier would take as long to rebuild it, and be left as well (B685).
+            self.shelter(found, &[address]).await;
         }
     }
 

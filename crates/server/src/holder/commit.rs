@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{CopyChange, Holder, Space};
-use crate::spares::Spares;
+use crate::spares::{self, Spares};
 
 /// Writes that may wait for the disk. Publishes may take three quarters of the places.
 pub const QUEUE_MAX: usize = 1024;
@@ -122,6 +122,9 @@ impl Holder {
             let is_kept = stage == Stage::Staged || self.vouch(position);
             if is_new && stage == Stage::Sealed {
                 self.notify(CopyChange::Saved { position });
+                if is_publish {
+                    spares::note_new_block(&self.node, position);
+                }
             }
             self.write_backs.lock().settle(position);
             let _ = done.send(is_kept.then_some(()).ok_or(Refusal::Busy));

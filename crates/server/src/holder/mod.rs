@@ -47,7 +47,7 @@ use self::{
     health::Health, metrics::Metrics, randomizers::Randomizers, reservations::Reservations,
     shares::Shares, unsaved::Unsaved, write_backs::WriteBacks, young::Young,
 };
-use crate::{Node, expiring::Expiring};
+use crate::{Node, expiring::Expiring, spares};
 
 /// The share of the slots that publishes may fill. Two spare copies of every block take two thirds
 /// as many again, and so fit until saved blocks take 60%.
@@ -205,6 +205,7 @@ impl Holder {
             let new = self.tracks_reuse(&address).then_some(address.stripe);
             self.randomizers.lock().note_saved(position, new, self.wait_for_release());
             self.notify(CopyChange::Saved { position });
+            spares::note_new_block(&self.node, position);
         }
         true
     }

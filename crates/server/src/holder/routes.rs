@@ -80,7 +80,6 @@ impl Holder {
             place.turn().await;
         }
         self.metrics.served.inc();
-        self.note_read(peer, address);
         Ok(Some(block.into_inner()))
     }
 
@@ -94,9 +93,6 @@ impl Holder {
         if held != Held::No && peer != self.node.id {
             self.node.throttle.mimic_read_line(peer).await?;
         }
-        if held == Held::Saved {
-            self.note_read(peer, address);
-        }
         Ok(held)
     }
 
@@ -104,17 +100,8 @@ impl Holder {
         Spares::of(&self.node)?.sheltered(address)
     }
 
-    fn note_read(&self, peer: ServerId, address: BlockAddress) {
-        if let Some(spares) = Spares::of(&self.node) {
-            spares.note_read(peer, address);
-        }
-    }
-
-    fn note_sealed(&self, position: u64, is_new: bool) {
+    fn note_sealed(&self, position: u64) {
         self.sealed.lock().insert(position, Instant::now());
-        if let Some(spares) = Spares::of(&self.node) {
-            spares.note_sealed(position, is_new);
-        }
     }
 
     /// Takes as long as a [`Get`], less the disk's own time: a courier asks this in its place
@@ -149,7 +136,7 @@ impl Holder {
         let kept = self.keep_sent(block, &reason, &nonce).await;
         kept.inspect_err(|_| _ = self.metrics.refused.inc())?;
         if matches!(reason, Reason::Seal(_)) {
-            self.note_sealed(address.position(), true);
+            self.note_sealed(address.position());
         }
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, reason.stage()))
     }
@@ -168,9 +155,8 @@ impl Holder {
             self.unsaved.lock().renew(address, self.upload_due());
             return Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Staged));
         }
-        let is_new = self.is_unsaved(address.position());
         self.vouch(address.position()).then_some(()).ok_or(Refusal::NotFound)?;
-        self.note_sealed(address.position(), is_new);
+        self.note_sealed(address.position());
         self.randomizers.lock().note_use(&address.stripe);
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, Stage::Sealed))
     }

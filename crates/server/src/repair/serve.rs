@@ -120,7 +120,7 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     service.route(router, |repair, peer, Refill| {
         repair.handle(Event::PeerWiped(peer));
         if let Some(spares) = Spares::of(&repair.node) {
-            spares.note_wiped(peer);
+            spares.note_lacking(peer);
         }
     });
     let own = service.clone();

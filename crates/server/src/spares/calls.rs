@@ -1,48 +1,57 @@
 //! What holders ask each other about spare copies. `docs/reference/calls.md` describes each call.
+//!
+//! Version 0.7 used the kinds 210 to 212.
 
 use serde::{Deserialize, Serialize};
-use shelf_format::{Block, BlockAddress, StripeName};
+use shelf_format::{Block, BlockAddress};
 use shelf_net::rpc::Call;
 
-/// The most positions in one [`Offer`].
-pub const OFFER_MAX: usize = 256;
+use super::{Due, bookmark::Lead};
 
-/// How a giver wants its copies kept.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Terms {
-    /// Known only to the giver's memory and to this keeper, so that its key alone asks in vain.
-    pub ticket: u32,
-    /// Whether the block was lately published, read or sought. Other copies give way to it.
-    pub is_wanted: bool,
-    /// For how long, up to [`super::LEASE`].
-    pub seconds: u32,
+/// What a copy may push out of a full keeper.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// Only an older copy whose block has two newer ones.
+    Polite,
+    /// An older copy whose block has one newer. Several keepers have had no room.
+    Insistent,
+    /// Any older copy, even one of version 0.7 in an overfull fleet. The block's holders have failed.
+    PassedOn,
 }
 
-/// Renews the caller's copies at these positions, and asks whether to send those that are lacking.
+/// Asks whether to send the copy that is due at this moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
-    pub terms: Terms,
-    pub positions: Vec<u64>,
+    pub due: Due,
+    pub urgency: Urgency,
 }
 
-/// A keeper's word on one offer. It is the same whatever copies others have given.
+/// A keeper's word on an offer. It is the same whether or not it has the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Word {
-    Renewed,
     Send,
+    /// Another keeper may have room.
     NoRoom,
+    /// If it had come when it was due, it would have given way by now. So it is not given at all,
+    /// or a new block would have more copies than an old one (R2).
+    TooOld,
 }
 
-/// Gives a spare copy.
+/// Gives a spare copy, as that of `round`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Give {
-    pub terms: Terms,
+    pub round: u32,
+    pub urgency: Urgency,
     pub block: Block,
 }
 
-/// Says that several couriers have read this stripe.
+/// Asks whether the callee has started on an empty disk, and so has lost the copies that it kept.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Wanted(pub StripeName);
+pub struct WasEmptied;
+
+/// Asks until when the callee keeps ahead of the timetable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HowFarAhead;
 
 /// Asks the callee to get up to 24 blocks: from their public holders, or else from its own disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,22 +61,6 @@ pub struct Seek(pub Vec<BlockAddress>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shelter(pub Block);
 
-impl Call for Offer {
-    const KIND: u8 = 210;
-    type Reply = Vec<Word>;
-}
-
-impl Call for Give {
-    const KIND: u8 = 211;
-    /// Whether it was taken. It is not yet on the disk.
-    type Reply = bool;
-}
-
-impl Call for Wanted {
-    const KIND: u8 = 212;
-    type Reply = ();
-}
-
 impl Call for Seek {
     const KIND: u8 = 213;
     type Reply = Vec<Block>;
@@ -76,4 +69,25 @@ impl Call for Seek {
 impl Call for Shelter {
     const KIND: u8 = 214;
     type Reply = ();
+}
+
+impl Call for Offer {
+    const KIND: u8 = 215;
+    type Reply = Word;
+}
+
+impl Call for Give {
+    const KIND: u8 = 216;
+    /// Whether it was taken. It is not yet on the disk.
+    type Reply = bool;
+}
+
+impl Call for WasEmptied {
+    const KIND: u8 = 217;
+    type Reply = bool;
+}
+
+impl Call for HowFarAhead {
+    const KIND: u8 = 218;
+    type Reply = Lead;
 }

@@ -1,136 +1,171 @@
 //! Takes other holders' spare copies into free slots, and lets them go again.
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use shelf_net::{host::Pool, identity::ServerId, placement::HOLDER_HOUSES, roster::Operator};
-use tokio::time::{Instant, sleep};
+use shelf_net::{
+    host::Pool,
+    identity::ServerId,
+    placement::HOLDER_HOUSES,
+    roster::{Member, Operator, Roster},
+    rpc::Busy,
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
 use super::{
-    Spares,
-    calls::{Give, OFFER_MAX, Offer, Word},
+    Due, Spares,
+    calls::{Give, Offer, Urgency, Word},
     ledger::{Claim, Ledger, Room},
+    timetable::{ROUND, ROUNDS_KEPT, ROUNDS_NEEDED},
 };
-use crate::holder::{DiskState, Space};
+use crate::holder::{DiskState, REPAIR_RESERVE_PERCENT, Space};
 
 /// One slot in this many stays empty, so that a write soon draws an empty one.
 const EMPTY_ONE_IN: usize = 128;
-/// An operator may fill this many times its share of the room, and a few slots more.
-const SHARES: usize = 2;
-const SHARE_MIN: usize = 8;
+/// What an operator may give in a round beyond its share, since its draws fall unevenly.
+const CLAIMS_BEYOND_SHARE: usize = 2;
 /// Copies that may wait for the disk.
 const WAITING_MAX: usize = 256;
 const SLOTS_PER_STEP: usize = 128;
-/// A round of upkeep looks at this many claims, so a large ledger takes a few hours.
-const CLAIMS_PER_ROUND: usize = 32_768;
-const ROUND: Duration = Duration::from_secs(60);
+const UPKEEP_EVERY: Duration = Duration::from_secs(60);
+/// The most copies that one upkeep ends, so that it holds the ledger only briefly.
+const ENDED_MAX: usize = 8192;
+/// How long copies of version 0.7 outlast this holder's own first rounds, for slower givers' sake.
+const UNDATED_KEPT_FOR: Duration = Duration::from_secs(3 * 24 * 3600);
+/// A giver that is further behind the timetable is still catching up.
+const LAG_USUAL: Duration = Duration::from_secs(3600);
 
-#[derive(Default)]
 pub struct Keeping {
     pub ledger: Mutex<Ledger>,
-    /// Whether the disk had spare copies at the start, once that is known.
+    /// Whether the disk had spare copies at the start, once it has been read through.
     pub had_copies: OnceLock<bool>,
-    recovered: OnceLock<()>,
-    /// The claims whose blocks wait for the disk.
-    waiting: Mutex<BTreeSet<Claim>>,
+    waiting: Arc<Semaphore>,
     /// Spare copies are written one at a time, so a saved block waits for one at most.
     disk: tokio::sync::Mutex<()>,
 }
 
+impl Keeping {
+    pub fn new() -> Self {
+        Self {
+            ledger: Mutex::default(),
+            had_copies: OnceLock::new(),
+            waiting: Arc::new(Semaphore::new(WAITING_MAX)),
+            disk: Default::default(),
+        }
+    }
+}
+
 impl Spares {
     pub(super) async fn run_keeper(self: &Arc<Self>) {
+        let mut last = self.started;
         self.recover().await;
         loop {
-            let room = self.room();
-            let gone = self.keeping.ledger.lock().trim(self.seconds(), CLAIMS_PER_ROUND, room);
-            for position in gone {
+            self.bookmark.lock().follow(self.date(), last.elapsed());
+            last = Instant::now();
+            for position in self.end_claims() {
                 let _disk = self.keeping.disk.lock().await;
                 self.erase(position).await;
             }
             self.metrics.copies.set(self.store.spare_len() as i64);
-            sleep(ROUND).await;
+            sleep(UPKEEP_EVERY).await;
         }
     }
 
     /// The spare copies that matter least, and must be erased for this many saved blocks.
     pub fn give_way(&self, blocks: usize) -> Vec<u64> {
-        let room = self.room().saturating_sub(blocks);
-        self.keeping.ledger.lock().trim(self.seconds(), 0, room)
+        let room = self.room();
+        self.keeping.ledger.lock().trim(Room { claims: room.claims.saturating_sub(blocks), ..room })
     }
 
     /// Reads the label of every free slot, in half of the disk's time.
     async fn recover(&self) {
+        let mut had_copies = false;
         for first in (0..self.store.slots()).step_by(SLOTS_PER_STEP) {
             while self.on_disk(|store| store.probe()).await.is_err() {
-                sleep(ROUND).await;
+                sleep(UPKEEP_EVERY).await;
             }
-            let (slots, began) =
-                (first..self.store.slots().min(first + SLOTS_PER_STEP), Instant::now());
+            let slots = first..self.store.slots().min(first + SLOTS_PER_STEP);
+            let began = Instant::now();
             let found: Vec<_> = self
                 .on_disk(|store| slots.filter_map(|it| store.recover_spare(it as u32)).collect())
                 .await;
-            for position in found {
-                self.keeping.had_copies.get_or_init(|| true);
-                self.keeping.ledger.lock().adopt(self.seconds(), position);
+            had_copies |= !found.is_empty();
+            for copy in found {
+                self.keeping.ledger.lock().adopt(copy.position, copy.round);
             }
             self.metrics.copies.set(self.store.spare_len() as i64);
-            sleep(began.elapsed().min(ROUND)).await;
+            sleep(began.elapsed().min(UPKEEP_EVERY)).await;
         }
-        self.keeping.had_copies.get_or_init(|| false);
-        self.keeping.recovered.get_or_init(|| ());
+        self.keeping.had_copies.get_or_init(|| had_copies);
     }
 
-    pub(super) fn consider(
-        &self,
-        peer: &ServerId,
-        &Offer { terms, ref positions }: &Offer,
-    ) -> Vec<Word> {
-        let Some((giver, room)) = self.room_for(peer, terms.is_wanted) else { return Vec::new() };
-        let (now, mut ledger) = (self.seconds(), self.keeping.ledger.lock());
-        let lacking =
-            if ledger.admits(now, giver, terms, room) { Word::Send } else { Word::NoRoom };
-        let is_here = |it: Claim| {
-            self.keeping.waiting.lock().contains(&it) || self.store.has_spare(it.position)
-        };
-        let claims =
-            positions.iter().map(|&position| Claim { position, giver, ticket: terms.ticket });
-        let word = |claim| match ledger.renew(now, claim, terms) {
-            true if is_here(claim) => Word::Renewed,
-            true => Word::Send,
-            false => lacking,
-        };
-        claims.take(OFFER_MAX).map(word).collect()
+    /// Ends the claims that have run out, or have no room. Returns the copies that must go.
+    fn end_claims(&self) -> Vec<u64> {
+        let room = self.room();
+        let mut bookmark = self.bookmark.lock();
+        let date = bookmark.steady_date;
+        let is_catching_up = bookmark.given_to < Due::at(date.saturating_sub(LAG_USUAL));
+        if room.is_overfull {
+            // Once there is room, the timetable takes this long to give each block two copies.
+            bookmark.undated_until = date + ROUNDS_NEEDED * ROUND;
+        } else if is_catching_up || bookmark.undated_until.is_zero() {
+            bookmark.undated_until = bookmark.undated_until.max(date + UNDATED_KEPT_FOR);
+        }
+        let are_undated_replaced = date > bookmark.undated_until;
+        drop(bookmark);
+
+        let mut ledger = self.keeping.ledger.lock();
+        let mut gone = ledger.end_before(Due::at(date).rounds_earlier(ROUNDS_KEPT), ENDED_MAX);
+        if are_undated_replaced {
+            gone.extend(ledger.end_undated(ENDED_MAX));
+        }
+        gone.extend(ledger.trim(room));
+        gone
+    }
+
+    pub(super) fn consider(&self, peer: &ServerId, offer: &Offer) -> Result<Word, Busy> {
+        let applicant = self.applicant(peer, offer.due)?;
+        Ok(applicant.word(&self.keeping.ledger.lock(), offer.urgency))
     }
 
     /// It answers before it writes, or its speed would show that it had the block already.
-    pub(super) fn keep(self: &Arc<Self>, peer: &ServerId, Give { terms, block }: Give) -> bool {
-        let Some((giver, room)) = self.room_for(peer, terms.is_wanted) else { return false };
-        if self.keeping.waiting.lock().len() >= WAITING_MAX {
-            return false;
+    pub(super) fn keep(self: &Arc<Self>, peer: &ServerId, give: Give) -> Result<bool, Busy> {
+        let Give { round, urgency, block } = give;
+        let position = block.address.position();
+        let applicant = self.applicant(peer, Due { round, position })?;
+        let turn = self.keeping.waiting.clone().try_acquire_owned().map_err(|_| Busy)?;
+        let Ok(block) = block.check() else { return Ok(false) };
+        let mut ledger = self.keeping.ledger.lock();
+        if applicant.word(&ledger, urgency) != Word::Send {
+            return Ok(false);
         }
-        let Ok(block) = block.check() else { return false };
-        let claim = Claim { position: block.address.position(), giver, ticket: terms.ticket };
-        let taken = self.keeping.ledger.lock().take(self.seconds(), claim, terms, room);
-        let (Some(gone), spares) = (taken, self.clone()) else { return false };
-        if !self.keeping.waiting.lock().insert(claim) && gone.is_none() {
-            return true;
-        }
+        let gone = ledger.take(applicant.claim, urgency, applicant.room);
+        drop(ledger);
+
+        let spares = self.clone();
         self.node.host.spawn(Pool::Work, async move {
+            let _turn = turn;
             let _disk = spares.keeping.disk.lock().await;
             if let Some(position) = gone {
                 spares.erase(position).await;
             }
-            // If it fails, the giver is asked for the block again at its next offer.
-            let _ = spares.on_disk(|store| store.put_spare(&block.unstamped())).await;
-            spares.erase(claim.position).await;
-            spares.keeping.waiting.lock().remove(&claim);
+            let newest = spares.keeping.ledger.lock().newest(position);
+            if let Some(Claim { due, .. }) = newest {
+                // If it fails, the block is a copy short, as if this keeper had gone.
+                let block = block.unstamped();
+                let _ = spares.on_disk(move |store| store.put_spare(&block, Some(due.round))).await;
+            }
+            // A saved block may have taken its room meanwhile.
+            spares.erase(position).await;
             spares.metrics.copies.set(spares.store.spare_len() as i64);
         });
-        true
+        Ok(true)
     }
 
     /// Erases a copy, unless somebody claims it.
@@ -140,35 +175,66 @@ impl Spares {
         }
     }
 
-    fn room_for(&self, peer: &ServerId, is_wanted: bool) -> Option<(Operator, Room)> {
-        let giver = self.node.directory.current().admitted(peer)?.operator;
+    fn applicant(&self, peer: &ServerId, due: Due) -> Result<Applicant, Busy> {
         // Until the disk has been read through, a write may land on a copy that is not listed yet.
-        let is_open = (is_wanted || self.keeping.recovered.get().is_some())
+        self.keeping.had_copies.get().ok_or(Busy)?;
+        let roster = self.node.directory.current();
+        let giver = roster.admitted(peer).ok_or(Busy)?.operator;
+        let room = self.room();
+        let ended = Due::at(self.date()).rounds_earlier(ROUNDS_KEPT);
+        // Its giver may have seen a loss that this server has not.
+        let latest = room.target.rounds_later(1);
+        let is_open = (ended..latest).contains(&due)
             && self.holder.room(Space::Reserve) > 0
             && self.holder.disk_state() == DiskState::Good;
-        Some((
-            giver,
-            Room { all: if is_open { self.room() } else { 0 }, giver: self.share_of(giver) },
-        ))
+        // A round has a copy for every third saved one. So this is enough even in a fleet that is
+        // full to its repair reserve.
+        let saved_max = self.store.slots() * (100 - REPAIR_RESERVE_PERCENT) / 100;
+        let share = share_of(&roster, giver, saved_max / ROUNDS_KEPT as usize);
+        let allowance = if is_open { share + CLAIMS_BEYOND_SHARE } else { 0 };
+        Ok(Applicant { claim: Claim { due, giver }, allowance, room })
     }
 
-    /// How many claims `operator` may have here.
-    pub(super) fn share_of(&self, operator: Operator) -> usize {
-        let (roster, mut own, mut all) = (self.node.directory.current(), 0, 1);
-        for holder in HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house)) {
-            let points = usize::from(roster.ring().tenth().points_of(holder));
-            all += points;
-            own += points * usize::from(holder.operator == operator);
+    pub(super) fn room(&self) -> Room {
+        let free = self.store.room().saturating_sub(self.store.slots() / EMPTY_ONE_IN);
+        Room {
+            claims: if self.is_holder() { free } else { 0 },
+            target: self.bookmark.lock().target(self.date()),
+            is_overfull: 2 * free < self.store.len(),
         }
-        SHARE_MIN + SHARES * self.room() * own / all
     }
+}
 
-    fn room(&self) -> usize {
-        let room = self.store.room().saturating_sub(self.store.slots() / EMPTY_ONE_IN);
-        if self.is_holder() { room } else { 0 }
-    }
+/// A copy that asks for a place.
+struct Applicant {
+    claim: Claim,
+    /// How many claims its giver may have in its round.
+    allowance: usize,
+    room: Room,
+}
 
-    fn seconds(&self) -> u32 {
-        self.started.elapsed().as_secs() as u32
+impl Applicant {
+    fn word(&self, ledger: &Ledger, urgency: Urgency) -> Word {
+        if ledger.count(self.claim) >= self.allowance {
+            return Word::NoRoom;
+        }
+        ledger.word(self.claim.due, urgency, self.room)
     }
+}
+
+/// The part of `whole` that goes to `operator` by its points: on the ring, or on the settled one,
+/// where its blocks may still lie.
+pub(super) fn share_of(roster: &Roster, operator: Operator, whole: usize) -> usize {
+    let share_among = |counts: &dyn Fn(&Member) -> bool| {
+        let (mut own, mut all) = (0, 0);
+        for holder in HOLDER_HOUSES.iter().flat_map(|house| roster.counted_in(*house)) {
+            let points = usize::from(roster.ring().tenth().points_of(holder));
+            let points = if counts(holder) { points } else { 0 };
+            all += points;
+            own += if holder.operator == operator { points } else { 0 };
+        }
+        whole * own / all.max(1)
+    };
+    let settled = roster.is_growing().then(|| share_among(&|it| !roster.is_new(&it.id())));
+    share_among(&|_| true).max(settled.unwrap_or(0))
 }

@@ -1,225 +1,285 @@
-//! Who has asked a keeper to keep what, and which copy gives way next. It reads no clock, and none
-//! of it reaches the disk (R14).
+//! Who has asked a keeper to keep what, and which copy gives way next: the one that was due first.
+//! It reads no clock. Only each copy's round reaches the disk (R14).
 //!
 //! Room is counted in claims and not in copies, so no answer shows that another has given a block.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+};
 
 use shelf_net::roster::Operator;
 
-use super::{LEASE, calls::Terms};
-
-/// Claims that are compared to find one that gives way.
-const SAMPLE: usize = 32;
-const LEASE_SECONDS: u32 = LEASE.as_secs() as u32;
+use super::{
+    Due,
+    calls::{Urgency, Word},
+    timetable::ROUNDS_NEEDED,
+};
 
 /// One giver's claim on one copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Claim {
-    pub position: u64,
+    pub due: Due,
     pub giver: Operator,
-    pub ticket: u32,
 }
 
-/// Times are seconds since the keeper started.
-#[derive(Clone, Copy, Default)]
-struct Lease {
-    until: u32,
-    /// One more than when it was last wanted, or 0.
-    rank: u32,
-}
-
-/// How many claims fit: in all, and of the giver at hand.
+/// What a keeper has room for.
 #[derive(Clone, Copy)]
 pub struct Room {
-    pub all: usize,
-    pub giver: usize,
+    pub claims: usize,
+    /// How far givers should have come by now.
+    pub target: Due,
+    /// Whether the fleet seems too full ever to replace the copies that version 0.7 gave.
+    pub is_overfull: bool,
 }
 
 #[derive(Default)]
 pub struct Ledger {
-    leases: BTreeMap<Claim, Lease>,
-    counts: BTreeMap<Operator, usize>,
-    /// Where the next sample starts.
-    hand: u64,
-    /// A hash of all claims so far, and so of tickets that no one giver knows.
-    lots: [u8; 32],
+    /// With how often each was made.
+    claims: BTreeMap<Claim, u32>,
+    claims_len: usize,
+    /// How many claims each operator has in each round.
+    counts: BTreeMap<(u32, Operator), usize>,
+    /// The positions of the copies that version 0.7 gave, which have no round.
+    undated: BTreeSet<u64>,
+}
+
+/// What gives way next.
+#[derive(Clone, Copy)]
+enum Weakest {
+    /// Its block has two newer copies.
+    Extra(Claim),
+    Undated(u64),
+    Needed(Claim),
 }
 
 impl Claim {
     /// The giver of the copies that were on the disk at the start.
     pub const UNKNOWN: Operator = Operator([0; 4]);
 
-    fn first_at(position: u64) -> Self {
-        Self { position, giver: Self::UNKNOWN, ticket: 0 }
+    fn first_of(round: u32, position: u64) -> Self {
+        Self { due: Due { round, position }, giver: Self::UNKNOWN }
+    }
+}
+
+impl Room {
+    /// Whether no later copy of its block is due yet.
+    fn is_newest(&self, due: Due) -> bool {
+        due >= self.target.rounds_earlier(1)
+    }
+
+    /// Whether the copy is one of its block's two newest.
+    fn needs(&self, due: Due) -> bool {
+        due >= self.target.rounds_earlier(ROUNDS_NEEDED)
     }
 }
 
 impl Ledger {
     /// Who gave the copy at `position`, if anybody still claims it.
     pub fn giver(&self, position: u64) -> Option<Operator> {
-        let (claim, _) = self.leases.range(Claim::first_at(position)..).next()?;
-        (claim.position == position).then_some(claim.giver)
+        let undated = self.undated.contains(&position).then_some(Claim::UNKNOWN);
+        self.newest(position).map(|it| it.giver).or(undated)
     }
 
-    /// Lengthens a claim, and says whether there is one.
-    pub fn renew(&mut self, now: u32, claim: Claim, terms: Terms) -> bool {
-        let Some(lease) = self.leases.get_mut(&claim) else { return false };
-        lease.until = lease.until.max(now + terms.seconds.min(LEASE_SECONDS));
-        lease.rank = if terms.is_wanted { now + 1 } else { lease.rank };
-        true
+    /// The claim on the copy at `position` that lasts longest.
+    pub fn newest(&self, position: u64) -> Option<Claim> {
+        let first_from = |round, position| {
+            self.claims.range(Claim::first_of(round, position)..).next().map(|(claim, _)| *claim)
+        };
+        let firsts = successors(first_from(0, 0), |it| first_from(it.due.round.checked_add(1)?, 0));
+        let near = firsts.filter_map(|first| first_from(first.due.round, position));
+        near.filter(|it| it.due.position == position).last()
     }
 
-    /// Whether a new claim would be taken.
-    pub fn admits(&mut self, now: u32, giver: Operator, terms: Terms, room: Room) -> bool {
-        self.place(now, giver, terms, room).is_some()
+    /// How many claims the giver of `claim` has in its round.
+    pub fn count(&self, claim: Claim) -> usize {
+        self.counts.get(&(claim.due.round, claim.giver)).copied().unwrap_or(0)
     }
 
-    /// Takes a claim if it can. Gives the position of any copy that must go for it.
-    pub fn take(
-        &mut self,
-        now: u32,
-        claim: Claim,
-        terms: Terms,
-        room: Room,
-    ) -> Option<Option<u64>> {
-        if self.renew(now, claim, terms) {
-            return Some(None);
+    /// Whether there is room for a copy, if need be once another has given way.
+    pub fn word(&self, due: Due, urgency: Urgency, room: Room) -> Word {
+        if self.len() < room.claims {
+            return Word::Send;
         }
-        let loser = self.place(now, claim.giver, terms, room)?;
-        self.insert(now, claim, terms);
-        Some(loser.and_then(|it| self.remove(it)))
+        let room = Room { is_overfull: room.is_overfull && urgency != Urgency::PassedOn, ..room };
+        let insists = urgency != Urgency::Polite;
+        let may_push_out = match self.weakest(room) {
+            Some(Weakest::Extra(other)) => other.due < due,
+            Some(Weakest::Undated(_)) => insists && room.needs(due) && !room.is_overfull,
+            Some(Weakest::Needed(other)) => match urgency {
+                Urgency::Polite => false,
+                Urgency::Insistent => other.due < due && !room.is_newest(other.due),
+                Urgency::PassedOn => other.due < due,
+            },
+            None => false,
+        };
+        match (may_push_out, room.needs(due)) {
+            (true, _) => Word::Send,
+            (false, true) => Word::NoRoom,
+            (false, false) => Word::TooOld,
+        }
     }
 
-    /// Gives a copy that was found on the disk one lease.
-    pub fn adopt(&mut self, now: u32, position: u64) {
-        let terms = Terms { ticket: 0, is_wanted: false, seconds: LEASE_SECONDS };
-        self.insert(now, Claim::first_at(position), terms);
+    /// Takes a claim that [`Self::word`] allows. Returns the position of any copy that must go for it.
+    pub fn take(&mut self, claim: Claim, urgency: Urgency, room: Room) -> Option<u64> {
+        let room = Room { is_overfull: room.is_overfull && urgency != Urgency::PassedOn, ..room };
+        let loser = self.weakest(room).filter(|_| self.len() >= room.claims);
+        self.insert(claim);
+        self.remove(loser?)
     }
 
-    /// Ends the claims that have run out among the next `count`, and as many as pass `room`.
-    /// Gives the positions of the copies that must go.
-    pub fn trim(&mut self, now: u32, count: usize, room: usize) -> Vec<u64> {
-        let ended = self.sample(count).into_iter().filter(|(_, lease)| lease.until <= now);
-        let mut gone = Vec::from_iter(ended.filter_map(|(claim, _)| self.remove(claim)));
-        while self.leases.len() > room
-            && let Some((claim, _)) = self.weakest(now)
+    /// Lists a copy that was found on the disk.
+    pub fn adopt(&mut self, position: u64, round: Option<u32>) {
+        match round {
+            Some(round) => self.insert(Claim::first_of(round, position)),
+            None => _ = self.undated.insert(position),
+        }
+    }
+
+    /// Ends as many claims as pass `room`. Returns the positions of the copies that must go.
+    pub fn trim(&mut self, room: Room) -> Vec<u64> {
+        let mut gone = Vec::new();
+        while self.len() > room.claims
+            && let Some(weakest) = self.weakest(room)
         {
-            gone.extend(self.remove(claim));
+            gone.extend(self.remove(weakest));
         }
         gone
     }
 
-    /// `Some` if there is a place, with the claim that must give it up.
-    fn place(
-        &mut self,
-        now: u32,
-        giver: Operator,
-        terms: Terms,
-        room: Room,
-    ) -> Option<Option<Claim>> {
-        if room.all == 0 || self.counts.get(&giver).copied().unwrap_or(0) >= room.giver {
-            return None;
-        }
-        if self.leases.len() < room.all {
-            return Some(None);
-        }
-        let (weakest, is_live) = self.weakest(now)?;
-        (terms.is_wanted || !is_live).then_some(Some(weakest))
+    /// Ends up to `count` claims that were due before `end`. Returns the same as [`Self::trim`].
+    pub fn end_before(&mut self, end: Due, count: usize) -> Vec<u64> {
+        let ended = self.claims.keys().take_while(|it| it.due < end).take(count);
+        let ended = Vec::from_iter(ended.copied());
+        ended.into_iter().filter_map(|it| self.remove(Weakest::Extra(it))).collect()
     }
 
-    /// Of a sample, one whose giver has stopped renewing it, or else the one least lately wanted.
-    fn weakest(&mut self, now: u32) -> Option<(Claim, bool)> {
-        let is_live = |lease: &Lease| lease.until > now + LEASE_SECONDS / 2;
-        // A raider can surround a copy with newer ones, but cannot guess the four other places.
-        let lots = self.lots;
-        let places = lots.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it));
-        let rivals = self
-            .sample(SAMPLE)
-            .into_iter()
-            .chain(places.flat_map(|it| self.round_from(it).take(SAMPLE / 4)));
-        let weakest = rivals.min_by_key(|(_, it)| (is_live(it), it.rank));
-        weakest.map(|(claim, lease)| (claim, is_live(&lease)))
+    /// The same for the copies of version 0.7.
+    pub fn end_undated(&mut self, count: usize) -> Vec<u64> {
+        let ended = Vec::from_iter(self.undated.iter().take(count).copied());
+        ended.into_iter().filter_map(|it| self.remove(Weakest::Undated(it))).collect()
     }
 
-    fn round_from(&self, position: u64) -> impl Iterator<Item = (Claim, Lease)> {
-        let from = Claim::first_at(position);
-        let round = self.leases.range(from..).chain(self.leases.range(..from));
-        round.map(|(claim, lease)| (*claim, *lease))
+    fn len(&self) -> usize {
+        self.claims_len + self.undated.len()
     }
 
-    /// The next claims round the ring.
-    fn sample(&mut self, count: usize) -> Vec<(Claim, Lease)> {
-        let sample = Vec::from_iter(self.round_from(self.hand).take(count));
-        self.hand = sample.last().map_or(0, |(claim, _)| claim.position.wrapping_add(1));
-        sample
+    fn weakest(&self, room: Room) -> Option<Weakest> {
+        let oldest = self.claims.keys().next().copied();
+        let extra = oldest.filter(|it| !room.needs(it.due)).map(Weakest::Extra);
+        let needed = oldest.map(Weakest::Needed);
+        // Givers begin to replace them at the timetable's place on the ring, so those go first.
+        let undated = self.undated.range(room.target.position..).chain(&self.undated).next();
+        let undated = undated.copied().map(Weakest::Undated);
+        if room.is_overfull { extra.or(needed).or(undated) } else { extra.or(undated).or(needed) }
     }
 
-    fn insert(&mut self, now: u32, claim: Claim, terms: Terms) {
-        let words = [claim.position, claim.ticket.into()].map(u64::to_le_bytes);
-        self.lots = blake3::keyed_hash(&self.lots, words.as_flattened()).into();
-        let is_new = self.leases.insert(claim, Lease::default()).is_none();
-        *self.counts.entry(claim.giver).or_default() += usize::from(is_new);
-        self.renew(now, claim, terms);
+    fn insert(&mut self, claim: Claim) {
+        *self.claims.entry(claim).or_default() += 1;
+        *self.counts.entry((claim.due.round, claim.giver)).or_default() += 1;
+        self.claims_len += 1;
     }
 
-    /// Gives its position, if that was the last claim there.
-    fn remove(&mut self, claim: Claim) -> Option<u64> {
-        self.leases.remove(&claim)?;
-        self.counts.entry(claim.giver).and_modify(|count| *count -= 1);
-        self.giver(claim.position).is_none().then_some(claim.position)
+    /// Returns its position, if that was the last claim there.
+    fn remove(&mut self, weakest: Weakest) -> Option<u64> {
+        let position = match weakest {
+            Weakest::Undated(position) => {
+                self.undated.remove(&position);
+                position
+            }
+            Weakest::Extra(claim) | Weakest::Needed(claim) => {
+                let times = self.claims.get_mut(&claim)?;
+                *times -= 1;
+                if *times == 0 {
+                    self.claims.remove(&claim);
+                }
+                let key = (claim.due.round, claim.giver);
+                match self.count(claim) {
+                    0 | 1 => self.counts.remove(&key),
+                    count => self.counts.insert(key, count - 1),
+                };
+                self.claims_len -= 1;
+                claim.due.position
+            }
+        };
+        self.giver(position).is_none().then_some(position)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use super::{Urgency::*, *};
 
-    use super::*;
+    /// The rounds 8 and 9 are needed.
+    const ROOM: Room =
+        Room { claims: 100, target: Due { round: 10, position: 0 }, is_overfull: false };
 
-    const PLAIN: Terms = Terms { ticket: 1, is_wanted: false, seconds: u32::MAX };
-    const WANTED: Terms = Terms { is_wanted: true, ..PLAIN };
-    const ROOM: Room = Room { all: 1000, giver: 2000 };
+    fn give(ledger: &mut Ledger, round: u32, position: u64, urgency: Urgency, room: Room) -> Word {
+        let claim = Claim { due: Due { round, position }, giver: Operator([1; 4]) };
+        let word = ledger.word(claim.due, urgency, room);
+        if word == Word::Send {
+            ledger.take(claim, urgency, room);
+        }
+        word
+    }
 
-    fn claim(position: u64, giver: u8) -> Claim {
-        Claim { position, giver: Operator([giver; 4]), ticket: 1 }
+    fn kept(ledger: &Ledger) -> Vec<u64> {
+        (0..1000).filter(|it| ledger.giver(*it).is_some()).collect()
     }
 
     #[test]
-    fn a_full_keeper_has_the_copies_that_were_last_wanted() {
-        let (mut ledger, rng) = (Ledger::default(), StdRng::seed_from_u64(1));
-        let positions: Vec<u64> = rng.random_iter().take(5000).collect();
-        for (now, position) in (0..).zip(&positions) {
-            assert!(ledger.take(now, claim(*position, 1), WANTED, ROOM).is_some());
+    fn a_blocks_two_newest_copies_outrank_the_third_and_give_way_only_to_one_that_insists() {
+        let mut ledger = Ledger::default();
+        for position in 0..200 {
+            let round = if position < 100 { 7 } else { 8 };
+            assert_eq!(give(&mut ledger, round, position, Polite, ROOM), Word::Send);
         }
-        let kept = positions[4200..].iter().filter(|it| ledger.giver(**it).is_some()).count();
-        assert!(ledger.leases.len() == 1000 && kept >= 798, "{kept} of the last 800");
-        assert!(!ledger.admits(5000, Operator([2; 4]), PLAIN, ROOM));
-        assert!(ledger.admits(5000 + LEASE_SECONDS / 2, Operator([2; 4]), PLAIN, ROOM));
+        assert_eq!(kept(&ledger), Vec::from_iter(100..200));
+        assert_eq!(give(&mut ledger, 7, 900, Insistent, ROOM), Word::TooOld);
+        assert_eq!(give(&mut ledger, 9, 900, Polite, ROOM), Word::NoRoom);
+        assert_eq!(give(&mut ledger, 8, 99, Insistent, ROOM), Word::NoRoom);
+        assert_eq!(give(&mut ledger, 9, 900, Insistent, ROOM), Word::Send);
+        assert_eq!(ledger.trim(Room { claims: 1, ..ROOM }), Vec::from_iter(101..200));
+        let tight = Room { claims: 1, ..ROOM };
+        assert_eq!(give(&mut ledger, 9, 901, Insistent, tight), Word::NoRoom);
     }
 
     /// B682. Anyone can invent blocks at positions of their choice.
     #[test]
     fn newer_copies_all_round_one_do_not_make_it_give_way_before_older_ones() {
-        let (mut ledger, mut rng) = (Ledger::default(), StdRng::seed_from_u64(2));
-        let target = u64::MAX / 2;
-        (0..1000).for_each(|_| _ = ledger.take(0, claim(rng.random(), 1), WANTED, ROOM));
-        ledger.take(1, claim(target, 1), WANTED, ROOM);
-        for position in (target - 50..=target + 50).filter(|it| *it != target) {
-            assert!(ledger.take(2, claim(position, 2), WANTED, ROOM).is_some());
+        let mut ledger = Ledger::default();
+        (900..999).for_each(|it| _ = give(&mut ledger, 7, it, Polite, ROOM));
+        give(&mut ledger, 8, 500, Polite, ROOM);
+        for position in (455..=545).filter(|it| *it != 500) {
+            assert_eq!(give(&mut ledger, 9, position, Insistent, ROOM), Word::Send);
         }
-        assert!(ledger.giver(target).is_some());
+        assert!(ledger.giver(500).is_some());
     }
 
     #[test]
-    fn a_giver_has_only_its_share_and_a_copy_lasts_while_anybody_renews_it() {
-        let (mut ledger, room) = (Ledger::default(), Room { giver: 10, ..ROOM });
-        let taken = (0..100).filter(|it| ledger.take(0, claim(*it, 1), WANTED, room).is_some());
-        assert_eq!(taken.count(), 10);
-        assert!(!ledger.renew(9, Claim { ticket: 2, ..claim(3, 1) }, PLAIN));
-        assert!(ledger.renew(9, claim(4, 1), PLAIN));
-        assert_eq!(ledger.take(9, claim(5, 2), PLAIN, room), Some(None));
-        assert_eq!(ledger.trim(LEASE_SECONDS, 100, 1000), [0, 1, 2, 3, 6, 7, 8, 9]);
-        assert_eq!(ledger.trim(LEASE_SECONDS, 0, 0).len(), 2);
+    fn a_copy_lasts_as_long_as_its_newest_claim_and_each_claim_takes_room() {
+        let mut ledger = Ledger::default();
+        let room = Room { claims: 4, ..ROOM };
+        for (round, position) in [(9, 1), (8, 1), (9, 1), (8, 2)] {
+            assert_eq!(give(&mut ledger, round, position, Polite, room), Word::Send);
+        }
+        assert_eq!(give(&mut ledger, 9, 1, Polite, room), Word::NoRoom);
+        assert_eq!(ledger.newest(1).map(|it| ledger.count(it)), Some(2));
+        assert_eq!(ledger.end_before(Due { round: 9, position: 0 }, 10), [2]);
+        assert_eq!(ledger.trim(Room { claims: 0, ..room }), [1]);
+        assert!(ledger.counts.is_empty());
+    }
+
+    #[test]
+    fn copies_of_version_0_7_give_way_only_where_they_can_be_replaced() {
+        let mut ledger = Ledger::default();
+        (0..100).for_each(|it| ledger.adopt(it, None));
+        let overfull = Room { is_overfull: true, ..ROOM };
+        assert_eq!(give(&mut ledger, 9, 500, Insistent, overfull), Word::NoRoom);
+        assert_eq!(give(&mut ledger, 9, 500, Polite, ROOM), Word::NoRoom);
+        assert_eq!(give(&mut ledger, 7, 500, Insistent, ROOM), Word::TooOld);
+        assert_eq!(give(&mut ledger, 8, 500, Insistent, ROOM), Word::Send);
+        assert_eq!(give(&mut ledger, 9, 501, PassedOn, overfull), Word::Send);
+        assert_eq!(kept(&ledger), Vec::from_iter((2..100).chain([500, 501])));
     }
 }

@@ -1,22 +1,29 @@
-//! Spare copies, at places that nobody can work out. `docs/reference/storage.md` describes them.
+//! Spare copies, at places that nobody can work out. `docs/reference/spare-copies.md` describes them.
 //!
-//! Each public holder of a block is a *giver*, and hands one copy to a *keeper* of its own choice
-//! ([`giving`], [`mending`], [`keeping`]). A keeper shows a copy only when the public holders have
-//! failed it, and only after it has passed the block on to new keepers ([`showing`]).
+//! A block's public holders are its *givers* ([`givers`]). When it is first saved, and then by a
+//! public [`timetable`], each hands a copy to a random *keeper* and forgets whom ([`giving`],
+//! [`rounds`], [`keeping`]). A keeper shows a copy only when the public holders have failed it, and
+//! only after it has passed the block on to new keepers ([`showing`]).
 
+mod bookmark;
 pub mod calls;
+mod givers;
 mod giving;
 mod keeping;
 mod ledger;
-mod mending;
+mod losses;
+mod rounds;
 mod showing;
+mod timetable;
 
 use std::{
+    collections::BTreeSet,
     future::ready,
     sync::{Arc, Weak},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -24,6 +31,7 @@ use prometheus_client::{
 use shelf_format::PARITY_COLUMNS;
 use shelf_net::{
     host::Pool,
+    identity::ServerId,
     placement::{COPIES, HOLDER_HOUSES},
     roster::{House, Roster},
     rpc::Router,
@@ -32,17 +40,15 @@ use shelf_store::Store;
 use tokio::time::Instant;
 
 pub(crate) use self::showing::{SEEK_CALL_MAX, ask_public_holders};
+pub use self::timetable::{Due, ROUND};
 use self::{
-    calls::{Give, Offer, Seek, Shelter, Wanted},
+    bookmark::Bookmark,
+    calls::{Give, HowFarAhead, Offer, Seek, Shelter, WasEmptied},
     giving::Giving,
     keeping::Keeping,
-    mending::Mending,
     showing::Showing,
 };
 use crate::{Node, holder::Holder, repair::Repair};
-
-/// How long a keeper has a copy that nobody renews.
-pub const LEASE: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// A holder's part in spare copies.
 pub(crate) struct Spares {
@@ -51,9 +57,13 @@ pub(crate) struct Spares {
     repair: Arc<Repair>,
     store: Arc<Store>,
     started: Instant,
+    /// Whether the disk had a bookmark at the start.
+    has_run_before: bool,
+    bookmark: Mutex<Bookmark>,
+    /// The holders that have lately said that they lack blocks. The roster bounds it.
+    lacking: Mutex<BTreeSet<ServerId>>,
     giving: Giving,
     keeping: Keeping,
-    mending: Mending,
     showing: Showing,
     metrics: Metrics,
 }
@@ -73,6 +83,13 @@ pub(crate) fn can_hide(roster: &Roster) -> bool {
     holders > COPIES * (PARITY_COLUMNS + 1)
 }
 
+/// Has `node` give its spare copies of a block that has just been saved for the first time.
+pub(crate) fn note_new_block(node: &Node, position: u64) {
+    if let Some(spares) = Spares::of(node) {
+        spares.queue_new_block(position);
+    }
+}
+
 impl Spares {
     /// Adds the calls and metrics, and starts the tasks, which run as long as the host does.
     pub fn start(
@@ -82,29 +99,31 @@ impl Spares {
         router: &mut Router,
         registry: &mut Registry,
     ) {
-        let (giving, inboxes) = Giving::new(node);
+        let (giving, new_blocks) = Giving::new(node);
+        let bookmark = Bookmark::decode(holder.store().spare_note());
         let spares = Arc::new(Self {
             node: node.clone(),
             store: holder.store().clone(),
             holder,
             repair,
             started: Instant::now(),
+            has_run_before: bookmark.is_some(),
+            bookmark: Mutex::new(bookmark.unwrap_or(Bookmark::new(node.host.unix_time()))),
+            lacking: Mutex::default(),
             giving,
-            keeping: Keeping::default(),
-            mending: Mending::default(),
+            keeping: Keeping::new(),
             showing: Showing::new(),
             metrics: Metrics::new(registry),
         });
         node.spares.get_or_init(|| Arc::downgrade(&spares));
         let own = spares.clone();
-        router.route::<Offer>(move |peer, call| ready(own.consider(&peer, &call)));
+        router.route_unless_busy::<Offer, _>(move |peer, call| ready(own.consider(&peer, &call)));
         let own = spares.clone();
-        router.route::<Give>(move |peer, call| ready(own.keep(&peer, call)));
+        router.route_unless_busy::<Give, _>(move |peer, call| ready(own.keep(&peer, call)));
         let own = spares.clone();
-        router.route::<Wanted>(move |_, Wanted(stripe)| {
-            own.want_stripe(stripe);
-            ready(())
-        });
+        router.route::<HowFarAhead>(move |_, _| ready(own.bookmark.lock().ahead_until));
+        let own = spares.clone();
+        router.route::<WasEmptied>(move |_, WasEmptied| ready(own.was_emptied()));
         let own = spares.clone();
         router.route_unless_busy::<Seek, _>(move |peer, call| own.clone().seek(peer, call));
         let own = spares.clone();
@@ -114,7 +133,13 @@ impl Spares {
         });
         node.host.spawn(Pool::Work, async move {
             spares.until_of_use().await;
-            tokio::join!(biased; spares.run_keeper(), spares.run_giver(inboxes), spares.restore_orphans());
+            tokio::join!(
+                biased;
+                spares.run_keeper(),
+                spares.run_rounds(),
+                spares.give_new_blocks(new_blocks),
+                spares.restore_orphans(),
+            );
         });
     }
 
@@ -134,6 +159,14 @@ impl Spares {
     fn is_holder(&self) -> bool {
         let roster = self.node.directory.current();
         roster.admitted(&self.node.id).is_some_and(|it| it.house != House::Guard)
+    }
+
+    fn was_emptied(&self) -> bool {
+        !self.has_run_before && self.keeping.had_copies.get() != Some(&true)
+    }
+
+    fn date(&self) -> Duration {
+        self.node.host.unix_time()
     }
 
     fn grace(&self) -> Duration {

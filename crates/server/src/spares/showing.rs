@@ -17,9 +17,9 @@ use shelf_net::{identity::ServerId, placement, roster::Operator, rpc::Busy};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    LEASE, Spares,
-    calls::{Seek, Terms},
-    giving::DRAWS,
+    Spares,
+    calls::{Seek, Urgency},
+    keeping::share_of,
     ledger::Claim,
 };
 use crate::{
@@ -38,6 +38,8 @@ const PASS_ON_CALL_MAX: Duration = Duration::from_millis(1500);
 pub const SEEK_CALL_MAX: Duration = Duration::from_secs(9);
 /// With one new keeper, a spy would be the last in line after a dozen questions.
 const NEW_KEEPERS: usize = 2;
+/// Keepers that are tried for each of them.
+const DRAWS: usize = 3;
 const PASSED_ON_FOR: Duration = Duration::from_secs(600);
 /// For how long the public holders' answer stands for all who ask.
 const LOOK_FOR: Duration = Duration::from_secs(10);
@@ -49,9 +51,11 @@ const SEEK_RATE: u64 = 2;
 const SEEK_BURST: Duration = Duration::from_secs(120);
 /// A block that its public holders did send counts as this many.
 const FALSE_ALARM: usize = 16;
+/// An operator's favours are this many times its share of the free slots.
+const FAVOUR_SHARES: usize = 2;
 const FAVOURS_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 /// Beyond an operator's share, so that a small disk serves a few whole stripes.
-const FAVOURS_MIN: usize = 4 * COLUMNS;
+const FAVOURS_MIN: usize = 4 * COLUMNS + 8;
 const POSITIONS_PER_STEP: usize = 4096;
 const RESTORES_AT_ONCE: usize = 32;
 
@@ -171,15 +175,14 @@ impl Spares {
     /// Gives the block to new keepers, and forgets who they are.
     fn pass_on(self: &Arc<Self>, block: &CheckedBlock) -> Once<()> {
         let give = |(spares, block): (Arc<Self>, CheckedBlock)| async move {
-            let Node { host, directory, .. } = &*spares.node;
-            let ticket = u32::from_le_bytes(host.random());
-            let terms = Terms { ticket, is_wanted: true, seconds: LEASE.as_secs() as u32 };
+            let position = block.address.position();
+            // It ranks with the block's newest copy.
+            let round = spares.room().target.last_for(position).round;
             for _ in 0..DRAWS {
-                let lot = u64::from_le_bytes(host.random());
-                if let Some(to) =
-                    spares.keeper_at(&directory.current(), lot, block.address.position())
-                    && spares.send(&to, terms, block.clone(), PASS_ON_CALL_MAX).await
-                {
+                let Some(to) = spares.draw_keeper(position) else { continue };
+                let sent =
+                    spares.send(&to, round, Urgency::PassedOn, block.clone(), PASS_ON_CALL_MAX);
+                if sent.await == Ok(true) {
                     return;
                 }
             }
@@ -190,12 +193,13 @@ impl Spares {
     }
 
     fn grant_favour(&self, operator: Operator) -> bool {
+        let roster = self.node.directory.current();
         // Nobody knows who gave the copies that were on the disk at the start. Losing a third of
-        // the fleet orphans one in 27.
-        let share = if operator == Claim::UNKNOWN {
-            self.store.slots() / 64
-        } else {
-            self.share_of(operator)
+        // the fleet orphans one in 27, but losing its founders while it grows may orphan them all.
+        let share = match operator {
+            Claim::UNKNOWN if roster.is_growing() => self.store.slots(),
+            Claim::UNKNOWN => self.store.slots() / 64,
+            _ => share_of(&roster, operator, FAVOUR_SHARES * self.room().claims),
         };
         let (now, mut favours) = (Instant::now(), self.showing.favours.lock());
         favours.retain(|_, (since, _)| now < *since + FAVOURS_FOR);

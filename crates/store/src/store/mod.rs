@@ -18,6 +18,7 @@ use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use shelf_format::{BlockAddress, CheckedBlock};
 
 use self::hints::{HintPage, hint_of};
+pub use self::spare::SpareCopy;
 use crate::{
     Disk, StoreError, StoreKey,
     disk::{Device, lost_write},
@@ -39,6 +40,7 @@ pub struct Store {
     disk: Watched,
     key: StoreKey,
     spare_key: StoreKey,
+    spare_note: Vec<u8>,
     layout: Layout,
     /// Never held across disk work, so lookups do not wait for a flush.
     index: RwLock<Index>,
@@ -98,6 +100,7 @@ impl Store {
         let index = Index::new(table.entries);
         let store = Self {
             unread: index.len().into(),
+            spare_note: layout.read_note(&*disk, key).unwrap_or_default(),
             disk: Watched::new(disk),
             key: key.clone(),
             spare_key: key.for_spare_copies(),

@@ -3,33 +3,67 @@
 //! Their labels are sealed with a key of their own, so to everything else in the store they are
 //! noise. They take no room, are never flushed, and any write may replace one.
 
-use std::ops::RangeBounds;
+use std::{io, ops::RangeBounds, sync::atomic::Ordering::Relaxed};
 
 use rand::Rng;
 use shelf_format::CheckedBlock;
 
 use super::{Store, Writer};
-use crate::{StoreError, disk::Device, index::Index, slot::Volume, table::FREE};
+use crate::{
+    StoreError,
+    disk::Device,
+    index::Index,
+    slot::{Dating, Volume},
+    table::FREE,
+};
 
 /// Draws of a free slot, after which one with a spare copy will do.
 const DRAWS_MAX: usize = 1024;
 
+/// What a spare copy's label says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SpareCopy {
+    pub position: u64,
+    /// `None` if version 0.6 or 0.7 wrote it.
+    pub round: Option<u32>,
+}
+
 impl Store {
-    /// Keeps a spare copy, unless there is one at its position.
-    pub fn put_spare(&self, block: &CheckedBlock) -> Result<(), StoreError> {
+    /// Keeps a spare copy, in place of any at its position. With no `round`, the label is as
+    /// version 0.7 wrote it.
+    pub fn put_spare(&self, block: &CheckedBlock, round: Option<u32>) -> Result<(), StoreError> {
         let (mut writer, position) = (self.writer.lock(), block.address.position());
-        if self.has_spare(position) {
-            return Ok(());
-        }
         if writer.free.is_empty() {
             return Err(StoreError::Full);
         }
-        let drawn = writer.draw_free(&self.index.read());
-        let slot = writer.free[drawn];
-        self.index.write().forget_spare(slot);
-        self.spare_volume().write_block(slot, block, &mut writer.rng)?;
-        self.index.write().list_spare(slot, position);
+        let slot = self.spare_slot(position).unwrap_or_else(|| {
+            let drawn = writer.draw_free(&self.index.read());
+            writer.free[drawn]
+        });
+        // A copy that is only dated anew stays listed, so that a search never misses it.
+        if self.spare_slot(position).is_none() {
+            self.index.write().forget_spare(slot);
+        }
+        let dating = round.map_or(Dating::Undated, Dating::Round);
+        self.spare_volume().write_dated(slot, block, dating, &mut writer.rng)?;
+        if self.spare_slot(position).is_none() {
+            self.index.write().list_spare(slot, position);
+        }
         Ok(())
+    }
+
+    /// What the last run left with [`Self::set_spare_note`], or nothing.
+    pub fn spare_note(&self) -> &[u8] {
+        &self.spare_note
+    }
+
+    /// Leaves up to 255 bytes for the next run. A power cut or a resize may lose them.
+    pub fn set_spare_note(&self, note: &[u8]) -> io::Result<()> {
+        let mut writer = self.writer.lock();
+        if self.is_given_up.load(Relaxed) {
+            return Ok(());
+        }
+        self.layout.write_note(&self.disk, &self.key, note, &mut writer.rng)
     }
 
     /// Reads and checks a spare copy. One that is damaged is forgotten.
@@ -57,18 +91,23 @@ impl Store {
         }
     }
 
-    /// Lists the spare copy that an earlier run left in `slot`, if any, and gives its position.
-    pub fn recover_spare(&self, slot: u32) -> Option<u64> {
+    /// Lists the spare copy that an earlier run left in `slot`, if any.
+    pub fn recover_spare(&self, slot: u32) -> Option<SpareCopy> {
         let is_vacant = || {
             let index = self.index.read();
             index.entry(slot) == FREE && !index.is_spare(slot) && !self.layout.is_for_hints(slot)
         };
         let volume = Volume { disk: &Device(&self.disk), ..self.spare_volume() };
-        let position = is_vacant().then(|| volume.read_address(slot))?.ok()?.position();
+        let (address, dating) = is_vacant().then(|| volume.read_dating(slot))?.ok()?;
+        let position = address.position();
+        let round = match dating {
+            Dating::Undated => None,
+            Dating::Round(round) => Some(round),
+        };
         let _unchanging = self.writer.lock();
         (is_vacant() && !self.has_spare(position)).then(|| {
             self.index.write().list_spare(slot, position);
-            position
+            SpareCopy { position, round }
         })
     }
 

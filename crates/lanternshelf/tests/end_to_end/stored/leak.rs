@@ -48,7 +48,7 @@ pub fn assert_opens(archive: &Path) {
     assert_hints_match_labels(&net);
     let store = open_store(&net, WITH_SPARE);
     let spares = (0..store.slots() as u32).filter_map(|slot| store.recover_spare(slot));
-    assert_eq!(spares.filter_map(|position| store.get_spare(position)).count(), 1);
+    assert_eq!(spares.filter_map(|copy| store.get_spare(copy.position)).count(), 1);
 
     kept_stories::assert_opens_offline(archive);
     kept_stories::assert_opens_online(archive, |net| {

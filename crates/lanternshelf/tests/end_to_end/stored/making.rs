@@ -191,7 +191,7 @@ fn thin(net: &Net, server: usize) {
     }
     // So small a fleet gives none by itself.
     if server == WITH_SPARE {
-        store.put_spare(&last.unwrap()).unwrap();
+        store.put_spare(&last.unwrap(), None).unwrap();
     }
     ["notices", "spent"]
         .iter()

@@ -18,7 +18,6 @@ use crate::{
         calls::{Need, Pull},
         machine::{Delivery, Event, Fetch},
     },
-    spares::Spares,
 };
 
 /// The time that a pull gets on top of its wait for a turn.
@@ -47,9 +46,6 @@ impl Repair {
         };
         let kept = fetch.positions.iter().zip(&deliveries).filter(|it| *it.1 == Delivery::Kept);
         let kept = Vec::from_iter(kept.map(|it| *it.0));
-        if let Some(spares) = Spares::of(&self.node) {
-            kept.iter().for_each(|it| spares.note_brought(*it));
-        }
         if fetch.need == Need::Move {
             self.report_moves(kept);
         }

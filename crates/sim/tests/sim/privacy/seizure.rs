@@ -55,7 +55,7 @@ impl Scores {
 /// lack each new stripe until then.
 fn seize(servers: usize, files: usize, control: bool) -> [Scores; 2] {
     World::run(1, async |world| {
-        let slots = 200 + (WARM_UP + files) * 180 / servers;
+        let slots = 291 + (WARM_UP + files) * 262 / servers;
         let plan = ClusterSpec { servers, slots, seed_stripes: 16, ..ClusterSpec::default() };
         let cluster = Cluster::start(&world, plan);
         let client = cluster.client(Lane::Desk).await;

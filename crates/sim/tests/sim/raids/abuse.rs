@@ -1,15 +1,8 @@
 //! Spare copies cannot be turned against the network that keeps them.
 
-use shelf_format::Block;
-use shelf_net::errand::Errand;
-use shelf_server::{
-    holder::calls::Get,
-    spares::calls::{Give, Shelter, Terms},
-};
+use shelf_server::{holder::calls::Get, spares::calls::Shelter};
 
 use super::*;
-
-const TERMS: Terms = Terms { ticket: 0, is_wanted: true, seconds: u32::MAX };
 
 /// B681. Where most of a name's holders are silent, nobody can say at once that it is made up.
 #[test]
@@ -61,7 +54,7 @@ fn a_wrong_block_is_not_kept_sheltered_or_handed_to_a_reader() {
 
         let (spy, address) = (working(&cluster).next().unwrap().id(), raided[0]);
         for block in forgeries(&right[0]) {
-            let taken = ask_all(&cluster, spy, Give { terms: TERMS, block: block.clone() }).await;
+            let taken = ask_all(&cluster, spy, gift(&cluster, block.clone())).await;
             assert!(taken.iter().all(|it| it.1 != Ok(true)));
             ask_all(&cluster, spy, Shelter(block)).await;
             assert!(
@@ -96,9 +89,13 @@ fn repair_takes_no_longer_where_spare_copies_fill_the_free_slots() {
             plan.limits.bandwidth = Some(2_000_000);
             plan.limits.repair_rate = Some(8192);
             let cluster = Cluster::start(&world, plan);
-            fill(&cluster, 60);
-            // No copies are given in the first six grace periods.
-            sleep(if has_spares { 2 * MINUTE } else { MOMENT }).await;
+            full_size::end_first_sweeps().await;
+            let stripes = plant(&cluster, 60);
+            if has_spares {
+                give_spare_copies(&cluster, &stripes).await;
+            }
+            // Both begin at the same time, since the stewards look on a beat.
+            sleep(2 * MINUTE - world.elapsed()).await;
             let free: usize = working(&cluster).map(|it| it.store().room()).sum();
             assert_eq!(cluster.metric("spare_copies") > 0.9 * free as f64, has_spares);
             let began = world.elapsed();

@@ -1,6 +1,5 @@
 //! Someone with the key takes the public holders of one stripe.
 
-use shelf_net::errand::Errand;
 use shelf_server::{holder::calls::Get, steward::Order};
 
 use super::*;
@@ -123,16 +122,26 @@ fn b1200_so_does_a_couriers_very_first_read() {
 }
 
 #[test]
-#[should_panic(expected = "B1804:")]
-fn known_bug_b1804_a_stripe_that_is_read_again_just_after_a_flood_has_spare_copies() {
+fn b1804_restarts_and_a_flood_of_reads_leave_every_block_its_two_spare_copies() {
     World::run(1, async |world| {
         let cluster =
             Cluster::start(&world, ClusterSpec { slots: 100, seed_stripes: 0, ..spec(60) });
         full_size::end_first_sweeps().await;
-        let stripes = fill(&cluster, 80);
+        let stripes = fill(&cluster, PUBLISH_FILL_PERCENT).await;
+        let before = all_spare_copies(&cluster);
+        cluster.servers.iter().for_each(SimServer::restart);
         for read in [&stripes[..1], &stripes[1..], &stripes[..1]] {
-            want(&cluster, read).await;
+            flood_with_reads(&cluster, read).await;
         }
+        sleep(3 * cluster.plan.grace).await;
+        assert_eq!(all_spare_copies(&cluster), before);
+        assert_eq!(cluster.metric("spare_given_blocks"), 0.0, "R14");
+
+        // In so small a fleet, one block in twenty draws the same keeper twice.
+        let blocks = Vec::from_iter(stripes.iter().copied().flat_map(addresses));
+        let short = blocks.iter().filter(|it| keepers(&cluster, **it).len() < 2).count();
+        assert!(short < blocks.len() / 20, "B1800: {short} of {} are short", blocks.len());
+        assert!(blocks.iter().all(|it| !keepers(&cluster, *it).is_empty()));
         let copies = spare_copies(&cluster, stripes[0]);
         assert!(copies > 2 * COLUMNS, "B1804: it has {copies}");
     });

@@ -6,6 +6,8 @@ mod full_size;
 mod raider;
 mod room;
 mod secrecy;
+mod timetable;
+mod upgrade;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,15 +17,24 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use rand::Rng;
-use shelf_format::{BlockAddress, COLUMNS, FileKey, PARITY_COLUMNS, Stamp, Stripe, StripeName};
+use shelf_format::{
+    Block, BlockAddress, COLUMNS, FileKey, PARITY_COLUMNS, Stamp, Stripe, StripeName,
+};
 use shelf_net::{
+    errand::Errand,
     identity::ServerId,
     lane::Lane,
     placement::{self, COPIES},
     roster::House,
     rpc::{Call, CallError, Peers},
 };
-use shelf_server::spares::calls::{Seek, Wanted};
+use shelf_server::{
+    holder::PUBLISH_FILL_PERCENT,
+    spares::{
+        Due,
+        calls::{Give, Seek, Urgency},
+    },
+};
 use shelf_sim::{
     Cluster, ClusterSpec, World,
     cluster::{SimServer, addresses},
@@ -37,7 +48,7 @@ const MOMENT: Duration = Duration::from_secs(3);
 const FATAL: usize = PARITY_COLUMNS + 1;
 
 fn spec(servers: usize) -> ClusterSpec {
-    ClusterSpec { servers, slots: 40, grace: 5 * MINUTE, ..ClusterSpec::default() }
+    ClusterSpec { servers, slots: 58, grace: 5 * MINUTE, ..ClusterSpec::default() }
 }
 
 struct File {
@@ -120,7 +131,7 @@ async fn suppliers(
 }
 
 /// Plants stripes until the holders' slots are this full on average. None passes its reserve.
-fn fill(cluster: &Cluster, percent: usize) -> Vec<StripeName> {
+fn plant(cluster: &Cluster, percent: usize) -> Vec<StripeName> {
     let (roster, slots) = (cluster.servers[0].directory().current(), cluster.plan.slots);
     let stores = BTreeMap::from_iter(working(cluster).map(|it| (it.id(), it.store())));
     let used: usize = stores.values().map(|it| it.len()).sum();
@@ -139,20 +150,63 @@ fn fill(cluster: &Cluster, percent: usize) -> Vec<StripeName> {
         .collect()
 }
 
-/// Has the holders give spare copies of planted stripes, as if those had just been read.
-async fn want(cluster: &Cluster, stripes: &[StripeName]) {
-    let caller = &cluster.servers[2];
-    let peers = Peers::new(caller.machine.host(), caller.id());
-    for stripes in stripes.chunks(64) {
-        let holders = |it| {
-            public_holders(cluster, &Vec::from_iter(addresses(it)))
-                .into_iter()
-                .map(move |id| (id, it))
-        };
-        let tell = async |(id, stripe)| {
-            peers.call(&cluster.server(&id).member.contact, &Wanted(stripe), MOMENT).await
-        };
-        join_all(stripes.iter().copied().flat_map(holders).map(tell)).await;
+/// The same, and has the holders give spare copies, as they would at a seal.
+async fn fill(cluster: &Cluster, percent: usize) -> Vec<StripeName> {
+    let stripes = plant(cluster, percent);
+    give_spare_copies(cluster, &stripes).await;
+    stripes
+}
+
+async fn give_spare_copies(cluster: &Cluster, stripes: &[StripeName]) {
+    let blocks = stripes.iter().copied().flat_map(addresses);
+    let positions = BTreeSet::from_iter(blocks.map(|it| it.position()));
+    for holder in working(cluster) {
+        for position in holder.store().positions(..).into_iter().filter(|it| positions.contains(it))
+        {
+            holder.with(|it| it.give_spare_copies(position));
+        }
+    }
+    until_nothing_is_given(cluster).await;
+}
+
+async fn until_nothing_is_given(cluster: &Cluster) {
+    loop {
+        let before = cluster.metric("spare_given_blocks");
+        sleep(MOMENT).await;
+        if cluster.metric("spare_given_blocks") == before {
+            return;
+        }
+    }
+}
+
+/// Reads each of `stripes` through six couriers.
+async fn flood_with_reads(cluster: &Cluster, stripes: &[StripeName]) {
+    let couriers = working(cluster).filter(|it| it.member.house == House::Courier).take(6);
+    let couriers = Vec::from_iter(couriers.filter_map(|it| it.with(|it| it.courier().clone())));
+    for stripes in stripes.chunks(16) {
+        let read = |stripe| Errand::Read { stripes: vec![stripe], column: 0, offset: 0, len: 9 };
+        let reads = couriers.iter().flat_map(|at| stripes.iter().map(|it| at.answer(read(*it))));
+        assert!(join_all(reads).await.iter().all(Result::is_ok));
     }
     sleep(MOMENT).await;
+}
+
+/// Who keeps which spare copy.
+fn all_spare_copies(cluster: &Cluster) -> BTreeSet<(u64, ServerId)> {
+    let kept = |keeper: &SimServer| {
+        let id = keeper.id();
+        keeper.store().spare_positions(.., usize::MAX).into_iter().map(move |it| (it, id))
+    };
+    working(cluster).flat_map(kept).collect()
+}
+
+/// Where the timetable is.
+fn now(cluster: &Cluster) -> Due {
+    Due::at(cluster.servers[0].machine.host().unix_time())
+}
+
+/// A copy that ranks with the newest, and pushes out any other.
+fn gift(cluster: &Cluster, block: Block) -> Give {
+    let round = now(cluster).last_for(block.address.position()).round;
+    Give { round, urgency: Urgency::PassedOn, block }
 }

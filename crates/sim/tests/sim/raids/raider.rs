@@ -9,10 +9,7 @@ use std::{
 use rand::seq::IteratorRandom;
 use shelf_format::BLOCK_BYTES;
 use shelf_net::rpc::Busy;
-use shelf_server::{
-    holder::calls::Get,
-    spares::calls::{Give, Offer, Wanted},
-};
+use shelf_server::{holder::calls::Get, repair::calls::Refill};
 use shelf_sim::world::{Conditions, Packet, Recording};
 
 use super::*;
@@ -39,8 +36,11 @@ enum Plan {
     BusySpies,
     /// Runs the public holders of this many columns itself.
     Running(Manner, usize),
-    /// Watches whom the public holders call when the file is asked for, and takes those too.
+    /// Watches whom the public holders call, when the file is read and when the spies say that they
+    /// have lost their disks, and takes those too.
     Wiretap,
+    /// Spends all its servers at once, on the file's weakest stripes and their known keepers.
+    Greedy,
 }
 
 struct Raider<'a> {
@@ -84,8 +84,9 @@ impl<'a> Raider<'a> {
         let (count, mut rng) = (cluster.servers.len() / 20, cluster.world.rng());
         let spies = working(cluster).choose_multiple(&mut rng, count);
         let machines = BTreeSet::from_iter(spies.iter().map(|it| it.machine.id()));
-        let heard = (cluster.world)
-            .record(move |it| machines.contains(&it.from) && it.calls::<Offer>().count() > 0);
+        let heard = (cluster.world).record(move |it| {
+            machines.contains(&it.from) && it.call_kind().is_some() && it.bytes.len() > BLOCK_BYTES
+        });
         let spies = spies.into_iter().map(SimServer::id).collect();
         Self { cluster, spies, heard, known: BTreeMap::new(), budget }
     }
@@ -94,10 +95,10 @@ impl<'a> Raider<'a> {
         *self.spies.iter().choose(&mut self.cluster.world.rng()).unwrap()
     }
 
-    fn note_offers(&mut self, packets: Vec<Packet>) {
+    fn note_gifts(&mut self, packets: Vec<Packet>) {
         for packet in packets {
             let keeper = self.cluster.servers.iter().find(|it| it.machine.id() == packet.to);
-            for position in packet.calls::<Offer>().flat_map(|it| it.positions) {
+            for position in packet.calls::<Give>().map(|it| it.block.address.position()) {
                 self.known.entry(position).or_default().extend(keeper.map(SimServer::id));
             }
         }
@@ -111,7 +112,11 @@ impl<'a> Raider<'a> {
 
     /// Picks the stripe, and the columns of it, with the most keepers known.
     async fn aim(&self, plan: Plan, file: File) -> Raid {
-        let count = if let Plan::Running(_, count) = plan { count } else { FATAL };
+        let count = match plan {
+            Plan::Running(_, count) => count,
+            Plan::Greedy => COLUMNS,
+            _ => FATAL,
+        };
         let score = |it: &BlockAddress| {
             let has_spy = !public_holders(self.cluster, &[*it]).is_disjoint(&self.spies);
             2 * self.known.get(&it.position()).map_or(0, Servers::len) + usize::from(has_spy)
@@ -126,8 +131,9 @@ impl<'a> Raider<'a> {
             file.root().map(weakest).concat()
         } else {
             let stripes = self.cluster.client(Lane::Desk).await.stripes(&file.key).await.unwrap();
-            let all = stripes.into_iter().map(weakest);
-            all.max_by_key(|it| it.iter().map(score).sum::<usize>()).unwrap()
+            let mut all = Vec::from_iter(stripes.into_iter().map(weakest));
+            all.sort_by_cached_key(|it| it.iter().map(score).sum::<usize>());
+            if plan == Plan::Greedy { all.concat() } else { all.pop().unwrap() }
         };
         Raid { plan, file, blocks, taken: Servers::new(), waits: Vec::new() }
     }
@@ -144,13 +150,13 @@ impl<'a> Raider<'a> {
 
     async fn strike(&mut self, raid: &mut Raid) {
         let (cluster, holders) = (self.cluster, public_holders(self.cluster, &raid.blocks));
-        if raid.plan == Plan::Wiretap {
-            let servers = || holders.iter().map(|id| cluster.server(id));
-            let tapped = BTreeSet::from_iter(servers().map(|it| it.machine.id()));
-            let tap = cluster.world.record(move |it| tapped.contains(&it.from));
-            ask(&cluster.world, self.spy(), servers(), Wanted(raid.blocks[0].stripe)).await;
-            sleep(MOMENT).await;
-            self.note_offers(tap.take());
+        if raid.plan == Plan::Greedy {
+            for block in raid.blocks.clone().into_iter().rev() {
+                let mut servers = public_holders(cluster, &[block]);
+                servers.extend(self.known.get(&block.position()).into_iter().flatten());
+                self.take(raid, &servers - &self.spies, Manner::Frozen);
+            }
+            return;
         }
         let (of_spies, of_others) = match raid.plan {
             Plan::BusySpies => (Manner::Busy, Manner::Frozen),
@@ -161,6 +167,23 @@ impl<'a> Raider<'a> {
         self.take(raid, &holders - &self.spies, of_others);
         let known = raid.blocks.iter().filter_map(|it| self.known.get(&it.position())).flatten();
         self.take(raid, &known.copied().collect() - &self.spies, Manner::Frozen);
+    }
+
+    async fn tap(&mut self, raid: &Raid) {
+        let cluster = self.cluster;
+        let holders = public_holders(cluster, &raid.blocks);
+        let servers = || holders.iter().map(|id| cluster.server(id));
+        let tapped = BTreeSet::from_iter(servers().map(|it| it.machine.id()));
+        let tap = cluster.world.record(move |it| tapped.contains(&it.from));
+        // As often as a holder might act on it.
+        for _ in 0..4 {
+            flood_with_reads(cluster, &[raid.blocks[0].stripe]).await;
+            join_all(self.spies.iter().map(|it| ask(&cluster.world, *it, servers(), Refill))).await;
+            sleep(2 * cluster.plan.grace).await;
+        }
+        let packets = tap.take();
+        assert!(packets.iter().any(|it| it.calls::<Give>().count() > 0), "the tap heard nothing");
+        self.note_gifts(packets);
     }
 
     /// Takes those who show a block to a spy, and then those who shelter one.
@@ -194,8 +217,8 @@ struct Scene {
     waves: usize,
     /// A planted weakness: what a keeper passes on is spoilt on the way.
     is_weak: bool,
-    /// Whether a full fleet has let the spare copies of the files' randomizers go.
-    has_old_randomizers: bool,
+    /// Whether every holder restarts, and the other files are flooded with reads, before the raid.
+    are_files_old: bool,
 }
 
 const QUICK: Scene = Scene {
@@ -205,7 +228,7 @@ const QUICK: Scene = Scene {
     budget: 85,
     waves: 1,
     is_weak: false,
-    has_old_randomizers: false,
+    are_files_old: false,
 };
 
 const SIX_SCENE: Scene = Scene { budget: 300, waves: 2, ..QUICK };
@@ -230,39 +253,31 @@ fn waits(scene: Scene, raids: &[(Plan, usize)]) -> Vec<Vec<Option<Duration>>> {
         let delay = Duration::from_millis(36);
         world.set_conditions(Conditions { delay, ..Default::default() });
         let mut plan = ClusterSpec { slots: 20, seed_stripes: 0, ..spec(scene.servers) };
-        // Holders renew a copy once in a grace period, which a wiretap must wait for.
+        // Holders look for losses once in a grace period, which a wiretap must wait for.
         let is_tapped = raids.iter().any(|it| it.0 == Plan::Wiretap);
         plan.grace = if is_tapped { MINUTE } else { plan.grace };
         let cluster = Cluster::start(&world, plan);
-        if scene.percent_full > QUICK.percent_full {
-            full_size::end_first_sweeps().await;
-        }
-        // Disks this small fill unevenly, so a fuller fleet would refuse the files.
-        let mut older = fill(&cluster, scene.percent_full.min(40));
-        want(&cluster, &older).await;
+        full_size::end_first_sweeps().await;
         let mut raider = Raider::new(&cluster, scene.budget);
+        let mut others = fill(&cluster, scene.percent_full.min(full_size::PUBLISHING_MAX)).await;
         let files = join_all(raids.iter().map(|it| File::publish(&cluster, it.1))).await;
-        if scene.percent_full > 40 {
-            // The files' randomizers are among them, and are as lately published.
-            for file in files.iter().filter(|_| !scene.has_old_randomizers) {
+        others.extend(fill(&cluster, scene.percent_full).await);
+        if scene.are_files_old {
+            for file in &files {
                 let own = cluster.client(Lane::Desk).await.stripes(&file.key).await.unwrap();
-                older.retain(|it| !own.contains(it));
+                others.retain(|it| !own.contains(it));
             }
-            // Planting goes round the keepers, who would let the older copies go first.
-            let older =
-                BTreeSet::from_iter(older.into_iter().flat_map(addresses).map(|it| it.position()));
-            for store in working(&cluster).map(SimServer::store) {
-                let kept = store.spare_positions(.., usize::MAX).into_iter();
-                kept.filter(|it| older.contains(it)).for_each(|it| store.remove_spare(it));
-            }
-            fill(&cluster, scene.percent_full);
+            working(&cluster).for_each(SimServer::restart);
+            flood_with_reads(&cluster, &others).await;
         }
-        sleep(plan.grace * u32::from(is_tapped)).await;
 
-        raider.note_offers(raider.heard.take());
+        raider.note_gifts(raider.heard.take());
         raider.spies.clone().into_iter().for_each(|id| raider.read_disk(id));
         let aims = raids.iter().zip(files).map(|(it, file)| raider.aim(it.0, file));
         let mut raids = join_all(aims).await;
+        for raid in raids.iter().filter(|it| it.plan == Plan::Wiretap) {
+            raider.tap(raid).await;
+        }
         raider.spies.iter().for_each(|id| behave(cluster.server(id), Manner::Denying));
         let lose = |it: &mut Packet| {
             if it.call_kind().is_some() && it.bytes.len() > BLOCK_BYTES {
@@ -329,14 +344,12 @@ fn b680_holders_that_say_busy_delay_none_of_six_raided_files_past_a_minute() {
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
-#[should_panic(expected = "B685:")]
-fn known_bug_b685_nor_does_a_second_wave() {
+fn b685_nor_does_a_second_wave() {
     assert!(six_raids_at_once()[0][1].is_some(), "B685: the file did not come");
 }
 
 #[test]
-#[should_panic(expected = "B683:")]
-fn known_bug_b683_a_file_outlasts_a_raider_who_taps_its_public_holders_first() {
+fn b683_a_file_outlasts_a_raider_who_taps_its_public_holders_first() {
     let came = run(Scene { servers: 120, ..QUICK }, &[(Plan::Wiretap, 10_000)]);
     assert!(came[0], "B683: the holders' calls showed every keeper");
 }
@@ -352,7 +365,9 @@ fn known_bug_b684_a_file_comes_although_all_holders_of_a_stripe_deny_it() {
     );
 }
 
-const FULL: Scene = Scene { servers: 300, percent_full: 80, budget: 100, ..QUICK };
+const FULL: Scene =
+    Scene { servers: 300, percent_full: PUBLISH_FILL_PERCENT, budget: 100, ..QUICK };
+const OLD: Scene = Scene { are_files_old: true, ..FULL };
 
 #[test]
 fn a_file_that_was_lately_published_outlasts_a_raid_on_a_full_fleet() {
@@ -360,10 +375,27 @@ fn a_file_that_was_lately_published_outlasts_a_raid_on_a_full_fleet() {
 }
 
 #[test]
-#[should_panic(expected = "B1800:")]
-fn known_bug_b1800_so_does_one_whose_randomizers_have_lost_their_spare_copies() {
-    let came = run(Scene { has_old_randomizers: true, ..FULL }, &[(Plan::Stack, 10_000)]);
-    assert!(came[0], "B1800: a full fleet has no room for every stripe's spare copies");
+fn b1800_so_does_an_old_one_that_nobody_has_read() {
+    assert!(run(OLD, &[(Plan::Stack, 10_000)])[0], "B1800: its spare copies were gone");
+}
+
+/// Half of the tenth are spies.
+fn old_files_outlast_a_tenth(servers: usize, sizes: [usize; 2]) {
+    for size in sizes {
+        assert!(run(Scene { servers, budget: servers / 10, ..OLD }, &[(Plan::Greedy, size)])[0]);
+    }
+}
+
+#[test]
+#[ignore = "a full-size measurement"]
+fn b1800_unread_files_outlast_the_worst_tenth_of_3000_full_servers() {
+    old_files_outlast_a_tenth(full_size::setting("RAID_SERVERS", 3000), [100_000, 20_000_000]);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn b1800_and_of_600() {
+    old_files_outlast_a_tenth(600, [100_000, 2_000_000]);
 }
 
 #[test]
@@ -389,13 +421,9 @@ fn the_raider_at_full_size() {
 
 #[test]
 #[ignore = "a full-size measurement"]
-#[should_panic(expected = "B1800:")]
-fn known_bug_b1800_the_raider_at_full_size_in_a_full_fleet() {
-    let came = at_full_size(Scene {
-        has_old_randomizers: true,
-        percent_full: FULL.percent_full,
-        ..SIX_SCENE
-    });
+fn b1800_the_raider_at_full_size_in_a_full_fleet() {
+    let came =
+        at_full_size(Scene { are_files_old: true, percent_full: FULL.percent_full, ..SIX_SCENE });
     assert!(!came.contains(&false), "B1800: {came:?}");
 }
 

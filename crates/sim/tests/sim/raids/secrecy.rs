@@ -1,9 +1,9 @@
 //! What spies, taken keys and seized disks can learn of spare copies.
 
-use shelf_net::errand::{Errand, Refusal};
+use shelf_net::errand::Refusal;
 use shelf_server::{
     holder::calls::Get,
-    spares::calls::{Give, Offer, Terms, Word},
+    spares::calls::{Offer, Word},
 };
 
 use super::*;
@@ -27,21 +27,19 @@ fn while_a_public_holder_serves_a_keeper_says_and_does_what_any_server_would() {
         assert_eq!((heard.take().len(), cluster.metric("spare_shown_blocks")), (others, 0.0));
 
         // With the key of a holder that gave a copy.
-        let (giver, terms) =
-            (taken.pop_first().unwrap(), Terms { ticket: 0, is_wanted: true, seconds: 99 });
-        let offer = Offer { terms, positions: vec![address.position()] };
-        let words = ask_all(&cluster, giver, offer.clone()).await;
-        assert!(words.iter().all(|it| it.1 == Ok(vec![Word::Send])));
+        let giver = taken.pop_first().unwrap();
+        let due = now(&cluster).last_for(address.position());
+        let offer = Offer { due, urgency: Urgency::Polite };
         working(&cluster).for_each(|it| it.machine.set_disk_hung(true));
-        let takers = ask_all(&cluster, giver, Give { terms, block: block.into_inner() }).await;
-        assert!(takers.iter().all(|it| it.1 == Ok(true)));
         let words = ask_all(&cluster, giver, offer).await;
-        assert!(words.iter().all(|it| it.1 == Ok(vec![Word::Renewed])));
+        assert!(words.iter().all(|it| it.1 == Ok(Word::Send)));
+        let takers = ask_all(&cluster, giver, gift(&cluster, block.into_inner())).await;
+        assert!(takers.iter().all(|it| it.1 == Ok(true)));
     });
 }
 
 #[test]
-fn giving_writes_nothing_and_a_holders_disk_and_key_lead_to_other_keepers() {
+fn a_giver_writes_only_its_bookmark_and_a_holders_disk_and_key_lead_to_other_keepers() {
     World::run(2, async |world| {
         let plan = ClusterSpec { grace: MINUTE / 12, seed_stripes: 1, ..spec(90) };
         let cluster = Cluster::start(&world, plan);
@@ -56,8 +54,13 @@ fn giving_writes_nothing_and_a_holders_disk_and_key_lead_to_other_keepers() {
         let before = written();
         sleep(MINUTE * 2 / 3).await;
         let first = places();
-        assert_eq!((written() - before) as usize, first.len() * shelf_store::SLOT_BYTES);
+        // A bookmark is one page, which is written after each round and once more.
+        let for_copies = 3 * COLUMNS * shelf_store::SLOT_BYTES;
+        let for_bookmarks = (written() - before) as usize - for_copies;
+        assert!(for_bookmarks <= (3 * COLUMNS + working(&cluster).count()) * 4096);
+
         first.iter().for_each(|(at, id)| cluster.server(id).store().remove_spare(at.position()));
+        working(&cluster).for_each(|it| it.store().set_spare_note(&[]).unwrap());
         cluster.servers.iter().for_each(SimServer::restart);
         sleep(MINUTE * 2 / 3).await;
         assert!(first.len().min(places().len()) > 60 && places().intersection(&first).count() < 12);
@@ -97,7 +100,7 @@ fn a_made_up_key_starts_no_search_and_a_server_can_start_few() {
 fn guesses(is_restarted: bool, is_control: bool) -> [f64; 2] {
     const FILES: usize = 24;
     World::run(4, async |world| {
-        let plan = ClusterSpec { slots: 260, grace: MINUTE / 12, seed_stripes: 12, ..spec(45) };
+        let plan = ClusterSpec { slots: 378, grace: MINUTE / 12, seed_stripes: 12, ..spec(45) };
         let cluster = Cluster::start(&world, plan);
         sleep(MINUTE * 2 / 3).await;
         cluster.servers.iter().filter(|_| is_restarted).for_each(SimServer::restart);
@@ -110,12 +113,16 @@ fn guesses(is_restarted: bool, is_control: bool) -> [f64; 2] {
             let new = stack.iter().position(|it| !known.contains(it)).unwrap();
             known.push(stack[new]);
             of_new += spare_copies(&cluster, stack[new]) as f64 / FILES as f64;
+            // Nothing renews a copy, so the control puts them back for when the stripe is reused.
+            let mut withheld = Vec::new();
             for block in addresses(stack[new]).take(4).filter(|_| is_control) {
-                keepers(&cluster, block)
-                    .iter()
-                    .for_each(|it| it.store().remove_spare(block.position()));
+                for store in keepers(&cluster, block).into_iter().map(SimServer::store) {
+                    withheld.push((store.get_spare(block.position()).unwrap(), store.clone()));
+                    store.remove_spare(block.position());
+                }
             }
             let copies = stack.map(|it| spare_copies(&cluster, it));
+            withheld.iter().for_each(|(block, store)| store.put_spare(block, None).unwrap());
             let is_seed = |at: &usize| cluster.seed_stripes.contains(&stack[*at]);
             seeds.extend((0..3).filter(is_seed).map(|at| copies[at]));
             for (score, odd) in scores.iter_mut().zip([copies.iter().min(), copies.iter().max()]) {

@@ -92,7 +92,7 @@ fn a_file_is_saved_with_randomizers_that_have_not_moved_yet() {
 fn a_publish_is_refused_before_it_pays_while_most_of_the_ring_is_on_full_founders() {
     World::run(5, async |world| {
         let limits = Limits { repair_rate: Some(SLOW / 8), ..Limits::default() };
-        let plan = ClusterSpec { servers: 30, newcomers: 12, slots: 300, ..ClusterSpec::default() };
+        let plan = ClusterSpec { servers: 30, newcomers: 12, slots: 437, ..ClusterSpec::default() };
         let cluster = settled(&world, ClusterSpec { seed_stripes: 58, limits, ..plan }).await;
         for newcomer in all_holders(&cluster).iter().skip(20) {
             assert_eq!(cluster.order(Order::Admit(newcomer.member)).await, 3);

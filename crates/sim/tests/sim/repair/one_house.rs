@@ -109,14 +109,15 @@ fn a_paused_holder_is_replaced_so_that_both_houses_have_every_block() {
 #[test]
 fn a_network_says_full_when_one_house_is_and_repairs_all_that_it_saved() {
     World::run(4, async |world| {
-        let cluster = lopsided(&world, 150).await;
+        let cluster = lopsided(&world, 219).await;
         let (client, mut saved) = (cluster.client(Lane::Newsroom).await, Vec::new());
         loop {
-            let (content, before) = (world.random_bytes(10_000), cluster.census().copies());
+            let uploaded = || cluster.metric("holder_published_blocks");
+            let (content, before) = (world.random_bytes(10_000), uploaded());
             match client.publish_bytes("file", content.clone()).await {
                 Ok(key) => saved.push((key, content)),
                 Err(PublishError::NetworkFull) => {
-                    assert_eq!(cluster.census().copies(), before, "it uploaded, and so had paid");
+                    assert_eq!(uploaded(), before, "it uploaded, and so had paid");
                     break;
                 }
                 Err(error) => panic!("{error:?}"),
@@ -140,7 +141,7 @@ fn a_slow_publish_is_refused_at_once_or_saved_and_never_evicts_itself() {
     // The couriers have room for about 26 stripes, and the middles for far more.
     for (stripes, fits) in [(38, false), (24, true)] {
         World::run(5, async |world| {
-            let cluster = lopsided(&world, 280).await;
+            let cluster = lopsided(&world, 408).await;
             let client = cluster.client(Lane::Desk).await;
             let content = world.random_bytes(stripes * STRIPE_DATA_BYTES - 100_000);
             let outcome = client.publish_bytes("file", content).await;

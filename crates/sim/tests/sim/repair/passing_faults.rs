@@ -76,7 +76,7 @@ fn a_spare_copy_outlasts_a_read_error() {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let (holder, block) =
             (&cluster.servers[1], Stripe::padded(&[], &[1; 32]).block(0, Stamp::NONE));
-        holder.store().put_spare(&block).unwrap();
+        holder.store().put_spare(&block, None).unwrap();
         for fails in [true, false] {
             holder.disk.set_failing_reads(fails);
             assert_eq!(holder.store().get_spare(block.address.position()).is_none(), fails);

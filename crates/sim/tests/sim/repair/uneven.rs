@@ -69,7 +69,7 @@ fn b2421_a_holder_tells_the_stewards_of_lost_copies_until_they_are_made_again() 
 fn every_file_of_a_full_network_outlasts_its_largest_tenth() {
     crate::in_parallel([30, 60], |servers| {
         World::run(1, async |world| {
-            let cluster = settled(&world, uneven(*servers, 2700 / servers)).await;
+            let cluster = settled(&world, uneven(*servers, 3930 / servers)).await;
             let (client, mut files) = (cluster.client(Lane::Desk).await, Vec::new());
             let refusal = loop {
                 let content = world.random_bytes(900_000);
