@@ -31,9 +31,9 @@ In the simulator, 8 holders have 480 blocks, and every server moves one in 4 s. 
 
 | 12 servers grow to | No stripe depends on the founders | Under one block in 80 does | Every block is in place | Blocks that founders sent |
 |---|---|---|---|---|
-| 36 | 260, 210 | 360, 305 | 415, 330 | 731, about 480 |
-| 60 | 250, 195 | 385, 260 | 440, 285 | 808, about 480 |
-| 120 | 250, 215 | 375, 295 | 435, 325 | not counted, about 510 |
+| 36 | 260, 210 | 360, 305 | 415, 330 | 731, 489 |
+| 60 | 250, 195 | 385, 260 | 440, 285 | 808, 479 |
+| 120 | 250, 215 | 375, 295 | 435, 325 | not counted |
 
 **It does not halve the window.** It takes off 15 to 32%. The calculation of 2.07 copies a block assumed that founders send every copy. Newcomers already passed blocks on, so founders sent 1.5 to 1.7. They now send one, and no order can do better.
 
