@@ -74,6 +74,8 @@ pub enum Errand {
     PickVia { courier: ServerId, count: u8, nonce: Nonce, permit: Permit },
     /// Answer: the `Vec<Update>` that a node with `versions` lacks, up to [`ROSTER_BYTES_MAX`].
     Roster { versions: Versions },
+    /// Has another server run a [`Self::Seal`]. Answer: its [`SecondSeal`] for `nonce`.
+    Second { server: ServerId, name: StripeName, nonce: Nonce, permit: Permit },
 }
 
 /// A courier's pick, which the courier that passes it on cannot alter.
@@ -95,6 +97,24 @@ impl SignedPick {
     pub fn names(self, courier: &ServerId, nonce: &Nonce) -> Option<Vec<StripeName>> {
         let statement = wire::encode(&(nonce, &self.names));
         courier.signed(Self::LABEL, &statement, &self.signature).then_some(self.names)
+    }
+}
+
+/// A server's word that it has sealed a stripe itself, and found its receipts enough.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SecondSeal(Signature);
+
+impl SecondSeal {
+    const LABEL: &str = "lanternshelf 8 second seal";
+
+    /// Signs for `name` as the answer to `nonce`.
+    pub fn new(identity: &Identity, name: &StripeName, nonce: &Nonce) -> Self {
+        Self(identity.sign(Self::LABEL, &wire::encode(&(name, nonce))))
+    }
+
+    /// Whether `server` signed for this stripe and nonce.
+    pub fn is_by(&self, server: &ServerId, name: &StripeName, nonce: &Nonce) -> bool {
+        server.signed(Self::LABEL, &wire::encode(&(name, nonce)), &self.0)
     }
 }
 
@@ -155,6 +175,11 @@ impl Errand {
         Self::Seal { name, nonce, permit: Permit::new(pass, Action::Seal(&name, &nonce)) }
     }
 
+    /// A [`Self::Second`] with its permit.
+    pub fn second(server: ServerId, name: StripeName, nonce: Nonce, pass: &Pass) -> Self {
+        Self::Second { server, name, nonce, permit: Permit::new(pass, Action::Seal(&name, &nonce)) }
+    }
+
     /// A [`Self::Abandon`] with its permit.
     pub fn abandon(name: StripeName, pass: &Pass) -> Self {
         Self::Abandon { name, permit: Permit::new(pass, Action::Abandon(&name)) }
@@ -186,7 +211,9 @@ impl Errand {
             Self::Pick { permit, .. } | Self::PickVia { permit, .. } => {
                 Some((permit, Action::Pick))
             }
-            Self::Seal { name, nonce, permit } => Some((permit, Action::Seal(name, nonce))),
+            Self::Seal { name, nonce, permit } | Self::Second { name, nonce, permit, .. } => {
+                Some((permit, Action::Seal(name, nonce)))
+            }
             Self::Abandon { name, permit } => Some((permit, Action::Abandon(name))),
             Self::Room { request, permit } => Some((permit, Action::Room(request))),
             Self::Measure { nonce, permit } => Some((permit, Action::Measure(nonce))),
@@ -201,6 +228,7 @@ impl Errand {
             Self::PickVia { .. } => "pick_via",
             Self::Store { .. } => "store",
             Self::Seal { .. } => "seal",
+            Self::Second { .. } => "second",
             Self::Check { .. } => "check",
             Self::Feed(_) => "feed",
             Self::Abandon { .. } => "abandon",
@@ -245,9 +273,12 @@ mod tests {
         let request = RoomRequest { ticket: nonce, serial: 5, stripes: 300 };
         let request_bytes = [&nonce[..], &[5, 0xac, 2]].concat();
         let both = [&name.0[..], &nonce].concat();
+        let server = ServerId::of(&Identity::from_seed([2; 32]));
+        let all_three = [&server.as_bytes()[..], &both].concat();
         for (errand, index, fields, step, subject) in [
             (Errand::pick(200, &pass), 1, &[200][..], 0, &[][..]),
             (Errand::seal(name, nonce, &pass), 3, &both, 1, &both),
+            (Errand::second(server, name, nonce, &pass), 16, &all_three, 1, &both),
             (Errand::abandon(name, &pass), 5, &name.0, 2, &name.0),
             (Errand::room(request, &pass), 6, &request_bytes, 3, &request_bytes),
         ] {

@@ -91,8 +91,8 @@ impl StripeReceipts {
 
     /// Checks that each block is with three servers that its placement allows together.
     ///
-    /// Enough columns to rebuild the stripe must also be with a rightful holder, so that a
-    /// courier cannot park a file with its friends. As many must have a copy outside the largest
+    /// Enough columns to rebuild the stripe must also be with a rightful holder. That alone does
+    /// not keep a courier from parking it with its friends, so seals are also seconded. As many must have a copy outside the largest
     /// tenth of the servers (P3). A few that have a rightful holder may have another far away.
     pub fn check(
         &self,
@@ -101,10 +101,22 @@ impl StripeReceipts {
         roster: &Roster,
         stage: Stage,
     ) -> Result<(), Shortfall> {
+        self.moved_columns(stripe, nonce, roster, stage).map(drop)
+    }
+
+    /// After the same [check](Self::check), how many columns some fallback has signed for.
+    pub fn moved_columns(
+        &self,
+        stripe: &StripeName,
+        nonce: &Nonce,
+        roster: &Roster,
+        stage: Stage,
+    ) -> Result<usize, Shortfall> {
         if self.0.len() > RECEIPTS_MAX {
             return Err(Shortfall::TooMany);
         }
         let (mut well_placed, mut exposed, mut far) = (0, 0, 0);
+        let mut moved = 0;
         for column in 0..COLUMNS as u8 {
             let address = BlockAddress { stripe: *stripe, column };
             let placement = Placement::deep(roster.ring(), address.position());
@@ -120,6 +132,8 @@ impl StripeReceipts {
                 return Err(Shortfall::TooFewCopies { got: signers.len() });
             }
             well_placed += usize::from(is_rightful);
+            let is_moved = signers.iter().any(|it| !placement.is_rightful(roster.ring(), it));
+            moved += usize::from(is_moved);
             exposed += usize::from(roster.ring().tenth().has_all(&signers));
         }
         if well_placed < DATA_COLUMNS {
@@ -127,7 +141,7 @@ impl StripeReceipts {
         } else if safety::destroys_stripe(exposed) {
             Err(Shortfall::Exposed)
         } else {
-            Ok(())
+            Ok(moved)
         }
     }
 

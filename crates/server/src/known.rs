@@ -13,7 +13,8 @@ use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use shelf_format::{BlockAddress, COLUMNS, DATA_COLUMNS, StripeName};
 use shelf_net::{
     placement,
-    roster::{Member, Operator},
+    receipt::{Nonce, Receipt, Stage},
+    roster::{Member, Operator, Roster},
     rpc::Peers,
 };
 
@@ -135,6 +136,22 @@ impl<'a> Inquiry<'a> {
 }
 
 const _: () = assert!(COLUMNS <= HOLDINGS_MAX);
+
+/// Whether two operators that may hold the block have signed that they do. It is the same word that
+/// [`Inquiry::is_known`] asks for, but they cannot take it back.
+pub fn is_vouched(
+    roster: &Roster,
+    address: &BlockAddress,
+    nonce: &Nonce,
+    receipts: &[Receipt; 2],
+) -> bool {
+    let operator = |receipt: &Receipt| {
+        let is_good = placement::allows_repair(roster.ring(), address.position(), &receipt.server)
+            && receipt.holds(address, nonce, Stage::Sealed);
+        roster.admitted(&receipt.server).filter(|_| is_good).map(|it| it.operator)
+    };
+    operator(&receipts[0]).zip(operator(&receipts[1])).is_some_and(|(one, other)| one != other)
+}
 
 /// Every block of a stripe.
 pub fn columns(stripe: StripeName) -> impl Iterator<Item = BlockAddress> {

@@ -253,6 +253,7 @@ impl Nature {
                 || matches!(
                     errand,
                     Errand::Seal { .. }
+                        | Errand::Second { .. }
                         | Errand::Abandon { .. }
                         | Errand::Check { .. }
                         | Errand::LookUp { .. }

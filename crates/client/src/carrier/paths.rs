@@ -283,7 +283,7 @@ fn path_draw(guard: &Guard, day: u64) -> Vec<u8> {
 }
 
 /// All of a house, by an exponential race: each comes first in proportion to its weight.
-fn race(secret: &[u8; 32], draw: &[u8], roster: &Roster, house: House) -> Vec<Member> {
+pub(crate) fn race(secret: &[u8; 32], draw: &[u8], roster: &Roster, house: House) -> Vec<Member> {
     let mut ranked = roster.admitted_in(house).to_vec();
     let weights = Weights::of(&ranked);
     sort_by(&mut ranked, |it| -(-lot(secret, draw, it)).ln_1p() / weights.weight(it));

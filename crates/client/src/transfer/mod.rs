@@ -34,7 +34,7 @@ pub use self::{
     progress::Progress,
     publish::{
         CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Cost, Draft,
-        Likeness, Meter, PUBLISH_BYTES_MAX, Plan, PublishError, Reuse, Ticket, Work,
+        Likeness, Meter, PUBLISH_BYTES_MAX, PickerDraw, Plan, PublishError, Reuse, Ticket, Work,
     },
 };
 use self::{

@@ -240,6 +240,11 @@ impl Tries<'_> {
         Self { instant_refusals: refusals, ..self }
     }
 
+    /// The same tries, as if `courier` had failed one already.
+    pub(super) fn avoiding(self, courier: Option<ServerId>) -> Self {
+        Self { avoid: Vec::from_iter(courier), failed_by: Vec::from_iter(courier), ..self }
+    }
+
     pub(super) fn failures(&self) -> u32 {
         self.failures
     }

@@ -7,6 +7,7 @@ mod gather;
 mod hedge;
 mod metrics;
 mod parcels;
+mod passing_on;
 mod reach;
 mod read;
 mod rescue;
@@ -14,6 +15,7 @@ mod room;
 mod roster;
 mod search;
 mod second_pick;
+mod second_seal;
 mod spare_reads;
 mod survey;
 mod write;
@@ -38,10 +40,11 @@ use tokio::{
 };
 
 pub(crate) use self::spare_reads::SpareReads;
-use self::{cache::Cache, metrics::Metrics, read::Reader, write::Writer};
+use self::{cache::Cache, metrics::Metrics, passing_on::pass_on, read::Reader, write::Writer};
 pub use self::{
     cache::REPLY_STEP,
     gather::{Gatherer, Rebuilt, Shortage},
+    second_seal::SealFor,
 };
 use crate::{
     node::{Limits, Node},
@@ -67,6 +70,10 @@ pub struct Courier {
     stores: Queue,
     /// These hold a stripe only when they must rebuild one.
     seals: Queue,
+    /// Those that other couriers ask for, who so cannot crowd out this one's own clients.
+    second_seals: Queue,
+    /// Errands that only wait for another server's seal.
+    passed_on: Queue,
     deposits: Queue,
     /// Errands that move no blocks.
     questions: Queue,
@@ -99,6 +106,8 @@ impl Courier {
             reads: Semaphore::new(4096),
             stores: Queue::of_stores(store_time(&node.limits)),
             seals: Queue::new(32, 512),
+            second_seals: Queue::new(32, 512),
+            passed_on: Queue::new(512, 512),
             deposits: Queue::new(128, 512),
             draws: Semaphore::new(64),
             forwarder: notices::Forwarder::new(node),
@@ -107,9 +116,10 @@ impl Courier {
     }
 
     /// Answers the calls that other couriers make.
-    pub(crate) fn routes(&self, router: &mut Router) {
+    pub(crate) fn routes(self: &Arc<Self>, router: &mut Router) {
         self.forwarder.routes(router);
         second_pick::route(self.gatherer.clone(), router);
+        second_seal::route(self.clone(), router);
     }
 
     /// Runs one errand. Dropping the future abandons it.
@@ -146,12 +156,16 @@ impl Courier {
             Errand::Seal { name, nonce, permit } => {
                 self.seals.run(writer.seal(name, nonce, permit)).await
             }
+            Errand::Second { server, name, nonce, permit } => {
+                let call = SealFor { name, nonce, permit };
+                self.passed_on.run(pass_on(node, server, &call, second_seal::CALL_MAX)).await
+            }
             Errand::Pick { count, permit } => {
                 questions.run(survey::pick(gatherer, count, permit)).await
             }
             Errand::PickVia { courier, count, nonce, permit } => {
                 let call = second_pick::PickFor { count, nonce, permit };
-                questions.run(second_pick::ask(gatherer, courier, call)).await
+                questions.run(pass_on(node, courier, &call, second_pick::CALL_MAX)).await
             }
             Errand::Feed(FeedErrand::Propose(errand)) => self.forwarder.answer(errand).await,
             Errand::Feed(errand) => notices::answer(node, errand).await,
@@ -202,10 +216,15 @@ impl Queue {
     }
 
     async fn run<T: Serialize>(&self, work: impl Future<Output = Result<T, Refusal>>) -> Answer {
-        let _place = self.admitted.try_acquire().map_err(|_| Refusal::Busy)?;
-        let turn = timeout(self.wait_max, self.running.acquire());
-        let _turn = turn.await.map_err(|_| Refusal::Busy)?;
+        let _turn = self.turn().await?;
         Ok(Bytes::from(wire::encode(&work.await?)))
+    }
+
+    /// Waits for a turn, which lasts until the permits are dropped.
+    async fn turn(&self) -> Result<impl Sized, Refusal> {
+        let place = self.admitted.try_acquire().map_err(|_| Refusal::Busy)?;
+        let turn = timeout(self.wait_max, self.running.acquire());
+        Ok((place, turn.await.map_err(|_| Refusal::Busy)?))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Picks for a client that has no circuit to a second courier, as during a draw.
+//! Picks for a client that has no circuit to this courier.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,10 +6,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shelf_net::{
     errand::{Refusal, SignedPick},
-    identity::ServerId,
     permit::{Action, Permit},
     receipt::Nonce,
-    roster::House,
     rpc::{Call, Router},
 };
 use tokio::sync::OnceCell;
@@ -17,7 +15,7 @@ use tokio::sync::OnceCell;
 use super::{gather::Gatherer, survey};
 use crate::expiring::Expiring;
 
-const CALL_MAX: Duration = Duration::from_secs(6);
+pub const CALL_MAX: Duration = Duration::from_secs(6);
 const REMEMBERED_MAX: usize = 4096;
 /// Far longer than a client waits for its answer.
 const REMEMBERED_FOR: Duration = Duration::from_secs(300);
@@ -35,15 +33,6 @@ pub struct PickFor {
 impl Call for PickFor {
     const KIND: u8 = 72;
     type Reply = Reply;
-}
-
-/// Passes `call` on to `courier`.
-pub async fn ask(gatherer: &Gatherer, courier: ServerId, call: PickFor) -> Reply {
-    let roster = gatherer.node.directory.current();
-    let to = roster.admitted(&courier).filter(|it| it.house == House::Courier);
-    let reply =
-        gatherer.peers.call(&to.ok_or(Refusal::Unreachable)?.contact, &call, CALL_MAX).await;
-    reply.map_err(|_| Refusal::Unreachable)?
 }
 
 /// A nonce gets one answer. The caller could otherwise ask until it liked the names.

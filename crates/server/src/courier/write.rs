@@ -84,6 +84,8 @@ struct StripeWrite<'a> {
     blocks: [OnceCell<Result<CheckedBlock, Refusal>>; COLUMNS],
     /// How many blocks have looked for room past their candidates.
     far: AtomicUsize,
+    /// The holders that have said that they lack a column, and have neither taken it nor are full.
+    lacking: Mutex<BTreeSet<(u8, ServerId)>>,
 }
 
 /// The receipts for one block.
@@ -192,8 +194,16 @@ impl Writer {
     }
 
     fn begin(&self, name: StripeName, nonce: Nonce, reason: Reason) -> StripeWrite<'_> {
-        let (whole, blocks, far) = Default::default();
-        StripeWrite { writer: self, name, nonce, reason, whole, blocks, far }
+        StripeWrite {
+            writer: self,
+            name,
+            nonce,
+            reason,
+            whole: OnceCell::new(),
+            blocks: Default::default(),
+            far: AtomicUsize::new(0),
+            lacking: Mutex::default(),
+        }
     }
 }
 
@@ -205,7 +215,7 @@ fn encode(name: StripeName, used: Bytes, filler: &[u8; 32]) -> Result<Stripe, Re
 
 impl StripeWrite<'_> {
     async fn run(&self) -> Result<StripeReceipts, Refusal> {
-        let column = async |column| (column, self.column(column).await);
+        let column = async |column| (column, self.place(column).await);
         let mut columns: FuturesUnordered<_> = (0..COLUMNS as u8).map(column).collect();
         let (mut receipts, mut well_placed, mut met_full) = (StripeReceipts::default(), 0, false);
         let (mut exposed, mut placed, mut unhurried) = (0, Vec::new(), Vec::new());
@@ -234,9 +244,24 @@ impl StripeWrite<'_> {
         Ok(receipts)
     }
 
+    /// Fallbacks' receipts do not settle a seal while a holder ahead of them lacks the block. Liars
+    /// could sign for it, and keep honest holders out by withholding it or denying that it exists.
+    /// So the block is fetched first, and then offered again with their own receipts as proof.
+    async fn place(&self, column: u8) -> Result<Signed, Refusal> {
+        let signed = self.column(column, &self.reason).await?;
+        let Reason::Seal(permit) = self.reason else { return Ok(signed) };
+        let is_lacking = self.lacking.lock().iter().any(|(lacked, _)| *lacked == column);
+        if signed.rightful == COPIES || !is_lacking {
+            return Ok(signed);
+        }
+        self.block(column).await?;
+        let proof = [signed.receipts[0], signed.receipts[1]];
+        self.column(column, &Reason::Vouched(permit, proof)).await
+    }
+
     /// Asks the holders that placement chooses, and lets it choose again whenever one fails or
     /// falls silent. Earlier requests stay open, so a slow holder can still sign.
-    async fn column(&self, column: u8) -> Result<Signed, Refusal> {
+    async fn column(&self, column: u8, reason: &Reason) -> Result<Signed, Refusal> {
         let Gatherer { node, peers, stats, .. } = &self.writer.gatherer;
         let roster = node.directory.current();
         let position = self.address(column).position();
@@ -318,7 +343,7 @@ impl StripeWrite<'_> {
                     let since = Arc::new(Mutex::new(Some(Instant::now())));
                     let own = since.clone();
                     attempts.push(async move {
-                        (holder.id(), self.attempt(column, holder, &own).await)
+                        (holder.id(), self.attempt(column, holder, reason, &own).await)
                     });
                     since
                 });
@@ -344,15 +369,19 @@ impl StripeWrite<'_> {
         &self,
         column: u8,
         holder: &Member,
+        reason: &Reason,
         since: &OwedSince,
     ) -> Result<Receipt, Failure> {
-        let mut outcome = self.request(column, holder, since).await;
+        let mut outcome = self.request(column, holder, reason, since).await;
         // A busy holder soon has time again, while a copy elsewhere would have to be moved later.
         while matches!(outcome, Err(Failure::Theirs(Refusal::Busy)))
             && since.lock().is_some_and(|at| at.elapsed() < STALLED_AFTER)
         {
             sleep(BUSY_RETRY).await;
-            outcome = self.request(column, holder, since).await;
+            outcome = self.request(column, holder, reason, since).await;
+        }
+        if matches!(outcome, Ok(_) | Err(Failure::Theirs(Refusal::Full))) {
+            self.lacking.lock().remove(&(column, holder.id()));
         }
         let (receipt, stage) = (outcome?, self.reason.stage());
         if receipt.server == holder.id() && receipt.holds(&self.address(column), &self.nonce, stage)
@@ -367,21 +396,24 @@ impl StripeWrite<'_> {
         &self,
         column: u8,
         holder: &Member,
+        reason: &Reason,
         since: &OwedSince,
     ) -> Result<Receipt, Failure> {
-        let (address, nonce, reason) = (self.address(column), self.nonce, self.reason.clone());
+        let (address, nonce, reason) = (self.address(column), self.nonce, reason.clone());
         let is_full = self.writer.full.lock().get(&holder.id()).is_some();
-        let seal = if let Reason::Seal(permit) = reason { Some(permit) } else { None };
+        let seal = match reason {
+            Reason::Seal(permit) | Reason::Vouched(permit, _) => Some(permit),
+            Reason::Upload(_) | Reason::WriteBack => None,
+        };
         // A full holder can still sign for a block that it has.
         if seal.is_some() || is_full || self.writer.is_slow {
             match self.call(holder, &Confirm { address, nonce, seal }).await {
                 Err(Refusal::NotFound) if is_full => return Err(Failure::Theirs(Refusal::Full)),
-                Err(Refusal::NotFound) => {}
+                Err(Refusal::NotFound) => _ = self.lacking.lock().insert((column, holder.id())),
                 outcome => return outcome.map_err(Failure::Theirs),
             }
         }
-        let block = self.blocks[usize::from(column)].get_or_init(|| Box::pin(self.fetch(column)));
-        let block = block.await.clone().map_err(Failure::Ours)?.into_inner();
+        let block = self.block(column).await.map_err(Failure::Ours)?.into_inner();
         self.wait_for_bandwidth(holder, since).await;
         self.call(holder, &Put { block, reason, nonce }).await.map_err(|refusal| {
             if refusal == Refusal::Full {
@@ -416,6 +448,11 @@ impl StripeWrite<'_> {
             Err(_) | Ok(Err(Refusal::Malformed)) => Err(Refusal::Unreachable),
             Ok(reply) => reply,
         }
+    }
+
+    /// Fetches the block once, however many holders lack it.
+    async fn block(&self, column: u8) -> Result<CheckedBlock, Refusal> {
+        self.blocks[usize::from(column)].get_or_init(|| Box::pin(self.fetch(column))).await.clone()
     }
 
     async fn fetch(&self, column: u8) -> Result<CheckedBlock, Refusal> {

@@ -21,7 +21,7 @@ use super::{
     CopyChange, Holder, Space,
     calls::{Held, Reason, Spare},
 };
-use crate::known::Inquiry;
+use crate::known::{self, Inquiry};
 
 const ROOM_CALL_MAX: Duration = Duration::from_secs(1);
 
@@ -42,12 +42,16 @@ impl Holder {
             return Err(refusal);
         }
         let inquiry = |least| Inquiry { node: &self.node, peers: &self.node.peers, least };
+        let now = self.node.host.unix_time();
         let is_allowed = match reason {
             Reason::Upload(_) => is_paid,
             Reason::Seal(permit) => {
-                let now = self.node.host.unix_time();
                 permit.check(&roster, now, Action::Seal(&address.stripe, nonce))?;
                 inquiry(Held::Unsaved).is_known(address).await
+            }
+            Reason::Vouched(permit, receipts) => {
+                permit.check(&roster, now, Action::Seal(&address.stripe, nonce))?;
+                known::is_vouched(&roster, &address, nonce, receipts)
             }
             Reason::WriteBack => inquiry(Held::Saved).is_known(address).await,
         };

@@ -40,6 +40,8 @@ pub enum Reason {
     Seal(Permit),
     /// A copy that a read found missing.
     WriteBack,
+    /// A copy that a seal found missing, with two other holders' sealed receipts for it.
+    Vouched(Permit, [Receipt; 2]),
 }
 
 /// Asks for a receipt for a block that is already held. The holder reads it back first.

@@ -135,7 +135,7 @@ impl Holder {
         let address = block.address;
         let kept = self.keep_sent(block, &reason, &nonce).await;
         kept.inspect_err(|_| _ = self.metrics.refused.inc())?;
-        if matches!(reason, Reason::Seal(_)) {
+        if matches!(reason, Reason::Seal(_) | Reason::Vouched(..)) {
             self.note_sealed(address.position());
         }
         Ok(Receipt::sign(&self.node.identity, &address, &nonce, reason.stage()))

@@ -1,6 +1,6 @@
 //! Clients of a cluster.
 
-use std::ops::Deref;
+use std::{ops::Deref, time::Duration};
 
 use bytes::Bytes;
 use shelf_client::{
@@ -11,7 +11,8 @@ use shelf_client::{
     },
 };
 use shelf_format::{FileKey, Pass};
-use shelf_net::lane::Lane;
+use shelf_net::{identity::ServerId, lane::Lane};
+use tokio::time::{Instant, sleep};
 
 use super::{Cluster, SimServer};
 use crate::Machine;
@@ -30,6 +31,19 @@ impl SimClient {
         let day = paths::day(&self.secret, self.carrier().host().unix_time());
         let guard = Guard { contact: guard.member.contact, repeat: 0 };
         paths::paths(&self.secret, &self.carrier().directory().current(), &guard, day)
+    }
+}
+
+/// The courier of the circuit that does not rove, once that has settled.
+pub async fn lasting_courier(client: &Client) -> ServerId {
+    loop {
+        // A leg's first tails are short, and their courier does not last.
+        let turn_ends = Instant::now() + client.carrier().lane().turn().end;
+        let circuits = client.carrier().long_lived();
+        if let Some(circuit) = circuits.first().filter(|it| it.retire_at() > turn_ends) {
+            return circuit.courier();
+        }
+        sleep(Duration::from_secs(1)).await;
     }
 }
 

@@ -20,7 +20,7 @@ use shelf_server::{Limits, Node, courier::Courier, steward::Order};
 
 pub use self::{
     census::{Census, addresses},
-    client::SimClient,
+    client::{SimClient, lasting_courier},
     server::{Backup, Lie, Onlooker, SimServer},
     steward::{SimSteward, StewardBackup},
 };

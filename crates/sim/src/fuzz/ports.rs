@@ -78,6 +78,7 @@ pub const ERRAND: Target = Target {
                 Errand::room(RoomRequest { ticket: nonce, serial: 1, stripes: 0 }, &cluster.pass),
                 Errand::measure(nonce, &cluster.pass),
                 Errand::seal(name, nonce, &cluster.pass),
+                Errand::second(cluster.servers[2].id(), name, nonce, &cluster.pass),
                 Errand::Check { name },
                 Errand::Roster { versions: Default::default() },
             ];

@@ -1,9 +1,11 @@
 //! Whole runs, in which the seed picks the fleet, the weather, the story and every fault.
 
 mod faults;
+mod gang;
 mod grown;
 mod guard_faults;
 mod lasting;
+mod liars;
 mod logs;
 mod partial;
 mod planted;
@@ -21,6 +23,7 @@ use shelf_server::Limits;
 
 use self::stage::Stage;
 pub use self::{
+    gang::{Gang, Trick},
     planted::Bug,
     rogue::{CourierLie, HolderLie},
     starved::one_path_max,
@@ -39,6 +42,9 @@ pub const FIRST_UNEVEN_SEED: u64 = 9_000_000_000;
 
 /// Seeds from this one on tell the stories of [`Story::GROWN`].
 pub const FIRST_GROWN_SEED: u64 = 10_000_000_000;
+
+/// Seeds from this one on tell the story of [`Story::Gang`].
+pub const FIRST_GANG_SEED: u64 = 20_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
@@ -83,6 +89,7 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let story = match seed {
+            FIRST_GANG_SEED.. => Story::Gang,
             FIRST_GROWN_SEED.. => one_of(rng, &Story::GROWN),
             FIRST_UNEVEN_SEED.. => one_of(rng, &Story::UNEVEN),
             FIRST_LASTING_SEED.. => one_of(rng, &Story::LASTING),
@@ -112,6 +119,8 @@ impl Scenario {
             uneven::adapt(&mut plan, story, rng);
         } else if Story::GROWN.contains(&story) {
             grown::adapt(&mut plan, story, rng);
+        } else if story == Story::Gang {
+            liars::adapt(&mut plan, story, rng);
         }
         let ms = Duration::from_millis;
         let weather = Conditions {

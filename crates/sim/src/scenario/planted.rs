@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::ready};
 use shelf_client::{FetchError, feeds};
 use shelf_net::{
-    errand::Errand,
+    errand::{Errand, SecondSeal},
     host::Purpose,
     receipt::{Receipt, Stage, StripeReceipts},
     roster::House,
@@ -230,10 +230,15 @@ fn on_busy_visit(world: &World, harm: fn(&mut Packet)) -> Tap {
     })
 }
 
-/// Answers a seal with the holders' own signatures, and tells them nothing.
+/// Answers a seal and its second with the servers' own signatures, and tells them nothing.
 fn signs_for_holders(cluster: &Cluster) -> Lie {
     let servers = cluster.servers.clone();
     Arc::new(move |honest, errand| {
+        if let Errand::Second { server, name, nonce, .. } = errand {
+            let second = servers.iter().find(|it| it.id() == server).expect("it is admitted");
+            let seal = SecondSeal::new(&second.identity, &name, &nonce);
+            return ready(Ok(wire::encode(&seal).into())).boxed();
+        }
         let Errand::Seal { name, nonce, .. } = errand else {
             return async move { honest.answer(errand).await }.boxed();
         };

@@ -165,11 +165,9 @@ fn flip_a_bit(bytes: &mut [u8], rng: &mut impl Rng) {
     }
 }
 
-fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
-    let (put, confirm, host) = (node.identity.clone(), node.identity.clone(), node.host.clone());
-    const SLOTS: Slots = Slots { free: 0, usable: u64::MAX };
-    let spare = node.identity.clone();
-    let made_up = move |_| (StripeName(host.random()), true);
+/// Signs for every block and claims to have them all, without keeping any.
+pub(super) fn sign_for_everything(node: &Node, router: &mut Router) {
+    let (put, confirm) = (node.identity.clone(), node.identity.clone());
     router
         .route::<Put>(move |_, it: Put| {
             ready(Ok(Receipt::sign(&put, &it.block.address, &it.nonce, it.reason.stage())))
@@ -178,8 +176,17 @@ fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
             let stage = if it.seal.is_some() { Stage::Sealed } else { Stage::Staged };
             ready(Ok(Receipt::sign(&confirm, &it.address, &it.nonce, stage)))
         })
-        .route::<Get>(|_, _| ready(None))
         .route::<Has>(|_, _| ready(Held::Saved))
+        .route::<Which>(|_, it: Which| ready((Intake::Open, vec![Possession::Holds; it.0.len()])));
+}
+
+fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
+    const SLOTS: Slots = Slots { free: 0, usable: u64::MAX };
+    let (spare, host) = (node.identity.clone(), node.host.clone());
+    let made_up = move |_| (StripeName(host.random()), true);
+    sign_for_everything(node, router);
+    router
+        .route::<Get>(|_, _| ready(None))
         .route::<Spare>(|_, _| ready(SLOTS))
         .route::<SignedSpare>(move |_, it: SignedSpare| {
             ready([SignedSlots::new(&spare, SLOTS, &it.0); 2])
@@ -189,7 +196,6 @@ fn sign_and_drop(node: &Arc<Node>, router: &mut Router) {
         .route::<PickRandomizers>(move |_, it: PickRandomizers| {
             ready((0..it.count).map(&made_up).collect())
         })
-        .route::<Which>(|_, it: Which| ready((Intake::Open, vec![Possession::Holds; it.0.len()])))
         .route::<Supply>(|_, it: Supply| ready(vec![true; it.0.len()]))
         .route::<Prove>(|_, it: Prove| ready(vec![Some([0; 32]); it.addresses.len()]))
         .route::<Pull>(|_, it: Pull| ready(vec![None; it.positions.len()]));

@@ -17,7 +17,7 @@ use tokio::{
 use super::{
     Bug,
     faults::{self, Fault},
-    grown, lasting, one_of, partial,
+    grown, lasting, liars, one_of, partial,
     stage::{Must, STARTING, Stage},
     uneven,
 };
@@ -74,6 +74,8 @@ pub enum Story {
     LostFounders,
     /// Volunteers leave and are replaced, until those that left are twice as many as the fleet.
     Attrition,
+    /// A publisher's courier and its friends try to keep its stripes to themselves, and then drop them.
+    Gang,
 }
 
 impl Story {
@@ -100,7 +102,7 @@ impl Story {
     pub fn slots(self, servers: usize) -> usize {
         let stripes = match self {
             Self::Flood | Self::Lopsided | Self::LooseCables => FLOOD_STRIPES,
-            Self::Newsday | Self::Upheaval => 60,
+            Self::Newsday | Self::Upheaval | Self::Gang => 60,
             _ => 40,
         };
         // Publishes have room for four fifths of these stripes.
@@ -137,6 +139,7 @@ impl Story {
             }
             _ if Self::UNEVEN.contains(&self) => return uneven::tell(self, stage, desk).await,
             _ if Self::GROWN.contains(&self) => return grown::tell(self, stage, desk).await,
+            Self::Gang => return liars::tell(stage, &desk).await,
             Self::Raids => return raids(stage, desk).await,
             _ => flood(stage, &desk).await,
         }

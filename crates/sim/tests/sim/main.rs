@@ -19,6 +19,7 @@ mod firewalled_guards;
 #[cfg(feature = "scenarios")]
 mod fuzz;
 #[cfg(feature = "links")]
+mod gangs;
 mod guard_changes;
 #[cfg(feature = "links")]
 mod guards;

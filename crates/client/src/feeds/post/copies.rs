@@ -16,10 +16,14 @@ use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
 use super::{Post, PostError};
-use crate::{Client, Draft, FetchError, Plan, Progress, Publication, PublishError, Ticket, Work};
+use crate::{
+    Client, Draft, FetchError, PickerDraw, Plan, Progress, Publication, PublishError, Ticket, Work,
+};
 
 /// The longest notice takes this many shares of room.
 const SHARES_MAX: u8 = 11;
+/// With more copies than this, each has its own couriers pick its randomizers.
+const COPIES_PER_PICKER: usize = 3;
 
 /// A story that is to have several copies.
 pub(super) struct Story {
@@ -153,7 +157,11 @@ async fn apart<R: AsyncRead + Send>(
     open: impl Fn() -> R,
 ) -> Result<Keys, PostError> {
     let progress = Progress::default();
-    for ticket in tickets {
+    let needs_own_pickers = keys.len() + tickets.len() > COPIES_PER_PICKER;
+    for (copy, ticket) in tickets.iter().enumerate() {
+        let secret = blake3::derive_key("lanternshelf 8 pickers of copies", &tickets[0]);
+        let pickers = PickerDraw { secret, copy, copies: tickets.len() };
+        draft.pickers = needs_own_pickers.then_some(pickers);
         if let Some(last) = keys.last() {
             draft.avoid.extend(stacks(&client.open(last).await?).await?.iter().flatten());
         }

@@ -121,6 +121,11 @@ impl Log {
         self.records.header[0] <= VERSION_WITH_SHORT_ROOT
     }
 
+    /// Draws the servers that check this publish's couriers. Every run has the same (R9).
+    pub(super) fn draw_secret(&self) -> [u8; 32] {
+        blake3::derive_key("lanternshelf 8 draw secret", &self.secret)
+    }
+
     pub(super) fn purpose(&self) -> Tag {
         purpose(&self.records.header)
     }

@@ -2,10 +2,14 @@
 //!
 //! First each new stripe is *staged*: uploaded as three copies that may still give way to others.
 //! After the last upload every stripe is *sealed*, in one shuffled burst, which makes it permanent.
+//! Another operator's server *seconds* each seal, so that no key rests on one courier's word.
 
+mod appointed;
 mod checkpoint;
 mod layout;
+mod losses;
 mod meter;
+mod panel;
 mod payer;
 mod permits;
 mod plan;
@@ -14,6 +18,8 @@ mod receipts;
 mod reservation;
 mod resume;
 mod room;
+mod sealing;
+mod seconding;
 mod seconds;
 mod sent;
 mod share;
@@ -27,7 +33,7 @@ mod work;
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use shelf_format::{
     FileKey, STRIPE_DATA_BYTES, StripeName,
     layout::{Base, Kind, NAME_BYTES_MAX, SIZE_MAX, Writer},
@@ -42,6 +48,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::payer::Payer;
 pub use self::{
+    appointed::PickerDraw,
     checkpoint::{CHECKPOINT_HEADER_BYTES, Checkpoint},
     meter::Meter,
     plan::{Cost, Plan},
@@ -50,8 +57,11 @@ pub use self::{
     work::Work,
 };
 use self::{
+    losses::Losses,
+    randomizers::Picker,
     receipts::stage_noise,
     room::Room,
+    shipping::Shipper,
     source::{Reader, Source},
     staging::Staging,
     stock::Stock,
@@ -98,6 +108,8 @@ pub struct Draft {
     pub stored_bytes_min: u64,
     /// Stripes that are used as randomizers only if the network offers no others.
     pub avoid: BTreeSet<StripeName>,
+    /// For one of several copies, which must not all have their randomizers from one courier.
+    pub pickers: Option<PickerDraw>,
     /// The earlier edition of a folder, whose unchanged pieces are not stored again.
     pub base: Option<Arc<Base>>,
 }
@@ -114,6 +126,7 @@ impl Draft {
             checkpoint: None,
             stored_bytes_min: 0,
             avoid: BTreeSet::new(),
+            pickers: None,
             base: None,
         }
     }
@@ -181,6 +194,11 @@ pub enum PublishError {
          from a named file is not paid for again"
     )]
     TooFewReceipts,
+    #[error(
+        "the network's servers run an older version, which cannot check that the file is saved. \
+         Ask a steward to upgrade them: what went up from a named file is not paid for again"
+    )]
+    OldServers,
     #[error("this is being published already. Wait for that to end, or cancel it")]
     UnderWay,
     #[error(
@@ -255,18 +273,39 @@ impl Publisher {
         work: &Work,
         mut draft: Draft,
         reader: Reader<'_>,
+        losses: &Losses,
         progress: &Progress,
     ) -> Result<FileKey, PublishError> {
         if draft.name.len() > NAME_BYTES_MAX {
             return Err(PublishError::NameTooLong);
         }
         let (avoid, reuse) = (std::mem::take(&mut draft.avoid), draft.reuse);
+        let pickers = draft.pickers;
         let (mut source, log) = Source::open(self, draft, reader).await?;
         let (room, began) = (Room::new(&self.carrier, self.payer.clone()), Instant::now());
         let bill = work.bill(log.records.earlier(reuse));
         source.size_up(&room, bill.as_ref()).await?;
         let payer = work.payer.on_behalf_of(log.purpose());
-        let staging = Staging::new(self, &payer, &log, avoid, &room, bill.as_ref(), progress);
+        let secret = log.draw_secret();
+        let lost = losses.randomizers();
+        // Whoever picked those would pick more of the kind.
+        let other_pickers = PickerDraw { secret, copy: 0, copies: 1 };
+        let pickers = pickers.or((!lost.is_empty()).then_some(other_pickers));
+        let picker = Picker::new(Session::new(&self.carrier), self.stock.clone(), pickers);
+        picker.avoid(avoid);
+        picker.avoid(lost);
+        let staging = Staging {
+            publisher: self,
+            payer: &payer,
+            picker,
+            shipper: Shipper::new(&self.carrier, &payer),
+            log: &log,
+            losses,
+            room: &room,
+            bill: bill.as_ref(),
+            progress,
+            marking: Default::default(),
+        };
         let (key, stripes) = tokio::select! {
             biased;
             staged = staging.run(&mut source) => staged?,
@@ -282,20 +321,16 @@ impl Publisher {
             if room.is_short()
                 && began.elapsed() >= upload_kept_for(self.carrier.directory().network().grace)
             {
-                let gone = receipts::reported_gone(&session, room.uploads()).await?;
-                receipts::seal_all(&session, &self.payer, gone).await?;
+                let gone = sealing::reported_gone(&session, room.uploads()).await?;
+                sealing::seal_all(&session, &self.payer, secret, losses, gone).await?;
             }
-            receipts::seal_all(&session, &self.payer, stripes.clone()).await
+            sealing::seal_all(&session, &self.payer, secret, losses, stripes.clone()).await
         };
-        let explain = |trouble| match trouble {
-            Trouble::Refused(Refusal::NotFound) => PublishError::Reclaimed,
-            trouble => trouble.into(),
-        };
-        let sealed = room.insist(|| seal().map_err(explain)).await;
+        let sealed = room.insist(seal).await;
         match sealed {
             Ok(()) => room.note_sealed(&stripes),
             Err(PublishError::Reclaimed) => {
-                if !receipts::reported_gone(&session, reused).await?.is_empty() {
+                if !sealing::reported_gone(&session, reused).await?.is_empty() {
                     return Err(PublishError::BaseLost);
                 }
                 room.forget_uploads();
@@ -317,9 +352,10 @@ impl Publisher {
         let Payer::Unlimited(_) = &self.payer else { return Err(PublishError::Rationed) };
         self.check_pass().await?;
         let session = &Session::new(&self.carrier);
+        let secret = session.host().random();
         let one = |_| async {
             let name = stage_noise(session, &self.payer).await?;
-            Ok(receipts::seal_all(session, &self.payer, vec![name]).await?)
+            sealing::seal_all(session, &self.payer, secret, &Losses::default(), vec![name]).await
         };
         stream::iter(0..count).map(one).buffer_unordered(SEEDS_AT_ONCE).try_collect().await
     }

@@ -19,7 +19,12 @@ use shelf_net::{
 };
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{PublishError, stock::Stock};
+use super::{
+    PublishError,
+    appointed::{Appointed, PickerDraw},
+    seconds::SECONDS_MAX,
+    stock::Stock,
+};
 use crate::{
     carrier::{Failure, Route, timing},
     transfer::{
@@ -65,6 +70,8 @@ pub(super) struct Picker {
     /// Downloads start in the order that pairs were asked for, so the first upload starts early.
     turns: tokio::sync::Mutex<()>,
     stock: Arc<Stock>,
+    /// With these, neither the stock nor the circuits' own couriers pick.
+    appointed: Option<Appointed>,
     drawn: Mutex<Drawn>,
 }
 
@@ -94,13 +101,16 @@ struct Choice {
 }
 
 impl Picker {
-    pub(super) fn new(session: Session, stock: Arc<Stock>) -> Self {
+    pub(super) fn new(session: Session, stock: Arc<Stock>, pickers: Option<PickerDraw>) -> Self {
+        let appointed =
+            pickers.map(|it| Appointed::new(it, &session.carrier.directory().current()));
         let picking = session.beside();
         Self {
             session,
             picking,
             turns: tokio::sync::Mutex::new(()),
             stock,
+            appointed,
             drawn: Mutex::default(),
         }
     }
@@ -160,7 +170,9 @@ impl Picker {
     }
 
     async fn draw(&self) -> Result<Pair, Trouble> {
-        while let Some(pair) = self.stocked().await.transpose()? {
+        while self.appointed.is_none()
+            && let Some(pair) = self.stocked().await.transpose()?
+        {
             let mut drawn = self.drawn.lock();
             if pair.iter().all(|randomizer| drawn.is_unused(&randomizer.name)) {
                 drawn.used.extend(pair.iter().map(|randomizer| randomizer.name));
@@ -284,7 +296,7 @@ impl Picker {
 
     async fn choose_two(&self) -> Result<(Choice, Choice), Trouble> {
         let couriers = self.session.carrier.couriers();
-        if couriers.len() < 2 {
+        if couriers.len() < 2 || self.appointed.is_some() {
             return self.partnered(self.choose(Route::Any, None).await?).await;
         }
         let mut routes =
@@ -338,7 +350,12 @@ impl Picker {
             let Some(via) = via.filter(|_| self.drawn.lock().repeats < VAIN_PICKS_MAX) else {
                 return Ok(None);
             };
-            let (mut seconds, mut tries) = (self.stock.seconds.behind(via), self.picking.tries());
+            let mut seconds = match &self.appointed {
+                // The first two are the pair's own.
+                Some(appointed) => appointed.in_turn().into_iter().take(2 + SECONDS_MAX).collect(),
+                None => self.stock.seconds.behind(via),
+            };
+            let mut tries = self.picking.tries();
             let may_pick = |it: &ServerId| *it != by && other.is_none_or(|other| other.by != *it);
             // Among four couriers, those two may be all that were drawn.
             if !seconds.is_empty() && !seconds.iter().any(may_pick) {
@@ -393,6 +410,9 @@ impl Picker {
         other: Option<Choice>,
         tries: &mut Tries<'_>,
     ) -> Result<(Vec<Choice>, ServerId), Trouble> {
+        if let Some(appointed) = &self.appointed {
+            return self.appointed_offer(appointed, count, other, tries).await;
+        }
         loop {
             match other {
                 _ if tries.failures() == 0 => {}
@@ -411,6 +431,27 @@ impl Picker {
                 continue;
             };
             let offer = names.iter().take(count.into()).map(|name| Choice { name: *name, by });
+            return Ok((offer.filter(|choice| choice.goes_with(other)).collect(), by));
+        }
+    }
+
+    /// The same from the first appointed courier that did not choose `other`.
+    async fn appointed_offer(
+        &self,
+        appointed: &Appointed,
+        count: u8,
+        other: Option<Choice>,
+        tries: &mut Tries<'_>,
+    ) -> Result<(Vec<Choice>, ServerId), Trouble> {
+        loop {
+            let may_pick = |it: &ServerId| other.is_none_or(|other| other.by != *it);
+            let by = appointed.in_turn().into_iter().find(may_pick);
+            let by = by.ok_or(Trouble::Refused(Refusal::Unreachable))?;
+            let Some((names, _)) = self.pick_via(by, count, tries.route(), tries).await? else {
+                appointed.note_unreached(by, tries.last_failed());
+                continue;
+            };
+            let offer = names.into_iter().take(count.into()).map(|name| Choice { name, by });
             return Ok((offer.filter(|choice| choice.goes_with(other)).collect(), by));
         }
     }
@@ -487,6 +528,9 @@ impl Picker {
             return Ok(Ok(Randomizer { name, data: data.clone() }));
         }
         let data = self.read(name).await?.inspect(|data| self.keep(choice, data));
+        if let Some(appointed) = &self.appointed {
+            appointed.note_download(choice.by, data.is_ok());
+        }
         Ok(data.map(|data| Randomizer { name, data }))
     }
 

@@ -1,10 +1,7 @@
-//! Storing and sealing stripes, and checking the receipts that prove it (P1, R3).
-
-use std::time::Duration;
+//! Storing stripes, and checking the receipts for stores and seals (P1, R3).
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
-use rand::seq::SliceRandom;
+use futures::FutureExt;
 use shelf_format::{Stripe, StripeName};
 use shelf_net::{
     errand::{Errand, Refusal},
@@ -12,7 +9,6 @@ use shelf_net::{
     identity::ServerId,
     parcel::{Assembled, PART_BYTES_MAX, Recipe},
     receipt::{Nonce, Stage, StripeReceipts},
-    time::Instant,
     token::Payment,
 };
 use tokio::{
@@ -27,15 +23,8 @@ use super::{
     window::Window,
 };
 use crate::carrier::{Carrier, Delivered, Failure, Route};
-use crate::transfer::{
-    check::{Copies, Finding},
-    session::{Session, Tries, Trouble},
-};
+use crate::transfer::session::{Session, Tries, Trouble};
 
-const SEALS_AT_ONCE: usize = 256;
-const CHECKS_AT_ONCE: usize = 128;
-/// A disk may have been lost since an older seal, so its stripe is checked before the key is given.
-const SEAL_TRUSTED_FOR: Duration = Duration::from_secs(30);
 /// Answers that a stripe cannot be put together, after which it is uploaded whole.
 const MISSES_MAX: u32 = 12;
 const LACK_BELIEVED_BYTES: u64 = 2 * PART_BYTES_MAX as u64;
@@ -64,20 +53,21 @@ impl<'a> Parcels<'a> {
         Self { shipper, shipped: Mutex::new(Some(shipped)), randomizers }
     }
 
-    /// Has a courier assemble and store the stripe. False if it must be uploaded whole.
+    /// Has a courier assemble and store the stripe. `None` if it must be uploaded whole.
     async fn store<F: Future<Output = Result<(), Trouble>>>(
         &self,
         collector: &mut Collector<'_>,
         errand: impl Fn(Nonce, Recipe) -> Errand,
         after_full: impl Fn() -> F,
-    ) -> Result<bool, Trouble> {
+    ) -> Result<Option<Sound>, Trouble> {
         let (mut shipped, mut misses, mut has_doubted) = (self.shipped.lock().await, 0, false);
         while let Some(parcels) = &mut *shipped
             && misses < MISSES_MAX
         {
             let recipe = Recipe { shipment: parcels.shipment, randomizers: self.randomizers };
-            let (nonce, outcome) =
-                collector.ask(|nonce| errand(nonce, recipe), &after_full).await?;
+            let (nonce, outcome) = collector
+                .ask(collector.tries.route(), |nonce| errand(nonce, recipe), &after_full)
+                .await?;
             if let Err(Failure::Refused {
                 refusal: Refusal::Malformed | Refusal::NotFound, ..
             }) = outcome
@@ -87,10 +77,11 @@ impl<'a> Parcels<'a> {
             let Some((answer, couriers)) = collector.tries.decode(outcome).await? else { continue };
             let gaps = match answer {
                 Assembled::Stored(receipts) => {
-                    match collector.accept(receipts, nonce, couriers).await? {
-                        true => return Ok(true),
-                        false => continue,
-                    }
+                    let Some(sound) = collector.check(receipts, nonce, couriers).await? else {
+                        continue;
+                    };
+                    collector.session.succeeded();
+                    return Ok(Some(sound));
                 }
                 Assembled::Lacks(gaps) => gaps,
             };
@@ -105,18 +96,20 @@ impl<'a> Parcels<'a> {
             collector.tries.failed(Trouble::Refused(Refusal::Unreachable), couriers).await?;
         }
         *shipped = None;
-        Ok(false)
+        Ok(None)
     }
 }
 
 impl Upload {
-    /// Says whether it cost a token.
+    /// Says whether it cost a token. `shunned` stores it only if no other courier will, and `stored`
+    /// is told which did.
     pub(super) async fn stage<F: Future<Output = ()>>(
         &self,
         session: &Session,
         payer: &Payer,
         parcels: Option<&Parcels<'_>>,
-        stored: impl Fn() -> F,
+        shunned: Option<ServerId>,
+        stored: impl Fn(ServerId) -> F,
     ) -> Result<bool, PublishError> {
         let (name, filler, checking) = (self.name, self.filler, &Checking::new(&session.carrier));
         // The next try may find other holders, and must not compete with the copies of this one.
@@ -128,7 +121,7 @@ impl Upload {
         let send = |payment: Payment, tries| async move {
             let mut collector = Collector {
                 session,
-                tries,
+                tries: Tries::avoiding(tries, shunned),
                 checking,
                 name,
                 stage: Stage::Staged,
@@ -145,11 +138,15 @@ impl Upload {
                 let (payment, used) = (payment.clone(), self.used.clone());
                 Errand::Store { name, payment, filler, nonce, used }
             };
-            match parcels {
-                Some(parcels) if parcels.store(&mut collector, assemble, make_way).await? => {}
-                _ => collector.collect(store, make_way).await?,
-            }
-            stored().await;
+            let assembled = match parcels {
+                Some(parcels) => parcels.store(&mut collector, assemble, make_way).await?,
+                None => None,
+            };
+            let sound = match assembled {
+                Some(sound) => sound,
+                None => collector.collect(store, make_way).await?,
+            };
+            stored(sound.courier).await;
             Ok(())
         };
         payer.pay(session, name, send).await
@@ -163,66 +160,28 @@ pub(super) async fn stage_noise(
 ) -> Result<StripeName, PublishError> {
     let filler = session.host().random();
     let name = session.host().blocking(move || Stripe::padded(&[], &filler).name()).await;
-    Upload { name, filler, used: Bytes::new() }.stage(session, payer, None, || async {}).await?;
+    Upload { name, filler, used: Bytes::new() }
+        .stage(session, payer, None, None, |_| async {})
+        .await?;
     Ok(name)
 }
 
-/// The uploads that a courier says have given way. Nothing proves its word.
-pub(super) async fn reported_gone(
-    session: &Session,
-    names: Vec<StripeName>,
-) -> Result<Vec<StripeName>, Trouble> {
-    let check = async |name| {
-        let copies = Copies::of(session, name).await?;
-        Ok::<_, Trouble>((copies.can_seal() == Finding::No).then_some(name))
-    };
-    let checks: Vec<_> = names.into_iter().map(check).collect();
-    let gone: Vec<_> = stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
-    Ok(gone.into_iter().flatten().collect())
-}
-
-/// The order is random, so that it says nothing about stacks or about which stripes are new.
-pub(super) async fn seal_all(
-    session: &Session,
-    payer: &Payer,
-    mut names: Vec<StripeName>,
-) -> Result<(), Trouble> {
-    names.sort_unstable();
-    names.dedup();
-    names.shuffle(&mut session.host().rng());
-    let checking = &Checking::new(&session.carrier);
-    let window = &Window::new(names.len().min(SEALS_AT_ONCE));
-    let sealed = |name| {
-        payer.permitted(session, move |key| {
-            let seal = move |nonce| Errand::seal(name, nonce, &key);
-            let tries = session.tries_to_seal();
-            Collector { session, tries, checking, name, stage: Stage::Sealed, window }
-                .collect(seal, || ready(Ok(())))
-        })
-    };
-    // Holders may have signed long before a slow lane brings their receipts.
-    let seal = |name| {
-        let asked_at = Instant::now();
-        sealed(name).map_ok(move |()| (name, asked_at))
-    };
-    let seals = stream::iter(names).map(seal).buffer_unordered(SEALS_AT_ONCE);
-    let mut old: Vec<_> = seals.try_collect().await?;
-    old.retain(|(_, at)| at.elapsed() > SEAL_TRUSTED_FOR);
-    let renew = async |(name, _)| {
-        if Copies::of(session, name).await?.is_whole() { Ok(()) } else { sealed(name).await }
-    };
-    let renewals = Vec::from_iter(old.into_iter().map(renew));
-    stream::iter(renewals).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
-}
-
 /// The tries at getting one stripe's receipts.
-struct Collector<'a> {
-    session: &'a Session,
-    tries: Tries<'a>,
-    checking: &'a Checking,
-    name: StripeName,
-    stage: Stage,
-    window: &'a Window,
+pub(super) struct Collector<'a> {
+    pub(super) session: &'a Session,
+    pub(super) tries: Tries<'a>,
+    pub(super) checking: &'a Checking,
+    pub(super) name: StripeName,
+    pub(super) stage: Stage,
+    pub(super) window: &'a Window,
+}
+
+/// Receipts that have passed their check.
+pub(super) struct Sound {
+    /// Who brought them.
+    pub(super) courier: ServerId,
+    /// The columns that some fallback has signed for.
+    pub(super) moved_columns: usize,
 }
 
 impl Collector<'_> {
@@ -231,25 +190,27 @@ impl Collector<'_> {
         mut self,
         errand: impl Fn(Nonce) -> Errand,
         after_full: impl Fn() -> F,
-    ) -> Result<(), Trouble> {
+    ) -> Result<Sound, Trouble> {
         loop {
-            let (nonce, outcome) = self.ask(&errand, &after_full).await?;
+            let (nonce, outcome) = self.ask(self.tries.route(), &errand, &after_full).await?;
             if let Some((receipts, couriers)) = self.tries.decode(outcome).await?
-                && self.accept(receipts, nonce, couriers).await?
+                && let Some(sound) = self.check(receipts, nonce, couriers).await?
             {
-                return Ok(());
+                self.session.succeeded();
+                return Ok(sound);
             }
         }
     }
 
     /// One try, with a new nonce.
-    async fn ask<F: Future<Output = Result<(), Trouble>>>(
+    pub(super) async fn ask<F: Future<Output = Result<(), Trouble>>>(
         &self,
+        route: Route,
         errand: impl Fn(Nonce) -> Errand,
         after_full: impl Fn() -> F,
     ) -> Result<(Nonce, Result<Delivered, Failure>), Trouble> {
         let nonce = self.session.host().random();
-        let (errand, route) = (errand(nonce), self.tries.route());
+        let errand = errand(nonce);
         let outcome = self.window.run(self.session.call(&errand, &route)).await?;
         if matches!(outcome, Err(Failure::Refused { refusal: Refusal::Full, .. })) {
             after_full().await?;
@@ -257,37 +218,33 @@ impl Collector<'_> {
         Ok((nonce, outcome))
     }
 
-    /// Whether `receipts` are enough. If not, that counts as a failure of `couriers`.
-    async fn accept(
+    /// `None` unless `receipts` are enough, which counts as a failure of `couriers`.
+    pub(super) async fn check(
         &mut self,
         receipts: StripeReceipts,
         nonce: Nonce,
         couriers: Vec<ServerId>,
-    ) -> Result<bool, Trouble> {
-        let (name, stage, roster) =
-            (self.name, self.stage, self.session.carrier.directory().current());
-        if self
-            .checking
-            .in_turn(move || receipts.check(&name, &nonce, &roster, stage).is_ok())
-            .await
-        {
-            self.session.succeeded();
-            return Ok(true);
+    ) -> Result<Option<Sound>, Trouble> {
+        let (name, stage) = (self.name, self.stage);
+        let roster = self.session.carrier.directory().current();
+        let check = move || receipts.moved_columns(&name, &nonce, &roster, stage);
+        match (self.checking.in_turn(check).await, &couriers[..]) {
+            (Ok(moved_columns), &[courier]) => Ok(Some(Sound { courier, moved_columns })),
+            _ => self.tries.failed(Trouble::Wrong, couriers).await.map(|()| None),
         }
-        self.tries.failed(Trouble::Wrong, couriers).await.map(|()| false)
     }
 }
 
 /// Gives receipts their turns. They come by the hundred, and with many threads checking them the
 /// beat of the link would wait for a processor (R7).
-struct Checking {
+pub(super) struct Checking {
     turns: Semaphore,
     /// Only a lane of many links, whose machine has many cores, checks on other threads.
     apart: Option<Host>,
 }
 
 impl Checking {
-    fn new(carrier: &Carrier) -> Self {
+    pub(super) fn new(carrier: &Carrier) -> Self {
         let threads = carrier.lane().links() / 2;
         Self {
             turns: Semaphore::new(threads.max(1)),
@@ -296,7 +253,7 @@ impl Checking {
     }
 
     /// Runs a few milliseconds of work, as a step of its own.
-    async fn in_turn(&self, work: impl FnOnce() -> bool + Send + 'static) -> bool {
+    async fn in_turn<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let _turn = self.turns.acquire().await;
         match &self.apart {
             Some(host) => host.blocking(work).await,

@@ -15,8 +15,8 @@ use crate::carrier::{Carrier, Failure, Route};
 
 #[derive(Default)]
 pub(super) struct Reservation {
-    /// The latest request, and the middle of the leg that its ticket is for.
-    asked: Option<(Carrier, ServerId, RoomRequest)>,
+    /// The latest request, and the path of the circuit that its ticket is for.
+    asked: Option<(Carrier, [ServerId; 3], RoomRequest)>,
     /// The stripes that were last reserved, and when.
     reserved: Option<(u32, Instant)>,
     /// Whether that reservation was made for a ticket whose circuit has ended.
@@ -30,7 +30,7 @@ impl Reservation {
         if self.asked.is_none() {
             let request = RoomRequest { ticket: carrier.host().random(), serial: 0, stripes };
             self.asked =
-                carrier.long_lived().first().map(|it| (carrier.clone(), it.path()[1], request));
+                carrier.long_lived().first().map(|it| (carrier.clone(), it.path(), request));
         }
         self.send(pass, stripes).await
     }
@@ -52,12 +52,18 @@ impl Reservation {
     }
 
     async fn send(&mut self, pass: &Pass, stripes: u32) -> bool {
-        let Some((carrier, middle, request)) = &mut self.asked else { return true };
+        let Some((carrier, path, request)) = &mut self.asked else { return true };
         *request = RoomRequest { serial: request.serial + 1, stripes, ..*request };
         let answer = async {
             // It is asked again of the leg's next tail.
-            while let Some(circuit) = carrier.long_lived().iter().find(|it| it.path()[1] == *middle)
+            while let Some(circuit) = carrier.long_lived().iter().find(|it| it.path()[1] == path[1])
             {
+                // Two couriers could match their circuits by a ticket (R20).
+                if circuit.courier() != path[2] {
+                    *path = circuit.path();
+                    request.ticket = carrier.host().random();
+                    self.has_moved = true;
+                }
                 let flow = carrier.prompt_flow_on(circuit);
                 match flow.call(Errand::room(*request, pass), Route::Any).await {
                     Err(Failure::CourierGone) => request.serial += 1,

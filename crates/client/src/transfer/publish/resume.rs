@@ -10,6 +10,7 @@ use shelf_net::errand::Refusal;
 
 use super::{
     PublishError,
+    losses::Losses,
     randomizers::{Pair, Picker},
 };
 use crate::transfer::{
@@ -27,9 +28,11 @@ pub(super) enum Resume {
     Upload(Pair),
 }
 
-/// Couriers' word is enough to keep a stack, because sealing asks for fresh receipts anyway.
+/// Couriers' word is enough to keep a stack that has not just failed, because sealing asks for fresh
+/// receipts anyway.
 pub(super) async fn judge(
     picker: &Picker,
+    losses: &Losses,
     stack: Stack,
     new: StripeName,
 ) -> Result<Resume, PublishError> {
@@ -47,7 +50,8 @@ pub(super) async fn judge(
         }
         tries.failed(Trouble::Refused(Refusal::Unreachable), Vec::new()).await?;
     };
-    if reports[1..].iter().any(|it| it.can_seal() == Finding::No) {
+    let is_given_up = losses.is_given_up(&first) || losses.is_given_up(&second);
+    if is_given_up || reports[1..].iter().any(|it| it.can_seal() == Finding::No) {
         // In an outage, stripes that are known to exist lack many copies too.
         let pair = picker.pair().await?;
         if self::reports(picker, &[pair[0].name, pair[1].name]).await?.iter().all(Copies::is_well) {
@@ -59,7 +63,7 @@ pub(super) async fn judge(
             Err(PublishError::TooFewReceipts)
         };
     }
-    if reports[0].can_seal() == Finding::Yes {
+    if reports[0].can_seal() == Finding::Yes && !losses.is_missed(&new) {
         return Ok(Resume::Keep);
     }
     for _ in 0..DOWNLOADS_MAX {

@@ -13,7 +13,7 @@ use shelf_net::{
 use crate::carrier::{Carrier, CircuitHandle, Weights, timing};
 
 /// The couriers that may pick through one circuit. A circuit meets more on the link's other paths.
-const SECONDS_MAX: usize = 3;
+pub(super) const SECONDS_MAX: usize = 3;
 
 /// A few are drawn for a circuit's life, or its courier could refuse until its partner came up
 /// (R9), and no longer, or they would link two circuits (R20). None is the courier of a draw.

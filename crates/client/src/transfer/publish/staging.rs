@@ -4,7 +4,6 @@
 //! wait for an upload. Downloads and uploads overlap, and both directions of the lane stay full.
 
 use std::{
-    collections::BTreeSet,
     pin::pin,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
@@ -21,6 +20,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::{
     Payer, PublishError, Publisher,
     checkpoint::{Log, TAG_BYTES},
+    losses::Losses,
     randomizers::{Pair, Picker},
     receipts::{Parcels, Upload},
     resume::{self, Resume},
@@ -45,17 +45,18 @@ const REDRAWS_MAX: usize = 3;
 const PAIR_BYTES: u64 = 2 * STRIPE_DATA_BYTES as u64;
 
 pub(super) struct Staging<'a> {
-    publisher: &'a Publisher,
-    payer: &'a Payer,
-    picker: Picker,
-    shipper: Shipper<'a>,
-    log: &'a Log,
-    room: &'a Room,
+    pub(super) publisher: &'a Publisher,
+    pub(super) payer: &'a Payer,
+    pub(super) picker: Picker,
+    pub(super) shipper: Shipper<'a>,
+    pub(super) log: &'a Log,
+    pub(super) losses: &'a Losses,
+    pub(super) room: &'a Room,
     /// Only with a rationed pass.
-    bill: Option<&'a Bill<'a>>,
-    progress: &'a Progress,
+    pub(super) bill: Option<&'a Bill<'a>>,
+    pub(super) progress: &'a Progress,
     /// Read while a load is hashed, which comes before it asks for its randomizers.
-    marking: tokio::sync::RwLock<()>,
+    pub(super) marking: tokio::sync::RwLock<()>,
 }
 
 /// A stack whose new stripe is still to be uploaded.
@@ -85,23 +86,7 @@ type ForRoot = (Option<Pair>, OwnedSemaphorePermit);
 
 type Uploads = mpsc::Sender<Box<Made>>;
 
-impl<'a> Staging<'a> {
-    pub(super) fn new(
-        publisher: &'a Publisher,
-        payer: &'a Payer,
-        log: &'a Log,
-        avoid: BTreeSet<StripeName>,
-        room: &'a Room,
-        bill: Option<&'a Bill<'a>>,
-        progress: &'a Progress,
-    ) -> Self {
-        let picker = Picker::new(Session::new(&publisher.carrier), publisher.stock.clone());
-        picker.avoid(avoid);
-        let shipper = Shipper::new(&publisher.carrier, payer);
-        let marking = Default::default();
-        Self { publisher, payer, picker, shipper, log, room, bill, progress, marking }
-    }
-
+impl Staging<'_> {
     /// Returns the key, which is not safe to give out yet, and the stripes of all stacks.
     pub(super) async fn run(
         &self,
@@ -215,7 +200,7 @@ impl<'a> Staging<'a> {
         drop(marking);
         let mut redraws = REDRAWS_MAX;
         if let Some((stack, new)) = self.log.find(&mark) {
-            match resume::judge(&self.picker, stack, new).await? {
+            match resume::judge(&self.picker, self.losses, stack, new).await? {
                 Resume::Keep => {
                     self.count_payment(&mark.tag, new).await?;
                     self.picker.note(new, stack.stripes());
@@ -331,10 +316,16 @@ impl<'a> Staging<'a> {
         let parcels = made.shipped.take().map(|(it, on)| Parcels::new(&self.shipper, it, on));
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
-        let stored = || self.note_paid(&made.tag);
+        let name = made.upload.name;
+        // Its first courier may have parked it. The failed seal has shown its name to another anyway.
+        let shunned = self.losses.lost_by(&name);
+        let stored = |courier| {
+            self.losses.note_stored(name, courier);
+            self.note_paid(&made.tag)
+        };
         if self
             .room
-            .insist(|| made.upload.stage(session, self.payer, parcels.as_ref(), stored))
+            .insist(|| made.upload.stage(session, self.payer, parcels.as_ref(), shunned, stored))
             .await?
         {
             self.bill.into_iter().for_each(Bill::spend);

@@ -76,7 +76,7 @@ impl Stock {
         self.payer.permit_key().await;
         let (session, (adopter, adopted)) = (Session::idle(&self.carrier), oneshot::channel());
         *self.download.lock() = Some((session.clone(), adopted));
-        let pair = Picker::new(session, self.clone()).download_pair().await;
+        let pair = Picker::new(session, self.clone(), None).download_pair().await;
         *self.download.lock() = None;
         if let Err(pair) = adopter.send(pair) {
             self.pairs.lock().push_back(pair?);

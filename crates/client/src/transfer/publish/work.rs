@@ -17,6 +17,7 @@ use tokio::io::AsyncRead;
 use super::{
     Checkpoint, Draft, Payer, Plan, PublishError, Publisher, Reuse,
     checkpoint::{Earlier, InMemory, VOUCHER_ASKED},
+    losses::Losses,
     plan::Reckoning,
     tickets::{Ticket, voucher_alias},
 };
@@ -26,7 +27,7 @@ use crate::{
     wallet::{Budget, WalletError},
 };
 
-/// How often content is uploaded, when other publishes keep taking its room.
+/// How often content is uploaded, when other publishes keep taking its room or liars drop it.
 const RUNS_MAX: usize = 3;
 /// A killed command's publish lets go of its checkpoint well within this.
 pub(super) const LOCK_PATIENCE: Duration = Duration::from_secs(10);
@@ -107,10 +108,12 @@ impl Work {
             draft.reuse = Reuse::ALL;
         }
         draft.checkpoint.get_or_insert_with(|| Arc::new(InMemory::default()));
+        let losses = &Losses::default();
         for _ in 0..RUNS_MAX {
             let Some(content) = open() else { break };
             progress.restart();
-            match self.publisher.run(self, draft.clone(), Box::pin(content), progress).await {
+            match self.publisher.run(self, draft.clone(), Box::pin(content), losses, progress).await
+            {
                 Err(PublishError::Reclaimed) => {}
                 Err(PublishError::OtherContent) => {
                     self.publisher.tickets.clear(locked).await;

@@ -49,14 +49,18 @@ async fn errands_of_a_reporter(
     std::mem::take(&mut seen.lock())
 }
 
-/// The bytes of an errand, less the stripe that an upload carries and the courier that a pick is
-/// passed on to. Two circuits may draw the same one, and `transfer::publish` checks that draw.
+/// The bytes of an errand, less the stripe that an upload carries and the server that a pick or a
+/// seal is passed on to. Two circuits may draw the same one. `transfer::publish` and
+/// `gangs::seconds` check those draws.
 fn fields(errand: &Errand) -> Vec<u8> {
     let mut errand = errand.clone();
     match &mut errand {
         Errand::Store { used, .. } => used.clear(),
         Errand::PickVia { count, nonce, permit, courier: _ } => {
             return wire::encode(&(count, nonce, permit));
+        }
+        Errand::Second { name, nonce, permit, server: _ } => {
+            return wire::encode(&(name, nonce, permit));
         }
         _ => {}
     }
@@ -170,7 +174,7 @@ fn on_a_slow_lane_one_courier_sees_the_new_stripe_and_no_parcel_links_two() {
             BTreeSet::from_iter(errands.map(|it| it.0)).len()
         };
         assert!(couriers(&["deposit"]) > 2);
-        assert_eq!(couriers(&["store", "assemble", "seal"]), 1);
+        assert_eq!(couriers(&["store", "assemble", "seal", "second"]), 1);
 
         let mut public: Vec<_> = other.iter().map(|(_, errand)| fields(errand)).collect();
         // A pick is signed with one of the keys that all reporters share, and a few may miss one.
@@ -194,7 +198,7 @@ fn only_long_lived_circuits_see_the_new_stripe_when_one_takes_over_from_another(
             for courier in cluster.house(House::Courier) {
                 let (told, id) = (told.clone(), courier.id());
                 courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
-                    if ["store", "assemble", "check", "seal"].contains(&errand.kind()) {
+                    if ["store", "assemble", "check", "seal", "second"].contains(&errand.kind()) {
                         told.lock().push((id, errand.kind()));
                     }
                     async move { honest.answer(errand).await }.boxed()

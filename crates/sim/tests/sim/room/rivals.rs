@@ -88,6 +88,8 @@ fn known_bug_k1_a_file_that_fits_is_not_told_busy_for_a_rival_that_then_fails() 
         let cluster = with_room(&world, 12, 12_500_000, 300);
         let (rival, client) =
             (cluster.client(Lane::Newsroom).await, cluster.client(Lane::Newsroom).await);
+        // A change of courier could cost the rival its reservation.
+        shelf_sim::cluster::lasting_courier(&rival).await;
         let (_open, stuck) = tokio::io::duplex(1);
         let draft = Draft::new("file", Kind::File).of_stripes(21);
         let (start, progress) = (world.random_bytes(5 * MB), Progress::default());

@@ -4,5 +4,5 @@ mod fetch;
 mod folders;
 mod one_circuit;
 mod publish;
-mod rig;
+pub mod rig;
 mod slow_lanes;

@@ -14,6 +14,7 @@ use shelf_net::{
     roster::House,
 };
 use shelf_server::{Server, relay::Answers};
+pub use shelf_sim::cluster::lasting_courier;
 use shelf_sim::{Cluster, ClusterSpec, World};
 
 type Meddler = Box<dyn FnMut(ServerId, &Errand, Answer) -> Answer + Send>;
@@ -102,19 +103,6 @@ impl Rig {
             _ => 0,
         };
         self.heard().into_iter().map(length).sum()
-    }
-}
-
-/// The courier of the circuit that does not rove, once that has settled.
-pub async fn lasting_courier(client: &Client) -> ServerId {
-    loop {
-        // A leg's first tails are short, and their courier does not last.
-        let (carrier, turn) = (client.carrier(), client.carrier().lane().turn().end);
-        let circuit = carrier.long_lived().remove(0);
-        if circuit.retire_at() > tokio::time::Instant::now() + turn {
-            return circuit.courier();
-        }
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 }
 
