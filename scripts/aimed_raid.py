@@ -3,8 +3,8 @@
 
 It publishes two files, and then others until the network says that it is full. Every holder
 restarts, and the other files are flooded with reads. Then the worst tenth for each file is frozen,
-and a new reader fetches it. Exits with 1 if that fails, or takes over a minute.
-With 300 servers it takes about ten minutes, 8 GB of memory and 3 GB in TMPDIR.
+and a new reader fetches it. Exits with 1 if that fails, takes over a minute or needs no search.
+With 300 servers it takes about ten minutes, 12 GB of memory and 3 GB in TMPDIR.
 """
 
 from __future__ import annotations
@@ -22,6 +22,7 @@ FILLER_SIZES = 8_000_000, 2_000_000, 400_000
 FATAL_COLUMNS = 9
 WAIT_MAX_S = 60
 FLOOD_READERS = 6
+SETTLING_S = 10
 
 # For each column, the servers that hold it.
 Stripe = list[set[int]]
@@ -85,6 +86,9 @@ def worst_tenth(net: Network, client: Client, document: Document) -> set[int]:
 
 
 def comes_in_time(net: Network, document: Document, taken: set[int]) -> bool:
+    # Files share stripes, and what an earlier search found is still served from memory.
+    restart_holders(net)
+    time.sleep(SETTLING_S)
     net.fault("pause", taken)
     searches = net.totals()["courier_searches"]
     start = time.monotonic()
@@ -94,7 +98,7 @@ def comes_in_time(net: Network, document: Document, taken: set[int]) -> bool:
     searches = net.totals()["courier_searches"] - searches
     print(f"{document.size} bytes: {outcome} after {wait:.0f} s, {searches} searches")
     net.fault("resume", taken)
-    return outcome == "exact" and wait <= WAIT_MAX_S
+    return outcome == "exact" and wait <= WAIT_MAX_S and searches > 0
 
 
 def restart_holders(net: Network) -> None:
