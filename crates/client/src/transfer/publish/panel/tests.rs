@@ -58,9 +58,8 @@ fn in_every_order_those_who_are_up_outvote_a_tenth_or_a_zone() {
             let lost_zone = ranked.iter().find(|it| it.zone != courier.zone).unwrap().zone;
             let mut up = ranked.clone();
             up.retain(|it| it.zone != lost_zone);
-            // With one other operator left, a zone's loss looks just like a lie of two.
-            let is_possible = up.len() * operators / holders > 2;
-            assert_eq!(agrees(&ranked, &courier, &up, 3), is_possible || up.len() > 2);
+            // Two holders cannot take a block's three copies either.
+            assert_eq!(agrees(&ranked, &courier, &up, 3), up.len() > 2);
         }
     }
 }
