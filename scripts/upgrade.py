@@ -40,7 +40,8 @@ from testnet import PROGRAM, Client, CommandError, Document, in_parallel, run
 GRACE_SECONDS, WAIT_SECONDS_MAX = 5, 180
 SERVERS, STEWARDS, REVOKED_GUARD = 15, 3, 12
 PAUSES, PAUSE_SECONDS = 3, 4 * GRACE_SECONDS
-CAPACITY_MIB = 96
+# A fifth of the room must hold the 35 stripes that are written after the fill, which can overshoot by 9.
+CAPACITY_MIB = 112
 # Of the room that the old version gives publishes, which is four fifths of each disk. The first is
 # four fifths of what this version gives them, and the second is more than all of it.
 FULL_SHARE, OVERFULL_SHARE = 0.55, 0.8
@@ -458,9 +459,15 @@ class Check:
         for name, own, due in homes:
             client = self.fleet.start(self.fleet.client(PROGRAM, name), "--pass", own)
             left, stored = tokens_left(client), 0
-            while stored <= due and works(partial(self.publish, client)):
-                stored += 1
-            self.expect(stored == due, f"{name} had {left}, stored {stored}, not {due}")
+            refusal = ""
+            while stored <= due and not refusal:
+                try:
+                    self.publish(client)
+                    stored += 1
+                except CommandError as error:
+                    refusal = f": {error}"
+            breach = f"{name} had {left}, stored {stored}, not {due}{refusal}"
+            self.expect(stored == due, breach)
             client.run("client", "stop")
 
     def check_files(self) -> None:
