@@ -75,3 +75,6 @@ The fleet is 55% full, every holder has restarted, and the other stripes were re
 | 3,000 | 21 s | **Over 60 s for 20 MB** (B3162) |
 
 The last run takes 19 minutes and 17 GB.
+
+`scripts/aimed_raid.py` ran once with 300 real servers, in a development build on a loaded machine. Publishes filled 54% of the slots, and a block had 2.45 spare copies. With 30 servers frozen, 100 KB came in 17 s (13 columns gone) and 20 MB in 30 s (14 columns).
+An earlier run had passed with no search for the second file, probably since both raids chose one shared stripe. The script now restarts the holders before each raid, and fails without a search.
