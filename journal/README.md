@@ -28,6 +28,9 @@ Each file records one decision: the problem, the options with their numbers, and
 - [changing-in-place](changing-in-place.md): Resize and move a server without handing its blocks over.
 - [largest-tenth](largest-tenth.md): A bound on ring points that follows the fleet (B1002).
 - [whole-needs-proof](whole-needs-proof.md): A file is fully indexed only with proof.
+- [one-safety-module](one-safety-module.md): One module for what a tenth can destroy.
+- [parked-blocks](parked-blocks.md): A rightful holder gets its block, whatever fallbacks say.
+- [spare-copies-by-timetable](spare-copies-by-timetable.md): Spare copies by timetable.
 
 ## Links and circuits
 
@@ -69,6 +72,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [cost-per-reader](cost-per-reader.md): Cut what an idle reader costs.
 - [relay-cpu](relay-cpu.md): The floor under a relay's processor time, and how near it came.
 - [read-cost](read-cost.md): Cut what a busy reader costs.
+- [carrier-one-owner](carrier-one-owner.md): The carrier has one owner.
 
 ## Privacy
 
@@ -83,6 +87,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [identifying-details](identifying-details.md): Call a file checked only if no part was skipped.
 - [usher-on-steady-circuits](usher-on-steady-circuits.md): It costs a third more traffic (B802).
 - [twins-on-calm-and-starved-cores](twins-on-calm-and-starved-cores.md): B833 and B711 were not found, but a starved client shows when it is busy.
+- [pocket-under-faults](pocket-under-faults.md): Does a `pocket` client send more when it is busy, under faults?
 
 ## Publishing and paying
 
@@ -100,6 +105,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [allowance-slots](allowance-slots.md): An allowance is drawn in slots.
 - [picks-need-what-seals-need](picks-need-what-seals-need.md): Offer only randomizers that a seal can complete.
 - [spent-tokens-merge](spent-tokens-merge.md): Spent tokens merge by union.
+- [covered-text](covered-text.md): Finding covered text.
+- [second-seals](second-seals.md): Have other operators seal every stripe again.
 
 ## Feeds and the page
 
@@ -120,6 +127,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [the-page-in-a-browser](the-page-in-a-browser.md): B720, B721: one set of handlers for the local page and the site, its size, and saving.
 - [trying-the-site](trying-the-site.md): B810 to B819: ways in which a reader with bridges still connected directly, and other finds.
 - [one-identity-for-entries](one-identity-for-entries.md): An entry has one identity, and stories are worked out once.
+- [what-tabs-share](what-tabs-share.md): What tabs share.
 
 ## Stewards
 
@@ -128,6 +136,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [stewards-follow-the-majority](stewards-follow-the-majority.md): Each steward takes over what a majority has decided.
 - [switch-over](switch-over.md): Change the rules for writing while the network runs.
 - [decisions-recorded-once](decisions-recorded-once.md): Each decision of the stewards is recorded once.
+- [port-in-the-roster](port-in-the-roster.md): A server's port, in records that were signed without one.
+- [standings](standings.md): New, settled and away servers.
 
 ## Testing and measurements
 

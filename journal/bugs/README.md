@@ -314,7 +314,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B530](b530-ids-and-remnants.md): ids pass for remains of a key, and some remains for ids
 - [B534](b534-hidden-edit.md): an edit that kept size and time was noticed only at the end
 - [B550](b550-repeat-moves-confirmed-entry.md): a repeat moved a confirmed entry
-- [B551](b551-invented-blocks-take-the-reserve.md): one operator's invented blocks take the repair reserve (open)
+- [B551](b551-invented-blocks-take-the-reserve.md): one operator's invented blocks take the repair reserve (fixed in part)
 - [B570](b570-a-stop-can-lapse.md): a stop could lapse
 - [B571](b571-withdrawn-vote-replaces-a-decision.md): a vote that was taken back could replace a decision
 - [B572](b572-old-ledger-signs-twice.md): an older copy of a ledger signed a slot again
@@ -323,7 +323,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B605](b605-first-tails-on-quiet-links.md): on a quiet link a courier can guess a client's first tail (open)
 - [A visit counts time asleep, and the bytes of dropped connections (B610, B702)](b610-b702-a-visits-clock-and-budget.md): 
 - [B620](b620-wrong-clock.md): a wrong clock left feeds unconfirmed
-- [B680, B683 to B685, B1800, B1804](b680-aimed-raids.md): aimed raids (open but for B680)
+- [B680, B683 to B685, B1800, B1804](b680-aimed-raids.md): aimed raids (B684 and part of B683 are open)
 - [B704, B705](b704-late-index-and-shared-tails.md): a late index, and a tail with a feed and a key
 - [B712](b712-private-window-draws-guards.md): a private window draws new guards at each load (no fix)
 - [B721](b721-copy-of-a-save.md): a killed Chromium leaves a copy of a save (fixed up to 128 MiB)
@@ -598,7 +598,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2460](b2460-message-cut-or-joined-by-a-guess.md): a guess at a `From ` line cut or joined a saved message
 - [B2461](b2461-quote-removed-that-was-never-added.md): a save removed a `>` that the mailbox had not added
 - [B2462](b2462-senders-own-quote.md): a sender's own `>From ` can lose its `>` (open)
-- [B2520](b2520-stalled-post-moves.md): a post that stood still moves an entry that another home had confirmed (open)
+- [B2520](b2520-stalled-post-moves.md): a post that stood still moves an entry that another home had confirmed (fixed in part)
 - [B2521](b2521-repeat-is-refused.md): the repeat of a confirmed entry is refused while its number is shared (no fix in this protocol)
 - [B2522](b2522-post-costs-more.md): a post can cost more than its preview said (no fix)
 - [B2523](b2523-long-story-behind-fetches.md): fetches keep out a story that the lane cannot carry in 30 s (open)
@@ -621,8 +621,28 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2640](b2640-large-roster-news.md): a client threw away a courier's roster news of over 64 KiB
 - [B2641](b2641-roster-check-delays-feeds.md): the question for the roster held up a `pocket` reporter's feeds
 - [B2660](b2660-quoted-or-unmarked-base-64.md): base 64 is not opened behind quotes, or with no header
-- [B2700](b2700-erased-on-old-proofs.md): a retiring holder erased a copy on proofs that were over five seconds old (open)
-- [B2701](b2701-late-words-at-a-lines-end.md): some words that a PDF draws late still stay out of turn (open)
+- [B2700](b2700-erased-on-old-proofs.md): a retiring holder erased a copy on proofs that were over five seconds old
+- [B2701](b2701-late-words-at-a-lines-end.md): some words that a PDF draws late still stay out of turn (fixed in part)
+- [B3000](b3000-a-lying-courier-parks-a-stripe.md): a lying courier could get a key for a stripe that only its friends held, or nobody
+- [B3001](b3001-a-prepared-randomizer.md): a courier could offer a prepared stripe as a randomizer, and later destroy the files on it
+- [B3002](b3002-spare-copies-not-saved-after-growth.md): after a growth the founders died, and spare copies were not used
+- [B3003](b3003-covered-text.md): text under a black box was "Checked in every part"
+- [B3005](b3005-correction-keeps-another-key.md): a correction went out with another story's key
+- [B3006](b3006-retraction-arrives-as-read.md): a retraction arrived as "Read"
+- [B3007](b3007-recognised-scripts.md): no Arabic or Hebrew word was found in a recognised scan
+- [B3009](b3009-nothing-new-unknown.md): the site said "Nothing new" since a visit that it did not remember
+- [B3010](b3010-operators-were-words.md): `a OR b` and `Orl*` found nothing, and did not say why
+- [B3011](b3011-departed-servers-count.md): ordinary turnover made a half-empty network say "full"
+- [B3012](b3012-line-too-slow-for-the-lane.md): a line that was too slow for the lane was blamed on the stewards
+- [B3013, B3221](b3013-tabs-pass-the-ration.md): tabs passed the day's ration, and a fast lane was resumed unasked
+- [B3014, B3220, B3222](b3014-tabs-do-not-hear.md): in WebKit, tabs of the single file stayed connected, and erasing erased nothing
+- [B3015](b3015-held-link-dropped.md): a tapped link was dropped in silence
+- [B3024](b3024-webkit-articles-and-saves.md): in WebKit an article's links did nothing, and the single file could not save
+- [B3027](b3027-stale-free-room.md): `steward status` showed 590 MiB free when about 160 were
+- [B3100](b3100-a-room-ticket-at-two-couriers.md): two couriers were shown one publish's ticket for the last room
+- [B3120](b3120-last-writes-gather.md): a small, nearly full fleet's last writes gather on few holders (open)
+- [B3140](b3140-moves-charged-after-admission.md): an ordinary move was charged as an unpaid copy
+- [B3160 to B3162](b3160-spare-copies-left-short.md): spare copies that are left short, or found late (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
