@@ -29,3 +29,7 @@ read only moves the limit. It does, but from 20 s to beyond the life of any writ
 **Test.** `repair::late_losses::a_write_that_is_lost_minutes_or_hours_later_is_found_without_the_scrub`, which failed before.
 
 **Left.** A copy that goes bad later than that is rot: see [K33](k33-twins-and-rot.md).
+
+## A second model reader's verdict
+
+**A limit.** What is left is rot, and [K33](k33-twins-and-rot.md#a-second-model-readers-verdict) has the reasons.

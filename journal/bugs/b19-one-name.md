@@ -26,3 +26,8 @@ Each way of taking the name was run on exFAT (FUSE), with a rival or a kill betw
 | Reserve it with a folder | Is refused | Is refused | Leaves a folder, and a file cannot be renamed onto that at all |
 
 On such a disk only a rename makes a whole file appear, and it replaces whatever file has the name. Reserving would help one kind of rival, and break GET1 for a plain kill.
+
+## A second model reader's verdict
+
+**No save on such a disk can be safe, but GET2 is broken, so it stays a known issue.** "Nothing is replaced without `--force`" has no exception for a disk.
+Refusing to save there without `--force` would keep it, and would make every save to such a disk replace at will. I would not do that.

@@ -28,3 +28,8 @@ A mark for guessed words in the index could say so there too. It would need a ne
 Text for `docs/reference/search.md`: "Where a page or column of a PDF ends inside a word, the file does not say which line goes on with it, so several are tried. A file can then be listed for a word that it lacks. Its snippet says that the lines were joined by a guess."
 
 **Tests.** `quotations::b1943_…` and `b1944_…`. `word_is_text_and_sheets_are_tables` has B1945.
+
+## A second model reader's verdict
+
+**A fix is left to try, so it stays a known issue.** I agree that the guess cannot be ended.
+But with `--no-snippets`, or for one word in a file of over 1 MB, the file is listed as a plain match, against FIND1. The mark in the index that is named above would end that. The row could then be a limit.

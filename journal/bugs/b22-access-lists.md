@@ -28,3 +28,8 @@ The crate `exacl` was tried first. Its build script chooses its bindings and `-l
 **It is type-checked, and has never run.** Its test, `b22_whom_a_list_of_macos_kept_out_stays_out`, compiles only on macOS.
 
 **Left.** On Windows, by reading, the new file keeps its private list. Nobody is let in, and a colleague must be let in again, as on Linux.
+
+## A second model reader's verdict
+
+**No promise is broken, but a fix is possible, so the rest is not a limit.** By reading `windows/folder.rs`, the new file is its owner's alone, so it is never more open than the old one. The old list could be copied, as it is for NTFS under Linux.
+It loses no data and gives no wrong answer, so it belongs among the lesser known issues. The fix for macOS should be listed as never run.

@@ -7,3 +7,8 @@
 **Not taken.** Refusing each `>From ` would refuse every ordinary message in which a line begins with "From", from nearly every program. The manual says that the `>` is removed.
 
 **Test.** `mail::known_bug_b2462_…`.
+
+## A second model reader's verdict
+
+**No fix for every message, but one is left to try, so it stays a known issue.** A message with a DKIM signature carries a hash of its body (`bh=`), which needs no key and tells which reading is true. I have not tried it.
+For the others, a refusal is possible, and was turned down for its cost. The manual says that a save fails "where the message could be another", and here it succeeds with other bytes.

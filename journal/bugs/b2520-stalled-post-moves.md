@@ -22,3 +22,8 @@ its lost announcement turns up, another home repeats the post, a second lost ann
 | Record confirmations in pages | It needs a new format of feeds, and a repeat would cost a token |
 
 **Tests.** `feeds::repeats::b2520_…` (two, and both failed first), and `known_bug_b2520_…` for the rest.
+
+## A second model reader's verdict
+
+**Fixes exist, and promises are broken, so the rest stays a known issue.** Two of the four above would end it, and were turned down for their cost.
+One post is confirmed under two numbers, and the first is then another entry's, against FEED3 and FEED4.

@@ -24,3 +24,8 @@ Of 173 other PDFs, three changed besides the test's own: formulas and musical si
 **Left.** A late word that has no comma or bracket beside it, meets no space of the line, and juts out beyond the neighbouring lines. The one miss is such a word, with its own space, in text that is set flush right. It has the shape of a cell of one word.
 
 **Tests.** `saved::printed::b2701_…` and `quotations::b2701_…`, both seen to fail without the fix.
+
+## A second model reader's verdict
+
+**A fix is left to try, and FIND1 is broken, so the rest stays a known issue.** The phrase is missed in silence, and the file counts as fully indexed.
+The second reading that was not built could be marked as a guess, as [B1943](b1943-guessed-joins.md)'s joins are, and kept to this one shape. The rest has no test. Its rate, 1 in 1,520, was measured after the rule had been changed for those same layouts.

@@ -11,3 +11,8 @@
 **The rest has no fix.** Any 30 letters of the alphabet are both a possible id and a possible piece of a key, so one and the same text would need both answers. The limits choose the refusal wherever ids are rare.
 
 **Tests.** `no_remnant_of_another_key_is_passed_over` has today's keys again, and failed before the fix. `known_bug_b530_…` shows the rest.
+
+## A second model reader's verdict
+
+**No fix is possible, but GET4 is broken at both ends, so it stays a known issue.** One text cannot get two answers.
+But GET4 says without exception that a key is found inside a message, and that one beside a remnant of another is refused. A ticket number defeats the first, and a third of a key the second.

@@ -41,3 +41,12 @@ So the lower fill alone kept saved blocks whole on these seeds, and the new char
 A water line would end that, and would refuse real last copies in a fleet that has lost a zone or that 0.7 filled. The two cases look alike, as shown above, so I chose the real ones.
 
 **Tests.** `rogues::b551_…` (two) failed before. One floods for 35 minutes.
+
+## A second model reader's verdict
+
+**A fix is left to try, and P4 can be broken, so it stays a known issue.** The argument shows that some invented copies must be taken. It does not show that a restart must renew the allowance.
+
+- "Keep the last part of the reserve for first and second copies", above, has no recorded trial.
+- A restarted holder could learn from the stewards or its peers which operators have used theirs up. That needs nothing on its disk.
+
+Restarts are weekly in the target, so the 30 days of OPS12 do not bind. The rest has no test. The fleet of 72%, which an upgrade can bring, still misses the old test's 40 slots.

@@ -1,4 +1,4 @@
-# K31: a holder can pass a proof by fetching the block (a limit)
+# K31: a holder can pass a proof by fetching the block (open, with no fix)
 
 **Found by** an earlier review, in [repair](../repair.md). A server that keeps its index, drops its data and fetches each block that it is asked to prove is counted as a copy.
 In the simulator 35 blocks still had two copies after 30 minutes.
@@ -29,7 +29,7 @@ The asker refused to serve a block to the server that it was asking to prove it.
 A liar that asks the third holder, a change of three lines, left the same 35 blocks short. Warning the third holder too would move the liar to a decode or to a fetch as a reader, which no server may refuse or can tell from any other.
 So the change was not kept, and the test now has the second liar.
 
-## Closed as a limit
+## The case for closing it as a limit
 
 This is the argument for a second reader.
 
@@ -41,3 +41,8 @@ The checks of P3 therefore count dishonest holders among the tenth, like dead on
 **One option was missing above.** With a trapdoor encoding, such as RSA, a holder can decode its copy and cannot make it again. But somebody must hold the trapdoor and encode every repaired copy. By calculation one raid then costs each survivor 46 core-hours, against P4's 30 minutes.
 
 The expected failure stays, to pin the limit. [The reference](../../docs/reference/storage.md#what-repair-cannot-see) states it.
+
+## A second model reader's verdict
+
+**No fix is possible, but a promise is broken, so it stays a known issue.** The argument holds, and so do its figures.
+But it answers only P3. C1 promises three copies wherever one *honest* holder has the block, so it covers dishonest others, and the expected failure leaves 35 blocks at two with no alarm. Adding a condition to C1 would narrow it.

@@ -65,3 +65,8 @@ Only a single bad block takes the week, and that leaves its stripe 71 of 72 copi
 **The promises.** OPS2 says that rot is found and repaired, and gives no time. P4's 30 minutes are checked from the loss of a server or a disk. If a second reader holds that they also run from one silent fault in one block, then P4 is broken on large disks, no fix exists for hard disks, and the row must stay a known issue.
 
 The expected failure stays, to pin the pace. [The reference](../../docs/reference/storage.md#what-repair-cannot-see) states the limit.
+
+## A second model reader's verdict
+
+**No fix is possible and no promise is broken, so K33 and B7 are limits.** Only a read finds one bad block, and 295 GB in 25 minutes is all of a hard disk.
+P4 runs from the loss of a server. Rot has its own promise, OPS2, which gives no time, and the page that states C1 gave the scrub's pace beside it before now.
