@@ -1,0 +1,69 @@
+# Tests, checkers and promises that changed in 0.8
+
+A second model reader, which wrote none of the changes, compared them with 0.7 (138353d5). **It read the diffs and ran nothing.** New tests are listed only where they replace one, or were eased after failing.
+A † marks what the change's author had not listed.
+
+## Looser
+
+| Change | Why it is looser | The smallest change that makes it as strict |
+|---|---|---|
+| **R14** now allows each copy's round, and the server's place in the timetable | A copy's round was allowed for. But the bookmark also has three kinds of date: the last run, to ten minutes (`steady_date`), and, exactly, the upgrade (`undated_until`†) and up to three losses (`ahead_until`†). R14 still says "no times" | Round the three to a day, and name them in R14 |
+| **R2** has two new exceptions in the threat model: three days after an upgrade, and up to 4% after small losses | R2 was not to be reworded, and a label of 0.7's kind shows that its block is old. It gains elsewhere, since 0.7's exception for every fleet over half full is gone. But its test has a fleet about a quarter full, with no loss | List both as a known issue. Run `secrecy::guesses` at 55% too, where third copies are evicted |
+| **C8** binds only a *running* keeper | A restart gives each operator a fresh share (B3161). Two copies of every block do not need that. The unit test `a_giver_has_only_its_share_…` is gone† | Take "running" out, and pin B3161 with an expected failure: give, restart, give again |
+| **SPARE1:** lost copies were "given again once repair is done" | Now only once 4% of the ring is lost†. And a restart can leave a block short for 27 days, where it was half an hour (B3160). The page's "Reads and restarts change nothing" is untrue | Correct that sentence, list the small losses under what defeats them, and pin B3160 |
+| `known_bug_b551_…` became an ordinary test | Its fleet went from 72% full to 55%. At 72% it still misses 40 slots on two seeds of five, and an upgrade can bring such a fleet | Keep the old one as an expected failure, with `LEFT_BY_0_7` |
+| `on_average_a_long_flood_…` was left alone† | Its floor is from before the fix: 20 slots on average, and up to 15 blocks short. So nothing holds the gain at 72% | Ask for 34 slots and no block short, as measured |
+| `known_bug_b683_…` became an ordinary test | The raider taps for eight minutes, in which the timetable gives almost nothing. A tap of 27 days still learns every keeper, and has no test | Add an expected failure whose tap spans three rounds |
+| `b1800_unread_files_…_3000_full_servers`† | It fails (B3162), but is only ignored. Its twin in CI has 2 MB, not 20 | Name it `known_bug_b3162_…`, with `should_panic` |
+| `upgrade.py`: disks of 64 MiB became 96, and then 112 | The second step followed a failure of unknown cause, and a repeat that passed. A lost token would have looked the same. Scaling gives 93 MiB | Go back to 96, fill a few stripes less, and explain the refusal, which it now prints |
+| `passes::slow_lines`, which is new | Eased after it failed: twice the time to clear, a queue of 128 KiB for 1 MB, and the visitor on 150 kbit/s dropped. The first has a reason. The second hides a wrong verdict, on lines of 350 and 400 kbit/s | Keep the queue of 1 MB and the visitor as expected failures of B3012 |
+| `resume_lane_if_asked` in the browsers' harness | It presses the new answer wherever that shows, so a page that asked on `reader` too would pass | Assert there that the lane on offer is not `reader` or `pocket` |
+| `a_giver_writes_only_its_bookmark_…` | It was exact bytes, and now allows over 100 pages, wherever they land. It also clears the bookmark by hand† | Assert that the only page to change, beside the copies' slots, is the second header |
+| **B2004's rule:** the tenth leaves out servers that are away, and so does `reaches_enough` | Looser in its words, and needed for B3011. An outage alone still counts for three days, and `standings::b2004_…` holds that. But no test raids a fleet whose away servers have just returned | None to the rule. Add that case to `repair::uneven` |
+
+## Looser, as the design allowed
+
+| Change | Note |
+|---|---|
+| OPS3: publishes stop at 55%, not 80% | The judge's `PUBLISH_FILL` and its tests follow |
+| Disks of most tests and scripts grew by 80/55 | Publishes have the same room. Repair in a fleet that *publishes* filled now has 45% free, not 20%: `one_house`, `uneven`, and the stories `Flood`, `Lopsided` and `LooseCables`. Only tests that plant blocks, and `upgrade.py --overfull`, still reach 80% |
+| `upgrade.py` fills 55% of the old room, not 80% | `--overfull` keeps the old fill, but cannot expect a post amid the upgrade. Run both |
+| `raids`: full fleets are 55% full, and files are published at 27%, not 40 or 56† | The rest is planted afterwards, so the files' copies are still the oldest. `spare_copies_cost_saved_blocks_no_room_…` plants 35% of 58 slots for 50% of 40† |
+| Deleted: `a_file_gets_spare_copies_back_…`, the measurement `a_full_fleet_keeps_…`, and the ledger's `a_full_keeper_has_…` | Reads no longer give copies. `b1804_…` keeps the check of R14 |
+
+## As strict
+
+| Change | Why |
+|---|---|
+| C5, C6, C7, SPARE4, and C8's favours | C7 only adds an order. 104 favours are the old 8 and 96 |
+| `b1800_…` (two), `b685_…`, `b2701_…` and `b22_…` became ordinary | The same assertions. B1800's scene restarts and floods where it removed copies by hand. B22's has never run |
+| `b2700_…` became ordinary | The same seed, which had already stopped showing the bug. So only `repair::old_proofs` guards it |
+| `known_bug_b1804_a_tenth_…` merged into `a_tenth_of_the_fleet_is_taken_in_waves` | Now full and flooded by default, with no readers to restore copies |
+| `a_publish_that_fills_…` became `publishes_that_fill_…` | Every stripe keeps 48, where one file kept 90% of 72. Its sum over a stripe would not see one block with none |
+| `an_operator_that_gives_invented_…` | Eight rounds for 24 tickets, and the same limit |
+| `while_a_public_holder_serves_…`, `repair_takes_no_longer_…`, R2's control, B682's unit test | Rewritten for the new calls, with the same limits |
+| The raider hears `Give`, not `Offer` | That is the call that now shows a keeper |
+| `passes::circuits::fields` leaves out a `Second`'s server | As for `PickVia`, and `gangs::seconds` checks the draw |
+| The planted bug `SealsInNameOnly` forges the second too | The checker is the same, and must still catch it |
+| `known_bug_k1_…` waits for a lasting courier | It keeps an open bug showing |
+| `one_house`: "nothing uploaded" goes by `holder_published_blocks` | It counts each block that a publish wrote. The census also counted moves |
+| `feeds::starved` has 2,910 slots for 2,000 | The same scaling |
+| Tests of the carrier, `tenth` and `gathering` moved, and helpers of `plan.rs` and `rogue.rs` changed | No case or answer changed |
+| `stories.py`: "New" for "Read", and "None is known to be new" | The old words were B3006 and B3009 |
+| `articles.click` pauses in WebKit | Other browsers do not pause |
+| `upgrade.py` expects one point for the guard that lists a port | It applies anew, and has no disk |
+| The index's mark is 2, in the docs' example | A test holds that mark 1 is not believed |
+| The check for details has 10 s for each MB, not 1 | It now draws pages. Secrets keep their limit |
+| The simulator's `PACKET_TRACE`, task order and separate random numbers | Off unless asked for |
+| The simulator's tests have a feature for each area | All are on by default, and `.ci/run` has `--all-features` |
+
+## Stricter
+
+| Change | Why |
+|---|---|
+| R3, R23, C3, C4 | A second seal, booked visits, fresh words before an erasure, and no keeper in memory |
+| `b1804_…` | It adds restarts, and that no copy changes. It lets one block in twenty have one keeper, where the page says two for every block |
+| `feeds::repeats`: B2520's expected failure became two tests | The same scene and assertion, and the number is now checked. A narrower expected failure pins the rest |
+| `passes::circuits` watches `second` too | One more errand that only lasting circuits may see |
+| The errands' pinned layout and fuzz corpus, two tests of the index, and two of the page | Each gained a case or an assertion |
+| `.ci/run` | Its steps moved to `.ci/steps` unchanged. It adds JavaScript's lint and WebKit |
