@@ -144,7 +144,7 @@ impl<'a> Mail<'a> {
             };
             let is_new = wordings.insert(Vec::from_iter(shown.split_whitespace()).join(" "));
             let is_another = leaf.is_alternative && !self.bodies.is_empty();
-            if !searched.trim().is_empty() && (is_new || !is_another) {
+            if !shown.trim().is_empty() && (is_new || !is_another) {
                 let heading = if is_another { "\n[Another version of this mail]\n" } else { "" };
                 self.bodies.push(Body { heading, shown, searched });
             }

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::LazyLock};
 use html5ever::tokenizer::Tag;
 use regex::Regex;
 
-use super::attribute;
+use super::{attribute, lists::Marker};
 use crate::{escapes::pattern, flow::Gap, level::Level};
 
 const RULES_MAX: usize = 50_000;
@@ -16,6 +16,11 @@ pub struct Style {
     pub level: Option<Level>,
     pub is_struck: Option<bool>,
     pub is_hidden: Option<bool>,
+    /// Whether its letters have no size. Unlike hiding, an element inside can undo that.
+    pub is_sizeless: Option<bool>,
+    pub has_border: Option<bool>,
+    pub has_picture: Option<bool>,
+    pub marker: Option<Marker>,
     pub gap: Option<Gap>,
     /// Whether its children are boxes, as in a grid.
     pub holds_boxes: Option<bool>,
@@ -36,7 +41,25 @@ impl Style {
             size == "smaller" || points(size).is_some_and(|it| (1.0..limit).contains(&it))
         });
         let display = get("display");
+        let is_clipped = get("overflow") == Some("hidden")
+            && ["height", "max-height", "width", "max-width"]
+                .into_iter()
+                .filter_map(get)
+                .any(is_zero);
+        let is_unseen = is_clipped
+            || get("opacity").is_some_and(is_zero)
+            || matches!(get("visibility"), Some("hidden" | "collapse"));
+        let is_relative =
+            |size: &str| size.ends_with(['%', 'm']) && !size.ends_with("rem") && size != "medium";
+        let size = get("font-size").filter(|it| is_zero(it) || !is_relative(it));
+        let list_style = get("list-style-type").or(get("list-style")).unwrap_or_default();
         Self {
+            is_sizeless: size.map(is_zero).or(get("font").map(|_| false)),
+            has_border: get("border-left").or(get("border")).map(|it| !it.contains("none")),
+            has_picture: get("background-image")
+                .or(get("background"))
+                .map(|it| it.contains("url(")),
+            marker: list_style.split_whitespace().find_map(Marker::named),
             level: match get("vertical-align") {
                 Some("super") => Some(Level::Raised),
                 Some("top" | "text-top") if is_small => Some(Level::Raised),
@@ -46,10 +69,7 @@ impl Style {
             is_struck: get("text-decoration-line")
                 .or(get("text-decoration"))
                 .map(|it| it.contains("line-through")),
-            is_hidden: get("visibility")
-                .filter(|it| *it == "hidden")
-                .or(display)
-                .map(|it| matches!(it, "none" | "hidden")),
+            is_hidden: is_unseen.then_some(true).or(display.map(|it| it == "none")),
             gap: match display {
                 _ if matches!(get("float"), Some("left" | "right")) => None,
                 Some("inline") => Some(Gap::None),
@@ -69,10 +89,19 @@ impl Style {
             level: later.level.or(self.level),
             is_struck: later.is_struck.or(self.is_struck),
             is_hidden: later.is_hidden.or(self.is_hidden),
+            is_sizeless: later.is_sizeless.or(self.is_sizeless),
+            has_border: later.has_border.or(self.has_border),
+            has_picture: later.has_picture.or(self.has_picture),
+            marker: later.marker.or(self.marker),
             gap: later.gap.or(self.gap),
             holds_boxes: later.holds_boxes.or(self.holds_boxes),
         }
     }
+}
+
+/// In any unit.
+fn is_zero(amount: &str) -> bool {
+    amount.trim_end_matches(|it: char| it.is_ascii_alphabetic() || it == '%').parse() == Ok(0.0)
 }
 
 /// A length, in text of 10 points.

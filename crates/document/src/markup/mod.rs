@@ -3,6 +3,8 @@
 //! It builds no tree, so its time and memory do not depend on the nesting.
 
 mod css;
+mod lists;
+mod marks;
 mod open;
 mod seams;
 
@@ -14,7 +16,7 @@ use html5ever::tokenizer::{
 };
 use shelf_format::passages::BREAK_LINE;
 
-use self::{open::Open, seams::Seams};
+use self::{css::Style, marks::Margin, open::Open, seams::Seams};
 use crate::flow::{Flow, Gap, Step};
 
 /// No more of one style sheet is read.
@@ -56,7 +58,7 @@ pub fn text_of(markup: &str) -> String {
     stripper.push(markup) + &stripper.finish()
 }
 
-/// With its tables, and with a remark where it is struck out or hidden.
+/// With its tables, lists and quotations, and with marks for pictures and for struck or hidden text.
 pub fn shown_text_of(markup: &str) -> String {
     let mut stripper = Stripper::new(true);
     stripper.push(markup) + &stripper.finish()
@@ -73,6 +75,7 @@ struct State {
     sheet: Option<String>,
     open: Open,
     seams: Seams,
+    margin: Margin,
     remark: &'static str,
     /// How this line's Japanese is spoken. That follows the line, so that it cuts no word.
     readings: String,
@@ -97,7 +100,7 @@ impl TokenSink for Sink {
                 }
             }
             Token::CharacterTokens(text) if state.is_in_reading => state.readings += &text,
-            Token::CharacterTokens(text) if state.is_preformatted => state.write(&text),
+            Token::CharacterTokens(text) if state.is_preformatted => state.write_lines(&text),
             Token::CharacterTokens(text) => {
                 for part in text.split_inclusive(|it: char| it.is_ascii_whitespace()) {
                     let word = part.trim_ascii_end();
@@ -127,11 +130,43 @@ impl State {
         let word = look.level.spell(word);
         if !self.flow.is_shown {
             self.seams.write(&word, look);
-        } else if self.remark.is_empty() {
-            self.remark = look.remark();
-            self.flow.write(self.remark);
+        } else {
+            self.margin.write(self.open.quotes(), &mut self.flow);
+            if self.remark.is_empty() {
+                self.remark = look.remark();
+                self.flow.write(self.remark);
+            }
         }
         self.flow.write_as(&word, look);
+    }
+
+    fn write_lines(&mut self, text: &str) {
+        for line in text.split_inclusive('\n') {
+            self.write(line);
+            self.margin.quotes.take_if(|_| line.ends_with('\n'));
+        }
+    }
+
+    /// An item with no words before this place still shows its number.
+    fn end_label(&mut self) {
+        self.margin.label.take_if(|it| it == lists::BULLET);
+        if self.margin.label.is_some() {
+            self.margin.write(self.open.quotes(), &mut self.flow);
+        }
+    }
+
+    /// Adds what a browser would draw for a tag itself.
+    fn draw(&mut self, tag: &Tag, style: Style) {
+        match &*tag.name {
+            "li" => self.margin.label = self.open.label(tag, style),
+            "q" => self.write("“"),
+            _ => {}
+        }
+        if let Some(mark) = marks::stand_in(tag, style) {
+            self.gap(Gap::Apart);
+            self.write(&mark);
+            self.gap(Gap::Apart);
+        }
     }
 
     fn gap(&mut self, gap: Gap) {
@@ -163,10 +198,18 @@ impl State {
 
     fn tag(&mut self, tag: &Tag) -> TokenSinkResult<()> {
         let (name, opens) = (&*tag.name, tag.kind == TagKind::StartTag && !tag.self_closing);
-        let edge =
-            if tag.kind == TagKind::StartTag { self.open.start(tag) } else { self.open.end(name) };
+        if matches!(name, "li" | "ol" | "ul" | "table") {
+            self.end_label();
+        }
+        let is_start = tag.kind == TagKind::StartTag;
+        if self.flow.is_shown && !is_start && name == "q" {
+            self.write("”");
+        }
+        let style = if is_start { self.open.sheet.style_of(tag) } else { Style::default() };
+        let edge = if is_start { self.open.start(tag, style) } else { self.open.end(name) };
         if edge.gap >= Gap::Tab {
             self.end_line();
+            self.margin.quotes = None;
         } else if self.open.look().remark() != self.remark {
             self.end_remark();
         }
@@ -209,6 +252,9 @@ impl State {
             "style" | "xmp" if opens => return TokenSinkResult::RawData(RawKind::Rawtext),
             "title" | "textarea" if opens => return TokenSinkResult::RawData(RawKind::Rcdata),
             _ => {}
+        }
+        if self.flow.is_shown && is_start {
+            self.draw(tag, style);
         }
         TokenSinkResult::Continue
     }

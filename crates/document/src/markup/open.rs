@@ -4,7 +4,12 @@ use std::collections::VecDeque;
 
 use html5ever::{LocalName, tokenizer::Tag};
 
-use super::{attribute, css::Sheet};
+use super::{
+    attribute,
+    css::{Sheet, Style},
+    lists::List,
+    marks::is_quotation,
+};
 use crate::{flow::Gap, level::Level, office::draft::Look};
 
 /// Elements further out are forgotten.
@@ -27,6 +32,10 @@ struct Element {
     look: Look,
     edge: Edge,
     holds_boxes: bool,
+    is_sizeless: bool,
+    /// How many quotations it lies in or is.
+    quotes: usize,
+    list: Option<List>,
 }
 
 #[derive(Default)]
@@ -37,11 +46,32 @@ pub struct Open {
 
 impl Open {
     pub fn look(&self) -> Look {
+        let look = self.inherited_look();
+        Look { is_hidden: look.is_hidden || self.is_sizeless(), ..look }
+    }
+
+    fn inherited_look(&self) -> Look {
         self.elements.back().map(|it| it.look).unwrap_or_default()
     }
 
-    pub fn start(&mut self, tag: &Tag) -> Edge {
-        let (name, style) = (&*tag.name, self.sheet.style_of(tag));
+    fn is_sizeless(&self) -> bool {
+        self.elements.back().is_some_and(|it| it.is_sizeless)
+    }
+
+    pub fn quotes(&self) -> usize {
+        self.elements.back().map_or(0, |it| it.quotes)
+    }
+
+    /// The number or bullet of the `item` that has just started. A hidden one is not counted.
+    pub fn label(&mut self, item: &Tag, style: Style) -> Option<String> {
+        if style.is_hidden.unwrap_or(attribute(item, "hidden").is_some()) {
+            return None;
+        }
+        self.elements.iter_mut().rev().find_map(|it| it.list.as_mut())?.label(item, style.marker)
+    }
+
+    pub fn start(&mut self, tag: &Tag, style: Style) -> Edge {
+        let name = &*tag.name;
         // These need no tag to end them.
         match name {
             "td" | "th" => self.close(&["td", "th"], &["table"]),
@@ -60,9 +90,12 @@ impl Open {
             .unwrap_or(usual);
         // What was a block has margins, even within a line.
         let gap = gap.max(if is_box || usual != Gap::None { Gap::Apart } else { Gap::None });
-        let mut look = self.look();
+        let mut look = self.inherited_look();
         look.is_struck |= style.is_struck == Some(true) || matches!(name, "del" | "s" | "strike");
         look.is_hidden |= style.is_hidden.unwrap_or(attribute(tag, "hidden").is_some());
+        look.is_hidden |= name == "template";
+        let resets_size = name == "table" || name == "font" && attribute(tag, "size").is_some();
+        let is_sizeless = style.is_sizeless.unwrap_or(self.is_sizeless() && !resets_size);
         look.level = match name {
             "sup" => Level::Raised,
             "sub" => Level::Lowered,
@@ -74,7 +107,15 @@ impl Open {
         if !is_empty {
             self.elements.drain(..self.elements.len().saturating_sub(DEPTH_MAX));
             let holds_boxes = style.holds_boxes == Some(true);
-            self.elements.push_back(Element { name: tag.name.clone(), look, edge, holds_boxes });
+            self.elements.push_back(Element {
+                name: tag.name.clone(),
+                look,
+                edge,
+                holds_boxes,
+                is_sizeless,
+                quotes: self.quotes() + usize::from(is_quotation(tag, style)),
+                list: List::of(tag, style.marker),
+            });
         }
         edge
     }
@@ -91,8 +132,15 @@ impl Open {
         let ends_cell = is_in(&self.elements[at], &["td", "th", "tr", "tbody", "table"]);
         // Browsers carry these on to their own end.
         let strike = self.elements.drain(at..).skip(1).find(|it| is_in(it, &["s", "strike"]));
-        let look = Look { is_struck: true, ..self.look() };
-        self.elements.extend(strike.filter(|_| !ends_cell).map(|it| Element { look, ..it }));
+        let look = Look { is_struck: true, ..self.inherited_look() };
+        let quotes = self.quotes();
+        let is_sizeless = self.is_sizeless();
+        self.elements.extend(strike.filter(|_| !ends_cell).map(|it| Element {
+            look,
+            quotes,
+            is_sizeless,
+            ..it
+        }));
         Some(edge)
     }
 }

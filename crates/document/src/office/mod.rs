@@ -4,7 +4,7 @@ pub mod binary;
 pub mod draft;
 mod fields;
 mod grids97;
-mod lists;
+pub mod lists;
 mod notes;
 pub mod odf;
 mod odf_forms;

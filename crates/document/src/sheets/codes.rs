@@ -24,8 +24,23 @@ pub fn built_in(id: usize) -> Option<&'static str> {
         27..=31 | 34..=36 | 50..=58 => "[$-30411]yyyy/m/d",
         32 | 33 => "h:mm:ss",
         47 => "mm:ss.0",
+        // Thai, with its own digits and calendar.
+        59 => "[$-D07041E]0",
+        60 => "[$-D07041E]0.00",
+        61 => "[$-D07041E]#,##0",
+        62 => "[$-D07041E]#,##0.00",
+        67 => "[$-D07041E]0%",
+        68 => "[$-D07041E]0.00%",
+        71..=74 | 77 | 81 => "[$-D07041E]d/m/yyyy",
+        75 | 76 | 78 | 80 => "[$-D07041E]h:mm:ss",
+        79 => "[$-D07041E][h]:mm:ss",
         _ => ssfmt::format_code_from_id(id.try_into().ok()?)?,
     })
+}
+
+/// These built-in formats are times in Chinese and dates in Japanese, and a file does not say which.
+pub fn may_be_time(id: usize) -> bool {
+    matches!(id, 34 | 35 | 52 | 53 | 55 | 56)
 }
 
 pub fn parse(code: &str) -> Option<NumberFormat> {

@@ -44,6 +44,11 @@ impl Cell {
         Self::of(if is_true { "TRUE" } else { "FALSE" })
     }
 
+    fn negated(self) -> Self {
+        let negated = |text: String| format!("-{}", text.trim_start());
+        Self { shown: negated(self.shown), marked: self.marked.map(negated), ..self }
+    }
+
     /// With one more spelling, which is shown if nothing else is.
     fn or(mut self, other: String) -> Self {
         if self.shown.trim().is_empty() {

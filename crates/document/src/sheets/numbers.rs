@@ -42,6 +42,8 @@ struct Format {
     is_local: bool,
     /// It has another language's names, digits or calendar.
     is_foreign: bool,
+    /// It is a date in some countries and a time in others.
+    may_be_time: bool,
 }
 
 impl Formats {
@@ -50,7 +52,10 @@ impl Formats {
         let mut formats = HashMap::new();
         for id in &styles {
             let code = codes.get(id).map(String::as_str).or_else(|| built_in(*id));
-            formats.entry(*id).or_insert_with(|| Format::of(code?, matches!(id, 14 | 22)));
+            let may_be_time = codes::may_be_time(*id) && !codes.contains_key(id);
+            formats.entry(*id).or_insert_with(|| {
+                Some(Format { may_be_time, ..Format::of(code?, matches!(id, 14 | 22))? })
+            });
         }
         let date_system = if is_from_1904 { DateSystem::Date1904 } else { DateSystem::Date1900 };
         let options = FormatOptions { date_system, ..FormatOptions::default() };
@@ -155,11 +160,15 @@ impl Formats {
             Some(String::from_iter(shown.chars().map(filled)))
         };
         let seconds = (number * DAY_SECONDS).round();
-        if !format.has_day() && number.abs() < 1e6 {
+        let is_only_time = format.may_be_time && (0.0..1.0).contains(&number);
+        if is_only_time || !format.has_day() && number.abs() < 1e6 {
             let sign = if number < 0.0 { "-" } else { "" };
             let whole = seconds.abs() as u64;
             let time =
                 format!("{sign}{:02}:{:02}:{:02}", whole / 3600, whole / 60 % 60, whole % 60);
+            if is_only_time {
+                return Cell::of(time);
+            }
             let is_span = number < 1.0 || parts().any(|it| matches!(it, FormatPart::Elapsed(_)));
             let plain = if is_span { Some(time) } else { date(seconds, self.is_from_1904) };
             let shown = spell(number.abs()).map(|it| format!("{sign}{it}"));
@@ -222,6 +231,7 @@ impl Format {
         Some(Self {
             is_local: is_local || locale == 0xf800,
             is_foreign,
+            may_be_time: false,
             bare: Bare::of(&parsed),
             parsed,
         })
@@ -231,6 +241,11 @@ impl Format {
 fn is_time(part: DatePart) -> bool {
     use DatePart::*;
     matches!(part, Hour | Hour2 | Minute | Minute2 | Second | Second2)
+}
+
+/// Whether `shown` reads as an amount above zero.
+pub fn looks_positive(shown: &str) -> bool {
+    shown.contains(|it| matches!(it, '1'..='9')) && signs(shown) == 0
 }
 
 /// With a space between an amount and its unit, since `CHF471` is one word to a search.

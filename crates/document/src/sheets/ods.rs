@@ -5,7 +5,7 @@ use std::{collections::HashMap, ops::Range};
 use super::{
     Cell, MARGIN, Sink, TEXT_BOX,
     conditions::{Conditions, area},
-    numbers::{apart, plain_date, stored},
+    numbers::{apart, looks_positive, plain_date, stored},
 };
 use crate::{
     Coverage, Error, Result,
@@ -133,6 +133,10 @@ impl Book<'_> {
             let mut walk = Walk::new(package, &mut draft, &self.styles);
             cell.children().filter(is_text).for_each(|it| walk.element(it, look));
             let mut text = Cell::from(draft);
+            // The page has no colours, which may be all that tells a debt.
+            if cell.number("value").is_some_and(|it: f64| it < 0.0) && looks_positive(&text.shown) {
+                text = text.negated();
+            }
             let value = value(cell, text.shown.is_empty());
             let parted = cell.get("value").map(|_| apart(&text.shown));
             // The stored text takes no heed of conditions.

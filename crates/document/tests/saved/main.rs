@@ -7,6 +7,8 @@ mod numbers;
 mod office;
 mod printed;
 mod sheets;
+mod true_html;
+mod true_sheets;
 
 use std::{
     io::{Cursor, Read, Write},
