@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use shelf_format::passages::{self, BREAK_LINE, DELETED, END, HIDDEN, OMITTED, STRUCK};
 
+use super::symbols::{Font, SymbolFonts};
 use crate::{
     flow::{Flow, Gap, Step},
     level::Level,
@@ -13,10 +14,13 @@ use crate::{
 pub const MARKED_NOTE: &str = "marked note";
 /// Ends the mark for something that a preview leaves out.
 pub const NOT_SHOWN: &str = ", not shown]";
+const UNKNOWN_SYMBOL: &str = "unknown symbol";
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Look {
     pub level: Level,
+    /// Only [`Draft::letters`] heeds them.
+    pub fonts: SymbolFonts,
     pub is_hidden: bool,
     pub is_struck: bool,
     pub is_deleted: bool,
@@ -53,8 +57,20 @@ enum Piece {
     Text(String, Look),
     /// Ours, so it is not searched.
     Mark(String),
+    /// Stands for something that text cannot show. It is not searched either.
+    Omitted(String, Look),
     Gap(Gap),
     Step(Step),
+}
+
+impl Piece {
+    fn is_shown_text(&self) -> bool {
+        matches!(self, Self::Text(text, look) if !look.is_spare && !text.trim().is_empty())
+    }
+
+    fn is_omitted(&self) -> bool {
+        matches!(self, Self::Omitted(..))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,7 +98,38 @@ pub struct Draft {
 impl Draft {
     pub fn text(&mut self, text: &str, look: Look) {
         if !text.is_empty() {
+            let look = Look { fonts: SymbolFonts::default(), ..look };
             self.body.push(Piece::Text(text.into(), look));
+        }
+    }
+
+    /// Text as the file stores it, which the fonts of `look` may draw as other signs.
+    pub fn letters(&mut self, stored: &str, look: Look) {
+        if stored.chars().all(|it| look.fonts.read(it) == Some(it)) {
+            return self.text(stored, look);
+        }
+        let mut drawn = String::new();
+        for letter in stored.chars() {
+            match look.fonts.read(letter) {
+                Some(sign) => drawn.push(sign),
+                None => {
+                    self.text(&std::mem::take(&mut drawn), look);
+                    self.mark(UNKNOWN_SYMBOL, look);
+                }
+            }
+        }
+        self.text(&drawn, look);
+        // A font must not hide a word from a search.
+        if stored.chars().filter(|it| it.is_alphanumeric()).count() > 1 {
+            self.spare(stored);
+        }
+    }
+
+    /// A sign that is stored as a number, with a font of its own.
+    pub fn symbol(&mut self, font: Font, number: Option<u32>, look: Look) {
+        match number.and_then(char::from_u32).and_then(|it| font.read(it)) {
+            Some(sign) => self.text(&sign.to_string(), look),
+            None => self.mark(UNKNOWN_SYMBOL, look),
         }
     }
 
@@ -108,9 +155,28 @@ impl Draft {
         self.body.extend([Piece::Gap(Gap::Line), Piece::Mark(mark)]);
     }
 
-    /// Marks the place of a chart or the like.
+    /// Marks the place of a chart or the like, of which the reader is also warned.
     pub fn omit(&mut self, kind: &str, look: Look) {
-        self.body.extend((!look.is_spare).then(|| Piece::Mark(format!("[{kind}{NOT_SHOWN}"))));
+        self.stand_in(format!("[{kind}{NOT_SHOWN}"), look);
+    }
+
+    /// Marks the place of a picture or the like.
+    pub fn mark(&mut self, kind: &str, look: Look) {
+        self.stand_in(format!("⟦{kind}⟧"), look);
+    }
+
+    /// Marks a drawn shape, unless it has shown something since `place`.
+    pub fn mark_shape(&mut self, place: usize, look: Look) {
+        let is_label = |it: &Piece| matches!(it, Piece::Mark(_));
+        if !self.shows_since(place) && !self.body[place..].iter().any(is_label) {
+            self.mark("shape", look);
+        }
+    }
+
+    fn stand_in(&mut self, mark: String, look: Look) {
+        if !look.is_spare {
+            self.body.push(Piece::Omitted(mark, look));
+        }
     }
 
     fn count(&mut self, kind: &'static str) -> usize {
@@ -134,10 +200,9 @@ impl Draft {
         self.body.len()
     }
 
-    /// Whether text to show was written since `place`.
-    fn shows_text_since(&self, place: usize) -> bool {
-        let shows = |it: &Piece| matches!(it, Piece::Text(text, look) if !look.is_spare && !text.trim().is_empty());
-        self.body[place..].iter().any(shows)
+    /// Whether something to show was written since `place`.
+    fn shows_since(&self, place: usize) -> bool {
+        self.body[place..].iter().any(|it| it.is_shown_text() || it.is_omitted())
     }
 
     /// Moves what was written since `place` to the end, under a numbered label that it gives.
@@ -152,7 +217,7 @@ impl Draft {
         number: Option<String>,
     ) -> Option<String> {
         let label = self
-            .shows_text_since(place)
+            .shows_since(place)
             .then(|| format!("[{kind} {}]", number.unwrap_or(self.count(kind).to_string())));
         self.asides.push(Piece::Gap(Gap::Line));
         self.asides.extend(label.clone().map(Piece::Mark));
@@ -174,6 +239,16 @@ impl Draft {
         self.body.extend(label.map(Piece::Mark));
     }
 
+    /// Makes a note of a drawing's text. If it has none, its marks stay where it stood.
+    pub fn make_box(&mut self, place: usize) {
+        let mut marks = Vec::new();
+        if !self.body[place..].iter().any(Piece::is_shown_text) {
+            marks.extend(self.body.extract_if(place.., |it| it.is_omitted()));
+        }
+        self.make_note(place, "text box");
+        self.body.extend(marks);
+    }
+
     /// Adds a document that lies inside this one.
     pub fn append(&mut self, inner: Self) {
         self.body.extend(inner.body.into_iter().chain(inner.asides));
@@ -193,7 +268,7 @@ impl Draft {
         let accepted = self.write(Reading::Accepted);
         let is_plain = |piece: &Piece| match piece {
             Piece::Text(_, look) => *look == Look::default(),
-            other => !matches!(other, Piece::Mark(_)),
+            other => !matches!(other, Piece::Mark(_) | Piece::Omitted(..)),
         };
         if self.pieces().all(is_plain) {
             return accepted;
@@ -250,8 +325,15 @@ impl Draft {
                     _ => flow.write_as(&look.level.spell(text), *look),
                 },
                 Piece::Mark(mark) if flow.is_shown => flow.write(mark),
-                Piece::Mark(_) if reading == Reading::Apart => flow.gap(Gap::Apart),
-                Piece::Mark(_) => {}
+                Piece::Omitted(mark, look) if flow.is_shown => {
+                    set_remark(&mut flow, look.remark());
+                    flow.write(mark);
+                }
+                Piece::Mark(_) | Piece::Omitted(..) => {
+                    if reading == Reading::Apart {
+                        flow.gap(Gap::Apart);
+                    }
+                }
                 Piece::Gap(gap) => {
                     if *gap == Gap::Line {
                         set_remark(&mut flow, "");

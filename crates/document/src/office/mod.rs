@@ -14,6 +14,7 @@ pub mod package;
 pub mod parts;
 pub mod records;
 mod slides97;
+pub mod symbols;
 mod word97;
 mod word_styles;
 pub mod xml;

@@ -8,6 +8,7 @@ use super::{
     lists::{Counter, LEVELS},
     odf_styles::{OUTLINE, Styles},
     package::{Package, ending, holds_no_text},
+    symbols::SymbolFonts,
     xml::{Element, Node},
 };
 use crate::{
@@ -36,6 +37,20 @@ const WORDED: [&str; 8] = [
     "label",
     "title",
     "author",
+];
+const TEXT_BOX: &str = "text box";
+const SHAPES: [&str; 11] = [
+    "circle",
+    "connector",
+    "custom-shape",
+    "ellipse",
+    "line",
+    "measure",
+    "path",
+    "polygon",
+    "polyline",
+    "rect",
+    "regular-polygon",
 ];
 
 pub fn read(package: &mut Package, draft: &mut Draft) -> Result {
@@ -209,7 +224,7 @@ impl<'a, 'p> Walk<'a, 'p> {
                     || element.get("anchor-type").is_some()
                     || element.at("p").is_some()) =>
             {
-                self.aside(element, look, "text box");
+                self.aside(element, look, TEXT_BOX);
             }
             _ => {
                 let picture = element.get("href").filter(|it| {
@@ -233,6 +248,12 @@ impl<'a, 'p> Walk<'a, 'p> {
     }
 
     pub fn content(&mut self, element: &'a Element, look: Look) {
+        let place = self.draft.place();
+        // A picture that follows something else in its frame only stands in for that.
+        if element.name == "frame" && element.children().next().is_some_and(|it| it.name == "image")
+        {
+            self.draft.mark("picture", look);
+        }
         for node in &element.nodes {
             match node {
                 Node::Element(child) => self.element(child, look),
@@ -243,18 +264,24 @@ impl<'a, 'p> Walk<'a, 'p> {
                         is_inserted: is_in(false),
                         ..look
                     };
-                    self.draft.text(&text.replace(['\n', '\t'], " "), look);
+                    self.draft.letters(&text.replace(['\n', '\t'], " "), look);
                 }
                 Node::Text(_) => {}
             }
+        }
+        if SHAPES.contains(&&*element.name) {
+            self.draft.mark_shape(place, look);
         }
     }
 
     fn aside(&mut self, element: &'a Element, look: Look, kind: &'static str) {
         let (place, around) = (self.draft.place(), (self.is_in_paragraph, self.list, self.counter));
         (self.is_in_paragraph, self.list) = (false, None);
-        self.content(element, Look { level: Level::Line, ..look });
+        self.content(element, Look { level: Level::Line, fonts: SymbolFonts::default(), ..look });
         (self.is_in_paragraph, self.list, self.counter) = around;
+        if kind == TEXT_BOX {
+            return self.draft.make_box(place);
+        }
         let number = element.at("note-citation").map(|it| it.text().trim().to_owned());
         let mut number = number.filter(|it| !it.is_empty() && kind != MARKED_NOTE);
         // The stored one may be from before the pages were laid out.

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use super::{
     draft::Look,
     lists::{LEVELS, Numbering},
+    symbols::{Font, SymbolFonts},
     xml::Element,
 };
 use crate::level::Level;
@@ -19,6 +20,8 @@ pub struct Styles {
     /// By [`FAMILIES`].
     texts: [HashMap<String, Style>; FAMILIES.len()],
     lists: HashMap<String, [Numbering; LEVELS]>,
+    /// The family of each font that the file declares, by the name that styles use.
+    families: HashMap<String, String>,
     /// What each field of a form shows, by id.
     fields: HashMap<String, String>,
     /// Cells' styles, by the names that people see.
@@ -29,6 +32,7 @@ pub struct Styles {
 struct Style {
     parent: Option<String>,
     level: Option<Level>,
+    fonts: Option<SymbolFonts>,
     is_hidden: Option<bool>,
     is_struck: Option<bool>,
     /// The name of its format for numbers.
@@ -45,15 +49,52 @@ impl Styles {
                 self.names.extend(style.get("display-name").map(|it| (it.into(), name.clone())));
             }
             match (&*style.name, FAMILIES.iter().position(|it| style.get("family") == Some(it))) {
-                ("style", Some(family)) => drop(self.texts[family].insert(name, Style::of(style))),
-                ("list-style", _) => drop(self.lists.insert(name, levels(style))),
-                ("outline-style", _) => drop(self.lists.insert(OUTLINE.into(), levels(style))),
+                ("font-face", _) => {
+                    self.families.extend(style.get("font-family").map(|it| (name, it.into())));
+                }
+                ("style", Some(family)) => {
+                    let fonts = self.font_of(style).map(SymbolFonts::named);
+                    self.texts[family].insert(name, Style::of(style, fonts));
+                }
+                ("list-style", _) => drop(self.lists.insert(name, self.levels(style))),
+                ("outline-style", _) => drop(self.lists.insert(OUTLINE.into(), self.levels(style))),
                 ("notes-configuration", _) if style.get("note-class") == Some("footnote") => {
                     self.counts_footnotes_by_page = style.get("start-numbering-at") == Some("page");
                 }
                 _ => {}
             }
         }
+    }
+
+    /// The family of the font that a style or a list's level names.
+    fn font_of<'a>(&'a self, style: &'a Element) -> Option<&'a str> {
+        let settings = style.at("text-properties")?;
+        match settings.get("font-name") {
+            Some(name) => Some(self.families.get(name).map_or(name, String::as_str)),
+            None => settings.get("font-family"),
+        }
+    }
+
+    fn levels(&self, style: &Element) -> [Numbering; LEVELS] {
+        std::array::from_fn(|at| {
+            let Some(level) = style.children().find(|it| it.number("level") == Some(at + 1)) else {
+                return Numbering::default();
+            };
+            let setting = |name| level.get(name).unwrap_or_default();
+            let first = (at + 1).saturating_sub(level.number("display-levels").unwrap_or(1));
+            let numbers = Vec::from_iter((first..=at).map(|it| format!("%{}", it + 1))).join(".");
+            let pattern = match level.get("num-format") {
+                None => Font::named(self.font_of(level).unwrap_or_default())
+                    .bullet(setting("bullet-char")),
+                Some("") => String::new(),
+                Some(_) => [setting("num-prefix"), &numbers, setting("num-suffix")].concat(),
+            };
+            Numbering {
+                digits: setting("num-format").into(),
+                pattern,
+                start: level.number("start-value").unwrap_or(1),
+            }
+        })
     }
 
     pub fn learn_forms(&mut self, element: &Element) {
@@ -113,6 +154,7 @@ impl Styles {
     fn styled(&self, family: usize, style: Option<&str>, mut look: Look) -> Look {
         let chain = || self.chain(family, style);
         look.level = chain().find_map(|it| it.level).unwrap_or(look.level);
+        look.fonts = chain().find_map(|it| it.fonts).unwrap_or(look.fonts);
         look.is_hidden = chain().find_map(|it| it.is_hidden).unwrap_or(look.is_hidden);
         look.is_struck = chain().find_map(|it| it.is_struck).unwrap_or(look.is_struck);
         look
@@ -120,7 +162,7 @@ impl Styles {
 }
 
 impl Style {
-    fn of(style: &Element) -> Self {
+    fn of(style: &Element, fonts: Option<SymbolFonts>) -> Self {
         let setting = |name| style.at("text-properties")?.get(name);
         let level = |position: &str| match position {
             _ if position.starts_with("sub") || position.starts_with('-') => Level::Lowered,
@@ -129,6 +171,7 @@ impl Style {
         };
         let visibility = style.at("drawing-page-properties").and_then(|it| it.get("visibility"));
         Self {
+            fonts,
             parent: style.get("parent-style-name").map(String::from),
             format: style.get("data-style-name").map(String::from),
             changes: style
@@ -142,25 +185,4 @@ impl Style {
                 .map(|it| it != "none"),
         }
     }
-}
-
-fn levels(style: &Element) -> [Numbering; LEVELS] {
-    std::array::from_fn(|at| {
-        let Some(level) = style.children().find(|it| it.number("level") == Some(at + 1)) else {
-            return Numbering::default();
-        };
-        let setting = |name| level.get(name).unwrap_or_default();
-        let first = (at + 1).saturating_sub(level.number("display-levels").unwrap_or(1));
-        let numbers = Vec::from_iter((first..=at).map(|it| format!("%{}", it + 1))).join(".");
-        let pattern = match level.get("num-format") {
-            None => "•".into(),
-            Some("") => String::new(),
-            Some(_) => [setting("num-prefix"), &numbers, setting("num-suffix")].concat(),
-        };
-        Numbering {
-            digits: setting("num-format").into(),
-            pattern,
-            start: level.number("start-value").unwrap_or(1),
-        }
-    })
 }

@@ -8,6 +8,7 @@ use super::{
     fields,
     notes::Numbers,
     package::Package,
+    symbols::{Font, SymbolFonts},
     word_styles::Styles,
     xml::{Element, Node},
 };
@@ -80,8 +81,6 @@ const WORDED: [&str; 14] = [
     "errorTitle",
     "caption",
 ];
-/// The font Symbol, from 0x41 and from 0x61.
-const GREEK: [&str; 2] = ["ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ", "αβχδεφγηιϕκλμνοπθρστυϖωξψζ"];
 const UNITS_PER_CM: f64 = 360_000.0;
 
 pub struct Walk<'a, 'p> {
@@ -123,7 +122,7 @@ impl<'a, 'p> Walk<'a, 'p> {
             "ins" | "moveTo" => look.is_inserted = true,
             "tr" => look.is_deleted |= element.at("trPr/del").is_some(),
             "p" | "r" | "fld" => look = self.styles.look_of(element, look),
-            "sp" | "grpSp" | "graphicFrame" => {
+            "sp" | "grpSp" | "graphicFrame" | "pic" | "cxnSp" => {
                 // Only on a slide. A sheet also says it of a button that it draws in another way.
                 let about = element.children().find(|it| it.at("nvPr").is_some());
                 let hidden = about.and_then(|it| it.at("cNvPr")?.get("hidden"));
@@ -135,11 +134,9 @@ impl<'a, 'p> Walk<'a, 'p> {
             "chart" if element.get("id").is_some() => self.draft.omit("chart", look),
             "oleObj" | "OLEObject" | "control" | "contentPart" => self.draft.omit("object", look),
             "buBlip" | "numPicBullet" => self.area = Some(0.0),
-            "blip" | "imagedata" | "fill" | "picture"
-                if element.get("embed").or(element.get("id")).is_some() =>
-            {
-                self.package.note_picture(self.area);
-            }
+            "blip" | "imagedata" | "fill" | "picture" => self.picture(element, look),
+            "relIds" => self.draft.mark("diagram", look),
+            "videoFile" | "audioFile" | "wavAudioFile" => self.draft.mark("recording", look),
             _ => {}
         }
         match name {
@@ -151,26 +148,10 @@ impl<'a, 'p> Walk<'a, 'p> {
             "tab" | "ptab" => self.draft.text("\t", look),
             "br" | "cr" => self.draft.text("\n", look),
             "noBreakHyphen" => self.draft.text("-", look),
-            "sym" => {
-                let code = element.get("char").and_then(|it| u32::from_str_radix(it, 16).ok());
-                let sign = code.and_then(|code| symbol(element.get("font")?, code));
-                self.draft.text(&sign.unwrap_or('□').to_string(), look);
-            }
-            "r" if element.at("rPr/rFonts").and_then(|it| it.get("ascii")) == Some("Symbol") => {
-                let drawn = |it: char| match it {
-                    '!'..='\u{ff}' | '\u{f021}'..='\u{f0ff}' => {
-                        symbol("Symbol", it.into()).unwrap_or(it)
-                    }
-                    _ => it,
-                };
-                for child in element.children() {
-                    match &*child.name {
-                        "t" => self
-                            .draft
-                            .text(&String::from_iter(child.text().chars().map(drawn)), look),
-                        _ => self.element(child, look),
-                    }
-                }
+            // On a slide, this name is that of a setting.
+            "sym" if let Some(number) = element.get("char") => {
+                let font = Font::named(element.get("font").unwrap_or_default());
+                self.draft.symbol(font, u32::from_str_radix(number, 16).ok(), look);
             }
             "instrText" | "delInstrText" => self.instruction += &element.text(),
             "fldChar" => self.field(element, look),
@@ -180,7 +161,8 @@ impl<'a, 'p> Walk<'a, 'p> {
             "commentReference" => self.note("comment", element, look),
             "txbxContent" | "textpath" | "rt" | "rPh" => {
                 self.draft.text(element.get("string").unwrap_or_default(), look);
-                self.content(element, Look { level: Level::Line, ..look });
+                let fonts = SymbolFonts::default();
+                self.content(element, Look { level: Level::Line, fonts, ..look });
                 self.draft
                     .make_note(place, if name.starts_with('r') { "reading" } else { "text box" });
             }
@@ -216,7 +198,25 @@ impl<'a, 'p> Walk<'a, 'p> {
                 self.draft.gap(gap);
             }
         }
+        let is_placeholder = element.at("nvSpPr/nvPr/ph").is_some();
+        if matches!(name, "drawing" | "pict" | "sp" | "cxnSp")
+            && is_drawn(element)
+            && !is_placeholder
+        {
+            self.draft.mark_shape(place, look);
+        }
         self.area = outer_area;
+    }
+
+    fn picture(&mut self, element: &Element, look: Look) {
+        let is_inside = element.get("embed").or(element.get("id")).is_some();
+        if is_inside {
+            self.package.note_picture(self.area);
+        }
+        let is_bullet = self.area == Some(0.0);
+        if (is_inside || element.get("link").is_some()) && !is_bullet {
+            self.draft.mark("picture", look);
+        }
     }
 
     fn content(&mut self, element: &Element, look: Look) {
@@ -225,7 +225,7 @@ impl<'a, 'p> Walk<'a, 'p> {
             match node {
                 Node::Element(child) => self.element(child, look),
                 Node::Text(text) if keeps_spaces || !text.trim().is_empty() => {
-                    self.draft.text(text, look)
+                    self.draft.letters(text, look)
                 }
                 Node::Text(_) => {}
             }
@@ -320,19 +320,9 @@ impl<'a, 'p> Walk<'a, 'p> {
     }
 }
 
-fn symbol(font: &str, code: u32) -> Option<char> {
-    match (font, (code & 0xff) as u8) {
-        ("Symbol", code @ (b'A'..=b'Z' | b'a'..=b'z')) => {
-            GREEK[usize::from(code > b'Z')].chars().nth(usize::from(code % 32 - 1))
-        }
-        ("Symbol", code @ (b'%' | b'('..=b'?')) => Some(code.into()),
-        ("Symbol", code) => b"\xa3\xb0\xb1\xb3\xb4\xb7\xb8\xb9\xbb"
-            .iter()
-            .zip("≤°±≥×•÷≠≈".chars())
-            .find(|it| *it.0 == code)
-            .map(|it| it.1),
-        (font, _) => char::from_u32(code).filter(|_| code < 0xe000 && !font.contains("dings")),
-    }
+/// A sheet also has an element `drawing`, which is empty and only names another part.
+fn is_drawn(element: &Element) -> bool {
+    element.children().next().is_some()
 }
 
 /// In cm², if `element` is a drawing that gives its size.

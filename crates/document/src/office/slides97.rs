@@ -5,6 +5,7 @@ use office_oxide::ppt::{PptDocument, TextRun, TextType};
 use super::{
     draft::{Draft, Look},
     grids97::Grids,
+    symbols::SymbolFonts,
 };
 use crate::{
     flow::{Gap, Step},
@@ -27,6 +28,10 @@ pub fn write(deck: &PptDocument, records: &[u8], draft: &mut Draft) {
             }
             draft.step(Step::End, Look::default());
         }
+        // The library does not tell where on the slide these are.
+        draft.gap(Gap::Line);
+        slide.image_refs.iter().for_each(|_| draft.mark("picture", Look::default()));
+        slide.ole_object_refs.iter().for_each(|_| draft.omit("object", Look::default()));
     }
 }
 
@@ -51,20 +56,22 @@ fn write_runs(runs: &[TextRun], grids: &Grids, draft: &mut Draft) {
 }
 
 fn write_run(run: &TextRun, draft: &mut Draft) {
-    let (place, mut letters) =
-        (draft.place(), Vec::from_iter(run.text.chars().map(|it| (it, Level::Line))));
+    let place = draft.place();
+    let mut letters = Vec::from_iter(run.text.chars().map(|it| (it, Look::default())));
     for span in &run.char_formats {
         let level = match span.format.position {
             Some(1..) => Level::Raised,
             Some(..=-1) => Level::Lowered,
-            _ => continue,
+            _ => Level::Line,
         };
-        letters.iter_mut().take(span.end).skip(span.start).for_each(|it| it.1 = level);
+        let fonts = SymbolFonts::named(span.format.typeface.as_deref().unwrap_or_default());
+        let look = Look { level, fonts, ..Look::default() };
+        letters.iter_mut().take(span.end).skip(span.start).for_each(|it| it.1 = look);
     }
     draft.gap(Gap::Line);
     for part in letters.chunk_by(|a, b| a.1 == b.1) {
         let text = String::from_iter(part.iter().map(|it| it.0)).replace(['\r', '\u{b}'], "\n");
-        draft.text(&text, Look { level: part[0].1, ..Look::default() });
+        draft.letters(&text, part[0].1);
     }
     if run.text_type == TextType::Notes {
         draft.make_note(place, "speaker's note");

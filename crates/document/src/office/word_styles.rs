@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use super::{
     draft::Look,
     lists::{Counter, LEVELS, Numbering, spelled},
+    symbols::{Font, SymbolFonts},
     xml::Element,
 };
 use crate::level::Level;
@@ -59,6 +60,12 @@ impl<'a> Styles<'a> {
                         moved = Level::moved(points.or_else(measure).unwrap_or(0.0));
                     }
                     "vertAlign" => look.level = Level::named(value),
+                    "rFonts" => set_fonts(setting, &mut look.fonts),
+                    // These two are on slides.
+                    "latin" => {
+                        look.fonts = SymbolFonts::named(setting.get("typeface").unwrap_or_default())
+                    }
+                    "sym" => look.fonts.private = font_of(setting, "typeface"),
                     _ => {}
                 }
             }
@@ -84,6 +91,10 @@ impl<'a> Styles<'a> {
             paragraph.at("pPr").and_then(|it| it.number("lvl")).unwrap_or(0).min(LEVELS - 1);
         let last = self.slide_list[level].take();
         self.slide_list[level..].fill(None);
+        if let Some(bullet) = paragraph.at("pPr/buChar") {
+            let font = paragraph.at("pPr/buFont").map(|it| font_of(it, "typeface"));
+            return Some(font.unwrap_or_default().bullet(bullet.get("char")?));
+        }
         let own = paragraph.at("pPr/buAutoNum")?;
         let (scheme, start) = (own.get("type")?, own.number("startAt").unwrap_or(1));
         let list = (scheme.to_owned(), start);
@@ -131,15 +142,35 @@ impl<'a> Styles<'a> {
         let own = list.all("lvlOverride").filter_map(|it| it.at("lvl"));
         for it in self.kinds.get(kind)?.all("lvl").chain(own).take(2 * LEVELS) {
             let digits = it.value("numFmt").unwrap_or("decimal");
-            let pattern =
-                if digits == "bullet" { "•" } else { it.value("lvlText").unwrap_or_default() };
+            let mut pattern = it.value("lvlText").unwrap_or_default().to_owned();
+            if digits == "bullet" {
+                let font = it.at("rPr/rFonts").map(|it| font_of(it, "ascii"));
+                pattern = font.unwrap_or_default().bullet(&pattern);
+            }
             let start = it.value("start").and_then(|it| it.parse().ok()).unwrap_or(0);
             *levels.get_mut(it.number::<usize>("ilvl")?)? =
-                Numbering { digits: digits.into(), pattern: pattern.into(), start };
+                Numbering { digits: digits.into(), pattern, start };
         }
         let changed = list.all("lvlOverride").find(|it| it.number("ilvl") == Some(level));
         let restart = changed.and_then(|it| it.at("startOverride")?.number("val"));
         let restart = restart.filter(|_| self.begun.insert((id, level)));
         Some(self.counters.entry(kind).or_default().next(&levels, level, restart))
+    }
+}
+
+fn font_of(setting: &Element, attribute: &str) -> Font {
+    Font::named(setting.get(attribute).unwrap_or_default())
+}
+
+/// A font that `setting` does not name stays. One from the theme goes before one that is named.
+fn set_fonts(setting: &Element, fonts: &mut SymbolFonts) {
+    let slots = [
+        (&mut fonts.ascii, "ascii", "asciiTheme"),
+        (&mut fonts.beyond_ascii, "hAnsi", "hAnsiTheme"),
+    ];
+    for (font, own, from_theme) in slots {
+        if let Some(name) = setting.get(from_theme).or(setting.get(own)) {
+            *font = Font::named(name);
+        }
     }
 }

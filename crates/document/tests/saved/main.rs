@@ -7,6 +7,7 @@ mod numbers;
 mod office;
 mod printed;
 mod sheets;
+mod signs;
 mod true_html;
 mod true_sheets;
 

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::{looks::Styles, runs::each_setting};
+use super::{fonts::Fonts, looks::Styles, runs::each_setting};
 use crate::office::{
     lists::{Counter, LEVELS, Numbering},
     records::{number, wide_text},
@@ -24,13 +24,13 @@ struct List {
 
 impl Lists {
     /// `kinds` runs on to the end of its stream, since their levels follow them.
-    pub fn read(kinds: &[u8], lists: &[u8]) -> Option<Self> {
+    pub fn read(kinds: &[u8], lists: &[u8], fonts: &Fonts) -> Option<Self> {
         let mut all = Self::default();
         let (heads, mut rest) = kinds.get(2..)?.split_at_checked(28 * number(kinds, 0, 2)?)?;
         for head in heads.chunks(28) {
             let mut levels = <[Numbering; LEVELS]>::default();
             for it in levels.iter_mut().take(if head[26] & 1 == 0 { 9 } else { 1 }) {
-                *it = level(&mut rest)?;
+                *it = level(&mut rest, fonts)?;
             }
             all.kinds.insert(number(head, 0, 4)?, (levels, Counter::default()));
         }
@@ -48,7 +48,7 @@ impl Lists {
                 let (at, mut start) =
                     (usize::from(change[4] & 0xf).min(LEVELS - 1), number(change, 0, 4)? as u32);
                 if change[4] & 0x20 != 0 {
-                    list.levels[at] = level(&mut rest)?;
+                    list.levels[at] = level(&mut rest, fonts)?;
                     start = list.levels[at].start;
                 }
                 list.restarts[at] = (change[4] & 0x10 != 0).then_some(start);
@@ -86,14 +86,21 @@ pub fn digits(code: usize) -> &'static str {
     }
 }
 
-fn level(rest: &mut &[u8]) -> Option<Numbering> {
+fn level(rest: &mut &[u8], fonts: &Fonts) -> Option<Numbering> {
     let head = rest.split_off(..28)?;
-    rest.split_off(..usize::from(head[24]) + usize::from(head[25]))?;
+    // The settings of its paragraph, and then those of its label.
+    rest.split_off(..usize::from(head[25]))?;
+    let settings = rest.split_off(..usize::from(head[24]))?;
+    let font = each_setting(settings).find(|it| it.0 == 0x4a4f).map(|it| fonts.named_by(it.1));
     let length = number(rest.split_off(..2)?, 0, 2)?;
     let coded = wide_text(rest.split_off(..2 * length)?);
     let digits = digits(head[4].into());
     let pattern =
         coded.chars().map(|it| if it < '\t' { format!("%{}", it as u8 + 1) } else { it.into() });
-    let pattern = if digits == "bullet" { "•".into() } else { pattern.collect() };
+    let pattern = if digits == "bullet" {
+        font.unwrap_or_default().bullet(&coded)
+    } else {
+        pattern.collect()
+    };
     Some(Numbering { digits: digits.into(), pattern, start: number(head, 0, 4)? as u32 })
 }

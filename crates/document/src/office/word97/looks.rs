@@ -1,6 +1,6 @@
 //! The look of Word 97's letters, from their styles and their own settings.
 
-use super::runs::each_setting;
+use super::{fonts::Fonts, runs::each_setting};
 use crate::{
     level::Level,
     office::{draft::Look, records::number},
@@ -32,7 +32,7 @@ impl<'a> Styles<'a> {
     }
 
     /// From the settings of a letter's paragraph, and its own.
-    pub fn look(&self, paragraph: &[u8], own: &[u8]) -> Look {
+    pub fn look(&self, paragraph: &[u8], own: &[u8], fonts: &Fonts) -> Look {
         let id = each_setting(own).find(|it| it.0 == 0x4a30).and_then(|it| number(it.1, 0, 2));
         let styles = self.chain(id).chain(self.chain(number(paragraph, 0, 2)));
         let layers = Vec::from_iter([own].into_iter().chain(styles.map(|it| it.of_letters)));
@@ -48,6 +48,8 @@ impl<'a> Styles<'a> {
                 (0x0837, _) => set(&mut look.is_struck),
                 (0x2a53, _) => set(&mut is_struck_twice),
                 (0x083c, _) => set(&mut look.is_hidden),
+                (0x4a4f, _) => look.fonts.ascii = fonts.named_by(value),
+                (0x4a51, _) => look.fonts.beyond_ascii = fonts.named_by(value),
                 (0x2a48, [it]) => look.level = Level::numbered((*it).into()),
                 (0x4845, &[low, high]) => {
                     moved = Level::moved(f64::from(i16::from_le_bytes([low, high])) / 2.0)

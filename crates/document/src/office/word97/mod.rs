@@ -1,5 +1,6 @@
 //! Word 97 to 2003 ([MS-DOC]): all of a file's characters, and the settings that change their sense.
 
+mod fonts;
 mod forms;
 mod lists;
 mod looks;
@@ -8,6 +9,7 @@ mod sections;
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range};
 
+use fonts::Fonts;
 use lists::Lists;
 use looks::Styles;
 use runs::{Runs, each_setting, runs, settings};
@@ -25,6 +27,7 @@ const STYLES: usize = 1;
 const SECTIONS: usize = 6;
 const LOOKS: usize = 12;
 const PARAGRAPHS: usize = 13;
+const FONTS: usize = 15;
 const SETTINGS: usize = 31;
 const PIECES: usize = 33;
 const DRAWINGS: usize = 50;
@@ -42,6 +45,9 @@ const STORIES: [(&str, Option<usize>); 7] = [
 ];
 const CELL_END: u16 = 7;
 const PARAGRAPH_END: u16 = 13;
+const PICTURE: u16 = 1;
+/// The place to which a floating picture, shape or text box is tied.
+const ANCHOR: u16 = 8;
 const TABLES_MAX: usize = 16;
 /// In twentieths of a point. Edges of cells that lie closer are one.
 const EDGE_GAP_MIN: i32 = 60;
@@ -58,15 +64,17 @@ pub fn read(streams: &mut Streams) -> Option<Draft> {
     };
     let data = streams.open_stream("Data").unwrap_or_default();
     let kinds = tables.get(number(&main, 0x9a + 8 * LIST_KINDS, 4)?..).unwrap_or_default();
+    let fonts = Fonts::read(table(FONTS).unwrap_or_default());
     let mut file = File {
         styles: Styles::read(table(STYLES)?).unwrap_or_default(),
-        lists: Lists::read(kinds, table(LISTS)?).unwrap_or_default().into(),
+        lists: Lists::read(kinds, table(LISTS)?, &fonts).unwrap_or_default().into(),
         letters: letters(&main, table(PIECES)?)?,
         looks: runs(&main, table(LOOKS)?, false)?,
         paragraphs: runs(&main, table(PARAGRAPHS)?, true)?,
         notes: Vec::new(),
         numbers: Vec::new(),
         data: &data,
+        fonts,
     };
     // The settings of a wide table's row lie in a stream of their own.
     for (_, settings) in &mut file.paragraphs {
@@ -117,6 +125,7 @@ struct File<'a> {
     /// In UTF-16, each with its place in the main stream.
     letters: Vec<(u16, u32)>,
     styles: Styles<'a>,
+    fonts: Fonts,
     lists: RefCell<Lists>,
     data: &'a [u8],
     looks: Runs<'a>,
@@ -209,7 +218,7 @@ impl File<'_> {
         let Some((_, mark)) = self.letters[letters.clone()].last() else { return Some(()) };
         let paragraph = settings(&self.paragraphs, *mark);
         let mut own = settings(&self.looks, *mark);
-        let mut look = self.styles.look(paragraph, own);
+        let mut look = self.styles.look(paragraph, own, &self.fonts);
         if !look.is_deleted
             && let Some(label) = self.lists.borrow_mut().label(&self.styles, paragraph)
         {
@@ -221,11 +230,15 @@ impl File<'_> {
         for at in letters {
             let (letter, place) = self.letters[at];
             if std::mem::replace(&mut own, settings(&self.looks, place)) != own {
-                look = self.styles.look(paragraph, own);
+                look = self.styles.look(paragraph, own, &self.fonts);
             }
             let note = self.notes.binary_search_by_key(&at, |it| it.0);
-            if look != run_look || note.is_ok() {
-                draft.text(&String::from_utf16_lossy(&std::mem::take(&mut run)), run_look);
+            let setting = |code| each_setting(own).find(|it| it.0 == code);
+            // Such a letter only stands in for a character of a font of symbols.
+            let symbol = if letter == 0x28 { setting(0x6a09) } else { None };
+            let is_object = symbol.is_some() || matches!(letter, PICTURE | ANCHOR);
+            if look != run_look || note.is_ok() || is_object {
+                draft.letters(&String::from_utf16_lossy(&std::mem::take(&mut run)), run_look);
                 run_look = look;
             }
             if let Ok(note) = note {
@@ -237,12 +250,12 @@ impl File<'_> {
                 let code = String::from_utf16_lossy(&std::mem::take(&mut instruction));
                 run.extend(fields::shown(&code, draft).encode_utf16());
             }
-            let setting = |code| each_setting(own).find(|it| it.0 == code);
             match letter {
-                0x01 if fields.last() == Some(&true)
-                    && let Some((_, at)) = setting(0x6a03)
-                    && let Some(data) =
-                        self.data.get(number(at, 0, 4)?..).filter(|it| forms::is_field(it)) =>
+                PICTURE
+                    if fields.last() == Some(&true)
+                        && let Some((_, at)) = setting(0x6a03)
+                        && let Some(data) =
+                            self.data.get(number(at, 0, 4)?..).filter(|it| forms::is_field(it)) =>
                 {
                     let (shown, offered) = forms::field(data)?;
                     run.extend(shown.encode_utf16());
@@ -254,13 +267,17 @@ impl File<'_> {
                 _ if fields.last() == Some(&true) => instruction.push(letter),
                 0x0b | 0x0c | 0x0e => run.push(b'\n'.into()),
                 0x1e => run.push(b'-'.into()),
-                // It stands for a character of a font of symbols.
-                0x28 if setting(0x6a09).is_some() => run.push(0x25a1),
+                PICTURE => draft.mark("picture or object", look),
+                ANCHOR => draft.mark("drawing", look),
+                _ if let Some((_, value)) = symbol => {
+                    let sign = number(value, 2, 2).map(|it| it as u32);
+                    draft.symbol(self.fonts.named_by(value), sign, look);
+                }
                 0x09 | 0x20.. => run.push(letter),
                 _ => {}
             }
         }
-        draft.text(&String::from_utf16_lossy(&run), run_look);
+        draft.letters(&String::from_utf16_lossy(&run), run_look);
         Some(())
     }
 }
