@@ -9,11 +9,13 @@ use crate::{
     mail::{Mail, messages},
     markup,
     office::{self, draft::NOT_SHOWN},
-    sheets::{self, Cell, Sink},
+    sheets::{self, Cell, Hidden, HiddenCells, Sink},
     tables,
 };
 
 const SHEET_NAME_CHARS_MAX: usize = 200;
+/// A mark that needs more empty cells before it than this goes under its sheet instead.
+const CELLS_BEFORE_MARK_MAX: usize = 1000;
 
 pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
     let mut room = Room { bytes: SHOWN_BYTES_MAX, cells: SHOWN_CELLS_MAX, is_cut: false };
@@ -51,7 +53,8 @@ pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
             Document::Text(room.text(&text))
         }
         Kind::Sheets => {
-            let mut book = Book { tables: Vec::new(), room: &mut room };
+            let mut book =
+                Book { tables: Vec::new(), hidden: HiddenCells::default(), room: &mut room };
             let (coverage, tables) = (sheets::read(bytes, 0, &mut book)?, book.tables);
             room.is_cut |= coverage.is_partial();
             Document::Tables(tables)
@@ -64,27 +67,61 @@ pub fn show(name: &str, bytes: &[u8]) -> Result<Shown> {
 
 struct Book<'a> {
     tables: Vec<Table>,
+    /// Of the last table.
+    hidden: HiddenCells,
     room: &'a mut Room,
+}
+
+impl Table {
+    /// How many empty rows and cells must be added before this place.
+    fn gap_before(&self, row: usize, column: usize) -> usize {
+        let width = self.rows.get(row).map_or(0, Vec::len);
+        row.saturating_sub(self.rows.len()).saturating_add(column.saturating_sub(width))
+    }
+
+    /// The table grows to hold it.
+    fn cell_at(&mut self, row: usize, column: usize) -> &mut String {
+        self.rows.resize(self.rows.len().max(row + 1), Vec::new());
+        let cells = &mut self.rows[row];
+        cells.resize(cells.len().max(column + 1), String::new());
+        &mut cells[column]
+    }
 }
 
 impl Sink for Book<'_> {
     fn sheet(&mut self, name: &str, is_hidden: bool) {
         let name = name.chars().take(SHEET_NAME_CHARS_MAX).collect();
         self.tables.push(Table { name, is_hidden, ..Table::default() });
+        self.hidden = HiddenCells::default();
+    }
+
+    fn hide(&mut self, hidden: Hidden) {
+        self.hidden.add(hidden);
+    }
+
+    fn mark(&mut self, row: usize, column: usize, mark: &str) {
+        let Some(table) = self.tables.last_mut().filter(|_| !mark.is_empty()) else { return };
+        let empty = table.gap_before(row, column);
+        if empty > CELLS_BEFORE_MARK_MAX {
+            return self.note(&format!("At {}", sheets::cell_name(row, column)), &Cell::of(mark));
+        }
+        self.room.is_cut |= mark.contains(NOT_SHOWN);
+        if self.room.take(empty + 1, mark.len()) {
+            let text = table.cell_at(row, column);
+            text.extend([if text.is_empty() { "" } else { " " }, mark]);
+        }
     }
 
     fn cells(&mut self, rows: Range<usize>, columns: Range<usize>, cell: &Cell) {
         let Some(table) = self.tables.last_mut().filter(|_| !columns.is_empty()) else { return };
-        let bytes = cell.others.iter().chain([cell.preview()]).map(String::len).sum();
+        let bytes: usize = cell.others.iter().chain([cell.preview()]).map(String::len).sum();
         for (row, column) in rows.flat_map(|row| columns.clone().map(move |column| (row, column))) {
-            let (height, width) = (table.rows.len(), table.rows.get(row).map_or(0, Vec::len));
-            let empty = row.saturating_sub(height).saturating_add(column.saturating_sub(width));
-            if !self.room.take(empty.saturating_add(1), bytes) {
+            let mark = self.hidden.mark(row, column);
+            let empty = table.gap_before(row, column);
+            if !self.room.take(empty.saturating_add(1), mark.len() + bytes) {
                 return;
             }
-            table.rows.resize(height.max(row + 1), Vec::new());
-            table.rows[row].resize(width.max(column + 1), String::new());
-            table.rows[row][column].clone_from(cell.preview());
+            *table.cell_at(row, column) = [mark, cell.preview()].concat();
             if !cell.others.is_empty() {
                 table.spellings.push((row, column, cell.others.clone()));
             }

@@ -200,6 +200,11 @@ impl Draft {
         self.body.len()
     }
 
+    /// Whether it has words to show, and not just marks.
+    pub fn shows_text(&self) -> bool {
+        self.pieces().any(Piece::is_shown_text)
+    }
+
     /// Whether something to show was written since `place`.
     fn shows_since(&self, place: usize) -> bool {
         self.body[place..].iter().any(|it| it.is_shown_text() || it.is_omitted())

@@ -3,6 +3,7 @@
 mod codes;
 mod conditions;
 mod fonts;
+mod hidden;
 mod numbers;
 mod ods;
 mod proof;
@@ -14,6 +15,7 @@ use std::ops::Range;
 
 use shelf_format::passages::BREAK_LINE;
 
+pub use self::hidden::{Hidden, HiddenCells};
 use crate::{
     Coverage, Result,
     office::{draft::Draft, odf, package::Package, parts},
@@ -36,7 +38,7 @@ impl Cell {
         self.marked.as_ref().unwrap_or(&self.shown)
     }
 
-    fn of(shown: impl Into<String>) -> Self {
+    pub fn of(shown: impl Into<String>) -> Self {
         Self { shown: shown.into(), ..Self::default() }
     }
 
@@ -70,6 +72,23 @@ pub trait Sink {
     /// Text that is only searched.
     fn spare(&mut self, text: &str);
 
+    /// Comes before the cells that it hides.
+    fn hide(&mut self, _: Hidden) {}
+
+    /// Our mark for a picture or the like, whose corner lies on this cell. It comes after the cell.
+    fn mark(&mut self, _row: usize, _column: usize, _mark: &str) {}
+
+    /// A drawing with words is a note. Any other leaves its mark in its place, if that is known.
+    fn drawing(&mut self, place: Option<(usize, usize)>, draft: Draft) {
+        match place.filter(|_| !draft.shows_text()) {
+            Some((row, column)) => {
+                self.mark(row, column, draft.shown().trim());
+                self.spare(&draft.searched());
+            }
+            None => self.note(TEXT_BOX, &draft.into()),
+        }
+    }
+
     fn cell(&mut self, row: usize, column: usize, cell: &Cell) {
         if !cell.shown.is_empty() {
             self.cells(row..row.saturating_add(1), column..column.saturating_add(1), cell);
@@ -77,9 +96,14 @@ pub trait Sink {
     }
 
     fn comment(&mut self, row: usize, column: usize, text: &Cell) {
-        let letters = office_oxide::xlsx::CellRef::col_name(column.min(1 << 20) as u32);
-        self.note(&format!("Comment on {letters}{}", row.saturating_add(1)), text);
+        self.note(&format!("Comment on {}", cell_name(row, column)), text);
     }
+}
+
+/// Such as `B7`.
+pub fn cell_name(row: usize, column: usize) -> String {
+    let letters = office_oxide::xlsx::CellRef::col_name(column.min(1 << 20) as u32);
+    format!("{letters}{}", row.saturating_add(1))
 }
 
 const TEXT_BOX: &str = "Text box";
@@ -96,7 +120,7 @@ pub fn read(bytes: &[u8], depth: usize, sink: &mut dyn Sink) -> Result<Coverage>
         odf::read_rest(&mut package, &mut rest);
     } else {
         match package.main_part()? {
-            main if main.ends_with(".bin") => xlsb::read(bytes, &mut package, sink)?,
+            main if main.ends_with(".bin") => xlsb::read(bytes, &mut package, &main, sink)?,
             main => xlsx::read(&mut package, &main, sink)?,
         }
         parts::read_rest(&mut package, &mut rest);

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, ops::Range};
 
 use super::{
-    Cell, MARGIN, Sink, TEXT_BOX,
+    Cell, Hidden, MARGIN, Sink,
     conditions::{Conditions, area},
     numbers::{apart, looks_positive, plain_date, stored},
 };
@@ -83,11 +83,14 @@ impl Book<'_> {
                         (xml.fill(child), self.columns.last().map_or(0, |it| it.0));
                     let end =
                         start.saturating_add(column.number("number-columns-repeated").unwrap_or(1));
+                    if is_hidden(&column) {
+                        self.sink.hide(Hidden::Columns(start..end));
+                    }
                     self.columns.push((end, column.get(CELL_STYLE).map(String::from)));
                     self.sink.spare(&column.text());
                 }
                 "table-row" => self.row(package, &xml.fill(child)),
-                "shapes" => self.drawings(package, [&xml.fill(child)]),
+                "shapes" => self.drawing(package, None, &xml.fill(child)),
                 _ => {
                     let child = xml.fill(child);
                     self.sheet_styles.extend(child.children().filter_map(|style| {
@@ -121,6 +124,9 @@ impl Book<'_> {
             start..start.saturating_add(count.unwrap_or(1).max(1))
         };
         let rows = span(self.row.unwrap_or(0), row.number("number-rows-repeated"));
+        if is_hidden(row) {
+            self.sink.hide(Hidden::Rows(rows.clone()));
+        }
         let (mut columns, mut others) = (0..0, Vec::new());
         for cell in row.children() {
             columns = span(columns.end, cell.number("number-columns-repeated"));
@@ -162,7 +168,7 @@ impl Book<'_> {
                 let draft = self.draft_of(package, other.children());
                 self.sink.comment(rows.start, column, &draft.into());
             } else {
-                self.drawings(package, [other]);
+                self.drawing(package, Some((rows.start, column)), other);
             }
         }
         self.row = Some(rows.end);
@@ -176,9 +182,9 @@ impl Book<'_> {
             || self.styles.other_formats(style).any(is_other)
     }
 
-    fn drawings(&mut self, package: &mut Package, elements: [&Element; 1]) {
-        let draft = self.draft_of(package, elements);
-        self.sink.note(TEXT_BOX, &draft.into());
+    fn drawing(&mut self, package: &mut Package, place: Option<(usize, usize)>, drawing: &Element) {
+        let draft = self.draft_of(package, [drawing]);
+        self.sink.drawing(place, draft);
     }
 
     fn draft_of<'e>(
@@ -191,6 +197,11 @@ impl Book<'_> {
         elements.into_iter().for_each(|it| walk.element(it, Look::default()));
         draft
     }
+}
+
+/// Of a row or a column, by hand or by a filter.
+fn is_hidden(line: &Element) -> bool {
+    matches!(line.get("visibility"), Some("collapse" | "filter"))
 }
 
 /// LibreOffice lists them after a sheet's cells.

@@ -8,7 +8,7 @@ use std::{
 use office_oxide::xls::{CellValue, XlsDocument};
 
 use super::{
-    Cell, MARGIN, Sink, TEXT_BOX,
+    Cell, Hidden, MARGIN, Sink, TEXT_BOX,
     codes::built_in,
     conditions::{Area, Conditions},
     fonts::Fonts,
@@ -25,6 +25,10 @@ use crate::{
 };
 
 const CONTINUE: usize = 0x3c;
+const PICTURE_OBJECT: usize = 8;
+const PICTURE: &str = "⟦picture⟧";
+/// Starts the part of a drawing that ties a shape to cells.
+const ANCHOR: [u8; 8] = [0, 0, 0x10, 0xf0, 18, 0, 0, 0];
 
 pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
     let book = XlsDocument::from_reader(Cursor::new(bytes)).map_err(|_| Error::Damaged)?;
@@ -36,6 +40,8 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
     let mut formats = Formats::new(rest.styles, &rest.codes, rest.is_from_1904);
     let mut notes = rest.notes.iter().peekable();
     let mut conditions = rest.conditions.iter().peekable();
+    let mut hidden = rest.hidden.iter().peekable();
+    let mut marks = rest.marks.iter().peekable();
     for (at, sheet) in book.sheets.iter().enumerate() {
         formats.conditions = Conditions::default();
         while let Some((_, areas, codes)) = conditions.next_if(|it| it.0 <= at + 1) {
@@ -43,6 +49,9 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
             formats.conditions.add(areas, &styles);
         }
         sink.sheet(&sheet.name, sheet.hidden);
+        while let Some((_, span)) = hidden.next_if(|it| it.0 <= at + 1) {
+            sink.hide(span.clone());
+        }
         for (row, values) in sheet.rows.iter().enumerate() {
             for (column, value) in values.iter().enumerate() {
                 let style = sheet
@@ -61,6 +70,9 @@ pub fn read(bytes: &[u8], sink: &mut dyn Sink) -> Result<Coverage> {
                 };
                 sink.cell(row, column, &cell);
             }
+        }
+        while let Some((_, (row, column), mark)) = marks.next_if(|it| it.0 <= at + 1) {
+            sink.mark(*row, *column, mark);
         }
         for comment in &sheet.comments {
             sink.comment(comment.row.into(), comment.col.into(), &Cell::of(&comment.text));
@@ -106,6 +118,12 @@ struct Rest {
     notes: Vec<(usize, &'static str, String)>,
     /// Each group's part, areas and formats of numbers.
     conditions: Vec<(usize, Vec<Area>, Vec<Option<String>>)>,
+    /// Each with its part.
+    hidden: Vec<(usize, Hidden)>,
+    /// The part, cell and mark of each picture and chart.
+    marks: Vec<(usize, (usize, usize), String)>,
+    /// The cell under the corner of the latest shape, until a mark takes it.
+    corner: Option<(usize, usize)>,
     texts: Vec<String>,
     drawings: Vec<u8>,
 }
@@ -197,7 +215,21 @@ impl Rest {
                     self.notes.push((self.parts, MARGIN, margin(&record.string()?).shown));
                 }
             }
-            (0x1002, _) => self.notes.push((self.parts, TEXT_BOX, format!("[chart{NOT_SHOWN}"))),
+            (0x1002, _) => self.mark(format!("[chart{NOT_SHOWN}")),
+            // A row's settings.
+            (0x208, _) => {
+                let row = record.number(2)?;
+                if record.skip(10)?.number(1)? & 0x20 != 0 {
+                    self.hidden.push((self.parts, Hidden::row(row)));
+                }
+            }
+            // Those of some columns.
+            (0x7d, _) => {
+                let columns = Hidden::columns(record.number(2)?, record.number(2)?);
+                if record.number(2)? == 0 || record.skip(2)?.number(1)? & 1 != 0 {
+                    self.hidden.push((self.parts, columns));
+                }
+            }
             // A text box.
             (0x1b6, _) => {
                 let (length, looks) = (record.skip(10)?.number(2)?, record.number(2)?);
@@ -210,9 +242,16 @@ impl Rest {
                 self.drawings.extend(record.0.into_iter().rev().flatten());
             }
             // A long drawing goes on after the record of one of its objects.
-            (0xec | 0x5d, false) => self
-                .drawings
-                .extend(record.0.into_iter().rev().skip(usize::from(kind == 0x5d)).flatten()),
+            (0xec | 0x5d, false) => {
+                if kind == 0x5d && number(record.0.pop()?, 4, 2) == Some(PICTURE_OBJECT) {
+                    self.mark(PICTURE.into());
+                }
+                let start = self.drawings.len();
+                self.drawings.extend(record.0.into_iter().rev().flatten());
+                if self.drawings.len() > start {
+                    self.corner = last_corner(&self.drawings[start..]);
+                }
+            }
             // What a cell says when it is chosen, or is filled in wrongly.
             (0x1be, _) => {
                 record.skip(4)?;
@@ -240,6 +279,16 @@ impl Rest {
             _ => {}
         }
         Some(())
+    }
+
+    /// For the latest shape.
+    fn mark(&mut self, mark: String) {
+        // The shapes inside a chart are not tied to cells.
+        let is_in_chart = self.depth > 1 && mark == PICTURE;
+        match self.corner.take().filter(|_| !is_in_chart) {
+            Some(corner) => self.marks.push((self.parts, corner, mark)),
+            None => self.notes.push((self.parts, TEXT_BOX, mark)),
+        }
     }
 
     /// Notes the format of numbers that a condition sets, if any.
@@ -270,6 +319,12 @@ impl Rest {
         }
         Some(())
     }
+}
+
+/// The row and column where the last shape in a piece of a drawing starts.
+fn last_corner(drawing: &[u8]) -> Option<(usize, usize)> {
+    let anchor = &drawing[drawing.windows(ANCHOR.len()).rposition(|it| it == ANCHOR)?..];
+    number(anchor, 14, 2).zip(number(anchor, 10, 2))
 }
 
 /// What is left of a record and of those that continue it, from the last to the first.

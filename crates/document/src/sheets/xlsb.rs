@@ -1,15 +1,16 @@
 //! Excel's binary workbooks ([MS-XLSB]). The library gives the cells, and the records give the rest.
 
-use std::io::Cursor;
+use std::{collections::HashMap, io::Cursor};
 
 use office_oxide::xlsx::{CellValue, SheetState, XlsxDocument};
 
 use super::{
-    Cell, Sink,
+    Cell, Hidden, Sink,
     conditions::Area,
     fonts::Fonts,
     margin,
     numbers::{Formats, plain_date},
+    xlsx::drawings,
 };
 use crate::{
     Coverage, Error, Result,
@@ -19,7 +20,7 @@ use crate::{
     },
 };
 
-pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result {
+pub fn read(bytes: &[u8], package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
     let book = XlsxDocument::from_reader(Cursor::new(bytes)).map_err(|_| Error::Damaged)?;
     let styles =
         book.styles.iter().flat_map(|it| &it.cell_formats).map(|it| it.number_format_id as usize);
@@ -39,12 +40,14 @@ pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result 
         "tables/",
         "metadata.",
     ];
+    let mut layouts = HashMap::<String, Layout>::new();
     for path in package.unread() {
         let name = path.strip_prefix("xl/").filter(|it| it.ends_with(".bin"));
         if name.is_some_and(|name| KNOWN.iter().any(|it| name.starts_with(it))) {
+            let layout = layouts.entry(path.clone()).or_default();
             package.read(&path, |_, bytes| {
                 Coverage::whole_if(
-                    records(bytes, &mut cells, &mut fonts, &mut rules, sink).is_some(),
+                    records(bytes, &mut cells, &mut fonts, &mut rules, layout, sink).is_some(),
                 )
             });
         }
@@ -55,8 +58,14 @@ pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result 
             formats.conditions.add(areas, &[None]);
         }
     }
+    let links = layouts.remove(main).unwrap_or_default().links;
+    let paths =
+        HashMap::<_, _>::from_iter(package.relations(main).into_iter().map(|it| (it.id, it.path)));
     for sheet in &book.worksheets {
         sink.sheet(&sheet.name, sheet.state != SheetState::Visible);
+        let path = links.get(&sheet.name).and_then(|id| paths.get(id));
+        let layout = path.and_then(|it| layouts.remove(it)).unwrap_or_default();
+        layout.hidden.into_iter().for_each(|it| sink.hide(it));
         for it in sheet.rows.iter().flat_map(|it| &it.cells) {
             let style = it.style_index.unwrap_or(0) as usize;
             let place = (it.reference.row as usize, it.reference.col as usize);
@@ -75,9 +84,22 @@ pub fn read(bytes: &[u8], package: &mut Package, sink: &mut dyn Sink) -> Result 
             cells += 1;
             sink.cell(place.0, place.1, &cell);
         }
+        for relation in path.map(|it| package.relations(it)).unwrap_or_default() {
+            if relation.kind == "drawing" {
+                drawings(package, &relation.path, sink);
+            }
+        }
     }
     package.note(formats.coverage & Coverage::whole_if(cells == 0));
     Ok(())
+}
+
+/// What one part says of where things are.
+#[derive(Default)]
+struct Layout {
+    /// By a sheet's name, the id of the workbook's link to its part.
+    links: HashMap<String, String>,
+    hidden: Vec<Hidden>,
 }
 
 /// Conditional formats.
@@ -95,6 +117,7 @@ fn records(
     cells: &mut i64,
     fonts: &mut Fonts,
     rules: &mut Rules,
+    layout: &mut Layout,
     sink: &mut dyn Sink,
 ) -> Option<()> {
     let mut string = 0;
@@ -102,6 +125,15 @@ fn records(
         let (kind, length) = (short_number(&mut bytes)?, short_number(&mut bytes)?);
         let body = bytes.split_off(..length)?;
         match kind {
+            // The settings of a row, and those of some columns.
+            0 if body.get(11)? & 0x10 != 0 => layout.hidden.push(Hidden::row(number(body, 0, 4)?)),
+            60 if number(body, 8, 4)? == 0 || body.get(16)? & 1 != 0 => {
+                layout.hidden.push(Hidden::columns(number(body, 0, 4)?, number(body, 4, 4)?));
+            }
+            156 => {
+                let mut names = strings(body.get(8..)?);
+                layout.links.extend(names.next().zip(names.next()).map(|(id, name)| (name, id)));
+            }
             2..=11 | 13..=18 | 62 => *cells -= 1,
             19 => {
                 if body.first()? & 1 != 0 {

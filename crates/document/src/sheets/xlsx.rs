@@ -9,7 +9,7 @@ use office_oxide::xlsx::CellRef;
 use regex::{Captures, Regex};
 
 use super::{
-    Cell, MARGIN, Sink, TEXT_BOX,
+    Cell, Hidden, MARGIN, Sink,
     codes::built_in,
     conditions::{Area, Conditions, area},
     fonts::Run,
@@ -138,6 +138,15 @@ impl Book<'_> {
                             next = number.saturating_add(1);
                         }
                     }
+                    "cols" => {
+                        let columns = xml.fill(child);
+                        for span in columns.children().filter(|it| is_hidden(it, "width")) {
+                            let edge =
+                                |name| span.number(name).unwrap_or(1_usize).saturating_sub(1);
+                            self.sink.hide(Hidden::columns(edge("min"), edge("max")));
+                        }
+                        self.spare(package, &columns);
+                    }
                     "headerFooter" => {
                         for it in xml.fill(child).children() {
                             self.sink.note(MARGIN, &margin(&unescaped(&it.text())));
@@ -149,9 +158,7 @@ impl Book<'_> {
         });
         for relation in package.relations(path) {
             if relation.kind == "drawing" {
-                let drawing = package.tree(&relation.path);
-                let draft = draft_of(package, &drawing);
-                self.sink.note(TEXT_BOX, &draft.into());
+                drawings(package, &relation.path, self.sink);
             } else if relation.kind == "comments" {
                 let part = package.tree(&relation.path);
                 for child in part.children().flat_map(Element::children) {
@@ -172,6 +179,9 @@ impl Book<'_> {
     }
 
     fn row(&mut self, package: &mut Package, number: usize, row: &Element) {
+        if is_hidden(row, "ht") {
+            self.sink.hide(Hidden::row(number));
+        }
         let mut next = 0;
         for child in row.children() {
             if child.name != "c" {
@@ -253,6 +263,19 @@ impl Book<'_> {
 
     fn spare(&mut self, package: &mut Package, element: &Element) {
         self.sink.spare(&draft_of(package, element).searched());
+    }
+}
+
+/// Of a row or of columns, whose height or width is the attribute `size`.
+fn is_hidden(line: &Element, size: &str) -> bool {
+    matches!(line.get("hidden"), Some("1" | "true")) || line.number(size) == Some(0.0)
+}
+
+/// Tells the pictures, charts and text boxes in the part at `path`.
+pub fn drawings(package: &mut Package, path: &str, sink: &mut dyn Sink) {
+    for anchor in package.tree(path).children() {
+        let corner = |name| anchor.at("from")?.at(name)?.text().trim().parse().ok();
+        sink.drawing(corner("row").zip(corner("col")), draft_of(package, anchor));
     }
 }
 

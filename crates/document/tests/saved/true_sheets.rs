@@ -2,6 +2,8 @@
 
 use crate::{File, SHEET, saved};
 
+const DRAWING: &str = "xl/drawings/drawing1.xml";
+
 /// An `.ods` with one sheet that holds `content`.
 fn ods(content: &str) -> File {
     let xml = format!(
@@ -108,4 +110,99 @@ fn a_built_in_format_that_is_a_time_in_some_countries_invents_no_day() {
     assert_eq!(in_format(0.25, 67, ""), "25%");
     assert_eq!(in_format(45352.0, 71, ""), "2024-03-01");
     assert_eq!(in_format(0.5625, 76, ""), "13:30:00");
+}
+
+/// An `.xlsb` with two rows of 1, 2 and 3. The first row and the last two columns are hidden.
+fn hiding_xlsb() -> File {
+    let record = |kind: &[u8], body: &[u8]| [kind, &[body.len() as u8], body].concat();
+    let words = |all: &[u32]| Vec::from_iter(all.iter().flat_map(|it| it.to_le_bytes()));
+    let mut sheet = record(&[60], &words(&[1, 2, 2048, 0, 1])[..18]);
+    for (row, flags) in [(0, 0x1000_0100), (1, 0x100)] {
+        sheet.extend(record(&[0], &words(&[row, 0, flags, 0, 0])[..17]));
+        sheet.extend((0..3).flat_map(|it| record(&[2], &words(&[it, 0, (it + 1) << 2 | 2]))));
+    }
+    let names = [words(&[0, 1]), b"\x01\0\0\0r\0\x01\0\0\0A\0".to_vec()].concat();
+    let link = "<Relationships><Relationship Id='r' \
+        Type='http://schemas.openxmlformats.org/officeDocument/2006/relationships/worksheet' \
+        Target='worksheets/sheet1.bin'/></Relationships>";
+    let main = "<Relationships><Relationship Id='r' Target='xl/workbook.bin' \
+        Type='http://schemas.openxmlformats.org/officeDocument/2006/relationships/officeDocument'/>\
+        </Relationships>";
+    let empty = zip::ZipWriter::new(std::io::Cursor::new(Vec::new())).finish().unwrap();
+    File("a.xlsb", empty.into_inner())
+        .with_part("_rels/.rels", main.as_bytes())
+        .with_part("xl/workbook.bin", &record(&[0x9c, 1], &names))
+        .with_part("xl/_rels/workbook.bin.rels", link.as_bytes())
+        .with_part("xl/worksheets/sheet1.bin", &sheet)
+}
+
+#[test]
+fn each_cell_of_a_hidden_row_or_column_is_marked() {
+    let cells = "<c><v>1</v></c><c><v>2</v></c><c><v>3</v></c>";
+    let in_xlsx = |column: &str, row: &str| {
+        xlsx(&format!(
+            "<cols><col min='1' max='1' hidden='false'/><col min='2' max='3' {column}/></cols>\
+             <sheetData><row {row}>{cells}</row><row hidden='0'>{cells}</row></sheetData>"
+        ))
+    };
+    let cells = String::from_iter([1, 2, 3].map(|it| format!("<table-cell value='{it}'/>")));
+    let in_ods = ods(&format!(
+        "<table-column/><table-column visibility='collapse' number-columns-repeated='2'/>\
+         <table-row visibility='filter'>{cells}</table-row><table-row>{cells}</table-row>"
+    ));
+    let mut records = vec![
+        record(0x7d, &[1, 2, 2048, 0, 1, 0]),
+        record(0x208, &[0, 0, 3, 255, 0, 0, 0x120, 0]),
+        record(0x208, &[1, 0, 3, 255, 0, 0, 0x100, 0]),
+    ];
+    records.extend((0..6).map(|it| xls_number(it / 3, it % 3, f64::from(it % 3 + 1))));
+    for file in [
+        in_xlsx("hidden='1'", "hidden='true'"),
+        in_xlsx("width='0'", "ht='0'"),
+        in_ods,
+        xls("0", &records),
+        hiding_xlsb(),
+    ] {
+        let shown = [
+            ["⟦hidden row⟧ 1", "⟦hidden row⟧ 2", "⟦hidden row⟧ 3"],
+            ["1", "⟦hidden column⟧ 2", "⟦hidden column⟧ 3"],
+        ];
+        let tables = file.tables();
+        assert_eq!(tables[0].rows, shown, "{}", file.0);
+        assert!(!format!("{:?}", &tables[1..]).contains('⟦'), "{}", file.0);
+        assert!(!file.searched().0.contains('⟦'), "{}", file.0);
+    }
+}
+
+#[test]
+fn a_picture_or_chart_is_marked_in_the_cell_under_its_corner() {
+    let anchor = |row: usize, column: usize, what: &str| {
+        format!(
+            "<oneCellAnchor><from><col>{column}</col><row>{row}</row></from>{what}</oneCellAnchor>"
+        )
+    };
+    let picture = "<pic><nvPicPr><cNvPr descr='Receipt'/></nvPicPr><blipFill><blip embed='p'/></blipFill></pic>";
+    let chart = "<graphicFrame><chart id='c'/></graphicFrame>";
+    let in_xlsx = |anchors: &str| {
+        xlsx("<sheetData><row><c><v>1</v></c></row></sheetData>")
+            .with_part(DRAWING, format!("<wsDr>{anchors}</wsDr>").as_bytes())
+    };
+    let file = in_xlsx(&(anchor(0, 0, picture) + &anchor(0, 2, chart)));
+    assert_eq!(file.tables()[0].rows, [["1 ⟦picture⟧", "", "[chart, not shown]"]]);
+    assert!(file.is_warned_of() && file.searched().0.contains("Receipt"));
+
+    // The empty rows above a distant one would use up the preview's room.
+    let tables = in_xlsx(&anchor(900_000, 1, picture)).tables();
+    assert!(tables[0].notes.contains(&("At B900001".into(), "⟦picture⟧".into())));
+    assert!(!tables[1].rows.is_empty());
+
+    let frame = "<frame><image href='Pictures/1.png'><p/></image></frame>";
+    let file =
+        ods(&format!("<table-row><table-cell/><table-cell>{frame}</table-cell></table-row>"));
+    assert_eq!(file.tables()[0].rows, [["", "⟦picture⟧"]]);
+
+    let place = record(0xec, &[0, 0xf010, 18, 0, 0, 1, 0, 0, 0, 4, 0, 4, 0]);
+    let object = record(0x5d, &[0x15, 18, 8, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    let file = xls("0", &[xls_number(0, 0, 1.0), place, object]);
+    assert_eq!(file.tables()[0].rows, [["1", "⟦picture⟧"]]);
 }
