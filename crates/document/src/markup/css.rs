@@ -6,7 +6,7 @@ use html5ever::tokenizer::Tag;
 use regex::Regex;
 
 use super::{attribute, lists::Marker};
-use crate::{escapes::pattern, flow::Gap, level::Level};
+use crate::{escapes::pattern, flow::Gap, level::Level, office::symbols::SymbolFonts};
 
 const RULES_MAX: usize = 50_000;
 
@@ -20,6 +20,7 @@ pub struct Style {
     pub is_sizeless: Option<bool>,
     pub has_border: Option<bool>,
     pub has_picture: Option<bool>,
+    pub fonts: Option<SymbolFonts>,
     pub marker: Option<Marker>,
     pub gap: Option<Gap>,
     /// Whether its children are boxes, as in a grid.
@@ -59,6 +60,7 @@ impl Style {
             has_picture: get("background-image")
                 .or(get("background"))
                 .map(|it| it.contains("url(")),
+            fonts: get("font-family").or(get("font")).map(first_font),
             marker: list_style.split_whitespace().find_map(Marker::named),
             level: match get("vertical-align") {
                 Some("super") => Some(Level::Raised),
@@ -92,11 +94,17 @@ impl Style {
             is_sizeless: later.is_sizeless.or(self.is_sizeless),
             has_border: later.has_border.or(self.has_border),
             has_picture: later.has_picture.or(self.has_picture),
+            fonts: later.fonts.or(self.fonts),
             marker: later.marker.or(self.marker),
             gap: later.gap.or(self.gap),
             holds_boxes: later.holds_boxes.or(self.holds_boxes),
         }
     }
+}
+
+/// The others in the list only stand in for it.
+pub fn first_font(names: &str) -> SymbolFonts {
+    SymbolFonts::named(names.split(',').next().unwrap_or_default())
 }
 
 /// In any unit.

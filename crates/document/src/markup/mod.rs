@@ -104,7 +104,7 @@ impl TokenSink for Sink {
             Token::CharacterTokens(text) => {
                 for part in text.split_inclusive(|it: char| it.is_ascii_whitespace()) {
                     let word = part.trim_ascii_end();
-                    state.write(word);
+                    state.write_letters(word);
                     state.gap(match &part[word.len()..] {
                         "" => Gap::None,
                         "\n" => Gap::Wrap,
@@ -140,9 +140,25 @@ impl State {
         self.flow.write_as(&word, look);
     }
 
+    /// A preview has them as their font draws them.
+    fn write_letters(&mut self, stored: &str) {
+        if !self.flow.is_shown {
+            return self.write(stored);
+        }
+        let fonts = self.open.look().fonts;
+        let mut drawn = String::new();
+        for letter in stored.chars() {
+            match fonts.read(letter) {
+                Some(sign) => drawn.push(sign),
+                None => drawn += "⟦unknown symbol⟧",
+            }
+        }
+        self.write(&drawn);
+    }
+
     fn write_lines(&mut self, text: &str) {
         for line in text.split_inclusive('\n') {
-            self.write(line);
+            self.write_letters(line);
             self.margin.quotes.take_if(|_| line.ends_with('\n'));
         }
     }

@@ -6,7 +6,7 @@ use html5ever::{LocalName, tokenizer::Tag};
 
 use super::{
     attribute,
-    css::{Sheet, Style},
+    css::{Sheet, Style, first_font},
     lists::List,
     marks::is_quotation,
 };
@@ -93,6 +93,7 @@ impl Open {
         let mut look = self.inherited_look();
         look.is_struck |= style.is_struck == Some(true) || matches!(name, "del" | "s" | "strike");
         look.is_hidden |= style.is_hidden.unwrap_or(attribute(tag, "hidden").is_some());
+        look.fonts = style.fonts.or(attribute(tag, "face").map(first_font)).unwrap_or(look.fonts);
         look.is_hidden |= name == "template";
         let resets_size = name == "table" || name == "font" && attribute(tag, "size").is_some();
         let is_sizeless = style.is_sizeless.unwrap_or(self.is_sizeless() && !resets_size);

@@ -1,11 +1,14 @@
-//! What a font does to the sense of a cell: it strikes text out, raises it or lowers it.
+//! What a font does to the sense of a cell: it strikes text out, raises or lowers it, or draws signs.
 
 use std::collections::HashMap;
 
 use super::Cell;
 use crate::{
     level::Level,
-    office::draft::{Draft, Look},
+    office::{
+        draft::{Draft, Look},
+        symbols::SymbolFonts,
+    },
 };
 
 /// Where a text changes its font, in units of UTF-16, and the look from there on if it is not the cell's.
@@ -24,9 +27,10 @@ pub struct Fonts {
 }
 
 impl Fonts {
-    pub fn add(&mut self, flags: usize, level: usize) {
+    pub fn add(&mut self, flags: usize, level: usize, name: &str) {
         let level = Level::numbered(level);
-        self.looks.push(Look { level, is_struck: flags & 8 != 0, ..Look::default() });
+        let fonts = SymbolFonts::named(name);
+        self.looks.push(Look { level, fonts, is_struck: flags & 8 != 0, ..Look::default() });
         self.change_sense |= self.looks.last() != Some(&Look::default());
     }
 
@@ -47,7 +51,7 @@ impl Cell {
         let (mut draft, mut start, mut look) = (Draft::default(), 0, own);
         for (end, next) in runs.iter().chain([&(units.len(), None)]) {
             let end = (*end).clamp(start, units.len());
-            draft.text(&String::from_utf16_lossy(&units[start..end]), look);
+            draft.letters(&String::from_utf16_lossy(&units[start..end]), look);
             (start, look) = (end, next.unwrap_or(own));
         }
         self.others.into_iter().fold(draft.into(), Self::or)

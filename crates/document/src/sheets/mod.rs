@@ -90,7 +90,7 @@ pub trait Sink {
     }
 
     fn cell(&mut self, row: usize, column: usize, cell: &Cell) {
-        if !cell.shown.is_empty() {
+        if !cell.preview().is_empty() {
             self.cells(row..row.saturating_add(1), column..column.saturating_add(1), cell);
         }
     }

@@ -158,7 +158,7 @@ impl Book<'_> {
             let text = text
                 .or(value.unwrap_or(formula.unwrap_or_default().trim_start_matches("of:").into()))
                 .or(parted.unwrap_or_default());
-            if !text.shown.is_empty() {
+            if !text.preview().is_empty() {
                 self.sink.cells(rows.clone(), columns.clone(), &text);
             }
             others.extend(cell.children().filter(|it| !is_text(it)).map(|it| (columns.start, it)));

@@ -167,9 +167,11 @@ impl Rest {
             (0x31, _) => {
                 // No font has the number 4.
                 if self.fonts.looks.len() == 4 {
-                    self.fonts.add(0, 0);
+                    self.fonts.add(0, 0, "");
                 }
-                self.fonts.add(record.skip(2)?.number(2)?, record.skip(4)?.number(2)?);
+                let flags = record.skip(2)?.number(2)?;
+                let level = record.skip(4)?.number(2)?;
+                self.fonts.add(flags, level, &record.font_name(self.is_old).unwrap_or_default());
             }
             (0xfc, _) if self.fonts.change_sense => self.strings(record)?,
             (0xfd, _) => {
@@ -346,6 +348,13 @@ impl Record<'_> {
 
     fn string(&mut self) -> Option<String> {
         let (length, flags) = (self.number(2)?, self.number(1).unwrap_or(0));
+        self.letters(length, flags)
+    }
+
+    /// It follows the font's level, and four more bytes.
+    fn font_name(&mut self, is_old: bool) -> Option<String> {
+        let length = self.skip(4)?.number(1)?;
+        let flags = if is_old { 0 } else { self.number(1)? };
         self.letters(length, flags)
     }
 

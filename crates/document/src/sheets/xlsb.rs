@@ -144,7 +144,10 @@ fn records(
                 }
                 string += 1;
             }
-            43 => fonts.add(number(body, 2, 2)?, number(body, 6, 2)?),
+            43 => {
+                let name = body.get(21..).and_then(|it| strings(it).next()).unwrap_or_default();
+                fonts.add(number(body, 2, 2)?, number(body, 6, 2)?, &name);
+            }
             47 => fonts.of_styles.push(number(body, 4, 2)?),
             // The styles of cells start here, after the named ones.
             617 => fonts.of_styles.clear(),

@@ -23,6 +23,7 @@ use crate::{
         draft::{Draft, Look},
         ooxml::Walk,
         package::Package,
+        symbols::SymbolFonts,
         xml::{Element, Xml},
     },
 };
@@ -309,6 +310,7 @@ fn string(item: &Element) -> (Cell, Vec<Run>) {
 fn look_of(font: &Element) -> Look {
     Look {
         level: Level::named(font.value("vertAlign").unwrap_or_default()),
+        fonts: SymbolFonts::named(font.value("name").or(font.value("rFont")).unwrap_or_default()),
         is_struck: font
             .at("strike")
             .is_some_and(|it| !matches!(it.get("val"), Some("0" | "false"))),

@@ -81,3 +81,12 @@ fn marks_are_not_searched() {
     file.is_whole_with(&["We paid him twice"]);
     assert!(!file.searched().0.contains(['⟦', '>', '7']));
 }
+
+#[test]
+fn a_font_of_signs_shows_the_signs() {
+    shows(&[
+        ("50 <font face=Symbol>m</font>g", "50 μg"),
+        ("<span style='font-family:\"Wingdings\",serif'>&#254;<img></span>", "☑ ⟦picture⟧"),
+        ("<font face=Marlett>a<b style='font-family:Arial'>b</b></font>", "⟦unknown symbol⟧b"),
+    ]);
+}

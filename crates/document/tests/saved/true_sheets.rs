@@ -206,3 +206,21 @@ fn a_picture_or_chart_is_marked_in_the_cell_under_its_corner() {
     let file = xls("0", &[xls_number(0, 0, 1.0), place, object]);
     assert_eq!(file.tables()[0].rows, [["1", "⟦picture⟧"]]);
 }
+
+#[test]
+fn a_cell_in_a_font_of_signs_shows_the_signs() {
+    let styles = "<styleSheet><fonts><font/><font><name val='Wingdings'/></font>\
+        <font><name val='Marlett'/></font></fonts>\
+        <cellXfs><xf/><xf fontId='1'/><xf fontId='2'/></cellXfs></styleSheet>";
+    let file = xlsx(
+        "<sheetData><row><c s='1'><is><t>þ</t></is></c><c s='2'><is><t>a</t></is></c>\
+         <c><is><r><rPr><rFont val='Symbol'/></rPr><t>m</t></r><r><t>g</t></r></is></c></row></sheetData>",
+    );
+    let file = file.with_part("xl/styles.xml", styles.as_bytes());
+    assert_eq!(file.tables()[0].rows, [["☑", "⟦unknown symbol⟧", "μg"]]);
+
+    let name = Vec::from_iter("Symbol".encode_utf16());
+    let font = record(0x31, &[&[200, 0, 0, 400, 0, 0, 0, 0x106], &name[..]].concat());
+    let text = record(0x204, &[0, 0, 0, 1, 0x6d00]);
+    assert_eq!(xls("0", &[font, text]).tables()[0].rows, [["μ"]]);
+}
