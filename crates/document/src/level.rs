@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 const RAISABLE: &str = "0123456789abcdefghijklmnoprstuvwxyz+-−–=()";
 const RAISED: &str = "⁰¹²³⁴⁵⁶⁷⁸⁹ᵃᵇᶜᵈᵉᶠᵍʰⁱʲᵏˡᵐⁿᵒᵖʳˢᵗᵘᵛʷˣʸᶻ⁺⁻⁻⁻⁼⁽⁾";
-const LOWERABLE: &str = "0123456789aehijklmnoprstuvx";
-const LOWERED: &str = "₀₁₂₃₄₅₆₇₈₉ₐₑₕᵢⱼₖₗₘₙₒₚᵣₛₜᵤᵥₓ";
+const LOWERABLE: &str = "0123456789aehijklmnoprstuvx+-−–=";
+const LOWERED: &str = "₀₁₂₃₄₅₆₇₈₉ₐₑₕᵢⱼₖₗₘₙₒₚᵣₛₜᵤᵥₓ₊₋₋₋₌";
 /// Matches what [`Level::spell`] puts in brackets.
 pub const BRACKETED: &str = r"(?:\^\(|₍)([^()₍₎\n]*)[)₎]";
 

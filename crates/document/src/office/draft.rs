@@ -25,6 +25,8 @@ pub struct Look {
     pub is_struck: bool,
     pub is_deleted: bool,
     pub is_inserted: bool,
+    /// What a form says in a field until somebody fills it in.
+    pub is_prompt: bool,
     /// It is only searched: a second copy for older programs, or a program's own data.
     pub is_spare: bool,
 }
@@ -35,7 +37,11 @@ impl Look {
     }
 
     pub fn remark(self) -> &'static str {
-        let otherwise = if self.is_inserted { "[inserted: " } else { "" };
+        let otherwise = match self {
+            Self { is_prompt: true, .. } => "[not filled in: ",
+            Self { is_inserted: true, .. } => "[inserted: ",
+            _ => "",
+        };
         self.mark().and_then(passages::remark).unwrap_or(otherwise)
     }
 

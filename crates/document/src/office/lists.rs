@@ -36,6 +36,44 @@ impl Counter {
     }
 }
 
+/// On a slide, each item names a scheme such as `alphaLcParenR`, and its list's first number.
+#[derive(Default)]
+pub struct SlideList {
+    /// By level, the scheme and start of the last item, and its number.
+    last: [Option<((String, u32), u32)>; LEVELS],
+}
+
+impl SlideList {
+    /// The label of the next paragraph. One without a `numbering` ends the list at its level.
+    pub fn next(&mut self, level: usize, numbering: Option<(&str, u32)>) -> Option<String> {
+        let level = level.min(LEVELS - 1);
+        let last = self.last[level].take();
+        self.last[level..].fill(None);
+        let (scheme, start) = numbering?;
+        let list = (scheme.to_owned(), start);
+        let number = last.filter(|it| it.0 == list).map_or(start, |it| it.1.saturating_add(1));
+        self.last[level] = Some((list, number));
+        let (digits, signs) = scheme.split_at(scheme.find('P').unwrap_or(0));
+        let number = spelled(
+            number,
+            match digits {
+                "arabic" => "1",
+                "alphaLc" => "lowerLetter",
+                "alphaUc" => "upperLetter",
+                "romanLc" => "i",
+                "romanUc" => "I",
+                _ => "other",
+            },
+        );
+        Some(match signs {
+            "ParenBoth" => format!("({number})"),
+            "ParenR" => format!("{number})"),
+            "Period" => format!("{number}."),
+            _ => number,
+        })
+    }
+}
+
 pub fn spelled(number: u32, digits: &str) -> String {
     const ROMAN: [(u32, &str); 13] = [
         (1000, "m"),

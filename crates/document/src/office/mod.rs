@@ -5,6 +5,7 @@ pub mod draft;
 mod fields;
 mod grids97;
 pub mod lists;
+mod lists97;
 mod notes;
 pub mod odf;
 mod odf_forms;

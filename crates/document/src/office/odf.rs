@@ -214,6 +214,7 @@ impl<'a, 'p> Walk<'a, 'p> {
             "notes" => self.aside(element, look, "speaker's note"),
             "ruby-text" => self.aside(element, look, "reading"),
             "master-page" => self.master_page(element),
+            "handout-master" => self.aside(element, Look::spare(), "note"),
             "page" => {
                 self.draft.slide(self.styles.hides_slide(element));
                 self.content(element, look);

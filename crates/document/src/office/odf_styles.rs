@@ -115,6 +115,8 @@ impl Styles {
         let is_off = |it: &Element| it.get("is-hidden") == Some("true");
         look.is_hidden |=
             is_off(element) || element.name == "section" && element.get("display") == Some("none");
+        look.is_prompt |=
+            element.name == "placeholder" || element.get("showing-place-holder") == Some("true");
         let family = match &*element.name {
             "p" | "h" => 0,
             "span" | "a" => 1,

@@ -128,6 +128,11 @@ impl<'a, 'p> Walk<'a, 'p> {
                 let hidden = about.and_then(|it| it.at("cNvPr")?.get("hidden"));
                 look.is_hidden |= matches!(hidden, Some("1" | "true"));
             }
+            "sdt" => {
+                let prompt = element.at("sdtPr/showingPlcHdr");
+                look.is_prompt |=
+                    prompt.is_some_and(|it| !matches!(it.get("val"), Some("0" | "false" | "off")));
+            }
             "txBody" => self.styles.end_slide_list(),
             "sup" => look.level = Level::Raised,
             "sub" => look.level = Level::Lowered,

@@ -5,6 +5,7 @@ use office_oxide::ppt::{PptDocument, TextRun, TextType};
 use super::{
     draft::{Draft, Look},
     grids97::Grids,
+    lists97::Lists,
     symbols::SymbolFonts,
 };
 use crate::{
@@ -14,16 +15,17 @@ use crate::{
 
 pub fn write(deck: &PptDocument, records: &[u8], draft: &mut Draft) {
     let grids = Grids::of(records);
+    let lists = Lists::of(records);
     for slide in &deck.slides {
         draft.slide(slide.hidden);
-        write_runs(&slide.text_runs, &grids, draft);
+        write_runs(&slide.text_runs, &grids, &lists, draft);
         for table in &slide.tables {
             draft.step(Step::Table, Look::default());
             for row in &table.rows {
                 draft.step(Step::Row, Look::default());
                 for cell in row {
                     draft.step(Step::Cell { columns: 1, rows: 1 }, Look::default());
-                    cell.iter().for_each(|it| write_run(it, draft));
+                    cell.iter().for_each(|it| write_run(it, &lists, draft));
                 }
             }
             draft.step(Step::End, Look::default());
@@ -33,14 +35,18 @@ pub fn write(deck: &PptDocument, records: &[u8], draft: &mut Draft) {
         slide.image_refs.iter().for_each(|_| draft.mark("picture", Look::default()));
         slide.ole_object_refs.iter().for_each(|_| draft.omit("object", Look::default()));
     }
+    if lists.has_lost_some {
+        draft.gap(Gap::Line);
+        draft.omit("some numbers of lists", Look::default());
+    }
 }
 
-fn write_runs(runs: &[TextRun], grids: &Grids, draft: &mut Draft) {
+fn write_runs(runs: &[TextRun], grids: &Grids, lists: &Lists, draft: &mut Draft) {
     let runs = Vec::from_iter(runs.iter().filter(|it| !it.text.trim().is_empty()));
     let mut runs = runs.iter();
     while runs.len() > 0 {
         let Some(grid) = grids.at(runs.as_slice()) else {
-            runs.next().inspect(|it| write_run(it, draft));
+            runs.next().inspect(|it| write_run(it, lists, draft));
             continue;
         };
         draft.step(Step::Table, Look::default());
@@ -48,14 +54,14 @@ fn write_runs(runs: &[TextRun], grids: &Grids, draft: &mut Draft) {
             draft.step(Step::Row, Look::default());
             for cell in row {
                 draft.step(Step::Cell { columns: cell.columns, rows: cell.rows }, Look::default());
-                runs.by_ref().take(cell.has_text.into()).for_each(|it| write_run(it, draft));
+                runs.by_ref().take(cell.has_text.into()).for_each(|it| write_run(it, lists, draft));
             }
         }
         draft.step(Step::End, Look::default());
     }
 }
 
-fn write_run(run: &TextRun, draft: &mut Draft) {
+fn write_run(run: &TextRun, lists: &Lists, draft: &mut Draft) {
     let place = draft.place();
     let mut letters = Vec::from_iter(run.text.chars().map(|it| (it, Look::default())));
     for span in &run.char_formats {
@@ -68,10 +74,17 @@ fn write_run(run: &TextRun, draft: &mut Draft) {
         let look = Look { level, fonts, ..Look::default() };
         letters.iter_mut().take(span.end).skip(span.start).for_each(|it| it.1 = look);
     }
+    let labels = lists.of_text(&run.text);
     draft.gap(Gap::Line);
-    for part in letters.chunk_by(|a, b| a.1 == b.1) {
-        let text = String::from_iter(part.iter().map(|it| it.0)).replace(['\r', '\u{b}'], "\n");
-        draft.letters(&text, part[0].1);
+    for (at, paragraph) in letters.split_inclusive(|it| it.0 == '\r').enumerate() {
+        if let Some(Some(label)) = labels.and_then(|it| it.get(at)) {
+            draft.text(label, Look::default());
+            draft.gap(Gap::Space);
+        }
+        for part in paragraph.chunk_by(|a, b| a.1 == b.1) {
+            let text = String::from_iter(part.iter().map(|it| it.0));
+            draft.letters(&text.replace(['\r', '\u{b}'], "\n"), part[0].1);
+        }
     }
     if run.text_type == TextType::Notes {
         draft.make_note(place, "speaker's note");

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::{
     draft::Look,
-    lists::{Counter, LEVELS, Numbering, spelled},
+    lists::{Counter, LEVELS, Numbering, SlideList},
     symbols::{Font, SymbolFonts},
     xml::Element,
 };
@@ -22,8 +22,7 @@ pub struct Styles<'a> {
     kinds: HashMap<&'a str, &'a Element>,
     counters: HashMap<&'a str, Counter>,
     begun: HashSet<(&'a str, usize)>,
-    /// By level, the scheme and start of a slide's last item, and its number.
-    slide_list: [Option<((String, u32), u32)>; LEVELS],
+    slide_list: SlideList,
 }
 
 impl<'a> Styles<'a> {
@@ -84,39 +83,15 @@ impl<'a> Styles<'a> {
         self.slide_list = Default::default();
     }
 
-    /// On a slide, each paragraph names a scheme such as `alphaLcParenR`.
     fn slide_label(&mut self, paragraph: &Element) -> Option<String> {
         paragraph.at("r").or(paragraph.at("fld"))?;
-        let level =
-            paragraph.at("pPr").and_then(|it| it.number("lvl")).unwrap_or(0).min(LEVELS - 1);
-        let last = self.slide_list[level].take();
-        self.slide_list[level..].fill(None);
-        if let Some(bullet) = paragraph.at("pPr/buChar") {
+        let level = paragraph.at("pPr").and_then(|it| it.number("lvl")).unwrap_or(0);
+        let numbering = paragraph
+            .at("pPr/buAutoNum")
+            .and_then(|it| Some((it.get("type")?, it.number("startAt").unwrap_or(1))));
+        self.slide_list.next(level, numbering).or_else(|| {
             let font = paragraph.at("pPr/buFont").map(|it| font_of(it, "typeface"));
-            return Some(font.unwrap_or_default().bullet(bullet.get("char")?));
-        }
-        let own = paragraph.at("pPr/buAutoNum")?;
-        let (scheme, start) = (own.get("type")?, own.number("startAt").unwrap_or(1));
-        let list = (scheme.to_owned(), start);
-        let number = last.filter(|it| it.0 == list).map_or(start, |it| it.1.saturating_add(1));
-        self.slide_list[level] = Some((list, number));
-        let (digits, signs) = scheme.split_at(scheme.find('P').unwrap_or(0));
-        let number = spelled(
-            number,
-            match digits {
-                "arabic" => "1",
-                "alphaLc" => "lowerLetter",
-                "alphaUc" => "upperLetter",
-                "romanLc" => "i",
-                "romanUc" => "I",
-                _ => "other",
-            },
-        );
-        Some(match signs {
-            "ParenBoth" => format!("({number})"),
-            "ParenR" => format!("{number})"),
-            "Period" => format!("{number}."),
-            _ => number,
+            Some(font.unwrap_or_default().bullet(paragraph.at("pPr/buChar")?.get("char")?))
         })
     }
 

@@ -137,3 +137,27 @@ fn a_picture_or_shape_leaves_a_mark_in_its_place() {
         .with(CONTENT, "</draw:page>", "<draw:frame><draw:image/></draw:frame></draw:page>")
         .shows("⟦picture⟧");
 }
+
+#[test]
+fn a_prompt_does_not_read_as_an_answer() {
+    let field = |settings: &str| {
+        let words = run("Arial", "Yes");
+        docx(&format!("<w:sdt><w:sdtPr>{settings}</w:sdtPr><w:sdtContent>{words}</w:sdtContent></w:sdt>"))
+    };
+    field("<w:showingPlcHdr/>").shows("[not filled in: Yes]\n");
+    field("<w:showingPlcHdr/>").is_whole_with(&["Yes"]);
+    assert!(field("").text().starts_with("Yes\n"));
+    let control = "<loext:content-control loext:showing-place-holder='true'>Yes</loext:content-control>";
+    odt("Arial", control).shows("We paid [not filled in: Yes] Viktor");
+}
+
+#[test]
+fn a_lowered_minus_is_no_subtraction() {
+    let lowered = "<w:r><w:rPr><w:vertAlign w:val='subscript'/></w:rPr><w:t>n-1</w:t></w:r>";
+    docx(&[&run("Arial", "x"), lowered].concat()).shows("xₙ₋₁\n");
+}
+
+#[test]
+fn the_template_for_handouts_adds_nothing_to_the_last_slide() {
+    assert!(!saved("talk.odp").text().contains("<number>"));
+}
