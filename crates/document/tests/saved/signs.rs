@@ -142,12 +142,15 @@ fn a_picture_or_shape_leaves_a_mark_in_its_place() {
 fn a_prompt_does_not_read_as_an_answer() {
     let field = |settings: &str| {
         let words = run("Arial", "Yes");
-        docx(&format!("<w:sdt><w:sdtPr>{settings}</w:sdtPr><w:sdtContent>{words}</w:sdtContent></w:sdt>"))
+        docx(&format!(
+            "<w:sdt><w:sdtPr>{settings}</w:sdtPr><w:sdtContent>{words}</w:sdtContent></w:sdt>"
+        ))
     };
     field("<w:showingPlcHdr/>").shows("[not filled in: Yes]\n");
     field("<w:showingPlcHdr/>").is_whole_with(&["Yes"]);
     assert!(field("").text().starts_with("Yes\n"));
-    let control = "<loext:content-control loext:showing-place-holder='true'>Yes</loext:content-control>";
+    let control =
+        "<loext:content-control loext:showing-place-holder='true'>Yes</loext:content-control>";
     odt("Arial", control).shows("We paid [not filled in: Yes] Viktor");
 }
 
