@@ -13,6 +13,7 @@ The readers ignored fonts, but for a hand-made part of Symbol in `.docx`. Symbol
 - A bullet that is a box, tick or cross is shown as such.
 - `Piece::Omitted` is a mark that has a look, so a deleted picture lies inside `[deleted: …]`. Pictures, shapes without text, diagrams and recordings get one. Marks are never searched.
 - `office/lists97.rs` reads the numbers and bullets of `.ppt`, which the library skips. Where it cannot place them, the preview ends with a mark and is warned of.
+- A list is also numbered by its box's `lstStyle` on a slide, and in OpenDocument by its paragraph's style or as a `numbered-paragraph`.
 - A form's prompt reads `[not filled in: …]`. A lowered plus, minus or equals sign stays lowered.
 
 List numbers in the other formats, check boxes, struck and hidden text and raised digits were right already, in files that LibreOffice saved in each format.
@@ -41,9 +42,8 @@ Slides with many ornaments show many `⟦shape⟧` marks. A private character of
 
 With no mark:
 - `.ppt`: shapes without text, and bullets that come from the template. The font that it names only for symbols is ignored, so those signs give `⟦unknown symbol⟧`.
-- `.pptx`: numbers, bullets and fonts that come from the layout, the master or the box's `lstStyle`. Pictures of templates, in all slide formats.
+- `.pptx`: numbers, bullets and fonts that come from the layout or the master, and fonts from the box's `lstStyle`. Pictures of templates, in all slide formats.
 - `.docx`: a symbol font that is set only by the document's defaults, its theme or a table's style. A shape in a group that also holds text or a picture. Pictures as bullets.
-- `.odt`: `text:numbered-paragraph`, and a list whose style is named only by its paragraphs. Both are from reading the code.
 - `.doc`: a content control's prompt. Word 95 and older get no fonts or marks, but are warned of.
 - A font of signs that is not on the two lists, where the file stores plain letters.
 - Text that is hidden by its colour, its size or a shape above it.

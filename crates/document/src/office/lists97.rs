@@ -289,7 +289,8 @@ mod tests {
 
     fn record(head: u16, kind: usize, body: &[u8]) -> Vec<u8> {
         let length = body.len() as u32;
-        [&head.to_le_bytes()[..], &(kind as u16).to_le_bytes(), &length.to_le_bytes(), body].concat()
+        [&head.to_le_bytes()[..], &(kind as u16).to_le_bytes(), &length.to_le_bytes(), body]
+            .concat()
     }
 
     fn words(all: &[u16]) -> Vec<u8> {

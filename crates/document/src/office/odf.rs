@@ -180,6 +180,7 @@ impl<'a, 'p> Walk<'a, 'p> {
             "line-break" => self.draft.text("\n", look),
             "p" | "h" => self.paragraph(element, look),
             "list" => self.list(element, look),
+            "numbered-paragraph" => self.numbered_paragraph(element, look),
             "table" | "table-row" | "table-cell" | "covered-table-cell" => {
                 self.table_part(element, look)
             }
@@ -350,10 +351,11 @@ impl<'a, 'p> Walk<'a, 'p> {
 
     fn list(&mut self, list: &'a Element, look: Look) {
         let around = self.list;
-        let (style, level) = around
-            .map_or((list.get("style-name").unwrap_or_default(), 0), |(style, level)| {
-                (style, (level + 1).min(LEVELS - 1))
-            });
+        let of_paragraph =
+            || self.styles.list_of_paragraph(list.at("list-item")?.children().next()?);
+        let own = list.get("style-name").or_else(of_paragraph).unwrap_or_default();
+        let (style, level) =
+            around.map_or((own, 0), |(style, level)| (style, (level + 1).min(LEVELS - 1)));
         if around.is_none() {
             let goes_on = (list.get("continue-numbering") == Some("true")).then_some(style);
             let earlier =
@@ -374,6 +376,18 @@ impl<'a, 'p> Walk<'a, 'p> {
         self.list = around;
         let names = [Some(style), list.get("id"), list.get("continue-list")];
         self.counters.extend(names.into_iter().flatten().map(|it| (it, self.counter)));
+    }
+
+    /// An item that stands alone, and names its list and its level.
+    fn numbered_paragraph(&mut self, item: &'a Element, look: Look) {
+        let of_paragraph = || item.children().find_map(|it| self.styles.list_of_paragraph(it));
+        let style = item.get("style-name").or_else(of_paragraph).unwrap_or_default();
+        if let Some(levels) = self.styles.list(style).filter(|_| !look.is_deleted) {
+            let level = item.number("level").unwrap_or(1).clamp(1, LEVELS) - 1;
+            let counter = self.counters.entry(item.get("list-id").unwrap_or(style)).or_default();
+            self.label = counter.next(levels, level, item.number("start-value"));
+        }
+        self.content(item, look);
     }
 
     fn table_part(&mut self, part: &'a Element, look: Look) {

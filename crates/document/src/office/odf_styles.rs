@@ -31,6 +31,8 @@ pub struct Styles {
 
 struct Style {
     parent: Option<String>,
+    /// The name of the style for a list that names none.
+    list: Option<String>,
     level: Option<Level>,
     fonts: Option<SymbolFonts>,
     is_hidden: Option<bool>,
@@ -109,6 +111,10 @@ impl Styles {
         self.lists.get(name)
     }
 
+    pub fn list_of_paragraph(&self, paragraph: &Element) -> Option<&str> {
+        self.chain(0, paragraph.get("style-name")).find_map(|it| it.list.as_deref())
+    }
+
     /// The look of `element`, inside text that has `look`.
     pub fn look_of(&self, element: &Element, mut look: Look) -> Look {
         // The program stores what each condition came to.
@@ -175,6 +181,7 @@ impl Style {
         Self {
             fonts,
             parent: style.get("parent-style-name").map(String::from),
+            list: style.get("list-style-name").map(String::from),
             format: style.get("data-style-name").map(String::from),
             changes: style
                 .all("map")

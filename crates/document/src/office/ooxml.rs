@@ -133,7 +133,7 @@ impl<'a, 'p> Walk<'a, 'p> {
                 look.is_prompt |=
                     prompt.is_some_and(|it| !matches!(it.get("val"), Some("0" | "false" | "off")));
             }
-            "txBody" => self.styles.end_slide_list(),
+            "txBody" => self.styles.begin_slide_text(element),
             "sup" => look.level = Level::Raised,
             "sub" => look.level = Level::Lowered,
             "chart" if element.get("id").is_some() => self.draft.omit("chart", look),

@@ -23,6 +23,8 @@ pub struct Styles<'a> {
     counters: HashMap<&'a str, Counter>,
     begun: HashSet<(&'a str, usize)>,
     slide_list: SlideList,
+    /// By level, what the current text box gives a paragraph that names no bullet of its own.
+    box_bullets: [Bullet; LEVELS],
 }
 
 impl<'a> Styles<'a> {
@@ -79,20 +81,22 @@ impl<'a> Styles<'a> {
         Look { level: look.level.or(moved), ..look }
     }
 
-    pub fn end_slide_list(&mut self) {
-        self.slide_list = Default::default();
+    pub fn begin_slide_text(&mut self, text: &Element) {
+        self.slide_list = SlideList::default();
+        self.box_bullets = std::array::from_fn(|level| {
+            let settings = text.at(&format!("lstStyle/lvl{}pPr", level + 1));
+            settings.and_then(Bullet::named_by).unwrap_or_default()
+        });
     }
 
     fn slide_label(&mut self, paragraph: &Element) -> Option<String> {
         paragraph.at("r").or(paragraph.at("fld"))?;
-        let level = paragraph.at("pPr").and_then(|it| it.number("lvl")).unwrap_or(0);
-        let numbering = paragraph
-            .at("pPr/buAutoNum")
-            .and_then(|it| Some((it.get("type")?, it.number("startAt").unwrap_or(1))));
-        self.slide_list.next(level, numbering).or_else(|| {
-            let font = paragraph.at("pPr/buFont").map(|it| font_of(it, "typeface"));
-            Some(font.unwrap_or_default().bullet(paragraph.at("pPr/buChar")?.get("char")?))
-        })
+        let settings = paragraph.at("pPr");
+        let level = settings.and_then(|it| it.number("lvl")).unwrap_or(0).min(LEVELS - 1);
+        let own = settings.and_then(Bullet::named_by);
+        let bullet = own.as_ref().unwrap_or(&self.box_bullets[level]);
+        let numbering = bullet.numbering.as_ref().map(|(scheme, start)| (&**scheme, *start));
+        self.slide_list.next(level, numbering).or_else(|| bullet.sign.clone())
     }
 
     /// The number or bullet before the next paragraph.
@@ -130,6 +134,29 @@ impl<'a> Styles<'a> {
         let restart = changed.and_then(|it| it.at("startOverride")?.number("val"));
         let restart = restart.filter(|_| self.begun.insert((id, level)));
         Some(self.counters.entry(kind).or_default().next(&levels, level, restart))
+    }
+}
+
+/// What stands before a paragraph on a slide.
+#[derive(Default)]
+struct Bullet {
+    /// A scheme and its first number.
+    numbering: Option<(String, u32)>,
+    sign: Option<String>,
+}
+
+impl Bullet {
+    /// `None` if these settings of a paragraph leave it open.
+    fn named_by(settings: &Element) -> Option<Self> {
+        if let Some(it) = settings.at("buAutoNum") {
+            let numbering = (it.get("type")?.into(), it.number("startAt").unwrap_or(1));
+            return Some(Self { numbering: Some(numbering), sign: None });
+        }
+        if let Some(it) = settings.at("buChar") {
+            let font = settings.at("buFont").map(|it| font_of(it, "typeface")).unwrap_or_default();
+            return Some(Self { numbering: None, sign: Some(font.bullet(it.get("char")?)) });
+        }
+        settings.at("buNone").or(settings.at("buBlip")).map(|_| Self::default())
     }
 }
 

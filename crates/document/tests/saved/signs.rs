@@ -164,3 +164,25 @@ fn a_lowered_minus_is_no_subtraction() {
 fn the_template_for_handouts_adds_nothing_to_the_last_slide() {
     assert!(!saved("talk.odp").text().contains("<number>"));
 }
+
+#[test]
+fn a_list_is_numbered_by_the_style_of_its_paragraph_or_box() {
+    let style = "<office:automatic-styles><style:style style:name='N' style:family='paragraph' style:list-style-name='N'/>\
+        <text:list-style style:name='N'><text:list-level-style-number text:level='1' style:num-format='I'/></text:list-style>";
+    let item = "<text:list-item><text:p text:style-name='N'>Go</text:p></text:list-item>";
+    let alone = "<text:numbered-paragraph text:list-id='a' text:style-name='N'><text:p>Stay</text:p></text:numbered-paragraph>";
+    let body = format!("<text:list>{item}{item}</text:list>{alone}{alone}</office:text>");
+    let file = saved("report.odt").with(CONTENT, "<office:automatic-styles>", style);
+    file.with(CONTENT, "</office:text>", &body).shows("I Go\nII Go\nI Stay\nII Stay");
+
+    let item =
+        |settings: &str| format!("<a:p><a:pPr>{settings}</a:pPr><a:r><a:t>Go</a:t></a:r></a:p>");
+    let style =
+        "<a:lstStyle><a:lvl1pPr><a:buAutoNum type='arabicPeriod'/></a:lvl1pPr></a:lstStyle>";
+    let text = format!(
+        "<p:txBody>{style}{}{}</p:txBody><p:txBody>",
+        item("").repeat(2),
+        item("<a:buNone/>")
+    );
+    saved("talk.pptx").with(SLIDE, "<p:txBody>", &text).shows("\n1. Go\n2. Go\nGo\nIt cost");
+}
