@@ -643,6 +643,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3120](b3120-last-writes-gather.md): a small, nearly full fleet's last writes gather on few holders (open)
 - [B3140](b3140-moves-charged-after-admission.md): an ordinary move was charged as an unpaid copy
 - [B3160 to B3162](b3160-spare-copies-left-short.md): spare copies that are left short, or found late (open)
+- [B3280](b3280-spare-copies-show-dates.md): spare copies by timetable show a little of ages and dates (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

@@ -121,6 +121,8 @@ def resume_lane_if_asked(tab: Tab) -> None:
     """Only a stored answer with a lane above `reader` leads to this question."""
     tab.until(f"{query('#page')}?.hidden === false")
     if tab.sees("#last-lane"):
+        offer = tab.value(f"{query('#last-lane')}.textContent")
+        assert "the reader lane" not in offer and "the pocket lane" not in offer, offer
         tab.click("#last-lane")
         tab.until(f"{query('#welcome')}.hidden")
 

@@ -18,8 +18,9 @@ mod feeds;
 mod firewalled_guards;
 #[cfg(feature = "scenarios")]
 mod fuzz;
-#[cfg(feature = "links")]
+#[cfg(feature = "transfers")]
 mod gangs;
+#[cfg(feature = "links")]
 mod guard_changes;
 #[cfg(feature = "links")]
 mod guards;

@@ -132,19 +132,35 @@ fn a_line_is_not_blamed_for_a_slow_guard_or_a_pause_or_for_being_just_enough() {
 
 #[test]
 fn a_line_is_not_blamed_for_a_visit_that_is_too_fast_for_it() {
-    crate::in_parallel([350, 400, 700, 3000], |&down| {
+    // A real line drops packets, so TCP keeps no more than a few seconds queued on it.
+    let blamed = lines_blamed_in_a_visit(128 << 10);
+    assert!(blamed.is_empty(), "{blamed:?} kbit/s");
+}
+
+#[test]
+#[should_panic(expected = "B3012:")]
+fn known_bug_b3012_nor_is_one_that_queues_for_many_seconds() {
+    let blamed = lines_blamed_in_a_visit(Conditions::default().buffer_bytes);
+    assert!(blamed.is_empty(), "B3012: {blamed:?} kbit/s");
+}
+
+/// Of some downlinks that can all carry `reader`, those that a visitor ever calls too slow.
+fn lines_blamed_in_a_visit(buffer_bytes: usize) -> Vec<u32> {
+    let blamed = crate::in_parallel([350, 400, 700, 3000], |&down| {
         World::run(1, async |world| {
-            // A real line drops packets, so TCP keeps no more than a few seconds queued on it.
-            world.set_conditions(Conditions { buffer_bytes: 128 << 10, ..Conditions::default() });
+            world.set_conditions(Conditions { buffer_bytes, ..Conditions::default() });
             let cluster =
                 Cluster::start(&world, ClusterSpec { servers: 24, ..ClusterSpec::default() });
             let client = cluster.visitor(world.machine(None), Lane::Reader, None, [1; 32]);
             let _line = line(&world, client.machine.id(), 500, down);
-            for second in 0..240 {
+            for _ in 0..240 {
                 sleep(SECOND).await;
-                let outage = client.carrier().status().outage;
-                assert_ne!(outage, Some(Outage::SlowLine), "{down} kbit/s, after {second} s");
+                if client.carrier().status().outage == Some(Outage::SlowLine) {
+                    return Some(down);
+                }
             }
-        });
+            None
+        })
     });
+    blamed.into_iter().flatten().collect()
 }

@@ -433,6 +433,16 @@ fn b551_it_cannot_take_the_room_that_saved_blocks_need() {
 }
 
 #[test]
+#[should_panic(expected = "B551:")]
+fn known_bug_b551_nor_in_a_network_that_an_older_version_has_filled() {
+    // It shows on some seeds, not all.
+    for seed in 13..18 {
+        let (least, short) = after_a_flood_of(P4 / 6, LEFT_BY_0_7, seed);
+        assert!(least >= 40 && short == 0, "B551: {least} free slots, and {short} blocks short");
+    }
+}
+
+#[test]
 fn b551_nor_does_a_flood_that_outlasts_every_deadline_leave_a_saved_block_short() {
     let (least, short) = after_a_flood_of(P4 + P4 / 6, LEFT_BY_PUBLISHES, 15);
     assert!(least >= 40 && short == 0, "{least} free slots, and {short} blocks short");
