@@ -644,6 +644,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3140](b3140-moves-charged-after-admission.md): an ordinary move was charged as an unpaid copy
 - [B3160 to B3162](b3160-spare-copies-left-short.md): spare copies that are left short, or found late (open)
 - [B3280](b3280-spare-copies-show-dates.md): spare copies by timetable show a little of ages and dates (open)
+- [B3004](b3004-previews-change-the-text.md): previews changed what a document says
+- [B3004](b3004-sheets-and-mail.md): previews of sheets and HTML mail changed what they say
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

@@ -23,7 +23,10 @@ fn a_new_network_is_seeded_and_keeps_to_its_allowance() {
     for index in 0..12 {
         let files = fs::read_dir(net.server(index)).unwrap();
         let sizes: Vec<_> = files.map(|file| file.unwrap().metadata().unwrap().len()).collect();
-        assert!(sizes.len() <= 8 && sizes.iter().sum::<u64>() <= 16 << 20, "{sizes:?}");
+        assert!(
+            sizes.len() <= 8 && sizes.iter().sum::<u64>() <= Net::SMALL_CAPACITY_BYTES,
+            "{sizes:?}"
+        );
     }
     let pid = net.server_pid(0);
     net.testnet("up --servers 12").ok();

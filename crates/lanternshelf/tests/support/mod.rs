@@ -103,6 +103,9 @@ pub struct Net {
 }
 
 impl Net {
+    /// What each server of [`Self::small`] may put on its disk.
+    pub const SMALL_CAPACITY_BYTES: u64 = 24 << 20;
+
     /// Has no files yet.
     pub fn unmade() -> Self {
         Self { root: tempfile::tempdir().unwrap(), names: AtomicUsize::new(0) }
@@ -119,7 +122,7 @@ impl Net {
     }
 
     pub fn small() -> Self {
-        Self::up("--servers 12 --capacity 24MiB")
+        Self::up(&format!("--servers 12 --capacity {}", Self::SMALL_CAPACITY_BYTES))
     }
 
     /// One network for the tests that run at the same time and do it no harm. It must hold all
