@@ -119,7 +119,10 @@ impl<'a> Attachments<'a> {
             (self.take)(InnerName { name: &name, is_guess, place });
         };
         // Programs do not agree on whether a backslash is an escape.
-        for value in [&*value, &value.replace('\\', "/")] {
+        let with_slashes = value.replace('\\', "/");
+        // The library loses a value that is folded outside its quotation marks.
+        let unfolded = value.replace('\n', "") + "\n";
+        for value in [&*value, &with_slashes, &unfolded] {
             let parsed = MessageStream::new(value.as_bytes()).parse_content_type();
             let names = ["filename", "name"].map(|it| parsed.as_content_type()?.attribute(it));
             names.into_iter().flatten().for_each(take);

@@ -4,6 +4,7 @@ mod bounds;
 mod envelope;
 mod mailbox;
 mod names;
+mod parameters;
 mod parts;
 mod text;
 mod transfer;
@@ -243,7 +244,7 @@ fn text_of(part: &Part) -> Text {
 
 /// The first charset that a mail names, as a guess for the text that names none.
 fn charset_of(mail: &[u8]) -> String {
-    static LABEL: LazyLock<Regex> = LazyLock::new(|| pattern(r#"(?i)charset="?([\w.:-]+)"#));
+    static LABEL: LazyLock<Regex> = LazyLock::new(|| pattern(r#"(?i)charset\s*=\s*"?([\w.:-]+)"#));
     LABEL.captures(mail).map(|it| String::from_utf8_lossy(&it[1]).into()).unwrap_or_default()
 }
 

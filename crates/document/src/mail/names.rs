@@ -1,14 +1,14 @@
 //! The names of attachments and messages in paths.
 //!
-//! Indexes and links from 0.6 have names as the library alone reads them, with some letters lost.
+//! Indexes and links from 0.6 and 0.7 have names as the library alone reads them, with some letters lost.
 //! Such a name goes on meaning the same file.
 
 use std::collections::HashSet;
 
-use mail_parser::{GetHeader, HeaderName, MimeHeaders, parsers::MessageStream};
+use mail_parser::{GetHeader, HeaderName, MimeHeaders};
 use shelf_format::printable::is_unprintable;
 
-use super::{charset_of, parts::Part, text::Text, transfer::End};
+use super::{charset_of, parameters, parts::Part, text::Text, transfer::End};
 
 const NAME_BYTES_MAX: usize = 200;
 const SUBJECT_CHARS_MAX: usize = 45;
@@ -34,17 +34,19 @@ impl Name {
         };
         let numbered = || parts.iter().zip(1..);
         let older = Vec::from_iter(numbered().map(|(part, number)| {
-            free(name_of(part, part.parsed.attachment_name(), number), number)
+            free(name_of(part, part.older.attachment_name(), number), number)
         }));
         let names = numbered().zip(older).map(|((part, number), older)| {
-            let listed = match mended_name(part, charset) {
-                Some(name) => free(name_of(part, Some(&name), number), number),
-                None if part.kind() == ("text", "html")
-                    && part.parsed.attachment_name().is_none() =>
-                {
+            let mended = mended_name(part, charset);
+            let given = mended.as_deref().or(part.parsed.attachment_name());
+            let name = name_of(part, given, number);
+            let is_new = name != name_of(part, part.older.attachment_name(), number);
+            let listed = match given {
+                Some(_) if is_new => free(name, number),
+                None if part.kind() == ("text", "html") => {
                     free(format!("attachment {number}.html"), number)
                 }
-                None => older.clone(),
+                _ => older.clone(),
             };
             Self { listed, older }
         });
@@ -70,16 +72,14 @@ pub fn is_garbled(name: &str) -> bool {
     name.contains(['\u{fffd}', '\x1b'])
 }
 
-/// The name that a part gives, if the library garbles it and it can be read better.
+/// The name that a part gives, if it is written in the `charset` of its mail with no label.
 fn mended_name(part: &Part, charset: &str) -> Option<String> {
     part.parsed.attachment_name().filter(|name| is_garbled(name))?;
     let given = |header, attribute| {
         let written = Text::unlabelled(part.values(header).last()?, charset).text;
-        // Hidden from the library, which decodes each word alone.
-        let written = written.replace("=?", "\u{e000}");
-        let parsed = MessageStream::new(written.as_bytes()).parse_content_type();
-        let name = parsed.as_content_type()?.attribute(attribute)?.replace('\u{e000}', "=?");
-        Some(Text::of_header(name.as_bytes(), charset).text)
+        let found =
+            parameters::parse(written.as_bytes()).into_iter().find(|it| it.name == attribute);
+        Some(found?.value.into_owned())
     };
     given(HeaderName::ContentDisposition, "filename")
         .into_iter()

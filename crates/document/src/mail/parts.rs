@@ -4,13 +4,13 @@
 use std::{borrow::Cow, sync::LazyLock};
 
 use mail_parser::{
-    ContentType, Header, HeaderName, MessageParser, MessagePart, MimeHeaders,
+    ContentType, Header, HeaderName, HeaderValue, MessageParser, MessagePart, MimeHeaders,
     parsers::MessageStream,
 };
 use regex::bytes::Regex;
 
 use super::{
-    lines, pattern,
+    lines, parameters, pattern,
     transfer::{self, End, Flaw},
 };
 
@@ -22,6 +22,8 @@ pub struct Part<'a> {
     pub head: &'a [u8],
     /// Only its headers are set.
     pub parsed: MessagePart<'a>,
+    /// The same as the library alone reads them, which is how paths were made up to 0.7.
+    pub older: MessagePart<'a>,
     pub body: &'a [u8],
     pub end: End,
     /// No empty line ends the headers, so the body's start is a guess.
@@ -71,8 +73,9 @@ impl<'a> Part<'a> {
         }
         let (head, rest) = bytes.split_at(first_stray.unwrap_or(length));
         let body = rest.strip_prefix(b"\r\n").or(rest.strip_prefix(b"\n")).unwrap_or(rest);
-        let parsed = parse_headers(head);
-        Self { head, parsed, body, end, is_run_on: first_stray.is_some() }
+        let older = library_headers(head);
+        let parsed = with_own_parameters(older.clone(), head);
+        Self { head, parsed, older, body, end, is_run_on: first_stray.is_some() }
     }
 
     /// As they are written.
@@ -89,6 +92,10 @@ impl<'a> Part<'a> {
 
     pub fn attribute(&self, name: &str) -> Option<&str> {
         self.parsed.content_type()?.attribute(name)
+    }
+
+    fn older_attribute(&self, name: &str) -> Option<&str> {
+        self.older.content_type()?.attribute(name)
     }
 
     /// Whether its lines may end inside a word, after an added space.
@@ -161,7 +168,7 @@ impl Place<'_> {
             return true;
         }
         if part.parsed.content_disposition().is_some_and(ContentType::is_attachment)
-            || self.is_later && (self.parent == "related" || part.attribute("name").is_some())
+            || self.is_later && (self.parent == "related" || part.older_attribute("name").is_some())
         {
             return false;
         }
@@ -170,8 +177,23 @@ impl Place<'_> {
     }
 }
 
-/// A part that has only these headers. The library gets each alone, or one could swallow the next.
+/// A part that has only these headers.
 pub fn parse_headers(head: &[u8]) -> MessagePart<'_> {
+    with_own_parameters(library_headers(head), head)
+}
+
+fn with_own_parameters<'a>(mut part: MessagePart<'a>, head: &[u8]) -> MessagePart<'a> {
+    for header in &mut part.headers {
+        let written = head.get(header.offset_start as usize..header.offset_end as usize);
+        if let (HeaderValue::ContentType(value), Some(written)) = (&mut header.value, written) {
+            value.attributes = Some(parameters::parse(written));
+        }
+    }
+    part
+}
+
+/// The library gets each header alone, or one could swallow the next.
+fn library_headers(head: &[u8]) -> MessagePart<'_> {
     static FIELD: LazyLock<Regex> = LazyLock::new(|| pattern(r"[^\n]+(?:\n[ \t][^\n]*)*\n?"));
     let (mut part, parser) = (MessagePart::default(), MessageParser::default());
     for field in FIELD.find_iter(head) {
