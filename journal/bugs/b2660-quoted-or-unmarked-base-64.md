@@ -1,9 +1,34 @@
-# B2660: base 64 is not opened behind quotes, or with no header
+# B2660: base 64 was not opened behind quotes, or with no header
 
-**Open, and not tried.** Found by the fixer of [B2563](b2563-pass-in-wrapped-encodings.md), a model, by reading the code. Only a test of the unpacker has shown it.
+**Found by** the fixer of [B2563](b2563-pass-in-wrapped-encodings.md), a model, by reading the code.
 
-**How it shows.** A file is not unpacked, and so not searched for a pass, if a reply quotes its base 64 with `>`, or if it is the `data` of a part from Gmail's API.
+**How it showed.** A file was not unpacked, and so not searched for a pass, if a reply quoted its base 64 with `>`, or if it was the `data` of a part from Gmail's API.
 
-**Cause.** Base 64 is decoded only after a mark, and ends at the first `>`. `data` was not made a mark, since much other JSON has it, and each part counts against the search's limit of work.
+**Cause.** Base 64 was decoded only after a mark, and ended at the first `>`.
 
-**Test.** `known_bug_b2660_…` in `crates/unpack/tests/wrapped.rs`.
+**Fix.** The search for secrets needs no mark. A run starts at 24 digits with letters of both cases, and goes on over quotes, tags and escapes (`unpack/src/runs.rs`). It is decoded from each of its first four digits, since other text may be joined to its start (`unannounced.rs`). Short readings share a part. A long run that shows a mark is streamed in that one reading. What a mark's own decoder has followed for 4 KiB is not decoded again.
+
+**Rejected.** More marks, such as `data`: that was the fix of B2440 and B2563, and each left the next wrapping open.
+
+**What the first fix missed.** The unpacker's tests passed, but real processes still published three kinds of file:
+
+- A mail whose body has over 4 MiB. Nothing in such a body was unpacked, with or without a mark.
+- A Word file with one line of base 64 in each paragraph. The paragraphs are now searched together too.
+- A text in UTF-16. With a byte order mark, it is now a part in UTF-8.
+
+**Cost.** Processor seconds of `publish --dry-run`, one run each on a busy machine. 0.7 is a release build and the fix a test build, so the rise is overstated.
+
+| Source | 0.7 | Fixed |
+|---|---|---|
+| 30 MiB of noise | 0.19 | 0.24 |
+| 20 MiB of Rust | 0.63 | 0.94 |
+| A program of 62 MiB | 0.63 | 1.19 |
+| A mail of 40 MiB | 1.39 | 2.35 |
+| 27 MiB of ids in JSON | 1.80 | 3.83 |
+| 40 MiB of bare base 64 | 2.74 | 5.16 |
+
+A small file with a long word now goes to the confined worker too.
+
+**Left (B3180), known from the code.** Unannounced base 64 is missed in lines of under 24 digits, with other text between its lines (such as a log's times), or in UTF-16 with no byte order mark. `--exclude` still sees no names inside unannounced base 64.
+
+**Tests.** `crates/unpack/tests/base64.rs`, and `b2660_…` in `wrapped.rs` and in the end-to-end `secrets.rs`.

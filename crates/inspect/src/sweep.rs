@@ -37,6 +37,9 @@ pub fn pattern(shape: &str) -> Regex {
 pub fn text(text: &[u8], scan: &mut Scan) {
     if !scan.seek_secrets(text) {
         search(text, Source::Text, scan);
+    } else if shelf_unpack::may_have_parts(text) {
+        // Base 64 may have been pasted into a document.
+        scan.seek_packed(&mut &text[..]);
     }
 }
 

@@ -24,6 +24,9 @@ pub fn next_url_piece(window: &mut Window) -> io::Result<Option<Vec<u8>>> {
 
 fn next_piece_of(window: &mut Window, is_for_url: bool) -> io::Result<Option<Vec<u8>>> {
     let mut digits = Vec::new();
+    if window.decoded.end != window.position() {
+        window.decoded.start = window.position();
+    }
     while digits.len() < 16 << 10 {
         match window.peek(1).first() {
             Some(&byte) if byte.is_ascii_alphanumeric() || b"+/".contains(&byte) => {
@@ -42,8 +45,13 @@ fn next_piece_of(window: &mut Window, is_for_url: bool) -> io::Result<Option<Vec
         }
         window.consume(1);
     }
+    window.decoded.end = window.position();
+    Ok(Some(decoded(&digits)).filter(|bytes| !bytes.is_empty()))
+}
+
+/// The bytes of any number of `digits` of the usual alphabet.
+pub fn decoded(digits: &[u8]) -> Vec<u8> {
     // One digit alone holds no byte.
-    digits.truncate(digits.len() - usize::from(digits.len() % 4 == 1));
-    let bytes = BASE64.decode(&digits).map_err(io::Error::other)?;
-    Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))
+    let count = digits.len() - usize::from(digits.len() % 4 == 1);
+    BASE64.decode(&digits[..count]).unwrap_or_default()
 }

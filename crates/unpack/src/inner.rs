@@ -84,6 +84,7 @@ impl Walk<'_> {
         let has_opened_all = for_each_mark_and_part(
             &mut start.chain(watched),
             depth,
+            None,
             &mut |window| ZipHeader::at(window).into_iter().for_each(|it| members.add(&it, self)),
             &mut |_, part| {
                 has_all &= depth < DEPTH_MAX && self.in_parts(part, depth + 1, may_hold_tar);

@@ -13,7 +13,10 @@ use oxiarc_bzip2::BzDecoder;
 use regex::bytes::{Regex, RegexBuilder};
 use ruzstd::decoding::{StreamingDecoder, errors::FrameDecoderError};
 
-use crate::{ReadWith, base64, lzma, seven_zip, uuencoding, window::Window};
+use crate::{
+    ReadWith, base64, lzma, runs::find_long_word, seven_zip, unannounced::Unannounced, uuencoding,
+    wide, window::Window,
+};
 
 /// What a decompressor may remember.
 #[derive(Clone, Copy)]
@@ -61,7 +64,7 @@ const KINDS: [(&[u8], &str, Unpack); 16] = [
     (b"A", r"ACK\x00\x00\x00[\x02\x03]", git_pack),
 ];
 
-static MARKS: LazyLock<Regex> =
+pub(crate) static MARKS: LazyLock<Regex> =
     LazyLock::new(|| pattern(&KINDS.map(|kind| kind.1).join("|").replace('~', r"(?:\r?\n[ \t])?")));
 /// The last is how a string of JSON writes one.
 static EMPTY_LINE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\n\r?\n|\r\r|\\n(?:\\r)?\\n"));
@@ -72,26 +75,39 @@ pub(crate) fn pattern(shape: &str) -> Regex {
 
 /// Whether [`for_each_part`] would try to unpack anything in `bytes`.
 pub fn may_have_parts(bytes: &[u8]) -> bool {
+    has_mark(bytes) || find_long_word(bytes).is_some() || wide::byte_order(bytes).is_some()
+}
+
+/// As [`may_have_parts`], but a word that only looks like base 64 does not count.
+pub fn has_mark(bytes: &[u8]) -> bool {
     MARKS.is_match(bytes) || is_zlib(bytes)
 }
 
 /// That mark comes by chance everywhere, so it counts only at the start, as in an object of Git.
-fn is_zlib(start: &[u8]) -> bool {
+pub(crate) fn is_zlib(start: &[u8]) -> bool {
     matches!(start, [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..])
 }
 
 /// Reads `stream` to its end or its first error, and gives `visit` the name and the bytes of each
 /// packed part. It does not look inside those. `depth` is how many parts `stream` lies in.
 ///
+/// Whatever looks like base 64 is a part too, so some parts are noise, and some bytes come twice.
+///
 /// Says whether it had the memory for every part.
 pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) -> bool {
-    for_each_mark_and_part(stream, depth, &mut |_| (), visit)
+    let mut unannounced = Unannounced::default();
+    let has_opened_all =
+        for_each_mark_and_part(stream, depth, Some(&mut unannounced), &mut |_| (), visit);
+    unannounced.flush(visit);
+    has_opened_all
 }
 
 /// As [`for_each_part`], and lets `peek` look at each mark first, even if nothing there unpacks.
+/// Without `unannounced` it opens only what has a mark.
 pub(crate) fn for_each_mark_and_part(
     stream: &mut dyn Read,
     depth: usize,
+    mut unannounced: Option<&mut Unannounced>,
     peek: &mut dyn FnMut(&mut Window),
     visit: Visit,
 ) -> bool {
@@ -100,7 +116,18 @@ pub(crate) fn for_each_mark_and_part(
     if is_zlib(window.peek(2)) && pass(ZlibDecoder::new(&mut window), visit).is_err() {
         window.go_to(0);
     }
-    while window.find(&MARKS).is_some() {
+    if unannounced.is_some() {
+        wide::open(&mut window, visit);
+    }
+    while let Some(stop) = window.next_stop(&MARKS) {
+        if let Some(unannounced) = &mut unannounced {
+            unannounced.open_before(&mut window, stop.position, visit);
+        }
+        window.go_to(stop.position);
+        // A long run of base 64 takes the window too far to come back.
+        if stop.mark_bytes.is_none() || window.position() != stop.position {
+            continue;
+        }
         peek(&mut window);
         let (mark, first) = (window.position(), window.peek(1)[0]);
         let kind = KINDS.iter().find(|kind| kind.0.contains(&first)).expect("it has matched");
@@ -223,7 +250,8 @@ fn attachment(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
     let ahead = from.peek(HEADER_BYTES_MAX);
     let end = EMPTY_LINE.find(&ahead[..ahead.len().min(HEADER_BYTES_MAX)]).map(|it| it.end());
     from.consume(end.ok_or(io::ErrorKind::InvalidData)?);
-    pass(Pieces::new(|| base64::next_piece(from)), visit)
+    // Behind quotes, that empty line lies after the attachment.
+    pass_and_step_back(Pieces::new(|| base64::next_piece(from)), visit)
 }
 
 fn data_address(from: &mut Window, _: Lookback, visit: Visit) -> io::Result<()> {
@@ -309,13 +337,13 @@ impl<R: Read> Read for Fused<R> {
 }
 
 /// Joins the pieces that a function gives.
-struct Pieces<F> {
+pub(crate) struct Pieces<F> {
     next: F,
     piece: io::Cursor<Vec<u8>>,
 }
 
 impl<F: FnMut() -> io::Result<Option<Vec<u8>>>> Pieces<F> {
-    fn new(next: F) -> Self {
+    pub fn new(next: F) -> Self {
         Self { next, piece: io::Cursor::default() }
     }
 }

@@ -1,6 +1,9 @@
 //! A stream that can look a little ahead, and step a little back.
 
-use std::io::{self, BufRead, Read};
+use std::{
+    io::{self, BufRead, Read},
+    ops::Range,
+};
 
 use regex::bytes::Regex;
 
@@ -18,11 +21,20 @@ pub struct Window<'a> {
     /// The next of `bytes` to be read.
     next: usize,
     has_ended: bool,
+    /// The base 64 that was last decoded after a mark.
+    pub decoded: Range<u64>,
+}
+
+/// How far a search for marks has come.
+pub struct Stop {
+    pub position: u64,
+    /// The length of the mark there, if there is one.
+    pub mark_bytes: Option<usize>,
 }
 
 impl<'a> Window<'a> {
     pub fn new(stream: &'a mut dyn Read) -> Self {
-        Self { stream, bytes: Vec::new(), start: 0, next: 0, has_ended: false }
+        Self { stream, bytes: Vec::new(), start: 0, next: 0, has_ended: false, decoded: 0..0 }
     }
 
     pub fn position(&self) -> u64 {
@@ -51,18 +63,27 @@ impl<'a> Window<'a> {
     /// Goes to the next match of `marks`, and gives its length.
     pub fn find(&mut self, marks: &Regex) -> Option<usize> {
         loop {
-            let ahead = self.peek(2 * MARK_BYTES_MAX);
-            let (found, len) = (marks.find(ahead).map(|it| it.range()), ahead.len());
-            if let Some(found) = found {
-                self.next += found.start;
-                return Some(found.len());
+            let stop = self.next_stop(marks)?;
+            self.go_to(stop.position);
+            if stop.mark_bytes.is_some() {
+                return stop.mark_bytes;
             }
-            if self.has_ended {
-                self.next += len;
-                return None;
-            }
-            self.next += len - MARK_BYTES_MAX;
         }
+    }
+
+    /// Whether the stream is known to end at `position`.
+    pub fn is_end(&self, position: u64) -> bool {
+        self.has_ended && position == self.start + self.bytes.len() as u64
+    }
+
+    /// The next match of `marks`, or else how far there is none. `None` at the stream's end.
+    pub fn next_stop(&mut self, marks: &Regex) -> Option<Stop> {
+        let ahead = self.peek(2 * MARK_BYTES_MAX);
+        let length = Some(ahead.len()).filter(|it| *it > 0)?;
+        let mark = marks.find(ahead).map(|it| it.range());
+        let searched = if self.has_ended { length } else { length - MARK_BYTES_MAX };
+        let position = self.position() + mark.as_ref().map_or(searched, |it| it.start) as u64;
+        Some(Stop { position, mark_bytes: mark.map(|it| it.len()) })
     }
 }
 

@@ -127,9 +127,16 @@ fn b2564_a_quoted_header_hides_no_file_unless_something_is_encoded() {
 }
 
 #[test]
-#[should_panic(expected = "B2660")]
-fn known_bug_b2660_base_64_is_opened_behind_quotes_or_with_no_header() {
+fn b2660_base_64_is_opened_behind_quotes_or_with_no_header() {
     let quoted = format!("> Content-Transfer-Encoding: base64\n>\n> {}\n", BASE64.encode(&file()));
     let unmarked = format!("{{\"data\": \"{}\"}}", BASE64URL.encode(&file()));
-    assert!(holds_file(&quoted) || holds_file(&unmarked), "B2660");
+    assert!(holds_file(&quoted) && holds_file(&unmarked));
+}
+
+#[test]
+fn b3008_an_attachment_is_named_however_its_header_is_folded() {
+    for written in ["*=\n utf-8''B%C3%A4r.txt", "*0=\n Bär;\n filename*1\n =.txt"] {
+        let mail = format!("From: a@b\nContent-Disposition: attachment; filename{written}\n\nAda");
+        assert!(has_name(mail.as_bytes(), "Bär.txt"), "{written}");
+    }
 }

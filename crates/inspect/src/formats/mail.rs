@@ -98,6 +98,7 @@ fn entity(mut input: Input, depth: usize, scan: &mut Scan) -> Result {
     let raw = input.split(len)?.bytes()?;
     let Some(head) = headers(&raw, scan) else {
         sweep::text(&raw, scan);
+        scan.seek_packed(&mut input.reader());
         return sweep::strings(input, scan);
     };
     let (kind, subtype) = head
@@ -142,6 +143,8 @@ fn entity(mut input: Input, depth: usize, scan: &mut Scan) -> Result {
 }
 
 fn own_text(body: Input, charset: Option<&str>, is_html: bool, scan: &mut Scan) -> Result {
+    // A bounce or a reply quotes a whole mail, with its attachments.
+    scan.seek_packed(&mut body.reader());
     if body.len() > TEXT_BYTES_MAX {
         return sweep::strings(body, scan);
     }
@@ -153,8 +156,6 @@ fn own_text(body: Input, charset: Option<&str>, is_html: bool, scan: &mut Scan) 
     if text.contains('\0') {
         return sweep::strings(body, scan);
     }
-    // A bounce quotes a whole mail, with its attachments.
-    scan.seek_packed(&mut body.reader());
     sweep::text(text.as_bytes(), scan);
     if is_html {
         sweep::text(html_to_text(&text).as_bytes(), scan);
@@ -183,6 +184,7 @@ fn multipart(mut input: Input, boundary: &str, depth: usize, scan: &mut Scan) ->
             // Too long for the usual note to old mail readers.
             scan.unknown("text outside the parts", part);
         } else {
+            scan.seek_packed(&mut part.reader());
             sweep::strings(part, scan)?;
         }
         let Some(after) = next else { return Ok(()) };

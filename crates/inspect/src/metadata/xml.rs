@@ -120,7 +120,10 @@ fn document(input: Input, region: Region, scan: &mut Scan) -> Result {
             Event::Comment(comment) => scan.field("comment", &comment.xml10_content()),
             Event::DocType(text) => sweep::text(text.xml10_content().as_bytes(), scan),
             Event::PI(instruction) => sweep::text(instruction.content().as_bytes(), scan),
-            Event::Eof => return Ok(()),
+            Event::Eof => {
+                scan.seek_packed(&mut paragraph.earlier.as_bytes());
+                return Ok(());
+            }
             _ => {}
         }
     }
@@ -140,6 +143,8 @@ pub fn text_of(bytes: &[u8]) -> Result<Cow<'_, str>> {
 struct Paragraph {
     text: String,
     pieces: usize,
+    /// In a search for secrets, those before it. Each line of pasted base 64 is a paragraph.
+    earlier: String,
 }
 
 impl Paragraph {
@@ -153,7 +158,12 @@ impl Paragraph {
         if self.pieces > 1 {
             sweep::text(self.text.as_bytes(), scan);
         }
-        *self = Self::default();
+        if scan.seeks_secrets() && self.pieces > 0 {
+            self.earlier.push_str(&self.text);
+            self.earlier.push('\n');
+        }
+        self.text.clear();
+        self.pieces = 0;
     }
 }
 

@@ -195,6 +195,30 @@ fn b2440_a_pass_is_refused_between_tags_or_encoded_even_where_keys_are_allowed()
 }
 
 #[test]
+fn b2660_a_pass_is_refused_in_base_64_that_is_quoted_or_pasted() {
+    let net = Net::shared();
+    let client = net.newcomer("home");
+    let pass = Pass::rationed([1; 32]).expose_text().to_string();
+    for (text, is_secret) in [(pass.clone(), true), (pass.replace("shelf", "shell"), false)] {
+        let lines = BASE64_MIME.encode(text.as_bytes());
+        let reply = format!("From: a@b\nSubject: Re\n\n> {}", lines.replace('\n', "\n> "));
+        let paragraphs = lines.replace("\r\n", "</w:t></w:r></w:p><w:p><w:r><w:t>");
+        let xml = format!("<w:document><w:p><w:r><w:t>{paragraphs}</w:t></w:r></w:p></w:document>");
+        let members =
+            [("[Content_Types].xml", &b"<Types/>"[..]), ("word/document.xml", xml.as_bytes())];
+        client.write("pasted.docx", zipped(&members));
+        client.write("long.eml", format!("{reply}{}", "\n> Some words.".repeat(300_000)));
+        client.write("short.eml", reply);
+        let data = data_encoding::BASE64URL.encode(text.as_bytes());
+        client.write("gmail.json", serde_json::json!({"body": {"data": data}}).to_string());
+        for name in ["pasted.docx", "long.eml", "short.eml", "gmail.json"] {
+            let publish = client.run("publish --dry-run").arg(name);
+            let _ = if is_secret { publish.fails_with(&["holds one of"]) } else { publish.ok() };
+        }
+    }
+}
+
+#[test]
 fn a_secret_is_refused_in_a_part_that_is_too_large_for_memory() {
     let net = Net::shared();
     let client = net.publisher("--lane newsroom");

@@ -303,8 +303,7 @@ fn is_archive(path: &Path) -> bool {
     let mut start = Vec::new();
     let _ = super::open_surveyed(path).and_then(|it| it.take(512).read_to_end(&mut start));
     start.starts_with(b"Rar!")
-        || shelf_unpack::may_have_parts(&start)
-            && Kind::of(path.as_os_str().as_encoded_bytes()).is_none()
+        || shelf_unpack::has_mark(&start) && Kind::of(path.as_os_str().as_encoded_bytes()).is_none()
 }
 
 /// Name by name, since not every Windows path takes `/`.
