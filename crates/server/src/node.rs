@@ -14,7 +14,7 @@ use shelf_net::{
 };
 
 use crate::{
-    courier::SpareReads,
+    courier::ReadLimit,
     displaced::Displaced,
     notices::{Bulletin, Notices},
     retirement::Retirement,
@@ -33,8 +33,7 @@ const REPAIR_PERCENT_MAX: u64 = 70;
 /// What repair leaves to other calls, however few there are.
 const READ_PERCENT: u64 = 10;
 const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
-/// What lanes and calls may take together, while lanes leave some of their share to calls.
-/// The rest covers the bursts that the throttle allows.
+/// What lanes and calls may take together. The rest covers the bursts that the throttle allows.
 const SHARED_PERMILLE: u64 = 975;
 
 pub struct Node {
@@ -51,7 +50,7 @@ pub struct Node {
     pub(crate) lane_rates: LaneRates,
     /// What a guard reckons that a holder with the usual points must send for repair each second.
     pub(crate) usual_repair_need: AtomicU64,
-    pub(crate) spare_reads: Arc<SpareReads>,
+    pub(crate) spare_reads: Arc<ReadLimit>,
     /// Holds all calls, outgoing and answered, to [`Limits::call_rate`].
     pub(crate) throttle: Throttle,
     /// The notices of feeds, which the holder keeps and the courier reads.
@@ -116,7 +115,7 @@ impl Node {
             is_cut_off: AtomicBool::new(false),
             lane_rates,
             usual_repair_need: AtomicU64::new(0),
-            spare_reads: Arc::default(),
+            spare_reads: Arc::new(ReadLimit::for_visits()),
             throttle,
             notices: OnceLock::new(),
             bulletin: Default::default(),
@@ -165,7 +164,7 @@ impl Limits {
         self.share(OPENING_PERCENT)
     }
 
-    /// What calls between servers always have, those of repair included.
+    /// What full lanes leave to calls between servers and their bursts, repair included.
     pub fn call_budget(&self) -> Option<u64> {
         self.share(100 - LANE_PERCENT)
     }
@@ -173,8 +172,10 @@ impl Limits {
     /// What calls have while lanes take `lane_rate`. A read takes three bytes from holders for each
     /// that it brings, so busy readers need more than [`Self::call_budget`].
     pub fn call_rate(&self, lane_rate: u64) -> Option<u64> {
-        let shared = self.bandwidth.map(|it| it / 1000 * SHARED_PERMILLE);
-        self.call_budget().max(shared.map(|it| it.saturating_sub(lane_rate)))
+        let shared = self.bandwidth? / 1000 * SHARED_PERMILLE;
+        // The room for bursts stays free even beside full lanes, or the port would be passed.
+        let lane_rate = lane_rate.min(self.share(LANE_PERCENT)?);
+        Some(shared.saturating_sub(lane_rate))
     }
 
     /// The part of [`Self::call_budget`] that repair may always take.

@@ -23,6 +23,7 @@ use super::{
     cache::Cache,
     hedge::{HedgeBudget, Latency},
     metrics::Metrics,
+    read_limit::{ReadLimit, Turn},
     rescue::Rescues,
     search::Search,
 };
@@ -58,6 +59,7 @@ pub(super) struct PeerStats {
     pub budget: HedgeBudget,
     pub metrics: Metrics,
     pub rescues: Rescues,
+    pub crowd_limit: ReadLimit,
     /// They sent a wrong block or a false receipt. They are asked last, but never shunned,
     /// because one may hold the only copy.
     cheats: Mutex<Expiring<ServerId, ()>>,
@@ -125,6 +127,12 @@ impl PeerStats {
         self.is_crowded() && *self.slow_share.lock() > CROWDED_FROM
     }
 
+    /// In a crowd, waits for earlier reads to finish. After the longest wait the read runs anyway,
+    /// so reads that hang can fail no other. The wait is the same for cached blocks (R10).
+    pub async fn turn_to_read(&self) -> Option<Turn<'_>> {
+        if self.is_surely_crowded() { self.crowd_limit.turn().await } else { None }
+    }
+
     /// Whether none of the last blocks was late.
     pub fn is_calm(&self) -> bool {
         *self.slow_share.lock() < CALM_BELOW
@@ -162,6 +170,7 @@ impl Gatherer {
             budget: HedgeBudget::default(),
             metrics,
             rescues: Rescues::new(),
+            crowd_limit: ReadLimit::for_crowds(),
             cheats: Mutex::new(Expiring::new(CHEATS_MAX, CHEAT_FOR)),
             late: Mutex::new(Expiring::new(CHEATS_MAX, LATE_FOR)),
             late_share: Mutex::new(0.0),

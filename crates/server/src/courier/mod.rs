@@ -10,13 +10,13 @@ mod parcels;
 mod passing_on;
 mod reach;
 mod read;
+mod read_limit;
 mod rescue;
 mod room;
 mod roster;
 mod search;
 mod second_pick;
 mod second_seal;
-mod spare_reads;
 mod survey;
 mod write;
 
@@ -39,7 +39,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-pub(crate) use self::spare_reads::SpareReads;
+pub(crate) use self::read_limit::ReadLimit;
 use self::{cache::Cache, metrics::Metrics, passing_on::pass_on, read::Reader, write::Writer};
 pub use self::{
     cache::REPLY_STEP,
@@ -141,6 +141,7 @@ impl Courier {
         match errand {
             Errand::Read { stripes, column, offset, len } => {
                 let _turn = self.reads.try_acquire().map_err(|_| Refusal::Busy)?;
+                let _place = gatherer.stats.turn_to_read().await;
                 self.reader.read(&stripes, column, offset, len).await
             }
             Errand::Store { name, payment, filler, nonce, used } => {

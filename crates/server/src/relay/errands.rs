@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use super::{Relay, meter::Meter, port::End};
-use crate::courier::{Courier, SpareReads};
+use crate::courier::{Courier, ReadLimit};
 
 /// Errands queue by class, so that neither a burst of seals nor fetching ahead delays a reader.
 const RUNNING_MAX: [usize; 3] = [64, 32, 32];
@@ -42,7 +42,7 @@ pub trait Answers: Send + Sync {
 }
 
 /// A courier as the circuits of a visit have it: their reads give way to all others.
-struct ForVisit(Arc<dyn Answers>, Arc<SpareReads>);
+struct ForVisit(Arc<dyn Answers>, Arc<ReadLimit>);
 
 /// The link's side. A circuit that has only carried cover has no task.
 pub struct Errands {

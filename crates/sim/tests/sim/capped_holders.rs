@@ -11,6 +11,8 @@ use shelf_net::lane::Lane;
 use shelf_sim::{Cluster, ClusterSpec, World, cluster::SimClient};
 use tokio::time::{Instant, sleep};
 
+use crate::in_parallel;
+
 const SECOND: Duration = Duration::from_secs(1);
 const SERVERS: usize = 18;
 
@@ -188,11 +190,9 @@ fn overload_does_not_feed_itself_with_reads_that_are_asked_twice() {
 }
 
 #[test]
-#[should_panic(expected = "B2063:")]
-fn known_bug_b2063_overload_keeps_every_reader_on_its_lane_and_every_port_within_its_limit() {
-    // About one seed in six shows it.
-    for seed in 9..=26 {
-        let (shares, _, port) = on_different_files(seed, 400_000);
+fn b2063_overload_keeps_every_reader_on_its_lane_and_every_port_within_its_limit() {
+    // About one seed in six showed it.
+    for (shares, _, port) in in_parallel(9..=26, |seed| on_different_files(*seed, 400_000)) {
         assert!(shares[0] >= 0.4 && port <= 1.0, "B2063: {} {port}", shares[0]);
     }
 }

@@ -3,6 +3,7 @@
 //! Reads are cut so that a flow's circuits all run dry at the same moment. Handing out whole
 //! blocks would leave half of a reader's lane idle for up to two seconds at the end of each file.
 //! For the same reason a flow uses only its fastest circuits, unless something speaks against them.
+//! Only while holders are slow are blocks left whole, since the lane is then idle anyway.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
@@ -149,6 +150,9 @@ impl Dispatcher {
             willing().map(|it| it.backlog(flow, now) - it.under_way(flow, now)).sum();
         let waiting: usize = queue.reads.iter().map(|part| part.range.len()).sum();
         let rates: u64 = willing().map(Load::rate).sum();
+        // Each slice makes holders send all three blocks. A small fetch is too little to matter.
+        let spares_holders = flow.bytes_read.load(Relaxed) >= SMALL_FETCH_BYTES
+            && willing().any(Load::are_holders_slow);
         let even = |load: &Load| {
             ((asked + waiting) as u64 * load.rate()).div_ceil(rates.max(load.rate())) as usize
                 + load.under_way(flow, now)
@@ -196,6 +200,7 @@ impl Dispatcher {
             let far_from_end =
                 load.backlog(flow, now) + part.range.len() + window / 2 <= even(load);
             let whole = part.range.len() < room + sliver
+                || spares_holders
                 || far_from_end && ahead(lane) == timing::flow_ahead(lane)
                 || flow.is_pinned() && part.range.len() <= 2 * window;
             let len = if whole { part.range.len() } else { room } as u32;

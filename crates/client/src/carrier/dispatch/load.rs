@@ -172,7 +172,8 @@ impl Load {
         reads.any(|sent| sent.overdue_at.is_some_and(|at| at <= soon || self.are_holders_slow()))
     }
 
-    fn are_holders_slow(&self) -> bool {
+    /// Whether the latest answer to a read came later than asking ahead makes up for.
+    pub fn are_holders_slow(&self) -> bool {
         self.lag > timing::lane_ahead(self.lane)
     }
 

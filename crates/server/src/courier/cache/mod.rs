@@ -103,6 +103,7 @@ impl Cache {
             if loaded.is_ok() {
                 from.stats.note_block(is_late);
             }
+            from.stats.crowd_limit.note_reply(loaded.is_err());
             from.node.spare_reads.note_reply(is_late);
         }
         loaded

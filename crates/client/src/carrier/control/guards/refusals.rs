@@ -1,12 +1,17 @@
 //! What refusals for lack of room add up to.
 
+use std::time::Duration;
+
 use shelf_net::time::Instant;
 
-use super::{Entry, GuardSet};
+use super::{Entry, GuardSet, LinkRole};
 use crate::carrier::{
     paths::Guard,
     timing::{BUSY_FOR, FIRST_CIRCUITS_TIME},
 };
+
+/// From the first refusal, how long the other guards get once two have refused.
+const OTHERS_TURN: Duration = FIRST_CIRCUITS_TIME.saturating_mul(2);
 
 impl GuardSet {
     /// Notes that `guard`, or a server behind it, had no room for a link or a circuit.
@@ -32,7 +37,7 @@ impl GuardSet {
     /// or it has had the time to be replaced. So no guard can mark a client with that rate.
     pub fn should_step_down(&self, now: Instant) -> bool {
         // Two guards are often full by luck, so a third gets its turn first.
-        let patience = if self.refusers.len() > 1 { 2 * FIRST_CIRCUITS_TIME } else { 2 * BUSY_FOR };
+        let patience = if self.refusers.len() > 1 { OTHERS_TURN } else { 2 * BUSY_FOR };
         let has_lasted = self.first_refused_at.is_some_and(|at| now - at >= patience);
         let is_untried = |it: &Entry| {
             it.link().map_or(it.last_loss.is_none(), |link| !link.health.silent)
@@ -40,6 +45,16 @@ impl GuardSet {
                 && !it.was_full_lately(now)
                 && !it.was_unfit_lately(now)
         };
-        self.is_shut_out(now) && (has_lasted || !self.entries.iter().any(is_untried))
+        self.is_shut_out(now)
+            && !self.awaits_first_tails(now)
+            && (has_lasted || !self.entries.iter().any(is_untried))
+    }
+
+    /// Whether a guard has let us in after others refused, and its legs still need time. A first
+    /// tail takes up to 5 s, and a hop that is full by luck costs another try (B2063).
+    fn awaits_first_tails(&self, now: Instant) -> bool {
+        let is_early = self.first_refused_at.is_some_and(|at| now - at < OTHERS_TURN);
+        let has_been_let_in = self.links(LinkRole::Active).any(|(_, link)| !link.health.silent);
+        is_early && has_been_let_in && self.refusers.len() > 1
     }
 }

@@ -230,3 +230,16 @@ fn b1201_a_guard_that_was_only_let_go_still_gets_its_turn_before_a_lower_lane() 
     assert!(!guards.should_step_down(start + FIRST_CIRCUITS_TIME));
     assert!(guards.should_step_down(start + 2 * FIRST_CIRCUITS_TIME));
 }
+
+#[test]
+fn b2063_the_last_guard_with_room_gets_the_time_for_its_first_tails() {
+    let (mut guards, start) = settled();
+    (1..5).for_each(|rank| guards.lost(&guard(rank), Loss::Full, 0.0, start));
+    // One middle behind the guard that let us in is full too.
+    guards.refused(&guard(0), start);
+    assert!(!guards.should_step_down(start + FIRST_CIRCUITS_TIME));
+    assert!(guards.should_step_down(start + 2 * FIRST_CIRCUITS_TIME));
+
+    guards.lost(&guard(0), Loss::Full, 0.0, start);
+    assert!(guards.should_step_down(start + FIRST_CIRCUITS_TIME));
+}
