@@ -547,7 +547,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2060](b2060-a-stripe-assembled-twice.md): two couriers assembled the same stripe
 - [B2061](b2061-a-visits-opening-slows-a-fetch.md): a visit's opening slows a fetch on a narrow line
 - [B2062](b2062-reads-moved-between-slow-couriers.md): reads moved between two couriers that both waited for holders
-- [B2063](b2063-full-middles.md): on full middles a reader steps down, and a port is passed (open)
+- [B2063](b2063-full-middles.md): on full middles a reader steps down, and a port is passed
 - [B2070](b2070-all-three-holders-retire.md): a block was decoded while its three holders retired
 - [B2071](b2071-planted-bugs-by-luck.md): the desks' planted bugs rested on luck
 - [B2100](b2100-surplus-after-a-large-move.md): surplus copies stayed after a large move
@@ -646,6 +646,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3280](b3280-spare-copies-show-dates.md): spare copies by timetable show a little of ages and dates (open)
 - [B3004](b3004-previews-change-the-text.md): previews changed what a document says
 - [B3004](b3004-sheets-and-mail.md): previews of sheets and HTML mail changed what they say
+- [B3101](b3101-overload-wasted-blocks.md): overloaded holders sent a third more than readers needed
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
