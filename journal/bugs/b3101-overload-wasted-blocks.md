@@ -19,6 +19,7 @@ A courier that is surely crowded runs its reads in order, under a limit that fol
 | Whole blocks if one is slow | 6, 18, 20, 24 | 0.46 to 0.49 | 0.51 to 0.54 | 1.24 to 1.31 |
 | **As built:** that, and the limit | 3 to 8, 18, 20, 24 | **0.47 to 0.53** | 0.54 to 0.59 | 1.12 to 1.22 |
 
+The test of seed 3 gives 0.50 to 0.51 with `SEED_SHIFT` at 10, 20 and 30.
 The last three rows include [B2063](b2063-full-middles.md)'s fix, which takes a little from calls.
 
 **Not kept.** These were switches in a trial build, on four seeds each.
