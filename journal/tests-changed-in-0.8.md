@@ -1,6 +1,6 @@
 # Tests, checkers and promises that changed in 0.8
 
-A second model reader, which wrote none of the changes, compared them with 0.7 (138353d5). **It read the diffs and ran nothing.** New tests are listed only where they replace one, or were eased after failing.
+A second model reader, which wrote none of the changes, compared them with 0.7 (138353d5). **It read the diffs, up to 3ea4569e and two later changes to tests, and ran nothing.** New tests are listed only where they replace one, or were eased after failing.
 A † marks what the change's author had not listed.
 
 ## Looser
@@ -20,6 +20,16 @@ A † marks what the change's author had not listed.
 | `resume_lane_if_asked` in the browsers' harness | It presses the new answer wherever that shows, so a page that asked on `reader` too would pass | Assert there that the lane on offer is not `reader` or `pocket` |
 | `a_giver_writes_only_its_bookmark_…` | It was exact bytes, and now allows over 100 pages, wherever they land. It also clears the bookmark by hand† | Assert that the only page to change, beside the copies' slots, is the second header |
 | **B2004's rule:** the tenth leaves out servers that are away, and so does `reaches_enough` | Looser in its words, and needed for B3011. An outage alone still counts for three days, and `standings::b2004_…` holds that. But no test raids a fleet whose away servers have just returned | None to the rule. Add that case to `repair::uneven` |
+
+### What was then done about them
+
+| Change | Now |
+|---|---|
+| B551's test, `resume_lane_if_asked` | **As strict again.** The old scene is an expected failure, and the harness asserts the lane |
+| `passes::slow_lines` | The queue of 1 MB is an expected failure. The visitor on 150 kbit/s is still left out |
+| R14 and C8 | **Their words are as strict again, and the product breaks them.** B3280 and B3161 are known issues, and neither has a test |
+| R2 and SPARE1 | The gaps are now stated, as B3280 and under what defeats spare copies. No test was added |
+| B683's tap, B3162's test, the floor of `on_average_…`, the disks of `upgrade.py`, the bookmark's test, and a raid after away servers return | Unchanged |
 
 ## Looser, as the design allowed
 
@@ -56,6 +66,10 @@ A † marks what the change's author had not listed.
 | The check for details has 10 s for each MB, not 1 | It now draws pages. Secrets keep their limit |
 | The simulator's `PACKET_TRACE`, task order and separate random numbers | Off unless asked for |
 | The simulator's tests have a feature for each area | All are on by default, and `.ci/run` has `--all-features` |
+| `known_bug_b2063_…` became ordinary | The same 18 seeds and limits |
+| `a_new_network_is_seeded_…` allows 24 MiB, not 16 | That is still the server's capacity, now by one constant |
+| `heals_beside_visitors` has 3,782 slots for 2,600 | Scaled by 80/55. It measures ports, and its blocks, ports and times are the same |
+| `nine_publishes_…` waits until seals have shown all three stewards' keys | Its scene now happens by design, where it did by luck. Seeds and assertions are the same |
 
 ## Stricter
 
@@ -67,3 +81,4 @@ A † marks what the change's author had not listed.
 | `passes::circuits` watches `second` too | One more errand that only lasting circuits may see |
 | The errands' pinned layout and fuzz corpus, two tests of the index, and two of the page | Each gained a case or an assertion |
 | `.ci/run` | Its steps moved to `.ci/steps` unchanged. It adds JavaScript's lint and WebKit |
+| `known_bug_b2660_…` became ordinary | It asks for both cases, where one was enough |
