@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use shelf_client::{Draft, Feeds, Kind, Progress, feeds};
-use shelf_format::feed::FeedSecret;
+use shelf_format::{Stamp, feed::FeedSecret};
 use shelf_net::roster::{BadUpdate, Fact, TokenKeys};
 use shelf_net::{
     errand::{Answer, Errand, Refusal},
@@ -66,11 +66,17 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
             // reached them. A new try might come only after the client had heard of it too.
             let (has_begun, refusals) = (Arc::new(Notify::new()), Arc::new(Mutex::new(0)));
             let is_holding = Arc::new(Mutex::new(false));
+            let sealing_keys = Arc::new(Mutex::new(BTreeSet::new()));
             for courier in cluster.house(House::Courier) {
                 let (lists, has_begun, refusals) =
                     (courier.directory(), has_begun.clone(), refusals.clone());
                 let is_holding = is_holding.clone();
+                let sealing_keys = sealing_keys.clone();
                 courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+                    if let Errand::Seal { permit, .. } = &errand {
+                        let stamp: Stamp = wire::decode(&wire::encode(permit)).unwrap();
+                        sealing_keys.lock().insert(stamp.pass);
+                    }
                     let (lists, is_step) = (lists.clone(), errand.kind() == step);
                     let must_wait = move || is_step && lists.network().amendments() == 0;
                     if must_wait() {
@@ -95,6 +101,10 @@ fn nine_publishes_give_nine_keys_at_whichever_step_a_steward_is_replaced() {
             let replace = async {
                 has_begun.notified().await;
                 sleep(10 * SECOND).await;
+                // Each seal draws one steward's permit key, and only the leaver's will be refused.
+                while step == "seal" && sealing_keys.lock().len() < cluster.stewards.len() {
+                    has_begun.notified().await;
+                }
                 *is_holding.lock() = true;
                 has_begun.notified().await;
                 // One token may happen to show only the two stewards who stay.

@@ -123,8 +123,9 @@ fn repair_takes_over_half_of_an_idle_port() {
 /// each 5 s after the loss of a tenth.
 fn heals_beside_visitors(are_busy: bool) -> Vec<f64> {
     World::run(1, async |world| {
+        // Publishes may fill 2,080 of these slots, and the seeds take about 1,950.
         let plan =
-            ClusterSpec { servers: 21, seed_stripes: 380, slots: 2600, ..Default::default() };
+            ClusterSpec { servers: 21, seed_stripes: 380, slots: 3782, ..Default::default() };
         let port = |index| Some(if index % 3 == 0 { 600_000 } else { 300_000 });
         let cluster = Cluster::start_uneven(&world, plan, port);
         let (reporter, content) = (cluster.client(Lane::Reader).await, world.random_bytes(100_000));
