@@ -170,6 +170,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [what-0.7-costs-a-fetch](what-0.7-costs-a-fetch.md): The same waits as 0.6, and 5% more processor time.
 - [links-tests-made-strict](links-tests-made-strict.md): Three checks of the links that 0.6 had loosened.
 - [tests-changed-in-0.8](tests-changed-in-0.8.md): Tests, checkers and promises that changed in 0.8.
+- [outside-check-0.8-first](outside-check-0.8-first.md): The first outside check of 0.8.
 
 ## Bugs
 

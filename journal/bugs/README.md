@@ -647,6 +647,10 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3004](b3004-previews-change-the-text.md): previews changed what a document says
 - [B3004](b3004-sheets-and-mail.md): previews of sheets and HTML mail changed what they say
 - [B3101](b3101-overload-wasted-blocks.md): overloaded holders sent a third more than readers needed
+- [B3008](b3008-folded-parameters.md): a mail's parameter lost its value at a fold
+- [B3260](b3260-full-is-called-busy.md): with a zone down, a full network is called busy (open)
+- [B3261](b3261-replaced-zone-is-not-away.md): a large zone that is replaced does not become away (open)
+- [B3262](b3262-restored-block-keeps-one-copy.md): a restored block can keep one copy (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
