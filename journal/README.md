@@ -171,6 +171,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [links-tests-made-strict](links-tests-made-strict.md): Three checks of the links that 0.6 had loosened.
 - [tests-changed-in-0.8](tests-changed-in-0.8.md): Tests, checkers and promises that changed in 0.8.
 - [outside-check-0.8-first](outside-check-0.8-first.md): The first outside check of 0.8.
+- [quick-checks](quick-checks.md): Check one area at a time.
 
 ## Bugs
 

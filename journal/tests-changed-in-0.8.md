@@ -82,3 +82,12 @@ A † marks what the change's author had not listed.
 | The errands' pinned layout and fuzz corpus, two tests of the index, and two of the page | Each gained a case or an assertion |
 | `.ci/run` | Its steps moved to `.ci/steps` unchanged. It adds JavaScript's lint and WebKit |
 | `known_bug_b2660_…` became ordinary | It asks for both cases, where one was enough |
+
+## Three cases that became expected failures
+
+Each failed on its own seed once the simulator's runs had shifted, and attempts to fix the system failed. Seeds and limits are the same, but the cases no longer have to pass, so all three are **looser**.
+
+| Case | Now | Why |
+|---|---|---|
+| `b825_…`, `reader` with stalls of 2 s | `known_bug_b825_…` | [0.7 fails it on 9 of 12 other seeds](bugs/b825-a-start-after-lost-middles.md) |
+| `a_mix_of_sizes_…` on 60 servers, and `a_crowd_leaves_…` | `known_bug_k1_…` | [B3102](bugs/b3102-last-room-after-second-seals.md), which may be a regression |

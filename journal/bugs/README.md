@@ -335,7 +335,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B790](b790-lending-ignores-processor-time.md): servers lend to visits by bandwidth alone (open)
 - [B800](b800-lost-packets-mark-a-visit.md): lost packets mark a visit for its guard and courier
 - [B820 to B826](b820-hints-and-bills.md): a review of hints, monthly limits, editions and search
-- [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute (not seen again)
+- [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute (open)
 - [B840](b840-full-while-retiring.md): a network with room was called full while many holders retired
 - [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open)
 - [B860](b860-a-starved-guard.md): a starved guard seemed to send busy clients less (not found)
@@ -651,6 +651,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3260](b3260-full-is-called-busy.md): with a zone down, a full network is called busy (open)
 - [B3261](b3261-replaced-zone-is-not-away.md): a large zone that is replaced does not become away (open)
 - [B3262](b3262-restored-block-keeps-one-copy.md): a restored block can keep one copy (open)
+- [B3102](b3102-last-room-after-second-seals.md): a crowd may leave more of the last room unused than on 0.7 (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

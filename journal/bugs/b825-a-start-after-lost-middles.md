@@ -1,4 +1,4 @@
-# B825: a start just after half of the middles are lost took a minute (not seen again)
+# B825: a start just after half of the middles are lost took a minute (open)
 
 **Found by** [a reproduction of B365](b820-hints-and-bills.md), on an overloaded machine. It kept no reason.
 
@@ -17,4 +17,15 @@
 | 2 s | 55 s | 42 s |
 | 12 s | Refused at 60 s: no guard answers | The same |
 
-**Test.** `visits::starved::b825_…`, which passes with no change to the product.
+## The test had passed by luck
+
+With stalls of 2 s, `reader` takes over the test's 63 s on 9 of 12 fresh seeds on 0.7, and on 8 of 12 after the carrier got one owner. That change moved the test's own seed among those: 67.9 s.
+
+**Traced.** The client is online after 11 s, and the first answer comes 21 s later. It sends at its full rate to a guard that runs for 6% of the time, so its cells queue there. Tails last about as long as that queue, and what a tail's end cuts off takes another 19 s.
+The fetch makes progress throughout, so it is not refused. After the client leaves that guard, at 66 s, an answer takes 4 s.
+
+**What failed.** We guessed that a visit which keeps breaking off takes the reads back. Leaving those on the steady circuits changed none of 16 seeds, and was not kept.
+
+**To try.** Leave a slow guard as soon as a dead one (B3022).
+
+**Tests.** That one case is now the expected failure `known_bug_b825_…`, with the same limit. The other seven stay in `visits::starved::b825_…`.
