@@ -118,8 +118,21 @@ impl World {
     /// Loses packets rather than writes. TCP sends one again a round trip and a quarter after a
     /// later packet has left, which for the last of a write means the next write, or a probe.
     pub fn lose_packets(&self, round_trip: Duration, loss: f64) -> Tap {
+        self.lose_packets_where(round_trip, loss, |_| true)
+    }
+
+    /// The same, only in the writes that are `lossy`.
+    pub fn lose_packets_where(
+        &self,
+        round_trip: Duration,
+        loss: f64,
+        lossy: impl Fn(&Packet) -> bool + Send + 'static,
+    ) -> Tap {
         let (mut rng, mut last_write) = (self.rng(), BTreeMap::new());
         self.tap(move |packet| {
+            if !lossy(packet) {
+                return;
+            }
             let last = last_write.insert((packet.connection, packet.from_dialler), packet.at);
             let probe = 2 * round_trip + Duration::from_millis(10);
             let next_write = last.map_or(probe, |last| probe.min(packet.at - last));

@@ -1,7 +1,4 @@
-//! The added wait of documents fetched near a raid, as `lanternshelf bench` measures it, split by
-//! what the raid did to each reader.
-//!
-//! `cargo run --release -p shelf-sim --example raid_wait -- --round-trip-ms 80 --loss-percent 0.5`
+//! The added wait of steady readers near one raid, as `lanternshelf bench` measures it.
 
 use std::{
     cell::RefCell,
@@ -13,17 +10,17 @@ use std::{
     time::Duration,
 };
 
-use clap::Parser;
 use futures::future::join_all;
 use rand::{Rng, distr::weighted::WeightedIndex};
 use shelf_client::carrier::Carrier;
 use shelf_format::FileKey;
 use shelf_net::{host::Purpose, identity::ServerId, lane::Lane};
-use shelf_sim::{Cluster, ClusterSpec, Conditions, World};
+use shelf_sim::{Cluster, World};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::Args;
+
 const FILES: usize = 40;
-const FLEET_SLOTS: usize = 12_000;
 const LARGE_BYTES: usize = 400_000;
 const WARM_UP: Duration = Duration::from_secs(10);
 /// Readers fetch for this long before the raid, which shows what they wait without one.
@@ -33,38 +30,6 @@ const RAID_WINDOW: Duration = Duration::from_secs(10);
 const AFTERMATH: Duration = Duration::from_secs(2);
 const TLS_BYTES: usize = 22;
 const LOOK: Duration = Duration::from_millis(20);
-
-#[derive(Parser)]
-struct Args {
-    #[arg(long, default_value_t = 32)]
-    seeds: u64,
-    /// The first seed
-    #[arg(long, default_value_t = 0)]
-    first: u64,
-    #[arg(long, default_value_t = 8)]
-    jobs: usize,
-    #[arg(long, default_value_t = 60)]
-    servers: usize,
-    #[arg(long, default_value_t = 240)]
-    clients: usize,
-    #[arg(long, default_value = "reader")]
-    lane: Lane,
-    /// Readers are visitors, every file has 1 MiB, and the wait is the plain one
-    #[arg(long)]
-    visit: bool,
-    /// Between any two machines
-    #[arg(long, default_value_t = 0)]
-    round_trip_ms: u64,
-    /// Of packets, each way
-    #[arg(long, default_value_t = 0.0)]
-    loss_percent: f64,
-    /// Give each house ports from this many bytes a second to twenty times that
-    #[arg(long)]
-    port_min: Option<u64>,
-    /// List the slowest fetches
-    #[arg(long, default_value_t = 0)]
-    slowest: usize,
-}
 
 struct Fetch {
     seed: u64,
@@ -78,7 +43,7 @@ struct Fetch {
 }
 
 #[derive(Default)]
-struct Outcome {
+pub struct Outcome {
     fetches: Vec<Fetch>,
     /// Before the raid, when nothing has failed. A timer replaces two circuits a minute.
     guard_changes: usize,
@@ -93,18 +58,7 @@ struct Raid {
     frozen: Vec<ServerId>,
 }
 
-fn main() {
-    let args = &Args::parse();
-    let outcomes: Vec<Outcome> = std::thread::scope(|scope| {
-        let seeds = |job| (args.first..args.first + args.seeds).skip(job).step_by(args.jobs);
-        let start = |job| scope.spawn(move || Vec::from_iter(seeds(job).map(|it| run(it, args))));
-        let jobs: Vec<_> = (0..args.jobs).map(start).collect();
-        jobs.into_iter().flat_map(|job| job.join().expect("the run ends")).collect()
-    });
-    report(&outcomes, args);
-}
-
-fn report(outcomes: &[Outcome], args: &Args) {
+pub fn report(outcomes: &[Outcome], args: &Args) {
     let mut fetches: Vec<_> = outcomes.iter().flat_map(|it| &it.fetches).collect();
     fetches.sort_by(|a, b| a.added.total_cmp(&b.added));
     let near: Vec<_> = fetches.iter().copied().filter(|it| !it.hit.starts_with("calm")).collect();
@@ -125,7 +79,7 @@ fn report(outcomes: &[Outcome], args: &Args) {
         print!("{hit:<15}{count:>7}{mean:>7.2}{p50:>7.2}{p90:>7.2}{p99:>7.2}{worst:>7.2}");
         println!("{left:>10.2}{:>6}%", share / tail.len());
     }
-    let hours = (outcomes.len() * args.clients) as f64 * CALM.as_secs_f64() / 3600.0;
+    let hours = (outcomes.len() * args.clients()) as f64 * CALM.as_secs_f64() / 3600.0;
     let rate =
         |count: fn(&Outcome) -> usize| outcomes.iter().map(count).sum::<usize>() as f64 / hours;
     let (guards, circuits) = (rate(|it| it.guard_changes), rate(|it| it.circuit_changes));
@@ -135,31 +89,18 @@ fn report(outcomes: &[Outcome], args: &Args) {
     let sent = outcomes.iter().map(|it| it.link_rate).sum::<f64>() / 1000.0;
     println!(
         "servers send {:.1} KB a reader-second",
-        sent / (outcomes.len() * args.clients) as f64
+        sent / (outcomes.len() * args.clients()) as f64
     );
     for Fetch { seed, hit, size, began, added, left } in near.iter().rev().take(args.slowest) {
         println!("{added:.2} s: seed {seed}, {hit}, {size} bytes at {began:.2}, left at {left:.2}");
     }
 }
 
-fn run(seed: u64, args: &Args) -> Outcome {
+pub fn run(seed: u64, args: &Args) -> Outcome {
     World::run(seed, async |world| {
-        let round_trip = Duration::from_millis(args.round_trip_ms);
-        world.set_conditions(Conditions {
-            delay: round_trip / 2,
-            spread: Duration::ZERO,
-            // A batch leaves a few milliseconds after its tick.
-            jitter: Duration::from_millis(6),
-            ..Conditions::default()
-        });
-        let (grace, slots) = (Duration::from_secs(300), (FLEET_SLOTS / args.servers).max(400));
-        let plan = ClusterSpec { servers: args.servers, grace, slots, ..ClusterSpec::default() };
-        let times_min =
-            |index: usize| 20f64.powf((index / 3) as f64 / (args.servers / 3 - 1) as f64);
-        let port = |index| args.port_min.map(|min| (min as f64 * times_min(index)) as u64);
-        let cluster = Cluster::start_uneven(&world, plan, port);
-        let files = publish(&cluster, args.visit).await;
-        let _loss = world.lose_packets(round_trip, args.loss_percent / 100.0);
+        let cluster = args.start_cluster(&world);
+        let files = publish(&cluster).await;
+        let _loss = world.lose_packets(args.round_trip(), args.loss_percent / 100.0);
         let victims = cluster.pick(args.servers / 10);
         let mut killed: Vec<_> = victims.iter().map(|it| it.id()).collect();
         let frozen = killed.split_off(killed.len() / 2);
@@ -181,19 +122,19 @@ fn run(seed: u64, args: &Args) -> Outcome {
             raid.frozen.iter().for_each(|id| cluster.server(id).machine.pause());
         };
         let readers =
-            (0..args.clients).map(|_| read(seed, args, &cluster, &files, &raid, &outcome));
+            (0..args.clients()).map(|_| read(seed, args, &cluster, &files, &raid, &outcome));
         tokio::join!(join_all(readers), strike);
         outcome.into_inner()
     })
 }
 
 /// The benchmark's sizes, by rank.
-async fn publish(cluster: &Cluster, visit: bool) -> Vec<(FileKey, usize)> {
+async fn publish(cluster: &Cluster) -> Vec<(FileKey, usize)> {
     let publisher = cluster.client(Lane::Desk).await;
     let mut files = Vec::new();
-    for rank in 0..if visit { FILES / 4 } else { FILES } {
+    for rank in 0..FILES {
         let place = (0.5 + rank as f64 * std::f64::consts::GOLDEN_RATIO).fract();
-        let size = if visit { 1 << 20 } else { (10_000.0 * 100f64.powf(place)) as usize };
+        let size = (10_000.0 * 100f64.powf(place)) as usize;
         let key = publisher.publish_bytes("file", cluster.world.random_bytes(size)).await;
         files.push((key.expect("the file is saved"), size));
     }
@@ -212,24 +153,7 @@ async fn read(
 ) {
     let mut rng = cluster.world.rng();
     sleep(Duration::from_millis(rng.random_range(0..2000))).await;
-    let (machine, lane) = (cluster.world.machine(None), args.lane);
-    let client = match args.visit {
-        true => cluster.visitor(machine, lane, None, rng.random()),
-        false => cluster.start_client(machine, lane, None),
-    };
-    if args.visit {
-        let ((key, size), began) = (&files[0], Instant::now());
-        client.fetch_bytes(key).await.expect("it is fetched");
-        let (hit, added) = ("calm, launch", began.elapsed().as_secs_f64());
-        outcome.borrow_mut().fetches.push(Fetch {
-            seed,
-            hit,
-            size: *size,
-            began: 0.0,
-            added,
-            left: 0.0,
-        });
-    }
+    let client = cluster.start_client(cluster.world.machine(None), args.lane, None);
     sleep_until(raid.at - CALM).await;
     let popularity =
         WeightedIndex::new((1..=files.len()).map(|rank| 1.0 / rank as f64)).expect("sound");
@@ -254,27 +178,19 @@ async fn read(
             () if began > raid.at + AFTERMATH => ("later", 0.0),
             () => (hit, left),
         };
-        let least = if args.visit { 0.0 } else { size as f64 / lane.down_rate() as f64 };
+        let least = size as f64 / args.lane.down_rate() as f64;
         let added = (ended - began).as_secs_f64() - least;
         let began = (began - raid.at).as_secs_f64() - (raid.at - began).as_secs_f64();
         outcome.borrow_mut().fetches.push(Fetch { seed, hit, size, began, added, left });
     }
 }
 
-/// The paths that its fetches take.
-fn paths_of(carrier: &Carrier) -> Vec<[ServerId; 3]> {
-    match carrier.is_steady() {
-        true => carrier.paths(),
-        false => carrier.visit_circuits().iter().map(|it| it.path()).collect(),
-    }
-}
-
 /// Counts needless changes of path. Returns what the raid hit, and when the reader had left it.
 async fn watch(carrier: &Carrier, raid: &Raid, outcome: &RefCell<Outcome>) -> (&'static str, f64) {
-    let mut paths = paths_of(carrier);
+    let mut paths = carrier.paths();
     while Instant::now() + LOOK < raid.at {
         sleep(LOOK).await;
-        let (now, mut outcome) = (paths_of(carrier), outcome.borrow_mut());
+        let (now, mut outcome) = (carrier.paths(), outcome.borrow_mut());
         if now.first().is_some_and(|new| paths.iter().any(|old| old[0] != new[0])) {
             outcome.guard_changes += 1;
         } else {
@@ -297,7 +213,7 @@ async fn watch(carrier: &Carrier, raid: &Raid, outcome: &RefCell<Outcome>) -> (&
     let mut left = Duration::ZERO;
     while raid.at.elapsed() < RAID_WINDOW {
         sleep(LOOK).await;
-        let paths = paths_of(carrier);
+        let paths = carrier.paths();
         if paths.len() < 2 || paths.iter().any(|path| is_hit(&path)) {
             left = raid.at.elapsed();
         }
