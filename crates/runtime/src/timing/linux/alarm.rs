@@ -123,6 +123,8 @@ mod tests {
 
     #[tokio::test]
     async fn alarms_that_share_a_thread_all_ring_whichever_is_set_or_dropped_first() {
+        // Time stands still until the first alarm is set, however long this thread waits for a core.
+        tokio::time::pause();
         let start = Instant::now();
         let ring = async |millis| {
             let (mut alarm, moment) =
@@ -131,6 +133,7 @@ mod tests {
             assert!(Instant::now() >= moment);
         };
         assert!(futures::poll!(Box::pin(ring(20))).is_pending());
+        tokio::time::resume();
         futures::future::join_all([40, 25, 25, 60, 30].map(ring)).await;
     }
 }
