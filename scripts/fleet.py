@@ -311,15 +311,21 @@ def fail(machine: Machine, at: int, victims: list[Server]) -> dict[Server, bool]
     return mine
 
 
+def raid_once(machine: Machine, at: int, seconds: float) -> dict[Server, bool]:
+    """Fails a tenth as `fail_tenth` does, and brings them back after `seconds`."""
+    victims = fail_tenth(machine, at)
+    time.sleep(seconds)
+    for victim, is_frozen in victims.items():
+        if is_frozen:
+            send(machine.home(victim), signal.SIGCONT)
+        else:
+            start("server", machine.home(victim))
+    return victims
+
+
 def raid(machine: Machine, args: argparse.Namespace) -> None:
     for at in args.at:
-        victims = fail_tenth(machine, at)
-        time.sleep(args.seconds)
-        for victim, is_frozen in victims.items():
-            if is_frozen:
-                send(machine.home(victim), signal.SIGCONT)
-            else:
-                start("server", machine.home(victim))
+        raid_once(machine, at, args.seconds)
 
 
 def down(machine: Machine, _: argparse.Namespace) -> None:

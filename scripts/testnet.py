@@ -184,11 +184,19 @@ class Network:
         run("testnet", "down", "--dir", self.dir)
         run("testnet", "up", "--dir", self.dir, *options)
 
-    def continue_far(self, command: str, plan: object) -> None:
-        """Stops, and runs this script's `command` on the folder at 80 ms, with `plan` as input."""
+    def continue_far(self, command: str, plan: object, *path: str) -> None:
+        """Stops, and runs this script's `command` on the folder at 80 ms, with `plan` as input.
+        `path` has flags for `wide_area`."""
         run("testnet", "down", "--dir", self.dir)
         sys.stdout.flush()
-        words = [EXAMPLES / "wide_area", "--", sys.executable, sys.argv[0], command]
+        words = [
+            EXAMPLES / "wide_area",
+            *path,
+            "--",
+            sys.executable,
+            sys.argv[0],
+            command,
+        ]
         subprocess.run(
             [*map(str, words), self.folder], input=json.dumps(plan).encode(), check=True
         )

@@ -4,7 +4,9 @@
 //! comes back late, so TCP itself sees the delay.
 
 use std::{
+    collections::{BTreeMap, HashMap},
     env,
+    f64::consts::GOLDEN_RATIO,
     fs::File,
     io::{Read, Write},
     os::{fd::AsRawFd, unix::process::CommandExt},
@@ -28,16 +30,28 @@ const CLIENTS: [u8; 4] = [127, 0, 0, 1];
 /// A line drops what would wait longer, like a home router with a deep buffer.
 const LINE_QUEUE: Duration = Duration::from_millis(300);
 
+/// When each line is next free, by the client's port. The line that all share has none.
+type Lines = Mutex<HashMap<Option<u16>, Instant>>;
+
 #[derive(Clone, Parser)]
 struct Args {
     #[arg(long, default_value_t = 80)]
     round_trip_ms: u64,
+    /// Spread round trips between servers from none to twice that
+    #[arg(long)]
+    unequal: bool,
     /// Of packets, each way. With any loss, each segment travels by itself, which takes more threads
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
+    /// Lose only packets to and from clients
+    #[arg(long)]
+    loss_on_line_only: bool,
     /// What all clients together can receive
     #[arg(long)]
     line_mbit: Option<f64>,
+    /// Give each connection to a client such a line, as if each were another client's
+    #[arg(long, requires = "line_mbit")]
+    line_each: bool,
     /// Pairs of threads that carry packets
     #[arg(long, default_value_t = 4)]
     queues: usize,
@@ -52,9 +66,9 @@ fn main() -> Result<()> {
         inside.arg("--net").arg(env::current_exe()?).args(env::args_os().skip(1));
         return Err(inside.env(INSIDE, "1").exec().into());
     }
-    let line_free_at = Arc::new(Mutex::new(Instant::now()));
+    let lines = Arc::new(Lines::default());
     for _ in 0..args.queues {
-        carry(open_queue(args.loss_percent == 0.0)?, args.clone(), line_free_at.clone())?;
+        carry(open_queue(args.loss_percent == 0.0)?, args.clone(), lines.clone())?;
     }
     // Only what comes back out of the device counts as local.
     let routes = format!(
@@ -70,47 +84,83 @@ fn main() -> Result<()> {
 }
 
 /// Starts one thread that takes packets from `queue`, and one that gives them back when due.
-fn carry(mut queue: File, args: Args, line_free_at: Arc<Mutex<Instant>>) -> Result<()> {
-    let delay = Duration::from_millis(args.round_trip_ms) / 2;
-    // Each is in order of time. Packets that wait for the line must not hold up the rest.
-    let [direct, over_line] = [queue.try_clone()?, queue.try_clone()?].map(|mut queue| {
-        let (sender, due) = mpsc::channel::<(Instant, Vec<u8>)>();
-        thread::spawn(move || {
-            for (at, packet) in due {
-                thread::sleep(at.saturating_duration_since(Instant::now()));
-                let _ = queue.write(&packet);
-            }
-        });
-        sender
-    });
+fn carry(mut queue: File, args: Args, lines: Arc<Lines>) -> Result<()> {
+    let (sender, taken) = mpsc::channel();
+    let way_back = queue.try_clone()?;
+    thread::spawn(move || give_back(way_back, &taken));
     thread::spawn(move || {
-        let (mut buffer, mut rng) = (vec![0; 1 << 17], StdRng::from_seed(shelf_runtime::random()));
+        let mut buffer = vec![0; 1 << 17];
+        let mut rng = StdRng::from_seed(shelf_runtime::random());
         while let Ok(length) = queue.read(&mut buffer) {
-            let (packet, now) = (&buffer[..length], Instant::now());
-            let is_for_client = packet[OFFLOAD_HEADER_BYTES + 16..].starts_with(&CLIENTS);
+            let packet = &buffer[..length];
+            let ip_header = &packet[OFFLOAD_HEADER_BYTES..];
+            let source = &ip_header[12..16];
+            let target = &ip_header[16..20];
             // A browser and the client's page are on one machine.
-            if is_for_client && packet[OFFLOAD_HEADER_BYTES + 12..].starts_with(&CLIENTS) {
+            if source == CLIENTS && target == CLIENTS {
                 let _ = queue.write(packet);
                 continue;
             }
-            let (way, leaves_at) = match args.line_mbit.filter(|_| is_for_client) {
-                None => (&direct, now),
+            let leaves_at = match args.line_mbit.filter(|_| target == CLIENTS) {
+                None => Some(Instant::now()),
                 Some(mbit) => {
-                    let mut free_at = line_free_at.lock();
-                    if *free_at > now + LINE_QUEUE {
-                        continue;
-                    }
-                    let time = Duration::from_secs_f64(length as f64 * 8.0 / (mbit * 1e6));
-                    *free_at = now.max(*free_at) + time;
-                    (&over_line, *free_at)
+                    let port = u16::from_be_bytes([ip_header[22], ip_header[23]]);
+                    pass_line(&lines, args.line_each.then_some(port), length, mbit)
                 }
             };
-            if !rng.random_bool(args.loss_percent / 100.0) {
-                let _ = way.send((leaves_at + delay, packet.to_vec()));
+            let is_on_line = source == CLIENTS || target == CLIENTS;
+            let may_be_lost = is_on_line || !args.loss_on_line_only;
+            let is_lost = may_be_lost && rng.random_bool(args.loss_percent / 100.0);
+            if let Some(leaves_at) = leaves_at.filter(|_| !is_lost) {
+                let delay = (args.distance(source) + args.distance(target)) / 2;
+                let _ = sender.send((leaves_at + delay, packet.to_vec()));
             }
         }
     });
     Ok(())
+}
+
+impl Args {
+    /// An address's share of every round trip that it is in. Its last byte stands for a draw.
+    fn distance(&self, address: &[u8]) -> Duration {
+        let usual = Duration::from_millis(self.round_trip_ms) / 2;
+        if !self.unequal || address == CLIENTS {
+            return usual;
+        }
+        let place = (f64::from(address[3]) * GOLDEN_RATIO).fract();
+        usual.mul_f64(2.0 * place)
+    }
+}
+
+/// When a packet has come over its line, unless the line's queue is full.
+fn pass_line(lines: &Lines, port: Option<u16>, bytes: usize, mbit: f64) -> Option<Instant> {
+    let now = Instant::now();
+    let mut lines = lines.lock();
+    let free_at = lines.entry(port).or_insert(now);
+    if *free_at > now + LINE_QUEUE {
+        return None;
+    }
+    *free_at = now.max(*free_at) + Duration::from_secs_f64(bytes as f64 * 8.0 / (mbit * 1e6));
+    Some(*free_at)
+}
+
+/// Writes each packet at its time. Packets of one time keep their order.
+fn give_back(mut queue: File, taken: &mpsc::Receiver<(Instant, Vec<u8>)>) {
+    let mut waiting = BTreeMap::<(Instant, u64), Vec<u8>>::new();
+    for serial in 0.. {
+        while let Some(due) = waiting.first_entry().filter(|it| it.key().0 <= Instant::now()) {
+            let _ = queue.write(&due.remove());
+        }
+        let rest = match waiting.first_key_value() {
+            Some(((at, _), _)) => at.saturating_duration_since(Instant::now()),
+            None => Duration::MAX,
+        };
+        match taken.recv_timeout(rest) {
+            Ok((at, packet)) => drop(waiting.insert((at, serial), packet)),
+            Err(mpsc::RecvTimeoutError::Timeout) => {}
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+        }
+    }
 }
 
 #[allow(unsafe_code, reason = "no crate that we use opens a TUN device")]

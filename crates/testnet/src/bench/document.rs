@@ -6,6 +6,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -59,11 +60,19 @@ impl Document {
 
     /// The outer error is for wrong or missing bytes, which no network fault excuses (P2).
     pub async fn fetch(&self, client: &Client) -> Result<Result<(), FetchError>> {
+        Ok(self.fetch_with_head_time(client).await?.map(drop))
+    }
+
+    /// The same, and tells how long the file's head took.
+    pub async fn fetch_with_head_time(
+        &self,
+        client: &Client,
+    ) -> Result<Result<Duration, FetchError>> {
         let checker = Arc::new(Checker::new(self.content));
         let outcome = client.fetch(&self.key, checker.clone(), &Progress::default()).await;
         ensure!(!checker.seen.lock().wrong, "a fetch returned wrong bytes");
         ensure!(outcome.is_err() || checker.is_whole(), "a fetch succeeded with bytes missing");
-        Ok(outcome.map(drop))
+        Ok(outcome.map(|_| checker.seen.lock().head_after))
     }
 }
 
@@ -104,6 +113,7 @@ impl AsyncRead for Source {
 
 struct Checker {
     content: Content,
+    began: Instant,
     seen: Mutex<Seen>,
 }
 
@@ -111,11 +121,12 @@ struct Checker {
 struct Seen {
     pieces: Vec<Range<u64>>,
     wrong: bool,
+    head_after: Duration,
 }
 
 impl Checker {
     fn new(content: Content) -> Self {
-        Self { content, seen: Mutex::default() }
+        Self { content, began: Instant::now(), seen: Mutex::default() }
     }
 
     fn is_whole(&self) -> bool {
@@ -128,7 +139,9 @@ impl Checker {
 
 impl Sink for Checker {
     fn begin(&self, about: &About) -> io::Result<()> {
-        self.seen.lock().wrong |= about.size != self.content.size;
+        let mut seen = self.seen.lock();
+        seen.wrong |= about.size != self.content.size;
+        seen.head_after = self.began.elapsed();
         Ok(())
     }
 

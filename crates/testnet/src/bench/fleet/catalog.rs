@@ -27,6 +27,9 @@ pub struct Args {
     /// How many files of 10 KB to 1 MB
     #[arg(long, default_value_t = 100, value_name = "N")]
     files: usize,
+    /// The sizes of the files, in place of those
+    #[arg(long, value_delimiter = ',', value_name = "BYTES", conflicts_with = "files")]
+    sizes: Vec<u64>,
     /// The size of the new file that everyone asks for
     #[arg(long, default_value = "1MB", value_name = "SIZE")]
     headline_size: ByteSize,
@@ -66,13 +69,17 @@ impl Catalog {
 /// Publishes the files, and writes their catalog.
 pub async fn publish(machine: Machine, args: Args) -> Result<()> {
     let entrance = Entrance::read(&args.network, &args.pass)?;
-    let mut sizes = log_sizes(ByteSize::kb(10), ByteSize::mb(1), args.files);
+    let mut sizes = args.sizes;
+    if sizes.is_empty() {
+        sizes = log_sizes(ByteSize::kb(10), ByteSize::mb(1), args.files);
+    }
+    let count = sizes.len();
     sizes.extend([ByteSize::mb(1).0; MEGABYTES]);
     sizes.extend([SUMMARY_BYTES, args.headline_size.0]);
     let mut files = publish_all(&machine, &entrance, &sizes).await?.to_vec();
     let headline = files.pop().expect("the headline was published last");
     let summary = files.pop().expect("and the summary before it");
-    let megabytes = files.split_off(args.files);
+    let megabytes = files.split_off(count);
     let feed_seeds = (0..args.feeds).map(|_| shelf_runtime::random()).collect();
     let catalog =
         serde_json::to_string(&Catalog { files, headline, summary, megabytes, feed_seeds })?;

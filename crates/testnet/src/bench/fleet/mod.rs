@@ -6,6 +6,7 @@ mod events;
 mod readers;
 mod reporters;
 mod visitors;
+mod waits;
 
 use std::{
     io::{self, BufWriter, Write},
@@ -28,6 +29,8 @@ pub enum Part {
     Readers(readers::Args),
     /// Run one process of its visitors, who come in waves and start fast
     Visitors(visitors::Args),
+    /// Run one process of visitors, and print the steps of each fetch
+    Waits(waits::Args),
     /// Run its reporters, who keep publishing and posting
     Reporters(reporters::Args),
     /// List the intact copies on some servers' disks, as stripe and column
@@ -49,6 +52,9 @@ pub fn run(part: Part) -> Result<()> {
         }
         Part::Visitors(args) => {
             shelf_runtime::run(Threads::ONE, |it| until_interrupted(visitors::run(it, args)))
+        }
+        Part::Waits(args) => {
+            shelf_runtime::run(Threads::ONE, |it| until_interrupted(waits::run(it, args)))
         }
         Part::Reporters(args) => {
             shelf_runtime::run(all_cores, |it| until_interrupted(reporters::run(it, args)))
