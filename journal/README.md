@@ -155,6 +155,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [news-benchmark](news-benchmark.md): Measure feeds on real processes.
 - [stewards-checked-from-outside](stewards-checked-from-outside.md): What an independent check of the stewards' table found (B575 to B577).
 - [three-thousand-servers](three-thousand-servers.md): What grew with a fleet of 3,000.
+- [where-the-time-goes](where-the-time-goes.md): The main job among 3,000 servers on many machines, step by step.
 - [thousand-servers](thousand-servers.md): What a raid costs 1,000 servers.
 - [rush](rush.md): Send waves of visitors at a fleet, and step older fast starts down to make room for new ones.
 - [sharing-a-rush](sharing-a-rush.md): Share a rush on the marks, and end the oldest visits first.
