@@ -22,7 +22,7 @@ use std::{
 use child::Child;
 pub use child::{Command, from_parent, this_process, to_parent, worker};
 use serde::{Serialize, de::DeserializeOwned};
-use shelf_net::time::{Instant, timeout};
+use shelf_host::time::{Instant, timeout};
 
 /// A worker that takes turns with its parent. Dropping this kills it.
 pub struct Worker {

@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{roster::House, rpc::Call};
-
-use crate::{holder::DiskState, repair::drain::DrainProgress};
+pub use shelf_node::late_records::UNREAD_RECORDS;
+use shelf_storage::{holder::DiskState, repair::drain::DrainProgress};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -28,9 +28,6 @@ pub struct Status {
     /// Set while a guard still has blocks from version 0.2.
     pub drain: Option<DrainProgress>,
 }
-
-/// Ends the line of [`Status::waits`] about records that the disk has not given since the start.
-pub const UNREAD_RECORDS: &str = "pages of `notices` or `spent` cannot be read from the disk";
 
 /// Asks for the status, and the metrics as OpenMetrics text.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,17 +14,15 @@ use shelf_net::{
     rpc::Router,
     source::BridgeId,
 };
-use tokio::{sync::Semaphore, time::timeout};
-
-use crate::{
-    Node,
-    fitness::Fitness,
-    gossip,
+use shelf_node::{
+    Node, gossip,
     greetings::{GREETING_TIMEOUT, greet_all},
-    relay::Relay,
     strangers::Strangers,
     throttle::Throttle,
 };
+use shelf_relay::relay::Relay;
+use shelf_storage::fitness::Fitness;
+use tokio::{sync::Semaphore, time::timeout};
 
 /// Both connections of each server in the target fleet, with room to spare.
 const CALL_CONNECTIONS_MAX: usize = 8192;

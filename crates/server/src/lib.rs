@@ -1,37 +1,15 @@
-//! A volunteer's server and a steward.
+//! Puts a volunteer's server together from its roles. Programs and tests reach every role from here.
 
-pub mod bucket;
 pub mod control;
-pub mod courier;
-pub mod depot;
-pub mod displaced;
 mod door;
-mod expiring;
-mod farewell;
-pub mod fitness;
-pub mod gossip;
-mod greetings;
-pub mod holder;
-mod known;
-mod late_records;
-pub mod mint;
-mod node;
-pub mod notices;
-mod orphans;
-pub mod relay;
-pub mod repair;
-mod retirement;
 mod server;
-pub mod spares;
-pub mod spread;
-mod stagger;
-pub mod steward;
-mod strangers;
-mod throttle;
 pub mod usage;
-pub mod version;
-pub mod witness;
 
 pub use control::Status;
-pub use node::{Limits, Node};
 pub use server::{Config, Server};
+pub use shelf_feedstore::notices;
+pub use shelf_node::{Limits, Node, bucket, displaced, gossip, spread, version};
+pub use shelf_relay::{courier, depot, relay};
+pub use shelf_steward::{mint, steward};
+pub use shelf_storage::{fitness, holder, repair, spares};
+pub use shelf_witness as witness;

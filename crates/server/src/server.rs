@@ -9,19 +9,23 @@ use shelf_net::{
     roster::Directory,
     rpc::Router,
 };
-use shelf_store::{Records, Store};
-
-use crate::{
-    Limits, Node,
-    control::{Inspect, Retire, Status},
+use shelf_node::{Limits, Node};
+use shelf_relay::{
     courier::Courier,
-    door::{self, Door},
+    relay::{Answers, Relay},
+};
+use shelf_storage::{
     farewell::Leaver,
     fitness::Fitness,
     holder::{Holder, Space},
-    relay::{Answers, Relay},
     repair::{Charge, Repair, drain::Drainer},
     spares::Spares,
+};
+use shelf_store::{Records, Store};
+
+use crate::{
+    control::{Inspect, Retire, Status},
+    door::{self, Door},
     usage,
 };
 
@@ -76,17 +80,19 @@ impl Server {
         let holder = Holder::new(node.clone(), store, &mut registry);
         holder.routes(&mut router);
         let fitness = Fitness::start(node.clone(), holder.clone(), &mut registry);
-        let courier = Courier::new(node.clone(), &mut registry);
-        let relay = Relay::new(node.clone(), wrap(courier.clone()), &mut registry);
+        let notices = shelf_feedstore::notices::load(&node, notices);
+        let courier = Courier::with_notices(node.clone(), Arc::downgrade(&notices), &mut registry);
+        let relay =
+            Relay::new(node.clone(), wrap(courier.clone()), notices.bulletin(), &mut registry);
         let repair = Repair::start(node.clone(), holder.clone(), &mut router, &mut registry);
         Spares::start(&node, holder.clone(), repair.clone(), &mut router, &mut registry);
         let drainer = Drainer::start(repair.clone(), &mut router);
         let leaver = Leaver::start(node.clone(), holder.clone(), &mut router, &mut registry);
-        crate::notices::start(&node, notices, &mut router, &mut registry);
-        crate::depot::route(node.clone(), holder.store().is_empty(), &mut router);
-        crate::gossip::start(&node, &mut router);
+        shelf_feedstore::notices::start(notices, &mut router, &mut registry);
+        shelf_relay::depot::route(node.clone(), holder.store().is_empty(), &mut router);
+        shelf_node::gossip::start(&node, &mut router);
         usage::routes(&node, &holder, &relay, &mut router);
-        crate::witness::start(&node, spent, &mut router, &mut registry);
+        shelf_witness::start(&node, spent, &mut router, &mut registry);
         courier.routes(&mut router);
         let (gatekeeper, calls) = (node.clone(), Counter::<u64>::default());
         registry.register("calls", "Calls of all kinds that came in", calls.clone());
@@ -124,7 +130,7 @@ impl Server {
 
     /// For tools that put a block straight on the disk: gives its spare copies, as a seal would.
     pub fn give_spare_copies(&self, position: u64) {
-        crate::spares::note_new_block(&self.parts.node, position);
+        shelf_storage::spares::note_new_block(&self.parts.holder, position);
     }
 
     /// The metrics as OpenMetrics text.
@@ -144,7 +150,7 @@ impl Server {
     /// Has it tell the stewards what `read` gives, when they ask for its volunteer's latest request.
     pub fn read_request_with(
         &self,
-        read: impl Fn() -> Option<crate::steward::Request> + Send + Sync + 'static,
+        read: impl Fn() -> Option<shelf_steward::steward::Request> + Send + Sync + 'static,
     ) {
         *self.parts.node.request.lock() = Some(Arc::new(read));
     }

@@ -7,61 +7,21 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use shelf_format::BLOCK_BYTES;
 use shelf_net::{
     identity::ServerId,
     roster::House,
     rpc::{Call, Router},
 };
+pub use shelf_node::calls::usage::{AskRepairMeans, AskUsage, RepairMeans, Usage};
+use shelf_node::{Limits, Node};
+use shelf_relay::relay::Relay;
+use shelf_storage::holder::{Holder, Space};
 use shelf_store::SLOT_BYTES;
 use tokio::time::Instant;
 
-use crate::{
-    Limits, Node,
-    holder::{Holder, Space},
-    relay::Relay,
-};
-
 /// An answer is repeated for this many grace periods: an hour by default.
 pub const RENEWAL_GRACES: u32 = 12;
-
-/// Asks a server how full it is. It answers only a steward.
-#[derive(Serialize, Deserialize)]
-pub struct AskUsage;
-
-impl Call for AskUsage {
-    const KIND: u8 = 36;
-    type Reply = Option<Usage>;
-}
-
-/// What a server offers, and how much of it is taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
-    /// The bytes of disk that publishes may fill.
-    pub room: u64,
-    pub room_percent: u8,
-    /// Of the part of its admitted bandwidth that is for lanes.
-    pub lanes_percent: u8,
-}
-
-/// Asks a holder what repair would take of it. It answers a steward or a guard.
-#[derive(Serialize, Deserialize)]
-pub struct AskRepairMeans;
-
-impl Call for AskRepairMeans {
-    const KIND: u8 = 182;
-    type Reply = Option<RepairMeans>;
-}
-
-/// What a holder has to repair from, and how fast it may.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RepairMeans {
-    /// The bytes of its blocks.
-    pub stored: u64,
-    /// The bytes a second that its volunteer and its steady lanes leave. `None` is no limit.
-    pub rate: Option<u64>,
-}
 
 /// Answers [`AskUsage`] and [`AskRepairMeans`].
 pub(crate) fn routes(
@@ -73,11 +33,11 @@ pub(crate) fn routes(
     let is_steward =
         |node: &Node, peer: &ServerId| node.directory.network().steward(peer).is_some();
     let parts = (holder.clone(), relay.clone());
-    let measure = move |node: &Node| Usage::of(node, &parts.0, parts.1.lane_rate());
+    let measure = move |node: &Node| usage(node, &parts.0, parts.1.lane_rate());
     let parts = (node.clone(), holder.clone());
     let freshen = move |old: Usage| Usage {
         lanes_percent: old.lanes_percent,
-        ..Usage::of(&parts.0, &parts.1, 0)
+        ..usage(&parts.0, &parts.1, 0)
     };
     route::<AskUsage, _>(node.clone(), router, is_steward, measure, freshen);
 
@@ -86,7 +46,7 @@ pub(crate) fn routes(
         is_steward(node, peer) || house == Some(House::Guard)
     };
     let parts = (holder.clone(), relay.clone());
-    let measure = move |node: &Node| RepairMeans::of(node, &parts.0, parts.1.lane_rate());
+    let measure = move |node: &Node| repair_means(node, &parts.0, parts.1.lane_rate());
     let holder = holder.clone();
     let freshen = move |old| RepairMeans { stored: stored_bytes(&holder), ..old };
     route::<AskRepairMeans, _>(node.clone(), router, may_ask, measure, freshen);
@@ -110,33 +70,29 @@ fn route<C: Call<Reply = Option<T>>, T: Copy + Send + 'static>(
     });
 }
 
-impl RepairMeans {
-    fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
-        let limits = node.limits;
-        let lane_rate = rounded(lane_rate, limits.bandwidth.unwrap_or(0));
-        Self {
-            stored: stored_bytes(holder),
-            rate: limits.repair_rate_beside(lane_rate, [0; 2], 0).or(limits.repair_rate),
-        }
+fn repair_means(node: &Node, holder: &Holder, lane_rate: u64) -> RepairMeans {
+    let limits = node.limits;
+    let lane_rate = rounded(lane_rate, limits.bandwidth.unwrap_or(0));
+    RepairMeans {
+        stored: stored_bytes(holder),
+        rate: limits.repair_rate_beside(lane_rate, [0; 2], 0).or(limits.repair_rate),
     }
 }
 
-impl Usage {
-    /// `lane_rate` is the bytes a second that the server has allotted to lanes.
-    fn of(node: &Node, holder: &Holder, lane_rate: u64) -> Self {
-        let (used, free) = (holder.store().len() as u64, holder.room(Space::Publish) as u64);
-        // Unrounded, the sum would follow the uploads that are under way.
-        let slots = holder.store().slots() as u64;
-        let room = slots * u64::from(percent(used + free, slots)) / 100;
-        let admitted = node.directory.current().admitted(&node.id).copied();
-        let budget = admitted.and_then(|it| {
-            Limits { bandwidth: Some(it.bandwidth), ..node.limits }.lane_budget(it.house)
-        });
-        Self {
-            room: room * SLOT_BYTES as u64,
-            room_percent: percent(rounded(used, slots), room),
-            lanes_percent: percent(lane_rate, budget.unwrap_or(u64::MAX)),
-        }
+/// `lane_rate` is the bytes a second that the server has allotted to lanes.
+fn usage(node: &Node, holder: &Holder, lane_rate: u64) -> Usage {
+    let (used, free) = (holder.store().len() as u64, holder.room(Space::Publish) as u64);
+    // Unrounded, the sum would follow the uploads that are under way.
+    let slots = holder.store().slots() as u64;
+    let room = slots * u64::from(percent(used + free, slots)) / 100;
+    let admitted = node.directory.current().admitted(&node.id).copied();
+    let budget = admitted.and_then(|it| {
+        Limits { bandwidth: Some(it.bandwidth), ..node.limits }.lane_budget(it.house)
+    });
+    Usage {
+        room: room * SLOT_BYTES as u64,
+        room_percent: percent(rounded(used, slots), room),
+        lanes_percent: percent(lane_rate, budget.unwrap_or(u64::MAX)),
     }
 }
 

@@ -14,6 +14,7 @@ pub use frame::BODY_BYTES_MAX;
 pub use peers::{BACKGROUND_CONNECTIONS_MAX, CONNECTIONS_MAX, Peers};
 pub use router::{Busy, Handler, Router};
 use serde::{Serialize, de::DeserializeOwned};
+pub use shelf_host::CallError;
 
 /// Calls that one connection may have unanswered.
 pub const CALLS_PER_CONNECTION_MAX: usize = 256;
@@ -27,24 +28,4 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Names the call on the wire. 0 is the ping.
     const KIND: u8;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
-}
-
-/// Why a call has no reply. The peer may have acted on it all the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CallError {
-    #[error("the server could not be reached")]
-    Unreachable,
-    /// It is running, so this says nothing of what it holds.
-    #[error("the server speaks another version of the protocol")]
-    OtherVersion,
-    #[error("the server did not answer in time")]
-    TimedOut,
-    #[error("too many calls to the server are waiting")]
-    Busy,
-    #[error("the server does not understand this call")]
-    Unsupported,
-    #[error("the server's reply was malformed")]
-    Malformed,
-    #[error("the call or its reply is too large")]
-    TooLarge,
 }

@@ -1,0 +1,3 @@
+//! The notices of feeds, as servers keep, vote on and broadcast them.
+
+pub mod notices;

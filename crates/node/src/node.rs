@@ -1,0 +1,209 @@
+//! What the parts of one server share.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64},
+};
+
+use prometheus_client::metrics::gauge::Gauge;
+use shelf_net::{
+    host::Host,
+    identity::{Identity, ServerId},
+    roster::{Directory, House},
+    rpc::Peers,
+};
+
+use crate::{
+    calls::request::Request, displaced::Displaced, read_limit::ReadLimit, retirement::Retirement,
+    throttle::Throttle,
+};
+
+/// What a holder gives to lanes. The rest is for calls, those of repair included.
+const LANE_PERCENT: u64 = 70;
+/// A guard makes hardly any calls. The rest is for opening links, and for TCP and IP headers.
+const GUARD_LANE_PERCENT: u64 = 90;
+const OPENING_PERCENT: u64 = 5;
+const REPAIR_PERCENT: u64 = 25;
+/// What repair may take of a port that is otherwise idle.
+const REPAIR_PERCENT_MAX: u64 = 70;
+/// What repair leaves to other calls, however few there are.
+const READ_PERCENT: u64 = 10;
+const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
+/// What lanes and calls may take together. The rest covers the bursts that the throttle allows.
+const SHARED_PERMILLE: u64 = 975;
+
+pub struct Node {
+    pub host: Host,
+    pub identity: Arc<Identity>,
+    pub id: ServerId,
+    pub directory: Directory,
+    pub peers: Peers,
+    pub limits: Limits,
+    /// Running and spare circuits through this server.
+    pub circuits: Gauge,
+    /// Whether it is a courier that can call too few holders to take circuits.
+    pub is_cut_off: AtomicBool,
+    pub lane_rates: LaneRates,
+    /// What a guard reckons that a holder with the usual points must send for repair each second.
+    pub usual_repair_need: AtomicU64,
+    pub spare_reads: Arc<ReadLimit>,
+    /// Holds all calls, outgoing and answered, to [`Limits::call_rate`].
+    pub throttle: Throttle,
+    pub displaced: Displaced,
+    pub retirement: Retirement,
+    /// Reads the volunteer's latest request to the stewards. It may block.
+    pub request: parking_lot::Mutex<Option<ReadRequest>>,
+}
+
+pub(crate) type ReadRequest = Arc<dyn Fn() -> Option<Request> + Send + Sync>;
+
+/// What a server's links send, in bytes a second. None of it follows demand (R7).
+#[derive(Clone, Default)]
+pub struct LaneRates {
+    pub allotted: Gauge,
+    /// To visits.
+    pub lent: Gauge,
+    /// What links between relays send beyond what their circuits were granted. It may be negative.
+    pub padding: Gauge,
+}
+
+/// What the volunteer allows. Rates are bytes sent each second, and `None` is no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Everything together: cover, reads, publishes and repair.
+    pub bandwidth: Option<u64>,
+    pub repair_rate: Option<u64>,
+    /// Clients that a guard admits. It takes a third more of those whose own guard has failed.
+    pub clients_max: usize,
+    /// Memory for a courier's cache.
+    pub cache_bytes: usize,
+}
+
+impl Node {
+    pub fn new(
+        host: Host,
+        identity: Arc<Identity>,
+        directory: Directory,
+        limits: Limits,
+    ) -> Arc<Self> {
+        let id = ServerId::of(&identity);
+        let lane_rates = LaneRates::default();
+        let booked = lane_rates.clone();
+        let call_rate = move || limits.call_rate(booked.total());
+        let throttle = match call_rate() {
+            Some(_) => Throttle::following(move || call_rate().unwrap_or(u64::MAX)),
+            None => Throttle::new(None),
+        };
+        let peers = Peers::new(throttle.host(&host), id);
+        Arc::new(Self {
+            host,
+            identity,
+            id,
+            directory,
+            peers,
+            limits,
+            circuits: Gauge::default(),
+            is_cut_off: AtomicBool::new(false),
+            lane_rates,
+            usual_repair_need: AtomicU64::new(0),
+            spare_reads: Arc::new(ReadLimit::for_visits()),
+            throttle,
+            displaced: Displaced::default(),
+            request: Default::default(),
+            retirement: Retirement::default(),
+        })
+    }
+
+    /// Runs `work` until it ends, or until the roster no longer has `peer` as a server or steward.
+    pub async fn while_admitted(&self, peer: &ServerId, work: impl Future) {
+        let revoked = async {
+            let mut generation = self.directory.generation();
+            while self.directory.knows(peer) {
+                generation = self.directory.changed(generation).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = revoked => {}
+            _ = work => {}
+        }
+    }
+
+    /// This server's house, while the roster lists it.
+    pub fn house(&self) -> Option<House> {
+        self.directory.current().member(&self.id).map(|member| member.house)
+    }
+}
+
+impl LaneRates {
+    pub fn total(&self) -> u64 {
+        (self.allotted.get() + self.lent.get() + self.padding.get()).max(0) as u64
+    }
+}
+
+impl Limits {
+    /// For padded links. It is a fixed share, since their rate must never follow demand (R7).
+    pub fn lane_budget(&self, house: House) -> Option<u64> {
+        self.share(if house == House::Guard { GUARD_LANE_PERCENT } else { LANE_PERCENT })
+    }
+
+    /// For what a guard's links send beyond their steady rate while they open.
+    pub fn opening_budget(&self) -> Option<u64> {
+        self.share(OPENING_PERCENT)
+    }
+
+    /// What full lanes leave to calls between servers and their bursts, repair included.
+    pub fn call_budget(&self) -> Option<u64> {
+        self.share(100 - LANE_PERCENT)
+    }
+
+    /// What calls have while lanes take `lane_rate`. A read takes three bytes from holders for each
+    /// that it brings, so busy readers need more than [`Self::call_budget`].
+    pub fn call_rate(&self, lane_rate: u64) -> Option<u64> {
+        let shared = self.bandwidth? / 1000 * SHARED_PERMILLE;
+        // The room for bursts stays free even beside full lanes, or the port would be passed.
+        let lane_rate = lane_rate.min(self.share(LANE_PERCENT)?);
+        Some(shared.saturating_sub(lane_rate))
+    }
+
+    /// The part of [`Self::call_budget`] that repair may always take.
+    pub fn repair_budget(&self) -> Option<u64> {
+        self.share(REPAIR_PERCENT).into_iter().chain(self.repair_rate).min()
+    }
+
+    /// What repair may take of `bandwidth` beside these lanes: its `need` if the mean of the
+    /// other calls can still grow by a quarter, and more if their peak can double.
+    pub fn repair_rate_beside(
+        &self,
+        lane_rate: u64,
+        [mean, peak]: [u64; 2],
+        need: u64,
+    ) -> Option<u64> {
+        let all = self.call_rate(lane_rate)?;
+        let left = all.saturating_sub(2 * peak + self.spare_copy_budget()?);
+        let needed = need.min(all.saturating_sub(self.share(READ_PERCENT)?.max(mean / 4 * 5)));
+        let most = self.share(REPAIR_PERCENT_MAX).into_iter().chain(self.repair_rate).min()?;
+        self.repair_budget().max(Some(left.max(needed).min(most)))
+    }
+
+    /// What visits leave of a holder's lane budget, so that repair has its `need`. A third more is
+    /// for the reads, which repair's own quarter usually carries.
+    pub fn kept_for_repair(&self, need: u64) -> u64 {
+        self.share(REPAIR_PERCENT).map_or(0, |own| (need.saturating_sub(own) / 3).saturating_mul(4))
+    }
+
+    /// The part of [`Self::call_budget`] that repair leaves, and spare copies may take.
+    pub fn spare_copy_budget(&self) -> Option<u64> {
+        self.share(SPARE_COPY_PERCENT)
+    }
+
+    fn share(&self, percent: u64) -> Option<u64> {
+        self.bandwidth.map(|bandwidth| bandwidth.saturating_mul(percent) / 100)
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { bandwidth: None, repair_rate: None, clients_max: 25_000, cache_bytes: 256 << 20 }
+    }
+}

@@ -1,0 +1,5 @@
+//! Guards, middles and couriers: the servers on a circuit.
+
+pub mod courier;
+pub mod depot;
+pub mod relay;

@@ -1,0 +1,345 @@
+//! Shares out a server's bandwidth for lanes, and keeps some back for the day that others fail.
+//!
+//! Guards admit newcomers only while the fleet could still carry them with a tenth of its servers
+//! down. Clients that were already served may use the rest, and then the room of fast lanes.
+//! `pocket` is the step that a reader falls to, so it may even take the room of a reader. That one
+//! then steps down too, which frees room for six more.
+//! What is allotted to nobody, and not needed for repair, goes to visits: see [`Spare`].
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use shelf_net::{
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
+    roster::{House, Member, POINTS_USUAL, Roster},
+    source::Source,
+};
+use shelf_node::{LaneRates, Limits, Node};
+
+use super::spare::{Loan, Room, Spare};
+
+/// The share of a house that newcomers leave free: a tenth, and some for uneven luck.
+const RESERVE: f64 = 0.15;
+/// A house of at least this many servers also keeps back the share of one.
+const SMALL_HOUSE_MIN: usize = 4;
+/// The share of what newcomers may take that is open to fast lanes.
+const FAST_SHARE: f64 = 0.75;
+/// Guards plan to lend this much of what the narrowest house has to spare. Luck is uneven, so more
+/// would only have relays refuse what guards have lent.
+const PLANNED_SHARE: f64 = 0.98;
+/// What is not lent to circuits, so that not every new circuit has to take some back.
+const UNLENT_SHARE: f64 = 0.01;
+/// So few links of visits cannot use up the circuits that are there to spare.
+const CLIENTS_PER_FAST_LINK: usize = 8;
+
+/// Who asks for bandwidth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// A client that has no service yet, or that has it through another guard.
+    Newcomer,
+    /// A client that some guard has already admitted.
+    Admitted,
+}
+
+/// One server's books. Rates are bytes sent each second.
+#[derive(Clone, Default)]
+pub struct Bandwidth {
+    /// The most that may be allotted and lent, or 0 if there is no limit.
+    pub budget: Gauge,
+    pub allotted: Gauge,
+    /// Counts the grants that lanes gave up for slower ones.
+    pub revocations: Counter,
+    pub spare: Spare,
+    books: Arc<Mutex<Books>>,
+}
+
+#[derive(Default)]
+struct Books {
+    /// Each with its flag for being revoked. The last gives way first.
+    grants: BTreeMap<Key, Arc<AtomicBool>>,
+    serials: u64,
+    /// The limits, and the roster's generation and repair's need that they were worked out for.
+    limits: Option<([u64; 2], RateLimits)>,
+}
+
+/// A grant's class, rate and serial.
+type Key = (Class, u64, u64);
+
+/// Each gives way to those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Pocket,
+    Reader,
+    Fast,
+    /// A tail whose client has gone.
+    Orphan,
+}
+
+#[derive(Clone, Copy)]
+struct RateLimits {
+    total: u64,
+    newcomers: u64,
+    /// What a guard's links may come to, before they would fill its share of what repair leaves in
+    /// a later house.
+    onward: u64,
+    /// What guards send as ushers, for each byte on the links of visits.
+    ushering: f64,
+}
+
+/// A rate that its owner may send at, given back on drop.
+pub enum Grant {
+    Allotted(Allotment),
+    Lent(Loan),
+}
+
+pub struct Allotment {
+    bandwidth: Bandwidth,
+    key: Key,
+    is_revoked: Arc<AtomicBool>,
+}
+
+impl Bandwidth {
+    /// Empty books, whose totals `node` can see.
+    pub fn new(node: &Node) -> Self {
+        let LaneRates { allotted, lent, .. } = node.lane_rates.clone();
+        Self { allotted, spare: Spare::new(lent), ..Self::default() }
+    }
+
+    /// Allots `rate` to a client of `lane`, if there is room for its priority.
+    pub fn grant(&self, node: &Node, lane: Lane, rate: u64, priority: Priority) -> Option<Grant> {
+        if lane.is_spare() {
+            let ceiling =
+                self.left_of((self.limits(node).total as f64 * (1.0 - UNLENT_SHARE)) as u64);
+            return self.spare.lend_circuit(ceiling, rate).map(Grant::Lent);
+        }
+        self.grant_within(self.limits(node), lane, rate, priority)
+    }
+
+    /// Lends a visit's link `asked`, or a step below it. The visit `began` after that mark.
+    pub fn lend_to(
+        &self,
+        node: &Node,
+        source: Source,
+        asked: Lane,
+        began: u64,
+    ) -> Option<(Lane, Grant)> {
+        let (lane, loan) = self.spare.lend_link(self.room_for_links(node), source, asked, began)?;
+        self.spare.take_back(self.left_of(self.limits(node).total));
+        Some((lane, Grant::Lent(loan)))
+    }
+
+    /// Steps visits down, if room is short. A guard calls it on each mark.
+    pub fn pass_mark(&self, node: &Node) {
+        self.spare.pass_mark(self.room_for_links(node));
+    }
+
+    fn room_for_links(&self, node: &Node) -> Room {
+        let RateLimits { total, onward, ushering, .. } = self.limits(node);
+        let spare =
+            (self.left_of(total) as f64 / (1.0 + ushering)).min(self.left_of(onward) as f64);
+        Room {
+            planned: (spare * PLANNED_SHARE) as u64,
+            most: self.left_of(total),
+            links: node.limits.clients_max.div_ceil(CLIENTS_PER_FAST_LINK),
+        }
+    }
+
+    /// What allotments leave of `rate`.
+    fn left_of(&self, rate: u64) -> u64 {
+        rate.saturating_sub(self.allotted.get() as u64)
+    }
+
+    /// Whether an admitted client of `lane` would be granted `rate` now.
+    pub fn has_room(&self, node: &Node, lane: Lane, rate: u64) -> bool {
+        let total = self.limits(node).total;
+        let books = self.books.lock();
+        let weaker = books.grants.keys().rev().take_while(|(class, ..)| *class > Class::of(lane));
+        let mut needed = self.allotted.get() as u64 + rate;
+        [0].into_iter().chain(weaker.map(|(_, rate, _)| *rate)).any(|freed| {
+            needed -= freed;
+            needed <= total
+        })
+    }
+
+    /// How much may be allotted in all, once a newcomer of `lane` has its rate.
+    pub fn for_newcomers(&self, node: &Node, lane: Lane) -> u64 {
+        self.limits(node).for_newcomers(lane.is_fast())
+    }
+
+    /// What is neither allotted nor lent.
+    pub fn unallotted(&self, node: &Node) -> u64 {
+        self.left_of(self.limits(node).total).saturating_sub(self.spare.lent())
+    }
+
+    fn limits(&self, node: &Node) -> RateLimits {
+        let (generation, need) =
+            (node.directory.generation(), node.usual_repair_need.load(Relaxed));
+        let cached = &mut self.books.lock().limits;
+        cached.take_if(|(seen, _)| *seen != [generation, need]);
+        let (_, limits) =
+            cached.get_or_insert_with(|| ([generation, need], RateLimits::of(node, need)));
+        self.budget.set(limits.total.try_into().unwrap_or(0));
+        *limits
+    }
+
+    fn grant_within(
+        &self,
+        limits: RateLimits,
+        lane: Lane,
+        rate: u64,
+        priority: Priority,
+    ) -> Option<Grant> {
+        let limit = match priority {
+            Priority::Newcomer => limits.for_newcomers(lane.is_fast()),
+            Priority::Admitted => limits.total,
+        };
+        let (books, class) = (&mut *self.books.lock(), Class::of(lane));
+        let claim = if priority == Priority::Admitted { class } else { Class::Fast };
+        while self.allotted.get() as u64 + rate > limit {
+            let weakest = books.grants.last_entry().filter(|it| it.key().0 > claim)?;
+            let ((_, largest, _), is_revoked) = weakest.remove_entry();
+            is_revoked.store(true, Relaxed);
+            self.allotted.dec_by(largest as i64);
+            self.revocations.inc();
+        }
+        self.allotted.inc_by(rate as i64);
+        self.spare.take_back(self.left_of(limits.total));
+        books.serials += 1;
+        let (key, is_revoked) = ((class, rate, books.serials), Arc::<AtomicBool>::default());
+        books.grants.insert(key, is_revoked.clone());
+        Some(Grant::Allotted(Allotment { bandwidth: self.clone(), key, is_revoked }))
+    }
+}
+
+impl Grant {
+    /// From now on, any other grant that needs its room takes it.
+    pub fn give_way(&mut self) {
+        let Allotment { bandwidth, key, .. } = match self {
+            Self::Allotted(allotment) => allotment,
+            Self::Lent(loan) => return loan.give_way(),
+        };
+        let grants = &mut bandwidth.books.lock().grants;
+        if let Some(flag) = grants.remove(key) {
+            key.0 = Class::Orphan;
+            grants.insert(*key, flag);
+        }
+    }
+
+    /// Whether another has taken its room. Its owner must then stop sending.
+    pub fn is_revoked(&self) -> bool {
+        match self {
+            Self::Allotted(it) => it.is_revoked.load(Relaxed),
+            Self::Lent(loan) => loan.is_revoked(),
+        }
+    }
+}
+
+impl Drop for Allotment {
+    fn drop(&mut self) {
+        if self.bandwidth.books.lock().grants.remove(&self.key).is_some() {
+            self.bandwidth.allotted.dec_by(self.key.1 as i64);
+        }
+    }
+}
+
+impl Class {
+    fn of(lane: Lane) -> Self {
+        match lane {
+            Lane::Pocket => Self::Pocket,
+            Lane::Reader => Self::Reader,
+            _ => Self::Fast,
+        }
+    }
+}
+
+impl RateLimits {
+    fn for_newcomers(self, is_fast: bool) -> u64 {
+        if is_fast { (self.newcomers as f64 * FAST_SHARE) as u64 } else { self.newcomers }
+    }
+
+    /// Only guards can tell newcomers from others, so they keep the whole fleet's reserve.
+    fn of(node: &Node, repair_need: u64) -> Self {
+        let roster = node.directory.current();
+        let house = roster.admitted(&node.id).map_or(House::Middle, |member| member.house);
+        let Some(total) = node.limits.lane_budget(house) else {
+            let all = u64::MAX;
+            return Self { total: all, newcomers: all, onward: all, ushering: 0.0 };
+        };
+        if house != House::Guard {
+            return Self { total, newcomers: total, onward: total, ushering: 0.0 };
+        }
+        // This guard's part of a house.
+        let part = |house, need| {
+            total as f64
+                * (house_total(&roster, house, need)
+                    / house_total(&roster, House::Guard, 0).max(1.0))
+        };
+        let usable = |house| part(house, 0) * (1.0 - reserve_of(roster.house(house).len()));
+        let newcomers = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min) as u64;
+        let onward = part(House::Courier, repair_need)
+            .min(part(House::Middle, repair_need) / cost(Lane::Reader.middle_rate()))
+            as u64;
+        let relayed = [Direction::Down, Direction::Up].map(|it| Lane::Reader.relay_rate(it));
+        let has_ushers = roster.house(House::Guard).len() > 1;
+        let ushering = if has_ushers { cost(relayed[0] + relayed[1]) } else { 0.0 };
+        Self { total, newcomers, onward, ushering }
+    }
+}
+
+/// What a hop that books `leg_rate` sends for each byte that a guard does. It is much the same on
+/// every step of a visit as on `reader`.
+fn cost(leg_rate: u64) -> f64 {
+    let link = Lane::Reader.link_rate(Direction::Down) + Lane::Reader.link_rate(Direction::Up);
+    CIRCUITS_PER_LINK as f64 * leg_rate as f64 / link as f64
+}
+
+/// The share that newcomers leave free in a house of so many `servers`.
+fn reserve_of(servers: usize) -> f64 {
+    if servers < SMALL_HOUSE_MIN { RESERVE } else { RESERVE.max(1.0 / servers as f64) }
+}
+
+/// What all of a house gives to lanes, while a usual holder sends `repair_need`.
+fn house_total(roster: &Roster, house: House, repair_need: u64) -> f64 {
+    let given = |member: &Member| {
+        let limits = Limits { bandwidth: Some(member.bandwidth), ..Limits::default() };
+        let points = roster.ring().tenth().points_of(member);
+        let need = repair_need.saturating_mul(points.into()) / u64::from(POINTS_USUAL);
+        Some(limits.lane_budget(house)?.saturating_sub(limits.kept_for_repair(need)))
+    };
+    roster.house(house).iter().filter_map(given).sum::<u64>() as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Priority::*, *};
+
+    #[test]
+    fn admitted_readers_get_the_reserve_and_then_the_room_of_the_largest_fast_lane() {
+        let bandwidth = Bandwidth::default();
+        let limits = RateLimits { total: 100, newcomers: 80, onward: 100, ushering: 0.0 };
+        let ask = |lane, rate, priority| bandwidth.grant_within(limits, lane, rate, priority);
+        let fast = [40, 20].map(|rate| ask(Lane::Desk, rate, Newcomer).unwrap());
+        assert!(ask(Lane::Desk, 1, Newcomer).is_none() && ask(Lane::Desk, 41, Admitted).is_none());
+        let mut slow = vec![ask(Lane::Reader, 20, Newcomer).unwrap()];
+        assert!(ask(Lane::Reader, 1, Newcomer).is_none());
+
+        slow.push(ask(Lane::Reader, 20, Admitted).unwrap());
+        assert_eq!(fast.each_ref().map(Grant::is_revoked), [false, false]);
+        slow.push(ask(Lane::Reader, 40, Admitted).unwrap());
+        assert_eq!(fast.each_ref().map(Grant::is_revoked), [true, false]);
+        drop(fast);
+        assert_eq!(bandwidth.allotted.get(), 80);
+        assert!(ask(Lane::Reader, 21, Admitted).is_none());
+        slow.push(ask(Lane::Pocket, 21, Admitted).unwrap());
+        assert_eq!(Vec::from_iter(slow.iter().map(Grant::is_revoked)), [false, false, true, false]);
+        drop(slow);
+        assert_eq!(bandwidth.allotted.get(), 0);
+    }
+}

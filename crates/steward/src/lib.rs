@@ -1,0 +1,4 @@
+//! A steward, who admits and watches servers and signs tokens.
+
+pub mod mint;
+pub mod steward;

@@ -1,0 +1,58 @@
+//! Keeps connections to holders open whether or not anyone reads.
+//!
+//! On any other connection each read must wait as long as a handshake, or its time would show
+//! whether an earlier read had opened it (R10).
+
+use std::{sync::Arc, time::Duration};
+
+use shelf_net::{identity::Contact, placement::HOLDER_HOUSES, roster::House, rpc::CONNECTIONS_MAX};
+use shelf_node::Node;
+use tokio::time::sleep;
+
+const ROUND: Duration = Duration::from_secs(2);
+/// The cost follows the circuits, busy or idle, so that a large fleet with few readers stays cheap.
+const HOLDERS_PER_CIRCUIT: usize = 4;
+/// So few cost next to nothing, and spare a fleet of under 100 servers every handshake.
+const HOLDERS_MIN: usize = 64;
+const DIALS_PER_ROUND: usize = 64;
+
+pub async fn keep_warm(node: Arc<Node>) {
+    loop {
+        if node.house() == Some(House::Courier) {
+            warm(&node);
+        }
+        sleep(ROUND).await;
+    }
+}
+
+/// The holders that it keeps a connection to however few circuits it has.
+pub fn always_warm(node: &Node) -> Vec<Contact> {
+    first_holders(node, HOLDERS_MIN)
+}
+
+fn first_holders(node: &Node, count: usize) -> Vec<Contact> {
+    let roster = node.directory.current();
+    // Each courier starts after itself, so that no holder is first for all of them.
+    let holders = HOLDER_HOUSES.iter().flat_map(|house| {
+        let house = roster.house(*house);
+        let (before, after) = house.split_at(house.partition_point(|it| it.id() <= node.id));
+        after.iter().chain(before).filter(|it| it.id() != node.id).take(count)
+    });
+    let mut holders: Vec<_> = holders.map(|it| it.contact).collect();
+    holders.sort_unstable_by_key(|it| (it.id < node.id, it.id));
+    holders.truncate(count);
+    holders
+}
+
+fn warm(node: &Node) {
+    let earned = node.circuits.get() as usize * HOLDERS_PER_CIRCUIT;
+    let mut dials = 0;
+    for holder in &first_holders(node, earned.clamp(HOLDERS_MIN, CONNECTIONS_MAX)) {
+        // Dead holders must not use up the dials, or those after them would never get one.
+        let is_new = !node.peers.is_connected(&holder.id) && !node.peers.is_suspect(&holder.id);
+        dials += usize::from(is_new);
+        if !is_new || dials <= DIALS_PER_ROUND {
+            node.peers.keep_open(holder);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! The search for blocks among their holders, which couriers and repair share.
+
+pub mod cache;
+pub mod gather;
+mod hedge;
+pub mod metrics;
+mod rescue;
+pub mod search;

@@ -1,0 +1,159 @@
+//! Gives repair what P4 needs of the port, ahead of visits, and whatever else is left over.
+//!
+//! Guards and holders each work the need out from the losses in the roster, and from how full disks
+//! are. Nothing that repair or a reader does enters it, so no link's rate follows demand (R7).
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use rand::seq::IteratorRandom;
+use shelf_format::BLOCK_BYTES;
+use shelf_net::{
+    identity::ServerId,
+    placement::HOLDER_HOUSES,
+    roster::{House, Member, POINTS_USUAL, Roster},
+    rpc::CallError,
+};
+use shelf_node::calls::usage::AskRepairMeans;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    CALL_TIMEOUT, Repair, each,
+    machine::{REPAIR_DEADLINE, back_off},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// What repair sends for each byte that was lost, with its decodes and calls.
+const OVERHEAD: f64 = 1.3;
+/// Repair aims to end in this much of its time.
+const AIM: f64 = 0.8;
+/// A guard goes by the median of so many holders.
+const ASKED: usize = 9;
+/// Within this of its start, a server hears what it has missed.
+const CATCHING_UP: Duration = Duration::from_secs(30);
+
+/// The time that P4 leaves for repair, once the grace period has passed.
+pub fn time_for_repair(grace: Duration) -> Duration {
+    REPAIR_DEADLINE.saturating_sub(grace).max(REPAIR_DEADLINE / 2)
+}
+
+/// The share of its own blocks that each survivor sends, given the ring points `lost` and `left`.
+pub fn share_to_send(lost: u64, left: u64) -> f64 {
+    OVERHEAD * lost as f64 / left.max(1) as f64
+}
+
+/// The holders whose blocks may still be under repair.
+struct Departures {
+    roster: Arc<Roster>,
+    /// With their points, and when they went.
+    gone: BTreeMap<ServerId, (u16, Instant)>,
+}
+
+impl Departures {
+    /// A server that starts cannot tell for how long the silent ones have been so. A holder counts
+    /// them, which costs nothing unless there are blocks to send.
+    fn new(roster: Arc<Roster>) -> Self {
+        let admitted = HOLDER_HOUSES.iter().flat_map(|it| roster.counted_in(*it));
+        let gone = admitted.map(|it| departure(&roster, it)).collect();
+        Self { roster, gone }
+    }
+
+    /// The share of its blocks that a holder should send each second.
+    fn pace(&mut self, roster: Arc<Roster>, grace: Duration) -> f64 {
+        let (old, time) = (std::mem::replace(&mut self.roster, roster), time_for_repair(grace));
+        let Self { roster, gone } = self;
+        if !Arc::ptr_eq(&old, roster) {
+            gone.extend(holders(&old).map(|it| departure(&old, it)));
+        }
+        gone.retain(|id, (_, at)| roster.member(id).is_none() && at.elapsed() < time);
+        let lost = gone.values().map(|it| u64::from(it.0)).sum();
+        let left = holders(roster).map(|it| u64::from(roster.ring().tenth().points_of(it))).sum();
+        share_to_send(lost, left) / aim(grace)
+    }
+
+    /// The seconds that are left of the [`aim`], or enough to outlast the wait for new offers.
+    fn seconds_left(&self, grace: Duration) -> f64 {
+        let passed = self.gone.values().map(|it| it.1.elapsed()).min().unwrap_or_default();
+        let least = (back_off(grace, u32::MAX) * 4 / 3).as_secs_f64().min(aim(grace));
+        (aim(grace) - passed.as_secs_f64()).max(least)
+    }
+}
+
+/// The seconds in which repair aims to end. A shorter grace period shortens them in proportion.
+fn aim(grace: Duration) -> f64 {
+    AIM * time_for_repair(grace).min(5 * grace).max(SECOND).as_secs_f64()
+}
+
+fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
+    HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it))
+}
+
+fn departure(roster: &Roster, holder: &Member) -> (ServerId, (u16, Instant)) {
+    (holder.id(), (roster.ring().tenth().points_of(holder), Instant::now()))
+}
+
+impl Repair {
+    pub(super) async fn follow_the_port(self: Arc<Self>) {
+        let (node, mut sent, mut stored) = (&self.node, (0, 0), None);
+        let (mut mean, mut peak, mut usual) = (0.0, 0, None);
+        let mut departures = Departures::new(node.directory.current());
+        let started = Instant::now();
+        let is_guard =
+            departures.roster.admitted(&node.id).is_none_or(|it| it.house == House::Guard);
+        loop {
+            let grace = node.directory.network().grace;
+            // Visits give way only to losses that their guard has seen happen.
+            if is_guard && started.elapsed() < CATCHING_UP.min(grace / 2) {
+                departures = Departures { roster: node.directory.current(), gone: BTreeMap::new() };
+            }
+            let pace = departures.pace(node.directory.current(), grace);
+            let need = (pace * (self.store.len() * BLOCK_BYTES) as f64) as u64;
+            let others = [mean as u64, peak];
+            let rate = node.limits.repair_rate_beside(node.lane_rates.total(), others, need);
+            let Some(rate) = rate else { return };
+            // What it cannot fetch in time goes to holders with more to spare.
+            let is_large = node.limits.kept_for_repair(need) > 0;
+            let smoothed = usual.map_or(rate as f64, |it| it + (rate as f64 - it) / 16.0);
+            usual = is_large.then_some(smoothed);
+            let blocks = |rate| (rate * departures.seconds_left(grace)) as usize / BLOCK_BYTES + 1;
+            self.machine.lock().set_rate(Instant::now(), rate, usual.map(blocks));
+
+            if pace == 0.0 {
+                stored = None;
+            } else if stored.is_none() && node.house() == Some(House::Guard) {
+                stored = self.bytes_per_point().await;
+            }
+            let need = pace * stored.unwrap_or(0) as f64 * f64::from(POINTS_USUAL);
+            node.usual_repair_need.store(need as u64, Relaxed);
+
+            sleep(SECOND).await;
+            let now = (node.throttle.sent_bytes(), self.metrics.sent.get() * BLOCK_BYTES as u64);
+            // A block may leave in the second after it was counted, so this can be below zero.
+            let others = (now.0 - sent.0) as f64 - (now.1 - sent.1) as f64;
+            // Reads come in bursts, so what is merely idle is given up at once, and taken slowly.
+            (mean, peak) = (mean + (others - mean) / 8.0, (others as u64).max(peak - peak / 4));
+            sent = now;
+        }
+    }
+
+    /// What holders store for each of their ring points, if any of those that are asked says.
+    async fn bytes_per_point(&self) -> Option<u64> {
+        let roster = self.node.directory.current();
+        let asked = holders(&roster).copied().choose_multiple(&mut self.node.host.rng(), ASKED);
+        let tenth = roster.ring().tenth();
+        let ask = |holder: Member| async move {
+            match self.peers.call(&holder.contact, &AskRepairMeans, CALL_TIMEOUT).await {
+                Ok(means) => means?.stored.checked_div(tenth.points_of(&holder).into()),
+                // Version 0.6 takes no more than its quarter, whatever is left.
+                Err(CallError::Unsupported) => Some(0),
+                Err(_) => None,
+            }
+        };
+        let mut answers = Vec::from_iter(each(asked, ask).await.into_iter().flatten());
+        answers.sort_unstable();
+        answers.get(answers.len() / 2).copied()
+    }
+}

@@ -1,0 +1,173 @@
+//! Hands spare copies to random keepers, and forgets who they are (C4).
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
+use shelf_format::{BLOCK_BYTES, CheckedBlock};
+use shelf_net::{
+    identity::Contact,
+    placement,
+    rpc::{Call, CallError},
+};
+use shelf_node::{Node, bucket::TokenBucket};
+use tokio::{
+    sync::mpsc::{self, Receiver, Sender},
+    time::{Instant, sleep, sleep_until},
+};
+
+use super::{
+    Due, Spares,
+    calls::{Give, Offer, Urgency, Word},
+    timetable::ROUNDS_KEPT,
+};
+
+/// Keepers that are asked for room that nothing needs, before a giver insists.
+const POLITE_DRAWS: usize = 8;
+const DRAWS: usize = 20;
+const HOLDERS_POLLED: usize = 7;
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+/// The most copies that are given, or lost to a restart, in one step.
+pub(super) const BATCH_MAX: usize = 1024;
+const BATCHES_AT_ONCE: usize = 8;
+const COPIES_AT_ONCE: usize = 64;
+pub(super) const CALL_MAX: Duration = Duration::from_secs(3);
+/// The pace of a server that has set no bandwidth: what a gigabit port would allow.
+const RATE_USUAL: u64 = 6_250_000;
+/// The copies of new blocks that may wait: those of 8 GiB on this disk.
+const QUEUE_MAX: usize = ROUNDS_KEPT as usize * (1 << 18);
+
+pub struct Giving {
+    pace: Mutex<TokenBucket>,
+    queue: Sender<Due>,
+}
+
+impl Giving {
+    /// Also returns the other end of the queue, for [`Spares::give_new_blocks`].
+    pub fn new(node: &Node) -> (Self, Receiver<Due>) {
+        let (queue, inbox) = mpsc::channel(QUEUE_MAX);
+        let rate = node.limits.spare_copy_budget().unwrap_or(RATE_USUAL);
+        let pace = Mutex::new(TokenBucket::new(rate, Duration::from_secs(1), Instant::now()));
+        (Self { pace, queue }, inbox)
+    }
+}
+
+impl Spares {
+    /// Queues the very copies that a block at `position` would have if it were old (R2).
+    pub(super) fn queue_new_block(&self, position: u64) {
+        let ended = Due::at(self.date()).rounds_earlier(ROUNDS_KEPT);
+        let mut due = self.bookmark.lock().given_to.last_for(position);
+        while due > ended {
+            // The next rounds make up for one that is dropped.
+            let _ = self.giving.queue.try_send(due);
+            due = due.rounds_earlier(1);
+        }
+    }
+
+    pub(super) async fn give_new_blocks(self: &Arc<Self>, mut inbox: Receiver<Due>) {
+        let batches = stream::poll_fn(|context| inbox.poll_recv(context)).ready_chunks(BATCH_MAX);
+        let give = async |batch| self.give_all(self.own_copies(batch).await).await;
+        batches.for_each_concurrent(BATCHES_AT_ONCE, give).await;
+    }
+
+    /// Returns once each copy has a keeper, or has been turned down. Silence is no answer.
+    pub(super) async fn give_all(&self, mut copies: Vec<Due>) {
+        loop {
+            let give = async |due| (!self.give(due).await).then_some(due);
+            let outcomes = Vec::from_iter(copies.into_iter().map(give));
+            let unsettled = stream::iter(outcomes).buffer_unordered(COPIES_AT_ONCE);
+            copies = unsettled.filter_map(std::future::ready).collect().await;
+            if copies.is_empty() {
+                return;
+            }
+            sleep(FIRST_PAUSE).await;
+            self.until_most_keepers_answer().await;
+        }
+    }
+
+    /// Otherwise the first few to start, or to upgrade, would keep everything.
+    pub(super) async fn until_most_keepers_answer(&self) {
+        let call = Offer { due: Due::default(), urgency: Urgency::Polite };
+        let mut pause = FIRST_PAUSE;
+        while self.poll(&call).await.is_none() {
+            sleep(pause).await;
+            pause = self.grace().min(2 * pause);
+        }
+    }
+
+    /// The replies of a few random holders, if most of them answer.
+    pub(super) async fn poll<C: Call>(&self, call: &C) -> Option<Vec<C::Reply>> {
+        let roster = self.node.directory.current();
+        let peers = self.node.peers.background();
+        let draw = |_| placement::holders(roster.ring(), self.lot()).first().map(|it| it.contact);
+        let polled = Vec::from_iter((0..HOLDERS_POLLED).filter_map(draw));
+        let replies = join_all(polled.iter().map(|it| peers.call(it, call, CALL_MAX))).await;
+        let replies = Vec::from_iter(replies.into_iter().flatten());
+        (2 * replies.len() > HOLDERS_POLLED).then_some(replies)
+    }
+
+    /// Tries one keeper after another. Returns false if too few answered to tell that none has room.
+    async fn give(&self, due: Due) -> bool {
+        let mut silent = 0;
+        for draw in 0..DRAWS {
+            let urgency = if draw < POLITE_DRAWS { Urgency::Polite } else { Urgency::Insistent };
+            let Some(keeper) = self.draw_keeper(due.position) else { continue };
+            match self.offer(&keeper, due, urgency).await {
+                Ok(Word::Send | Word::TooOld) => return true,
+                Ok(Word::NoRoom) => {}
+                Err(_) => silent += 1,
+            }
+        }
+        2 * silent < DRAWS
+    }
+
+    /// Offers a copy, and sends it if it is wanted. [`Word::Send`] says that it needs no other keeper.
+    async fn offer(&self, keeper: &Contact, due: Due, urgency: Urgency) -> Result<Word, CallError> {
+        let peers = self.node.peers.background();
+        let word = peers.call(keeper, &Offer { due, urgency }, CALL_MAX).await?;
+        if word != Word::Send {
+            return Ok(word);
+        }
+        self.pace(1).await;
+        let read = self.on_disk(move |store| store.get_at(due.position)).await;
+        // It has moved or rotted meanwhile.
+        let Ok(Some(block)) = read else { return Ok(Word::Send) };
+        let is_taken = self.send(keeper, due.round, urgency, block, CALL_MAX).await?;
+        Ok(if is_taken { Word::Send } else { Word::NoRoom })
+    }
+
+    /// Whether `keeper` took the copy.
+    pub(super) async fn send(
+        &self,
+        keeper: &Contact,
+        round: u32,
+        urgency: Urgency,
+        block: CheckedBlock,
+        limit: Duration,
+    ) -> Result<bool, CallError> {
+        self.metrics.given.inc();
+        let call = Give { round, urgency, block: block.into_inner() };
+        self.node.peers.background().call(keeper, &call, limit).await
+    }
+
+    /// A random holder whose operator has nothing to do with the block at `position`.
+    pub(super) fn draw_keeper(&self, position: u64) -> Option<Contact> {
+        let roster = self.node.directory.current();
+        let mut known = placement::holders(roster.ring(), position);
+        known.extend(placement::holders(roster.settled_ring(), position));
+        known.extend(roster.admitted(&self.node.id));
+        let mut near = placement::holders(roster.ring(), self.lot()).into_iter();
+        near.find(|it| known.iter().all(|other| other.operator != it.operator)).map(|it| it.contact)
+    }
+
+    /// A random place on the ring.
+    fn lot(&self) -> u64 {
+        u64::from_le_bytes(self.node.host.random())
+    }
+
+    /// Waits until this many more blocks may be sent.
+    pub(super) async fn pace(&self, blocks: usize) {
+        let due = self.giving.pace.lock().take(Instant::now(), blocks * BLOCK_BYTES);
+        sleep_until(due).await;
+    }
+}

@@ -1,0 +1,95 @@
+//! Tells when so many keepers have gone that every block needs a fresh copy.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use futures::future::join_all;
+use shelf_net::{
+    identity::ServerId,
+    placement::HOLDER_HOUSES,
+    roster::{House, Member, Roster},
+};
+use shelf_node::expiring::Expiring;
+
+use super::{
+    Spares,
+    calls::WasEmptied,
+    giving::CALL_MAX,
+    timetable::{ROUND, ROUNDS_KEPT},
+};
+
+/// A smaller share of the ring leaves too few blocks short to matter. It is also what a raider
+/// needs to have every block given again while it taps their holders (B683).
+const NOTICED_FROM: f64 = 1.0 / 25.0;
+/// One fresh copy for each block outweighs the loss of up to this share of the others.
+const MENDED_BY_A_ROUND: f64 = 1.0 / 6.0;
+const COUNTED_MAX: usize = 4096;
+
+/// The keepers that have gone since this holder last ran ahead.
+pub struct Losses {
+    roster: Arc<Roster>,
+    lost: BTreeMap<ServerId, Loss>,
+    /// A server counts once while its copies last, however often it comes and goes.
+    counted: Expiring<ServerId, ()>,
+}
+
+struct Loss {
+    /// Its part of the ring.
+    share: f64,
+    /// Otherwise it has its copies again if it comes back.
+    was_emptied: bool,
+}
+
+impl Losses {
+    pub fn new(roster: Arc<Roster>) -> Self {
+        let counted = Expiring::new(COUNTED_MAX, ROUNDS_KEPT * ROUND);
+        Self { roster, lost: BTreeMap::new(), counted }
+    }
+
+    /// Takes in the present roster, and returns how many rounds to run ahead.
+    fn observe(&mut self, roster: Arc<Roster>, emptied: &[ServerId]) -> u32 {
+        let before = mem::replace(&mut self.roster, roster.clone());
+        let is_present =
+            |id: &ServerId| roster.member(id).is_some_and(|it| it.house != House::Guard);
+        self.lost.retain(|id, loss| loss.was_emptied || !is_present(id));
+
+        let holders = || HOLDER_HOUSES.iter().flat_map(|house| before.house(*house));
+        let points = |holder: &Member| u32::from(before.ring().tenth().points_of(holder));
+        let all_points = holders().map(points).sum::<u32>().max(1);
+        for holder in holders() {
+            let id = holder.id();
+            let was_emptied = emptied.contains(&id);
+            if (was_emptied || !is_present(&id)) && self.counted.get(&id).is_none() {
+                let share = f64::from(points(holder)) / f64::from(all_points);
+                self.lost.entry(id).or_insert(Loss { share, was_emptied });
+            }
+        }
+
+        let share: f64 = self.lost.values().map(|it| it.share).sum();
+        if share < NOTICED_FROM {
+            return 0;
+        }
+        mem::take(&mut self.lost).into_keys().for_each(|id| self.counted.insert(id, ()));
+        (share / MENDED_BY_A_ROUND).ceil() as u32
+    }
+}
+
+impl Spares {
+    /// Notes that a holder lacks blocks, and so perhaps the copies that it kept.
+    pub fn note_lacking(&self, keeper: ServerId) {
+        self.lacking.lock().insert(keeper);
+    }
+
+    /// How many rounds to run ahead, for the keepers that have gone since the last call.
+    pub(super) async fn rounds_for(&self, losses: &mut Losses) -> u32 {
+        let roster = self.node.directory.current();
+        let peers = self.node.peers.background();
+        // A holder also lacks blocks when it is new, or has missed some publishes.
+        let ask = async |id: ServerId| {
+            let keeper = roster.member(&id).filter(|_| !roster.is_new(&id))?;
+            peers.call(&keeper.contact, &WasEmptied, CALL_MAX).await.ok()?.then_some(id)
+        };
+        let lacking = mem::take(&mut *self.lacking.lock());
+        let emptied = join_all(lacking.into_iter().map(ask)).await;
+        losses.observe(roster.clone(), &Vec::from_iter(emptied.into_iter().flatten()))
+    }
+}

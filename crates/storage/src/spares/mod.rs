@@ -1,0 +1,200 @@
+//! Spare copies, at places that nobody can work out. `docs/reference/spare-copies.md` describes them.
+//!
+//! A block's public holders are its *givers* ([`givers`]). When it is first saved, and then by a
+//! public [`timetable`], each hands a copy to a random *keeper* and forgets whom ([`giving`],
+//! [`rounds`], [`keeping`]). A keeper shows a copy only when the public holders have failed it, and
+//! only after it has passed the block on to new keepers ([`showing`]).
+
+mod bookmark;
+pub mod calls;
+mod givers;
+mod giving;
+mod keeping;
+mod ledger;
+mod losses;
+mod rounds;
+mod showing;
+mod timetable;
+
+use std::{
+    collections::BTreeSet,
+    future::ready,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use prometheus_client::{
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
+use shelf_format::PARITY_COLUMNS;
+use shelf_net::{
+    host::Pool,
+    identity::ServerId,
+    placement::{COPIES, HOLDER_HOUSES},
+    roster::{House, Roster},
+    rpc::Router,
+};
+use shelf_node::Node;
+use shelf_store::Store;
+use tokio::time::Instant;
+
+pub(crate) use self::showing::{SEEK_CALL_MAX, ask_public_holders};
+pub use self::timetable::{Due, ROUND};
+use self::{
+    bookmark::Bookmark,
+    calls::{Give, HowFarAhead, Offer, Seek, Shelter, WasEmptied},
+    giving::Giving,
+    keeping::Keeping,
+    showing::Showing,
+};
+use crate::{holder::Holder, repair::Repair};
+
+/// A holder's part in spare copies.
+pub struct Spares {
+    node: Arc<Node>,
+    holder: Arc<Holder>,
+    repair: Arc<Repair>,
+    store: Arc<Store>,
+    started: Instant,
+    /// Whether the disk had a bookmark at the start.
+    has_run_before: bool,
+    bookmark: Mutex<Bookmark>,
+    /// The holders that have lately said that they lack blocks. The roster bounds it.
+    lacking: Mutex<BTreeSet<ServerId>>,
+    giving: Giving,
+    keeping: Keeping,
+    showing: Showing,
+    metrics: Metrics,
+}
+
+#[derive(Default)]
+struct Metrics {
+    copies: Gauge,
+    given: Counter,
+    shown: Counter,
+    restored: Counter,
+}
+
+/// Whether a fleet has anywhere to hide a copy. In a smaller one, a raid on one stripe's public
+/// holders takes nearly every server.
+pub(crate) fn can_hide(roster: &Roster) -> bool {
+    let holders: usize = HOLDER_HOUSES.iter().map(|it| roster.admitted_in(*it).len()).sum();
+    holders > COPIES * (PARITY_COLUMNS + 1)
+}
+
+/// Has `holder` give its spare copies of a block that has just been saved for the first time.
+pub fn note_new_block(holder: &Holder, position: u64) {
+    if let Some(spares) = Spares::of(holder) {
+        spares.queue_new_block(position);
+    }
+}
+
+impl Spares {
+    /// Adds the calls and metrics, and starts the tasks, which run as long as the host does.
+    pub fn start(
+        node: &Arc<Node>,
+        holder: Arc<Holder>,
+        repair: Arc<Repair>,
+        router: &mut Router,
+        registry: &mut Registry,
+    ) {
+        let (giving, new_blocks) = Giving::new(node);
+        let bookmark = Bookmark::decode(holder.store().spare_note());
+        let spares = Arc::new(Self {
+            node: node.clone(),
+            store: holder.store().clone(),
+            holder,
+            repair,
+            started: Instant::now(),
+            has_run_before: bookmark.is_some(),
+            bookmark: Mutex::new(bookmark.unwrap_or(Bookmark::new(node.host.unix_time()))),
+            lacking: Mutex::default(),
+            giving,
+            keeping: Keeping::new(),
+            showing: Showing::new(),
+            metrics: Metrics::new(registry),
+        });
+        spares.holder.spares.get_or_init(|| Arc::downgrade(&spares));
+        let own = spares.clone();
+        router.route_unless_busy::<Offer, _>(move |peer, call| ready(own.consider(&peer, &call)));
+        let own = spares.clone();
+        router.route_unless_busy::<Give, _>(move |peer, call| ready(own.keep(&peer, call)));
+        let own = spares.clone();
+        router.route::<HowFarAhead>(move |_, _| ready(own.bookmark.lock().ahead_until));
+        let own = spares.clone();
+        router.route::<WasEmptied>(move |_, WasEmptied| ready(own.was_emptied()));
+        let own = spares.clone();
+        router.route_unless_busy::<Seek, _>(move |peer, call| own.clone().seek(peer, call));
+        let own = spares.clone();
+        router.route::<Shelter>(move |peer, Shelter(block)| {
+            own.shelter(peer, block);
+            ready(())
+        });
+        node.host.spawn(Pool::Work, async move {
+            spares.until_of_use().await;
+            tokio::join!(
+                biased;
+                spares.run_keeper(),
+                spares.run_rounds(),
+                spares.give_new_blocks(new_blocks),
+                spares.restore_orphans(),
+            );
+        });
+    }
+
+    /// The spare copies of `holder`, unless a test runs it alone or the fleet is too small for them.
+    pub fn of(holder: &Holder) -> Option<Arc<Self>> {
+        let spares = holder.spares.get().and_then(Weak::upgrade);
+        spares.filter(|it| can_hide(&it.node.directory.current()))
+    }
+
+    async fn until_of_use(&self) {
+        let directory = &self.node.directory;
+        let mut generation = directory.generation();
+        while !self.is_holder() || !can_hide(&directory.current()) {
+            generation = directory.changed(generation).await;
+        }
+    }
+
+    fn is_holder(&self) -> bool {
+        let roster = self.node.directory.current();
+        roster.admitted(&self.node.id).is_some_and(|it| it.house != House::Guard)
+    }
+
+    fn was_emptied(&self) -> bool {
+        !self.has_run_before && self.keeping.had_copies.get() != Some(&true)
+    }
+
+    fn date(&self) -> Duration {
+        self.node.host.unix_time()
+    }
+
+    fn grace(&self) -> Duration {
+        self.node.directory.network().grace.max(Duration::from_secs(1))
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> T {
+        let store = self.store.clone();
+        self.node.host.blocking(move || work(&store)).await
+    }
+}
+
+impl Metrics {
+    fn new(registry: &mut Registry) -> Self {
+        let (metrics, registry) = (Self::default(), registry.sub_registry_with_prefix("spare"));
+        registry.register("copies", "Spare copies kept in free slots", metrics.copies.clone());
+        for (name, help, counter) in [
+            ("given_blocks", "Spare copies sent to keepers", &metrics.given),
+            ("shown_blocks", "Spare copies read for a courier", &metrics.shown),
+            ("restored_blocks", "Spare copies that became a last saved copy", &metrics.restored),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        metrics
+    }
+}
