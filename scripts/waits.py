@@ -73,7 +73,8 @@ def publish_catalog(folder: Path, output: Path) -> None:
 
 
 def address_of(home: Path) -> str:
-    return str(tomllib.loads((home / "server.toml").read_text())["address"])
+    settings = tomllib.loads((home / "server.toml").read_text())
+    return str(settings.get("address", settings["listen"]))
 
 
 def process_counters(pid: int) -> Json:
