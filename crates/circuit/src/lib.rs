@@ -10,7 +10,8 @@
 //! a cell in every slot, whether or not the client is still there.
 //!
 //! [`Leg`] is the client's end, [`Anchor`] the middle and [`Tip`] the courier's end. A guard only
-//! passes frames on, as does the [`usher`] that a visit has before its middle.
+//! passes frames on, as does the [`usher`] that a visit has before its middle. A [`tether`] to that
+//! lets the leg go on through another guard.
 //! Only [`onion`] uses a cryptographic library or the system's randomness.
 
 pub mod anchor;
@@ -21,6 +22,7 @@ pub mod onion;
 mod shape;
 #[cfg(test)]
 mod tests;
+pub mod tether;
 mod tip;
 pub mod usher;
 mod window;

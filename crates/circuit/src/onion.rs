@@ -18,6 +18,7 @@ const SIGNATURE_LABEL: &str = "lanternshelf 1 circuit handshake";
 const UP_LABEL: &str = "lanternshelf 1 circuit key up";
 const DOWN_LABEL: &str = "lanternshelf 1 circuit key down";
 const NOISE_LABEL: &str = "lanternshelf 3 circuit noise";
+const SIDE_LABEL: &str = "lanternshelf 8 circuit side secret";
 const CELLS: usize = 0;
 const NOTES: usize = 1;
 
@@ -32,6 +33,8 @@ pub struct Handshake {
 pub struct Layer {
     pub up: Cipher,
     pub down: Cipher,
+    /// For other keys between the same two ends.
+    pub(crate) side_secret: Zeroizing<[u8; 32]>,
 }
 
 /// One direction of a layer. The nonce is a count, so nothing can be dropped, repeated or moved.
@@ -81,7 +84,7 @@ impl Layer {
     fn derive(secret: &[u8], transcript: &[u8]) -> Self {
         let material = Zeroizing::new([secret, transcript].concat());
         let [up, down] = [UP_LABEL, DOWN_LABEL].map(|label| Cipher::derive(label, &material));
-        Self { up, down }
+        Self { up, down, side_secret: Zeroizing::new(blake3::derive_key(SIDE_LABEL, &material)) }
     }
 }
 
@@ -91,7 +94,7 @@ impl Cipher {
         Self::derive(NOISE_LABEL, &*Zeroizing::new(seed))
     }
 
-    fn derive(label: &str, material: &[u8]) -> Self {
+    pub(crate) fn derive(label: &str, material: &[u8]) -> Self {
         let key = Zeroizing::new(blake3::derive_key(label, material));
         Self { key: Gcm::new(&key), counts: [0; 2] }
     }
@@ -104,6 +107,17 @@ impl Cipher {
     /// Checks and decrypts in place, and returns the cell without its tag. A failure is not counted.
     pub fn open<'a>(&mut self, cell: &'a mut [u8]) -> Result<&'a mut [u8], Broken> {
         self.open_in(CELLS, cell)
+    }
+
+    /// As [`Self::open`] for cell `number`, if none as late has been opened.
+    pub(crate) fn open_numbered<'a>(
+        &mut self,
+        number: u64,
+        cell: &'a mut [u8],
+    ) -> Result<&'a mut [u8], Broken> {
+        let expected = self.counts[CELLS];
+        self.skip_to(number)?;
+        self.open(cell).inspect_err(|_| self.counts[CELLS] = expected)
     }
 
     pub fn seal_note(&mut self, note: &mut Vec<u8>) {

@@ -9,8 +9,9 @@
 use shelf_format::signing::{PublicKey, SigningKey};
 
 use crate::{
-    Broken,
+    Broken, Direction,
     onion::{self, Handshake, Layer},
+    tether::Tether,
 };
 
 /// The client's end, until the middle has answered.
@@ -31,12 +32,12 @@ impl Approach {
         Self { handshake: Some(handshake), layer: None, request }
     }
 
-    /// Takes the usher's `Created`, and returns the `Note` to send it.
-    pub fn handle_created(&mut self, reply: &[u8]) -> Result<Vec<u8>, Broken> {
+    /// Takes the usher's `Created`, and returns the `Note` to send it, and the leg's tether.
+    pub fn handle_created(&mut self, reply: &[u8]) -> Result<(Vec<u8>, Tether), Broken> {
         let layer = self.layer.insert(self.handshake.take().ok_or(Broken)?.finish(reply)?);
         let mut note = std::mem::take(&mut self.request);
         layer.up.seal_note(&mut note);
-        Ok(note)
+        Ok((note, Tether::new(layer, Direction::Up)))
     }
 
     /// Takes the `Note` that answers that, and returns the middle's reply.
@@ -46,9 +47,15 @@ impl Approach {
 }
 
 impl Usher {
-    /// Answers a `Create`. Returns the body of the `Created` too.
-    pub fn answer(key: &SigningKey, lane: u8, share: &[u8]) -> Result<(Self, Vec<u8>), Broken> {
-        onion::answer(key, lane, share).map(|(layer, reply)| (Self(layer), reply))
+    /// Answers a `Create`. Returns the leg's tether and the body of the `Created` too.
+    pub fn answer(
+        key: &SigningKey,
+        lane: u8,
+        share: &[u8],
+    ) -> Result<(Self, Tether, Vec<u8>), Broken> {
+        let (layer, reply) = onion::answer(key, lane, share)?;
+        let tether = Tether::new(&layer, Direction::Down);
+        Ok((Self(layer), tether, reply))
     }
 
     /// The request in the client's first `Note`.
@@ -74,8 +81,8 @@ mod tests {
         let meet = |key| {
             let mut create = b"middle".to_vec();
             let mut approach = Approach::start(chosen.public(), 5, &mut create);
-            let (usher, reply) = Usher::answer(key, 5, &create[32..])?;
-            approach.handle_created(&reply).map(|note| (approach, usher, note))
+            let (usher, _, reply) = Usher::answer(key, 5, &create[32..])?;
+            approach.handle_created(&reply).map(|(note, _)| (approach, usher, note))
         };
         assert!(meet(&other).is_err());
         let (approach, mut usher, mut note) = meet(&chosen).unwrap();

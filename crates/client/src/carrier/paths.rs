@@ -186,6 +186,44 @@ pub fn of_visit(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> 
     ushered(roster, &ushers, &middles)
 }
 
+/// The paths of a visit whose legs began behind `first`, and have gone on through `guard`. That
+/// one's own only make up for middles that it rules out, so it has no more to choose from (R9).
+pub fn of_moved_visit(
+    secret: &[u8; 32],
+    roster: &Roster,
+    first: &Guard,
+    guard: &Guard,
+    day: u64,
+) -> Vec<Path> {
+    let mut paths = of_visit(secret, roster, first, day);
+    if first.contact.id == guard.contact.id {
+        return paths;
+    }
+    let unfit = unfit_behind(roster, guard);
+    paths.retain(|path| path.usher.iter().chain([&path.middle]).all(|id| !unfit.contains(id)));
+    let kept = BTreeSet::from_iter(paths.iter().map(|path| path.middle));
+    let mut middles = kept.clone();
+    for path in of_visit(secret, roster, guard, day) {
+        if middles.len() < MIDDLES_PER_VISIT {
+            middles.insert(path.middle);
+        }
+        if middles.contains(&path.middle) && !kept.contains(&path.middle) {
+            paths.push(path);
+        }
+    }
+    paths
+}
+
+/// The servers that a leg may not bring with it to `guard`: those that would hide nothing from its
+/// operator or its provider.
+pub fn unfit_behind(roster: &Roster, guard: &Guard) -> BTreeSet<ServerId> {
+    let operator = roster.admitted(&guard.contact.id).map(|it| it.operator);
+    let guards = roster.admitted_in(House::Guard).iter();
+    let related = guards.filter(|it| Some(it.operator) == operator).map(Member::id);
+    let near = House::ALL.into_iter().flat_map(|house| too_near(roster, guard, house));
+    near.chain(related).chain([guard.contact.id]).collect()
+}
+
 /// What a visit tries once all of those have failed: the middles of the steady paths. Its fetches
 /// would go to them anyway, so whoever forces the failures gets no further choice (R9).
 pub fn fallbacks(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {

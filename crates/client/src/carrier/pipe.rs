@@ -48,7 +48,9 @@ pub enum Cargo {
 /// A running circuit, as the dispatcher sees it.
 pub struct Pipe {
     pub serial: Serial,
-    pub hops: [ServerId; 3],
+    hops: [ServerId; 3],
+    /// Takes the place of the first of those, once its leg has gone on through another guard.
+    moved_to: Mutex<Option<ServerId>>,
     /// About when its first cell comes. Errands go to a tail a little before it runs.
     pub flows_at: Instant,
     /// About when its last cell comes, if that is known to within a tick or two.
@@ -123,6 +125,7 @@ impl Pipe {
         Arc::new(Self {
             serial,
             hops,
+            moved_to: Mutex::default(),
             flows_at: span.start,
             // A tail's cells go on for as long as they took to begin. A standby's end is less sure.
             dries_at: span
@@ -139,6 +142,12 @@ impl Pipe {
             outgoing,
             distrusts,
         })
+    }
+
+    /// Its guard, middle and courier.
+    pub fn path(&self) -> [ServerId; 3] {
+        let [guard, middle, courier] = self.hops;
+        [self.moved_to.lock().unwrap_or(guard), middle, courier]
     }
 
     pub fn courier(&self) -> ServerId {
@@ -179,6 +188,10 @@ impl PipeEnd {
 
     pub fn is_distrusted(&self) -> bool {
         self.pipe.is_distrusted()
+    }
+
+    pub fn move_to(&self, guard: ServerId) {
+        *self.pipe.moved_to.lock() = Some(guard);
     }
 
     pub fn drain(&self, cells: u32) {

@@ -14,6 +14,7 @@ use shelf_net::time::Instant;
 
 use super::{
     control::{Action, Control, Event, LinkEvent, LinkId, Orders},
+    link::Handover,
     pipe::Mailbox,
 };
 
@@ -27,6 +28,8 @@ struct Wiring {
     bells: Vec<(LinkId, Arc<Bell>)>,
     /// The actions for the driver that it has not taken yet.
     for_driver: Vec<Action>,
+    /// What the visit's last link has left for its next.
+    handover: Option<Handover>,
 }
 
 /// One link's way to the controller.
@@ -45,7 +48,8 @@ pub struct Bell {
 
 impl Switchboard {
     pub fn new(control: Control, mailbox: Arc<Mailbox>) -> Self {
-        let wiring = Wiring { control, mailbox, bells: Vec::new(), for_driver: Vec::new() };
+        let wiring =
+            Wiring { control, mailbox, bells: Vec::new(), for_driver: Vec::new(), handover: None };
         Self(Arc::new(Mutex::new(wiring)))
     }
 
@@ -69,6 +73,11 @@ impl Switchboard {
     /// The actions for the driver since the last call, in order.
     pub fn take_for_driver(&self) -> Vec<Action> {
         std::mem::take(&mut self.0.lock().for_driver)
+    }
+
+    /// Ends the legs that the visit's last link has left, and closes its connection.
+    pub fn drop_handover(&self) {
+        self.0.lock().handover = None;
     }
 
     /// For a link that is about to be dialled.
@@ -102,6 +111,14 @@ impl Port {
     /// Whether the link should ping its guard now. True once for each request.
     pub fn take_ping(&self) -> bool {
         self.bell.should_ping.swap(false, Relaxed)
+    }
+
+    pub fn hand_over(&self, handover: Handover) {
+        self.board.0.lock().handover = Some(handover);
+    }
+
+    pub fn take_handover(&self) -> Option<Handover> {
+        self.board.0.lock().handover.take()
     }
 
     pub fn bell(&self) -> Arc<Bell> {

@@ -209,6 +209,12 @@ pub const OVERTAKE_AFTER: Duration = tenths(LINK_ROUND_TRIP, 40);
 /// After a change of guard, a visit waits this long for its three handshakes in a row: usher, middle
 /// and standby. A leg that ran sooner would drop its standby, and wait up to 3 s for a beat.
 pub const STANDBYS_WITHIN: Duration = tenths(LINK_ROUND_TRIP, 240);
+/// A visit's legs wait this long for a link through another guard. Their ushers wait no longer.
+pub const LEGS_KEPT_FOR: Duration = tenths(LINE_PAUSE, 15);
+/// And this long for their usher's answer, which the new guard may have to dial.
+pub fn resume_timeout(lane: Lane, has_spare: bool) -> Duration {
+    if has_spare { round_trip(lane) } else { round_trip_max(lane) }
+}
 /// Fetches wait this long for a visit's first tails, or its next, before they take steady ones.
 pub const VISIT_GAP_MAX: Duration = tenths(LINE_PAUSE, 35);
 /// A path on which a hop had no room is run only in place of a failed one for this long.

@@ -93,7 +93,16 @@ pub trait Endpoint {
 
 /// Runs `endpoint` over `stream` until the link ends. Waking `waker` makes it ask for a new phase.
 pub async fn run<E: Endpoint>(
-    stream: Box<dyn Stream>,
+    mut stream: Box<dyn Stream>,
+    endpoint: &mut E,
+    waker: &AtomicWaker,
+) -> LinkError {
+    run_on(&mut *stream, endpoint, waker).await
+}
+
+/// The same, and leaves the connection open.
+pub async fn run_on<E: Endpoint>(
+    stream: &mut dyn Stream,
     endpoint: &mut E,
     waker: &AtomicWaker,
 ) -> LinkError {
@@ -172,8 +181,8 @@ fn next_tick(last: Instant, interval: Duration, now: Instant) -> Instant {
     now.max(last) + interval - Duration::from_nanos(into_interval as u64)
 }
 
-struct Wire {
-    stream: Box<dyn Stream>,
+struct Wire<'a> {
+    stream: &'a mut dyn Stream,
     main: Deframer,
     bulk: Deframer,
     batch: Vec<u8>,
@@ -184,7 +193,7 @@ struct Wire {
     has_news: bool,
 }
 
-impl Wire {
+impl Wire<'_> {
     fn write(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
         while let Some(written) = self.written {
             let stream = Pin::new(&mut self.stream);

@@ -63,6 +63,9 @@ pub enum Kind {
     /// Up, just before a `Run` on a fast lane. One byte: 1 if its client has lost all of its legs
     /// and finds no room, or 0 for a second leg, which may be ended to make room for such a one.
     Rank,
+    /// Up: goes on with a leg that another guard had. One byte, 1 if it runs, and a
+    /// [request](shelf_circuit::tether), after the usher's id on a client link. Down: the answer.
+    Resume,
     /// Guard to client: a piece of an [item](crate::broadcast::Item), after a byte of flags.
     Broadcast = 20,
 }
@@ -101,7 +104,7 @@ impl Kind {
         use Kind::*;
         let kinds =
             [Cell, Create, Note, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Skip];
-        kinds.into_iter().chain([Rank, Broadcast]).find(|kind| *kind as u8 == byte)
+        kinds.into_iter().chain([Rank, Resume, Broadcast]).find(|kind| *kind as u8 == byte)
     }
 }
 

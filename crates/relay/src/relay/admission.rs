@@ -121,7 +121,7 @@ impl Admission {
 }
 
 impl Quota {
-    fn new(limit: u64) -> Self {
+    pub fn new(limit: u64) -> Self {
         Self { taken: Gauge::default(), limit }
     }
 

@@ -373,6 +373,12 @@ impl Endpoint for ClientLink {
             Kind::Create if self.port.circuits() < CIRCUITS_MAX => {
                 Hop::create(&self.relay, &self.port, frame);
             }
+            Kind::Resume if self.port.lane.is_spare() && self.port.circuits() < CIRCUITS_MAX => {
+                Hop::pass_resume(&self.relay, &self.port, frame);
+                if self.port.running() > self.running_max(now) {
+                    return Err(LinkError::Violation);
+                }
+            }
             Kind::Run
                 if self.active.is_none()
                     || self.is_going_warm
@@ -382,7 +388,7 @@ impl Endpoint for ClientLink {
             }
             Kind::Cell | Kind::Note | Kind::Rank | Kind::Run | Kind::Close => {
                 if let Some(hop) = self.port.hop(frame.circuit) {
-                    hop.forward(now, frame);
+                    hop.forward(&self.port, now, frame);
                 }
             }
             _ => return Err(LinkError::Violation),

@@ -1,5 +1,7 @@
 //! One leg at its guard or its usher: what comes in on one link goes out on the other.
 
+mod resume;
+
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
@@ -7,6 +9,7 @@ use shelf_circuit::{
     DRAIN,
     message::HANDSHAKE_BYTES_MAX,
     onion::{REPLY_BYTES, SHARE_BYTES},
+    tether::{ANSWER_BYTES, Item},
 };
 use shelf_net::{
     host::Pool,
@@ -35,13 +38,16 @@ const NOTES_DUE_MAX: u8 = 2 * NOTES_PER_NOTE;
 
 pub struct Hop {
     lane: Lane,
-    back: Outlet,
     state: Mutex<State>,
 }
 
 struct State {
+    /// At an usher it changes when the leg is resumed.
+    back: Outlet,
     onward: Option<Outlet>,
     is_built: bool,
+    /// Whether it has passed on a `Resume` that the usher has yet to answer.
+    awaits_answer: bool,
     /// Notes that may still come back. More would crowd the client's link.
     notes_due: u8,
     running: Option<Running>,
@@ -52,8 +58,9 @@ struct State {
 }
 
 struct Running {
-    /// `None` once it drains, when no more cells may go up.
-    room: Option<[RunningSlot; 2]>,
+    /// Both are `None` once it drains, when no more cells may go up.
+    back_room: Option<RunningSlot>,
+    onward_room: Option<RunningSlot>,
     /// By direction.
     cells: [Meter; 2],
 }
@@ -70,30 +77,34 @@ impl Hop {
     pub fn usher(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
         let Some(hop) = Self::accept(relay, port, frame.circuit) else { return };
         hop.settle(Ushering::answer(relay, port.lane, frame.body).map(|(usher, reply)| {
-            hop.state.lock().usher = Some(Box::new(usher));
-            hop.back.send(Kind::Created, &reply);
+            relay.tethers.add(usher.tether.name(), &hop);
+            let mut state = hop.state.lock();
+            state.usher = Some(Box::new(usher));
+            state.back.send(Kind::Created, &reply);
         }));
     }
 
     fn accept(relay: &Relay, port: &Arc<Port>, circuit: CircuitId) -> Option<Arc<Self>> {
         let (back, place) = port.accept(relay, circuit)?;
         let state = State {
+            back,
             onward: None,
             is_built: false,
+            awaits_answer: false,
             notes_due: 0,
             running: None,
             stall_reports: Meter::new(Instant::now()),
             place: Some(place),
             usher: None,
         };
-        let hop = Arc::new(Self { lane: port.lane, back, state: Mutex::new(state) });
+        let hop = Arc::new(Self { lane: port.lane, state: Mutex::new(state) });
         port.insert(circuit, Passage::Hop(hop.clone()));
         Some(hop)
     }
 
-    /// Handles a frame from the client.
-    pub fn forward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) {
-        let result = self.try_forward(now, frame);
+    /// Handles a frame from the client, which has come on `port`.
+    pub fn forward(self: &Arc<Self>, port: &Port, now: Instant, frame: Frame<'_>) {
+        let result = self.try_forward(port, now, frame);
         self.settle(result);
     }
 
@@ -104,12 +115,12 @@ impl Hop {
     }
 
     pub fn prefetch(&self) {
-        shelf_net::link::prefetch(&*self.back.port);
+        self.state.try_lock().inspect(|it| shelf_net::link::prefetch(&*it.back.port));
     }
 
     /// Tells the client that a link further on went silent, or came back.
     pub fn report_stall(&self, stalled: bool) {
-        self.back.send(Kind::Stalled, &[stalled.into()]);
+        self.state.lock().report_stall(stalled);
     }
 
     pub fn close(&self, end: End) {
@@ -118,7 +129,7 @@ impl Hop {
             return;
         }
         (state.running, state.usher) = (None, None);
-        self.back.close(end);
+        state.back.close(end);
         state.onward.take().inspect(|onward| onward.close(End::Broken));
     }
 
@@ -131,19 +142,34 @@ impl Hop {
     ) -> Result<(), End> {
         let split = request.len().checked_sub(SHARE_BYTES).ok_or(End::Broken)?;
         let (middle, share) = request.split_at(split);
-        let middle = wire::decode(middle).map_err(|_| End::Broken)?;
-        let port = relay.onward(middle, self.lane).ok_or(End::Broken)?;
-        let outlet = port.allocate(Passage::Hop(self.clone())).ok_or(End::Broken)?;
-        onward.insert(outlet).send(Kind::Create, share);
+        onward.insert(self.reach(relay, middle)?).send(Kind::Create, share);
         Ok(())
     }
 
-    fn try_forward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) -> Result<(), End> {
-        let State { onward, is_built, notes_due, running, usher, .. } = &mut *self.state.lock();
+    /// A new circuit on the link to the server whose id is `next`.
+    fn reach(self: &Arc<Self>, relay: &Arc<Relay>, next: &[u8]) -> Result<Outlet, End> {
+        let next = wire::decode(next).map_err(|_| End::Broken)?;
+        let port = relay.onward(next, self.lane).ok_or(End::Broken)?;
+        port.allocate(Passage::Hop(self.clone())).ok_or(End::Broken)
+    }
+
+    fn try_forward(
+        self: &Arc<Self>,
+        port: &Port,
+        now: Instant,
+        frame: Frame<'_>,
+    ) -> Result<(), End> {
+        let state = &mut *self.state.lock();
+        if !state.back.is_on(port) {
+            // The leg has just left that guard.
+            return Ok(());
+        }
+        let State { onward, is_built, notes_due, running, usher, .. } = state;
         match (usher, frame.kind) {
             (Some(usher), _) if usher.is_revoked() => return Err(End::NoRoom),
-            (Some(usher), Kind::Run) => usher.run(self.lane)?,
+            (Some(usher), Kind::Cell) => usher.tether.received(Item::Cell),
             (Some(usher), Kind::Note) => {
+                usher.tether.received(Item::Note);
                 usher.asked_at = now;
                 if let Some(keys) = usher.keys.as_mut().filter(|_| onward.is_none()) {
                     return self.connect(&usher.relay, keys.open(frame.body)?, onward);
@@ -155,9 +181,10 @@ impl Hop {
         match (frame.kind, running.as_mut()) {
             (Kind::Close, Some(running)) if frame.body == DRAIN => {
                 // The next circuit needs its place now.
-                running.room.take().inspect(|_| onward.send(Kind::Close, DRAIN));
+                running.back_room = None;
+                running.onward_room.take().inspect(|_| onward.send(Kind::Close, DRAIN));
             }
-            (Kind::Cell, Some(running)) if running.room.is_some() => {
+            (Kind::Cell, Some(running)) if running.onward_room.is_some() => {
                 let lead = self.check_cell(running, now, Direction::Up, frame.body)?;
                 onward.send_cell(now, lead, self.lane, frame.body);
             }
@@ -167,14 +194,19 @@ impl Hop {
                 onward.send(Kind::Note, frame.body);
             }
             (Kind::Rank, None) => onward.send(Kind::Rank, &[frame.flag().into()]),
-            (Kind::Run, None) => {
-                onward.send(Kind::Run, &[]);
-                let slots = [self.back.port.add_running(), onward.port.add_running()];
-                *running = Some(Running { room: Some(slots), cells: [Meter::new(now); 2] });
-            }
+            (Kind::Run, None) => self.run(state, now)?,
             _ => return Err(End::Broken),
         }
         Ok(())
+    }
+
+    /// Passes on the client's `Run`.
+    fn run(&self, state: &mut State, now: Instant) -> Result<(), End> {
+        if let Some(usher) = &mut state.usher {
+            usher.run(self.lane)?;
+        }
+        state.onward.as_ref().filter(|_| state.is_built).ok_or(End::Broken)?.send(Kind::Run, &[]);
+        state.begin_running(now)
     }
 
     fn try_backward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) -> Result<(), End> {
@@ -185,20 +217,26 @@ impl Hop {
             Kind::Cell => {
                 let running = state.running.as_mut().ok_or(End::Broken)?;
                 let lead = self.check_cell(running, now, Direction::Down, frame.body)?;
-                match state.usher.as_mut().map(|it| &mut it.cushion) {
-                    Some(cushion) => {
-                        let on_time_at = now + lead + cushion.depth();
-                        self.back.hold_cell(cushion.take(now), on_time_at, frame.body);
-                    }
-                    None => self.back.send_cell(now, lead, self.lane, frame.body),
+                let Some(usher) = &mut state.usher else {
+                    state.back.send_cell(now, lead, self.lane, frame.body);
+                    return Ok(());
+                };
+                usher.tether.sent(Item::Cell, frame.body);
+                if !usher.lacks_guard {
+                    let on_time_at = now + lead + usher.cushion.depth();
+                    state.back.hold_cell(usher.cushion.take(now), on_time_at, frame.body);
                 }
             }
             Kind::Created if !state.is_built && frame.body.len() == REPLY_BYTES => {
                 state.is_built = true;
                 match state.usher.as_mut().and_then(|it| it.keys.take()) {
                     Some(keys) => self.pass_note(state, now, keys.seal(frame.body)),
-                    None => self.back.send(Kind::Created, frame.body),
+                    None => state.back.send(Kind::Created, frame.body),
                 }
+            }
+            Kind::Resume if state.awaits_answer && frame.body.len() == ANSWER_BYTES => {
+                state.awaits_answer = false;
+                state.back.send(Kind::Resume, frame.body);
             }
             Kind::Note if state.notes_due > 0 && frame.body.len() <= HANDSHAKE_BYTES_MAX => {
                 state.notes_due -= 1;
@@ -209,7 +247,7 @@ impl Hop {
                 if state.stall_reports.charge(now, STALLED_AFTER / 2) > BURST_MAX {
                     return Err(End::Broken);
                 }
-                self.report_stall(frame.flag());
+                state.report_stall(frame.flag());
             }
             Kind::Close if frame.flag() => return Err(End::NoRoom),
             _ => return Err(End::Broken),
@@ -218,15 +256,17 @@ impl Hop {
     }
 
     fn pass_note(self: &Arc<Self>, state: &mut State, now: Instant, note: Vec<u8>) {
-        let Some(usher) = &mut state.usher else { return self.back.send(Kind::Note, &note) };
+        let Some(usher) = &mut state.usher else { return state.back.send(Kind::Note, &note) };
         usher.notes.push(note);
         let (hop, due) = (self.clone(), usher.note_due(now));
         usher.relay.node.host.spawn(Pool::Paced, async move {
             sleep_until(due).await;
             // Another note's task may have woken first, and notes must keep their order.
-            let state = &mut *hop.state.lock();
-            let notes = state.usher.iter_mut().flat_map(|it| it.notes.drain(..));
-            notes.for_each(|note| hop.back.send(Kind::Note, &note));
+            let State { back, usher: Some(usher), .. } = &mut *hop.state.lock() else { return };
+            for note in std::mem::take(&mut usher.notes) {
+                usher.tether.sent(Item::Note, &note);
+                back.send(Kind::Note, &note);
+            }
         });
     }
 
@@ -247,5 +287,25 @@ impl Hop {
 
     fn settle(&self, result: Result<(), End>) {
         result.unwrap_or_else(|end| self.close(end));
+    }
+}
+
+impl State {
+    /// Makes room for its cells on both links.
+    fn begin_running(&mut self, now: Instant) -> Result<(), End> {
+        let onward = self.onward.as_ref().ok_or(End::Broken)?;
+        self.running = Some(Running {
+            back_room: Some(self.back.port.add_running()),
+            onward_room: Some(onward.port.add_running()),
+            cells: [Meter::new(now); 2],
+        });
+        Ok(())
+    }
+
+    fn report_stall(&mut self, stalled: bool) {
+        if let Some(usher) = &mut self.usher {
+            usher.is_stalled = stalled;
+        }
+        self.back.send(Kind::Stalled, &[stalled.into()]);
     }
 }

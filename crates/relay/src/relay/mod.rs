@@ -21,6 +21,7 @@ mod roster_feed;
 mod second_legs;
 mod sources;
 mod spare;
+mod tethers;
 mod usher;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
@@ -54,6 +55,7 @@ use self::{
     port::{End, Port},
     relay_link::RelayLink,
     second_legs::SecondLegs,
+    tethers::Tethers,
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,6 +76,7 @@ pub struct Relay {
     clock: Clock,
     outreach: Outreach,
     second_legs: SecondLegs,
+    tethers: Tethers,
     /// Each lane has links of its own, so that a reader's cell never queues behind a video.
     onward: Mutex<BTreeMap<(ServerId, Lane), Arc<Port>>>,
 }
@@ -89,6 +92,7 @@ impl Relay {
         let admission = Admission::new(&node, registry);
         Arc::new(Self {
             clock: Clock::start(&node.host),
+            tethers: Tethers::new(&node.limits),
             node,
             courier,
             bulletin,

@@ -108,17 +108,23 @@ impl Port {
 
     /// Finds a place for a circuit that the other end has begun, or refuses it.
     pub fn accept(self: &Arc<Self>, relay: &Relay, circuit: CircuitId) -> Option<(Outlet, Share)> {
-        if let Some(old) = self.passage(circuit) {
-            old.end();
-            return None;
-        }
-        let (outlet, place) =
-            (Outlet { port: self.clone(), circuit }, relay.admission.circuits.take(1));
+        let outlet = self.outlet_for_new(circuit)?;
+        let place = relay.admission.circuits.take(1);
         if place.is_none() {
             relay.admission.refusals.inc();
             outlet.close(End::NoRoom);
         }
         Some((outlet, place?))
+    }
+
+    /// The way back for a circuit that the other end has begun. If its number is in use, both end.
+    pub fn outlet_for_new(self: &Arc<Self>, circuit: CircuitId) -> Option<Outlet> {
+        match self.passage(circuit) {
+            Some(Passage::Hop(old)) => old.close(End::Broken),
+            Some(old) => old.end(self),
+            None => return Some(Outlet { port: self.clone(), circuit }),
+        }
+        None
     }
 
     /// Adds a circuit under the number that the other end chose.
@@ -176,7 +182,7 @@ impl Port {
     /// Ends every circuit, once the link has ended.
     pub fn close(&self) {
         self.table.lock().closed = true;
-        self.passages().iter().for_each(Passage::end);
+        self.passages().iter().for_each(|passage| passage.end(self));
     }
 }
 
@@ -208,9 +214,9 @@ impl Passage {
         }
     }
 
-    fn end(&self) {
+    fn end(&self, port: &Port) {
         match self {
-            Self::Hop(hop) => hop.close(End::Broken),
+            Self::Hop(hop) => hop.link_ended(port),
             Self::Leg(junction) => junction.leg_ended(),
             Self::Tail(junction, tail) => junction.tail_ended(*tail),
         }
@@ -218,6 +224,10 @@ impl Passage {
 }
 
 impl Outlet {
+    pub fn is_on(&self, port: &Port) -> bool {
+        std::ptr::eq(&*self.port, port)
+    }
+
     pub fn send(&self, kind: Kind, body: &[u8]) {
         self.port.queue.lock().push(kind, self.circuit, &[body]);
         self.port.waker.wake();

@@ -108,7 +108,8 @@ impl Endpoint for RelayLink {
                 Some(House::Guard) => Hop::usher(relay, &self.port, frame),
                 _ => Junction::create(relay, &self.port, frame),
             },
-            (Some(_), Some(Passage::Hop(hop))) => hop.forward(now, frame),
+            (Some(relay), _) if frame.kind == Kind::Resume => Hop::resume(relay, &self.port, frame),
+            (Some(_), Some(Passage::Hop(hop))) => hop.forward(&self.port, now, frame),
             (Some(relay), Some(Passage::Leg(junction))) => {
                 junction.forward(relay, self.port.lane, now, frame)
             }

@@ -2,11 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shelf_circuit::usher::Usher;
+use shelf_circuit::{
+    tether::{self, Tether},
+    usher::Usher,
+};
 use shelf_net::lane::{Direction, Lane};
 use tokio::time::Instant;
 
-use super::{Relay, bandwidth::Grant, cushion::Cushion, port::End};
+use super::{Relay, admission::Share, bandwidth::Grant, cushion::Cushion, port::End};
 
 /// A note goes back a multiple of this after the one that it answers, or the guard could time how far
 /// away the middle is. One covers a dial and a handshake at a round trip of 130 ms.
@@ -23,6 +26,13 @@ pub struct Ushering {
     /// Those that wait to go back.
     pub notes: Vec<Vec<u8>>,
     pub cushion: Cushion,
+    pub tether: Tether,
+    /// Whether the link from its guard has ended, and its client may yet come through another.
+    pub lacks_guard: bool,
+    /// What the client was last told of the links further on.
+    pub is_stalled: bool,
+    /// For the cells that its tether keeps.
+    room: Option<Share>,
     step: Duration,
     loan: Option<Grant>,
 }
@@ -30,7 +40,7 @@ pub struct Ushering {
 impl Ushering {
     /// Answers a `Create`. Returns the body of the `Created` too.
     pub fn answer(relay: &Arc<Relay>, lane: Lane, share: &[u8]) -> Result<(Self, Vec<u8>), End> {
-        let (keys, reply) = Usher::answer(&relay.node.identity, lane as u8, share)?;
+        let (keys, tether, reply) = Usher::answer(&relay.node.identity, lane as u8, share)?;
         Ok((
             Self {
                 relay: relay.clone(),
@@ -38,6 +48,10 @@ impl Ushering {
                 asked_at: Instant::now(),
                 notes: Vec::new(),
                 cushion: Cushion::new(lane),
+                tether,
+                lacks_guard: false,
+                is_stalled: false,
+                room: None,
                 step: NOTE_STEP,
                 loan: None,
             },
@@ -49,6 +63,11 @@ impl Ushering {
     pub fn run(&mut self, lane: Lane) -> Result<(), End> {
         let rate = lane.relay_rate(Direction::Down) + lane.relay_rate(Direction::Up);
         self.loan = Some(self.relay.reserve(lane, rate)?);
+        let cells = tether::cells_to_keep(&lane.shape());
+        self.room = self.relay.tethers.room_for(cells * lane.cell_bytes(Direction::Down, 2));
+        if self.room.is_some() {
+            self.tether.keep_cells(cells);
+        }
         Ok(())
     }
 
@@ -60,5 +79,11 @@ impl Ushering {
     pub fn note_due(&mut self, now: Instant) -> Instant {
         let step = std::mem::replace(&mut self.step, LATER_NOTE_STEP);
         self.asked_at + step * ((now - self.asked_at).div_duration_f64(step) as u32 + 1)
+    }
+}
+
+impl Drop for Ushering {
+    fn drop(&mut self) {
+        self.relay.tethers.remove(&self.tether.name());
     }
 }

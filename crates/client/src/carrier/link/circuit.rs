@@ -3,6 +3,8 @@
 //! It gives each tail a pipe, and says when to order the next. It is judged by its cells alone,
 //! which are the same busy or idle.
 
+mod resume;
+
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use rand::Rng;
@@ -10,6 +12,7 @@ use shelf_circuit::{
     BEAT, Broken, DRAIN, Leg,
     leg::Event,
     message::{Loss, Start, TailId},
+    tether::{self, Item, Tether},
     usher::Approach,
 };
 use shelf_net::{
@@ -45,6 +48,10 @@ pub struct Circuit {
     leg: Leg,
     /// On a path with an usher, until the middle has answered.
     approach: Option<Box<Approach>>,
+    /// On such a path, once the usher has answered.
+    tether: Option<Tether>,
+    /// For how long, in a new guard's batches, it has waited for its usher to resume it.
+    resuming_for: Option<Duration>,
     made_at: Instant,
     tails: BTreeMap<TailId, Tail>,
     /// The standby that is built, and when to order a fresh one.
@@ -121,6 +128,8 @@ impl Circuit {
             shared: shared.clone(),
             leg,
             approach,
+            tether: None,
+            resuming_for: None,
             made_at: Instant::now(),
             tails: BTreeMap::new(),
             standby: None,
@@ -134,7 +143,10 @@ impl Circuit {
 
     /// Whether it could run, and get a tail on the next beat.
     pub fn is_built(&self) -> bool {
-        self.leg.is_built() && self.running.is_none() && !self.pulse.is_stalled
+        self.leg.is_built()
+            && self.running.is_none()
+            && !self.pulse.is_stalled
+            && !self.is_resuming()
     }
 
     /// Whether it could take over from a lost tail at once.
@@ -370,14 +382,14 @@ impl Circuit {
             tail,
             Tail { courier, life, start, is_built: false, pipe: None, overtaken_by: 0 },
         );
-        note.iter().for_each(|note| outbox.push_by_kind(Kind::Note, self.id, &[note]));
+        note.iter().for_each(|note| self.send(Item::Note, note, outbox));
         self.pulse.ordered(self.running.is_some());
     }
 
     fn drop_standbys(&mut self, kept: Option<TailId>, outbox: &mut Outbox) {
-        for (tail, _) in self.tails.extract_if(.., |tail, _| Some(*tail) != kept) {
+        for (tail, _) in Vec::from_iter(self.tails.extract_if(.., |tail, _| Some(*tail) != kept)) {
             let note = self.leg.drop_tail(tail);
-            note.iter().for_each(|note| outbox.push_by_kind(Kind::Note, self.id, &[note]));
+            note.iter().for_each(|note| self.send(Item::Note, note, outbox));
         }
     }
 
@@ -444,6 +456,10 @@ impl Circuit {
 
     /// Counts `time` of the guard's batches. Returns the silence that a cell in them ended, if any.
     pub fn age(&mut self, time: Duration, uplink_free: bool) -> Duration {
+        if let Some(waited) = &mut self.resuming_for {
+            *waited += time;
+            return Duration::ZERO;
+        }
         match self.running {
             Some(_) => self.pulse.age_running(
                 time,
@@ -464,6 +480,9 @@ impl Circuit {
         patience: Duration,
         has_spare: bool,
     ) -> bool {
+        if let Some(waited) = self.resuming_for {
+            return waited > timing::resume_timeout(self.lane, has_spare);
+        }
         let Some(running) = &self.running else {
             return self.losses_in_a_row >= LOSSES_MAX || self.pulse.silence() > handshake_timeout;
         };
@@ -488,7 +507,9 @@ impl Circuit {
     }
 
     pub fn queue_cell(&mut self, outbox: &mut Outbox, now: Instant) {
-        if let Some(running) = self.running.as_ref().filter(|it| !it.is_draining) {
+        if let Some(running) =
+            self.running.as_ref().filter(|it| !it.is_draining && !self.is_resuming())
+        {
             let is_late_at = running
                 .current
                 .zip(self.current())
@@ -501,7 +522,9 @@ impl Circuit {
         let pipe = self.current_id().and_then(|id| self.tails.get(&id)?.pipe.as_ref());
         let fill = |cell: &mut _, size| pipe.iter().for_each(|pipe| pipe.fill(cell, size));
         if self.leg.make_cell(now - self.made_at, urgent, &mut self.cell, fill) {
-            outbox.push(Kind::Cell, self.id, &[&self.cell]);
+            let cell = std::mem::take(&mut self.cell);
+            self.send(Item::Cell, &cell, outbox);
+            self.cell = cell;
         }
     }
 
@@ -513,12 +536,18 @@ impl Circuit {
         now: Instant,
     ) -> Result<bool, Broken> {
         let mut is_from_courier = false;
+        self.count_received(frame.kind);
         match frame.kind {
+            Kind::Resume => self.handle_resumed(frame.body, outbox)?,
             Kind::Stalled => self.pulse.is_stalled = frame.flag(),
             Kind::Created => {
                 match &mut self.approach {
                     Some(it) => {
-                        outbox.push_by_kind(Kind::Note, self.id, &[&it.handle_created(frame.body)?])
+                        let (note, tether) = it.handle_created(frame.body)?;
+                        self.tether
+                            .insert(tether)
+                            .keep_cells(tether::cells_to_keep(&self.lane.shape()));
+                        self.send(Item::Note, &note, outbox);
                     }
                     None => self.leg.handle_created(frame.body)?,
                 }

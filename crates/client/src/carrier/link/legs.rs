@@ -1,5 +1,7 @@
 //! The legs of one link, and what every kind of link does with them.
 
+mod resume;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::Rng;
@@ -40,6 +42,8 @@ pub struct Legs {
     fallbacks: Vec<Path>,
     shared: Arc<Shared>,
     guard: Guard,
+    /// The guard that a visit's paths were drawn for. It stays when they go on through another.
+    first_guard: Guard,
     lane: Lane,
     last_id: CircuitId,
     /// The roster's generation and the day that its paths were drawn for.
@@ -61,6 +65,7 @@ impl Legs {
             fallbacks,
             shared,
             guard,
+            first_guard: guard,
             lane,
             last_id: NO_CIRCUIT,
             drawn_for,
@@ -82,7 +87,9 @@ impl Legs {
         let roster = directory.current();
         let today = if self.lane.is_spare() {
             self.fallbacks = paths::fallbacks(secret, &roster, &self.guard, day);
-            [paths::of_visit(secret, &roster, &self.guard, day), self.fallbacks.clone()].concat()
+            let own = paths::of_moved_visit(secret, &roster, &self.first_guard, &self.guard, day);
+            self.fallbacks.retain(|path| !own.contains(path));
+            [own, self.fallbacks.clone()].concat()
         } else {
             paths::paths(secret, &roster, &self.guard, day)
         };
@@ -315,8 +322,10 @@ impl Legs {
             self.slots.refused(&circuit.path, now);
         }
         let id = frame.circuit;
+        // An usher that no longer has the leg may well take a new one.
+        let blame = !circuit.is_resuming();
         circuit.handle_frame(frame, outbox, now).unwrap_or_else(|_| {
-            self.close(id, outbox, now, true);
+            self.close(id, outbox, now, blame);
             false
         })
     }

@@ -7,6 +7,7 @@
 //! watch for: [`steady`] for warm and active links, and [`visit`] for a visit's.
 
 pub(super) mod circuit;
+mod handover;
 mod legs;
 mod liveness;
 mod meter;
@@ -32,7 +33,10 @@ use shelf_net::{
 };
 
 use self::legs::Legs;
-pub use self::meter::{ENOUGH, Meter, Reading};
+pub use self::{
+    handover::Handover,
+    meter::{ENOUGH, Meter, Reading},
+};
 use super::{
     Shared,
     broadcast::BroadcastIntake,
@@ -150,9 +154,9 @@ impl<P: Policy> Link<P> {
     }
 
     /// Runs until the link ends, and says why it did.
-    pub async fn run(mut self, stream: Box<dyn Stream>) -> LinkError {
+    pub async fn run(&mut self, stream: &mut dyn Stream) -> LinkError {
         let bell = self.parts.port.bell();
-        shelf_net::link::run(stream, &mut self, &bell.waker).await
+        shelf_net::link::run_on(stream, self, &bell.waker).await
     }
 }
 
