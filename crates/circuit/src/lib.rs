@@ -11,7 +11,7 @@
 //!
 //! [`Leg`] is the client's end, [`Anchor`] the middle and [`Tip`] the courier's end. A guard only
 //! passes frames on, as does the [`usher`] that a visit has before its middle. A [`tether`] to that
-//! lets the leg go on through another guard.
+//! lets a spare leg go on through another guard.
 //! Only [`onion`] uses a cryptographic library or the system's randomness.
 
 pub mod anchor;
@@ -37,6 +37,9 @@ pub type Time = std::time::Duration;
 
 /// The body of a `Close` that lets the cells on their way down arrive. A `Close` answers it.
 pub const DRAIN: &[u8] = &[2];
+
+/// The body of a guard's `Close` that says that a spare leg's client has gone, and may resume it.
+pub const CLIENT_GONE: &[u8] = &[3];
 
 /// The other end broke the rules, or someone altered what it sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,8 +1,8 @@
-//! Lets a visit's leg outlive its guard.
+//! Lets a visit's spare leg outlive its guard.
 //!
-//! The client and its usher each count the leg's frames, and keep the last that they sent. Through
-//! a new guard they tell each other how many have come, and each sends the rest again. The middle
-//! sees only a pause.
+//! The client and its usher each count the leg's notes, and keep the last that they sent. Through a
+//! new guard they tell each other how many have come, and each sends the rest again. The middle
+//! sees nothing of it. A leg that runs is not worth resuming (journal/resuming-legs.md).
 //!
 //! The counts are sealed under keys from their handshake, and each request has a number that must
 //! rise. So no guard can forge one, or use one again.
@@ -10,34 +10,27 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Broken, Direction, Shape,
+    Broken, Direction,
     onion::{Cipher, Layer, TAG_BYTES},
 };
 
-/// A name, the request's number, and sealed counts.
+/// An usher keeps a spare leg for this long after it has lost the way back. That is enough for a
+/// client to pass over more guards that have failed too.
+pub const RESUMABLE_FOR: Duration = Duration::from_secs(5);
+/// A name, the request's number, and a sealed count.
 pub const REQUEST_BYTES: usize = NAME_BYTES + 1 + ANSWER_BYTES;
-/// Sealed counts.
-pub const ANSWER_BYTES: usize = 8 + TAG_BYTES;
-/// An order and a drop for a standby and its successor, or the answers to those.
-pub const NOTES_KEPT: usize = 4;
+/// A sealed count.
+pub const ANSWER_BYTES: usize = 4 + TAG_BYTES;
 
+/// An order and a drop for a standby and its successor, or the answers to those.
+const NOTES_KEPT: usize = 4;
 const NAME_BYTES: usize = 16;
-/// A full window, and what trickles through it while the client finds another guard.
-const CELLS_KEPT_FOR: Duration = Duration::from_secs(2);
-const CELLS_KEPT_MIN: u32 = 20;
 const NAME_LABEL: &str = "lanternshelf 8 tether name";
 const UP_LABEL: &str = "lanternshelf 8 tether key up";
 const DOWN_LABEL: &str = "lanternshelf 8 tether key down";
 
 /// What an usher finds a leg by. No guard sees it before the leg is resumed.
 pub type Name = [u8; NAME_BYTES];
-
-/// The frames that are counted. Cells may overtake notes, so each kind has its own count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Item {
-    Cell,
-    Note,
-}
 
 /// The client's or the usher's record of one leg.
 pub struct Tether {
@@ -46,22 +39,10 @@ pub struct Tether {
     opening: Cipher,
     /// How many requests the client has made.
     requests: u8,
-    /// By [`Item`].
-    received: [u32; 2],
-    sent: [Sent; 2],
-}
-
-/// How many frames of one kind were sent, and the last of them.
-#[derive(Default)]
-struct Sent {
-    count: u32,
-    last: VecDeque<Vec<u8>>,
-    kept_max: usize,
-}
-
-/// How many cells an end should keep.
-pub fn cells_to_keep(shape: &Shape) -> usize {
-    shape.ticks_in(shape.longer_of(CELLS_KEPT_FOR, CELLS_KEPT_MIN)) as usize
+    notes_received: u32,
+    notes_sent: u32,
+    /// The last of those, oldest first.
+    kept: VecDeque<Vec<u8>>,
 }
 
 /// The leg that `request` claims to be for.
@@ -82,8 +63,9 @@ impl Tether {
             sealing: Cipher::derive(sealing, &*layer.side_secret),
             opening: Cipher::derive(opening, &*layer.side_secret),
             requests: 0,
-            received: [0; 2],
-            sent: [Sent::default(), Sent { kept_max: NOTES_KEPT, ..Sent::default() }],
+            notes_received: 0,
+            notes_sent: 0,
+            kept: VecDeque::new(),
         }
     }
 
@@ -91,80 +73,60 @@ impl Tether {
         self.name
     }
 
-    /// Has it keep the last `count` cells from now on. At first it keeps none.
-    pub fn keep_cells(&mut self, count: usize) {
-        self.sent[Item::Cell as usize].kept_max = count;
+    pub fn sent(&mut self, note: &[u8]) {
+        self.notes_sent = self.notes_sent.wrapping_add(1);
+        if self.kept.len() == NOTES_KEPT {
+            self.kept.pop_front();
+        }
+        self.kept.push_back(note.to_vec());
     }
 
-    pub fn sent(&mut self, item: Item, body: &[u8]) {
-        self.sent[item as usize].push(body);
-    }
-
-    pub fn received(&mut self, item: Item) {
-        self.received[item as usize] += 1;
+    pub fn received(&mut self) {
+        self.notes_received = self.notes_received.wrapping_add(1);
     }
 
     /// The client's request to resume. It takes the place of all earlier ones.
     pub fn request(&mut self) -> Result<Vec<u8>, Broken> {
         let number = self.requests;
         self.requests = number.checked_add(1).ok_or(Broken)?;
-        let counts = self.seal_counts(number)?;
-        Ok([&self.name[..], &[number], &counts].concat())
+        let count = self.seal_count(number)?;
+        Ok([&self.name[..], &[number], &count].concat())
     }
 
     /// The usher's answer to a `request`, if that is the client's, newer than any before it, and
-    /// lacks only frames that are still kept. Those are then [`missing`](Self::missing).
+    /// lacks only notes that are still kept.
     pub fn answer(&mut self, request: &mut [u8]) -> Result<Vec<u8>, Broken> {
-        let Some(&mut [number, ref mut counts @ ..]) = request.get_mut(NAME_BYTES..) else {
+        let Some(&mut [number, ref mut count @ ..]) = request.get_mut(NAME_BYTES..) else {
             return Err(Broken);
         };
-        self.take_counts(number, counts)?;
-        self.seal_counts(number)
+        self.take_count(number, count)?;
+        self.seal_count(number)
     }
 
     /// Takes the usher's answer to the latest request.
     pub fn handle_answer(&mut self, answer: &mut [u8]) -> Result<(), Broken> {
-        self.take_counts(self.requests.checked_sub(1).ok_or(Broken)?, answer)
+        self.take_count(self.requests.checked_sub(1).ok_or(Broken)?, answer)
     }
 
-    /// What to send again, in order, once the other end's counts have come.
-    pub fn missing(&self, item: Item) -> impl Iterator<Item = &[u8]> {
-        self.sent[item as usize].last.iter().map(Vec::as_slice)
+    /// The notes to send again, in order, once the other end's count has come.
+    pub fn missing(&self) -> impl Iterator<Item = &[u8]> {
+        self.kept.iter().map(Vec::as_slice)
     }
 
-    fn seal_counts(&mut self, number: u8) -> Result<Vec<u8>, Broken> {
-        let mut counts = self.received.map(u32::to_le_bytes).concat();
+    fn seal_count(&mut self, number: u8) -> Result<Vec<u8>, Broken> {
+        let mut count = self.notes_received.to_le_bytes().to_vec();
         self.sealing.skip_to(number.into())?;
-        self.sealing.seal_onto(&mut counts, 0);
-        Ok(counts)
+        self.sealing.seal_onto(&mut count, 0);
+        Ok(count)
     }
 
-    fn take_counts(&mut self, number: u8, sealed: &mut [u8]) -> Result<(), Broken> {
-        let counts = self.opening.open_numbered(number.into(), sealed)?;
-        let (&[cells, notes], []) = counts.as_chunks() else { return Err(Broken) };
-        self.sent[Item::Cell as usize].keep_from(u32::from_le_bytes(cells))?;
-        self.sent[Item::Note as usize].keep_from(u32::from_le_bytes(notes))
-    }
-}
-
-impl Sent {
-    fn push(&mut self, body: &[u8]) {
-        self.count += 1;
-        if self.kept_max == 0 {
-            return;
-        }
-        // The oldest frame's memory serves for the newest.
-        let is_full = self.last.len() >= self.kept_max;
-        let mut copy = self.last.pop_front_if(|_| is_full).unwrap_or_default();
-        body.clone_into(&mut copy);
-        self.last.push_back(copy);
-    }
-
-    /// Forgets the first `received` frames. Fails unless all the others are kept.
-    fn keep_from(&mut self, received: u32) -> Result<(), Broken> {
-        let missing = self.count.checked_sub(received).ok_or(Broken)?;
-        let surplus = self.last.len().checked_sub(missing as usize).ok_or(Broken)?;
-        self.last.drain(..surplus);
+    /// Forgets the notes that the other end has. Fails unless all the others are kept.
+    fn take_count(&mut self, number: u8, sealed: &mut [u8]) -> Result<(), Broken> {
+        let count = &*self.opening.open_numbered(number.into(), sealed)?;
+        let arrived = u32::from_le_bytes(count.try_into().map_err(|_| Broken)?);
+        let missing = self.notes_sent.wrapping_sub(arrived) as usize;
+        let surplus = self.kept.len().checked_sub(missing).ok_or(Broken)?;
+        self.kept.drain(..surplus);
         Ok(())
     }
 }
@@ -182,44 +144,34 @@ mod tests {
         let handshake = Handshake::start(key.public(), 5);
         let (layer, reply) = onion::answer(&key, 5, handshake.share()).unwrap();
         let client = Tether::new(&handshake.finish(&reply).unwrap(), Direction::Up);
-        let mut ends = [client, Tether::new(&layer, Direction::Down)];
-        ends.iter_mut().for_each(|end| end.keep_cells(3));
-        ends
+        [client, Tether::new(&layer, Direction::Down)]
     }
 
-    /// Sends frames that hold the numbers below `sent`, of which the first `arrive`.
-    fn pass(from: &mut Tether, to: &mut Tether, item: Item, sent: u8, arrive: u8) {
-        (0..sent).for_each(|number| from.sent(item, &[number]));
-        (0..arrive).for_each(|_| to.received(item));
-    }
-
-    fn missing(end: &Tether, item: Item) -> Vec<u8> {
-        end.missing(item).flatten().copied().collect()
+    /// Sends notes that hold the numbers below 9, of which so many `arrive`.
+    fn pass(from: &mut Tether, to: &mut Tether, arrive: u8) {
+        (0..9).for_each(|number| from.sent(&[number]));
+        (0..arrive).for_each(|_| to.received());
     }
 
     #[test]
     fn each_end_sends_again_just_what_the_other_lacks() {
         let [mut client, mut usher] = ends();
-        pass(&mut client, &mut usher, Item::Cell, 9, 7);
-        pass(&mut client, &mut usher, Item::Note, 2, 2);
-        pass(&mut usher, &mut client, Item::Cell, 9, 6);
-        pass(&mut usher, &mut client, Item::Note, 2, 1);
+        pass(&mut client, &mut usher, 7);
+        pass(&mut usher, &mut client, 5);
         let mut request = client.request().unwrap();
         assert_eq!((request.len(), name_in(&request)), (REQUEST_BYTES, Some(&usher.name())));
         let mut answer = usher.answer(&mut request).unwrap();
         assert_eq!(answer.len(), ANSWER_BYTES);
         client.handle_answer(&mut answer).unwrap();
-        assert_eq!(missing(&client, Item::Cell), [7, 8]);
-        assert_eq!(missing(&client, Item::Note), [0; 0]);
-        assert_eq!(missing(&usher, Item::Cell), [6, 7, 8]);
-        assert_eq!(missing(&usher, Item::Note), [1]);
+        assert!(client.missing().eq([[7], [8]]));
+        assert!(usher.missing().eq([[5], [6], [7], [8]]));
     }
 
     #[test]
     fn a_leg_that_lacks_more_than_is_kept_or_has_more_than_was_sent_is_not_resumed() {
-        for arrive in [5, 10] {
+        for arrive in [4, 10] {
             let [mut client, mut usher] = ends();
-            pass(&mut usher, &mut client, Item::Cell, 9, arrive);
+            pass(&mut usher, &mut client, arrive);
             assert_eq!(usher.answer(&mut client.request().unwrap()), Err(Broken));
         }
     }

@@ -154,7 +154,6 @@ impl Driver {
                     let handles = self.handles.extract_if(.., |(other, _)| *other == link);
                     handles.for_each(|(_, handle)| handle.abort());
                 }
-                Action::DropLegs => self.board.drop_handover(),
                 Action::HangUpSteady => self.steady_links.clear(),
                 Action::Book(date) => {
                     self.asking = Some(self.shared.host.platform().book_visit(date));
@@ -162,6 +161,7 @@ impl Driver {
                 Action::Unbook => {
                     self.publish_report();
                     self.booking = None;
+                    self.board.drop_handover();
                 }
                 // The switchboard has carried these out.
                 Action::Wake(_) | Action::Ping(_) | Action::HoldFetches(_) => {}
@@ -261,15 +261,13 @@ async fn dial_and_run(
     Err(match grant {
         None => {
             port.tell(LinkEvent::Admitted, now);
-            Link::steady(shared, port, dial.guard, dial.lane, round_trip, now)
-                .run(&mut *stream)
-                .await
+            Link::steady(shared, port, dial.guard, dial.lane, round_trip, now).run(stream).await
         }
         Some((welcome, ushers)) => {
             port.tell(LinkEvent::Granted { welcome, round_trip }, now);
             stream.expect_rate(welcome.lane.link_rate(Direction::Down));
             Link::visit(shared, port, dial.guard, welcome, ushers, round_trip, now)
-                .run_and_hand_over(stream)
+                .run(stream)
                 .await
         }
     })

@@ -154,7 +154,7 @@ impl CircuitHandle {
 
     /// Its guard, middle and courier. For measurements; never log it (R15).
     pub fn path(&self) -> [ServerId; 3] {
-        self.pipe.path()
+        self.pipe.hops
     }
 
     /// When it ends, to within a beat. It may fail sooner.

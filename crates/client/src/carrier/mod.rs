@@ -285,7 +285,7 @@ impl Carrier {
 
     /// Guard, middle and courier of each running circuit. For measurements; never log it (R15).
     pub fn paths(&self) -> Vec<[ServerId; 3]> {
-        self.shared.pipes.all().iter().map(|pipe| pipe.path()).collect()
+        self.shared.pipes.all().iter().map(|pipe| pipe.hops).collect()
     }
 
     /// One transfer's share of the steady lane. A guard cannot hurry it by granting a visit,

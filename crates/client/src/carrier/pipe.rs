@@ -48,9 +48,7 @@ pub enum Cargo {
 /// A running circuit, as the dispatcher sees it.
 pub struct Pipe {
     pub serial: Serial,
-    hops: [ServerId; 3],
-    /// Takes the place of the first of those, once its leg has gone on through another guard.
-    moved_to: Mutex<Option<ServerId>>,
+    pub hops: [ServerId; 3],
     /// About when its first cell comes. Errands go to a tail a little before it runs.
     pub flows_at: Instant,
     /// About when its last cell comes, if that is known to within a tick or two.
@@ -125,7 +123,6 @@ impl Pipe {
         Arc::new(Self {
             serial,
             hops,
-            moved_to: Mutex::default(),
             flows_at: span.start,
             // A tail's cells go on for as long as they took to begin. A standby's end is less sure.
             dries_at: span
@@ -142,12 +139,6 @@ impl Pipe {
             outgoing,
             distrusts,
         })
-    }
-
-    /// Its guard, middle and courier.
-    pub fn path(&self) -> [ServerId; 3] {
-        let [guard, middle, courier] = self.hops;
-        [self.moved_to.lock().unwrap_or(guard), middle, courier]
     }
 
     pub fn courier(&self) -> ServerId {
@@ -188,10 +179,6 @@ impl PipeEnd {
 
     pub fn is_distrusted(&self) -> bool {
         self.pipe.is_distrusted()
-    }
-
-    pub fn move_to(&self, guard: ServerId) {
-        *self.pipe.moved_to.lock() = Some(guard);
     }
 
     pub fn drain(&self, cells: u32) {

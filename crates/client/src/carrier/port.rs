@@ -75,7 +75,7 @@ impl Switchboard {
         std::mem::take(&mut self.0.lock().for_driver)
     }
 
-    /// Ends the legs that the visit's last link has left, and closes its connection.
+    /// Forgets the legs that the visit's last link has left.
     pub fn drop_handover(&self) {
         self.0.lock().handover = None;
     }

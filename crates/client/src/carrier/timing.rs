@@ -209,9 +209,7 @@ pub const OVERTAKE_AFTER: Duration = tenths(LINK_ROUND_TRIP, 40);
 /// After a change of guard, a visit waits this long for its three handshakes in a row: usher, middle
 /// and standby. A leg that ran sooner would drop its standby, and wait up to 3 s for a beat.
 pub const STANDBYS_WITHIN: Duration = tenths(LINK_ROUND_TRIP, 240);
-/// A visit's legs wait this long for a link through another guard. Their ushers wait no longer.
-pub const LEGS_KEPT_FOR: Duration = tenths(LINE_PAUSE, 15);
-/// And this long for their usher's answer, which the new guard may have to dial.
+/// A leg that is resumed waits this long for its usher's answer. The new guard may have to dial.
 pub fn resume_timeout(lane: Lane, has_spare: bool) -> Duration {
     if has_spare { round_trip(lane) } else { round_trip_max(lane) }
 }

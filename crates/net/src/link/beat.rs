@@ -93,16 +93,7 @@ pub trait Endpoint {
 
 /// Runs `endpoint` over `stream` until the link ends. Waking `waker` makes it ask for a new phase.
 pub async fn run<E: Endpoint>(
-    mut stream: Box<dyn Stream>,
-    endpoint: &mut E,
-    waker: &AtomicWaker,
-) -> LinkError {
-    run_on(&mut *stream, endpoint, waker).await
-}
-
-/// The same, and leaves the connection open.
-pub async fn run_on<E: Endpoint>(
-    stream: &mut dyn Stream,
+    stream: Box<dyn Stream>,
     endpoint: &mut E,
     waker: &AtomicWaker,
 ) -> LinkError {
@@ -181,8 +172,8 @@ fn next_tick(last: Instant, interval: Duration, now: Instant) -> Instant {
     now.max(last) + interval - Duration::from_nanos(into_interval as u64)
 }
 
-struct Wire<'a> {
-    stream: &'a mut dyn Stream,
+struct Wire {
+    stream: Box<dyn Stream>,
     main: Deframer,
     bulk: Deframer,
     batch: Vec<u8>,
@@ -193,7 +184,7 @@ struct Wire<'a> {
     has_news: bool,
 }
 
-impl Wire<'_> {
+impl Wire {
     fn write(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
         while let Some(written) = self.written {
             let stream = Pin::new(&mut self.stream);

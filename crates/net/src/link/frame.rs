@@ -63,7 +63,7 @@ pub enum Kind {
     /// Up, just before a `Run` on a fast lane. One byte: 1 if its client has lost all of its legs
     /// and finds no room, or 0 for a second leg, which may be ended to make room for such a one.
     Rank,
-    /// Up: goes on with a leg that another guard had. One byte, 1 if it runs, and a
+    /// Up: goes on with a spare leg that another link had. A
     /// [request](shelf_circuit::tether), after the usher's id on a client link. Down: the answer.
     Resume,
     /// Guard to client: a piece of an [item](crate::broadcast::Item), after a byte of flags.

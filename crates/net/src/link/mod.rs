@@ -6,6 +6,6 @@ mod outbox;
 mod prefetch;
 pub mod schedule;
 
-pub use beat::{Endpoint, HEARTBEAT, LinkError, run, run_on};
+pub use beat::{Endpoint, HEARTBEAT, LinkError, run};
 pub use outbox::Outbox;
 pub use prefetch::prefetch;

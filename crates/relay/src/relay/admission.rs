@@ -121,7 +121,7 @@ impl Admission {
 }
 
 impl Quota {
-    pub fn new(limit: u64) -> Self {
+    fn new(limit: u64) -> Self {
         Self { taken: Gauge::default(), limit }
     }
 

@@ -375,9 +375,6 @@ impl Endpoint for ClientLink {
             }
             Kind::Resume if self.port.lane.is_spare() && self.port.circuits() < CIRCUITS_MAX => {
                 Hop::pass_resume(&self.relay, &self.port, frame);
-                if self.port.running() > self.running_max(now) {
-                    return Err(LinkError::Violation);
-                }
             }
             Kind::Run
                 if self.active.is_none()

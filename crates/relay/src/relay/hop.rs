@@ -6,10 +6,10 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use shelf_circuit::{
-    DRAIN,
+    CLIENT_GONE, DRAIN,
     message::HANDSHAKE_BYTES_MAX,
     onion::{REPLY_BYTES, SHARE_BYTES},
-    tether::{ANSWER_BYTES, Item},
+    tether::ANSWER_BYTES,
 };
 use shelf_net::{
     host::Pool,
@@ -58,9 +58,8 @@ struct State {
 }
 
 struct Running {
-    /// Both are `None` once it drains, when no more cells may go up.
-    back_room: Option<RunningSlot>,
-    onward_room: Option<RunningSlot>,
+    /// `None` once it drains, when no more cells may go up.
+    room: Option<[RunningSlot; 2]>,
     /// By direction.
     cells: [Meter; 2],
 }
@@ -159,17 +158,21 @@ impl Hop {
         now: Instant,
         frame: Frame<'_>,
     ) -> Result<(), End> {
-        let state = &mut *self.state.lock();
-        if !state.back.is_on(port) {
+        let State { back, onward, is_built, notes_due, running, usher, .. } =
+            &mut *self.state.lock();
+        if !back.is_on(port) {
             // The leg has just left that guard.
             return Ok(());
         }
-        let State { onward, is_built, notes_due, running, usher, .. } = state;
         match (usher, frame.kind) {
             (Some(usher), _) if usher.is_revoked() => return Err(End::NoRoom),
-            (Some(usher), Kind::Cell) => usher.tether.received(Item::Cell),
+            (Some(usher), Kind::Run) => usher.run(self.lane)?,
+            (Some(usher), Kind::Close) if frame.body == CLIENT_GONE && running.is_none() => {
+                self.await_client(usher);
+                return Ok(());
+            }
             (Some(usher), Kind::Note) => {
-                usher.tether.received(Item::Note);
+                usher.tether.received();
                 usher.asked_at = now;
                 if let Some(keys) = usher.keys.as_mut().filter(|_| onward.is_none()) {
                     return self.connect(&usher.relay, keys.open(frame.body)?, onward);
@@ -181,10 +184,9 @@ impl Hop {
         match (frame.kind, running.as_mut()) {
             (Kind::Close, Some(running)) if frame.body == DRAIN => {
                 // The next circuit needs its place now.
-                running.back_room = None;
-                running.onward_room.take().inspect(|_| onward.send(Kind::Close, DRAIN));
+                running.room.take().inspect(|_| onward.send(Kind::Close, DRAIN));
             }
-            (Kind::Cell, Some(running)) if running.onward_room.is_some() => {
+            (Kind::Cell, Some(running)) if running.room.is_some() => {
                 let lead = self.check_cell(running, now, Direction::Up, frame.body)?;
                 onward.send_cell(now, lead, self.lane, frame.body);
             }
@@ -194,19 +196,14 @@ impl Hop {
                 onward.send(Kind::Note, frame.body);
             }
             (Kind::Rank, None) => onward.send(Kind::Rank, &[frame.flag().into()]),
-            (Kind::Run, None) => self.run(state, now)?,
+            (Kind::Run, None) => {
+                onward.send(Kind::Run, &[]);
+                let slots = [back.port.add_running(), onward.port.add_running()];
+                *running = Some(Running { room: Some(slots), cells: [Meter::new(now); 2] });
+            }
             _ => return Err(End::Broken),
         }
         Ok(())
-    }
-
-    /// Passes on the client's `Run`.
-    fn run(&self, state: &mut State, now: Instant) -> Result<(), End> {
-        if let Some(usher) = &mut state.usher {
-            usher.run(self.lane)?;
-        }
-        state.onward.as_ref().filter(|_| state.is_built).ok_or(End::Broken)?.send(Kind::Run, &[]);
-        state.begin_running(now)
     }
 
     fn try_backward(self: &Arc<Self>, now: Instant, frame: Frame<'_>) -> Result<(), End> {
@@ -217,14 +214,12 @@ impl Hop {
             Kind::Cell => {
                 let running = state.running.as_mut().ok_or(End::Broken)?;
                 let lead = self.check_cell(running, now, Direction::Down, frame.body)?;
-                let Some(usher) = &mut state.usher else {
-                    state.back.send_cell(now, lead, self.lane, frame.body);
-                    return Ok(());
-                };
-                usher.tether.sent(Item::Cell, frame.body);
-                if !usher.lacks_guard {
-                    let on_time_at = now + lead + usher.cushion.depth();
-                    state.back.hold_cell(usher.cushion.take(now), on_time_at, frame.body);
+                match state.usher.as_mut().map(|it| &mut it.cushion) {
+                    Some(cushion) => {
+                        let on_time_at = now + lead + cushion.depth();
+                        state.back.hold_cell(cushion.take(now), on_time_at, frame.body);
+                    }
+                    None => state.back.send_cell(now, lead, self.lane, frame.body),
                 }
             }
             Kind::Created if !state.is_built && frame.body.len() == REPLY_BYTES => {
@@ -264,7 +259,7 @@ impl Hop {
             // Another note's task may have woken first, and notes must keep their order.
             let State { back, usher: Some(usher), .. } = &mut *hop.state.lock() else { return };
             for note in std::mem::take(&mut usher.notes) {
-                usher.tether.sent(Item::Note, &note);
+                usher.tether.sent(&note);
                 back.send(Kind::Note, &note);
             }
         });
@@ -291,17 +286,6 @@ impl Hop {
 }
 
 impl State {
-    /// Makes room for its cells on both links.
-    fn begin_running(&mut self, now: Instant) -> Result<(), End> {
-        let onward = self.onward.as_ref().ok_or(End::Broken)?;
-        self.running = Some(Running {
-            back_room: Some(self.back.port.add_running()),
-            onward_room: Some(onward.port.add_running()),
-            cells: [Meter::new(now); 2],
-        });
-        Ok(())
-    }
-
     fn report_stall(&mut self, stalled: bool) {
         if let Some(usher) = &mut self.usher {
             usher.is_stalled = stalled;

@@ -92,7 +92,7 @@ impl Relay {
         let admission = Admission::new(&node, registry);
         Arc::new(Self {
             clock: Clock::start(&node.host),
-            tethers: Tethers::new(&node.limits),
+            tethers: Tethers::default(),
             node,
             courier,
             bulletin,

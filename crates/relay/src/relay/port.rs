@@ -264,11 +264,16 @@ impl Outlet {
     pub fn close(&self, end: End) {
         let no_room = end == End::NoRoom;
         self.port.met_no_room.fetch_or(no_room, Relaxed);
+        self.close_with(&[no_room.into()]);
+    }
+
+    /// The same with any `body`.
+    pub fn close_with(&self, body: &[u8]) {
         let mut table = self.port.table.lock();
         table.passages.remove(&self.circuit);
         table.open.retain(|(circuit, ..)| *circuit != self.circuit);
         drop(table);
-        self.send(Kind::Close, &[no_room.into()]);
+        self.send(Kind::Close, body);
     }
 }
 

@@ -2,14 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shelf_circuit::{
-    tether::{self, Tether},
-    usher::Usher,
-};
+use shelf_circuit::{tether::Tether, usher::Usher};
 use shelf_net::lane::{Direction, Lane};
 use tokio::time::Instant;
 
-use super::{Relay, admission::Share, bandwidth::Grant, cushion::Cushion, port::End};
+use super::{Relay, bandwidth::Grant, cushion::Cushion, port::End};
 
 /// A note goes back a multiple of this after the one that it answers, or the guard could time how far
 /// away the middle is. One covers a dial and a handshake at a round trip of 130 ms.
@@ -27,12 +24,10 @@ pub struct Ushering {
     pub notes: Vec<Vec<u8>>,
     pub cushion: Cushion,
     pub tether: Tether,
-    /// Whether the link from its guard has ended, and its client may yet come through another.
-    pub lacks_guard: bool,
+    /// Set while the leg has no way back, and its client may yet come through another guard.
+    pub awaited_until: Option<Instant>,
     /// What the client was last told of the links further on.
     pub is_stalled: bool,
-    /// For the cells that its tether keeps.
-    room: Option<Share>,
     step: Duration,
     loan: Option<Grant>,
 }
@@ -49,9 +44,8 @@ impl Ushering {
                 notes: Vec::new(),
                 cushion: Cushion::new(lane),
                 tether,
-                lacks_guard: false,
+                awaited_until: None,
                 is_stalled: false,
-                room: None,
                 step: NOTE_STEP,
                 loan: None,
             },
@@ -63,11 +57,6 @@ impl Ushering {
     pub fn run(&mut self, lane: Lane) -> Result<(), End> {
         let rate = lane.relay_rate(Direction::Down) + lane.relay_rate(Direction::Up);
         self.loan = Some(self.relay.reserve(lane, rate)?);
-        let cells = tether::cells_to_keep(&lane.shape());
-        self.room = self.relay.tethers.room_for(cells * lane.cell_bytes(Direction::Down, 2));
-        if self.room.is_some() {
-            self.tether.keep_cells(cells);
-        }
         Ok(())
     }
 

@@ -95,8 +95,6 @@ pub enum Action {
     HangUp(LinkId),
     /// The same for every steady link.
     HangUpSteady,
-    /// Ends the legs that a visit's link has left behind. Until then its next link resumes them.
-    DropLegs,
     /// Has a link look at its [`Orders`].
     Wake(LinkId),
     /// The same, and a warm link also asks its guard for a batch at once.

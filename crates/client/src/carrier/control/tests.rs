@@ -90,7 +90,7 @@ impl Bench {
                 Action::Ping(link) => self.pinged.push(link),
                 Action::Book(_) => asks_for_room = true,
                 Action::Unbook => self.is_booked = false,
-                Action::Wake(_) | Action::HoldFetches(_) | Action::DropLegs => {}
+                Action::Wake(_) | Action::HoldFetches(_) => {}
             }
         }
         dials.into_iter().for_each(|dial| self.answer(dial));

@@ -12,7 +12,7 @@ use shelf_circuit::{
     BEAT, Broken, DRAIN, Leg,
     leg::Event,
     message::{Loss, Start, TailId},
-    tether::{self, Item, Tether},
+    tether::Tether,
     usher::Approach,
 };
 use shelf_net::{
@@ -50,7 +50,7 @@ pub struct Circuit {
     approach: Option<Box<Approach>>,
     /// On such a path, once the usher has answered.
     tether: Option<Tether>,
-    /// For how long, in a new guard's batches, it has waited for its usher to resume it.
+    /// For how long, in a new link's batches, it has waited for its usher to resume it.
     resuming_for: Option<Duration>,
     made_at: Instant,
     tails: BTreeMap<TailId, Tail>,
@@ -143,10 +143,7 @@ impl Circuit {
 
     /// Whether it could run, and get a tail on the next beat.
     pub fn is_built(&self) -> bool {
-        self.leg.is_built()
-            && self.running.is_none()
-            && !self.pulse.is_stalled
-            && !self.is_resuming()
+        self.leg.is_built() && self.running.is_none() && !self.pulse.is_stalled
     }
 
     /// Whether it could take over from a lost tail at once.
@@ -382,14 +379,14 @@ impl Circuit {
             tail,
             Tail { courier, life, start, is_built: false, pipe: None, overtaken_by: 0 },
         );
-        note.iter().for_each(|note| self.send(Item::Note, note, outbox));
+        note.iter().for_each(|note| self.send_note(note, outbox));
         self.pulse.ordered(self.running.is_some());
     }
 
     fn drop_standbys(&mut self, kept: Option<TailId>, outbox: &mut Outbox) {
         for (tail, _) in Vec::from_iter(self.tails.extract_if(.., |tail, _| Some(*tail) != kept)) {
             let note = self.leg.drop_tail(tail);
-            note.iter().for_each(|note| self.send(Item::Note, note, outbox));
+            note.iter().for_each(|note| self.send_note(note, outbox));
         }
     }
 
@@ -507,9 +504,7 @@ impl Circuit {
     }
 
     pub fn queue_cell(&mut self, outbox: &mut Outbox, now: Instant) {
-        if let Some(running) =
-            self.running.as_ref().filter(|it| !it.is_draining && !self.is_resuming())
-        {
+        if let Some(running) = self.running.as_ref().filter(|it| !it.is_draining) {
             let is_late_at = running
                 .current
                 .zip(self.current())
@@ -522,9 +517,7 @@ impl Circuit {
         let pipe = self.current_id().and_then(|id| self.tails.get(&id)?.pipe.as_ref());
         let fill = |cell: &mut _, size| pipe.iter().for_each(|pipe| pipe.fill(cell, size));
         if self.leg.make_cell(now - self.made_at, urgent, &mut self.cell, fill) {
-            let cell = std::mem::take(&mut self.cell);
-            self.send(Item::Cell, &cell, outbox);
-            self.cell = cell;
+            outbox.push(Kind::Cell, self.id, &[&self.cell]);
         }
     }
 
@@ -536,7 +529,9 @@ impl Circuit {
         now: Instant,
     ) -> Result<bool, Broken> {
         let mut is_from_courier = false;
-        self.count_received(frame.kind);
+        if let (Kind::Note, Some(tether)) = (frame.kind, &mut self.tether) {
+            tether.received();
+        }
         match frame.kind {
             Kind::Resume => self.handle_resumed(frame.body, outbox)?,
             Kind::Stalled => self.pulse.is_stalled = frame.flag(),
@@ -544,10 +539,8 @@ impl Circuit {
                 match &mut self.approach {
                     Some(it) => {
                         let (note, tether) = it.handle_created(frame.body)?;
-                        self.tether
-                            .insert(tether)
-                            .keep_cells(tether::cells_to_keep(&self.lane.shape()));
-                        self.send(Item::Note, &note, outbox);
+                        self.tether = Some(tether);
+                        self.send_note(&note, outbox);
                     }
                     None => self.leg.handle_created(frame.body)?,
                 }

@@ -17,6 +17,7 @@ use shelf_net::{
     time::Instant,
 };
 
+pub use self::resume::Handover;
 use super::{
     circuit::{Circuit, Wish},
     slots::Slots,

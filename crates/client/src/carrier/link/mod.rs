@@ -7,7 +7,6 @@
 //! watch for: [`steady`] for warm and active links, and [`visit`] for a visit's.
 
 pub(super) mod circuit;
-mod handover;
 mod legs;
 mod liveness;
 mod meter;
@@ -34,7 +33,7 @@ use shelf_net::{
 
 use self::legs::Legs;
 pub use self::{
-    handover::Handover,
+    legs::Handover,
     meter::{ENOUGH, Meter, Reading},
 };
 use super::{
@@ -154,9 +153,18 @@ impl<P: Policy> Link<P> {
     }
 
     /// Runs until the link ends, and says why it did.
-    pub async fn run(&mut self, stream: &mut dyn Stream) -> LinkError {
+    pub async fn run(mut self, stream: Box<dyn Stream>) -> LinkError {
         let bell = self.parts.port.bell();
-        shelf_net::link::run_on(stream, self, &bell.waker).await
+        shelf_net::link::run(stream, &mut self, &bell.waker).await
+    }
+}
+
+impl Drop for Parts {
+    /// Leaves a visit's spare legs for its next link.
+    fn drop(&mut self) {
+        if self.lane.is_spare() {
+            self.port.hand_over(self.legs.hand_over(Instant::now()));
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use shelf_net::{
     time::Instant,
 };
 
-use super::{Handover, Link, Parts, Policy, circuit::Circuit, legs::Legs};
+use super::{Link, Parts, Policy, circuit::Circuit, legs::Legs};
 use crate::carrier::{
     Shared,
     control::{LinkEvent, Ushers},
@@ -42,8 +42,6 @@ pub struct Visit {
     unanswered_for: Option<Duration>,
     /// How long the guard took to grant it.
     round_trip: Duration,
-    /// The last link's, until its legs are resumed. Its guard would end them if it closed.
-    old_connection: Option<Box<dyn Stream>>,
 }
 
 impl Link<Visit> {
@@ -68,13 +66,11 @@ impl Link<Visit> {
             ushers,
             unanswered_for: None,
             round_trip: round_trip.min(LINE_PAUSE),
-            old_connection: None,
         };
-        if let Some(Handover { mut legs, connection }) = link.port.take_handover()
-            && legs.resume(guard, lane, &mut link.outbox, now)
-        {
+        // A detour is in search of other ushers.
+        let handover = link.port.take_handover().filter(|_| ushers == Ushers::Expected);
+        if let Some(legs) = handover.and_then(|it| it.resume(guard, lane, &mut link.outbox, now)) {
             link.legs = legs;
-            policy.old_connection = Some(connection);
             policy.unanswered_for = Some(Duration::ZERO);
         }
         if link.port.orders(now).takes_over {
@@ -96,7 +92,6 @@ impl Policy for Visit {
     }
 
     fn tend_legs(&mut self, link: &mut Parts, now: Instant) {
-        self.old_connection.take_if(|_| link.legs.count(Circuit::is_resuming) == 0);
         link.legs.draw(&mut link.outbox, now);
         self.run_legs(link, now);
         self.build_legs(link, now);

@@ -24,7 +24,7 @@ use crate::carrier::{
     },
     dispatch::joins,
     paths::Guard,
-    timing::{DIAL_TIMEOUT, GUARD_LOOK, LEGS_KEPT_FOR, REDIAL_AFTER, REVIEW_SOON, VISIT_GAP_MAX},
+    timing::{DIAL_TIMEOUT, GUARD_LOOK, REDIAL_AFTER, REVIEW_SOON, VISIT_GAP_MAX},
 };
 
 pub struct Course {
@@ -47,8 +47,6 @@ pub struct Course {
     looks_at: Instant,
     /// When the phase next has something to do.
     alarm_at: Option<Instant>,
-    /// Until then the legs of a link that has failed wait for the next.
-    keeps_legs_until: Option<Instant>,
 }
 
 enum Phase {
@@ -95,7 +93,6 @@ impl Course {
             serial: previous.map_or(0, |it| it.serial),
             looks_at: now,
             alarm_at: None,
-            keeps_legs_until: None,
         };
         course.seek(None, turn);
         course
@@ -121,9 +118,6 @@ impl Course {
     /// Does what is due.
     pub fn ring(&mut self, turn: &mut Turn) {
         let now = turn.clock.now;
-        if self.keeps_legs_until.is_some_and(|until| until <= now) {
-            self.drop_legs(turn);
-        }
         if self.looks_at <= now {
             self.look_at_guards(turn);
         }
@@ -181,7 +175,6 @@ impl Course {
 
     pub fn end(&mut self, turn: &mut Turn) {
         self.enter(Phase::Over, turn);
-        self.drop_legs(turn);
         self.set_running(None, turn);
         turn.actions.extend([Action::HoldFetches(None), Action::Unbook]);
     }
@@ -191,24 +184,8 @@ impl Course {
         if matches!(self.phase, Phase::Dialling { .. } | Phase::Running(_)) {
             turn.actions.push(Action::HangUp(LinkId::Visit(self.serial)));
         }
-        if matches!(self.phase, Phase::Running(_)) && self.keeps_legs_until.is_none() {
-            turn.actions.push(Action::DropLegs);
-        }
         self.phase = phase;
         self.alarm_at = None;
-    }
-
-    /// Has the legs of the running link, if there is one, outlive it.
-    fn keep_legs(&mut self, now: Instant) {
-        if matches!(self.phase, Phase::Running(_)) {
-            self.keeps_legs_until = Some(now + LEGS_KEPT_FOR);
-        }
-    }
-
-    fn drop_legs(&mut self, turn: &mut Turn) {
-        if self.keeps_legs_until.take().is_some() {
-            turn.actions.push(Action::DropLegs);
-        }
     }
 }
 
@@ -234,7 +211,6 @@ impl Course {
             let has_moved = turn.guards.active().is_some_and(|(guard, _)| guard != stay.guard);
             // If the steady link has needed a new connection, so does the visit's.
             if has_moved || turn.guards.has_recalled_since(self.asked_at) {
-                self.keep_legs(turn.clock.now);
                 self.seek(None, turn);
             }
         } else if let Phase::Seeking { spent } = self.phase
@@ -252,7 +228,6 @@ impl Course {
         self.timetable.begin(Duration::ZERO, turn.clock);
         self.set_running(None, turn);
         turn.actions.push(Action::HoldFetches(None));
-        self.drop_legs(turn);
         self.seek(self.stay.as_ref().map(|stay| stay.guard), turn);
     }
 
@@ -294,8 +269,6 @@ impl Course {
         let Some(&Stay { via, ushers, .. }) = self.stay.as_ref() else { return };
         let now = turn.clock.now;
         let lane = welcome.lane;
-        // The new link takes them.
-        self.keeps_legs_until = None;
         if !self.timetable.has_begun() {
             self.marked_at = now + MARK.saturating_sub(welcome.since_mark);
         }
@@ -343,7 +316,6 @@ impl Course {
             return self.leave_guard(turn);
         }
         stay.breaks += 1;
-        self.keep_legs(turn.clock.now);
         self.set_running(None, turn);
         self.enter(Phase::Resting, turn);
         self.alarm_at = Some(turn.clock.now + REDIAL_AFTER);
@@ -357,7 +329,6 @@ impl Course {
         }
         let until = self.timetable.age(turn.clock) + pause;
         self.enter(Phase::Paused { until }, turn);
-        self.drop_legs(turn);
         self.wake_at_age(until, turn);
     }
 

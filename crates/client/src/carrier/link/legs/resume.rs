@@ -1,29 +1,53 @@
-//! Takes a visit's legs from a link that has failed to the next.
+//! Takes a visit's spare legs from a link that has ended to the next, where they can take over at once.
 
+use shelf_circuit::tether::RESUMABLE_FOR;
 use shelf_net::{lane::Lane, link::Outbox, time::Instant};
 
-use super::{Legs, Slots};
+use super::{Circuit, Legs, Slots};
 use crate::carrier::paths::{self, Guard};
 
-impl Legs {
-    /// All of them, in exchange for none.
-    pub fn take(&mut self) -> Self {
-        std::mem::replace(self, Self::new(self.shared.clone(), self.guard, self.lane))
-    }
+/// The legs that a link has left behind.
+pub struct Handover {
+    legs: Legs,
+    left_at: Instant,
+}
 
-    /// Asks their ushers to go on with them through a new link to `guard`, on `lane`. Those that it
-    /// would not have been given end here. Says whether any is left.
-    pub fn resume(&mut self, guard: Guard, lane: Lane, outbox: &mut Outbox, now: Instant) -> bool {
-        let unfit = paths::unfit_behind(&self.shared.directory.current(), &guard);
-        self.circuits.retain(|_, circuit| {
+impl Legs {
+    /// Gives up all legs. Those that have run end here, so that their errands are asked again.
+    pub fn hand_over(&mut self, now: Instant) -> Handover {
+        let none = Self::new(self.shared.clone(), self.guard, self.lane);
+        let mut legs = std::mem::replace(self, none);
+        if legs.count(Circuit::is_serving) > 0 {
+            legs.hurry(now);
+        }
+        legs.circuits.retain(|_, circuit| !circuit.is_sending() && !circuit.is_draining());
+        Handover { legs, left_at: now }
+    }
+}
+
+impl Handover {
+    /// Asks the legs' ushers to go on with them through a new link to `guard`, on `lane`. A leg that
+    /// `guard` would not have been given is dropped. `None` if that leaves none.
+    pub fn resume(
+        self,
+        guard: Guard,
+        lane: Lane,
+        outbox: &mut Outbox,
+        now: Instant,
+    ) -> Option<Legs> {
+        let mut legs = self.legs;
+        if legs.lane != lane || now > self.left_at + RESUMABLE_FOR {
+            return None;
+        }
+        let unfit = paths::unfit_behind(&legs.shared.directory.current(), &guard);
+        legs.circuits.retain(|_, circuit| {
             let is_fit = circuit.servers().all(|id| !unfit.contains(&id));
-            is_fit && circuit.lane == lane && circuit.resume(guard.contact.id, outbox).is_ok()
+            is_fit && circuit.resume(guard.contact.id, outbox).is_ok()
         });
-        self.guard = guard;
-        self.drawn_for = None;
+        legs.guard = guard;
+        legs.drawn_for = None;
         // The old guard may have caused what the paths' records say.
-        self.slots = Slots::default();
-        self.hurry(now);
-        !self.circuits.is_empty()
+        legs.slots = Slots::default();
+        (!legs.circuits.is_empty()).then_some(legs)
     }
 }
