@@ -37,6 +37,9 @@ pub struct Shape {
     pub life_max: [Duration; 2],
     /// The longest that an unused standby outlasts its leg.
     pub linger_max: Duration,
+    /// Whether the middle sends exactly one cell down on each tick, whenever the courier's come.
+    /// A guard then sees nothing of the packets that the courier has had to send again (B800).
+    pub ticks_down: bool,
 }
 
 impl Shape {
@@ -83,11 +86,10 @@ impl Shape {
         BEAT * u32::from(beats).min((most.as_millis() / BEAT.as_millis()) as u32).max(1)
     }
 
-    /// The pause after an empty cell, on a leg of `age` whose first tail has not opened. A fast
-    /// visit's guard fills that room with headlines. Only visits' standbys linger.
-    pub(crate) fn rest_at(&self, age: Duration) -> Duration {
-        let rests = !self.linger_max.is_zero() && self.tick * 3 <= REST && age < self.lead() + BEAT;
-        REST * u32::from(rests)
+    /// The time between the cells of a leg that waits for its first tail. A fast visit's guard
+    /// fills the room with headlines.
+    pub(crate) fn resting_tick(&self) -> Duration {
+        if self.tick * 3 <= REST { self.tick + REST } else { self.tick }
     }
 
     pub(crate) fn longer_of(&self, span: Duration, ticks: u32) -> Duration {

@@ -21,6 +21,7 @@ pub const SHAPE: Shape = Shape {
     payload_bytes: [110, 1644],
     life_max: [Duration::from_secs(18), Duration::from_secs(126)],
     linger_max: Duration::from_secs(8),
+    ticks_down: false,
 };
 
 /// What a courier can see.
@@ -42,18 +43,25 @@ enum Told {
     Cell(TailId),
     Gap,
     Began(TailId),
+    Ending(TailId),
     Ended(TailId),
 }
 
 /// A leg with 80 ms each way, whose couriers are next to its middle.
 struct Path {
     now: Time,
+    shape: Shape,
+    one_way: Duration,
     leg: Leg,
     anchor: Anchor,
     tips: Vec<(TailId, Tip, Option<Time>)>,
     lines: [VecDeque<(Time, Vec<u8>)>; 2],
     is_busy: bool,
     couriers_answer: bool,
+    /// Couriers' cells of this time come only at its end.
+    couriers_lag: Range<Time>,
+    /// When the middle sent each cell down.
+    sent_down: Vec<Time>,
     /// The line passes nothing during this time.
     stall: Range<Time>,
     seen: Vec<(Time, TailId, Seen)>,
@@ -66,11 +74,29 @@ fn key(number: u8) -> SigningKey {
 
 impl Path {
     fn new(now: Time) -> Self {
-        let (mut leg, share) = Leg::create(key(0).public(), SHAPE, [1; 32]);
-        let (anchor, reply) = Anchor::answer(&key(0), SHAPE, &share, [2; 32]).unwrap();
+        Self::of_shape(SHAPE, now)
+    }
+
+    fn of_shape(shape: Shape, now: Time) -> Self {
+        let (mut leg, share) = Leg::create(key(0).public(), shape, [1; 32]);
+        let (anchor, reply) = Anchor::answer(&key(0), shape, &share, [2; 32]).unwrap();
         leg.handle_created(&reply).unwrap();
-        let (tips, lines, is_busy, stall, seen, told) = Default::default();
-        Self { now, leg, anchor, tips, lines, is_busy, couriers_answer: true, stall, seen, told }
+        Self {
+            now,
+            shape,
+            one_way: 80 * MS,
+            leg,
+            anchor,
+            tips: Vec::new(),
+            lines: Default::default(),
+            is_busy: false,
+            couriers_answer: true,
+            couriers_lag: Range::default(),
+            sent_down: Vec::new(),
+            stall: Range::default(),
+            seen: Vec::new(),
+            told: Vec::new(),
+        }
     }
 
     /// One that runs, and has ordered a tail of so many `beats`.
@@ -108,7 +134,7 @@ impl Path {
         let (now, is_busy, mut cell) = (self.now, self.is_busy, Vec::new());
         let fill = |cell: &mut Vec<u8>, _| cell.extend(is_busy.then_some(7));
         if now.as_millis() % 100 == 30 && self.leg.make_cell(now, false, &mut cell, fill) {
-            self.lines[0].push_back((now + 80 * MS, cell));
+            self.lines[0].push_back((now + self.one_way, cell));
         }
         while let Some(mut cell) = self.arrival(1) {
             let events = self.leg.handle_cell(now, &mut cell).unwrap();
@@ -127,7 +153,7 @@ impl Path {
             }
             Event::Began(tail) => Told::Began(tail),
             Event::Ended(tail) => Told::Ended(tail),
-            Event::Ending(..) => return,
+            Event::Ending(tail, _) => Told::Ending(tail),
         };
         self.told.push((self.now, told));
     }
@@ -158,12 +184,16 @@ impl Path {
                 ));
             }
             let mut cell = Vec::new();
-            if let Some(due) = due.as_mut().filter(|due| **due <= now) {
+            let is_lagging = self.couriers_lag.contains(&now);
+            while let Some(due) = due.as_mut().filter(|due| **due <= now && !is_lagging) {
                 *due += SHAPE.tick;
                 if tip.make_cell(&mut cell, |cell, _| cell.push(*tail)) {
                     self.anchor.handle_tail_cell(now, *tail, &cell).unwrap();
                 }
             }
+        }
+        if self.shape.ticks_down {
+            self.anchor.tick_down(now);
         }
         while let Some(action) = self.anchor.poll_action() {
             self.act(action);
@@ -174,7 +204,10 @@ impl Path {
         let now = self.now;
         let at = |tail| self.tips.iter().position(|it| it.0 == tail).unwrap();
         match action {
-            Action::Cell(cell) => self.lines[1].push_back((now + 80 * MS, cell)),
+            Action::Cell(cell) => {
+                self.sent_down.push(now);
+                self.lines[1].push_back((now + self.one_way, cell));
+            }
             Action::Note(mut note) => {
                 let event = self.leg.handle_note(&mut note).unwrap();
                 event.into_iter().for_each(|event| self.note(event));
@@ -345,4 +378,54 @@ fn a_courier_that_floods_or_sends_a_cell_of_another_size_is_refused() {
     let taken =
         (0..100).take_while(|_| path.anchor.handle_tail_cell(path.now, 1, &[0; 1660]).is_ok());
     assert!((40..=50).contains(&taken.count()));
+}
+
+/// A visit's leg with two tails in a row, whose first courier's cells are once late by `lag`.
+fn lagging_visit(lag: Duration) -> Path {
+    let mut path = Path::of_shape(Shape { ticks_down: true, ..SHAPE }, Time::ZERO);
+    path.order(Start::Next, 3);
+    path.leg.run(None);
+    path.couriers_lag = 3 * SECOND..3 * SECOND + lag;
+    path.until(4 * SECOND);
+    path.order(Start::Next, 3);
+    path.until(12 * SECOND);
+    path
+}
+
+#[test]
+fn b2122_a_guard_sees_the_same_cells_however_late_the_couriers_are() {
+    let punctual = lagging_visit(Duration::ZERO).sent_down;
+    assert!(punctual[1..].windows(2).all(|pair| pair[1] - pair[0] == SHAPE.tick));
+    for lag in [150, 350, 900] {
+        assert_eq!(lagging_visit(lag * MS).sent_down, punctual, "{lag} ms");
+    }
+}
+
+#[test]
+fn the_delay_from_a_late_cell_ends_with_its_tail_and_no_courier_is_told() {
+    let punctual = lagging_visit(Duration::ZERO);
+    let late = lagging_visit(350 * MS);
+    assert_eq!(late.seen, punctual.seen);
+    assert_eq!(late.count(Told::Cell(1)) + 3, punctual.count(Told::Cell(1)));
+    assert_eq!(late.count(Told::Cell(2)), punctual.count(Told::Cell(2)));
+}
+
+#[test]
+fn b3020_a_courier_gets_twice_the_legs_round_trip_to_answer() {
+    // The leg's round trip counts as 400 ms, and the courier is asked at 5 s.
+    for (answers_at, is_awaited) in [(5700, true), (5950, false)] {
+        let mut path = Path::running(Time::ZERO, 2);
+        path.one_way = 170 * MS;
+        path.until(2 * SECOND);
+        let next = path.order(Start::Next, 2);
+        path.until(5 * SECOND - STEP);
+        let order = path.anchor.poll_order(5 * SECOND).unwrap();
+        path.until(answers_at * MS);
+        let (tip, reply) = Tip::answer(&key(1), SHAPE, &order.share).unwrap();
+        path.tips.push((next, tip, None));
+        path.anchor.handle_built(path.now, next, &reply).unwrap();
+        path.until(7 * SECOND);
+        let when = |told| path.told.iter().find(|it| it.1 == told).unwrap().0;
+        assert_eq!(when(Told::Ending(1)) == when(Told::Began(next)), is_awaited, "{answers_at}");
+    }
 }

@@ -204,6 +204,7 @@ impl Lane {
             life_max: [self.turn().end, self.long_turn().end],
             // A visit has standbys at the middle that its fetches use.
             linger_max: Duration::from_secs(if self.is_spare() { 30 } else { 0 }),
+            ticks_down: self.is_spare(),
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! A courier is never asked to wait for a client that has gone quiet, since that would show when
 //! it left. Its cells are held for a while, and then dropped.
+//!
+//! On a leg that ticks down, an empty cell takes the place of one that is late, and all later
+//! cells then wait that much longer. So the queue is as deep as the courier's link has needed.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -12,6 +15,9 @@ use crate::{
 
 /// A backlog that has stood for this long is not jitter.
 const STANDING: Duration = Duration::from_secs(1);
+/// On a leg that ticks down, a backlog up to this long may be left from an earlier tail. A courier
+/// that was told to skip it would know that it does not have the first.
+const LEFT_OVER_MAX: Duration = Duration::from_millis(400);
 
 /// A tail's cell, or a note.
 pub struct Held {
@@ -27,6 +33,10 @@ pub struct Downlink {
     due_at: Time,
     /// The shortest that the queue has been, and since when.
     shortest: (usize, Time),
+    /// The backlog that stood throughout the period before, unless it has been dealt with.
+    left_over: usize,
+    /// When a leg that ticks down sends its next cell.
+    ticks_at: Option<Time>,
 }
 
 impl Downlink {
@@ -48,6 +58,22 @@ impl Downlink {
         !self.queue.is_empty() || now >= self.due_at + shape.tick
     }
 
+    /// Whether a leg that ticks down must send a cell `now`. The next is due an `interval` later.
+    pub fn take_tick(&mut self, now: Time, interval: Duration, shape: &Shape) -> bool {
+        // Half a tick early, so that a batch that is a little early or late still has its cell.
+        let at = self.ticks_at.get_or_insert(now.saturating_sub(shape.tick / 2));
+        let is_due = *at <= now;
+        if is_due {
+            // Ticks that a blocked link has missed are not made up.
+            *at = (*at + interval).max(now + shape.tick / 4);
+        }
+        is_due
+    }
+
+    pub fn next_tick(&self) -> Option<Time> {
+        self.ticks_at
+    }
+
     /// What the next cell carries.
     pub fn pop(&mut self, now: Time, shape: &Shape) -> Held {
         let held = self.queue.pop_front();
@@ -65,9 +91,18 @@ impl Downlink {
         if now < since + shape.longer_of(STANDING, 4) {
             return 0;
         }
+        let is_left_over = shape.ticks_down && shortest <= shape.ticks_in(LEFT_OVER_MAX) as usize;
+        let skipped = if is_left_over { 0 } else { shortest };
+        self.left_over = shortest - skipped;
         // After a skip, the next period must begin from what the skip has left.
-        self.shortest = (self.queue.len().saturating_sub(shortest), now);
-        shortest
+        self.shortest = (self.queue.len().saturating_sub(skipped), now);
+        skipped
+    }
+
+    /// Call it as a tail is about to end. Returns how many of its last cells to drop, which ends a
+    /// backlog that is no longer needed. Neither the courier nor the guard can see that.
+    pub fn take_left_over(&mut self) -> usize {
+        std::mem::take(&mut self.left_over).min(self.shortest.0)
     }
 
     pub fn cells_not_from(&self, tail: TailId) -> usize {

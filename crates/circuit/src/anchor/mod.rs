@@ -15,7 +15,7 @@ use self::{
     tail::{Stage, Tail},
 };
 use crate::{
-    Broken, Direction, Shape, Time,
+    BEAT, Broken, Direction, Shape, Time,
     message::{
         DownHeader, DownNote, HANDSHAKE_BYTES_MAX, Loss, NO_TAIL, Order, Start, TailId, UpNote,
     },
@@ -30,8 +30,8 @@ const TAILS_MAX: usize = 4;
 /// How far ahead of its rate a courier may get.
 const BURST: Duration = Duration::from_secs(5);
 const BURST_TICKS: u32 = 15;
-/// What a courier usually needs to be dialled and to answer a handshake.
-const ANSWER_TIME: Duration = Duration::from_millis(450);
+/// The least time that a courier gets to be dialled and to answer a handshake.
+const ANSWER_TIME_MIN: Duration = Duration::from_millis(450);
 
 /// A frame to send.
 #[derive(Debug, PartialEq, Eq)]
@@ -115,9 +115,7 @@ impl Anchor {
         }
         let &mut [a0, a1, to, ref body @ ..] = leg.layer.up.open(cell)? else { return Err(Broken) };
         let is_first = leg.running.is_none();
-        let (since, window) = leg.running.get_or_insert_with(|| (now, Window::new(shape)));
-        let rest = shape.rest_at(now.saturating_sub(*since));
-        let has_rested = leg.downlink.has_cell(now.saturating_sub(rest), &shape);
+        let (_, window) = leg.running.get_or_insert_with(|| (now, Window::new(shape)));
         window.receive(u16::from_le_bytes([a0, a1]), now)?;
         if is_first {
             leg.orders.iter_mut().for_each(|(_, since)| *since = now);
@@ -136,7 +134,7 @@ impl Anchor {
             }
         }
         self.advance(now);
-        self.send_down(now, has_rested || self.tails.iter().any(|tail| tail.stage >= Stage::Open));
+        self.send_down(now, true);
         let leg = self.leg.as_mut().ok_or(Broken)?;
         let standing = leg.downlink.take_standing(now, &shape).min(u8::MAX.into()) as u8;
         let running = self.tails.iter_mut().find(|tail| tail.stage == Stage::Running);
@@ -252,8 +250,9 @@ impl Anchor {
             tail.round_trip = now.saturating_sub(tail.since);
         }
         let number = tail.cells.try_into().map_err(|_| Broken)?;
+        let is_trimmed = tail.is_next_trimmed(&shape);
         tail.cells += 1;
-        if let Some(leg) = &mut self.leg {
+        if let Some(leg) = self.leg.as_mut().filter(|_| !is_trimmed) {
             leg.downlink.push(Held { from: id, number, bytes: cell.to_vec() }, &shape);
         }
         self.send_down(now, false);
@@ -296,6 +295,23 @@ impl Anchor {
     /// Before then, [`Self::poll_slot`] has nothing for this tail.
     pub fn next_slot(&mut self, id: TailId) -> Option<Time> {
         self.tail(id).filter(|tail| tail.stage < Stage::Draining).map(|tail| tail.slot_at)
+    }
+
+    /// For a leg that [ticks down](Shape::ticks_down): sends its cell if that is due. Call it
+    /// whenever the leg's link makes a batch. Returns when there may next be one.
+    pub fn tick_down(&mut self, now: Time) -> Option<Time> {
+        let shape = self.shape;
+        let leg = self.leg.as_mut()?;
+        let Some((since, _)) = leg.running else { return Some(now) };
+        // The rest ends as the first courier is asked, so it shows nothing of when that answers.
+        let rests =
+            now < since + shape.lead() + BEAT && self.tails.iter().all(|it| it.span.is_none());
+        let interval = if rests { shape.resting_tick() } else { shape.tick };
+        if leg.downlink.take_tick(now, interval, &shape) {
+            self.send_cell(now);
+            self.send_down(now, false);
+        }
+        self.leg.as_ref()?.downlink.next_tick()
     }
 
     // Time.
@@ -434,50 +450,75 @@ impl Anchor {
         self.send_down(now, false);
     }
 
-    /// Sends what the window allows. `may_be_empty` lets a cell go that carries only its header.
+    /// Sends what the window allows, unless the leg waits for its tick. `may_be_empty` lets a cell
+    /// go that carries only its header.
     fn send_down(&mut self, now: Time, may_be_empty: bool) {
-        let (shape, waiting) = (self.shape, self.waiting_cells());
-        let Some(leg) = &mut self.leg else { return };
-        let left = |downlink: &Downlink, to| {
-            let earlier = self.tails.iter().filter(|tail| tail.id != to);
-            earlier.map(|tail| tail.cells_left(now, &shape)).sum::<u32>()
-                + downlink.cells_not_from(to) as u32
+        let shape = self.shape;
+        let has_cell = |leg: &LegEnd| {
+            leg.downlink.len() > 0 || may_be_empty && leg.downlink.has_cell(now, &shape)
         };
-        while let Some((_, window)) = &mut leg.running
-            && (leg.downlink.len() > 0 || may_be_empty && leg.downlink.has_cell(now, &shape))
-            && let Some(received) = window.send(now)
-        {
-            let Held { from, number, bytes } = leg.downlink.pop(now, &shape);
-            // The client must have a tail's handshake before it is told to use the tail.
-            if !leg.downlink.has_notes() {
-                let answered_at = now + window.shortest_round_trip().min(shape.lead());
-                leg.to = next_to(&self.tails, leg.to, now, answered_at, &shape);
-            }
-            // Cells count as received once they have gone on, so the window bounds those that wait.
-            let (ack, to) = (received.wrapping_sub(waiting as u16), leg.to);
-            let left = left(&leg.downlink, to).min(u8::MAX.into()) as u8;
-            let mut cell = Vec::with_capacity(shape.leg_cell_bytes(Direction::Down));
-            cell.extend(DownHeader { ack, from, number, to, left }.encode());
-            cell.extend(bytes);
-            cell.resize(DownHeader::BYTES + shape.tail_cell_bytes(Direction::Down), 0);
-            leg.layer.down.seal_onto(&mut cell, 0);
-            self.actions.push_back(Action::Cell(cell));
-        }
-        if leg.is_draining && left(&leg.downlink, leg.to) == 0 {
+        while !shape.ticks_down && self.leg.as_ref().is_some_and(has_cell) && self.send_cell(now) {}
+        let is_drained =
+            |leg: &LegEnd| leg.is_draining && leg.cells_left(&self.tails, now, &shape) == 0;
+        if self.leg.as_ref().is_some_and(is_drained) {
             self.actions.push_back(Action::CloseLeg);
             self.leg_ended(now);
         }
         self.report_stall();
     }
+
+    /// Sends the leg's next cell, and says whether the window has allowed that.
+    fn send_cell(&mut self, now: Time) -> bool {
+        let (shape, waiting) = (self.shape, self.waiting_cells());
+        let Some(leg) = &mut self.leg else { return false };
+        let Some((_, window)) = &mut leg.running else { return false };
+        let Some(received) = window.send(now) else { return false };
+        let Held { from, number, bytes } = leg.downlink.pop(now, &shape);
+        // The client must have a tail's handshake before it is told to use the tail.
+        if !leg.downlink.has_notes() {
+            let to = next_to(&self.tails, leg.to, now, window.shortest_round_trip(), &shape);
+            let earlier = std::mem::replace(&mut leg.to, to);
+            if let Some(tail) = self.tails.iter_mut().find(|it| it.id == earlier && it.id != to) {
+                tail.trimmed = leg.downlink.take_left_over() as u32;
+            }
+        }
+        // Cells count as received once they have gone on, so the window bounds those that wait.
+        let ack = received.wrapping_sub(waiting as u16);
+        let left = leg.cells_left(&self.tails, now, &shape).min(u8::MAX.into()) as u8;
+        let mut cell = Vec::with_capacity(shape.leg_cell_bytes(Direction::Down));
+        cell.extend(DownHeader { ack, from, number, to: leg.to, left }.encode());
+        cell.extend(bytes);
+        cell.resize(DownHeader::BYTES + shape.tail_cell_bytes(Direction::Down), 0);
+        leg.layer.down.seal_onto(&mut cell, 0);
+        self.actions.push_back(Action::Cell(cell));
+        true
+    }
 }
 
-/// The tail for the client's answer to a cell that leaves `now`. It never goes back to an earlier.
-fn next_to(tails: &[Tail], to: TailId, now: Time, answered_at: Time, shape: &Shape) -> TailId {
+impl LegEnd {
+    /// About how many cells will still come from other `tails` than the one that errands go to.
+    fn cells_left(&self, tails: &[Tail], now: Time, shape: &Shape) -> u32 {
+        let earlier = tails.iter().filter(|tail| tail.id != self.to);
+        earlier.map(|tail| tail.cells_left(now, shape)).sum::<u32>()
+            + self.downlink.cells_not_from(self.to) as u32
+    }
+}
+
+/// The tail for the client's answer to a cell that leaves `now`, on a leg with this `round_trip`.
+/// It never goes back to an earlier one.
+fn next_to(tails: &[Tail], to: TailId, now: Time, round_trip: Duration, shape: &Shape) -> TailId {
+    let answered_at = now + round_trip.min(shape.lead());
     let due = tails.iter().rfind(|tail| tail.takes_cells_at(answered_at, shape));
     let kept = tails.iter().find(|tail| tail.id == to && tail.stage < Stage::Draining);
     let is_ahead = |tail: &&Tail| tail.span.is_some_and(|(start, _)| start > now);
-    // On a long leg the next tail is due before its courier can have answered. That is no failure.
-    let awaits_next =
-        |tail: &&Tail| tail.span.is_some_and(|(_, end)| now + shape.lead() < end + ANSWER_TIME);
+    // The next tail is often due before its courier has answered. That is no failure, and "no tail"
+    // would make the client give up the leg (B3020). A dial and a handshake take three round trips
+    // between servers, which is about what the leg takes.
+    let answer_time = (2 * round_trip).clamp(ANSWER_TIME_MIN, shape.lead());
+    let is_awaited = |tail: &Tail| tail.stage == Stage::Asked && now < tail.since + answer_time;
+    let awaits_next = |tail: &&Tail| {
+        let is_too_soon = tail.span.is_some_and(|(_, end)| now + shape.lead() <= end + shape.tick);
+        is_too_soon || tails.iter().any(is_awaited)
+    };
     kept.filter(is_ahead).or(due).or(kept.filter(awaits_next)).map_or(NO_TAIL, |tail| tail.id)
 }

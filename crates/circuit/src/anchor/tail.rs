@@ -40,6 +40,8 @@ pub struct Tail {
     pub cells: u32,
     /// And how many the courier was told to leave out.
     pub skipped: u32,
+    /// How many of its last cells the middle drops.
+    pub trimmed: u32,
     /// How long the first cell took.
     pub round_trip: Duration,
     /// When all of them would have been due.
@@ -62,6 +64,7 @@ impl Tail {
             waiting: VecDeque::new(),
             cells: 0,
             skipped: 0,
+            trimmed: 0,
             round_trip: Duration::ZERO,
             due_at: now,
             is_stalled: false,
@@ -121,12 +124,18 @@ impl Tail {
         self.stage == Stage::Draining && self.cells >= self.ticks(shape)
     }
 
+    /// Whether the cell that comes next is one of those that the middle drops.
+    pub fn is_next_trimmed(&self, shape: &Shape) -> bool {
+        self.trimmed > 0 && self.cells + self.skipped + self.trimmed >= self.ticks(shape)
+    }
+
     /// How many more cells an honest courier will send. It is never 0 while one may come.
     pub fn cells_left(&self, now: Time, shape: &Shape) -> u32 {
         let Some(stop) = self.stops_at(shape).filter(|_| self.stage >= Stage::Open) else {
             return 0;
         };
         let most = shape.ticks_in((stop + self.round_trip).saturating_sub(now)) + LAST_CELLS_MAX;
-        self.ticks(shape).saturating_sub(self.cells + self.skipped).clamp(1, most)
+        let unsent = self.ticks(shape).saturating_sub(self.cells + self.skipped).min(most);
+        unsent.saturating_sub(self.trimmed).max(1)
     }
 }

@@ -185,13 +185,7 @@ impl Hop {
             Kind::Cell => {
                 let running = state.running.as_mut().ok_or(End::Broken)?;
                 let lead = self.check_cell(running, now, Direction::Down, frame.body)?;
-                match state.usher.as_mut().map(|it| &mut it.cushion) {
-                    Some(cushion) => {
-                        let on_time_at = now + lead + cushion.depth();
-                        self.back.hold_cell(cushion.take(now), on_time_at, frame.body);
-                    }
-                    None => self.back.send_cell(now, lead, self.lane, frame.body),
-                }
+                self.back.send_cell(now, lead, self.lane, frame.body);
             }
             Kind::Created if !state.is_built && frame.body.len() == REPLY_BYTES => {
                 state.is_built = true;

@@ -187,6 +187,11 @@ impl Junction {
         })
     }
 
+    /// Queues the leg's cell if it is due, and says when its link should ask again.
+    pub fn tick_down(&self, now: Instant) -> Option<Instant> {
+        self.with(now, |state, time| state.anchor.tick_down(time).map(|at| self.clock.instant(at)))
+    }
+
     pub fn report_stall(&self, tail: TailId, stalled: bool) {
         self.with(Instant::now(), |state, _| state.anchor.handle_stall(tail, stalled));
     }
@@ -227,14 +232,17 @@ impl State {
         time: Time,
         frame: Frame<'_>,
     ) -> Result<(), End> {
-        let port = &self.back.as_ref().ok_or(End::Broken)?.port;
+        let back = self.back.as_ref().ok_or(End::Broken)?;
+        let port = &back.port;
         match (frame.kind, &self.grant) {
             (_, Some(grant)) if grant.is_revoked() => return Err(End::NoRoom),
             (Kind::Note, _) => self.anchor.handle_note(time, frame.body)?,
             (Kind::Rank, None) => self.is_second = port.lane.is_fast() && !frame.flag(),
             (Kind::Run, None) => {
                 self.grant = Some(relay.reserve(port.lane, port.lane.middle_rate())?);
-                self.running = Some((port.add_running(), Meter::new(now)));
+                let ticks_down = port.lane.shape().ticks_down;
+                let slot = if ticks_down { back.open() } else { port.add_running() };
+                self.running = Some((slot, Meter::new(now)));
             }
             (Kind::Cell, Some(_)) => self.anchor.handle_cell(time, frame.body)?,
             (Kind::Close, Some(_)) if frame.body == DRAIN => self.anchor.drain_leg(time),

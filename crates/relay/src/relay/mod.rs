@@ -5,7 +5,6 @@ mod backlog;
 mod bandwidth;
 mod client_link;
 mod courier_link;
-mod cushion;
 mod entrance;
 mod errands;
 mod headroom;

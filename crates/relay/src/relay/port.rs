@@ -164,7 +164,8 @@ impl Port {
         for (circuit, _, passage) in due {
             let next = match passage {
                 Passage::Tail(junction, tail) => junction.fill_slots(tail, now),
-                _ => None,
+                Passage::Leg(junction) => junction.tick_down(now),
+                Passage::Hop(_) => None,
             };
             let mut table = self.table.lock();
             if let Ok(index) = table.find_open(circuit) {
@@ -231,16 +232,7 @@ impl Outlet {
         }
     }
 
-    /// Queues a cell that must not leave before `until`, and that its rate allows at `on_time_at`.
-    pub fn hold_cell(&self, until: Instant, on_time_at: Instant, cell: &[u8]) {
-        let mut queue = self.port.queue.lock();
-        if queue.admit(cell.len(), self.port.running()) {
-            let due = on_time_at - self.port.lane.tick() * LEAD_TICKS;
-            queue.hold_cell(until, due, self.circuit, cell);
-        }
-    }
-
-    /// Has the link ask for this tail's cells, and make room for them.
+    /// Has the link ask for this circuit's cells, and make room for them.
     pub fn open(&self) -> RunningSlot {
         let mut table = self.port.table.lock();
         if let Some(passage) = table.passages.get(&self.circuit).cloned()

@@ -16,34 +16,14 @@ pub struct Queue {
     /// By the time at which each joins the outbox in any case.
     early: BTreeMap<(Instant, CircuitId), Vec<u8>>,
     early_bytes: usize,
-    /// By the time before which each must not leave, and then in the order that they came.
-    held: BTreeMap<(Instant, u64), Held>,
-    held_bytes: usize,
-    holds: u64,
     backlog: Backlog,
     has_overflowed: bool,
 }
 
-struct Held {
-    circuit: CircuitId,
-    /// When the cell is due. A `Close` has none.
-    due: Option<Instant>,
-    body: Vec<u8>,
-}
-
 impl Queue {
     pub fn new(backlog: Backlog) -> Self {
-        let (outbox, early, held) = Default::default();
-        Self {
-            outbox,
-            early,
-            early_bytes: 0,
-            held,
-            held_bytes: 0,
-            holds: 0,
-            backlog,
-            has_overflowed: false,
-        }
+        let (outbox, early) = Default::default();
+        Self { outbox, early, early_bytes: 0, backlog, has_overflowed: false }
     }
 
     /// Whether the server has room for a cell of `bytes` on this link, which runs `circuits`.
@@ -59,7 +39,7 @@ impl Queue {
     }
 
     fn count(&mut self) {
-        self.backlog.set(self.outbox.queued_bytes() + self.early_bytes + self.held_bytes);
+        self.backlog.set(self.outbox.queued_bytes() + self.early_bytes);
     }
 
     /// Queues a cell. Each cell of a circuit must be due later than the one before.
@@ -69,29 +49,15 @@ impl Queue {
             self.early_bytes += cell.len();
             self.early.insert((due, circuit), cell);
         } else {
-            self.release_early(now, 0);
+            self.release(now, 0);
             self.outbox.push(Kind::Cell, circuit, parts);
         }
         self.count();
     }
 
-    /// As [`Self::push_cell`] at the time `until`, which for one circuit never falls.
-    pub fn hold_cell(&mut self, until: Instant, due: Instant, circuit: CircuitId, cell: &[u8]) {
-        self.hold(until, Held { circuit, due: Some(due), body: cell.to_vec() });
-    }
-
-    fn hold(&mut self, until: Instant, frame: Held) {
-        (self.holds, self.held_bytes) = (self.holds + 1, self.held_bytes + frame.body.len());
-        self.held.insert((until, self.holds), frame);
-        self.count();
-    }
-
-    /// Queues any other frame. A `Close` waits for its circuit's held cells.
+    /// Queues any other frame.
     pub fn push(&mut self, kind: Kind, circuit: CircuitId, parts: &[&[u8]]) {
         if kind == Kind::Close {
-            if let Some((&(until, _), _)) = self.held.iter().rfind(|it| it.1.circuit == circuit) {
-                return self.hold(until, Held { circuit, due: None, body: parts.concat() });
-            }
             self.early.retain(|(_, other), _| *other != circuit);
             self.early_bytes = self.early.values().map(Vec::len).sum();
         }
@@ -100,18 +66,6 @@ impl Queue {
 
     /// Moves to the outbox the cells that are due, and more while it holds under `room` bytes.
     pub fn release(&mut self, now: Instant, room: usize) {
-        while let Some(first) = self.held.first_entry().filter(|it| it.key().0 <= now) {
-            let Held { circuit, due, body } = first.remove();
-            self.held_bytes -= body.len();
-            match due {
-                Some(due) => self.push_cell(now, due, circuit, &[&body]),
-                None => self.push(Kind::Close, circuit, &[&body]),
-            }
-        }
-        self.release_early(now, room);
-    }
-
-    fn release_early(&mut self, now: Instant, room: usize) {
         while let Some(first) = self.early.first_entry()
             && (first.key().0 <= now || self.outbox.queued_bytes() < room)
         {
@@ -159,20 +113,5 @@ mod tests {
         queue.push(Kind::Close, 1, &[&[0]]);
         queue.release(at(9), 100);
         assert_eq!(sent(&mut queue), [0]);
-    }
-
-    #[test]
-    fn held_cells_wait_although_there_is_room_and_their_close_waits_for_them() {
-        let start = Instant::now();
-        let at = |second: u8| start + Duration::from_secs(second.into());
-        let mut queue = Queue::new(Backlog::new(&Default::default(), &mut Default::default()));
-        for cell in 1..=3 {
-            queue.hold_cell(at(cell), at(cell), 1, &[cell]);
-        }
-        queue.push(Kind::Close, 1, &[&[0]]);
-        queue.release(at(1), 100);
-        assert_eq!(sent(&mut queue), [1]);
-        queue.release(at(3), 100);
-        assert_eq!((sent(&mut queue), queue.held_bytes), (vec![2, 3, 0], 0));
     }
 }

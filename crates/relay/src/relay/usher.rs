@@ -6,7 +6,7 @@ use shelf_circuit::usher::Usher;
 use shelf_net::lane::{Direction, Lane};
 use tokio::time::Instant;
 
-use super::{Relay, bandwidth::Grant, cushion::Cushion, port::End};
+use super::{Relay, bandwidth::Grant, port::End};
 
 /// A note goes back a multiple of this after the one that it answers, or the guard could time how far
 /// away the middle is. One covers a dial and a handshake at a round trip of 130 ms.
@@ -22,7 +22,6 @@ pub struct Ushering {
     pub asked_at: Instant,
     /// Those that wait to go back.
     pub notes: Vec<Vec<u8>>,
-    pub cushion: Cushion,
     step: Duration,
     loan: Option<Grant>,
 }
@@ -37,7 +36,6 @@ impl Ushering {
                 keys: Some(keys),
                 asked_at: Instant::now(),
                 notes: Vec::new(),
-                cushion: Cushion::new(lane),
                 step: NOTE_STEP,
                 loan: None,
             },
