@@ -27,8 +27,7 @@ fn known_bug_b1911_a_frozen_guard_adds_no_more_than_another_hop() {
 }
 
 #[test]
-#[should_panic(expected = "B2541:")]
-fn known_bug_b2541_a_megabyte_takes_no_longer_than_before_the_ushers_cushion() {
+fn b2541_hiding_lost_packets_does_not_slow_a_megabyte() {
     let waits = crate::in_parallel(1..=6, |seed| {
         World::run(*seed, async |world| {
             let (_cluster, document, client) = start_wide(&world).await;
@@ -49,8 +48,7 @@ async fn start_wide(world: &World) -> (Cluster, Document, SimClient) {
 fn freeze_each_hop(seed: u64, guards_extra: std::time::Duration) {
     World::run(seed, async |world| {
         let (cluster, document, client) = start_wide(&world).await;
-        // The usher keeps cells for 225 ms, in each of two round trips.
-        assert!(document.wait(&client).await < seconds(2.3 + 2.0 * 0.225));
+        assert!(document.wait(&client).await < seconds(2.3));
         for hop in [2, 1, 0] {
             let server = cluster.server(&client.carrier().visit_circuits()[0].path()[hop]);
             let freeze = async {
