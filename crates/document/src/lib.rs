@@ -4,6 +4,7 @@
 //! is searched. A [`Parser`] runs them in a confined process.
 
 mod charset;
+pub mod colours;
 mod coverage;
 mod escapes;
 mod extract;
@@ -30,6 +31,7 @@ pub use mail::{
     Doubt, Flaw, MailboxSplitter, MessageBounds, MessageStart, message_number, parse_headers,
     readable,
 };
+pub use office::centimetres;
 pub use pages::passages_by_page;
 use serde::{Deserialize, Serialize};
 pub use worker::{Detached, Parser, serve_if_worker, time_to_read};

@@ -9,6 +9,7 @@
 //! | `formats` | One file for each format, and the table that picks one. **Add a format here** |
 //! | `metadata` | Exif, XMP and other blocks that several formats carry |
 //! | `blacked` | Text of office files that is highlighted or shaded in its own colour |
+//! | `boxes` | Black and white boxes that are drawn over their text |
 //! | `names` | What a field holds, going by its name |
 //! | `shapes` | What paths, mail addresses and accounts look like |
 //! | `sweep` | Searches bytes of unknown layout for paths, addresses and embedded files |
@@ -17,6 +18,7 @@
 //! | `worker` | The confined process, and its parent's hold on it |
 
 mod blacked;
+mod boxes;
 mod formats;
 mod input;
 mod metadata;

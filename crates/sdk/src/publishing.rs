@@ -57,6 +57,8 @@ impl Service {
 
     /// Publishes a surveyed source, resuming an earlier try. It gives a key only once every block
     /// is saved, and only if the source is still what was surveyed.
+    ///
+    /// It looks for no covered text or identifying details. `shelf_summary::with_reports` does.
     pub async fn publish_source(
         &self,
         source: Arc<Source>,

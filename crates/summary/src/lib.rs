@@ -1,4 +1,10 @@
 //! What a reporter sees before a publish.
+//!
+//! An app that publishes through the SDK gets the same findings from here:
+//!
+//! ```no_run
+#![doc = include_str!("../examples/findings.rs")]
+//! ```
 
 mod json;
 mod secrets;
@@ -24,7 +30,17 @@ use shelf_net::lane::{Direction, Lane};
 use shelf_sdk::source::{Source, open_surveyed};
 use tally::{List, Tally};
 
-use shelf_inspect::{Checker, Report};
+use shelf_inspect::Checker;
+pub use shelf_inspect::{Coverage, Detail, Kind, Report};
+
+/// Call it first in `main`, in the place of the SDK's. Files are checked in copies of the program,
+/// and in such a copy it does not return.
+pub fn serve_if_worker() {
+    shelf_sdk::serve_if_worker();
+    if std::env::args_os().nth(1).is_some_and(|it| it == shelf_inspect::WORKER_COMMAND) {
+        std::process::exit(shelf_inspect::serve().is_err().into());
+    }
+}
 
 /// What will go, for how long, and what it may reveal.
 ///
@@ -127,7 +143,7 @@ pub fn list_skipped(source: &Source, lines_max: usize, out: &mut impl Write) -> 
 }
 
 /// Checks the files on all cores. `consume` gets each one's printable name with the outcome, in order.
-fn with_reports<T>(
+pub fn with_reports<T>(
     source: &Source,
     consume: impl FnOnce(&mut dyn Iterator<Item = (String, io::Result<Report>)>) -> T,
 ) -> T {

@@ -69,7 +69,7 @@ fn embedded(package: &mut Package, draft: &mut Draft, path: &str) {
 }
 
 /// Of a length such as `2.5in`.
-fn centimetres(length: &str) -> Option<f64> {
+pub fn centimetres(length: &str) -> Option<f64> {
     let units = [("cm", 1.0), ("mm", 0.1), ("in", 2.54), ("pt", 2.54 / 72.0), ("px", 2.54 / 96.0)];
     units.iter().find_map(|(unit, size)| {
         Some(length.trim().strip_suffix(unit)?.parse::<f64>().ok()? * size)

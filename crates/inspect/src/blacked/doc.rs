@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use encoding_rs::WINDOWS_1252;
 
-use super::{Paint, Passage, Style, word::PALETTE};
+use super::{Paint, Passage, Colours};
 use crate::{
     Reason::Damaged,
     input::{Input, Result},
@@ -15,7 +15,6 @@ use crate::{
 const PAGE_BYTES: u64 = 512;
 /// In a piece's offset. Such a piece has one byte for each character, at half the offset.
 const IS_NARROW: u64 = 1 << 30;
-const SOLID: u64 = 1;
 const CELL_END: u8 = 7;
 
 /// The lists, in the second stream, that tell where in the first stream things are.
@@ -37,7 +36,7 @@ enum Owner {
 /// What the properties of a run or a paragraph say.
 #[derive(Default)]
 struct Format {
-    style: Style,
+    style: Colours,
     is_in_table: bool,
     ends_row: bool,
     /// The grounds of that row's cells.
@@ -57,7 +56,7 @@ pub fn scan(lists: &Lists, stream: Input, scan: &mut Scan) -> Result {
     each_style(scan.input(&lists.runs), stream, Owner::Run, |run, Format { style, .. }| {
         let paragraph = shaded.get(shaded.partition_point(|it| it.0.end <= run.start));
         let paragraph = paragraph.filter(|it| it.0.contains(&run.start));
-        let style = paragraph.map_or(style.clone(), |(_, outer)| style.within(outer));
+        let style = paragraph.map_or(style, |(_, outer)| style.within(outer));
         if !style.hides() {
             passage.end(scan);
             return Ok(());
@@ -80,7 +79,7 @@ pub fn scan(lists: &Lists, stream: Input, scan: &mut Scan) -> Result {
 }
 
 /// The places of the paragraphs that have a ground, their own or their cell's, in rising order.
-fn shaded_paragraphs(list: Input, stream: Input) -> Result<Vec<(Range<u64>, Style)>> {
+fn shaded_paragraphs(list: Input, stream: Input) -> Result<Vec<(Range<u64>, Colours)>> {
     let mut shaded = Vec::new();
     // A row's grounds come at its end. Until then its paragraphs wait, each with its column.
     let mut row = Vec::new();
@@ -92,7 +91,7 @@ fn shaded_paragraphs(list: Input, stream: Input) -> Result<Vec<(Range<u64>, Styl
         column += usize::from(matches!(last, [_, CELL_END] | [CELL_END, 0]));
         if format.ends_row || !format.is_in_table {
             for (place, mut style, column) in row.drain(..) {
-                style.cell = format.cells.get(column).cloned();
+                style.cell = format.cells.get(column).copied();
                 let has_ground = style.paragraph.is_some() || style.cell.is_some();
                 shaded.extend(has_ground.then_some((place, style)));
             }
@@ -178,7 +177,6 @@ fn format_of(mut properties: Input) -> Format {
 }
 
 fn set(format: &mut Format, properties: &mut Input) -> Result {
-    let style = &mut format.style;
     let code = properties.le(2)?;
     // The code's top bits give the value's size.
     let mut value = match code >> 13 {
@@ -194,49 +192,13 @@ fn set(format: &mut Format, properties: &mut Input) -> Result {
         _ => properties.split(2)?,
     };
     match code {
-        // sprmCHighlight, sprmCIco and sprmCCv.
-        0x2a0c => style.highlight = Some(of_palette(value.le(1)?)),
-        0x2a42 => style.ink = Some(of_palette(value.le(1)?)),
-        0x6870 => style.ink = Some(colour(&mut value)?),
-        // sprmCShd80, sprmCShd, sprmPShd80 and sprmPShd.
-        0x4866 => style.shading = Some(old_shading(value.le(2)?)),
-        0xca71 => style.shading = Some(new_shading(&mut value)?),
-        0x442d => style.paragraph = Some(old_shading(value.le(2)?)),
-        0xc64d => style.paragraph = Some(new_shading(&mut value)?),
         // sprmPFInTable and sprmPFTtp.
         0x2416 => format.is_in_table = value.le(1)? != 0,
         0x2417 => format.ends_row = value.le(1)? != 0,
         // sprmTDefTableShd80 and sprmTDefTableShd.
-        0xd609 => format.cells = std::iter::from_fn(|| value.le(2).ok().map(old_shading)).collect(),
-        0xd612 => format.cells = std::iter::from_fn(|| new_shading(&mut value).ok()).collect(),
-        _ => {}
+        0xd609 => format.cells = value.bytes()?.chunks(2).map(Paint::of_word97_shading).collect(),
+        0xd612 => format.cells = value.bytes()?.chunks(10).map(Paint::of_word97_shading).collect(),
+        _ => format.style.set_word97(code as usize, &value.bytes()?),
     }
     Ok(())
-}
-
-fn of_palette(number: u64) -> Paint {
-    let known = (number as usize).checked_sub(1).and_then(|at| PALETTE.get(at));
-    known.map_or(Paint::Automatic, |(_, hex)| Paint::of_hex(hex))
-}
-
-fn colour(value: &mut Input) -> Result<Paint> {
-    let [red, green, blue, automatic] = value.array()?;
-    Ok(if automatic == 0 { Paint::Plain([red, green, blue]) } else { Paint::Automatic })
-}
-
-fn new_shading(value: &mut Input) -> Result<Paint> {
-    Ok(shading(colour(value)?, colour(value)?, value.le(2)?))
-}
-
-/// Two colours of five bits each, and then the pattern.
-fn old_shading(bits: u64) -> Paint {
-    shading(of_palette(bits & 31), of_palette(bits >> 5 & 31), bits >> 10)
-}
-
-fn shading(of_pattern: Paint, fill: Paint, pattern: u64) -> Paint {
-    match (pattern, of_pattern) {
-        (SOLID, Paint::Automatic) => Paint::BLACK,
-        (SOLID, paint) => paint,
-        _ => fill,
-    }
 }

@@ -1,7 +1,7 @@
 //! The styles and the text of an `.odt`, `.ods` or `.odp`.
 
 use super::{
-    Paint, Passage, Style,
+    Paint, Passage, Colours,
     package::Styles,
     tags::{Step, Tag, walk},
 };
@@ -15,7 +15,7 @@ pub fn scan(xml: &str, styles: &mut Styles, scan: &mut Scan) -> Result {
         return Ok(());
     }
     // One for each open element.
-    let mut open = Vec::<Style>::new();
+    let mut open = Vec::<Colours>::new();
     // The style that is being defined: its name, and that of its base.
     let mut defined = None;
     let mut columns = Columns::default();
@@ -25,7 +25,7 @@ pub fn scan(xml: &str, styles: &mut Styles, scan: &mut Scan) -> Result {
             if let Some(style) = open.last_mut().filter(|_| defined.is_some()) {
                 set(style, &tag);
             }
-            let outer = open.last().cloned().unwrap_or_default();
+            let outer = open.last().copied().unwrap_or_default();
             let of_column = columns.style_for(&tag);
             let own = tag.get("style-name").or(of_column).map(|name| styles.get(&name));
             match tag.name {
@@ -35,7 +35,7 @@ pub fn scan(xml: &str, styles: &mut Styles, scan: &mut Scan) -> Result {
             }
             // A note or a frame stands elsewhere, on a ground of its own.
             let is_apart = matches!(tag.name, "note-body" | "annotation" | "frame");
-            let outer = if is_apart { Style::default() } else { outer };
+            let outer = if is_apart { Colours::default() } else { outer };
             open.push(own.unwrap_or_default().within(&outer));
         }
         Step::Text(text) => open.last().into_iter().for_each(|it| passage.push(text, it, scan)),
@@ -52,7 +52,7 @@ pub fn scan(xml: &str, styles: &mut Styles, scan: &mut Scan) -> Result {
     })
 }
 
-fn set(style: &mut Style, tag: &Tag) {
+fn set(style: &mut Colours, tag: &Tag) {
     let paint = |name| tag.get(name).map(|value| Paint::of_hex(&value));
     match tag.name {
         "text-properties" => {

@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 
-use super::{Style, open_document, sheets::Workbook, slides, word};
+use super::{Colours, open_document, sheets::Workbook, slides, word};
 use crate::{
+    boxes::{self, ooxml},
     input::{Input, Result},
     metadata::xml,
     scan::Scan,
@@ -30,7 +31,7 @@ impl Role {
             ("xl", "sharedstrings") => Some(Self::Strings),
             ("", "content")
             | ("word", "document" | "header" | "footer" | "footnotes" | "endnotes" | "comments")
-            | ("xl/worksheets" | "ppt/slides" | "ppt/notesslides", _) => Some(Self::Body),
+            | ("xl/worksheets" | "xl/drawings" | "ppt/slides" | "ppt/notesslides", _) => Some(Self::Body),
             _ => None,
         }
     }
@@ -38,12 +39,12 @@ impl Role {
 
 /// Styles by name, each with the name of the one that it is based on.
 #[derive(Default)]
-pub struct Styles(pub HashMap<String, (Style, Option<String>)>);
+pub struct Styles(pub HashMap<String, (Colours, Option<String>)>);
 
 impl Styles {
-    pub fn get(&self, name: &str) -> Style {
+    pub fn get(&self, name: &str) -> Colours {
         let ancestors = std::iter::successors(self.0.get(name), |it| self.0.get(it.1.as_ref()?));
-        ancestors.take(ANCESTORS_MAX).fold(Style::default(), |own, (base, _)| own.within(base))
+        ancestors.take(ANCESTORS_MAX).fold(Colours::default(), |own, (base, _)| own.within(base))
     }
 
     /// Whether any of them has a ground.
@@ -57,6 +58,7 @@ impl Styles {
 #[derive(Default)]
 pub struct Package {
     styles: Styles,
+    shape_styles: boxes::open_document::Styles,
     workbook: Workbook,
 }
 
@@ -67,12 +69,16 @@ impl Package {
         let bytes = body.bytes()?;
         let text = xml::text_of(&bytes)?;
         match (name.split_once('/').map_or("", |(folder, _)| folder), role) {
-            ("word", _) => word::scan(&text, &mut self.styles, scan),
+            ("word", _) => {
+ word::scan(&text, &mut self.styles, scan)?;
+ // A header's shapes lie behind the text.
+ if name.contains("header") || name.contains("footer") { Ok(()) } else { ooxml::scan_document(&text, scan) } }
             ("xl", Role::Styles) => self.workbook.styles(&text, scan),
             ("xl", Role::Strings) => self.workbook.strings(&text, scan),
+            ("xl", Role::Body) if name.starts_with("xl/drawings/") => ooxml::scan_drawings(&text, scan),
             ("xl", Role::Body) => self.workbook.sheet(&text, scan),
-            ("ppt", _) => slides::scan(&text, scan),
-            _ => open_document::scan(&text, &mut self.styles, scan),
+            ("ppt", _) => slides::scan(&text, scan).and(ooxml::scan_slide(&text, scan)),
+            _ => { open_document::scan(&text, &mut self.styles, scan)?; boxes::open_document::scan(&text, &mut self.shape_styles, scan) }
         }
     }
 }

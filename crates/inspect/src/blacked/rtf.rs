@@ -2,7 +2,7 @@
 
 use encoding_rs::Encoding;
 
-use super::{Paint, Passage, Style};
+use super::{Paint, Passage, Colours};
 use crate::scan::Scan;
 
 /// `\shading` counts in hundredths of a percent.
@@ -15,8 +15,8 @@ pub struct Shading {
     colours: Vec<Paint>,
     /// The colour that is being defined. `None` outside the table of colours.
     defining: Option<Paint>,
-    style: Style,
-    outer: Vec<Style>,
+    style: Colours,
+    outer: Vec<Colours>,
     /// The grounds of the row's cells, that of the one being defined, and which one is being read.
     cells: Vec<Option<Paint>>,
     next_cell: Option<Paint>,
@@ -28,7 +28,7 @@ pub struct Shading {
 
 impl Shading {
     pub fn open(&mut self) {
-        self.outer.push(self.style.clone());
+        self.outer.push(self.style);
     }
 
     pub fn close(&mut self) {
@@ -43,7 +43,7 @@ impl Shading {
         encoding: &'static Encoding,
         scan: &mut Scan,
     ) {
-        let paint = || self.colours.get(number as usize).cloned().or(Some(Paint::Automatic));
+        let paint = || self.colours.get(number as usize).copied().or(Some(Paint::Automatic));
         let style = &mut self.style;
         match word {
             b"colortbl" => self.defining = Some(Paint::Automatic),
@@ -67,10 +67,10 @@ impl Shading {
             b"trowd" => self.cells.clear(),
             b"clcbpat" => self.next_cell = paint(),
             b"cellx" => self.cells.push(self.next_cell.take()),
-            b"intbl" => style.cell = self.cells.get(self.column).cloned().flatten(),
+            b"intbl" => style.cell = self.cells.get(self.column).copied().flatten(),
             b"cell" => {
                 self.column += 1;
-                style.cell = self.cells.get(self.column).cloned().flatten();
+                style.cell = self.cells.get(self.column).copied().flatten();
                 self.end(encoding, scan);
             }
             b"row" => self.column = 0,

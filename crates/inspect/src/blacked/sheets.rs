@@ -38,7 +38,7 @@ impl Workbook {
                 "xf" if path.ends_with(&["cellXfs"]) => {
                     let ink = inks.get(tag.number("fontId").unwrap_or(0));
                     let fill = fills.get(tag.number("fillId").unwrap_or(0));
-                    self.hiding.push(ink.zip(fill).is_some_and(|(ink, fill)| ink.is_like(fill)));
+                    self.hiding.push(ink.zip(fill).is_some_and(|(ink, fill)| ink.is_like(*fill)));
                 }
                 _ => {}
             }
@@ -95,26 +95,6 @@ fn set_last<T>(list: &mut [T], value: T) {
     }
 }
 
-/// A theme's first two colours are taken for white and black, as nearly all are.
 fn paint_of(tag: &Tag) -> Paint {
-    let tint = tag.get("tint").and_then(|it| it.parse::<f64>().ok()).unwrap_or(0.0);
-    let grey = |lightness: f64| Paint::Plain([(255.0 * lightness).round() as u8; 3]);
-    match (tag.get("rgb"), tag.number("theme"), tag.number("indexed")) {
-        (Some(hex), ..) => Paint::of_hex(&hex),
-        (_, Some(0), _) => grey(1.0 + tint.min(0.0)),
-        (_, Some(1), _) => grey(tint.max(0.0)),
-        (_, Some(theme), _) => Paint::Named(format!("theme {theme} {tint}")),
-        (_, _, Some(index)) => of_palette(index),
-        _ => Paint::BLACK,
-    }
-}
-
-/// By the numbers of Excel's usual palette.
-pub fn of_palette(index: usize) -> Paint {
-    const AUTOMATIC_TEXT: usize = 0x7fff;
-    match index {
-        0 | 8 | 64 | AUTOMATIC_TEXT => Paint::BLACK,
-        1 | 9 | 65 => Paint::WHITE,
-        _ => Paint::Named(format!("palette {index}")),
-    }
+    Paint::of_sheet(|name| tag.get(name))
 }

@@ -40,6 +40,15 @@ impl Tag<'_> {
 pub struct Path(Vec<String>);
 
 impl Path {
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.iter().any(|it| it == name)
+    }
+
+    /// Whether it has these names in a row.
+    pub fn passes(&self, names: &[&str]) -> bool {
+        self.0.windows(names.len()).any(|it| it == names)
+    }
+
     pub fn ends_with(&self, names: &[&str]) -> bool {
         let start = self.0.len().checked_sub(names.len());
         start.is_some_and(|start| self.0[start..] == *names)

@@ -1,6 +1,6 @@
 //! The cells of an `.xls`. They are named by their place, since their strings are kept elsewhere.
 
-use super::{Paint, sheets::of_palette};
+use super::Paint;
 use crate::{
     Kind::CoveredText,
     input::{Input, Result},
@@ -16,8 +16,6 @@ const CELLS: [u64; 6] = [0x06, 0x203, 0x204, 0x205, 0x27e, 0xfd];
 const ROW_OF_NUMBERS: u64 = 0xbd;
 /// No font has this number, so those after it are stored one place earlier.
 const SKIPPED_FONT: usize = 4;
-/// The number of the first colour that a workbook can change.
-const PALETTE_START: usize = 8;
 const SOLID: u64 = 1;
 
 /// Colours are kept as numbers, since the palette follows the fonts and formats.
@@ -67,7 +65,7 @@ impl Cells {
 
     fn cell(&self, row: u64, column: u64, format: u64, scan: &mut Scan) {
         let Some(Some((ink, fill))) = self.formats.get(format as usize) else { return };
-        if self.paint(*ink).is_like(&self.paint(*fill)) {
+        if self.paint(*ink).is_like(self.paint(*fill)) {
             let sheet = self.parts.saturating_sub(1);
             let place =
                 format!("the cell in row {}, column {} of sheet {sheet}", row + 1, column + 1);
@@ -76,7 +74,6 @@ impl Cells {
     }
 
     fn paint(&self, index: usize) -> Paint {
-        let own = index.checked_sub(PALETTE_START).and_then(|at| self.palette.get(at));
-        own.cloned().unwrap_or_else(|| of_palette(index))
+        Paint::of_excel_palette(index, &self.palette)
     }
 }

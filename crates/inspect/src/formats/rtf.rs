@@ -6,6 +6,7 @@ use crate::{
     Kind::{self, *},
     Reason::{Damaged, TooDeep, TooLarge},
     blacked::rtf::Shading,
+    boxes::office_art,
     input::{Input, Result},
     metadata::hex,
     scan::Scan,
@@ -70,6 +71,7 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
         return Err(TooLarge);
     }
     let bytes = input.bytes()?;
+    office_art::scan_rtf(&bytes, scan);
     let (mut rest, mut groups, mut encoding) = (&bytes[..], Vec::<Group>::new(), WINDOWS_1252);
     let mut shading = Shading::default();
     while let [byte, after @ ..] = rest {

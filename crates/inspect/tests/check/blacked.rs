@@ -1,10 +1,9 @@
-//! B3003: text that an office file highlights or shades in its own colour.
+//! B3003: text that an office file highlights or shades in its own colour, or draws a box over.
 
 use crate::{build::*, covered::covered};
 
 fn saved(ending: &str) -> Vec<u8> {
-    let folder = env!("CARGO_MANIFEST_DIR");
-    std::fs::read(format!("{folder}/tests/check/saved/blacked.{ending}")).unwrap()
+    sample(&format!("blacked.{ending}"))
 }
 
 /// Each also has white text on black, yellow shading, and a dark cell with no colour for its text.
@@ -70,5 +69,61 @@ fn a_slides_highlights_and_fills_are_found() {
         );
         let file = docx("ppt/slides/slide1.xml", slide.as_bytes());
         assert_eq!(covered(&file), Vec::from_iter(is_covered.then_some("Orlov")), "{slide}");
+    }
+}
+
+fn sample(name: &str) -> Vec<u8> {
+    let folder = env!("CARGO_MANIFEST_DIR");
+    std::fs::read(format!("{folder}/tests/check/saved/{name}")).unwrap()
+}
+
+/// Each text also has a rule, a blue box and one that is see-through. The slide has two that miss.
+#[test]
+fn a_box_that_is_drawn_over_text_is_found_in_each_format() {
+    for (endings, place) in [
+        (&["docx", "odt", "pptx", "odp", "ppt.gz"][..], " near \"Paid Orlov today\""),
+        (&["doc", "rtf"], ""),
+        (&["xlsx", "xls"], " at row 2, column 2"),
+        (&["ods"], " near \"Orlov\""),
+    ] {
+        for ending in endings {
+            let found = covered(&sample(&format!("boxed.{ending}")));
+            assert_eq!(found, [format!("whatever is under a box{place}")], "{ending}");
+        }
+    }
+    for ending in ["docx", "odt", "doc", "rtf"] {
+        assert_eq!(covered(&sample(&format!("unboxed.{ending}"))), [""; 0], "{ending}");
+    }
+}
+
+/// As Word itself writes them: with a fill from the shape's style, or in VML.
+#[test]
+fn a_box_counts_only_if_it_is_solid_and_in_front() {
+    let drawn = |behind: u8, wrap: &str, fill: &str| {
+        format!(
+            "<w:drawing><wp:anchor behindDoc='{behind}'><wp:{wrap}/><wps:spPr><a:xfrm>\
+             <a:ext cx='900000' cy='180000'/></a:xfrm><a:prstGeom prst='rect'/>{fill}</wps:spPr>\
+             <wps:style><a:fillRef idx='1'><a:schemeClr val='dk1'/></a:fillRef></wps:style>\
+             </wp:anchor></w:drawing>"
+        )
+    };
+    let old = |style: &str, more: &str| {
+        format!("<w:pict><v:rect style='position:absolute;width:70pt;{style}' {more}/></w:pict>")
+    };
+    for (shape, is_covered) in [
+        (drawn(0, "wrapNone", ""), true),
+        (drawn(0, "wrapNone", "<a:solidFill><a:schemeClr val='bg1'/></a:solidFill>"), true),
+        (drawn(0, "wrapNone", "<a:ln><a:noFill/></a:ln>"), true),
+        (drawn(0, "wrapNone", "<a:noFill/>"), false),
+        (drawn(1, "wrapNone", ""), false),
+        (drawn(0, "wrapSquare", ""), false),
+        (old("height:14pt", "fillcolor='black [3213]'"), true),
+        (old("height:14pt", "filled='f'"), false),
+        (old("height:14pt;z-index:-2", ""), false),
+        (old("height:1pt", ""), false),
+    ] {
+        let body = format!("<w:p><w:r>{shape}<w:t>Orlov</w:t></w:r></w:p>");
+        let found = covered(&docx("word/document.xml", body.as_bytes()));
+        assert_eq!(found.len(), usize::from(is_covered), "{shape}");
     }
 }

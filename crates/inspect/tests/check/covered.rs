@@ -148,3 +148,69 @@ fn a_page_that_cannot_be_drawn_is_not_checked() {
         assert!(unread.iter().any(|it| it.part == "page 1" && it.reason == Reason::NotDrawn));
     }
 }
+
+fn edited(file: Vec<u8>, from: &str, to: &str) -> Vec<u8> {
+    String::from_utf8(file).unwrap().replace(from, to).into()
+}
+
+/// Adds a revision in which the page has other content.
+fn revised(file: Vec<u8>, content: &str) -> Vec<u8> {
+    let length = content.len();
+    let update = format!(
+        "4 0 obj<</Length {length}>>stream\n{content}\nendstream endobj\ntrailer<</Root 1 0 R>>\n%%EOF\n"
+    );
+    [file, update.into()].concat()
+}
+
+/// With a layer `/L`, which is in the list `state`.
+fn layered(content: &str, state: &str) -> Vec<u8> {
+    let file = page(content, "", "5 0 obj<</Type/OCG/Name(L)>>endobj");
+    let layers = format!("/Catalog/OCProperties<</OCGs[5 0 R]/D<</{state}[5 0 R]>>>>");
+    edited(edited(file, "/Catalog", &layers), "/XObject<</X", "/Properties<</L")
+}
+
+const FOOT: &str = "BT /F 10 Tf 100 50 Td (Printed for Berg) Tj ET";
+
+#[test]
+fn text_that_is_on_no_page_is_found_with_its_place() {
+    let both = format!("{LINE} {FOOT}");
+    let cropped = |frame| edited(drawn(&both), "/MediaBox[0 0 400 800]", frame);
+    let length = FOOT.len();
+    let orphan = format!(
+        "6 0 obj<</Type/Page/Parent 3 0 R/Contents 7 0 R>>endobj\n\
+         7 0 obj<</Length {length}>>stream\n{FOOT}\nendstream endobj"
+    );
+    for (place, file) in [
+        ("page 1 > cropped away", cropped("/MediaBox[0 0 400 800]/CropBox[0 100 400 800]")),
+        ("page 1 > cropped away", cropped("/MediaBox[0 100 400 800]/Rotate 90")),
+        ("page 1 > cropped away", drawn(&format!("0 100 400 700 re W n {both}"))),
+        ("page 1 > hidden layer", layered(&format!("{LINE} /OC /L BDC {FOOT} EMC"), "OFF")),
+        ("earlier revision > page 1", revised(drawn(&both), LINE)),
+        ("removed page", page(LINE, "", &orphan)),
+    ] {
+        let details = report(&file).details.into_iter().filter(|it| it.kind == Kind::CoveredText);
+        let found = Vec::from_iter(details.map(|it| format!("{}: {}", it.part, it.value)));
+        assert_eq!(found, [format!("{place}: Printed for Berg")]);
+    }
+    let narrow = edited(drawn(LINE), "/MediaBox", "/CropBox[0 0 128 800]/MediaBox");
+    assert_eq!(covered(&narrow), ["Orlov today"]);
+    let shortened = revised(drawn(LINE), &LINE.replace("Orlov ", ""));
+    assert_eq!(covered(&shortened), ["Paid Orlov today"]);
+}
+
+#[test]
+fn text_that_some_page_shows_raises_nothing() {
+    let both = format!("{LINE} {FOOT}");
+    let halves = "/Kids[3 0 R 6 0 R]/Count 2";
+    let lower = "6 0 obj<</Type/Page/Parent 2 0 R/MediaBox[0 0 400 400]/Contents 4 0 R\
+        /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Courier>>>>>>>>endobj";
+    let split = edited(page(&both, "", lower), "/Kids[3 0 R]/Count 1", halves);
+    for (how, file) in [
+        ("split sheet", edited(split, "[0 0 400 800]", "[0 400 400 800]")),
+        ("layer that is on", layered(&format!("{LINE} /OC /L BDC {FOOT} EMC"), "ON")),
+        ("copy in a layer", layered(&format!("{both} /OC /L BDC {LINE} EMC"), "OFF")),
+        ("stamped later", revised(drawn(LINE), &both)),
+    ] {
+        assert_eq!(covered(&file), [""; 0], "{how}");
+    }
+}

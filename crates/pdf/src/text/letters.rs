@@ -35,6 +35,7 @@ const SCAN_AREA_MIN: f64 = 0.1;
 const LETTER_CURVE_MAX: f64 = 0.02;
 
 /// The characters of one glyph, or of a few that belong together.
+#[derive(Clone)]
 pub struct Letter {
     pub text: String,
     /// From the glyph's own space, in which the font's size is 1, to the page.

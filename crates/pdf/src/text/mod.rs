@@ -33,6 +33,9 @@ use readings::Seam;
 pub use readings::readings;
 use serde::{Deserialize, Serialize};
 
+/// Larger than any page.
+const EVERYWHERE: Rect = Rect::new(-1e6, -1e6, 1e6, 1e6);
+
 /// A document with no layers, so that none is switched off.
 static UNLAYERED: LazyLock<Pdf> = LazyLock::new(|| {
     let file = "%PDF-1.7\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n\
@@ -111,7 +114,12 @@ pub struct Transcriber<'a> {
 impl<'a> Transcriber<'a> {
     /// What a reader sees on `page`, and the invisible text under a scan.
     pub fn page(&mut self, page: &Page<'a>) -> Text {
-        self.part_of(page, RenderContent::all())
+        self.part_of(page, page.xref(), RenderContent::all())
+    }
+
+    /// The same, with every layer switched on.
+    pub fn all_layers(&mut self, page: &Page<'a>) -> Text {
+        self.part_of(page, UNLAYERED.xref(), RenderContent::all())
     }
 
     /// The same, with a guess for each nameless glyph of a bitmap font.
@@ -124,12 +132,13 @@ impl<'a> Transcriber<'a> {
 
     /// The same, of its annotations' pictures alone.
     pub(crate) fn annotations(&mut self, page: &Page<'a>) -> Text {
-        self.part_of(page, RenderContent::ANNOTATIONS)
+        self.part_of(page, page.xref(), RenderContent::ANNOTATIONS)
     }
 
-    fn part_of(&mut self, page: &Page<'a>, part: RenderContent) -> Text {
+    /// `layers` is the document that says which layers are on.
+    fn part_of(&mut self, page: &Page<'a>, layers: &'a XRef, part: RenderContent) -> Text {
         let scale = Affine::scale(1.0 / f64::from(page.render_dimensions().0));
-        let mut context = self.context(page.xref(), part);
+        let mut context = self.context(layers, part);
         let mut letters =
             Letters::new(&mut self.fonts, scale * page.initial_transform(true).to_kurbo());
         interpret_page(page, &mut context, &mut letters);
@@ -145,8 +154,7 @@ impl<'a> Transcriber<'a> {
     }
 
     fn context(&self, xref: &'a XRef, render_content: RenderContent) -> Context<'a> {
-        let everywhere = Rect::new(-1e6, -1e6, 1e6, 1e6);
         let settings = InterpreterSettings { render_content, ..self.fonts.settings() };
-        Context::new(Affine::IDENTITY, everywhere, &self.cache, xref, settings)
+        Context::new(Affine::IDENTITY, EVERYWHERE, &self.cache, xref, settings)
     }
 }

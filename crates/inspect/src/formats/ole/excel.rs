@@ -5,6 +5,7 @@ use crate::{
     Kind::*,
     Reason::{Encrypted, TooLarge, UnknownFormat},
     blacked::xls::Cells,
+    boxes::office_art,
     input::{Input, Result},
     metadata::{text, wide_text},
     scan::Scan,
@@ -13,6 +14,7 @@ use crate::{
 
 const CONTINUE: u64 = 0x3c;
 const DRAWING_GROUP: u64 = 0xeb;
+const SHEET_DRAWING: u64 = 0xec;
 const DRAWINGS_BYTES_MAX: usize = 24 << 20;
 
 /// Checks a workbook's stream.
@@ -55,6 +57,7 @@ fn record(kind: u64, body: Input, scan: &mut Scan) -> Result {
         0x5b if body.len() > 6 => scan.add(Editor, &string(body.after(4)?)?),
         0x1c => scan.add(Commenter, &string(body.after(8)?)?),
         0x1a9 => scan.add(Editor, &string(body.after(50)?)?),
+        SHEET_DRAWING => office_art::scan_cells(body, scan)?,
         // Pls: the printer's name, then its driver's private data.
         0x4d => {
             let printer = wide_text(body.after(2)?.up_to(64))?;

@@ -87,7 +87,7 @@ fn stream(file: &mut CompoundFile<&mut Tracked>, path: &Path, scan: &mut Scan) -
             scan.unpack(table, |table, scan| {
                 let named = word::names(&header, table, scan);
                 text_lists = Some(word::text_lists(scan.input(&header), table)?);
-                named
+                named.and(word::boxes(scan.input(&header), table, scan))
             })
         });
     }

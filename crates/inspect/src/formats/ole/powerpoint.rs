@@ -7,6 +7,7 @@ use flate2::read::ZlibDecoder;
 use crate::{
     Kind::*,
     Reason::{Encrypted, TooDeep},
+    boxes::office_art,
     formats::any,
     input::{Input, Result},
     metadata::{text, wide_text},
@@ -15,6 +16,7 @@ use crate::{
 };
 
 const DEPTH_MAX: usize = 32;
+const SLIDE: u64 = 0x03ee;
 const STRING: u64 = 0x0fba;
 const TAG_DATA: u64 = 0x138b;
 const COMMENT: u64 = 0x2ee0;
@@ -33,6 +35,9 @@ fn records(mut input: Input, parent: u64, depth: usize, scan: &mut Scan) -> Resu
     while input.len() >= 8 {
         let (options, kind, body) = (input.le(2)?, input.le(2)?, input.counted(4)?);
         let instance = options >> 4;
+        if kind == SLIDE {
+ scan.part("", |scan| office_art::scan_slide(body, scan));
+ }
         match kind {
             // Newer versions keep a zip archive of what the old format cannot hold.
             _ if body.starts_with(b"PK\x03\x04") => scan.file("newer version's data", body),

@@ -4,6 +4,7 @@ use crate::{
     Kind::{self, *},
     Reason::{Encrypted, UnknownFormat},
     blacked::doc::Lists,
+    boxes::office_art,
     input::{Input, Result},
     metadata::wide_text,
     scan::Scan,
@@ -37,6 +38,11 @@ fn list<'a>(header: Input, table: Input<'a>, index: u64) -> Result<Input<'a>> {
 pub fn text_lists(header: Input, table: Input) -> Result<Lists> {
     let copy = |index| list(header, table, index)?.copied();
     Ok(Lists { runs: copy(12)?, paragraphs: copy(13)?, pieces: copy(33)? })
+}
+
+/// Reports the boxes that may cover its text.
+pub fn boxes(header: Input, table: Input, scan: &mut Scan) -> Result {
+    office_art::scan_document(list(header, table, 40)?, list(header, table, 50)?, scan)
 }
 
 /// Reports who wrote, changed, commented on and saved the document.

@@ -5,6 +5,7 @@ mod covered;
 mod pages;
 mod stream;
 mod tokens;
+mod unshown;
 
 use std::{
     borrow::Cow,
@@ -182,7 +183,7 @@ impl Document {
         let mut pages = Pages::default();
         for after in [0].iter().chain(self.earlier_ends.iter().rev()) {
             if let Some(pdf) = open(input, input.len() - after)? {
-                pages.scan(&pdf, scan);
+                pages.scan(&pdf, *after > 0, scan);
             }
         }
         for object in self.text_streams.iter().filter(|object| !pages.streams.contains(object)) {
@@ -190,7 +191,7 @@ impl Document {
         }
         // This takes longest, so it comes last.
         match open(input, input.len())? {
-            Some(pdf) => covered::scan(&pdf, scan),
+            Some(pdf) => covered::scan(&pdf, pages.left_over, scan),
             None if !pages.streams.is_empty() => scan.unread("", Reason::NotDrawn),
             None => {}
         }
@@ -216,8 +217,9 @@ impl Document {
                 .map_or(Ok(()), |text| self.object(number, &text, scan))?;
         }
         self.resolve(scan);
-        Pages::default().scan(&pdf, scan);
-        covered::scan(&pdf, scan);
+        let mut pages = Pages::default();
+        pages.scan(&pdf, false, scan);
+        covered::scan(&pdf, pages.left_over, scan);
         Ok(())
     }
 

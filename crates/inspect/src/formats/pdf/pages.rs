@@ -14,7 +14,7 @@ use shelf_pdf::{
     },
 };
 
-use super::tokens::is;
+use super::{tokens::is, unshown::Unshown};
 use crate::{
     Reason::{Damaged, TooLarge, UnknownFormat},
     input::Result,
@@ -34,17 +34,20 @@ const INSTRUCTION_COST: u64 = 4;
 pub struct Pages {
     /// The numbers of the streams that held it.
     pub streams: HashSet<u64>,
+    /// What pages said that were changed or taken out.
+    pub left_over: Unshown,
     hashes: HashSet<u64>,
     hasher: RandomState,
 }
 
 impl Pages {
     /// Searches each page of one revision, then pages that were taken out and reusable drawings.
-    pub fn scan(&mut self, pdf: &Pdf, scan: &mut Scan) {
+    pub fn scan(&mut self, pdf: &Pdf, is_earlier: bool, scan: &mut Scan) {
         let mut transcriber = Transcriber::default();
         for (index, page) in pdf.pages().iter().enumerate() {
             let (name, streams) = (format!("page {}", index + 1), contents(page.raw()));
-            scan.part(&name, |scan| self.text(&streams, page.raw(), &mut transcriber, scan));
+            let former = is_earlier.then(|| format!("earlier revision > {name}"));
+            scan.part(&name, |scan| self.text(&streams, page.raw(), former, &mut transcriber, scan));
         }
         for object in pdf.objects() {
             let (dict, streams) = match object {
@@ -56,15 +59,18 @@ impl Pages {
             };
             if let Some(first) = streams.first() {
                 let name = format!("object {}", first.obj_id().obj_number);
-                scan.part(&name, |scan| self.text(&streams, &dict, &mut transcriber, scan));
+                let former = is(&dict, "Type", "Page").then(|| "removed page".into());
+                scan.part(&name, |scan| self.text(&streams, &dict, former, &mut transcriber, scan));
             }
         }
     }
 
+    /// `former` names a page that the last revision may lack.
     fn text<'a>(
         &mut self,
         streams: &[Stream<'a>],
         owner: &Dict<'a>,
+        former: Option<String>,
         transcriber: &mut Transcriber<'a>,
         scan: &mut Scan,
     ) -> Result {
@@ -91,6 +97,9 @@ impl Pages {
         sweep::text(text.joined().as_bytes(), scan);
         if text.unknown_run >= UNKNOWN_RUN_MIN {
             scan.unread("text", UnknownFormat);
+        }
+        if let Some(place) = former.filter(|_| !scan.seeks_secrets()) {
+            self.left_over.add(place, text.joined())?;
         }
         if text.is_cut { Err(TooLarge) } else { Ok(()) }
     }

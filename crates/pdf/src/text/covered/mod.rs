@@ -47,6 +47,8 @@ const RECOGNISED_WIDTH_MAX: f64 = 1.0;
 pub struct Covered {
     /// Each stretch of text that cannot be seen.
     pub passages: Vec<String>,
+    /// Each stretch that is cropped away. Another page may show it.
+    pub cropped: Vec<String>,
     /// Whether some of the page could not be drawn, so that it may hide more.
     pub is_doubtful: bool,
     /// Whether it had to be drawn, which takes far longer than reading it.
@@ -77,15 +79,7 @@ impl<'a> Examiner<'a> {
     pub fn page(&mut self, page: &'a Page<'a>) -> Covered {
         let (width, height) = page.render_dimensions();
         let scale = PIXELS_PER_POINT.min(SIDE_PIXELS_MAX / width.max(height));
-        let to_page = Affine::scale(1.0 / f64::from(width));
-        let to_points = page.initial_transform(true).to_kurbo();
-        let sheet = Rect::new(0.0, 0.0, width.into(), height.into());
-
-        let mut context = self.transcriber.context(page.xref(), RenderContent::all());
-        let letters = Letters::new(&mut self.transcriber.fonts, to_page * to_points);
-        let mut recorder = Recorder::new(letters, &mut self.sight, to_points, sheet);
-        interpret_page(page, &mut context, &mut recorder);
-        let Some((letters, traces)) = recorder.finish() else {
+        let Some((letters, traces)) = self.record(page) else {
             return Covered { is_doubtful: true, ..Covered::default() };
         };
         if letters.is_empty() {
@@ -101,7 +95,7 @@ impl<'a> Examiner<'a> {
         let Some(marks) = marks::of(page, letters.len()) else {
             return Covered { is_doubtful: true, ..Covered::default() };
         };
-        let from_points = to_points.inverse();
+        let from_points = page.initial_transform(true).to_kurbo().inverse();
         let is_marked = |middle: Point| marks.iter().any(|it| it.covers(from_points * middle));
         let look = |(letter, trace): (&Letter, &Trace)| {
             if !is_writing(letter) || trace.is_recognised && is_misread_box(letter) {
@@ -115,7 +109,29 @@ impl<'a> Examiner<'a> {
             }
         };
         let looks = Vec::from_iter(letters.iter().zip(&traces).map(look));
-        Covered { passages: passages(letters, &looks), is_doubtful, was_drawn: picture.is_some() }
+        let cropped = cropped(&letters, &traces);
+        let passages = passages(letters, &looks);
+        Covered { passages, cropped, is_doubtful, was_drawn: picture.is_some() }
+    }
+
+    /// The text of `page` that is not cropped away.
+    pub fn uncropped(&mut self, page: &Page<'a>) -> String {
+        let (letters, traces) = self.record(page).unwrap_or_default();
+        let in_view = letters.into_iter().zip(traces).filter(|(_, trace)| trace.is_in_view());
+        spell(in_view.map(|(letter, _)| (letter, Look::Shown)).collect())
+    }
+
+    /// The page's letters, and how each was painted. `None` if the page is past a limit.
+    fn record(&mut self, page: &Page<'a>) -> Option<(Vec<Letter>, Vec<Trace>)> {
+        let (width, height) = page.render_dimensions();
+        let to_page = Affine::scale(1.0 / f64::from(width));
+        let to_points = page.initial_transform(true).to_kurbo();
+        let sheet = Rect::new(0.0, 0.0, width.into(), height.into());
+        let mut context = self.transcriber.context(page.xref(), RenderContent::all());
+        let letters = Letters::new(&mut self.transcriber.fonts, to_page * to_points);
+        let mut recorder = Recorder::new(letters, &mut self.sight, to_points, sheet);
+        interpret_page(page, &mut context, &mut recorder);
+        recorder.finish()
     }
 
     /// The page's picture, and whether something had to be left out of it.
@@ -145,14 +161,39 @@ fn is_misread_box(letter: &Letter) -> bool {
     width_in_sizes > RECOGNISED_WIDTH_MAX && !letter.text.starts_with(is_unspaced)
 }
 
+/// What lies beyond the page's edge, and each line that a frame cuts off whole.
+/// A frame that cuts off only a part of a line is mostly a table's cell.
+fn cropped(letters: &[Letter], traces: &[Trace]) -> Vec<String> {
+    if traces.iter().all(Trace::is_in_view) {
+        return Vec::new();
+    }
+    let traced = Vec::from_iter(letters.iter().zip(traces));
+    let mut looks = Vec::new();
+    for line in traced.chunk_by(|one, next| !ends_line(one.0, next.0)) {
+        let is_gone = !line.iter().any(|(letter, trace)| is_writing(letter) && trace.is_in_view());
+        looks.extend(line.iter().map(|(letter, trace)| {
+            if !is_writing(letter) {
+                Look::Neutral
+            } else if is_gone || trace.is_off_page && !trace.is_clipped {
+                Look::Unseen
+            } else {
+                Look::Shown
+            }
+        }));
+    }
+    passages(letters.to_vec(), &looks)
+}
+
+fn ends_line(letter: &Letter, next: &Letter) -> bool {
+    lines::step(letter, next).y.abs() > lines::LINE_GAP
+}
+
 /// Spells each run of hidden letters that is long enough to say something.
 fn passages(letters: Vec<Letter>, looks: &[Look]) -> Vec<String> {
     let mut runs = vec![Vec::new()];
     let mut letters = letters.into_iter().zip(looks.iter().copied()).peekable();
     while let Some((letter, look)) = letters.next() {
-        let ends_line = letters
-            .peek()
-            .is_some_and(|(next, _)| lines::step(&letter, next).y.abs() > lines::LINE_GAP);
+        let ends_line = letters.peek().is_some_and(|(next, _)| ends_line(&letter, next));
         if let Some(run) = runs.last_mut().filter(|_| look != Look::Shown) {
             run.push((letter, look));
         }

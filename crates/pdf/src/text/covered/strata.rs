@@ -14,7 +14,7 @@ use super::sight::Sight;
 use crate::{
     blending::Groups,
     colour::{Colour, WHITE, distance, is_dark},
-    text::letters::{EM, Letter, Letters},
+    text::{EVERYWHERE, letters::{EM, Letter, Letters}},
 };
 
 /// Colours that are further apart than this are surely told apart.
@@ -52,15 +52,21 @@ pub struct Trace {
     may_blend_in: bool,
     /// Whether it lies under a highlight that the renderer wrongly draws opaque.
     is_misdrawn: bool,
-    /// Off the page, or cut off, as the end of a cell's long text is.
-    is_clipped: bool,
+    /// Whether it is cut off, as the end of a cell's long text is.
+    pub is_clipped: bool,
+    /// Whether it lies beyond the page's edge, as after cropping.
+    pub is_off_page: bool,
 }
 
 impl Trace {
     pub fn may_be_hidden(&self) -> bool {
         let is_suspect =
             self.is_recognised || self.is_overpainted || self.is_under_picture || self.may_blend_in;
-        is_suspect && !self.is_clipped && (self.is_overpainted || !self.is_misdrawn)
+        is_suspect && self.is_in_view() && (self.is_overpainted || !self.is_misdrawn)
+    }
+
+    pub fn is_in_view(&self) -> bool {
+        !self.is_clipped && !self.is_off_page
     }
 }
 
@@ -153,11 +159,11 @@ impl<'r> Recorder<'r> {
     }
 
     fn clip(&self) -> Rect {
-        self.clips.last().copied().unwrap_or(self.sheet)
+        self.clips.last().copied().unwrap_or(EVERYWHERE)
     }
 
     fn paint(&mut self, area: Rect, colour: Option<Colour>, blend: BlendMode, is_picture: bool) {
-        let area = area.intersect(self.clip());
+        let area = area.intersect(self.clip()).intersect(self.sheet);
         let is_misdrawn =
             self.groups.misdraws(blend) || self.open_groups.iter().any(|it| it.is_misdrawn);
         if area.area() > 0.0 && self.patches.len() < PAINTS_MAX {
@@ -207,6 +213,7 @@ impl<'a> Device<'a> for Recorder<'_> {
                 is_recognised: letter.is_invisible || opacity == 0,
                 may_blend_in: may_match(colour, Some(WHITE)),
                 is_clipped: !self.clip().contains(middle),
+                is_off_page: !self.sheet.contains(middle),
                 ..Trace::default()
             });
         }
