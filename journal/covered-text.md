@@ -44,4 +44,21 @@ The five that x-ray lets pass do hide text: dates under boxes, the word "Privile
 ## Office files
 
 Nothing is laid out. Each reader works out the colours of a piece of text and of its highlight, paragraph and cell, through named styles. Text with no colour of its own turns white on a dark paragraph or cell, as in most table headings, so there it counts only if its colour is given. In Excel it stays black.
-White text with no ground is not reported: its ground may come from a table's style or a picture, which are not read. A shape that is drawn over text needs a layout, and is the next thing to try.
+White text with no ground is not reported: its ground may come from a table's style or a picture, which are not read.
+
+## Boxes over an office file's text
+
+| Option | Outcome |
+|---|---|
+| Lay the text out | Not built. It takes a word processor, and the fonts that the author had |
+| Report every shape in front of text | Not built. Each arrow and logo would raise the warning, and people would learn to pass over it |
+| **Report solid black or white boxes that text does not flow around** | Chosen. A box with words counts only if it is black and at most two lines high. On a slide it must lie on an earlier shape that has words, or on a picture |
+
+A finding cannot quote what is covered, so it names the paragraph or cell that the box is tied to.
+LibreOffice's 117 templates, and 273 copies of them as `.docx`, `.doc`, `.rtf`, `.pptx` and `.ppt`, gave 3 false alarms, all in letter templates. The one that was looked into is a white frame for the sender's address, not yet filled in. No file that Microsoft Office saved was tried.
+
+## Text on no page
+
+Three sources give lines: letters beyond the page's edge or in a line that a clip cuts off whole, the page with every layer on, and the pages of earlier revisions or of none. A line is reported if it has a word, or two in a row, that no page shows. Without that rule every signed file and every sheet that is split in two would raise the warning.
+
+Of the 286 PDFs in Debian's manuals of R and LaTeX, 16 raise it, all as cropped. Those that were read are lines of code that run off the paper. That text is indeed in the file and not on the page, and the file cannot tell it from a crop that moved the page's edge, so it stays a finding. Of 118 other PDFs, 2 raise it: one has a removed page, and one a name in a second line of a frame.

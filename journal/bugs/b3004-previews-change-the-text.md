@@ -18,6 +18,14 @@ The readers ignored fonts, but for a hand-made part of Symbol in `.docx`. Symbol
 
 List numbers in the other formats, check boxes, struck and hidden text and raised digits were right already, in files that LibreOffice saved in each format.
 
+## Second fix
+
+- `colours.rs` has the one rule for text in its ground's colour, which the check before a publish had. Every reader now fills it in. White text with no ground may lie on a picture or a page's colour, so its mark says only what is known: `[in white: …]`. On slides, where that is usual, it gets none.
+- `slide_templates.rs` gives a placeholder the numbers and bullets of its layout and master.
+- `shapes97.rs` counts each `.ppt` slide's shapes, through the directory that also orders its slides.
+
+`tests/saved/unseen.rs` has the tests. A first try took a text's bullets when its shape began, and two older tests, whose shapes have two texts, caught that.
+
 ## The tables
 
 | Option | Outcome |
@@ -41,13 +49,13 @@ Slides with many ornaments show many `⟦shape⟧` marks. A private character of
 ## What is left
 
 With no mark:
-- `.ppt`: shapes without text, and bullets that come from the template. The font that it names only for symbols is ignored, so those signs give `⟦unknown symbol⟧`.
-- `.pptx`: numbers, bullets and fonts that come from the layout or the master, and fonts from the box's `lstStyle`. Pictures of templates, in all slide formats.
+- `.ppt`: colours, and bullets that come from the template. The font that it names only for symbols is ignored, so those signs give `⟦unknown symbol⟧`.
+- `.pptx`: fonts that come from the layout or the master, and fonts from the box's `lstStyle`. Pictures of templates, in all slide formats.
 - `.docx`: a symbol font that is set only by the document's defaults, its theme or a table's style. A shape in a group that also holds text or a picture. Pictures as bullets.
 - `.doc`: a content control's prompt. Word 95 and older get no fonts or marks, but are warned of.
 - A font of signs that is not on the two lists, where the file stores plain letters.
-- Text that is hidden by its colour, its size or a shape above it.
+- Text that is hidden by its size or a shape above it. Also by its colour, where the ground is a slide's background, a table's style, a `.doc`'s cell or an OpenDocument shape.
 
 Marked, but roughly:
 - In `.doc`, an inline picture or object is `⟦picture or object⟧`, and anything that floats is `⟦drawing⟧`, also a text box whose words follow.
-- In `.ppt`, pictures and objects are marked at the end of their slide. Numbers of texts that are stored in the outline, as PowerPoint does for placeholders, get only the mark at the end.
+- In `.ppt`, pictures, shapes and objects are marked at the end of their slide. Numbers of texts that are stored in the outline, as PowerPoint does for placeholders, get only the mark at the end.

@@ -18,6 +18,8 @@ The readers were written to find words. What is not a word was dropped, though i
 | A filtered row looked like the others | The settings of rows and columns were not read | Each filled cell starts with `⟦hidden row⟧` or `⟦hidden column⟧`, in all four formats. Hidden sheets were marked already |
 | A picture in a sheet left nothing | | Its mark is in the cell under its corner. So is a chart's. Beyond 1,000 empty cells it goes under the sheet, with its address |
 | "μg" in the font Symbol showed as "mg" | Fonts' names were not read | Cells and HTML use the mapping of text documents |
+| A value under the format `;;;`, or in its fill's colour, looked like any other | A blank result fell back on the stored value, and colours were not read | `⟦hidden by its format⟧`, `[hidden by its colour: …]` or `[in white: …]`. HTML has the last two |
+| A shape or control in an `.xls` left nothing | Only pictures and charts were looked for | `⟦shape⟧` or `⟦control⟧` in its cell |
 
 No mark is searched.
 
@@ -35,16 +37,16 @@ No mark is searched.
 ## What is left
 
 Sheets:
-- A format that hides a value (`;;;`), or text in its background's colour, shows it with no mark.
+- Text in its background's colour has no mark in an `.xlsb`, or where a condition sets the colour. A zero that its format leaves blank has none either.
 - Colours and icons that carry other sense than a sign leave no mark. Nor do merged cells.
 - In an `.ods`, a red debt gets no minus if its format puts a dash or brackets around positive numbers too.
-- In an `.xls`, drawn shapes, controls and embedded objects without a picture leave no mark, and a picture inside a group is marked under the sheet. Comments, text boxes and headers do not map fonts of signs.
+- In an `.xls`, drop-down lists leave no mark, and a picture inside a group is marked under the sheet. Comments, text boxes and headers do not map fonts of signs.
 - A picture inside a cell's value (Excel 365), in a header or as a background leaves no mark. A picture tied to the page is marked under the sheet, labelled as a text box.
 - In an `.xlsb`, pictures and fonts of signs are read but have no test. In an `.ods`, fonts of signs in cells have none.
 - The Thai fractions 69 and 70 show the stored number. In the six doubtful formats a whole day may have been meant as midnight.
 
 HTML:
-- Text in its background's colour, moved off the screen, very small, or hidden by a selector of several parts or by `@media`, has no mark.
+- Text that is moved off the screen, very small, or hidden by a selector of several parts or by `@media`, has no mark.
 - A list that counts down with no `start` shows `⟦unknown number⟧`. Other scripts' digits show as Western ones, numbers from CSS counters are lost, and inner lists are not indented.
 - Outlook marks an earlier mail only by its header lines, which show as they are. More than 16 levels of quotation show as 16.
 - A link's target is not shown, nor what lies in Outlook's conditional comments.

@@ -46,7 +46,11 @@ impl Paint {
     /// Pure white.
     pub const WHITE: Self = Self::Plain(colour::WHITE);
 
-    fn named(name: impl Hash) -> Self {
+    /// A ground that is not read, such as a picture or a table's style. No text is hidden on it.
+    pub const UNKNOWN: Self = Self::Named([0; 4]);
+
+    /// One that equals only those of the same name.
+    pub fn named(name: impl Hash) -> Self {
         let mut hasher = DefaultHasher::new();
         name.hash(&mut hasher);
         Self::Named((hasher.finish() as u32).to_le_bytes())
@@ -214,6 +218,26 @@ impl Colours {
             (0x442d | 0xc64d, _) => self.paragraph = Some(Paint::of_word97_shading(value)),
             _ => {}
         }
+    }
+
+    /// Applies one element of an OpenDocument style, by its name and attributes.
+    pub fn set_open_document<S: AsRef<str>>(&mut self, name: &str, get: impl Fn(&str) -> Option<S>) {
+        let paint = |name| get(name).map(|value| Paint::of_hex(value.as_ref()));
+        match name {
+            "text-properties" => {
+                let is_automatic = get("use-window-font-color").is_some_and(|it| it.as_ref() == "true");
+                self.ink = if is_automatic { Some(Paint::Automatic) } else { paint("color") };
+                self.shading = paint("background-color");
+            }
+            "paragraph-properties" => self.paragraph = paint("background-color"),
+            "table-cell-properties" => self.cell = paint("background-color"),
+            _ => {}
+        }
+    }
+
+    /// Those of text that starts afresh on this ground.
+    pub fn on(ground: Paint) -> Self {
+        Self { cell: Some(ground), ..Self::default() }
     }
 
     /// Whether the text has the colour of its ground.

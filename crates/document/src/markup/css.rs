@@ -6,7 +6,7 @@ use html5ever::tokenizer::Tag;
 use regex::Regex;
 
 use super::{attribute, lists::Marker};
-use crate::{escapes::pattern, flow::Gap, level::Level, office::symbols::SymbolFonts};
+use crate::{colours::Paint, escapes::pattern, flow::Gap, level::Level, office::symbols::SymbolFonts};
 
 const RULES_MAX: usize = 50_000;
 
@@ -18,6 +18,8 @@ pub struct Style {
     pub is_hidden: Option<bool>,
     /// Whether its letters have no size. Unlike hiding, an element inside can undo that.
     pub is_sizeless: Option<bool>,
+    pub ink: Option<Paint>,
+    pub ground: Option<Paint>,
     pub has_border: Option<bool>,
     pub has_picture: Option<bool>,
     pub fonts: Option<SymbolFonts>,
@@ -56,6 +58,8 @@ impl Style {
         let list_style = get("list-style-type").or(get("list-style")).unwrap_or_default();
         Self {
             is_sizeless: size.map(is_zero).or(get("font").map(|_| false)),
+            ink: get("color").and_then(paint),
+            ground: get("background-color").or(get("background")).and_then(paint),
             has_border: get("border-left").or(get("border")).map(|it| !it.contains("none")),
             has_picture: get("background-image")
                 .or(get("background"))
@@ -92,6 +96,8 @@ impl Style {
             is_struck: later.is_struck.or(self.is_struck),
             is_hidden: later.is_hidden.or(self.is_hidden),
             is_sizeless: later.is_sizeless.or(self.is_sizeless),
+            ink: later.ink.or(self.ink),
+            ground: later.ground.or(self.ground),
             has_border: later.has_border.or(self.has_border),
             has_picture: later.has_picture.or(self.has_picture),
             fonts: later.fonts.or(self.fonts),
@@ -105,6 +111,26 @@ impl Style {
 /// The others in the list only stand in for it.
 pub fn first_font(names: &str) -> SymbolFonts {
     SymbolFonts::named(names.split(',').next().unwrap_or_default())
+}
+
+/// `None` leaves it to the element around.
+pub fn paint(colour: &str) -> Option<Paint> {
+    let colour = colour.trim().to_ascii_lowercase();
+    let of_parts = |list: &str| {
+        let parts = list.split(',').map(|it| it.trim().parse().ok());
+        Some(Paint::Plain(parts.collect::<Option<Vec<u8>>>()?.try_into().ok()?))
+    };
+    let list = colour.strip_prefix("rgb(").and_then(|it| it.strip_suffix(')'));
+    Some(match &*colour {
+        "" | "transparent" | "none" | "inherit" | "initial" | "unset" => return None,
+        "white" => Paint::WHITE,
+        "black" => Paint::BLACK,
+        hex if hex.starts_with('#') && hex.len() == 7 => Paint::of_hex(hex),
+        hex if hex.starts_with('#') && hex.len() == 4 => {
+            Paint::of_hex(&String::from_iter(hex.chars().flat_map(|digit| [digit; 2])))
+        }
+        other => list.and_then(of_parts).unwrap_or(Paint::named(other)),
+    })
 }
 
 /// In any unit.

@@ -6,11 +6,11 @@ use html5ever::{LocalName, tokenizer::Tag};
 
 use super::{
     attribute,
-    css::{Sheet, Style, first_font},
+    css::{Sheet, Style, first_font, paint},
     lists::List,
     marks::is_quotation,
 };
-use crate::{flow::Gap, level::Level, office::draft::Look};
+use crate::{colours::Paint, flow::Gap, level::Level, office::draft::Look};
 
 /// Elements further out are forgotten.
 const DEPTH_MAX: usize = 128;
@@ -47,7 +47,7 @@ pub struct Open {
 impl Open {
     pub fn look(&self) -> Look {
         let look = self.inherited_look();
-        Look { is_hidden: look.is_hidden || self.is_sizeless(), ..look }
+        Look { is_hidden: look.is_hidden || self.is_sizeless(), ..look.without_plain_colours() }
     }
 
     fn inherited_look(&self) -> Look {
@@ -95,6 +95,13 @@ impl Open {
         look.is_hidden |= style.is_hidden.unwrap_or(attribute(tag, "hidden").is_some());
         look.fonts = style.fonts.or(attribute(tag, "face").map(first_font)).unwrap_or(look.fonts);
         look.is_hidden |= name == "template";
+        let of_attribute = |name| attribute(tag, name).and_then(paint);
+        // A link has a colour of its own.
+        let outer_ink = look.colours.ink.filter(|_| name != "a");
+        look.colours.ink = style.ink.or(of_attribute("color")).or(outer_ink);
+        let has_picture = style.has_picture == Some(true) || attribute(tag, "background").is_some();
+        let ground = has_picture.then_some(Paint::UNKNOWN).or(style.ground).or(of_attribute("bgcolor"));
+        look.colours.cell = ground.or(look.colours.cell);
         let resets_size = name == "table" || name == "font" && attribute(tag, "size").is_some();
         let is_sizeless = style.is_sizeless.unwrap_or(self.is_sizeless() && !resets_size);
         look.level = match name {

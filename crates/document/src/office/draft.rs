@@ -6,6 +6,7 @@ use shelf_format::passages::{self, BREAK_LINE, DELETED, END, HIDDEN, OMITTED, ST
 
 use super::symbols::{Font, SymbolFonts};
 use crate::{
+    colours::Colours,
     flow::{Flow, Gap, Step},
     level::Level,
 };
@@ -21,6 +22,7 @@ pub struct Look {
     pub level: Level,
     /// Only [`Draft::letters`] heeds them.
     pub fonts: SymbolFonts,
+    pub colours: Colours,
     pub is_hidden: bool,
     pub is_struck: bool,
     pub is_deleted: bool,
@@ -36,8 +38,16 @@ impl Look {
         Self { is_spare: true, ..Self::default() }
     }
 
+    /// With no colours, unless they may hide it. Others change nothing of what a text says.
+    pub fn without_plain_colours(self) -> Self {
+        let may_hide = self.colours.hides() || self.colours.is_white_on_nothing();
+        if may_hide { self } else { Self { colours: Colours::default(), ..self } }
+    }
+
     pub fn remark(self) -> &'static str {
         let otherwise = match self {
+            _ if self.colours.hides() => "[hidden by its colour: ",
+            _ if self.colours.is_white_on_nothing() => "[in white: ",
             Self { is_prompt: true, .. } => "[not filled in: ",
             Self { is_inserted: true, .. } => "[inserted: ",
             _ => "",
@@ -104,7 +114,7 @@ pub struct Draft {
 impl Draft {
     pub fn text(&mut self, text: &str, look: Look) {
         if !text.is_empty() {
-            let look = Look { fonts: SymbolFonts::default(), ..look };
+            let look = Look { fonts: SymbolFonts::default(), ..look.without_plain_colours() };
             self.body.push(Piece::Text(text.into(), look));
         }
     }
@@ -181,7 +191,7 @@ impl Draft {
 
     fn stand_in(&mut self, mark: String, look: Look) {
         if !look.is_spare {
-            self.body.push(Piece::Omitted(mark, look));
+            self.body.push(Piece::Omitted(mark, Look { colours: Colours::default(), ..look }));
         }
     }
 

@@ -18,7 +18,7 @@ pub struct Cell {
     pub has_text: bool,
 }
 
-type Grid = Vec<Vec<Cell>>;
+pub type Grid = Vec<Vec<Cell>>;
 
 /// By their cells' texts, row by row. `None` where two tables with those texts differ in shape.
 #[derive(Default)]
@@ -68,7 +68,7 @@ fn letters(text: &str) -> String {
     text.split_whitespace().collect()
 }
 
-fn table(group: &[u8]) -> Option<(Vec<String>, Grid)> {
+pub fn table(group: &[u8]) -> Option<(Vec<String>, Grid)> {
     const MORE_SETTINGS: usize = 0xf122;
     const IS_TABLE: usize = 0x39f;
     let mut members = children(group);

@@ -14,6 +14,8 @@ pub mod ooxml;
 pub mod package;
 pub mod parts;
 pub mod records;
+mod shapes97;
+mod slide_templates;
 mod slides97;
 pub mod symbols;
 mod word97;

@@ -8,7 +8,7 @@ use super::{
     symbols::{Font, SymbolFonts},
     xml::Element,
 };
-use crate::level::Level;
+use crate::{colours::{Colours, Paint}, level::Level};
 
 /// Stands for the list that numbers the headings. No style's name has a space.
 pub const OUTLINE: &str = "the outline";
@@ -35,6 +35,7 @@ struct Style {
     list: Option<String>,
     level: Option<Level>,
     fonts: Option<SymbolFonts>,
+    colours: Colours,
     is_hidden: Option<bool>,
     is_struck: Option<bool>,
     /// The name of its format for numbers.
@@ -126,6 +127,12 @@ impl Styles {
         let family = match &*element.name {
             "p" | "h" => 0,
             "span" | "a" => 1,
+            "table-cell" => 2,
+            "note" | "annotation" => return Look { colours: Colours::default(), ..look },
+            // A slide or a shape.
+            name if name == "page" || element.get("width").is_some() => {
+                return Look { colours: Colours::on(Paint::UNKNOWN), ..look };
+            }
             _ => return look,
         };
         let spans = element.all("span").flat_map(Element::children);
@@ -164,6 +171,7 @@ impl Styles {
         look.level = chain().find_map(|it| it.level).unwrap_or(look.level);
         look.fonts = chain().find_map(|it| it.fonts).unwrap_or(look.fonts);
         look.is_hidden = chain().find_map(|it| it.is_hidden).unwrap_or(look.is_hidden);
+        look.colours = chain().fold(Colours::default(), |own, it| own.within(&it.colours)).within(&look.colours);
         look.is_struck = chain().find_map(|it| it.is_struck).unwrap_or(look.is_struck);
         look
     }
@@ -178,8 +186,11 @@ impl Style {
             _ => Level::Raised,
         };
         let visibility = style.at("drawing-page-properties").and_then(|it| it.get("visibility"));
+        let mut colours = Colours::default();
+        style.children().for_each(|it| colours.set_open_document(&it.name, |name| it.get(name)));
         Self {
             fonts,
+            colours,
             parent: style.get("parent-style-name").map(String::from),
             list: style.get("list-style-name").map(String::from),
             format: style.get("data-style-name").map(String::from),

@@ -8,11 +8,13 @@ use super::{
     fields,
     notes::Numbers,
     package::Package,
+    slide_templates::{Bullets, Template},
     symbols::{Font, SymbolFonts},
-    word_styles::Styles,
+    word_styles::{Styles, paint_in},
     xml::{Element, Node},
 };
 use crate::{
+    colours::{Colours, Paint},
     flow::{Gap, Step},
     level::Level,
 };
@@ -90,6 +92,10 @@ pub struct Walk<'a, 'p> {
     /// By kind and id, the footnotes, endnotes and comments that nothing has referred to yet.
     pub notes: BTreeMap<(String, String), &'a Element>,
     pub numbers: Numbers,
+    /// That of the slide.
+    pub template: Option<&'a Template>,
+    /// What it gives the text of the current shape.
+    inherited: Bullets,
     /// In cm², of the outermost drawing around this place.
     pub area: Option<f64>,
     /// The instruction of the field that is being read.
@@ -107,6 +113,8 @@ impl<'a, 'p> Walk<'a, 'p> {
             styles,
             notes,
             numbers,
+            template: None,
+            inherited: Bullets::default(),
             area: None,
             instruction,
             follows_initial: false,
@@ -117,6 +125,10 @@ impl<'a, 'p> Walk<'a, 'p> {
         let (name, place, outer_area) = (&*element.name, self.draft.place(), self.area);
         self.area = self.area.or_else(|| area_of(element));
         self.attributes(element);
+        look.colours = colours_in(element, look.colours);
+        if let Some(template) = self.template.filter(|_| name == "sp") {
+            self.inherited = template.bullets_of(element);
+        }
         match name {
             "del" | "moveFrom" => look.is_deleted = true,
             "ins" | "moveTo" => look.is_inserted = true,
@@ -133,7 +145,7 @@ impl<'a, 'p> Walk<'a, 'p> {
                 look.is_prompt |=
                     prompt.is_some_and(|it| !matches!(it.get("val"), Some("0" | "false" | "off")));
             }
-            "txBody" => self.styles.begin_slide_text(element),
+            "txBody" => self.styles.begin_slide_text(element, std::mem::take(&mut self.inherited)),
             "sup" => look.level = Level::Raised,
             "sub" => look.level = Level::Lowered,
             "chart" if element.get("id").is_some() => self.draft.omit("chart", look),
@@ -210,6 +222,9 @@ impl<'a, 'p> Walk<'a, 'p> {
         {
             self.draft.mark_shape(place, look);
         }
+        if name == "sp" {
+ self.inherited = Bullets::default();
+ }
         self.area = outer_area;
     }
 
@@ -323,6 +338,23 @@ impl<'a, 'p> Walk<'a, 'p> {
         let kind = if is_marked { MARKED_NOTE } else { kind };
         self.draft.make_numbered_note(place, kind, self.numbers.next(kind));
     }
+}
+
+/// With the ground that a table, a cell or a shape gives its text.
+fn colours_in(element: &Element, outer: Colours) -> Colours {
+    let shading = |path| Some(Paint::of_shading(|name| element.at(path)?.get(name)));
+    let cell = match &*element.name {
+        "sp" | "wsp" => {
+            return Colours::on(element.at("spPr/solidFill").map_or(Paint::UNKNOWN, paint_in));
+        }
+        "graphicFrame" | "pict" | "dataModel" => return Colours::on(Paint::UNKNOWN),
+        "tbl" if element.at("tblPr/tblStyle").or(element.at("tblPr/shd")).is_some() => {
+            Some(Paint::UNKNOWN)
+        }
+        "tc" => shading("tcPr/shd").filter(|it| *it != Paint::Automatic),
+        _ => None,
+    };
+    Colours { cell: cell.or(outer.cell), ..outer }
 }
 
 /// A sheet also has an element `drawing`, which is empty and only names another part.

@@ -98,6 +98,14 @@ impl<'a> Package<'a> {
         tree
     }
 
+    /// The same, but the part still counts as unread if it was.
+    pub fn peek(&mut self, path: &str) -> Element {
+        let was_unread = self.is_unread(path);
+        let tree = self.tree(path);
+        self.unread.extend(was_unread.then(|| path.into()));
+        tree
+    }
+
     /// The part that Word, Excel or PowerPoint starts from.
     pub fn main_part(&mut self) -> Result<String> {
         let main = self.relations("").into_iter().find(|it| it.kind == "officeDocument");

@@ -5,6 +5,7 @@ use super::{
     notes,
     ooxml::Walk,
     package::{Package, ending},
+    slide_templates::Templates,
     xml::{Element, Node},
 };
 use crate::{Coverage, Error, Result};
@@ -21,9 +22,10 @@ pub fn read(package: &mut Package, draft: &mut Draft) -> Result {
         is_known = matches!(&*root.name, "document" | "presentation");
         if root.name == "presentation" {
             let root = xml.fill(root);
+            let mut templates = Templates::default();
             for id in root.all("sldIdLst").flat_map(Element::children) {
                 match relations.iter().find(|it| it.is_named_by(id)) {
-                    Some(it) => slide(package, draft, &it.path),
+                    Some(it) => slide(package, draft, &it.path, &mut templates),
                     None => package.note(Coverage::Partial),
                 }
             }
@@ -70,10 +72,13 @@ pub fn read(package: &mut Package, draft: &mut Draft) -> Result {
     if is_known { Ok(()) } else { Err(Error::Damaged) }
 }
 
-fn slide(package: &mut Package, draft: &mut Draft, path: &str) {
+fn slide(package: &mut Package, draft: &mut Draft, path: &str, templates: &mut Templates) {
     let slide = package.tree(path);
     draft.slide(matches!(slide.get("show"), Some("0" | "false")));
-    Walk::new(package, draft).element(&slide, Look::default());
+    let template = templates.of_slide(package, path);
+    let mut walk = Walk::new(package, draft);
+    walk.template = template;
+    walk.element(&slide, Look::default());
     for relation in package.relations(path) {
         let kind = match &*relation.kind {
             "notesSlide" => "speaker's note",

@@ -6,6 +6,7 @@ use super::{
     draft::{Draft, Look},
     grids97::Grids,
     lists97::Lists,
+    shapes97,
     symbols::SymbolFonts,
 };
 use crate::{
@@ -16,7 +17,9 @@ use crate::{
 pub fn write(deck: &PptDocument, records: &[u8], draft: &mut Draft) {
     let grids = Grids::of(records);
     let lists = Lists::of(records);
-    for slide in &deck.slides {
+    let shapes = shapes97::counts(records);
+    let are_placed = shapes.len() == deck.slides.len();
+    for (at, slide) in deck.slides.iter().enumerate() {
         draft.slide(slide.hidden);
         write_runs(&slide.text_runs, &grids, &lists, draft);
         for table in &slide.tables {
@@ -34,6 +37,13 @@ pub fn write(deck: &PptDocument, records: &[u8], draft: &mut Draft) {
         draft.gap(Gap::Line);
         slide.image_refs.iter().for_each(|_| draft.mark("picture", Look::default()));
         slide.ole_object_refs.iter().for_each(|_| draft.omit("object", Look::default()));
+        if are_placed {
+            (0..shapes[at]).for_each(|_| draft.mark("shape", Look::default()));
+        }
+    }
+    if !are_placed && shapes.iter().any(|count| *count > 0) {
+        draft.gap(Gap::Line);
+        draft.mark("shapes on some slides", Look::default());
     }
     if lists.has_lost_some {
         draft.gap(Gap::Line);

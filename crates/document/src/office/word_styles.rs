@@ -5,10 +5,11 @@ use std::collections::{HashMap, HashSet};
 use super::{
     draft::Look,
     lists::{Counter, LEVELS, Numbering, SlideList},
+    slide_templates::{Bullet, Bullets},
     symbols::{Font, SymbolFonts},
     xml::Element,
 };
-use crate::level::Level;
+use crate::{colours::Paint, level::Level};
 
 /// How many styles may be based on each other.
 const BASES_MAX: usize = 16;
@@ -23,8 +24,8 @@ pub struct Styles<'a> {
     counters: HashMap<&'a str, Counter>,
     begun: HashSet<(&'a str, usize)>,
     slide_list: SlideList,
-    /// By level, what the current text box gives a paragraph that names no bullet of its own.
-    box_bullets: [Bullet; LEVELS],
+    /// What the current text box gives a paragraph that names no bullet of its own.
+    box_bullets: Bullets,
 }
 
 impl<'a> Styles<'a> {
@@ -46,6 +47,9 @@ impl<'a> Styles<'a> {
     pub fn look_of(&self, element: &Element, mut look: Look) -> Look {
         let styles = self.chain(element.value("rPr/rStyle").or(element.value("pPr/pStyle")));
         let mut moved = Level::Line;
+        let shading = |it: &Element| Some(Paint::of_shading(|name| it.get(name)));
+        let shaded = [element].into_iter().chain(styles.clone()).find_map(|it| it.at("pPr/shd"));
+        look.colours.paragraph = shaded.map_or(look.colours.paragraph, shading);
         for settings in styles.into_iter().rev().chain([element]).flat_map(|it| it.all("rPr")) {
             for setting in settings.children() {
                 let value = setting.get("val").unwrap_or_default();
@@ -62,7 +66,12 @@ impl<'a> Styles<'a> {
                     }
                     "vertAlign" => look.level = Level::named(value),
                     "rFonts" => set_fonts(setting, &mut look.fonts),
-                    // These two are on slides.
+                    "color" => look.colours.ink = Some(Paint::of_hex(value)),
+                    "shd" => look.colours.shading = shading(setting),
+                    "highlight" if value.is_empty() => look.colours.highlight = Some(paint_in(setting)),
+                    "highlight" => look.colours.highlight = Some(Paint::of_highlight(value)),
+                    // These three are on slides.
+                    "solidFill" => look.colours.ink = Some(paint_in(setting)),
                     "latin" => {
                         look.fonts = SymbolFonts::named(setting.get("typeface").unwrap_or_default())
                     }
@@ -81,12 +90,9 @@ impl<'a> Styles<'a> {
         Look { level: look.level.or(moved), ..look }
     }
 
-    pub fn begin_slide_text(&mut self, text: &Element) {
+    pub fn begin_slide_text(&mut self, text: &Element, inherited: Bullets) {
         self.slide_list = SlideList::default();
-        self.box_bullets = std::array::from_fn(|level| {
-            let settings = text.at(&format!("lstStyle/lvl{}pPr", level + 1));
-            settings.and_then(Bullet::named_by).unwrap_or_default()
-        });
+        self.box_bullets = Bullets::named_by(text.at("lstStyle")).or(&inherited);
     }
 
     fn slide_label(&mut self, paragraph: &Element) -> Option<String> {
@@ -94,7 +100,7 @@ impl<'a> Styles<'a> {
         let settings = paragraph.at("pPr");
         let level = settings.and_then(|it| it.number("lvl")).unwrap_or(0).min(LEVELS - 1);
         let own = settings.and_then(Bullet::named_by);
-        let bullet = own.as_ref().unwrap_or(&self.box_bullets[level]);
+        let bullet = own.or_else(|| self.box_bullets.of_level(level)).unwrap_or_default();
         let numbering = bullet.numbering.as_ref().map(|(scheme, start)| (&**scheme, *start));
         self.slide_list.next(level, numbering).or_else(|| bullet.sign.clone())
     }
@@ -137,30 +143,15 @@ impl<'a> Styles<'a> {
     }
 }
 
-/// What stands before a paragraph on a slide.
-#[derive(Default)]
-struct Bullet {
-    /// A scheme and its first number.
-    numbering: Option<(String, u32)>,
-    sign: Option<String>,
+/// The colour inside a fill or a highlight of a drawing.
+pub fn paint_in(fill: &Element) -> Paint {
+    let elements = fill.children().flat_map(|it| [it].into_iter().chain(it.children()));
+    elements.fold(Paint::Automatic, |paint, it| {
+        paint.after_drawing_element(&it.name, it.get("val").unwrap_or_default())
+    })
 }
 
-impl Bullet {
-    /// `None` if these settings of a paragraph leave it open.
-    fn named_by(settings: &Element) -> Option<Self> {
-        if let Some(it) = settings.at("buAutoNum") {
-            let numbering = (it.get("type")?.into(), it.number("startAt").unwrap_or(1));
-            return Some(Self { numbering: Some(numbering), sign: None });
-        }
-        if let Some(it) = settings.at("buChar") {
-            let font = settings.at("buFont").map(|it| font_of(it, "typeface")).unwrap_or_default();
-            return Some(Self { numbering: None, sign: Some(font.bullet(it.get("char")?)) });
-        }
-        settings.at("buNone").or(settings.at("buBlip")).map(|_| Self::default())
-    }
-}
-
-fn font_of(setting: &Element, attribute: &str) -> Font {
+pub fn font_of(setting: &Element, attribute: &str) -> Font {
     Font::named(setting.get(attribute).unwrap_or_default())
 }
 

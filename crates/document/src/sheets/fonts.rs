@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use super::Cell;
 use crate::{
+    colours::{Colours, Paint},
     level::Level,
     office::{
         draft::{Draft, Look},
@@ -22,6 +23,8 @@ pub struct Fonts {
     pub change_sense: bool,
     /// Each style's font.
     pub of_styles: Vec<usize>,
+    /// Each style's fill, if the format's reader knows them.
+    pub fills: Vec<Paint>,
     /// By a shared string's number, where each of its fonts starts.
     pub of_strings: HashMap<usize, Vec<(usize, usize)>>,
 }
@@ -34,17 +37,37 @@ impl Fonts {
         self.change_sense |= self.looks.last() != Some(&Look::default());
     }
 
+    /// The colour of the latest font.
+    pub fn set_ink(&mut self, ink: Paint) {
+        self.change_sense |= ink == Paint::WHITE;
+        self.looks.last_mut().into_iter().for_each(|look| look.colours.ink = Some(ink));
+    }
+
+    /// The fill of the latest style.
+    pub fn add_fill(&mut self, fill: Paint) {
+        let ink = self.of_styles.last().and_then(|font| self.looks.get(*font)?.colours.ink);
+        self.change_sense |= ink.is_some_and(|ink| ink.is_like(fill));
+        self.fills.push(fill);
+    }
+
     pub fn apply(&self, cell: Cell, style: usize, string: Option<usize>) -> Cell {
         let look = |font: &usize| self.looks.get(*font).copied();
         let runs = string.and_then(|it| self.of_strings.get(&it)).into_iter().flatten();
         let runs = Vec::from_iter(runs.map(|(start, font)| (*start, look(font))));
-        cell.in_fonts(self.of_styles.get(style).and_then(look).unwrap_or_default(), &runs)
+        let mut own = self.of_styles.get(style).and_then(look).unwrap_or_default();
+        own.colours.cell = self.fills.get(style).copied();
+        cell.in_fonts(own, &runs)
     }
 }
 
 impl Cell {
     pub(super) fn in_fonts(self, own: Look, runs: &[Run]) -> Self {
-        if runs.iter().filter_map(|it| it.1).chain([own]).all(|it| it == Look::default()) {
+        let in_cell = |look: Look| {
+            let colours = Colours { cell: own.colours.cell, ..look.colours };
+            Look { colours, ..look }.without_plain_colours()
+        };
+        let mut looks = runs.iter().filter_map(|it| it.1).chain([own]);
+        if self.is_blanked() || looks.all(|it| in_cell(it) == Look::default()) {
             return self;
         }
         let units = Vec::from_iter(self.shown.encode_utf16());
@@ -52,7 +75,7 @@ impl Cell {
         for (end, next) in runs.iter().chain([&(units.len(), None)]) {
             let end = (*end).clamp(start, units.len());
             draft.letters(&String::from_utf16_lossy(&units[start..end]), look);
-            (start, look) = (end, next.unwrap_or(own));
+            (start, look) = (end, next.map_or(own, in_cell));
         }
         self.others.into_iter().fold(draft.into(), Self::or)
     }

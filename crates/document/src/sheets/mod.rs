@@ -46,6 +46,15 @@ impl Cell {
         Self::of(if is_true { "TRUE" } else { "FALSE" })
     }
 
+    /// For a value that its format turns into nothing.
+    fn blanked(self) -> Self {
+        Self { marked: Some(format!("{BLANKED}{}", self.preview())), ..self }
+    }
+
+    fn is_blanked(&self) -> bool {
+        self.preview().starts_with(BLANKED)
+    }
+
     fn negated(self) -> Self {
         let negated = |text: String| format!("-{}", text.trim_start());
         Self { shown: negated(self.shown), marked: self.marked.map(negated), ..self }
@@ -106,6 +115,7 @@ pub fn cell_name(row: usize, column: usize) -> String {
     format!("{letters}{}", row.saturating_add(1))
 }
 
+const BLANKED: &str = "⟦hidden by its format⟧ ";
 const TEXT_BOX: &str = "Text box";
 const MARGIN: &str = "Header or footer";
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use ssfmt::{
     DateSystem, FormatOptions, NumberFormat,
-    ast::{DatePart, FormatPart},
+    ast::{DatePart, FormatPart, Section},
 };
 
 use super::{
@@ -83,7 +83,7 @@ impl Formats {
         let styles = self.conditions.within(&(row..row.saturating_add(1)), &(column..column + 1));
         let others = Vec::from_iter(styles.iter().map(|it| it.map(|it| self.spelled(number, it))));
         if others.iter().all(|it| it.as_ref().is_some_and(|it| it.shown == own.shown)) {
-            return own;
+            return if self.hides(number, style) { own.blanked() } else { own };
         }
         self.coverage = Coverage::Partial;
         let mut known = styles.into_iter().flatten().chain([style]);
@@ -92,6 +92,16 @@ impl Formats {
         let plain = Cell::of(date.unwrap_or(stored(number)));
         let spellings = [own].into_iter().chain(others.into_iter().flatten().take(SPELLINGS_MAX));
         spellings.fold(plain, |cell, it| cell.or(apart(&it.shown)))
+    }
+
+    /// Many formats leave a zero blank, and that hides nothing.
+    fn hides(&self, number: f64, style: usize) -> bool {
+        let Some(format) = self.format(style).filter(|_| number != 0.0) else { return false };
+        match format.parsed.sections() {
+            all if format.parsed.has_condition() => all.iter().take(3).all(is_blank),
+            [_, negative, ..] if number < 0.0 => is_blank(negative),
+            all => all.first().is_some_and(is_blank),
+        }
     }
 
     fn format(&self, style: usize) -> Option<&Format> {
@@ -188,6 +198,10 @@ impl Formats {
 
     /// A format may put words around a text too.
     pub fn text(&self, cell: Cell, style: usize) -> Cell {
+        let of_text = self.format(style).and_then(|it| it.parsed.sections().get(3));
+ if of_text.is_some_and(is_blank) && !cell.shown.trim().is_empty() {
+            return cell.blanked();
+        }
         let section = self.format(style).and_then(|it| it.parsed.sections().last());
         let Some(section) = section.filter(|it| it.has_text_placeholder()) else { return cell };
         let around = |text: &str| {
@@ -236,6 +250,12 @@ impl Format {
             parsed,
         })
     }
+}
+
+fn is_blank(section: &Section) -> bool {
+    section.parts.iter().all(|part| {
+        matches!(part, FormatPart::Literal(it) | FormatPart::EscapedLiteral(it) if it.trim().is_empty())
+    })
 }
 
 fn is_time(part: DatePart) -> bool {

@@ -144,6 +144,8 @@ impl Book<'_> {
                 text = text.negated();
             }
             let value = value(cell, text.shown.is_empty());
+            let is_blanked = text.preview().trim().is_empty()
+ && cell.at("p").is_some() && value.as_ref().is_some_and(|it| !matches!(it.trim(), "" | "0"));
             let parted = cell.get("value").map(|_| apart(&text.shown));
             // The stored text takes no heed of conditions.
             if let Some(value) = value.as_ref().filter(|_| cell.get("string-value").is_none())
@@ -158,6 +160,7 @@ impl Book<'_> {
             let text = text
                 .or(value.unwrap_or(formula.unwrap_or_default().trim_start_matches("of:").into()))
                 .or(parted.unwrap_or_default());
+            let text = if is_blanked { text.blanked() } else { text };
             if !text.preview().is_empty() {
                 self.sink.cells(rows.clone(), columns.clone(), &text);
             }

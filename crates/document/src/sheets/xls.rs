@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     Coverage, Error, Result,
+    colours::Paint,
     office::{
         binary,
         draft::NOT_SHOWN,
@@ -25,8 +26,6 @@ use crate::{
 };
 
 const CONTINUE: usize = 0x3c;
-const PICTURE_OBJECT: usize = 8;
-const PICTURE: &str = "⟦picture⟧";
 /// Starts the part of a drawing that ties a shape to cells.
 const ANCHOR: [u8; 8] = [0, 0, 0x10, 0xf0, 18, 0, 0, 0];
 
@@ -159,6 +158,7 @@ impl Rest {
             (0xe0, _) => {
                 self.fonts.of_styles.push(record.number(2)?);
                 self.styles.push(record.number(2)?);
+                self.fonts.add_fill(record.fill().filter(|_| !self.is_old).unwrap_or(Paint::UNKNOWN));
             }
             (0x41e, false) => drop(self.codes.insert(record.number(2)?, record.string()?)),
             (0x41e, true) => {
@@ -170,8 +170,10 @@ impl Rest {
                     self.fonts.add(0, 0, "");
                 }
                 let flags = record.skip(2)?.number(2)?;
-                let level = record.skip(4)?.number(2)?;
+                let ink = Paint::of_excel_palette(record.number(2)?, &[]);
+                let level = record.skip(2)?.number(2)?;
                 self.fonts.add(flags, level, &record.font_name(self.is_old).unwrap_or_default());
+                self.fonts.set_ink(ink);
             }
             (0xfc, _) if self.fonts.change_sense => self.strings(record)?,
             (0xfd, _) => {
@@ -245,8 +247,8 @@ impl Rest {
             }
             // A long drawing goes on after the record of one of its objects.
             (0xec | 0x5d, false) => {
-                if kind == 0x5d && number(record.0.pop()?, 4, 2) == Some(PICTURE_OBJECT) {
-                    self.mark(PICTURE.into());
+                if kind == 0x5d && let Some(mark) = number(record.0.pop()?, 4, 2).and_then(mark_of_object) {
+                    self.mark(mark.into());
                 }
                 let start = self.drawings.len();
                 self.drawings.extend(record.0.into_iter().rev().flatten());
@@ -286,7 +288,7 @@ impl Rest {
     /// For the latest shape.
     fn mark(&mut self, mark: String) {
         // The shapes inside a chart are not tied to cells.
-        let is_in_chart = self.depth > 1 && mark == PICTURE;
+        let is_in_chart = self.depth > 1 && !mark.ends_with(NOT_SHOWN);
         match self.corner.take().filter(|_| !is_in_chart) {
             Some(corner) => self.marks.push((self.parts, corner, mark)),
             None => self.notes.push((self.parts, TEXT_BOX, mark)),
@@ -323,6 +325,16 @@ impl Rest {
     }
 }
 
+/// By its kind. Charts, notes and text boxes have records of their own, and a filter's buttons say nothing.
+fn mark_of_object(kind: usize) -> Option<&'static str> {
+    match kind {
+        1..=4 | 9 | 0x1e => Some("⟦shape⟧"),
+        8 => Some("⟦picture⟧"),
+        7 | 0xb | 0xc | 0x10..=0x12 => Some("⟦control⟧"),
+        _ => None,
+    }
+}
+
 /// The row and column where the last shape in a piece of a drawing starts.
 fn last_corner(drawing: &[u8]) -> Option<(usize, usize)> {
     let anchor = &drawing[drawing.windows(ANCHOR.len()).rposition(|it| it == ANCHOR)?..];
@@ -340,6 +352,15 @@ impl Record<'_> {
     fn number(&mut self, width: usize) -> Option<usize> {
         while self.0.pop_if(|it| it.is_empty()).is_some() {}
         number(self.0.last_mut()?.split_off(..width)?, 0, width)
+    }
+
+    /// It follows a style's font and format, and ten more bytes.
+    fn fill(&mut self) -> Option<Paint> {
+        Some(match self.skip(13)?.number(1)? >> 2 {
+            0 => Paint::Automatic,
+            1 => Paint::of_excel_palette(self.number(1)? & 0x7f, &[]),
+            _ => Paint::UNKNOWN,
+        })
     }
 
     fn area(&mut self) -> Option<Area> {

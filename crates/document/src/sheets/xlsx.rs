@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     Coverage, Error, Result,
+    colours::{Colours, Paint},
     level::Level,
     office::{
         draft::{Draft, Look},
@@ -48,8 +49,14 @@ pub fn read(package: &mut Package, main: &str, sink: &mut dyn Sink) -> Result {
     }
     let list = |name| styles.all(name).flat_map(Element::children);
     let fonts = Vec::from_iter(list("fonts").map(look_of));
-    let looks = list("cellXfs").map(|it| fonts.get(it.number("fontId").unwrap_or(0_usize)));
-    let looks = looks.map(|it| it.copied().unwrap_or_default()).collect();
+    let fills = Vec::from_iter(list("fills").map(paint_of_fill));
+    let look = |style: &Element| {
+        let place = |name| style.number(name).unwrap_or(0_usize);
+        let mut look = fonts.get(place("fontId")).copied().unwrap_or_default();
+        look.colours.cell = fills.get(place("fillId")).copied();
+        look
+    };
+    let looks = list("cellXfs").map(look).collect();
     let mut formats = formats(&root, &styles);
     let changes = list("dxfs").map(|it| changed_style(it, &mut formats)).collect();
     let is_uncomputed =
@@ -307,8 +314,19 @@ fn string(item: &Element) -> (Cell, Vec<Run>) {
     (Cell::of(if text.is_empty() { item.text() } else { text }).or(reading), runs)
 }
 
+fn paint_of_fill(fill: &Element) -> Paint {
+    let Some(pattern) = fill.at("patternFill") else { return Paint::UNKNOWN };
+    match pattern.get("patternType") {
+        None | Some("none") => Paint::Automatic,
+        Some("solid") => Paint::of_sheet(|name| pattern.at("fgColor")?.get(name)),
+        Some(_) => Paint::UNKNOWN,
+    }
+}
+
 fn look_of(font: &Element) -> Look {
+    let ink = Some(Paint::of_sheet(|name| font.at("color")?.get(name)));
     Look {
+        colours: Colours { ink, ..Colours::default() },
         level: Level::named(font.value("vertAlign").unwrap_or_default()),
         fonts: SymbolFonts::named(font.value("name").or(font.value("rFont")).unwrap_or_default()),
         is_struck: font

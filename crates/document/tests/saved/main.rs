@@ -10,6 +10,7 @@ mod sheets;
 mod signs;
 mod true_html;
 mod true_sheets;
+mod unseen;
 
 use std::{
     io::{Cursor, Read, Write},

@@ -1,7 +1,7 @@
 //! The styles and the text of an `.odt`, `.ods` or `.odp`.
 
 use super::{
-    Paint, Passage, Colours,
+    Passage, Colours,
     package::Styles,
     tags::{Step, Tag, walk},
 };
@@ -23,7 +23,7 @@ pub fn scan(xml: &str, styles: &mut Styles, scan: &mut Scan) -> Result {
     walk(xml, scan, |step, _, scan| match step {
         Step::Open(tag) => {
             if let Some(style) = open.last_mut().filter(|_| defined.is_some()) {
-                set(style, &tag);
+                style.set_open_document(tag.name, |name| tag.get(name));
             }
             let outer = open.last().copied().unwrap_or_default();
             let of_column = columns.style_for(&tag);
@@ -50,20 +50,6 @@ pub fn scan(xml: &str, styles: &mut Styles, scan: &mut Scan) -> Result {
             }
         }
     })
-}
-
-fn set(style: &mut Colours, tag: &Tag) {
-    let paint = |name| tag.get(name).map(|value| Paint::of_hex(&value));
-    match tag.name {
-        "text-properties" => {
-            let is_automatic = tag.get("use-window-font-color").is_some_and(|it| it == "true");
-            style.ink = if is_automatic { Some(Paint::Automatic) } else { paint("color") };
-            style.shading = paint("background-color");
-        }
-        "paragraph-properties" => style.paragraph = paint("background-color"),
-        "table-cell-properties" => style.cell = paint("background-color"),
-        _ => {}
-    }
 }
 
 /// A cell with no style has its column's.

@@ -2,6 +2,7 @@
 
 use super::{fonts::Fonts, runs::each_setting};
 use crate::{
+    colours::Paint,
     level::Level,
     office::{draft::Look, records::number},
 };
@@ -54,11 +55,24 @@ impl<'a> Styles<'a> {
                 (0x4845, &[low, high]) => {
                     moved = Level::moved(f64::from(i16::from_le_bytes([low, high])) / 2.0)
                 }
-                _ => {}
+                _ => look.colours.set_word97(code, without_count(code, value)),
+            }
+        }
+        let styles = Vec::from_iter(self.chain(number(paragraph, 0, 2)).map(|it| it.of_paragraph));
+        for (code, value) in styles.into_iter().rev().chain(paragraph.get(2..)).flat_map(each_setting) {
+            match (code, value) {
+                // It lies in a table, whose grounds come only at the end of each row.
+                (0x2416, [1]) => look.colours.cell = Some(Paint::UNKNOWN),
+                _ => look.colours.set_word97(code, without_count(code, value)),
             }
         }
         Look { level: look.level.or(moved), is_struck: look.is_struck || is_struck_twice, ..look }
     }
+}
+
+/// A value of no fixed size starts with its size.
+fn without_count(code: usize, value: &[u8]) -> &[u8] {
+    value.get(usize::from(code >> 13 == 6)..).unwrap_or_default()
 }
 
 fn style(bytes: &[u8], head_bytes: usize) -> Option<Style<'_>> {
