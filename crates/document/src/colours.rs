@@ -221,11 +221,16 @@ impl Colours {
     }
 
     /// Applies one element of an OpenDocument style, by its name and attributes.
-    pub fn set_open_document<S: AsRef<str>>(&mut self, name: &str, get: impl Fn(&str) -> Option<S>) {
+    pub fn set_open_document<S: AsRef<str>>(
+        &mut self,
+        name: &str,
+        get: impl Fn(&str) -> Option<S>,
+    ) {
         let paint = |name| get(name).map(|value| Paint::of_hex(value.as_ref()));
         match name {
             "text-properties" => {
-                let is_automatic = get("use-window-font-color").is_some_and(|it| it.as_ref() == "true");
+                let is_automatic =
+                    get("use-window-font-color").is_some_and(|it| it.as_ref() == "true");
                 self.ink = if is_automatic { Some(Paint::Automatic) } else { paint("color") };
                 self.shading = paint("background-color");
             }

@@ -6,7 +6,9 @@ use html5ever::tokenizer::Tag;
 use regex::Regex;
 
 use super::{attribute, lists::Marker};
-use crate::{colours::Paint, escapes::pattern, flow::Gap, level::Level, office::symbols::SymbolFonts};
+use crate::{
+    colours::Paint, escapes::pattern, flow::Gap, level::Level, office::symbols::SymbolFonts,
+};
 
 const RULES_MAX: usize = 50_000;
 

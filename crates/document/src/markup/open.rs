@@ -100,7 +100,8 @@ impl Open {
         let outer_ink = look.colours.ink.filter(|_| name != "a");
         look.colours.ink = style.ink.or(of_attribute("color")).or(outer_ink);
         let has_picture = style.has_picture == Some(true) || attribute(tag, "background").is_some();
-        let ground = has_picture.then_some(Paint::UNKNOWN).or(style.ground).or(of_attribute("bgcolor"));
+        let ground =
+            has_picture.then_some(Paint::UNKNOWN).or(style.ground).or(of_attribute("bgcolor"));
         look.colours.cell = ground.or(look.colours.cell);
         let resets_size = name == "table" || name == "font" && attribute(tag, "size").is_some();
         let is_sizeless = style.is_sizeless.unwrap_or(self.is_sizeless() && !resets_size);

@@ -8,7 +8,10 @@ use super::{
     symbols::{Font, SymbolFonts},
     xml::Element,
 };
-use crate::{colours::{Colours, Paint}, level::Level};
+use crate::{
+    colours::{Colours, Paint},
+    level::Level,
+};
 
 /// Stands for the list that numbers the headings. No style's name has a space.
 pub const OUTLINE: &str = "the outline";
@@ -171,7 +174,9 @@ impl Styles {
         look.level = chain().find_map(|it| it.level).unwrap_or(look.level);
         look.fonts = chain().find_map(|it| it.fonts).unwrap_or(look.fonts);
         look.is_hidden = chain().find_map(|it| it.is_hidden).unwrap_or(look.is_hidden);
-        look.colours = chain().fold(Colours::default(), |own, it| own.within(&it.colours)).within(&look.colours);
+        look.colours = chain()
+            .fold(Colours::default(), |own, it| own.within(&it.colours))
+            .within(&look.colours);
         look.is_struck = chain().find_map(|it| it.is_struck).unwrap_or(look.is_struck);
         look
     }

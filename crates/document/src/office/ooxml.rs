@@ -223,8 +223,8 @@ impl<'a, 'p> Walk<'a, 'p> {
             self.draft.mark_shape(place, look);
         }
         if name == "sp" {
- self.inherited = Bullets::default();
- }
+            self.inherited = Bullets::default();
+        }
         self.area = outer_area;
     }
 

@@ -46,7 +46,9 @@ impl Bullets {
     }
 
     pub fn or(self, inherited: &Self) -> Self {
-        Self(std::array::from_fn(|level| self.of_level(level).or_else(|| inherited.of_level(level))))
+        Self(std::array::from_fn(|level| {
+            self.of_level(level).or_else(|| inherited.of_level(level))
+        }))
     }
 }
 
@@ -71,7 +73,8 @@ impl Template {
         let placeholders = shapes.filter_map(|shape| {
             let mark = shape.at("nvSpPr/nvPr/ph")?;
             let inherited = master.of_kind(kind_of(mark));
-            let inherited = if kind_of(mark) == "body" { inherited.or(&of_bodies) } else { inherited };
+            let inherited =
+                if kind_of(mark) == "body" { inherited.or(&of_bodies) } else { inherited };
             let bullets = Bullets::named_by(shape.at("txBody/lstStyle")).or(&inherited);
             Some(Placeholder { kind: kind_of(mark).into(), index: index_of(mark), bullets })
         });

@@ -68,7 +68,9 @@ impl<'a> Styles<'a> {
                     "rFonts" => set_fonts(setting, &mut look.fonts),
                     "color" => look.colours.ink = Some(Paint::of_hex(value)),
                     "shd" => look.colours.shading = shading(setting),
-                    "highlight" if value.is_empty() => look.colours.highlight = Some(paint_in(setting)),
+                    "highlight" if value.is_empty() => {
+                        look.colours.highlight = Some(paint_in(setting))
+                    }
                     "highlight" => look.colours.highlight = Some(Paint::of_highlight(value)),
                     // These three are on slides.
                     "solidFill" => look.colours.ink = Some(paint_in(setting)),

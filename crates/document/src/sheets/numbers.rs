@@ -199,7 +199,7 @@ impl Formats {
     /// A format may put words around a text too.
     pub fn text(&self, cell: Cell, style: usize) -> Cell {
         let of_text = self.format(style).and_then(|it| it.parsed.sections().get(3));
- if of_text.is_some_and(is_blank) && !cell.shown.trim().is_empty() {
+        if of_text.is_some_and(is_blank) && !cell.shown.trim().is_empty() {
             return cell.blanked();
         }
         let section = self.format(style).and_then(|it| it.parsed.sections().last());

@@ -145,7 +145,8 @@ impl Book<'_> {
             }
             let value = value(cell, text.shown.is_empty());
             let is_blanked = text.preview().trim().is_empty()
- && cell.at("p").is_some() && value.as_ref().is_some_and(|it| !matches!(it.trim(), "" | "0"));
+                && cell.at("p").is_some()
+                && value.as_ref().is_some_and(|it| !matches!(it.trim(), "" | "0"));
             let parted = cell.get("value").map(|_| apart(&text.shown));
             // The stored text takes no heed of conditions.
             if let Some(value) = value.as_ref().filter(|_| cell.get("string-value").is_none())

@@ -158,7 +158,8 @@ impl Rest {
             (0xe0, _) => {
                 self.fonts.of_styles.push(record.number(2)?);
                 self.styles.push(record.number(2)?);
-                self.fonts.add_fill(record.fill().filter(|_| !self.is_old).unwrap_or(Paint::UNKNOWN));
+                self.fonts
+                    .add_fill(record.fill().filter(|_| !self.is_old).unwrap_or(Paint::UNKNOWN));
             }
             (0x41e, false) => drop(self.codes.insert(record.number(2)?, record.string()?)),
             (0x41e, true) => {
@@ -247,7 +248,9 @@ impl Rest {
             }
             // A long drawing goes on after the record of one of its objects.
             (0xec | 0x5d, false) => {
-                if kind == 0x5d && let Some(mark) = number(record.0.pop()?, 4, 2).and_then(mark_of_object) {
+                if kind == 0x5d
+                    && let Some(mark) = number(record.0.pop()?, 4, 2).and_then(mark_of_object)
+                {
                     self.mark(mark.into());
                 }
                 let start = self.drawings.len();

@@ -42,7 +42,7 @@ fn no_format_turns_a_number_into_another() {
             stored,
         );
         assert_eq!(file.tables()[0].rows[3][2], shown);
-        file.is_whole_with(&[shown, found]);
+        file.is_whole_with(&[shown.trim_start_matches("⟦hidden by its format⟧ "), found]);
     }
     let eighths = saved("fees.xlsx").with("xl/styles.xml", "0000000000", "?/8").with(
         SHEET,

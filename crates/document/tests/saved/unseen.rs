@@ -61,7 +61,10 @@ fn a_format_hides_only_the_values_of_its_blank_sections() {
 fn html_in_the_colour_of_its_ground_is_marked() {
     for (html, expected) in [
         ("a <font color=WHITE>b</font>", "a [in white: b]"),
-        ("<p style='background:#fff'>a <b style='color:rgb(255, 255, 254)'>b", "a [hidden by its colour: b]"),
+        (
+            "<p style='background:#fff'>a <b style='color:rgb(255, 255, 254)'>b",
+            "a [hidden by its colour: b]",
+        ),
         ("<style>p{color:navy}</style><body bgcolor=navy><p>b", "[hidden by its colour: b]"),
         ("<div style='background-color:#003366'><p style='color:#fff'>b", "b"),
         ("<div style='background:linear-gradient(red,blue);color:#fff'>b", "b"),
@@ -88,13 +91,17 @@ fn a_list_takes_its_numbers_from_the_layout_or_the_master() {
     let numbers = |scheme| format!("<lvl1pPr><buAutoNum type='{scheme}'/></lvl1pPr>");
     let shape = |mark: &str, style: &str| {
         let items = "<p><r><t>a</t></r></p><p><r><t>b</t></r></p>";
-        format!("<sp><nvSpPr><nvPr>{mark}</nvPr></nvSpPr><txBody><lstStyle>{style}</lstStyle>{items}</txBody></sp>")
+        format!(
+            "<sp><nvSpPr><nvPr>{mark}</nvPr></nvSpPr><txBody><lstStyle>{style}</lstStyle>{items}</txBody></sp>"
+        )
     };
     let part = |root, shapes: &str, rest: &str| {
         format!("<{root}><cSld><spTree>{shapes}</spTree></cSld>{rest}</{root}>").into_bytes()
     };
     let link = |kind: &str| {
-        format!("<Relationships><Relationship Id='a' Type='x/{kind}' Target='/ppt/{kind}.xml'/></Relationships>")
+        format!(
+            "<Relationships><Relationship Id='a' Type='x/{kind}' Target='/ppt/{kind}.xml'/></Relationships>"
+        )
     };
     let body = format!("<txStyles><bodyStyle>{}</bodyStyle></txStyles>", numbers("romanUcPeriod"));
     let places = shape("<ph idx='1'/>", &numbers("arabicParenR")) + &shape("<ph idx='2'/>", "");

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use encoding_rs::WINDOWS_1252;
 
-use super::{Paint, Passage, Colours};
+use super::{Colours, Paint, Passage};
 use crate::{
     Reason::Damaged,
     input::{Input, Result},

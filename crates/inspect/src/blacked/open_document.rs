@@ -1,7 +1,7 @@
 //! The styles and the text of an `.odt`, `.ods` or `.odp`.
 
 use super::{
-    Passage, Colours,
+    Colours, Passage,
     package::Styles,
     tags::{Step, Tag, walk},
 };

@@ -31,7 +31,9 @@ impl Role {
             ("xl", "sharedstrings") => Some(Self::Strings),
             ("", "content")
             | ("word", "document" | "header" | "footer" | "footnotes" | "endnotes" | "comments")
-            | ("xl/worksheets" | "xl/drawings" | "ppt/slides" | "ppt/notesslides", _) => Some(Self::Body),
+            | ("xl/worksheets" | "xl/drawings" | "ppt/slides" | "ppt/notesslides", _) => {
+                Some(Self::Body)
+            }
             _ => None,
         }
     }
@@ -70,15 +72,25 @@ impl Package {
         let text = xml::text_of(&bytes)?;
         match (name.split_once('/').map_or("", |(folder, _)| folder), role) {
             ("word", _) => {
- word::scan(&text, &mut self.styles, scan)?;
- // A header's shapes lie behind the text.
- if name.contains("header") || name.contains("footer") { Ok(()) } else { ooxml::scan_document(&text, scan) } }
+                word::scan(&text, &mut self.styles, scan)?;
+                // A header's shapes lie behind the text.
+                if name.contains("header") || name.contains("footer") {
+                    Ok(())
+                } else {
+                    ooxml::scan_document(&text, scan)
+                }
+            }
             ("xl", Role::Styles) => self.workbook.styles(&text, scan),
             ("xl", Role::Strings) => self.workbook.strings(&text, scan),
-            ("xl", Role::Body) if name.starts_with("xl/drawings/") => ooxml::scan_drawings(&text, scan),
+            ("xl", Role::Body) if name.starts_with("xl/drawings/") => {
+                ooxml::scan_drawings(&text, scan)
+            }
             ("xl", Role::Body) => self.workbook.sheet(&text, scan),
             ("ppt", _) => slides::scan(&text, scan).and(ooxml::scan_slide(&text, scan)),
-            _ => { open_document::scan(&text, &mut self.styles, scan)?; boxes::open_document::scan(&text, &mut self.shape_styles, scan) }
+            _ => {
+                open_document::scan(&text, &mut self.styles, scan)?;
+                boxes::open_document::scan(&text, &mut self.shape_styles, scan)
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use encoding_rs::Encoding;
 
-use super::{Paint, Passage, Colours};
+use super::{Colours, Paint, Passage};
 use crate::scan::Scan;
 
 /// `\shading` counts in hundredths of a percent.

@@ -1,7 +1,7 @@
 //! The text of a `.pptx`.
 
 use super::{
-    Paint, Passage, Colours,
+    Colours, Paint, Passage,
     tags::{Step, walk},
 };
 use crate::{input::Result, scan::Scan};
@@ -17,13 +17,9 @@ pub fn scan(xml: &str, scan: &mut Scan) -> Result {
             "solidFill" | "highlight" => paint = Paint::Automatic,
             name => paint = paint.after_drawing_element(name, &tag.get("val").unwrap_or_default()),
         },
-        Step::Close("solidFill") if path.ends_with(&["sp", "spPr"]) => {
-            style.cell = Some(paint)
-        }
+        Step::Close("solidFill") if path.ends_with(&["sp", "spPr"]) => style.cell = Some(paint),
         Step::Close("solidFill") if path.ends_with(&["rPr"]) => style.ink = Some(paint),
-        Step::Close("highlight") if path.ends_with(&["rPr"]) => {
-            style.highlight = Some(paint)
-        }
+        Step::Close("highlight") if path.ends_with(&["rPr"]) => style.highlight = Some(paint),
         Step::Text(text) if path.ends_with(&["t"]) => passage.push(text, &style, scan),
         Step::Close("p") => passage.end(scan),
         Step::Close("sp") => style = Colours::default(),

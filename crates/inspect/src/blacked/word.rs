@@ -1,7 +1,7 @@
 //! The styles and the text of a `.docx`.
 
 use super::{
-    Paint, Passage, Colours,
+    Colours, Paint, Passage,
     package::Styles,
     tags::{Path, Step, Tag, walk},
 };

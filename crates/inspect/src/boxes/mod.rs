@@ -4,8 +4,8 @@
 //! A box in another colour is taken for an ornament.
 
 pub mod office_art;
-pub mod open_document;
 pub mod ooxml;
+pub mod open_document;
 
 use shelf_document::colours::Paint;
 

@@ -54,12 +54,16 @@ pub fn scan_document(places: Input, drawings: Input, scan: &mut Scan) -> Result 
             in_front.insert(id, [right - left, bottom - top]);
         }
     }
-    each_shape(drawings, |_| Paint::Automatic, |Stored { shape, id, .. }| {
-        if in_front.get(&id).is_some_and(|&size| Shape { size, ..shape }.may_cover()) {
-            report("", scan);
-        }
-        Ok(())
-    })
+    each_shape(
+        drawings,
+        |_| Paint::Automatic,
+        |Stored { shape, id, .. }| {
+            if in_front.get(&id).is_some_and(|&size| Shape { size, ..shape }.may_cover()) {
+                report("", scan);
+            }
+            Ok(())
+        },
+    )
 }
 
 /// `drawing` is one record of an `.xls`.
@@ -68,7 +72,8 @@ pub fn scan_cells(drawing: Input, scan: &mut Scan) -> Result {
     each_shape(drawing, of_palette, |Stored { shape, anchor, .. }| {
         let Some(mut anchor) = anchor.and_then(|it| it.after(2).ok()) else { return Ok(()) };
         // Each edge is a cell's number, and then how far into that cell it lies.
-        let mut edge = |parts: f64| Result::<_>::Ok(anchor.le(2)? as f64 + anchor.le(2)? as f64 / parts);
+        let mut edge =
+            |parts: f64| Result::<_>::Ok(anchor.le(2)? as f64 + anchor.le(2)? as f64 / parts);
         let [left, top, right, bottom] = [edge(1024.0)?, edge(256.0)?, edge(1024.0)?, edge(256.0)?];
         let size = [(right - left) * CELL_SIZE[0], (bottom - top) * CELL_SIZE[1]];
         if (Shape { size, ..shape }).may_cover() {
@@ -81,8 +86,9 @@ pub fn scan_cells(drawing: Input, scan: &mut Scan) -> Result {
 /// `slide` is the container of one slide of a `.ppt`.
 pub fn scan_slide(slide: Input, scan: &mut Scan) -> Result {
     // A scheme starts with the colours of the background and of text.
-    let of_scheme =
-        |index: u8| [Paint::WHITE, Paint::BLACK].get(usize::from(index)).copied().unwrap_or_default();
+    let of_scheme = |index: u8| {
+        [Paint::WHITE, Paint::BLACK].get(usize::from(index)).copied().unwrap_or_default()
+    };
     let mut sheet = Sheet { slide: Some(Vec::new()), ..Sheet::default() };
     each_shape(slide, of_scheme, |Stored { shape, anchor, .. }| {
         let Some(mut anchor) = anchor else { return Ok(()) };
@@ -101,20 +107,23 @@ pub fn scan_slide(slide: Input, scan: &mut Scan) -> Result {
 /// RTF spells out the same settings.
 pub fn scan_rtf(file: &[u8], scan: &mut Scan) {
     static START: LazyLock<Regex> = LazyLock::new(|| pattern(r"\\shpinst"));
-    static SETTING: LazyLock<Regex> = LazyLock::new(|| {
-        pattern(r"\\(?:(shp[a-z]+)|sn (\w+)\}\s*\{\\sv )(-?\d{1,10})?")
-    });
+    static SETTING: LazyLock<Regex> =
+        LazyLock::new(|| pattern(r"\\(?:(shp[a-z]+)|sn (\w+)\}\s*\{\\sv )(-?\d{1,10})?"));
     for written in START.split(file).skip(1) {
         let mut settings = HashMap::new();
         for found in SETTING.captures_iter(written) {
             let name = found.get(1).or(found.get(2)).map_or(&[][..], |it| it.as_bytes());
-            let number = found.get(3).and_then(|it| str::from_utf8(it.as_bytes()).ok()?.parse().ok());
+            let number =
+                found.get(3).and_then(|it| str::from_utf8(it.as_bytes()).ok()?.parse().ok());
             settings.insert(name, number.unwrap_or(0_i64));
         }
         let get = |name: &str| settings.get(name.as_bytes()).copied();
-        let span = |from, to| (get(to).unwrap_or(0) - get(from).unwrap_or(0)) as f64 / TWIPS_PER_POINT;
+        let span =
+            |from, to| (get(to).unwrap_or(0) - get(from).unwrap_or(0)) as f64 / TWIPS_PER_POINT;
         let mut shape = Shape::of_kind(get("shapeType").unwrap_or(0) as u64);
-        for (name, id) in [("fillType", FILL_KIND), ("fillColor", FILL_COLOUR), ("fillOpacity", FILL_OPACITY)] {
+        for (name, id) in
+            [("fillType", FILL_KIND), ("fillColor", FILL_COLOUR), ("fillOpacity", FILL_OPACITY)]
+        {
             get(name).inspect(|value| shape.set(id, *value as u32, |_| Paint::Automatic));
         }
         shape.is_see_through |= get("fFilled") == Some(0);

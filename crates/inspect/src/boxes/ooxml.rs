@@ -76,8 +76,8 @@ fn set(shape: &mut Shape, tag: &Tag, path: &Path) {
     };
     let is_on = |name| matches!(tag.get(name).as_deref(), Some("1" | "true"));
     // A shape's style gives the fill, unless its own settings have.
-    let is_fill = path.passes(&["spPr", "solidFill"])
-        || path.contains("fillRef") && !shape.has_own_fill;
+    let is_fill =
+        path.passes(&["spPr", "solidFill"]) || path.contains("fillRef") && !shape.has_own_fill;
     match tag.name {
         "anchor" => shape.is_out_of_the_way = is_on("behindDoc"),
         "cNvPr" | "docPr" => shape.is_out_of_the_way |= is_on("hidden"),
@@ -120,7 +120,11 @@ fn old_box(tag: &Tag) -> Shape {
     let colour = colour.split(' ').next().unwrap_or_default();
     Shape {
         is_box: true,
-        fill: if colour.starts_with('#') { Paint::of_hex(colour) } else { Paint::of_highlight(colour) },
+        fill: if colour.starts_with('#') {
+            Paint::of_hex(colour)
+        } else {
+            Paint::of_highlight(colour)
+        },
         is_see_through: matches!(tag.get("filled").as_deref(), Some("f" | "false")),
         is_out_of_the_way: setting("position:") != Some("absolute")
             || setting("z-index:-").is_some(),

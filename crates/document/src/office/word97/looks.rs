@@ -59,7 +59,9 @@ impl<'a> Styles<'a> {
             }
         }
         let styles = Vec::from_iter(self.chain(number(paragraph, 0, 2)).map(|it| it.of_paragraph));
-        for (code, value) in styles.into_iter().rev().chain(paragraph.get(2..)).flat_map(each_setting) {
+        for (code, value) in
+            styles.into_iter().rev().chain(paragraph.get(2..)).flat_map(each_setting)
+        {
             match (code, value) {
                 // It lies in a table, whose grounds come only at the end of each row.
                 (0x2416, [1]) => look.colours.cell = Some(Paint::UNKNOWN),

@@ -36,8 +36,8 @@ fn records(mut input: Input, parent: u64, depth: usize, scan: &mut Scan) -> Resu
         let (options, kind, body) = (input.le(2)?, input.le(2)?, input.counted(4)?);
         let instance = options >> 4;
         if kind == SLIDE {
- scan.part("", |scan| office_art::scan_slide(body, scan));
- }
+            scan.part("", |scan| office_art::scan_slide(body, scan));
+        }
         match kind {
             // Newer versions keep a zip archive of what the old format cannot hold.
             _ if body.starts_with(b"PK\x03\x04") => scan.file("newer version's data", body),

@@ -47,7 +47,9 @@ impl Pages {
         for (index, page) in pdf.pages().iter().enumerate() {
             let (name, streams) = (format!("page {}", index + 1), contents(page.raw()));
             let former = is_earlier.then(|| format!("earlier revision > {name}"));
-            scan.part(&name, |scan| self.text(&streams, page.raw(), former, &mut transcriber, scan));
+            scan.part(&name, |scan| {
+                self.text(&streams, page.raw(), former, &mut transcriber, scan)
+            });
         }
         for object in pdf.objects() {
             let (dict, streams) = match object {

@@ -10,12 +10,7 @@ use std::{
 
 use shelf_pdf::syntax::{Pdf, page::Page};
 
-use crate::{
-    Kind::CoveredText,
-    Reason::TooLarge,
-    input::Result,
-    scan::Scan,
-};
+use crate::{Kind::CoveredText, Reason::TooLarge, input::Result, scan::Scan};
 
 const TEXT_BYTES_MAX: usize = 16 << 20;
 /// A line with fewer letters is a page's number or the like.

@@ -14,7 +14,10 @@ use super::sight::Sight;
 use crate::{
     blending::Groups,
     colour::{Colour, WHITE, distance, is_dark},
-    text::{EVERYWHERE, letters::{EM, Letter, Letters}},
+    text::{
+        EVERYWHERE,
+        letters::{EM, Letter, Letters},
+    },
 };
 
 /// Colours that are further apart than this are surely told apart.
