@@ -12,7 +12,7 @@ fn no_format_turns_a_number_into_another() {
         ("2.175", "0.00", "2.18", "2.175"),
         ("-5", "0;[Red]0", "-5", "5"),
         ("-0.0001", "0.00", "0.00", "0.0001"),
-        ("7", ";;;", "7", "7"),
+        ("7", ";;;", "⟦hidden by its format⟧ 7", "7"),
         ("12345678901234567891", "General", "12345678901234567000", "12345678901234567891"),
         ("20240301", "yyyy-mm-dd", "20240301", "20240301"),
         ("-241", "yyyy-mm-dd", "1899-05-03", "1899"),
@@ -42,7 +42,7 @@ fn no_format_turns_a_number_into_another() {
             stored,
         );
         assert_eq!(file.tables()[0].rows[3][2], shown);
-        file.is_whole_with(&[shown, found]);
+        file.is_whole_with(&[shown.trim_start_matches("⟦hidden by its format⟧ "), found]);
     }
     let eighths = saved("fees.xlsx").with("xl/styles.xml", "0000000000", "?/8").with(
         SHEET,
