@@ -22,6 +22,7 @@ import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -45,25 +46,43 @@ METER_S = 20
 PROCESSES = 4
 
 
-def crowds(start: float, share: float) -> dict[str, list[object]]:
-    """The flags of `bench waits` for each kind of visitor. A whole crowd has a `share` of 1."""
-    stay = ["--arrive", start, start + ARRIVALS_S, "--ask", 0, ASKING_S, "--every", 20]
-    documents = ",".join(map(str, DOCUMENTS))
-    return {
-        "documents": ["--visitors", round(80 * share), "--sizes", documents, *stay],
-        "pocket": [
-            *("--visitors", round(40 * share), "--lane", "pocket"),
-            *("--sizes", ARTICLE, *stay),
-        ],
-        "brief": [
-            *("--visitors", round(1000 * share), "--arrive", start, start + ASKING_S),
-            *("--at-launch", MIB, "--sizes", REPORT, "--ask", 12, 20, "--every", 4),
-        ],
-    }
+@dataclass(frozen=True)
+class Plan:
+    """When a run begins, in Unix time, and for how many seconds visitors ask."""
 
+    start: int
+    seconds: int
 
-def raid_times(start: int) -> range:
-    return range(start + RAID_EVERY_S // 2, start + ASKING_S + ARRIVALS_S, RAID_EVERY_S)
+    def crowds(self, share: float) -> dict[str, list[object]]:
+        """The flags of `bench waits` for each kind of visitor. A whole crowd has a `share` of 1."""
+        stay = ["--arrive", self.start, self.start + ARRIVALS_S]
+        stay += ["--ask", 0, self.seconds, "--every", 20]
+        # A short run has more visitors, so that as many fetches stand behind a p99.
+        stayers = round(40 * share * ASKING_S / self.seconds)
+        documents = ",".join(map(str, DOCUMENTS))
+        return {
+            "documents": ["--visitors", 2 * stayers, "--sizes", documents, *stay],
+            "pocket": [
+                "--visitors",
+                stayers,
+                "--lane",
+                "pocket",
+                "--sizes",
+                ARTICLE,
+                *stay,
+            ],
+            "brief": [
+                *("--visitors", round(1000 * share)),
+                *("--arrive", self.start, self.start + self.seconds),
+                *("--at-launch", MIB, "--sizes", REPORT, "--ask", 12, 20, "--every", 4),
+            ],
+        }
+
+    def end(self) -> int:
+        return self.start + ARRIVALS_S + self.seconds
+
+    def raid_times(self) -> range:
+        return range(self.start + RAID_EVERY_S // 2, self.end(), RAID_EVERY_S)
 
 
 def publish_catalog(folder: Path, output: Path) -> None:
@@ -103,12 +122,12 @@ def machine_counters() -> Json:
     }
 
 
-def meter(start: int, pids: Callable[[], dict[int, str]]) -> list[Json]:
+def meter(plan: Plan, pids: Callable[[], dict[int, str]]) -> list[Json]:
     """What the machine and each house used between readings. `pids` gives each one's house."""
     spans = []
     before: dict[int, Json] = {}
     machine_before: Json = {}
-    for at in range(start, start + ASKING_S + ARRIVALS_S, METER_S):
+    for at in range(plan.start, plan.end(), METER_S):
         time.sleep(max(0, at - time.time()))
         machine = {"seconds": time.time(), **machine_counters()}
         houses = pids()
@@ -132,7 +151,7 @@ def difference(after: Json, before: Json) -> Json:
     return {name: round(after[name] - before[name], 4) for name in after}
 
 
-def visit(files: list[object], start: int, share: float) -> list[Json]:
+def visit(files: list[object], plan: Plan, share: float) -> list[Json]:
     """Runs this machine's visitors to their end, and returns their fetches."""
 
     def run_crowd(name: str, flags: list[object]) -> list[Json]:
@@ -142,7 +161,7 @@ def visit(files: list[object], start: int, share: float) -> list[Json]:
             log.seek(0)
             return [{"crowd": name, **json.loads(line)} for line in log]
 
-    parts = [*crowds(start, share / PROCESSES).items()] * PROCESSES
+    parts = [*plan.crowds(share / PROCESSES).items()] * PROCESSES
     with ThreadPoolExecutor(len(parts)) as pool:
         return [it for fetches in pool.map(run_crowd, *zip(*parts)) for it in fetches]
 
@@ -152,9 +171,9 @@ def save(path: Path, **record: object) -> None:
     path.write_bytes(gzip.compress(text.encode()))
 
 
-def raid_here(net: Network, start: int) -> list[Json]:
+def raid_here(net: Network, plan: Plan) -> list[Json]:
     victims = []
-    for at in raid_times(start):
+    for at in plan.raid_times():
         chosen = random.sample(range(net.size), net.size // 10)
         frozen = chosen[::2]
         killed = chosen[1::2]
@@ -181,24 +200,25 @@ def here(args: argparse.Namespace) -> None:
     with network(args.servers, "--capacity", capacity, "--grace", "5m") as net:
         publish_catalog(net.dir, net.folder / "catalog")
         path = ["--line-mbit", "10", "--line-each", *args.path.split()]
-        net.continue_far("far", [str(args.output.resolve()), args.share], *path)
+        orders = [str(args.output.resolve()), args.share, args.seconds]
+        net.continue_far("far", orders, *path)
     waits_report.show([args.output])
 
 
 def far(folder: Path) -> None:
     """The part of `here` that runs behind the delay."""
-    output, share = json.load(sys.stdin)
+    output, share, seconds = json.load(sys.stdin)
     with continued(folder) as net, ThreadPoolExecutor() as pool:
 
         def pids() -> dict[int, str]:
             files = {it: net.server_dir(it) / "pid" for it in net.running()}
             return {int(it.read_text()): fleet.HOUSES[n % 3] for n, it in files.items()}
 
-        start = int(time.time()) + LEAD_S
-        victims = pool.submit(raid_here, net, start)
-        spans = pool.submit(meter, start, pids)
+        plan = Plan(int(time.time()) + LEAD_S, seconds)
+        victims = pool.submit(raid_here, net, plan)
+        spans = pool.submit(meter, plan, pids)
         files = ["--network", net.dir / "network.toml", "--catalog", folder / "catalog"]
-        fetches = visit([*files], start, share)
+        fetches = visit([*files], plan, share)
         save(
             Path(output),
             role="all",
@@ -208,10 +228,10 @@ def far(folder: Path) -> None:
         )
 
 
-def raid_fleet(machine: fleet.Machine, start: int) -> list[Json]:
+def raid_fleet(machine: fleet.Machine, plan: Plan) -> list[Json]:
     return [
         victim(machine.home(server), at, is_frozen)
-        for at in raid_times(start)
+        for at in plan.raid_times()
         for server, is_frozen in fleet.raid_once(machine, at, DOWN_S).items()
     ]
 
@@ -231,14 +251,15 @@ def on_fleet(args: argparse.Namespace) -> None:
                 machine.offer("catalog", (folder / "published").read_text())
             machine.offer(f"{args.name}.start", str(int(time.time()) + LEAD_S))
         start = int(machine.take(0, f"{args.name}.start").read_text())
+        plan = Plan(start, args.seconds)
         catalog = machine.take(0, "catalog")
-        victims = pool.submit(raid_fleet, machine, start)
-        spans = pool.submit(meter, start, pids)
+        victims = pool.submit(raid_fleet, machine, plan)
+        spans = pool.submit(meter, plan, pids)
         fetches = []
         if machine.role() == "client":
             client_machines = len(machine.hosts) - 1 - machine.fleet[-1].place
             files = ["--network", folder / "network.toml", "--catalog", catalog]
-            fetches = visit([*files], start, args.share / client_machines)
+            fetches = visit([*files], plan, args.share / client_machines)
         save(
             args.output / f"{args.name}-{machine.place}.json.gz",
             role=machine.role(),
@@ -255,6 +276,7 @@ def main() -> None:
     parser.add_argument(
         "--share", type=float, default=1, help="times the usual number of visitors"
     )
+    parser.add_argument("--seconds", type=int, default=ASKING_S, help="of a stay")
     places = parser.add_subparsers(required=True)
     one = places.add_parser("here")
     one.set_defaults(run=here)

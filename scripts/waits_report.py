@@ -31,13 +31,14 @@ READ_CROSSINGS = 10
 # for one onion that builds the whole path.
 LAUNCH_CROSSINGS = 6 + 8
 PORT_BYTES_S = 125_000_000
+LINE_BYTES_S = 1_250_000
 # A victim is blamed for fetches that began this long after it failed, since a leg may still be new.
 AFTERMATH_S = 10
 # A process that was this late may have caused its own wait.
 LATE_S = 0.25
 
 ROWS: dict[str, Callable[[Json], bool]] = {
-    "Documents, evenly over 570 s": lambda it: it["crowd"] == "documents",
+    "Documents, evenly over a stay": lambda it: it["crowd"] == "documents",
     "200 KB in the first step": lambda it: (
         it["crowd"] == "brief" and it["size"] == REPORT
     ),
@@ -58,10 +59,10 @@ def sending_s(fetch: Json) -> float:
     return float(fetch["size"] / fetch["rate"])
 
 
-def limit_s(fetch: Json) -> float:
-    """The least that the distances and the rate of its lane allow, with no fault."""
+def limit_s(fetch: Json, rate: float) -> float:
+    """The least that the distances and this rate allow, with no fault."""
     launching = max(0.0, LAUNCH_CROSSINGS * ONE_WAY_S - fetch["age"])
-    return float(launching + READ_CROSSINGS * ONE_WAY_S + sending_s(fetch))
+    return float(launching + READ_CROSSINGS * ONE_WAY_S + fetch["size"] / rate)
 
 
 def percentile(values: Iterable[float], share: float) -> float:
@@ -96,10 +97,12 @@ def cause(fetch: Json, victims: dict[str, list[Json]]) -> str:
         for victim in (it for address in addresses for it in victims[address]):
             if struck(victim, began - AFTERMATH_S):
                 return f"{'frozen' if victim['is_frozen'] else 'killed'} {hop}"
-    if sending_s(fetch) > wait(fetch) / 2:
-        return "the lane's rate"
     if fetch["circuit"] > wait(fetch) / 3:
         return "waiting for its first circuit"
+    if fetch["without_visit"] > wait(fetch) * 0.9:
+        return "no visit"
+    if sending_s(fetch) > wait(fetch) / 2:
+        return "the lane's rate"
     everyone = [it for each in victims.values() for it in each]
     if any(struck(it, began - AFTERMATH_S) for it in everyone):
         return "an usher or holder, in a raid"
@@ -145,7 +148,7 @@ def show_steps(rows: dict[str, list[Json]]) -> None:
     """When half had passed each step, when 90% had, 99%, and the last."""
     head = ["Seconds from asking: p50 / p90 / p99 / last", "A circuit", "The head"]
     table(
-        [*head, "Mean up to p90: no circuit; first answer; sending; the rest"],
+        [*head, "Mean up to p90: no circuit; distance; sending; the rest"],
         (
             [
                 name,
@@ -160,11 +163,10 @@ def show_steps(rows: dict[str, list[Json]]) -> None:
 
 def parts(fetches: list[Json]) -> str:
     circuit = statistics.fmean(it["circuit"] for it in fetches)
-    head = statistics.fmean(wait(it, "head") for it in fetches)
+    distance = READ_CROSSINGS * ONE_WAY_S
     sending = statistics.fmean(map(sending_s, fetches))
-    done = statistics.fmean(map(wait, fetches))
-    times = (circuit, head - circuit, sending, done - head - sending)
-    return "; ".join(f"{it:.2f}" for it in times)
+    rest = statistics.fmean(map(wait, fetches)) - circuit - distance - sending
+    return "; ".join(f"{it:.2f}" for it in (circuit, distance, sending, rest))
 
 
 def show_slowest(rows: dict[str, list[Json]], victims: dict[str, list[Json]]) -> None:
@@ -182,14 +184,15 @@ def show_slowest(rows: dict[str, list[Json]], victims: dict[str, list[Json]]) ->
 def show_waits(rows: dict[str, list[Json]]) -> None:
     head = ["Seconds", "Fetches", "Failed", "p50 / p90 / p99 / last"]
     table(
-        [*head, "Limit: p50 / p99"],
+        [*head, "Limit of the line: p50 / p99", "Of the lane"],
         (
             [
                 name,
                 len(fetches),
                 sum(it["done"] is None for it in fetches),
                 spread(map(wait, fetches), 0.5, 0.9, 0.99, 1),
-                spread(map(limit_s, fetches), 0.5, 0.99),
+                spread((limit_s(it, LINE_BYTES_S) for it in fetches), 0.5, 0.99),
+                spread((limit_s(it, it["rate"]) for it in fetches), 0.5, 0.99),
             ]
             for name, fetches in rows.items()
         ),
