@@ -134,6 +134,10 @@ pub trait Platform: Send + Sync + 'static {
     }
     /// Connects, and fails unless the other end proves that it is `to.id`. May wait for ever.
     fn dial(&self, to: &Contact) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
+    /// Whether a dial takes only the round trips of TCP and TLS, with no proxy, bridge or browser.
+    fn dials_directly(&self) -> bool {
+        false
+    }
     /// The next incoming connection that finished its handshake.
     fn accept(&self) -> BoxFuture<'static, io::Result<Accepted>>;
     /// The connection that a bridge carries inside its own, once that has finished its handshake.

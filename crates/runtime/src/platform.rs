@@ -153,6 +153,10 @@ impl Platform for RealPlatform {
         async move { reach.dial(home, to, credentials, traffic).await }.boxed()
     }
 
+    fn dials_directly(&self) -> bool {
+        self.reach.proxy.is_none() && self.reach.bridges.is_empty()
+    }
+
     fn accept_within(
         &self,
         outer: Box<dyn Stream>,

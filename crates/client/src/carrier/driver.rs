@@ -19,7 +19,7 @@ use futures::{
 };
 use shelf_net::{
     entry,
-    host::{Booking, Purpose},
+    host::Booking,
     identity::ServerId,
     lane::Direction,
     link::LinkError,
@@ -29,6 +29,7 @@ use shelf_net::{
 use super::{
     Shared,
     control::{Action, Control, Dial, Event, LinkEvent, LinkId, Loss, Report},
+    early::{Connecting, EarlyConnection, connect},
     link::Link,
     paths,
     port::{Port, Switchboard},
@@ -45,6 +46,7 @@ pub struct Driver {
     /// The question whether the day's ration has room for a visit, and then that room.
     asking: Option<BoxFuture<'static, Option<Booking>>>,
     booking: Option<Booking>,
+    early: EarlyConnection,
     /// For hanging up single steady links.
     handles: Vec<(LinkId, AbortHandle)>,
     /// That of the roster that the list of guards was made from.
@@ -64,6 +66,7 @@ impl Driver {
             visit_links: Links::new(),
             asking: None,
             booking: None,
+            early: EarlyConnection::default(),
             handles: Vec::new(),
             generation: 0,
             woke_at: shared.woke_at(),
@@ -81,6 +84,7 @@ impl Driver {
             self.tell(Event::Slept(self.shared.host.platform().time_asleep()));
             self.poll_steady(cx);
             self.poll_visit(cx);
+            self.early.poll(cx);
             self.publish_report();
             let due = self.next_alarm();
             if timer.deadline() != due {
@@ -149,6 +153,7 @@ impl Driver {
         for action in &actions {
             match *action {
                 Action::Dial(dial) => self.dial(dial),
+                Action::Connect(guard) => self.early.begin(&self.shared.host, guard),
                 Action::HangUp(LinkId::Visit(_)) => self.visit_links.clear(),
                 Action::HangUp(link) => {
                     let handles = self.handles.extract_if(.., |(other, _)| *other == link);
@@ -171,7 +176,9 @@ impl Driver {
     }
 
     fn dial(&mut self, dial: Dial) {
-        let link = keep(self.shared.clone(), self.board.clone(), dial);
+        let early = dial.visit.and_then(|_| self.early.take(&dial.guard));
+        let connecting = early.unwrap_or_else(|| connect(&self.shared.host, dial.guard));
+        let link = keep(self.shared.clone(), self.board.clone(), dial, connecting);
         match dial.link {
             LinkId::Visit(_) => self.visit_links.push(link.boxed()),
             LinkId::Steady(_) => {
@@ -220,9 +227,9 @@ fn poll_for_an_end(links: &mut Links, cx: &mut Context<'_>) -> bool {
 }
 
 /// One link's whole life.
-async fn keep(shared: Arc<Shared>, board: Switchboard, dial: Dial) {
+async fn keep(shared: Arc<Shared>, board: Switchboard, dial: Dial, connecting: Connecting) {
     let port = board.port(dial.link);
-    let Err(error) = dial_and_run(shared, &board, port, dial).await;
+    let Err(error) = dial_and_run(shared, &board, port, dial, connecting).await;
     let loss = match error {
         LinkError::Refused => Loss::Full,
         LinkError::Io(error) if error.kind() == Unsupported => Loss::OtherVersion,
@@ -240,10 +247,12 @@ async fn dial_and_run(
     board: &Switchboard,
     port: Port,
     dial: Dial,
+    connecting: Connecting,
 ) -> Result<std::convert::Infallible, LinkError> {
     let enter = async {
-        let mut stream = shared.host.dial(&dial.guard.contact, Purpose::ClientLink).await?;
+        let mut stream = connecting.await?;
         let asked_at = Instant::now();
+        port.tell(LinkEvent::Connected, asked_at);
         let grant = match dial.visit {
             None => entry::enter(&shared.host, &mut *stream, dial.lane).await.map(|()| None)?,
             Some(request) => {

@@ -15,6 +15,7 @@ mod control;
 mod couriers;
 mod dispatch;
 mod driver;
+mod early;
 mod flow;
 mod link;
 pub mod paths;
@@ -169,7 +170,9 @@ impl Carrier {
         } = settings;
         let now = Instant::now();
         let asleep = host.platform().time_asleep();
-        let profile = Profile { lane, publishes, fast_record, date: host.unix_time() };
+        let dials_directly = host.platform().dials_directly();
+        let profile =
+            Profile { lane, publishes, dials_directly, fast_record, date: host.unix_time() };
         let dice = host.clone();
         let control = Control::new(profile, Box::new(move || dice.rng()), asleep, now);
         let (mailbox, inbox) = Mailbox::new();

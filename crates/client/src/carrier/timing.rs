@@ -110,7 +110,7 @@ pub fn deficit_max(lane: Lane) -> Duration {
     round_trip_max(lane) * 4 / 3
 }
 
-/// What a link brings is judged over periods of this length.
+/// A guard that only just falls behind is judged over periods of this length.
 pub fn throughput_period(lane: Lane) -> Duration {
     lane.longer_of(LINE_PAUSE * 4, 24)
 }
@@ -124,6 +124,11 @@ pub fn meter_window(lane: Lane) -> Duration {
 /// three round trips, in each of which TCP doubles its rate.
 pub fn visit_meter_window(link: Duration) -> Duration {
     Duration::from_secs(1).max(link.min(LINE_PAUSE) * 3)
+}
+
+/// A steady link reports what it has carried this often.
+pub fn steady_meter_window(lane: Lane, link: Duration) -> Duration {
+    lane.longer_of(visit_meter_window(link), 4)
 }
 
 // Guards.
@@ -141,6 +146,8 @@ pub fn head_start(lane: Lane, dial_time: Duration, rounds: usize) -> Duration {
 /// The same for a visitor's first dial, when it knows nothing of its line. A bridge behind HTTPS
 /// takes five round trips, and neither a browser nor Tor tells how far a dial has come.
 pub const LONE_HEAD_START: Duration = tenths(DIAL_TIMEOUT, 5);
+/// The part of that which a direct dial gets for TCP and TLS, which are two of those five.
+pub const DIRECT_HEAD_START: Duration = tenths(LONE_HEAD_START, 4);
 /// A guard that falls silent again this soon after a new connection cured that is left.
 pub const RECALL_INTERVAL: Duration = tenths(LINE_PAUSE, 50);
 /// The wait before a lost guard is dialled again. It doubles with each failure, three times.
@@ -149,8 +156,8 @@ pub const REDIAL_AFTER: Duration = tenths(LINE_PAUSE, 5);
 pub const REVIEW_SOON: Duration = Duration::from_millis(250);
 /// and while none is.
 pub const REVIEW_CALM: Duration = REDIAL_AFTER;
-/// How often a visit looks which guard the steady link has.
-pub const GUARD_LOOK: Duration = Duration::from_millis(40);
+/// A connection that was made ahead for a visit's link is kept for this long.
+pub const CONNECTION_KEPT_FOR: Duration = LINE_PAUSE;
 /// A new link gets this long to build its first circuits, before a quicker one may take its place.
 pub const FIRST_CIRCUITS_TIME: Duration = tenths(MEMORY, 2);
 /// When an active link has so many circuits and all its other paths have failed, they get this long

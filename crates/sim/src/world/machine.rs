@@ -294,6 +294,10 @@ impl Platform for Running {
         self.clone().connect(*to).boxed()
     }
 
+    fn dials_directly(&self) -> bool {
+        true
+    }
+
     fn accept(&self) -> BoxFuture<'static, io::Result<Accepted>> {
         let (world, machine, life) = (self.world().clone(), self.machine.id(), self.life);
         poll_fn(move |context| {

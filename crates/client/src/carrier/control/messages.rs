@@ -41,10 +41,13 @@ pub enum Event {
 /// What a link has found. It only reports: what that means for its guard is decided here.
 pub enum LinkEvent {
     // From any link.
+    /// The guard has finished the handshakes of TCP and TLS.
+    Connected,
     /// The dial failed, or the link broke.
     Ended(Loss),
-    /// Bytes came. They were so late, if they belonged to an active steady link's beat.
+    /// So many bytes came. They were so late, if they belonged to an active steady link's beat.
     Heard {
+        bytes: usize,
         delay: Option<Duration>,
     },
     /// The guard, or a server behind it, had no room. From a visit's link that changes nothing (R8).
@@ -68,10 +71,6 @@ pub enum LinkEvent {
     /// Whether the system has had no acknowledgement since then, if it tells.
     Unacknowledged(Option<bool>),
     Health(LinkHealth),
-    /// It has long brought too little of its lane.
-    Unfit {
-        lacks_room: bool,
-    },
 
     // From a visit's link.
     /// The guard has granted it, within `round_trip`.
@@ -91,6 +90,8 @@ pub enum LinkEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Dial(Dial),
+    /// Connects to a guard that a visit's link may soon dial, and says nothing on that yet.
+    Connect(Guard),
     /// Drops a link, or its dial.
     HangUp(LinkId),
     /// The same for every steady link.
@@ -147,10 +148,6 @@ pub struct Orders {
     pub is_failover: bool,
     /// Whether the client has had its lane, and is now refused everywhere.
     pub is_stranded: bool,
-    /// Whether a server has lately had no room.
-    pub was_refused: bool,
-    /// Whether what the link fails to bring now would be our own line's fault.
-    pub is_excused: bool,
     /// When an overdue guard may be left, once our own line is known to work.
     pub leave_at: Option<Instant>,
     /// How late the batches of a steady link may be.

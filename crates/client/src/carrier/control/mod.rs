@@ -43,6 +43,8 @@ pub struct Profile {
     pub lane: Lane,
     /// Whether it can publish. Its visits then carry only cover.
     pub publishes: bool,
+    /// Whether no proxy, bridge or browser stands between it and its guards.
+    pub dials_directly: bool,
     /// Its record at the start. Without one it has no visits.
     pub fast_record: Option<FastRecord>,
     /// The time since 1970 at the start. It is read only once, so that no step of the date passes
@@ -63,9 +65,11 @@ pub struct Control {
 impl Control {
     /// It has no guards until the first [`Event::Roster`].
     pub fn new(profile: Profile, dice: Dice, asleep: Duration, now: Instant) -> Self {
+        let mut guards = GuardSet::new(profile.lane, now);
+        guards.dials_directly = profile.dials_directly;
         Self {
             steady: Steady::new(profile.lane, now),
-            guards: GuardSet::new(profile.lane, now),
+            guards,
             visits: Visits::new(profile, Clock { now, asleep }),
             asleep,
             dice,
@@ -76,6 +80,10 @@ impl Control {
     pub fn handle(&mut self, event: Event, now: Instant) -> Vec<Action> {
         let mut actions = Vec::new();
         let clock = self.clock(now);
+        let is_about_guards = matches!(
+            event,
+            Event::Woke | Event::Roster { .. } | Event::Review | Event::Link(LinkId::Steady(_), _)
+        );
         match event {
             Event::Slept(asleep) => self.asleep = asleep,
             // Finding that out link by link would pass for the guards' failure (R9).
@@ -102,10 +110,10 @@ impl Control {
             Event::Link(LinkId::Steady(guard), event) => self.handle_steady(&guard, event, now),
             Event::Link(LinkId::Visit(serial), event) => {
                 // The one thing that a visit tells the steady side: that it may fill the line.
-                if let (LinkEvent::Heard { .. }, Some(keeps_up)) =
+                if let (&LinkEvent::Heard { bytes, .. }, Some(keeps_up)) =
                     (&event, self.visits.keeps_up(serial))
                 {
-                    self.guards.note_visit_link(keeps_up, now);
+                    self.guards.note_visit_link(bytes, keeps_up, now);
                 }
                 let turn = &mut Turn { clock, guards: &self.guards, actions: &mut actions };
                 self.visits.handle_link(serial, event, turn);
@@ -114,6 +122,13 @@ impl Control {
                 actions.push(Action::HangUpSteady);
                 self.visits.stop(&mut Turn { clock, guards: &self.guards, actions: &mut actions });
             }
+        }
+        if is_about_guards {
+            self.visits.follow_guards(&mut Turn {
+                clock,
+                guards: &self.guards,
+                actions: &mut actions,
+            });
         }
         for guard in self.guards.take_woken() {
             let link = LinkId::Steady(guard);
@@ -126,9 +141,10 @@ impl Control {
     fn handle_steady(&mut self, guard: &Guard, event: LinkEvent, now: Instant) {
         let guards = &mut self.guards;
         match event {
+            LinkEvent::Connected => guards.connected(guard, now),
             LinkEvent::Admitted => guards.linked(guard, now),
             LinkEvent::Ended(loss) => guards.lost(guard, loss, (self.dice)().random(), now),
-            LinkEvent::Heard { delay } => {
+            LinkEvent::Heard { delay, .. } => {
                 if let Some(delay) = delay {
                     guards.link_patience.observe(delay, now);
                 }
@@ -148,7 +164,6 @@ impl Control {
                 guards.note_acknowledgements(guard, are_missing);
             }
             LinkEvent::Health(health) => guards.report(guard, health, now),
-            LinkEvent::Unfit { lacks_room } => guards.unfit(guard, lacks_room, now),
             LinkEvent::SpentExtra(_)
             | LinkEvent::Granted { .. }
             | LinkEvent::Cell
@@ -175,8 +190,6 @@ impl Control {
             takes_over: false,
             is_failover: false,
             is_stranded: guards.is_shut_out(now) && guards.was_served_within(Duration::MAX, now),
-            was_refused: guards.refused_lately(now),
-            is_excused: guards.is_line_crowded(now),
             leave_at: None,
             batch_patience: guards.link_patience,
             cell_patience: guards.circuit_patience.limit(guards.round_trip),

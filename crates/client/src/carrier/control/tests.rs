@@ -30,7 +30,13 @@ fn steady(rank: u8) -> LinkId {
 
 /// A window of 20 ticks in which so many batches got through.
 fn reading(batches_sent: u32, batches_received: u32, bytes_received: usize) -> LinkEvent {
-    LinkEvent::Carried(Reading { ticks: 20, batches_sent, batches_received, bytes_received })
+    LinkEvent::Carried(Reading {
+        ticks: 20,
+        batches_sent,
+        batches_received,
+        bytes_received,
+        cells: 0,
+    })
 }
 
 /// Stands for the driver, and for guards that answer every dial at once.
@@ -54,7 +60,13 @@ impl Bench {
     /// A client with five guards, which has not dialled yet.
     fn new(lane: Lane, fast_record: Option<FastRecord>) -> Self {
         let now = Instant::now();
-        let profile = Profile { lane, publishes: false, fast_record, date: Duration::ZERO };
+        let profile = Profile {
+            lane,
+            publishes: false,
+            dials_directly: true,
+            fast_record,
+            date: Duration::ZERO,
+        };
         let dice = Box::new(|| StdRng::seed_from_u64(1));
         let mut bench = Self {
             control: Control::new(profile, dice, Duration::ZERO, now),
@@ -90,7 +102,7 @@ impl Bench {
                 Action::Ping(link) => self.pinged.push(link),
                 Action::Book(_) => asks_for_room = true,
                 Action::Unbook => self.is_booked = false,
-                Action::Wake(_) | Action::HoldFetches(_) => {}
+                Action::Wake(_) | Action::HoldFetches(_) | Action::Connect(_) => {}
             }
         }
         dials.into_iter().for_each(|dial| self.answer(dial));
@@ -119,7 +131,7 @@ impl Bench {
             self.tell(dial.link, LinkEvent::Granted { welcome, round_trip: Duration::ZERO });
         } else {
             self.tell(dial.link, LinkEvent::Admitted);
-            self.tell(dial.link, LinkEvent::Heard { delay: None });
+            self.tell(dial.link, LinkEvent::Heard { bytes: 1, delay: None });
             self.tell(dial.link, LinkEvent::Health(SOUND));
         }
     }
@@ -271,7 +283,7 @@ fn silence_is_not_held_against_a_guard_while_a_visit_crowds_the_line() {
         if !is_crowded {
             bench.tell(bench.visit_link(), reading(20, 20, 1_000_000));
         }
-        bench.tell(bench.visit_link(), LinkEvent::Heard { delay: None });
+        bench.tell(bench.visit_link(), LinkEvent::Heard { bytes: 1, delay: None });
         bench.tell(steady(0), LinkEvent::Health(SILENT));
         bench.pass(SECOND / 10);
         assert_eq!(bench.dialled(false).len(), steady_links);
@@ -288,7 +300,7 @@ fn an_overdue_guard_has_the_warm_ones_pinged_and_is_left_once_one_answers() {
     bench.pass(SECOND);
     assert_eq!(bench.role(steady(0)), LinkRole::Active);
 
-    bench.tell(steady(1), LinkEvent::Heard { delay: None });
+    bench.tell(steady(1), LinkEvent::Heard { bytes: 1, delay: None });
     bench.pass(3 * SECOND);
     assert_eq!([0, 1].map(|rank| bench.role(steady(rank))), [LinkRole::Warm, LinkRole::Active]);
 }
@@ -337,7 +349,10 @@ fn b3012_the_line_is_blamed_only_when_one_slow_guard_cannot_explain_it() {
         let mut bench = Bench::new(Lane::Desk, None);
         bench.pass(SECOND);
         for &(rank, sent, received) in &windows {
-            bench.tell(steady(rank), reading(sent, received, received as usize * 27_000));
+            // A window is two readings.
+            for _ in 0..2 {
+                bench.tell(steady(rank), reading(sent, received, received as usize * 27_000));
+            }
         }
         assert_eq!(bench.report().is_line_narrow, is_narrow, "{windows:?}");
     }

@@ -2,7 +2,7 @@
 //!
 //! A link is always full, so this shows nothing of what it carries (R7).
 
-use std::time::Duration;
+use std::{ops::AddAssign, time::Duration};
 
 use shelf_net::{
     lane::{Direction, Lane},
@@ -11,6 +11,8 @@ use shelf_net::{
 
 /// A way is short if less than this share of its batches got through.
 pub const ENOUGH: f64 = 0.85;
+/// While each window brings this many times the last, TCP is still finding the line's rate.
+pub const RAMP: f64 = 2.5;
 
 /// What a link carried in one window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,6 +22,8 @@ pub struct Reading {
     pub batches_sent: u32,
     pub batches_received: u32,
     pub bytes_received: usize,
+    /// From couriers.
+    pub cells: u32,
 }
 
 /// Counts in ticks, so that time for which the client did not run is not held against the line.
@@ -49,6 +53,16 @@ impl Reading {
     }
 }
 
+impl AddAssign for Reading {
+    fn add_assign(&mut self, later: Self) {
+        self.ticks += later.ticks;
+        self.batches_sent += later.batches_sent;
+        self.batches_received += later.batches_received;
+        self.bytes_received += later.bytes_received;
+        self.cells += later.cells;
+    }
+}
+
 impl Meter {
     pub fn new(lane: Lane, window: Duration) -> Self {
         let beat = Beat::steady(lane, Mode::Active, Direction::Down);
@@ -57,6 +71,10 @@ impl Meter {
 
     pub fn sent_batch(&mut self) {
         self.so_far.batches_sent += 1;
+    }
+
+    pub fn count_cell(&mut self) {
+        self.so_far.cells += 1;
     }
 
     pub fn received(&mut self, bytes: usize) {

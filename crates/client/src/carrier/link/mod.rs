@@ -15,7 +15,6 @@ pub(super) mod roster_intake;
 mod shortage;
 mod slots;
 mod steady;
-mod throughput;
 mod visit;
 
 use std::{sync::Arc, time::Duration};
@@ -34,7 +33,7 @@ use shelf_net::{
 use self::legs::Legs;
 pub use self::{
     legs::Handover,
-    meter::{ENOUGH, Meter, Reading},
+    meter::{ENOUGH, Meter, RAMP, Reading},
 };
 use super::{
     Shared,
@@ -79,8 +78,8 @@ pub trait Policy {
     /// Builds and runs legs, and orders their tails. It is called on each tick.
     fn tend_legs(&mut self, link: &mut Parts, now: Instant);
 
-    /// Notes that `count` bytes came. Returns how late they were, if that says something.
-    fn heard(&mut self, _count: usize, _now: Instant) -> Option<Duration> {
+    /// Notes that bytes came. Returns how late they were, if that says something.
+    fn heard(&mut self, _now: Instant) -> Option<Duration> {
         None
     }
 
@@ -105,7 +104,7 @@ pub trait Policy {
     }
 
     /// This process did not run for `pause`.
-    fn handle_pause(&mut self, _link: &Parts, _pause: Duration) {}
+    fn handle_pause(&mut self, _pause: Duration) {}
 }
 
 impl Parts {
@@ -226,13 +225,13 @@ impl<P: Policy> Endpoint for Link<P> {
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
         self.parts.unjudged_bytes += count;
         self.parts.meter.received(count);
-        let delay = self.policy.heard(count, now);
-        self.parts.port.tell(LinkEvent::Heard { delay }, now);
+        let delay = self.policy.heard(now);
+        self.parts.port.tell(LinkEvent::Heard { bytes: count, delay }, now);
         Ok(())
     }
 
     fn handle_pause(&mut self, pause: Duration) {
-        self.policy.handle_pause(&self.parts, pause);
+        self.policy.handle_pause(pause);
     }
 
     /// This is between two ticks, which lets the dispatcher put errands in a new circuit's first cell.

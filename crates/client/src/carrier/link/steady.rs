@@ -18,7 +18,7 @@ use shelf_net::{
 
 use super::{
     Link, Meter, Parts, Policy, circuit::Circuit, liveness::Liveness, roster_intake::RosterIntake,
-    shortage::Shortage, slots::Slot, throughput::Throughput,
+    shortage::Shortage, slots::Slot,
 };
 use crate::carrier::{
     Shared,
@@ -26,7 +26,7 @@ use crate::carrier::{
     paths::{Guard, PATHS_PER_GUARD, Path},
     pipe::CircuitRole,
     port::Port,
-    timing::{self, FIRST_TICK, LINE_PAUSE, REBUILD_WITH_ENOUGH},
+    timing::{self, FIRST_TICK, REBUILD_WITH_ENOUGH},
 };
 
 /// Every path has a circuit, so that no working one is found out only when it is needed. With
@@ -44,7 +44,6 @@ pub struct Steady {
     should_hurry: bool,
     liveness: Liveness,
     shortage: Shortage,
-    throughput: Throughput,
     roster: RosterIntake,
 }
 
@@ -64,11 +63,17 @@ impl Link<Steady> {
             should_hurry: false,
             liveness: Liveness::new(lane, round_trip, now),
             shortage: Shortage::new(lane),
-            throughput: Throughput::new(lane, now),
             roster: RosterIntake::new(&shared.host, &shared.directory),
         };
         let schedule = Schedule::new(lane, Mode::Warm, now);
-        let mut link = Parts::new(shared, port, guard, lane, schedule, timing::meter_window(lane));
+        let mut link = Parts::new(
+            shared,
+            port,
+            guard,
+            lane,
+            schedule,
+            timing::steady_meter_window(lane, round_trip),
+        );
         link.schedule.end_opening();
         policy.rephase(&mut link, now);
         // No versions, since ours would say when we were last online. The guard sends a recap.
@@ -97,8 +102,7 @@ impl Policy for Steady {
         }
     }
 
-    fn heard(&mut self, count: usize, now: Instant) -> Option<Duration> {
-        self.throughput.count_bytes(count);
+    fn heard(&mut self, now: Instant) -> Option<Duration> {
         self.liveness.heard(now)
     }
 
@@ -121,7 +125,7 @@ impl Policy for Steady {
             _ => {}
         }
         if link.legs.handle_frame(frame, &mut link.outbox, now) {
-            self.throughput.count_cell();
+            link.meter.count_cell();
             return Ok(());
         }
         if link.legs.circuits.get(&id).is_some_and(Circuit::has_just_lacked_room) {
@@ -146,7 +150,6 @@ impl Policy for Steady {
     fn review(&mut self, link: &mut Parts, stream: &dyn Stream, now: Instant) -> Option<Instant> {
         if link.is_active() {
             self.judge_paths(link, now);
-            self.judge_throughput(link, now);
         }
         self.report_health(link, stream, now)
     }
@@ -168,11 +171,8 @@ impl Policy for Steady {
         Some(Duration::ZERO)
     }
 
-    fn handle_pause(&mut self, link: &Parts, pause: Duration) {
+    fn handle_pause(&mut self, pause: Duration) {
         self.liveness.excuse(pause);
-        if pause > LINE_PAUSE {
-            self.throughput = Throughput::new(link.lane, Instant::now());
-        }
     }
 }
 
@@ -187,8 +187,7 @@ impl Steady {
         }
         self.liveness.set_mode(mode, now);
         self.shortage = Shortage::new(link.lane);
-        self.throughput = Throughput::new(link.lane, now);
-        link.meter = Meter::new(link.lane, timing::meter_window(link.lane));
+        link.meter = Meter::new(link.lane, timing::steady_meter_window(link.lane, self.round_trip));
         let has_run = |it: &mut Circuit| it.is_sending() || it.is_draining();
         link.legs.close_where(&mut link.outbox, now, false, has_run);
         restart_handshake_clocks(link);
@@ -293,17 +292,6 @@ impl Steady {
             }
         });
         self.shortage.observe(serving, failures, now);
-    }
-
-    fn judge_throughput(&mut self, link: &Parts, now: Instant) {
-        let orders = link.port.orders(now);
-        if orders.is_excused {
-            self.throughput = Throughput::new(link.lane, now);
-        }
-        let lacks_room = orders.was_refused && link.legs.count(Circuit::is_serving) == 0;
-        if self.throughput.is_too_low(lacks_room, now) {
-            link.port.tell(LinkEvent::Unfit { lacks_room }, now);
-        }
     }
 
     /// Halfway through the patience the guard is overdue, and the warm links are pinged, so that

@@ -5,6 +5,7 @@ mod no_relays;
 mod one_guard;
 mod path_order;
 mod resuming;
+mod slow_guards;
 mod starved;
 mod timetable;
 mod waits;

@@ -8,7 +8,7 @@ use shelf_net::time::Instant;
 use super::{Connection, Entry, GuardSet, LinkRole};
 use crate::carrier::{
     paths::Guard,
-    timing::{LONE_HEAD_START, UNFIT_FOR},
+    timing::{DIRECT_HEAD_START, LONE_HEAD_START, UNFIT_FOR},
 };
 
 impl GuardSet {
@@ -33,6 +33,16 @@ impl GuardSet {
                 || self.entries.iter().all(is_starting))
     }
 
+    /// Notes that a dial has come as far as the guard's word. A lone one now has all its time.
+    pub fn connected(&mut self, guard: &Guard, now: Instant) {
+        if self.keeps_alone(now)
+            && let Some(Entry { state: Connection::Dialling { since, ahead_until }, .. }) =
+                self.entry(guard)
+        {
+            *ahead_until = (*since + LONE_HEAD_START).max(*ahead_until);
+        }
+    }
+
     /// Lets the warm links go, or dials the best guards for the places that are free.
     pub(super) fn dial_alone(&mut self, now: Instant) -> Vec<Guard> {
         self.assign_roles(now);
@@ -54,9 +64,11 @@ impl GuardSet {
             }
         }
         let is_active = |it: &Entry| it.link().is_some_and(|link| link.role == LinkRole::Active);
+        let ahead_until =
+            now + if self.dials_directly { DIRECT_HEAD_START } else { LONE_HEAD_START };
         let best = self.entries.iter_mut().filter(|it| !is_active(it)).take(free);
         let dial = |entry: &mut Entry| {
-            entry.state = Connection::Dialling { since: now, ahead_until: now + LONE_HEAD_START };
+            entry.state = Connection::Dialling { since: now, ahead_until };
             entry.guard
         };
         best.filter(|it| matches!(it.state, Connection::Down { .. })).map(dial).collect()

@@ -5,7 +5,7 @@
 
 use shelf_net::{lane::WARM_LINKS, time::Instant};
 
-use super::{Entry, GuardSet, Link, LinkRole, Loss, narrow_line::NarrowLine};
+use super::{Entry, GuardSet, Link, LinkRole, Loss, fitness::Fitness, narrow_line::NarrowLine};
 use crate::carrier::{
     link::Reading,
     paths::Guard,
@@ -25,27 +25,58 @@ pub enum Blame {
 pub struct OwnLine {
     /// Until then a visit's link may be filling it.
     crowded_until: Option<Instant>,
+    /// What it has brought meanwhile, since the steady link last reported.
+    crowding_bytes: usize,
     narrow: NarrowLine,
 }
 
 impl OwnLine {
     pub fn new(active_links: usize) -> Self {
-        Self { crowded_until: None, narrow: NarrowLine::new(active_links) }
+        Self { crowded_until: None, crowding_bytes: 0, narrow: NarrowLine::new(active_links) }
     }
 }
 
 // The evidence.
 impl GuardSet {
-    /// Notes that bytes came on a visit's link. Unless the line `keeps_up` with that, they queue
+    /// Notes that `bytes` came on a visit's link. Unless the line `keeps_up` with that, they queue
     /// ahead of the steady link's.
-    pub fn note_visit_link(&mut self, keeps_up: bool, now: Instant) {
+    pub fn note_visit_link(&mut self, bytes: usize, keeps_up: bool, now: Instant) {
         self.line.crowded_until = (!keeps_up).then(|| now + LINE_PAUSE);
+        self.line.crowding_bytes += if keeps_up { 0 } else { bytes };
     }
 
-    /// Takes in what an active link has carried, unless a visit's link may have been in its way.
+    /// Takes in what an active link has carried. A visit's link that was in its way is an excuse
+    /// only as far as it has brought bytes itself. If both together bring less than the lane, the
+    /// visit is not the cause.
     pub fn carried(&mut self, guard: &Guard, reading: Reading, now: Instant) {
+        let crowding_bytes = std::mem::take(&mut self.line.crowding_bytes);
         if !self.is_line_crowded(now) {
-            self.line.narrow.observe(guard.contact.id, reading, self.entries.len());
+            self.judge_line(guard, reading);
+        } else if crowding_bytes == 0 {
+            // That link has ended. Nobody counts what it had queued on the line.
+            return;
+        }
+        let lane = self.lane;
+        let was_refused = self.refused_lately(now);
+        let Some(link) = self.link_mut(guard) else { return };
+        let fitness = link.fitness.get_or_insert_with(|| Fitness::new(lane));
+        fitness.observe(Reading {
+            bytes_received: reading.bytes_received + crowding_bytes,
+            ..reading
+        });
+        let lacks_room = was_refused && reading.cells == 0;
+        if fitness.is_too_slow() || lacks_room && fitness.is_idle() {
+            self.unfit(guard, lacks_room, now);
+        }
+    }
+
+    fn judge_line(&mut self, guard: &Guard, reading: Reading) {
+        let lane = self.lane;
+        let Some(link) = self.link_mut(guard) else { return };
+        link.window += reading;
+        if lane.tick() * link.window.ticks >= timing::meter_window(lane) {
+            let window = std::mem::take(&mut link.window);
+            self.line.narrow.observe(guard.contact.id, window, self.entries.len());
         }
     }
 
@@ -65,7 +96,7 @@ impl GuardSet {
 
 // The verdicts.
 impl GuardSet {
-    /// Whether a visit's link may be filling the line, so that no guard is judged by what it brings.
+    /// Whether a visit's link may be filling the line, so that no guard is judged by its silence.
     pub fn is_line_crowded(&self, now: Instant) -> bool {
         self.line.crowded_until > Some(now)
     }

@@ -79,6 +79,8 @@ impl GuardSet {
                 role,
                 is_failover: false,
                 health,
+                fitness: None,
+                window: Default::default(),
                 since: now,
                 calm_since: now,
                 has_been_sound: false,
@@ -90,7 +92,7 @@ impl GuardSet {
                 is_unacknowledged: Some(false),
                 should_ping: false,
             };
-            entry.state = Connection::Linked(link);
+            entry.state = Connection::Linked(Box::new(link));
         }
         self.end_recall(guard, now);
         self.assign_roles(now);

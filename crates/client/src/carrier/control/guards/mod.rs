@@ -6,6 +6,7 @@ mod alone;
 mod blame;
 mod changes;
 mod dials;
+mod fitness;
 mod health;
 mod narrow_line;
 mod outage;
@@ -24,8 +25,9 @@ use shelf_net::{
 };
 
 pub use self::{blame::Blame, changes::GuardChanges};
-use self::{blame::OwnLine, changes::Reason, recall::Recall};
+use self::{blame::OwnLine, changes::Reason, fitness::Fitness, recall::Recall};
 use crate::carrier::{
+    link::Reading,
     paths::Guard,
     patience::Patience,
     timing::{RETURN_AFTER_REFUSAL, SERVED_FOR},
@@ -44,6 +46,8 @@ pub struct GuardSet {
     refusers: BTreeSet<ServerId>,
     /// Whether to keep no warm links while the active ones work.
     pub is_visiting: bool,
+    /// Whether a dial takes only the round trips of TCP and TLS.
+    pub dials_directly: bool,
     /// When a cell last came.
     served_at: Option<Instant>,
     /// Whether all guards have been given another turn since then.
@@ -94,7 +98,7 @@ pub enum Loss {
 enum Connection {
     Down { retry_at: Instant },
     Dialling { since: Instant, ahead_until: Instant },
-    Linked(Link),
+    Linked(Box<Link>),
 }
 
 struct Link {
@@ -103,6 +107,10 @@ struct Link {
     /// Whether it got its role because another link failed.
     is_failover: bool,
     health: LinkHealth,
+    /// `None` until it has reported in its present role.
+    fitness: Option<Fitness>,
+    /// Its readings since the line was last judged by them.
+    window: Reading,
     /// When the role, or the health as far as it matters, last changed.
     since: Instant,
     /// When the link was last silent, or last took part in a failover.
@@ -153,6 +161,7 @@ impl GuardSet {
             first_refused_at: None,
             refusers: BTreeSet::new(),
             is_visiting: false,
+            dials_directly: false,
             served_at: None,
             has_started_over: false,
             woke_at: None,
@@ -263,8 +272,8 @@ impl GuardSet {
     /// Starts afresh on `lane` with the same guards, once every link has been dropped.
     pub fn change_lane(&mut self, lane: Lane, now: Instant) {
         let guards = self.entries.iter().map(|entry| entry.guard).collect();
-        let Self { changes, is_visiting, online_at, .. } = *self;
-        *self = Self { changes, is_visiting, online_at, ..Self::new(lane, now) };
+        let Self { changes, is_visiting, dials_directly, online_at, .. } = *self;
+        *self = Self { changes, is_visiting, dials_directly, online_at, ..Self::new(lane, now) };
         self.set_guards(guards, now);
     }
 
@@ -289,7 +298,7 @@ impl GuardSet {
 
     fn links_mut(&mut self, role: LinkRole) -> impl Iterator<Item = &mut Link> {
         self.entries.iter_mut().filter_map(move |entry| match &mut entry.state {
-            Connection::Linked(link) if link.role == role => Some(link),
+            Connection::Linked(link) if link.role == role => Some(&mut **link),
             _ => None,
         })
     }
@@ -310,7 +319,7 @@ impl Entry {
         self.unfit.is_some_and(|(_, at)| now - at < RETURN_AFTER_REFUSAL)
     }
 
-    /// Its link says so again in each period, for as long as it is true.
+    /// Each of its link's readings says so again, for as long as it is true.
     fn unfit_now(&self, now: Instant) -> Option<Reason> {
         self.unfit.filter(|(_, at)| *at == now).map(|(reason, _)| reason)
     }
@@ -347,6 +356,7 @@ impl Link {
         self.overdue_since = None;
         self.leave_at = None;
         self.has_been_sound = false;
+        self.fitness = None;
         if role == LinkRole::Active {
             self.health.circuits = CIRCUITS_PER_LINK;
         }

@@ -24,7 +24,7 @@ use crate::carrier::{
     },
     dispatch::joins,
     paths::Guard,
-    timing::{DIAL_TIMEOUT, GUARD_LOOK, REDIAL_AFTER, REVIEW_SOON, VISIT_GAP_MAX},
+    timing::{DIAL_TIMEOUT, REDIAL_AFTER, REVIEW_SOON, VISIT_GAP_MAX},
 };
 
 pub struct Course {
@@ -43,8 +43,6 @@ pub struct Course {
     last_via: Option<Guard>,
     /// The number of its latest link.
     serial: u32,
-    /// When next to look which guard the steady link has.
-    looks_at: Instant,
     /// When the phase next has something to do.
     alarm_at: Option<Instant>,
 }
@@ -91,7 +89,6 @@ impl Course {
             asked_at: now,
             last_via: None,
             serial: previous.map_or(0, |it| it.serial),
-            looks_at: now,
             alarm_at: None,
         };
         course.seek(None, turn);
@@ -104,8 +101,7 @@ impl Course {
 
     /// When to [`ring`](Self::ring).
     pub fn due(&self) -> Option<Instant> {
-        let due = self.alarm_at.map_or(self.looks_at, |at| at.min(self.looks_at));
-        (!self.is_over()).then_some(due)
+        self.alarm_at
     }
 
     pub fn running_link(&self, serial: u32) -> Option<&RunningLink> {
@@ -118,9 +114,6 @@ impl Course {
     /// Does what is due.
     pub fn ring(&mut self, turn: &mut Turn) {
         let now = turn.clock.now;
-        if self.looks_at <= now {
-            self.look_at_guards(turn);
-        }
         if self.alarm_at.take_if(|at| *at <= now).is_none() {
             return;
         }
@@ -205,8 +198,16 @@ impl Course {
         self.look_at_guards(turn);
     }
 
-    fn look_at_guards(&mut self, turn: &mut Turn) {
-        self.looks_at = turn.clock.now + GUARD_LOOK;
+    /// Gets ready to follow the steady link to `guard`, which that has just dialled.
+    pub fn expect_move(&self, guard: Guard, turn: &mut Turn) -> bool {
+        let has_link = matches!(self.phase, Phase::Running(_) | Phase::Resting);
+        let may_move = has_link && self.stay.as_ref().is_some_and(|stay| stay.guard != guard);
+        turn.actions.extend(may_move.then_some(Action::Connect(guard)));
+        may_move
+    }
+
+    /// Follows the steady link, if that has changed its guard.
+    pub fn look_at_guards(&mut self, turn: &mut Turn) {
         if let Some(stay) = &self.stay {
             let has_moved = turn.guards.active().is_some_and(|(guard, _)| guard != stay.guard);
             // If the steady link has needed a new connection, so does the visit's.

@@ -6,14 +6,12 @@ use std::time::Duration;
 use shelf_net::lane::{Direction, Lane};
 
 use crate::carrier::{
-    link::{ENOUGH, Reading},
+    link::{ENOUGH, RAMP, Reading},
     timing,
 };
 
 /// Short windows in a row that end a step: before the line has once kept up, and after.
 const SHORT_WINDOWS_MAX: [u32; 2] = [2, 4];
-/// While each window brings this many times the last, TCP is still finding the line's rate.
-const RAMP: f64 = 2.5;
 
 /// Judges the readings of one link.
 pub struct LineMonitor {

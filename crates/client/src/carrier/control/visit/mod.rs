@@ -122,6 +122,20 @@ impl Visits {
         }
     }
 
+    /// Takes in what the steady side has just done, which is all of `turn`'s actions so far.
+    pub fn follow_guards(&mut self, turn: &mut Turn) {
+        let dialled = |action: &Action| match action {
+            Action::Dial(dial) => Some(dial.guard),
+            _ => None,
+        };
+        let dials = Vec::from_iter(turn.actions.iter().filter_map(dialled));
+        self.drive(turn, |course, turn| {
+            // They are in the order of the list, so the first is the likeliest to take over.
+            _ = dials.into_iter().any(|guard| course.expect_move(guard, turn));
+            course.look_at_guards(turn);
+        });
+    }
+
     /// Takes in what a visit's link has found.
     pub fn handle_link(&mut self, serial: u32, event: LinkEvent, turn: &mut Turn) {
         self.drive(turn, |course, turn| course.handle_link(serial, event, turn));

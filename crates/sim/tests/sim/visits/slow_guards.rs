@@ -1,0 +1,94 @@
+//! A guard that is slow or mute costs a visitor little more than one that is dead.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shelf_client::carrier::paths;
+use shelf_sim::{
+    ClusterSpec,
+    world::{MachineId, Packet, Tap},
+};
+use tokio::time::sleep;
+
+use super::*;
+
+const SECRET: [u8; 32] = [3; 32];
+
+fn start(world: &World) -> Cluster {
+    Cluster::start(world, ClusterSpec { servers: 30, ..ClusterSpec::default() })
+}
+
+fn first_guard(cluster: &Cluster) -> MachineId {
+    let roster = cluster.servers[0].directory().current();
+    cluster.server(&paths::guards(&SECRET, &roster, Lane::Reader)[0].contact.id).machine.id()
+}
+
+/// Each connection brings the packets that `is_slow` picks at `rate` bytes a second.
+fn throttle(world: &World, rate: f64, is_slow: impl Fn(&Packet) -> bool + Send + 'static) -> Tap {
+    let mut queues = BTreeMap::<u64, Duration>::new();
+    world.tap(move |packet| {
+        if is_slow(packet) {
+            let free_at = queues.entry(packet.connection).or_default();
+            packet.delay = free_at.saturating_sub(packet.at);
+            packet.drip = seconds(packet.bytes.len() as f64 / rate);
+            *free_at = packet.at + packet.delay + packet.drip;
+        }
+    })
+}
+
+#[test]
+fn b3022_a_guard_that_brings_less_than_the_steady_lane_is_left_within_seconds() {
+    let cases = [2_000.0, 10_000.0].into_iter().flat_map(|rate| [(rate, 0.0), (rate, 15.0)]);
+    let waits = crate::in_parallel(cases, |&(rate, slow_from)| {
+        World::run(1, async |world| {
+            let cluster = start(&world);
+            let document = Document::publish(&cluster, 30_000).await;
+            go_wide(&world);
+            let client = cluster.visitor(world.machine(None), Lane::Reader, None, SECRET);
+            let ends = (first_guard(&cluster), client.machine.id());
+            sleep(seconds(slow_from)).await;
+            let _slow = throttle(&world, rate, move |it| (it.from, it.to) == ends);
+            document.wait(&client).await
+        })
+    });
+    println!("{waits:?}");
+    assert!(waits.iter().all(|it| *it < seconds(12.0)), "B3022: {waits:?}");
+}
+
+/// Its visit steps down, and nothing else happens (B801).
+#[test]
+fn a_line_that_carries_only_the_steady_lane_shows_a_visitor_to_no_other_guard() {
+    crate::in_parallel([36_000.0, 60_000.0, 200_000.0], |&rate| {
+        World::run(2, async |world| {
+            let cluster = start(&world);
+            go_wide(&world);
+            let machine = world.machine(None);
+            let me = machine.id();
+            let _slow = throttle(&world, rate, move |it| it.to == me);
+            let sent = world.record(move |it| it.from == me);
+            let _client = cluster.visitor(machine, Lane::Reader, None, SECRET);
+            sleep(seconds(60.0)).await;
+            assert_eq!(BTreeSet::from_iter(sent.take().iter().map(|it| it.to)).len(), 1, "{rate}");
+        })
+    });
+}
+
+#[test]
+fn a_first_guard_that_never_answers_costs_a_direct_start_three_seconds() {
+    let [calm, frozen] = [false, true].map(|is_frozen| {
+        World::run(3, async |world| {
+            let cluster = start(&world);
+            go_wide(&world);
+            let first = first_guard(&cluster);
+            let guard =
+                cluster.house(shelf_net::roster::House::Guard).find(|it| it.machine.id() == first);
+            guard.filter(|_| is_frozen).inspect(|it| it.machine.pause());
+            let began = Instant::now();
+            let client = cluster.visitor(world.machine(None), Lane::Reader, None, SECRET);
+            while step(&client).is_none() {
+                sleep(seconds(0.01)).await;
+            }
+            began.elapsed()
+        })
+    });
+    assert!(frozen < calm + seconds(3.6), "{frozen:?} against {calm:?}");
+}
