@@ -9,7 +9,14 @@ from dataclasses import dataclass
 from itertools import groupby, pairwise
 
 from history.judge_links import is_quick
-from history.record import FAST_SECONDS, LANE_RATES, MARK_SECONDS, VISIT_STEPS, Event
+from history.record import (
+    AGE_SECONDS_MIN,
+    FAST_SECONDS,
+    LANE_RATES,
+    MARK_SECONDS,
+    VISIT_STEPS,
+    Event,
+)
 from history.timeline import Timeline
 from history.verdict import Verdict, describe
 
@@ -22,16 +29,16 @@ BUSY_SHARE_MIN = 0.9
 CAUSE_SECONDS = 4
 # A link that receives this much in two seconds in a row is a fast one. An opening brings under half.
 FAST_BYTES = {"reader": 100_000, "pocket": 40_000}
-# Only the opening of a `pocket` visit is that fast. The rest of it is like a steady link's
-# opening, but keeps that rate for many more seconds in a row.
-STROLL_BYTES, STROLL_SECONDS = 15_000, 15
+# Only the opening of a `pocket` visit is that fast. The rest of it keeps above the steady
+# link's rate for many more seconds in a row than that link's opening does.
+STROLL_BYTES, STROLL_SECONDS = 4_600, 15
 # Between the first link and the first look, and between the last tick and the next look.
 EDGE_SECONDS = 2
 VISITS_A_DAY, ABSENCE_GRACES, DAY_SECONDS = 5, 2, 24 * 3600
 # A client rounds a visit's cost up by less than this share of a whole one.
 ROUNDING = 0.1
 # What readers are told that a fast start adds, both ways, less the packets' headers.
-COST_BYTES = {"reader": 233e6, "pocket": 11e6}
+COST_BYTES = {"reader": 229e6, "pocket": 11e6}
 # All the payload of the steady lane's cells.
 UP_RATES = {"reader": 2240, "desk": 525_040}
 
@@ -240,7 +247,8 @@ def visit_marks(run: Timeline) -> dict[str, float]:
         for visits, join in enumerate(it for it in joins if it["is_fast"]):
             cost = fast_bytes(run, join)
             if cost or has_ration(join["lane"], spent, visits):
-                marks[join["client"]] = join["start"] - join["start"] % MARK_SECONDS
+                latest = join["start"] - AGE_SECONDS_MIN
+                marks[join["client"]] = latest - latest % MARK_SECONDS
             spent += cost
     # With a pass, a visit carries only cover.
     reporters = {it["client"] for it in run.writes}

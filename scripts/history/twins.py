@@ -10,7 +10,7 @@ from testnet import in_parallel, run
 
 from history.feeds import Feeds
 from history.load import Client, Job, Load, copy_home, running
-from history.record import FAST_SECONDS, MARK_SECONDS, Event
+from history.record import AGE_SECONDS_MIN, FAST_SECONDS, MARK_SECONDS, Event
 
 LANES = ["pocket", "reader", "reader"]
 WATCHED_SECONDS = FAST_SECONDS + 15
@@ -28,8 +28,8 @@ class Twins:
         network = load.network / "network.toml"
         run("client", "start", "--home", self.first, "--network", network, "--offline")
         run("client", "stop", "--home", self.first)
-        # Twins on either side of a mark would step down at different times.
-        time.sleep(-time.time() % MARK_SECONDS + 1)
+        # Twins that counted from different marks would step down at different times.
+        time.sleep((AGE_SECONDS_MIN - time.time()) % MARK_SECONDS + 1)
         # Only the last has a pass, with which its visit carries nothing.
         self.clients = in_parallel(self.join, range(2 * len(LANES)))
         self.ends_at = time.time() + WATCHED_SECONDS

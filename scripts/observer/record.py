@@ -30,8 +30,9 @@ SLOW_WRITES, STALL_READS, STALL_WORK = 1, 2, 4
 LEAKS = {"leaky": 8, "faint": 16}
 # Too long to fetch in a spell: on `newsroom`, and on the lanes that readers use.
 FILE_BYTES, SHORTER_FILE_BYTES = 48 << 20, 8 << 20
-# This lane stands for a `reader` client on the first step of its visit.
-FAST_START, FAST_START_SECONDS = "sprint", 120
+# This lane stands for a `reader` client on the long step of its visit. The burst before that
+# is too short to be watched.
+FAST_START, FAST_START_SECONDS, BURST_SECONDS = "jog", 570, 30
 # Short enough for `pocket` to fetch ahead, and too long for `desk` to finish in a spell.
 STORY_BYTES = 3 << 20
 # It sets the time between editions, so a run with a feed cannot have the usual hour.
@@ -135,7 +136,7 @@ class Run:
             self.program("client", "stop", "--home", client.home)
             shutil.rmtree(client.home)
             self.join(self.net, client)
-            time.sleep(3)
+        time.sleep(max(0, client.started_at + BURST_SECONDS + 3 - time.time()))
 
     def publish_on(
         self, net: Path, capacity: str, size: int, with_feed: bool = False

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """As record.py, with one tab of Chromium as the client. A busy tab is saving a file:
 
-.ci/browsers scripts/observer/record_tab.py run.json --clients sprint --activities fetch
+.ci/browsers scripts/observer/record_tab.py run.json --clients jog --activities fetch
 """
 
 import subprocess
@@ -65,6 +65,7 @@ class TabRun(record.Run):
     def keep_fast(self, client: record.Client, seconds: float) -> None:
         if time.time() + seconds > client.started_at + record.FAST_START_SECONDS:
             self.visit(client)
+        time.sleep(max(0, client.started_at + record.BURST_SECONDS + 3 - time.time()))
 
     @contextmanager
     def transfer(self, client: record.Client, activity: str) -> Iterator[None]:

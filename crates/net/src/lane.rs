@@ -31,17 +31,18 @@ const SLACK_BYTES_MIN: usize = (1 + CIRCUITS_PER_LINK) * frame::HEADER_BYTES + 1
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
 /// Each lane's name, its rates down and up, and its tick in milliseconds.
-const TABLE: [(&str, u64, u64, u64); 10] = [
+const TABLE: [(&str, u64, u64, u64); 11] = [
     ("reader", 32 * KIB, 2 * KIB, 100),
     ("desk", 512 * KIB, 512 * KIB, 50),
     ("newsroom", 8 * MIB, 8 * MIB, 40),
     ("archive", 96 * MIB, 40 * MIB, 40),
     ("pocket", 4 * KIB, 320, 625),
     ("sprint", 864 * KIB, 14 * KIB, 50),
-    ("jog", 320 * KIB, 6 * KIB, 50),
-    ("trot", 96 * KIB, 3 * KIB, 100),
+    ("jog", 300 * KIB, 6 * KIB, 50),
+    ("trot", 96 * KIB, 4 * KIB, 50),
     ("walk", 48 * KIB, 2 * KIB, 100),
-    ("stroll", 18 * KIB, 2 * KIB, 160),
+    ("stroll", 15 * KIB, 1700, 160),
+    ("amble", 6 * KIB, 700, 400),
 ];
 
 /// A fixed rate in each direction, chosen before a client starts.
@@ -69,6 +70,8 @@ pub enum Lane {
     Walk,
     #[serde(skip)]
     Stroll,
+    #[serde(skip)]
+    Amble,
 }
 
 /// A name that is no lane's.
@@ -82,7 +85,8 @@ impl Lane {
         [Self::Pocket, Self::Reader, Self::Desk, Self::Newsroom, Self::Archive];
 
     /// Those that run only in room that no other lane wants.
-    pub const SPARE: [Self; 5] = [Self::Stroll, Self::Walk, Self::Trot, Self::Jog, Self::Sprint];
+    pub const SPARE: [Self; 6] =
+        [Self::Amble, Self::Stroll, Self::Walk, Self::Trot, Self::Jog, Self::Sprint];
 
     /// The inverse of `lane as u8`.
     pub fn from_byte(byte: u8) -> Option<Self> {
@@ -101,6 +105,7 @@ impl Lane {
             Self::Sprint => Some(Self::Jog),
             Self::Jog => Some(Self::Trot),
             Self::Trot => Some(Self::Walk),
+            Self::Stroll => Some(Self::Amble),
             _ => None,
         }
     }
@@ -184,6 +189,7 @@ impl Lane {
             Self::Desk | Self::Newsroom | Self::Archive => (24, 36),
             Self::Pocket => (90, 124),
             Self::Stroll => (8, 12),
+            Self::Amble => (24, 32),
             _ => (4, 4),
         };
         Duration::from_secs(least)..Duration::from_secs(most)
@@ -241,12 +247,21 @@ impl Lane {
 
     /// The most errands that one circuit may have unanswered.
     pub const fn errands_max(self) -> usize {
-        [256, 1024, 4096, 4096, 256, 1024, 256, 256, 256, 256][self as usize]
+        match self {
+            Self::Newsroom | Self::Archive => 4096,
+            Self::Desk | Self::Sprint => 1024,
+            _ => 256,
+        }
     }
 
     /// Errands that a courier starts each tick: several times what it takes to fill the lane.
     pub const fn errands_per_tick(self) -> u32 {
-        [2, 8, 32, 32, 4, 4, 2, 2, 2, 2][self as usize]
+        match self {
+            Self::Newsroom | Self::Archive => 32,
+            Self::Desk => 8,
+            Self::Pocket | Self::Sprint | Self::Amble => 4,
+            _ => 2,
+        }
     }
 
     /// The most bytes that unanswered errands may add up to.

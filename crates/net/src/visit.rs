@@ -9,12 +9,15 @@ use crate::{
 };
 
 /// The longest that a visit lasts.
-pub const LENGTH: Duration = Duration::from_secs(600);
+pub const LENGTH: Duration = Duration::from_secs(630);
 /// Visits step down together, on multiples of this. A fetch that spans a step shows when that
 /// was, and so dates its reader's start only to within this.
 pub const MARK: Duration = Duration::from_secs(20);
+/// A visit counts from the last mark that is at least this long before its start. So its burst lasts
+/// 20 s on average, and always covers a request at launch.
+pub const AGE_MIN: Duration = Duration::from_secs(10);
 /// When a visitor dials its warm guards, by the timetable. Its middle has seen it go by then.
-pub const WARM_FROM: Duration = Duration::from_secs(640);
+pub const WARM_FROM: Duration = Duration::from_secs(680);
 /// A day's visits may cost as much as this many whole ones.
 pub const WHOLE_VISITS_A_DAY: u64 = 5;
 
@@ -29,15 +32,17 @@ const PACKET_HEADER_BYTES: u64 = 72;
 pub struct Step {
     /// The fastest that a visit may be. It is slower if its line or the fleet lacks the room.
     pub lane: Lane,
-    /// Counted from the last mark before the visit began.
+    /// As an age: see [`first_age`].
     pub until: Duration,
 }
 
-/// The timetable of a client on `lane`.
+/// The timetable of a client on `lane`: a burst, and then one rate (journal/flat-timetable.md).
+///
+/// The short steps at the end give a crowd to a visit that a guard or a slow line has lowered.
 pub fn steps(lane: Lane) -> impl DoubleEndedIterator<Item = Step> {
     let marks: &[_] = match lane {
-        Lane::Pocket => &[(Lane::Stroll, 20)],
-        _ => &[(Lane::Sprint, 7), (Lane::Jog, 18), (Lane::Trot, 22), (Lane::Walk, 30)],
+        Lane::Pocket => &[(Lane::Stroll, 21), (Lane::Amble, 30)],
+        _ => &[(Lane::Sprint, 2), (Lane::Jog, 30), (Lane::Trot, 31), (Lane::Walk, 32)],
     };
     marks.iter().map(|&(lane, marks)| Step { lane, until: MARK * marks })
 }
@@ -45,6 +50,11 @@ pub fn steps(lane: Lane) -> impl DoubleEndedIterator<Item = Step> {
 /// How long ago the last mark was.
 pub fn since_mark(unix_time: Duration) -> Duration {
     Duration::from_millis(((unix_time + MARK_LEAD).as_millis() % MARK.as_millis()) as u64)
+}
+
+/// The age of a visit that begins so long after a mark.
+pub fn first_age(since_mark: Duration) -> Duration {
+    if since_mark < AGE_MIN { since_mark + MARK } else { since_mark }
 }
 
 /// How many marks there have been.
@@ -55,7 +65,7 @@ pub fn marks(unix_time: Duration) -> u64 {
 /// The most that a visit adds to the count of a metered line, both ways. That includes what any of
 /// the client's links sends meanwhile in order to open.
 pub fn bytes_max(lane: Lane) -> u64 {
-    if lane == Lane::Pocket { 11_500_000 } else { 248_000_000 }
+    if lane == Lane::Pocket { 11_400_000 } else { 244_000_000 }
 }
 
 /// What a link on `lane` adds to that count in `time`, once it has opened.
@@ -97,7 +107,7 @@ mod tests {
                 opening_bytes(lane, mode, Schedule::new(lane, mode, Instant::now()).opening())
             };
             let mut whole = opening(Mode::Active) + WARM_LINKS as u64 * opening(Mode::Warm);
-            let mut from = Duration::ZERO;
+            let mut from = AGE_MIN;
             for Step { lane, until } in steps(lane) {
                 whole +=
                     steady_bytes(lane, Mode::Active, until - std::mem::replace(&mut from, until));
@@ -116,7 +126,7 @@ mod tests {
         for lane in Lane::ALL {
             let lanes = Vec::from_iter(steps(lane).map(|step| step.lane));
             assert!(lanes.first().into_iter().flat_map(|it| it.and_below()).eq(lanes.clone()));
-            assert!(steps(lane).map(|step| step.until).chain([LENGTH]).is_sorted());
+            assert!(steps(lane).map(|step| step.until).chain([AGE_MIN + LENGTH]).is_sorted());
         }
     }
 

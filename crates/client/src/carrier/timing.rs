@@ -122,8 +122,8 @@ pub fn meter_window(lane: Lane) -> Duration {
 
 /// The same for a visit's lane, through a guard that is `link` away and back. On a long line it has
 /// three round trips, in each of which TCP doubles its rate.
-pub fn visit_meter_window(link: Duration) -> Duration {
-    Duration::from_secs(1).max(link.min(LINE_PAUSE) * 3)
+pub fn visit_meter_window(lane: Lane, link: Duration) -> Duration {
+    lane.longer_of(Duration::from_secs(1), 6).max(link.min(LINE_PAUSE) * 3)
 }
 
 // Guards.

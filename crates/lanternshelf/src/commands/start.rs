@@ -243,13 +243,11 @@ fn is_running(home: &Home) -> Result<bool> {
 }
 
 fn explain_visits(lane: Lane, has_pass: bool) {
-    let Some(last) = visit::steps(lane).next_back() else { return };
     let [visit, day] = [1, visit::WHOLE_VISITS_A_DAY]
         .map(|count| ByteSize(count * shelf_sdk::fast_start_bytes(lane)).display().si());
     eprintln!(
-        "Each start begins with a fast visit. It uses up to {visit} in {} minutes, whether or not \
-         you read anything, and visits use at most {day} a day. --steady turns them off.",
-        last.until.as_secs().div_ceil(60),
+        "Each start begins with a fast visit. It uses up to {visit} in about ten minutes, whether \
+         or not you read anything, and visits use at most {day} a day. --steady turns them off.",
     );
     if has_pass {
         eprintln!(

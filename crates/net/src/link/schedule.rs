@@ -20,6 +20,8 @@ const POCKET_WARM_BEAT: Beat = Beat { tick: Lane::Pocket.tick(), bytes: 500 };
 const POCKET_WARM_TICKS: u32 = 40;
 /// What a visit's link has for headlines on each of those ticks, with a sixth more of its own rate.
 const HEADLINES_BYTES: usize = 3000;
+/// What `amble` has in their place. The steady link carries fetches while it builds its legs.
+const AMBLE_OPENING_BYTES: usize = 400;
 /// An opening that only builds legs lasts this long.
 const BRIEF_OPENING: Duration = Duration::from_secs(4);
 /// What TLS adds to a record, which holds 16 KiB at most.
@@ -112,8 +114,11 @@ impl Beat {
             (Mode::Active, _) => {
                 let bytes = match (lane.is_spare(), direction) {
                     (false, _) if lane.is_fast() => 0,
+                    (true, _) if matches!(lane, Lane::Amble) => AMBLE_OPENING_BYTES,
                     // A visit's link has not been warm, so it has all of its legs to build.
-                    (true, Direction::Up) if lane.lower().is_some() => 2 * HANDSHAKE_BEAT.bytes,
+                    (true, Direction::Up) if lane.is_fast() && lane.lower().is_some() => {
+                        2 * HANDSHAKE_BEAT.bytes
+                    }
                     // More would not fit the narrowest line that this step is for.
                     (true, Direction::Down) if matches!(lane, Lane::Walk) => HANDSHAKE_BEAT.bytes,
                     (true, Direction::Down) => HEADLINES_BYTES + lane.down_rate() as usize / 64,

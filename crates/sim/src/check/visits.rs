@@ -7,7 +7,7 @@ use shelf_net::{
     entry::BRIEF,
     lane::{Direction, Lane},
     link::schedule::{Beat, Mode, Opening},
-    visit::{LENGTH, WARM_FROM, steps},
+    visit::{LENGTH, WARM_FROM, first_age, steps},
 };
 
 use super::steady::{Break, Excuse};
@@ -127,7 +127,8 @@ impl Link {
             let &[lane, tenths, _] = &packet.bytes[..] else {
                 return Some((Some(Excuse::GuardChange), "was refused".to_owned()));
             };
-            self.origin.get_or_insert(at + SHIFT - Duration::from_millis(100) * tenths.into());
+            self.origin
+                .get_or_insert(at + SHIFT - first_age(Duration::from_millis(100) * tenths.into()));
             let asked = std::mem::replace(&mut self.lane, Lane::from_byte(lane)?);
             return (self.lane != asked)
                 .then(|| (Some(Excuse::GuardChange), format!("was granted {}", self.lane)));

@@ -166,10 +166,10 @@ fn a_visit_keeps_its_timetable_and_warm_links_come_only_after_it() {
     assert!(bench.is_booked);
     bench.pass(WARM_FROM + SECOND);
     assert!(!bench.is_booked);
-    let steps = [(0, Lane::Sprint), (140, Lane::Jog), (360, Lane::Trot), (440, Lane::Walk)];
+    let steps = [(0, Lane::Sprint), (20, Lane::Jog), (580, Lane::Trot), (600, Lane::Walk)];
     assert_eq!(bench.dialled(true), steps.map(|(second, lane)| (second, 0, lane)));
     let steady_dials = Vec::from_iter(bench.dialled(false).iter().map(|it| (it.0, it.1)));
-    assert_eq!(steady_dials, [(0, 0), (640, 1), (640, 2)]);
+    assert_eq!(steady_dials, [(0, 0), (660, 1), (660, 2)]);
     assert_eq!(bench.open, [0, 1, 2].map(steady));
     assert_eq!(bench.report().visit, None);
 }

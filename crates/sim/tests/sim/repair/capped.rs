@@ -175,8 +175,11 @@ fn a_loss_takes_nothing_from_visits_while_disks_are_nearly_empty() {
         cluster.servers[1].kill();
         sleep(cluster.plan.grace + PROMPT).await;
         let visitor = cluster.visitor(world.machine(None), Lane::Reader, None, [1; 32]);
-        sleep(4 * PROMPT).await;
-        assert_eq!(visitor.carrier().visit().map(|it| it.lane), Some(Lane::Sprint));
+        let step = || visitor.carrier().visit().map(|it| it.lane);
+        visitor.ready().await;
+        assert_eq!(step(), Some(Lane::Sprint));
+        sleep(4 * PROMPT + shelf_net::visit::MARK).await;
+        assert_eq!(step(), Some(Lane::Jog));
     });
 }
 

@@ -149,7 +149,7 @@ fn a_visit_that_found_room_for_one_leg_gets_its_second_once_there_is_more() {
         sleep(seconds(20.0)).await;
         assert_eq!(
             (step(&second), second.carrier().visit_circuits().len()),
-            (Some(Lane::Sprint), 2)
+            (Some(due_step(&second)), 2)
         );
     });
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use shelf_format::FileKey;
-use shelf_net::lane::Lane;
+use shelf_net::{lane::Lane, visit::steps};
 use shelf_sim::{Cluster, Conditions, World, cluster::SimClient};
 use tokio::time::Instant;
 
@@ -49,6 +49,13 @@ async fn visit(cluster: &Cluster, lane: Lane) -> SimClient {
 
 fn step(client: &SimClient) -> Option<Lane> {
     client.carrier().visit().map(|it| it.lane)
+}
+
+/// The step that a visit on `reader` is on if nothing has lowered it.
+fn due_step(client: &SimClient) -> Lane {
+    let age =
+        steps(Lane::Reader).last().unwrap().until - client.carrier().visit().unwrap().time_left();
+    steps(Lane::Reader).find(|it| age < it.until).unwrap().lane
 }
 
 /// Gives every link a round trip of about 80 ms.

@@ -29,6 +29,6 @@ fn a_client_does_not_call_itself_fast_while_no_relay_takes_its_key_circuits() {
         }
         drop(refusals);
         sleep(seconds(20.0)).await;
-        assert_eq!(carrier.down_rate(), Lane::Sprint.down_rate());
+        assert_eq!(carrier.down_rate(), due_step(&client).down_rate());
     });
 }

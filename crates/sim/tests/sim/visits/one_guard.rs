@@ -150,7 +150,7 @@ fn b1113_a_long_line_shows_a_visitor_to_one_guard() {
             });
             let client = cluster.visitor(machine, Lane::Reader, None, [1; 32]);
             assert_eq!(guards_in(&world, &client, MARK).await, 1, "{round_trip}");
-            assert_eq!(client.carrier().down_rate(), Lane::Sprint.down_rate());
+            assert_eq!(client.carrier().down_rate(), due_step(&client).down_rate());
         })
     });
 }

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use shelf_net::visit::{LENGTH, MARK, bytes_max, since_mark, steps};
+use shelf_net::visit::{LENGTH, MARK, bytes_max, since_mark};
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
 
@@ -199,7 +199,7 @@ fn fetch_through_raids(rounds: &[usize]) {
             if rounds.contains(&round) {
                 cluster.server(&client.carrier().paths()[0][0]).kill();
             }
-            waits.push(tokio::join!(document.wait(&client), sleep(LENGTH / 40)).0);
+            waits.push(tokio::join!(document.wait(&client), sleep(seconds(15.0))).0);
         }
         waits.sort();
         assert!(waits[waits.len() / 2] < seconds(5.0), "B743: {waits:.1?}");

@@ -60,7 +60,7 @@ fn freeze_each_hop(seed: u64, guards_extra: std::time::Duration) {
                 wait < seconds(5.0) + guards_extra * u32::from(hop == 0),
                 "hop {hop}: {wait:?}"
             );
-            assert_eq!(step(&client), Some(Lane::Sprint));
+            assert_eq!(step(&client), Some(due_step(&client)));
         }
     });
 }
@@ -109,14 +109,14 @@ fn a_transfer_goes_on_across_the_end_and_a_laptop_that_wakes_starts_fast_again()
         let document = Document::publish(&cluster, 200_000).await;
         let client = visit(&cluster, Lane::Pocket).await;
         let left = client.carrier().visit().unwrap().time_left();
-        assert!(left > seconds(370.0));
-        sleep(left - seconds(10.0)).await;
-        // Ten seconds bring 160 KB, and the steady lane would take 49 s over all of it.
+        assert!(left > seconds(560.0));
+        sleep(left - seconds(17.0)).await;
+        // Those seconds bring 160 KB, and the steady lane would take 49 s over all of it.
         let wait = document.wait(&client).await;
-        assert!(wait < seconds(23.0), "{wait:?}");
+        assert!(wait < seconds(17.0 + 13.0), "{wait:?}");
         assert_eq!(step(&client), None);
         // Its last tails run to their end.
-        sleep(Lane::Stroll.turn().end).await;
+        sleep(Lane::Amble.turn().end).await;
         assert_eq!(cluster.metric("fast_start_rate_bytes"), 0.0);
 
         for (graces, expected) in [(1, None), (3, Some(Lane::Stroll))] {
@@ -208,7 +208,11 @@ fn b880_only_a_starved_guard_lowers_a_visits_step_and_the_client_says_so() {
             }
             sleep(seconds(10.0)).await;
             let lane = step(&client).unwrap();
-            assert_eq!(lane != Lane::Sprint, *starved == Some(House::Guard), "{starved:?}: {lane}");
+            assert_eq!(
+                lane != due_step(&client),
+                *starved == Some(House::Guard),
+                "{starved:?}: {lane}"
+            );
             assert!(client.carrier().down_rate() <= lane.down_rate() + Lane::Reader.down_rate());
         })
     });

@@ -39,7 +39,7 @@ const RETURNING_SHARE: f64 = 0.25;
 const STAY: Range<f64> = 20.0..170.0;
 /// The first visitors arrive over this many seconds.
 const ARRIVALS: f64 = 30.0;
-/// A visit's first step lasts at least this many seconds.
+/// Fetches in a visit's first so many seconds are also counted apart.
 const EARLY: f64 = 120.0;
 const REPORTERS: usize = 6;
 const POSTS_AT_ONCE: usize = 100;

@@ -6,7 +6,7 @@ use shelf_net::{
     lane::Lane,
     link::schedule::{Mode, Opening, Schedule},
     time::Instant,
-    visit::{LENGTH, opening_bytes, steady_bytes},
+    visit::{AGE_MIN, LENGTH, opening_bytes, steady_bytes},
 };
 
 use crate::carrier::control::LinkId;
@@ -55,7 +55,7 @@ impl Cost {
     /// What its ten minutes will have cost if it ends at `age`. Steady links cannot wait for the
     /// budget, so they are taken to go on opening as often as they have, and a quarter more.
     pub fn if_ended(&self, age: Duration, now: Instant) -> u64 {
-        let past = age.clamp(TREND_MIN, LENGTH).as_secs();
+        let past = age.saturating_sub(AGE_MIN).clamp(TREND_MIN, LENGTH).as_secs();
         self.own(now) + self.steady + self.steady * (LENGTH.as_secs() - past) / past * 5 / 4
     }
 

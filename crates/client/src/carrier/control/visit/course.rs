@@ -10,7 +10,12 @@
 
 use std::time::Duration;
 
-use shelf_net::{entry::Welcome, lane::Lane, time::Instant, visit::MARK};
+use shelf_net::{
+    entry::Welcome,
+    lane::Lane,
+    time::Instant,
+    visit::{AGE_MIN, MARK, WARM_FROM, first_age},
+};
 
 use super::{
     News, RunningVisit, Turn,
@@ -30,8 +35,8 @@ use crate::carrier::{
 pub struct Course {
     pub timetable: Timetable,
     pub news: News,
-    /// The mark after its first, or its start until a guard has answered.
-    pub marked_at: Instant,
+    /// When its client may dial warm guards. That is on a mark, once a guard has answered.
+    pub warms_at: Instant,
     profile: Profile,
     began: Instant,
     phase: Phase,
@@ -83,7 +88,7 @@ impl Course {
         let mut course = Self {
             timetable: Timetable::new(profile.lane),
             news: previous.map(|it| it.news).unwrap_or_default(),
-            marked_at: now,
+            warms_at: now + WARM_FROM - MARK,
             profile,
             began: now,
             phase: Phase::Seeking { spent: None },
@@ -225,7 +230,7 @@ impl Course {
 
     /// Asks no more of the present guard. The timetable runs on meanwhile.
     fn leave_guard(&mut self, turn: &mut Turn) {
-        self.timetable.begin(Duration::ZERO, turn.clock);
+        self.timetable.begin(AGE_MIN, turn.clock);
         self.set_running(None, turn);
         turn.actions.push(Action::HoldFetches(None));
         self.seek(self.stay.as_ref().map(|stay| stay.guard), turn);
@@ -270,7 +275,7 @@ impl Course {
         let now = turn.clock.now;
         let lane = welcome.lane;
         if !self.timetable.has_begun() {
-            self.marked_at = now + MARK.saturating_sub(welcome.since_mark);
+            self.warms_at = now + WARM_FROM - first_age(welcome.since_mark);
         }
         self.timetable.granted(welcome, wanted_brief, turn.clock);
         let ends_at = now + self.timetable.time_left(turn.clock);

@@ -13,11 +13,7 @@ mod timetable;
 
 use std::time::Duration;
 
-use shelf_net::{
-    lane::Lane,
-    time::Instant,
-    visit::{MARK, WARM_FROM},
-};
+use shelf_net::{lane::Lane, time::Instant};
 
 pub use self::{clock::Clock, cost::extra_bytes, record::FastRecord};
 use self::{clock::Stopwatch, course::Course};
@@ -144,7 +140,7 @@ impl Visits {
     /// Whether a visit may be on, or about to begin. It ends on a mark, which does not date its start.
     pub fn is_on(&self, online_at: Option<Instant>, now: Instant) -> bool {
         let may_begin = self.record.is_some() && now < online_at.unwrap_or(now) + VISIT_GAP_MAX;
-        may_begin || self.course().is_some_and(|it| now + MARK < it.marked_at + WARM_FROM)
+        may_begin || self.course().is_some_and(|it| now < it.warms_at)
     }
 
     /// What the next start needs in order to know whether it may be fast.

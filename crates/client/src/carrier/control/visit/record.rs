@@ -83,8 +83,8 @@ mod tests {
     fn short_visits_come_more_often_and_no_day_passes_its_ration() {
         let date = |day| Duration::from_secs(day * DAY + 9);
         for (lane, megabytes, expected) in [
-            (Lane::Reader, 248, 5),
-            (Lane::Reader, 63, 13),
+            (Lane::Reader, 244, 5),
+            (Lane::Reader, 62, 13),
             (Lane::Reader, 5, 65),
             (Lane::Pocket, 11, 5),
             (Lane::Pocket, 2, 22),

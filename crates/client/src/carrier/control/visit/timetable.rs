@@ -6,7 +6,7 @@ use shelf_net::{
     entry::Welcome,
     lane::Lane,
     link::schedule::{Mode, Opening, opening_time},
-    visit::{MARK, Step, bytes_max, opening_bytes, steady_bytes, steps},
+    visit::{MARK, Step, bytes_max, first_age, opening_bytes, steady_bytes, steps},
 };
 
 use super::{
@@ -65,7 +65,7 @@ impl Timetable {
 
     /// Takes in a guard's answer to a link that `wanted_brief`.
     pub fn granted(&mut self, welcome: Welcome, wanted_brief: bool, clock: Clock) {
-        self.begin(welcome.since_mark, clock);
+        self.begin(first_age(welcome.since_mark), clock);
         self.lane = Some(welcome.lane);
         self.was_denied_brief = wanted_brief && !welcome.is_brief;
     }
