@@ -7,7 +7,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use shelf_client::{FetchError, Publication};
+use shelf_client::{FetchError, Likely, Publication};
 
 #[derive(Clone)]
 pub enum Content {
@@ -58,6 +58,13 @@ impl Content {
             progress(bytes.len() as f64 / size as f64);
         }
         Ok(bytes.into())
+    }
+
+    /// Has the client read ahead in it, where `likely` says.
+    pub(crate) fn read_ahead(&self, likely: fn(Range<u64>) -> Likely) {
+        if let Self::Published(publication, range) = self {
+            publication.read_ahead(vec![likely(range.clone())]);
+        }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

@@ -193,6 +193,7 @@ impl Browser {
         self.0.containers.clear();
         self.0.mailboxes.clear();
         self.0.pieces.clear();
+        self.0.publication.forget();
     }
 
     /// The publication's own list, which knows no zips.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
+use shelf_client::Likely;
 use shelf_format::layout::PIECE_BYTES;
 
 use crate::{BrowseError, Content, File};
@@ -37,6 +38,9 @@ impl File {
         count: &Mutex<Fetched>,
     ) -> Result<Vec<Piece>, BrowseError> {
         let (content, kept) = (self.content().await?, self.kept_pieces().await?);
+        if kept.lock().is_empty() {
+            content.read_ahead(Likely::Start);
+        }
         let (mut pieces, mut runs) = (Vec::new(), Vec::<Range<u64>>::new());
         for number in numbers {
             let range = range_of(number);

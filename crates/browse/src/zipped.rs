@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shelf_client::Likely;
 use shelf_net::host::Host;
 use shelf_zip::{Directory, Found, Member, ZipError};
 
@@ -26,6 +27,7 @@ impl Zip {
         content: Content,
         published_bytes: u64,
     ) -> Result<Arc<Self>, BrowseError> {
+        content.read_ahead(Likely::Anywhere);
         let (size, mut tail) = (content.size(), Bytes::new());
         let (least, most) = FIRST_READ_BYTES;
         let mut start = size.saturating_sub((size / FIRST_READ_SHARE).clamp(least, most));

@@ -13,6 +13,6 @@ pub use feeds::Feeds;
 pub use shelf_format::layout::{About, Kind};
 pub use transfer::{
     CHECKPOINT_HEADER_BYTES, Checkpoint, Checkpoints, CheckpointsInMemory, Client, Cost, Draft,
-    FetchError, Folder, Health, Likeness, Meter, PUBLISH_BYTES_MAX, PickerDraw, Plan, Progress,
-    Publication, PublishError, Reuse, Sink, Slice, Ticket, Work,
+    FetchError, Folder, Health, Likely, Likeness, Meter, PUBLISH_BYTES_MAX, PickerDraw, Plan,
+    Progress, Publication, PublishError, Reuse, Sink, Slice, Ticket, Work,
 };

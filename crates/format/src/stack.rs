@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::{block::BLOCK_BYTES, stripe::StripeName};
 
 /// Three different stripes, in the order of their names, which hides the new one (R2).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Stack([StripeName; 3]);
 
 /// Some bytes of a stack's XOR.

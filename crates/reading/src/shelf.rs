@@ -134,11 +134,11 @@ pub async fn find(room: Arc<Room>, pasted: Pasted) -> Answer {
     room.host().blocking(search).await
 }
 
-/// Fetches only the head, so the user sees what a key is for before spending the lane on it.
+/// Waits only for the head, so the user sees what a key is for before spending the lane on it.
 pub async fn open(room: Arc<Room>, opening: Opening) -> Answer {
     let Link { key, path } = Link::find(&opening.key).map_err(|error| room.refusal(error))?;
-    let opened = room.owner.client().open(&key).await.map_err(|error| room.refusal(error))?;
-    let browser = Browser::new(room.host(), opened);
+    let opened = room.owner.client().open_to_read(&key, room.owner.feeds()).await;
+    let browser = Browser::new(room.host(), opened.map_err(|error| room.refusal(error))?);
     let (entries, searching, arrived) = Default::default();
     let item = Item { id: random_id(), key, browser, entries, searching, arrived };
     let about = item.publication().about();

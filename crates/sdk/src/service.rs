@@ -233,7 +233,10 @@ impl Service {
 
     /// Opens a publication, to list its folders and zips and to read single files.
     pub async fn browse(&self, key: &crate::FileKey) -> Result<shelf_browse::Browser, FetchError> {
-        Ok(shelf_browse::Browser::new(self.host(), self.client.open(key).await?))
+        Ok(shelf_browse::Browser::new(
+            self.host(),
+            self.client.open_to_read(key, &self.feeds).await?,
+        ))
     }
 
     /// An operation's error as one message for the user.

@@ -22,7 +22,8 @@ use tokio::sync::oneshot;
 
 use super::{
     Carrier,
-    pipe::{Cargo, CircuitRole, Event, Pipe, Serial},
+    pipe::{Awaited, Cargo, CircuitRole, Event, Pipe, Serial},
+    timing,
 };
 
 /// Tags 1 to this are for small errands. Uploads take the rest, so that no read waits behind one.
@@ -101,6 +102,7 @@ pub struct Request {
     pub question: Question,
     pub route: Route,
     pub reply: oneshot::Sender<Result<Delivered, Failure>>,
+    pub _awaited: Awaited,
 }
 
 pub enum Question {
@@ -203,6 +205,19 @@ impl Flow {
         }
     }
 
+    /// What the lane that fetches use now brings in one round trip.
+    pub fn round_trip_bytes(&self) -> u64 {
+        let is_steady = self.carrier.shared.mailbox.is_pace_steady();
+        let visit = self.carrier.visit_for_fetches().filter(|_| !is_steady);
+        let lane = visit.map_or(self.carrier.lane(), |visit| visit.lane);
+        (lane.down_rate() as f64 * timing::round_trip(lane).as_secs_f64()) as u64
+    }
+
+    /// The bytes of all of the client's unfinished reads, apart from those of idle flows.
+    pub fn awaited_bytes(&self) -> u64 {
+        self.carrier.shared.mailbox.awaited_bytes() as u64
+    }
+
     /// The couriers of the key circuits that it may use, with distrusted ones last.
     pub fn visit_couriers(&self) -> Vec<ServerId> {
         let may_use =
@@ -226,6 +241,16 @@ impl Flow {
         self.ask(Question::Read { stripes: stripes.to_vec(), column, range }, route).await
     }
 
+    /// As [`Self::read`] from any courier, but it is under way whether or not it is polled.
+    pub fn start_read(
+        &self,
+        stripes: &[StripeName],
+        column: u8,
+        range: Range<u32>,
+    ) -> impl Future<Output = Result<Delivered, Failure>> + use<> {
+        self.ask(Question::Read { stripes: stripes.to_vec(), column, range }, Route::Any)
+    }
+
     /// Has one courier run `errand`.
     pub async fn call(&self, errand: Errand, route: Route) -> Result<Delivered, Failure> {
         let nature = Nature::of(&errand);
@@ -234,12 +259,21 @@ impl Flow {
         self.ask(Question::Whole { message, nature }, route).await
     }
 
-    async fn ask(&self, question: Question, route: Route) -> Result<Delivered, Failure> {
+    fn ask(
+        &self,
+        question: Question,
+        route: Route,
+    ) -> impl Future<Output = Result<Delivered, Failure>> + use<> {
         let route = if self.state.is_pinned() { Route::Any } else { route };
         let (reply, answer) = oneshot::channel();
-        let job = Request { flow: self.state.clone(), question, route, reply };
-        self.carrier.shared.mailbox.send(Event::Ask(job));
-        answer.await.unwrap_or(Err(Failure::CourierGone))
+        let mailbox = &self.carrier.shared.mailbox;
+        let awaited = mailbox.count_awaited(match &question {
+            Question::Read { range, .. } if !self.state.idle => range.len(),
+            _ => 0,
+        });
+        let job = Request { flow: self.state.clone(), question, route, reply, _awaited: awaited };
+        mailbox.send(Event::Ask(job));
+        async { answer.await.unwrap_or(Err(Failure::CourierGone)) }
     }
 }
 

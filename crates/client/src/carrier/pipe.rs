@@ -97,12 +97,21 @@ pub struct Mailbox {
     events: mpsc::UnboundedSender<Event>,
     backlog_bytes: AtomicUsize,
     serials: AtomicU64,
+    /// The sum of each [`Awaited`].
+    awaited_bytes: Arc<AtomicUsize>,
     /// Each [`SteadyPace`] holds a clone.
     steady_paces: Arc<()>,
     /// Until then, fetches keep off the steady circuits.
     awaits_visit_until: Mutex<Option<Instant>>,
     /// Whether a visit's next tail is kept for a feed.
     pub feed_waits: AtomicBool,
+}
+
+/// The bytes of one read, which count until it is dropped.
+#[derive(Default)]
+pub struct Awaited {
+    sum: Arc<AtomicUsize>,
+    bytes: usize,
 }
 
 /// Keeps fetches to the steady lane's two circuits until it is dropped.
@@ -248,6 +257,12 @@ impl Pipes {
     }
 }
 
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        self.sum.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
 impl Mailbox {
     pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<Event>) {
         let (events, inbox) = mpsc::unbounded_channel();
@@ -261,9 +276,19 @@ impl Mailbox {
                 steady_paces,
                 awaits_visit_until,
                 feed_waits,
+                awaited_bytes: Arc::default(),
             }),
             inbox,
         )
+    }
+
+    pub fn count_awaited(&self, bytes: usize) -> Awaited {
+        self.awaited_bytes.fetch_add(bytes, Relaxed);
+        Awaited { sum: self.awaited_bytes.clone(), bytes }
+    }
+
+    pub fn awaited_bytes(&self) -> usize {
+        self.awaited_bytes.load(Relaxed)
     }
 
     pub fn steady_pace(&self) -> SteadyPace {

@@ -1,6 +1,7 @@
 //! Fetching and publishing, on top of the carrier's padded circuits.
 
 mod check;
+mod early;
 mod fetch;
 mod folder;
 mod memory;
@@ -10,9 +11,14 @@ mod publish;
 mod reading;
 mod session;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shelf_format::{
     FileKey, Pass, StripeName,
     feed::Address,
@@ -28,7 +34,7 @@ use tokio::io::AsyncRead;
 pub(crate) use self::fetch::Prefetched;
 pub use self::{
     check::Health,
-    fetch::{FetchError, Publication, Sink},
+    fetch::{FetchError, Likely, Publication, Sink},
     folder::Folder,
     parts::Slice,
     progress::Progress,
@@ -38,11 +44,13 @@ pub use self::{
     },
 };
 use self::{
+    early::EarlyReads,
     fetch::{Limited, MemorySink, Origin, PrefetchIndex},
     memory::MemoryPool,
     publish::{Payer, Publisher},
 };
 use crate::{
+    Feeds,
     carrier::{Carrier, Flow, Settings},
     wallet::{DrawState, Wallet, WalletFile},
 };
@@ -60,6 +68,8 @@ pub struct Client {
     carrier: Carrier,
     memory: Arc<MemoryPool>,
     prefetched: Arc<PrefetchIndex>,
+    /// What is read ahead in each open publication, for other fetches of the same key.
+    early: Arc<Mutex<BTreeMap<[u8; 32], Weak<EarlyReads>>>>,
     publisher: Option<(Arc<Publisher>, Arc<Vec<Task>>)>,
     may_stand_out: bool,
 }
@@ -94,6 +104,7 @@ impl Client {
             carrier,
             memory: Arc::new(MemoryPool::new()),
             prefetched: Arc::default(),
+            early: Arc::default(),
             publisher,
             may_stand_out: false,
         }
@@ -134,6 +145,28 @@ impl Client {
     /// Fetches only the head: the name, the size, and the way to read any range.
     pub async fn open(&self, key: &FileKey) -> Result<Publication, FetchError> {
         Publication::open(self.origin(key), key).await
+    }
+
+    /// As [`Self::open`], for someone who will read in it. While a fast lane is otherwise idle, up
+    /// to about 2 MB more are fetched, and kept in memory until the publication is dropped.
+    /// That is never done in a story of `feeds` (R21).
+    pub async fn open_to_read(
+        &self,
+        key: &FileKey,
+        feeds: &Feeds,
+    ) -> Result<Publication, FetchError> {
+        let mut origin = self.origin(key);
+        if origin.prefetched.is_some() || !feeds.stories_with(key).is_empty() {
+            return Publication::open(origin, key).await;
+        }
+        if origin.early.is_none() {
+            let early = Arc::new(EarlyReads::new(origin.session()));
+            let mut all = self.early.lock();
+            all.retain(|_, early| early.strong_count() > 0);
+            all.insert(fetch::name(key), Arc::downgrade(&early));
+            origin.early = Some(early);
+        }
+        Publication::open_to_read(origin, key).await
     }
 
     /// Fetches all of a publication. The sink sees only verified bytes.
@@ -314,13 +347,14 @@ impl Client {
     /// For a fetch that the reader waits for.
     fn origin(&self, key: &FileKey) -> Origin {
         let (carrier, memory) = (self.carrier.clone(), self.memory.clone());
-        Origin { carrier, memory, prefetched: self.prefetched.find(key), background: None }
+        let early = self.early.lock().get(&fetch::name(key)).and_then(Weak::upgrade);
+        Origin { carrier, memory, prefetched: self.prefetched.find(key), early, background: None }
     }
 
     /// For a fetch that serves one feed, and so must not use what another has brought.
     fn origin_on(&self, flow: Flow) -> Origin {
         let (carrier, memory) = (self.carrier.clone(), self.memory.clone());
-        Origin { carrier, memory, prefetched: None, background: Some(flow) }
+        Origin { carrier, memory, prefetched: None, early: None, background: Some(flow) }
     }
 
     fn publisher(&self) -> Result<&Arc<Publisher>, PublishError> {

@@ -3,36 +3,23 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, Shared, try_join_all},
-    stream::FuturesUnordered,
-};
-use shelf_format::{BLOCK_BYTES, FileKey, STRIPE_DATA_BYTES, Span, StripeName, stack};
+use futures::future::try_join_all;
+use shelf_format::{Span, StripeName, stack};
 use shelf_net::identity::ServerId;
 
 use super::{
-    memory::HeldMemory,
+    early::{Column, EarlyReads},
     session::{Session, Tries, Trouble},
 };
 use crate::carrier::{Delivered, Route};
-
-/// Reads that were sent before it was known what lies in them.
-pub(super) struct ReadAhead {
-    span: Span,
-    /// Each one's column, and how many of its bytes it brings.
-    reads: Vec<(u8, u32, SharedRead)>,
-    _room: HeldMemory,
-}
-
-type SharedRead = Shared<BoxFuture<'static, Option<Delivered>>>;
 
 /// Call [`next`](Self::next) until the bytes are right, then [`accept`](Self::accept).
 pub(super) struct Reading<'a> {
     session: &'a Session,
     stripes: &'a [StripeName],
     bytes: Range<u32>,
-    ahead: Option<&'a ReadAhead>,
+    /// What may have brought these bytes already, and where they lie.
+    early: Option<(&'a EarlyReads, &'a Span)>,
     failures_max: u32,
     tries: Tries<'a>,
     /// Counts through the couriers, from a random start.
@@ -44,49 +31,17 @@ pub(super) struct Reading<'a> {
 
 /// Liars in further wrong answers go unnoticed, which keeps the list bounded.
 const REJECTED_MAX: usize = 64;
-/// A head is asked for twice only if that adds no more than one byte in this many.
-const RACED_HEAD_ONE_IN: u32 = 32;
-
-impl ReadAhead {
-    /// Queues all that the file has in its root stack.
-    pub(super) async fn start(session: &Session, key: &FileKey, room: HeldMemory) -> Self {
-        let (span, head, mut reads) = (key.root_span(), key.head_span().bytes, Vec::new());
-        // Only the head names the rest, so a fast lane asks for it twice. Alone, it fits one cell.
-        let races = session.flow.peak_rate() > STRIPE_DATA_BYTES as u64
-            && span.bytes.len() > 4 * BLOCK_BYTES
-            && head.end * RACED_HEAD_ONE_IN <= span.bytes.end;
-        let head = races.then_some((0, head));
-        for (column, range) in head.into_iter().chain(stack::columns(span.bytes.clone())) {
-            let (flow, stack, end) = (session.flow.clone(), span.stack, range.end);
-            let read =
-                async move { flow.read(stack.stripes(), column, range, Route::Any).await.ok() };
-            let read = read.boxed().shared();
-            // The first poll puts it in the carrier's queue.
-            let _ = futures::poll!(read.clone());
-            reads.push((column, end, read));
-        }
-        Self { span, reads, _room: room }
-    }
-
-    async fn part(&self, column: u8, range: Range<u32>) -> Option<Delivered> {
-        let reads = self.reads.iter().filter(|(own, end, _)| *own == column && range.end <= *end);
-        let mut reads = FuturesUnordered::from_iter(reads.map(|(.., read)| read.clone()));
-        let Delivered { bytes, couriers } = reads.next().await??;
-        let part = bytes.get(range.start as usize..range.end as usize)?;
-        Some(Delivered { bytes: bytes.slice_ref(part), couriers })
-    }
-}
 
 impl<'a> Reading<'a> {
-    /// Reads `span`, from `ahead` if that covers it.
+    /// Reads `span`, from `early` if that covers it.
     pub(super) fn of_span(
         session: &'a Session,
         span: &'a Span,
-        ahead: Option<&'a ReadAhead>,
+        early: Option<&'a EarlyReads>,
         failures_max: u32,
     ) -> Self {
-        let ahead = ahead.filter(|ahead| ahead.span.stack == span.stack);
-        Self { ahead, ..Self::new(session, span.stack.stripes(), span.bytes.clone(), failures_max) }
+        let early = early.map(|early| (early, span));
+        Self { early, ..Self::new(session, span.stack.stripes(), span.bytes.clone(), failures_max) }
     }
 
     pub(super) fn new(
@@ -99,7 +54,7 @@ impl<'a> Reading<'a> {
             session,
             stripes,
             bytes,
-            ahead: None,
+            early: None,
             failures_max,
             tries: session.tries_up_to(failures_max),
             turn: None,
@@ -136,7 +91,9 @@ impl<'a> Reading<'a> {
     /// could include the liar every time. It is named by avoiding the others, so that the read can
     /// still leave it for a new one if it is slow.
     async fn reject(&mut self) -> Result<Route, Trouble> {
-        self.ahead = None;
+        if let Some((early, span)) = self.early.take() {
+            early.discard(span);
+        }
         let turn =
             self.turn.map_or_else(|| self.session.host().random::<1>()[0].into(), |turn| turn + 1);
         self.turn = Some(turn);
@@ -169,8 +126,8 @@ impl<'a> Reading<'a> {
     ) -> Result<Delivered, Trouble> {
         let session = self.session;
         let mut tries = session.tries_up_to(self.failures_max);
-        if let Some(ahead) = self.ahead
-            && let Some(part) = session.watch(ahead.part(column, range.clone())).await?
+        if let Some((early, span)) = self.early
+            && let Some(part) = early.take(Column::new(span.stack, column), range.clone()).await?
         {
             return Ok(part);
         }

@@ -1,12 +1,7 @@
 //! Nothing that a publisher or a link contains ends the client, whatever the page asks of it.
 
-use std::{
-    io::{self, Write},
-    ops::Range,
-    sync::Arc,
-};
+use std::{io::Write, sync::Arc};
 
-use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use shelf_browse::{
@@ -18,27 +13,13 @@ use shelf_format::{
     FileKey,
     folder::{Manifest, Units},
 };
-use shelf_index::{Builder, Numbers, Scratch};
+use shelf_index::{Builder, Numbers};
 use shelf_reading::Room;
 use shelf_sim::{World, fuzz::mutate};
 
-use crate::{Rig, zipped};
+use crate::{Rig, leak::Memory, zipped};
 
 const PATHS: [&str; 4] = ["a.zip/in/b.txt", "a.zip/c.zip/d.txt", "court-filings/a.txt", "z/b"];
-
-#[derive(Default)]
-struct Memory(Mutex<Vec<u8>>);
-
-impl Scratch for Memory {
-    fn put(&self, bytes: &[u8]) -> io::Result<Range<u64>> {
-        let start = self.0.lock().len() as u64;
-        self.0.lock().write_all(bytes).map(|()| start..start + bytes.len() as u64)
-    }
-
-    fn get(&self, place: Range<u64>) -> io::Result<Vec<u8>> {
-        Ok(self.0.lock()[place.start as usize..place.end as usize].into())
-    }
-}
 
 /// Changes a few bytes, mostly by a little, so that what they count stays believable.
 fn forge(bytes: &mut [u8], random: &mut StdRng) {

@@ -2,6 +2,8 @@
 
 mod fetching;
 mod forged;
+mod leak;
+mod waits;
 
 use std::{
     io::{Cursor, Write},

@@ -56,7 +56,13 @@ impl Rig {
     fn read(&mut self, range: Range<u32>, route: Route) -> Outcome {
         let question = Question::Read { stripes: vec![StripeName([0; 32])], column: 0, range };
         let (reply, outcome) = oneshot::channel();
-        self.handle(Event::Ask(Request { flow: self.flow.clone(), question, route, reply }));
+        self.handle(Event::Ask(Request {
+            flow: self.flow.clone(),
+            question,
+            route,
+            reply,
+            _awaited: Default::default(),
+        }));
         outcome
     }
 
@@ -294,7 +300,13 @@ fn a_call_is_asked_again_at_a_handover_and_the_first_whole_answer_counts() {
         let (mut rig, (reply, mut outcome)) = (Rig::new(), oneshot::channel());
         let question = Question::Whole { message: vec![1; 40].into(), nature: Nature::default() };
         let (flow, route) = (rig.flow.clone(), Route::Any);
-        rig.handle(Event::Ask(Request { flow, question, route, reply }));
+        rig.handle(Event::Ask(Request {
+            flow,
+            question,
+            route,
+            reply,
+            _awaited: Default::default(),
+        }));
         rig.asked(0);
         rig.handle(Event::Draining(rig.pipes[0].serial, 2));
         rig.answer(1 - first, 1, vec![9; 2000], 1);
@@ -381,7 +393,13 @@ fn sides_with_a_late_store(flows_in: Duration) -> [bool; 2] {
     let nature = Nature { is_upload: true, stores: true, names_own_stripe: true };
     let question = Question::Whole { message: vec![0; 300].into(), nature };
     let (reply, _outcome) = oneshot::channel();
-    rig.handle(Event::Ask(Request { flow: rig.flow.clone(), question, route: Route::Any, reply }));
+    rig.handle(Event::Ask(Request {
+        flow: rig.flow.clone(),
+        question,
+        route: Route::Any,
+        reply,
+        _awaited: Default::default(),
+    }));
     let has_got_it =
         |side: usize| rig.dispatcher.circuits[&rig.pipes[side].serial].message_bytes() > 0;
     [0, 1].map(has_got_it)

@@ -1,144 +1,169 @@
-//! Files that were fetched before anyone asked, kept in memory as the network stores them.
+//! Reads a little ahead in an open publication, in the place of padding (R21).
 //!
-//! A later fetch of the same key reads from here first, and checks the bytes as it would any
-//! others. It leaves no mark, so nothing records what was opened (R21).
+//! It only tops up what the client waits for to one round trip of the lane. So it asks for nothing
+//! while other reads fill the lane, and a new one finds no queue at the courier. Couriers are not
+//! told which reads these are. `journal/reading-ahead.md` has the gains and the costs.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt};
+use shelf_format::{
+    BLOCK_BYTES, FileKey, Span,
+    layout::{Head, Part},
 };
+use shelf_net::{
+    host::{Pool, Task},
+    time::{sleep, timeout},
+};
+use tokio::sync::watch;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-use shelf_format::{FileKey, Span, Stack, feed::Address, layout::About};
-use shelf_net::wire;
+use super::Publication;
+use crate::transfer::early::{Column, EarlyReads, Need};
 
-use super::Sink;
+/// The most that one guess reads.
+const BYTES_MAX: u64 = 2 << 20;
+/// It stops after this long, since each further tail shows the publication to one more courier.
+const TIME_MAX: Duration = Duration::from_secs(8);
+/// Where a round trip holds less than this, a reader waits for the lane and not for round trips.
+const ROUND_TRIP_BYTES_MIN: u64 = 4 * BLOCK_BYTES as u64;
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// Spans that are joined before they are cut into columns.
+const SPANS_AT_ONCE: usize = 128;
 
-/// The verified parts of one file. Only its own key reads them, since a hostile file could name
-/// another's stacks.
-#[derive(Default)]
-pub(crate) struct Prefetched {
-    /// By stack and offset.
-    spans: Mutex<BTreeMap<([u8; Stack::BYTES], u32), Bytes>>,
-    is_whole: AtomicBool,
+/// Bytes of a publication that its reader is likely to want next.
+#[derive(Clone)]
+pub enum Likely {
+    /// These, from their start.
+    Start(Range<u64>),
+    /// Some of these. They are read only if about half of them can be.
+    Anywhere(Range<u64>),
 }
 
-/// Finds a [`Prefetched`] by its key, for as long as someone else holds it.
-///
-/// Each feed has its own. If one skipped a story that another had brought, its courier would learn
-/// that the client follows both (R20).
-#[derive(Default)]
-pub(in crate::transfer) struct PrefetchIndex(Mutex<BTreeMap<[u8; 32], ByFeed>>);
-
-type ByFeed = BTreeMap<Address, Weak<Prefetched>>;
-
-/// Refuses a file that is longer than its sender said, and otherwise passes the bytes on.
-pub(in crate::transfer) struct Limited {
-    pub(in crate::transfer) size_max: u64,
-    pub(in crate::transfer) sink: Arc<dyn Sink>,
+/// Reads ahead in one publication, until it is dropped.
+pub(super) struct Ahead {
+    guesses: watch::Sender<Option<Guess>>,
+    _task: Task,
 }
 
-impl Prefetched {
-    /// Whether the file can be read with no network.
-    pub(crate) fn is_whole(&self) -> bool {
-        self.is_whole.load(Relaxed)
+#[derive(Clone)]
+struct Guess {
+    /// One without the [`Ahead`], which could otherwise never be dropped.
+    publication: Publication,
+    likely: Vec<Likely>,
+}
+
+impl Ahead {
+    /// Starts on the root stack, which the key names.
+    pub(super) fn start(early: Arc<EarlyReads>, key: &FileKey) -> Self {
+        let (guesses, inbox) = watch::channel(None);
+        let host = early.session().host().clone();
+        Self { guesses, _task: host.spawn_owned(Pool::Work, run(early, key.root_span(), inbox)) }
     }
 
-    pub(crate) fn set_whole(&self) {
-        self.is_whole.store(true, Relaxed);
+    /// Replaces the last guess.
+    pub(super) fn guess(&self, publication: Publication, likely: Vec<Likely>) {
+        self.guesses.send_replace(Some(Guess { publication, likely }));
     }
+}
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.spans.lock().is_empty()
-    }
+/// What a reader who has only the head is likely to want.
+pub(super) fn first_guess(head: &Head) -> Vec<Likely> {
+    let parts = [Part::List, Part::SearchRoot, Part::Search, Part::Files];
+    let parts = parts.into_iter().map(|part| head.part(part).map(Likely::Anywhere));
+    parts.collect::<Option<_>>().unwrap_or_else(|| vec![Likely::Start(0..head.about().size)])
+}
 
-    pub(crate) fn insert(&self, span: &Span, bytes: &[u8]) {
-        let start = (span.stack.to_bytes(), span.bytes.start);
-        self.spans.lock().insert(start, Bytes::copy_from_slice(bytes));
-    }
-
-    /// Every part, to be kept on a disk.
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        let spans = self.spans.lock();
-        let parts = spans.iter().map(|((stack, start), bytes)| (&stack[..], start, bytes));
-        wire::encode(&Vec::from_iter(parts))
-    }
-
-    /// The length of [`Self::encode`], or a little more.
-    pub(crate) fn encoded_bytes_max(&self) -> usize {
-        self.spans.lock().values().map(|bytes| Stack::BYTES + 8 + bytes.len()).sum::<usize>() + 4
-    }
-
-    /// Takes what [`Self::encode`] gave for the whole file. Says whether it could be read.
-    pub(crate) fn load(&self, encoded: &[u8]) -> bool {
-        let Ok(parts) = wire::decode::<Vec<(Bytes, u32, Bytes)>>(encoded) else { return false };
-        let span = |(stack, start, bytes): (Bytes, _, _)| {
-            Some(((stack[..].try_into().ok()?, start), bytes))
+async fn run(early: Arc<EarlyReads>, root: Span, mut guesses: watch::Receiver<Option<Guess>>) {
+    // The root ends as the content does: with a folder's list, a zip's directory or a PDF's table.
+    let root_backwards = Vec::from_iter(Column::all_of(&root)).into_iter().rev();
+    let _ = timeout(TIME_MAX, ask_in_turn(&early, root_backwards)).await;
+    loop {
+        let guess = guesses.borrow_and_update().clone();
+        let work = async {
+            if let Some(guess) = guess {
+                let _ = timeout(TIME_MAX, guess.read(&early)).await;
+            }
+            while early.has_open_guesses() {
+                look_again(&early).await;
+            }
+            std::future::pending().await
         };
-        let Some(spans) = parts.into_iter().map(span).collect() else { return false };
-        *self.spans.lock() = spans;
-        self.set_whole();
-        true
-    }
-
-    /// All of `span`, which may lie across several that were inserted.
-    pub(crate) fn get(&self, span: &Span) -> Option<Vec<u8>> {
-        let (spans, stack) = (self.spans.lock(), span.stack.to_bytes());
-        let mut found = Vec::new();
-        while found.len() < span.bytes.len() {
-            let at = span.bytes.start + found.len() as u32;
-            let ((_, start), bytes) = spans.range((stack, 0)..=(stack, at)).next_back()?;
-            let rest = bytes.get((at - start) as usize..).filter(|rest| !rest.is_empty())?;
-            found.extend_from_slice(&rest[..rest.len().min(span.bytes.len() - found.len())]);
+        tokio::select! {
+            biased;
+            changed = guesses.changed() => if changed.is_err() { return },
+            () = work => {}
         }
-        Some(found)
     }
 }
 
-impl PrefetchIndex {
-    /// The most that any feed has brought of this file.
-    pub(in crate::transfer) fn find(&self, key: &FileKey) -> Option<Arc<Prefetched>> {
-        let index = self.0.lock();
-        let held = index.get(&name(key))?.values().filter_map(Weak::upgrade);
-        held.max_by_key(|it| (it.is_whole(), it.spans.lock().len()))
-    }
-
-    pub(in crate::transfer) fn find_or_add(
-        &self,
-        key: &FileKey,
-        feed: &Address,
-    ) -> Arc<Prefetched> {
-        let mut index = self.0.lock();
-        index.get(&name(key)).and_then(|it| it.get(feed)?.upgrade()).unwrap_or_else(|| {
-            let new = Arc::default();
-            index.retain(|_, by_feed| {
-                by_feed.retain(|_, file| file.strong_count() > 0);
-                !by_feed.is_empty()
-            });
-            index.entry(name(key)).or_default().insert(feed.clone(), Arc::downgrade(&new));
-            new
-        })
-    }
-}
-
-impl Sink for Limited {
-    fn begin(&self, about: &About) -> io::Result<()> {
-        if about.size > self.size_max {
-            return Err(io::ErrorKind::FileTooLarge.into());
+impl Guess {
+    async fn read(self, early: &EarlyReads) {
+        if !is_worth_it(early) {
+            return;
         }
-        self.sink.begin(about)
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.sink.write_at(offset, bytes)
+        let head = self.publication.head();
+        let size = head.about().size.max(1);
+        let stored_share = head.stored_bytes().unwrap_or(size) as f64 / size as f64;
+        let mut bytes_left = BYTES_MAX;
+        for likely in self.likely {
+            let range = match likely {
+                Likely::Start(range) => range,
+                Likely::Anywhere(range) => {
+                    let stored_bytes = range.end.saturating_sub(range.start) as f64 * stored_share;
+                    if stored_bytes > 2.0 * bytes_left as f64 {
+                        continue;
+                    }
+                    range
+                }
+            };
+            let mut spans = self.publication.spans(range).try_ready_chunks(SPANS_AT_ONCE);
+            while let Some(Ok(spans)) = spans.next().await {
+                for (column, bytes) in joined(spans).iter().flat_map(Column::all_of) {
+                    // A tiny read costs its holders as much as a large one.
+                    let cost = bytes.len().max(BLOCK_BYTES / 4) as u64;
+                    let Some(left) = bytes_left.checked_sub(cost) else { return };
+                    bytes_left = left;
+                    ask_in_turn(early, [(column, bytes)]).await;
+                }
+            }
+        }
     }
 }
 
-fn name(key: &FileKey) -> [u8; 32] {
-    blake3::hash(key.expose_text().as_bytes()).into()
+/// Asks for what nobody has asked for of `parts`, each when the lane has room for it.
+async fn ask_in_turn(early: &EarlyReads, parts: impl IntoIterator<Item = (Column, Range<u32>)>) {
+    let flow = &early.session().flow;
+    for (column, mut bytes) in parts {
+        while let Some(unasked) = early.first_unasked(column, bytes.clone()) {
+            if is_worth_it(early) && flow.awaited_bytes() < flow.round_trip_bytes() {
+                bytes.start = unasked.end;
+                early.ask(column, unasked, Need::Guessed);
+            } else {
+                look_again(early).await;
+            }
+        }
+    }
+}
+
+fn is_worth_it(early: &EarlyReads) -> bool {
+    early.session().flow.round_trip_bytes() >= ROUND_TRIP_BYTES_MIN
+}
+
+/// Waits a little. If the lane has become slow, what was asked for would now be in the way.
+async fn look_again(early: &EarlyReads) {
+    sleep(LOOK_EVERY).await;
+    if !is_worth_it(early) {
+        early.cancel_open_guesses();
+    }
+}
+
+fn joined(mut spans: Vec<Span>) -> Vec<Span> {
+    spans.dedup_by(|next, last| {
+        let follows = next.stack == last.stack && next.bytes.start == last.bytes.end;
+        if follows {
+            last.bytes.end = next.bytes.end;
+        }
+        follows
+    });
+    spans
 }

@@ -16,9 +16,9 @@ use tokio::sync::Semaphore;
 
 use super::{FetchError, Publication, Sink, pausing};
 use crate::transfer::{
+    early::EarlyReads,
     memory::{FetchMemory, HeldMemory, RESERVE_BYTES, acquire},
     progress::Progress,
-    reading::ReadAhead,
     session::Session,
 };
 
@@ -44,7 +44,7 @@ pub(in crate::transfer) struct Job {
     publication: Publication,
     session: Session,
     memory: FetchMemory,
-    ahead: Option<ReadAhead>,
+    early: Option<Arc<EarlyReads>>,
     /// Held while an earlier run's bytes are read, so that a dead disk takes only one thread.
     rereading: tokio::sync::Mutex<()>,
 }
@@ -70,9 +70,9 @@ impl Job {
         publication: Publication,
         session: Session,
         memory: FetchMemory,
-        ahead: Option<ReadAhead>,
+        early: Option<Arc<EarlyReads>>,
     ) -> Arc<Self> {
-        Arc::new(Self { publication, session, memory, ahead, rereading: Default::default() })
+        Arc::new(Self { publication, session, memory, early, rereading: Default::default() })
     }
 
     pub(super) fn read_in_order(self: Arc<Self>, wanted: Range<u64>) -> Results<Bytes> {
@@ -139,8 +139,13 @@ impl Job {
         pieces.buffered(self.window(WALK_WINDOW_BYTES_MAX)).try_flatten().boxed()
     }
 
+    /// Where the pieces of `wanted` are stored, in order.
+    pub(super) fn spans(self: &Arc<Self>, wanted: Range<u64>) -> Results<Span> {
+        self.batches_under(self.head().top(), wanted, 2).map_ok(|batch| batch.span).boxed()
+    }
+
     fn head(&self) -> &Head {
-        &self.publication.0.head
+        &self.publication.opened.head
     }
 
     /// How many batches to have on their way.
@@ -200,7 +205,7 @@ impl Job {
     }
 
     pub(super) async fn node(self: Arc<Self>, piece: Piece) -> Result<Arc<Node>, FetchError> {
-        let (nodes, id) = (&self.publication.0.nodes, (piece.level, piece.number));
+        let (nodes, id) = (&self.publication.opened.nodes, (piece.level, piece.number));
         if let Some(node) = nodes.lock().get(&id) {
             return Ok(node.clone());
         }
@@ -240,8 +245,8 @@ impl Job {
         span: &Span,
         open: impl Fn(&[u8]) -> Result<T, OpenError>,
     ) -> Result<T, FetchError> {
-        let origin = &self.publication.0.origin;
-        origin.read(&self.session, span, self.ahead.as_ref(), FetchError::Malformed, open).await
+        let origin = &self.publication.opened.origin;
+        origin.read(&self.session, span, self.early.as_deref(), FetchError::Malformed, open).await
     }
 }
 

@@ -3,6 +3,7 @@
 mod ahead;
 mod job;
 mod pausing;
+mod prefetched;
 mod sink;
 
 use std::{future::ready, io, num::NonZeroUsize, ops::Range, sync::Arc};
@@ -21,17 +22,19 @@ use shelf_format::{
 };
 use shelf_net::errand::Refusal;
 
-pub(crate) use self::ahead::Prefetched;
-pub use self::sink::Sink;
+use self::ahead::Ahead;
+pub(crate) use self::prefetched::Prefetched;
+pub use self::{ahead::Likely, sink::Sink};
 pub(super) use self::{
-    ahead::{Limited, PrefetchIndex},
     job::Job,
+    prefetched::{Limited, PrefetchIndex, name},
     sink::MemorySink,
 };
 use super::{
+    early::EarlyReads,
     memory::MemoryPool,
     progress::Progress,
-    reading::{ReadAhead, Reading},
+    reading::Reading,
     session::{Session, Trouble},
 };
 use crate::carrier::{Carrier, Flow};
@@ -78,7 +81,10 @@ pub enum FetchError {
 
 /// A publication whose head is verified. Clones are cheap.
 #[derive(Clone)]
-pub struct Publication(Arc<Opened>);
+pub struct Publication {
+    opened: Arc<Opened>,
+    ahead: Option<Arc<Ahead>>,
+}
 
 /// Where a fetch gets its bytes and its memory.
 #[derive(Clone)]
@@ -87,6 +93,8 @@ pub(super) struct Origin {
     pub(super) memory: Arc<MemoryPool>,
     /// What has been fetched ahead of this file.
     pub(super) prefetched: Option<Arc<Prefetched>>,
+    /// What is read ahead in it while it is open.
+    pub(super) early: Option<Arc<EarlyReads>>,
     /// Set if nobody waits for the file: the only flow to use. Such a fetch gives up early.
     pub(super) background: Option<Flow>,
 }
@@ -100,17 +108,17 @@ struct Opened {
 
 impl Publication {
     pub fn about(&self) -> &About {
-        self.0.head.about()
+        self.opened.head.about()
     }
 
     /// About how many bytes the network sends for all of it, if the head tells.
     pub fn stored_bytes(&self) -> Option<u64> {
-        self.0.head.stored_bytes()
+        self.opened.head.stored_bytes()
     }
 
     /// Whether all of it was fetched ahead, so that reading it asks nothing of the network.
     pub fn has_arrived(&self) -> bool {
-        self.0.origin.prefetched.as_ref().is_some_and(|prefetched| prefetched.is_whole())
+        self.opened.origin.prefetched.as_ref().is_some_and(|prefetched| prefetched.is_whole())
     }
 
     /// The verified bytes of `range`, in order. What lies past the end is left out.
@@ -135,6 +143,20 @@ impl Publication {
         self.job().await.save(vec![range], sink, progress).await
     }
 
+    /// Says what its reader is likely to want next, in the place of any earlier guess. It has an
+    /// effect only after [`Client::open_to_read`](crate::Client::open_to_read).
+    pub fn read_ahead(&self, likely: Vec<Likely>) {
+        if let Some(ahead) = &self.ahead {
+            ahead.guess(Self { opened: self.opened.clone(), ahead: None }, likely);
+        }
+    }
+
+    /// Frees what was read ahead.
+    pub fn forget(&self) {
+        self.read_ahead(Vec::new());
+        self.opened.origin.early.iter().for_each(|early| early.clear());
+    }
+
     /// Every stack that the publication needs, some more than once.
     pub fn stacks(&self) -> BoxStream<'static, Result<Stack, FetchError>> {
         let root = self.head().root().stack;
@@ -152,21 +174,38 @@ impl Publication {
             .boxed()
     }
 
+    fn spans(&self, range: Range<u64>) -> BoxStream<'static, Result<Span, FetchError>> {
+        let this = self.clone();
+        stream::once(async move { this.job().await.spans(range) }).flatten().boxed()
+    }
+
     pub(super) async fn node(&self, piece: Piece) -> Result<Arc<Node>, FetchError> {
         self.job().await.node(piece).await
     }
 
     pub(super) fn head(&self) -> &Head {
-        &self.0.head
+        &self.opened.head
     }
 
     pub(super) fn carrier(&self) -> &Carrier {
-        &self.0.origin.carrier
+        &self.opened.origin.carrier
     }
 
     pub(super) async fn open(origin: Origin, key: &FileKey) -> Result<Self, FetchError> {
         let _running = origin.memory.admit().await;
-        Self::read_head(&origin.session(), origin, key, None).await
+        let early = origin.early.clone();
+        Self::read_head(&origin.session(), origin, key, early.as_deref()).await
+    }
+
+    /// As [`Self::open`], and reads ahead into the origin's early reads, if it has any.
+    pub(super) async fn open_to_read(origin: Origin, key: &FileKey) -> Result<Self, FetchError> {
+        let ahead = origin.early.clone().map(|early| {
+            early.ask_for_head(key);
+            Arc::new(Ahead::start(early, key))
+        });
+        let this = Self { ahead, ..Self::open(origin, key).await? };
+        this.read_ahead(ahead::first_guess(this.head()));
+        Ok(this)
     }
 
     pub(super) async fn fetch_whole(
@@ -179,17 +218,17 @@ impl Publication {
         let session = origin.session();
         // The whole root stack is asked for before the head says what is in it, so a memo takes
         // one round trip. A resumed fetch may have most of it already.
-        let root = key.root_span();
         let is_new = !sink.resumes() && origin.prefetched.iter().all(|held| held.is_empty());
-        let ahead = match memory.spare_room(root.bytes.end) {
-            Some(room) if is_new => Some(ReadAhead::start(&session, key, room).await),
-            _ => None,
-        };
-        let this = Self::read_head(&session, origin, key, ahead.as_ref()).await?;
+        let room = memory.spare_room(key.root_span().bytes.end).filter(|_| is_new);
+        let mut early = origin.early.clone();
+        if room.is_some() {
+            early.get_or_insert_with(|| EarlyReads::new(session.clone()).into()).ask_for_root(key);
+        }
+        let this = Self::read_head(&session, origin, key, early.as_deref()).await?;
         let size = this.about().size;
         // What is on its way already is taken first.
         let tail = this.tail_start();
-        let job = Job::new(this.clone(), session, memory, ahead);
+        let job = Job::new(this.clone(), session, memory, early);
         job.save(vec![tail..size, 0..tail], sink, progress).await?;
         Ok(this)
     }
@@ -198,29 +237,31 @@ impl Publication {
         session: &Session,
         origin: Origin,
         key: &FileKey,
-        ahead: Option<&ReadAhead>,
+        early: Option<&EarlyReads>,
     ) -> Result<Self, FetchError> {
         let (span, open) = (key.head_span(), |bytes: &[u8]| Head::open(key, bytes));
-        let head = origin.read(session, &span, ahead, FetchError::DamagedKey, open).await?;
-        Ok(Self(Arc::new(Opened { origin, head, nodes: Mutex::new(LruCache::new(NODES_KEPT)) })))
+        let head = origin.read(session, &span, early, FetchError::DamagedKey, open).await?;
+        let nodes = Mutex::new(LruCache::new(NODES_KEPT));
+        Ok(Self { opened: Arc::new(Opened { origin, head, nodes }), ahead: None })
     }
 
     /// Where the content in the root stack starts, as far as the head tells.
     fn tail_start(&self) -> u64 {
-        let (head, size) = (&self.0.head, self.about().size);
+        let (head, size) = (&self.opened.head, self.about().size);
         let pieces = head.top().pieces(&(0..size));
         let first = pieces.iter().find(|piece| piece.span.stack == head.root().stack);
         first.filter(|piece| piece.level == 0).map_or(size, |piece| piece.content.start)
     }
 
     async fn job(&self) -> Arc<Job> {
-        let memory = self.0.origin.memory.admit().await;
-        Job::new(self.clone(), self.0.origin.session(), memory, None)
+        let origin = &self.opened.origin;
+        let memory = origin.memory.admit().await;
+        Job::new(self.clone(), origin.session(), memory, origin.early.clone())
     }
 }
 
 impl Origin {
-    fn session(&self) -> Session {
+    pub(super) fn session(&self) -> Session {
         let mut session = Session::new(&self.carrier);
         session.flow = self.background.clone().unwrap_or_else(|| self.carrier.visit_flow());
         session
@@ -231,7 +272,7 @@ impl Origin {
         &self,
         session: &Session,
         span: &Span,
-        ahead: Option<&ReadAhead>,
+        early: Option<&EarlyReads>,
         never_right: FetchError,
         open: impl Fn(&[u8]) -> Result<T, OpenError>,
     ) -> Result<T, FetchError> {
@@ -239,9 +280,10 @@ impl Origin {
         if let Some(Ok(opened)) = held.map(|bytes| open(&bytes)) {
             return Ok(opened);
         }
+        self.early.iter().for_each(|early| early.note(span));
         let is_background = self.background.is_some();
         let failures_max = if is_background { BACKGROUND_FAILURES_MAX } else { u32::MAX };
-        let mut reading = Reading::of_span(session, span, ahead, failures_max);
+        let mut reading = Reading::of_span(session, span, early, failures_max);
         loop {
             let bytes = match reading.next().await {
                 Ok(bytes) => bytes,
