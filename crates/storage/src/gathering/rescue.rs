@@ -37,8 +37,12 @@ use crate::{
     },
 };
 
-/// How many more holders are asked at each step. One missing column takes about a hundred.
-const WAVES: [usize; 4] = [16, 240, 768, usize::MAX];
+/// The fewest holders that are asked.
+const WAVE_MIN: usize = 16;
+/// Until a block shows the stripe to be real, one holder in this many is asked. That leaves a
+/// whole sample even if a quarter are silent.
+const SCOUT_ONE_IN: usize = 12;
+/// If a wave has not brought enough by then, as many holders again are asked.
 const WAVE_TIME: Duration = Duration::from_secs(3);
 /// A stripe of which one holder in this many has found nothing is made up. They would have about
 /// five of a real one's 72 spare copies.
@@ -195,32 +199,45 @@ impl Gatherer {
         let mut holders = Vec::from_iter(HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it)));
         holders.shuffle(&mut self.node.host.rng());
         let (sample, mut answers) = (holders.len() / SAMPLE_ONE_IN, 0);
-        let (mut holders, mut replies) = (holders.into_iter(), FuturesUnordered::new());
-        for count in WAVES {
-            if found.len() >= DATA_COLUMNS || found.is_empty() && answers > sample {
-                break;
-            }
+        let (mut asked, mut count, mut replies) = (0, 0, FuturesUnordered::new());
+        let mut began = Instant::now();
+        while found.len() < DATA_COLUMNS {
+            let wanted = holders_needed(holders.len(), found.len()).min(holders.len());
+            // It changes when the first block proves the stripe. Later ones only lower it.
+            count = count.max(wanted);
             let call = Arc::new(Seek(lacking(found)));
-            for holder in holders.by_ref().take(count) {
-                let call = call.clone();
-                replies.push(async move {
-                    self.peers.call(&holder.contact, &*call, SEEK_CALL_MAX).await
-                });
+            for holder in &holders[asked..count] {
+                let (call, to) = (call.clone(), holder.contact);
+                replies.push(async move { self.peers.call(&to, &*call, SEEK_CALL_MAX).await });
+                began = Instant::now();
             }
-            let began = Instant::now();
-            while found.len() < DATA_COLUMNS {
-                // Keepers answer last, so nobody gives up before they have had their time.
-                let is_last = holders.len() == 0 || found.is_empty() && answers > sample;
-                let end = began + if is_last { SEEK_CALL_MAX } else { WAVE_TIME };
-                let Ok(Some(reply)) = timeout_at(end, replies.next()).await else { break };
-                answers += usize::from(reply.is_ok());
-                for block in reply.into_iter().flatten().take(COLUMNS) {
-                    if lacking(found).contains(&block.address) {
-                        found.extend(block.check().map(CheckedBlock::detached));
+            asked = count;
+            // Keepers answer last, so nobody gives up before they have had their time.
+            let is_last = asked == holders.len() || found.is_empty() && answers > sample;
+            let end = began + if is_last { SEEK_CALL_MAX } else { WAVE_TIME };
+            match timeout_at(end, replies.next()).await {
+                Ok(Some(reply)) => {
+                    answers += usize::from(reply.is_ok());
+                    for block in reply.into_iter().flatten().take(COLUMNS) {
+                        if lacking(found).contains(&block.address) {
+                            found.extend(block.check().map(CheckedBlock::detached));
+                        }
                     }
                 }
+                _ if is_last => break,
+                _ => count = holders.len().min(2 * asked),
             }
         }
         hidden
     }
+}
+
+/// How many of all `holders` are likely to have the rest of a stripe, once so many columns are `found`.
+/// Each block has two or three spare copies, and any eight columns can stay missing.
+fn holders_needed(holders: usize, found: usize) -> usize {
+    let count = match found {
+        0 => holders / SCOUT_ONE_IN,
+        _ => holders * 2 * (DATA_COLUMNS + 1 - found) / (3 * (COLUMNS - found)),
+    };
+    count.max(WAVE_MIN)
 }

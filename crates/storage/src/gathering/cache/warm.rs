@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use shelf_net::{identity::Contact, placement::HOLDER_HOUSES, roster::House, rpc::CONNECTIONS_MAX};
 use shelf_node::Node;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const ROUND: Duration = Duration::from_secs(2);
 /// The cost follows the circuits, busy or idle, so that a large fleet with few readers stays cheap.
@@ -15,11 +15,21 @@ const HOLDERS_PER_CIRCUIT: usize = 4;
 /// So few cost next to nothing, and spare a fleet of under 100 servers every handshake.
 const HOLDERS_MIN: usize = 64;
 const DIALS_PER_ROUND: usize = 64;
+/// For this long after it has carried a visit, a courier keeps every holder connected. A visit's tail
+/// is too short to wait for that, and its two round trips to dial would be a fifth of most waits.
+/// Each connection costs about 6 bytes a second (`journal/warm-holders.md`).
+const ALL_AFTER_VISIT_FOR: Duration = Duration::from_secs(1800);
 
 pub async fn keep_warm(node: Arc<Node>) {
+    let mut all_until = Instant::now();
     loop {
+        // That counts tails, busy or idle, so it shows nothing of reads.
+        if node.lane_rates.lent.get() > 0 {
+            all_until = Instant::now() + ALL_AFTER_VISIT_FOR;
+        }
         if node.house() == Some(House::Courier) {
-            warm(&node);
+            let earned = node.circuits.get() as usize * HOLDERS_PER_CIRCUIT;
+            warm(&node, if Instant::now() < all_until { CONNECTIONS_MAX } else { earned });
         }
         sleep(ROUND).await;
     }
@@ -44,10 +54,9 @@ fn first_holders(node: &Node, count: usize) -> Vec<Contact> {
     holders
 }
 
-fn warm(node: &Node) {
-    let earned = node.circuits.get() as usize * HOLDERS_PER_CIRCUIT;
+fn warm(node: &Node, count: usize) {
     let mut dials = 0;
-    for holder in &first_holders(node, earned.clamp(HOLDERS_MIN, CONNECTIONS_MAX)) {
+    for holder in &first_holders(node, count.clamp(HOLDERS_MIN, CONNECTIONS_MAX)) {
         // Dead holders must not use up the dials, or those after them would never get one.
         let is_new = !node.peers.is_connected(&holder.id) && !node.peers.is_suspect(&holder.id);
         dials += usize::from(is_new);
