@@ -1,5 +1,6 @@
 //! The page's calls, on a simulated network.
 
+mod ahead;
 mod fetching;
 mod forged;
 mod leak;

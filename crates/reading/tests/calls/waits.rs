@@ -9,6 +9,7 @@ use std::{
 };
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rand::Rng;
 use serde_json::{Value, json};
 use shelf_client::{Client, Draft, Feeds, Kind, Progress, feeds};
@@ -21,25 +22,29 @@ use tokio::time::{Instant, sleep};
 use crate::{Reader, leak, zipped};
 
 /// What a person takes to type a word or to choose a file.
-const THINKING: Duration = Duration::from_secs(4);
+pub const THINKING: Duration = Duration::from_secs(4);
 
 /// A fleet, and a count of the bytes that clients have asked its couriers for.
 pub struct Fleet {
     pub cluster: Cluster,
-    publisher: SimClient,
+    pub publisher: SimClient,
     asked_bytes: Arc<AtomicU64>,
 }
 
 /// A visitor with the page open.
 pub struct Tab {
     pub client: SimClient,
+    pub feeds: Feeds,
     room: Arc<Room>,
 }
 
-struct Discard;
+#[derive(Default)]
+struct Saved(Mutex<Vec<u8>>);
 
-impl Receiver for Discard {
-    async fn take(&self, _: &[u8]) {}
+impl Receiver for Saved {
+    async fn take(&self, bytes: &[u8]) {
+        self.0.lock().extend(bytes);
+    }
 
     async fn wait_after(&self, _: &str) {}
 }
@@ -47,8 +52,7 @@ impl Receiver for Discard {
 impl Fleet {
     pub async fn start(world: &World, servers: usize) -> Self {
         let slots = (40_000 / servers).max(400);
-        let grace = Duration::from_secs(300);
-        let spec = ClusterSpec { servers, slots, grace, ..ClusterSpec::default() };
+        let spec = ClusterSpec { servers, slots, ..ClusterSpec::default() };
         let cluster = Cluster::start(world, spec);
         let asked_bytes = Arc::new(AtomicU64::new(0));
         let publisher = cluster.client(Lane::Newsroom).await;
@@ -78,7 +82,7 @@ impl Fleet {
     }
 
     /// Ends the publishing, moves the machines apart, and starts to count.
-    pub async fn go_wide(&self) {
+    pub fn go_wide(&self) {
         self.publisher.machine.kill();
         self.cluster.world.set_conditions(Conditions {
             delay: Duration::from_millis(40),
@@ -107,14 +111,14 @@ impl Fleet {
         let client =
             self.cluster.visitor(world.machine(None), Lane::Reader, None, world.rng().random());
         let feeds = Feeds::start(&client, feeds::Settings::for_lane(Lane::Reader));
-        let room = Room::new(Reader(Client::clone(&client), feeds));
+        let room = Room::new(Reader(Client::clone(&client), feeds.clone()));
         sleep(age).await;
-        Tab { client, room }
+        Tab { client, feeds, room }
     }
 }
 
 impl Tab {
-    async fn call(&self, name: &str, body: Value) -> Value {
+    pub async fn call(&self, name: &str, body: Value) -> Value {
         let answer = self.room.clone().call(name, &body.to_string()).await;
         serde_json::from_str(&answer.unwrap()).unwrap()
     }
@@ -138,10 +142,12 @@ impl Tab {
         entries.len()
     }
 
-    pub async fn download(&self, item: &Value, entry: &Value) {
+    pub async fn download(&self, item: &Value, entry: &Value) -> Vec<u8> {
         let choice = serde_json::from_value(json!({ "item": item, "entry": entry })).unwrap();
         let download = self.room.download(&choice).await.unwrap();
-        download.send(&self.room, &Discard).await.unwrap();
+        let saved = Saved::default();
+        download.send(&self.room, &saved).await.unwrap();
+        saved.0.into_inner()
     }
 }
 
@@ -197,7 +203,7 @@ fn setting(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |it| it.parse().unwrap())
 }
 
-/// `SEED`, `SERVERS`, `VISITORS`, `AGE` (of the visits, in seconds), and `FILES` (of the leak)
+/// `SEED`, `SERVERS`, `VISITORS`, `EARLIER` (visitors), `AGE` (of the visits, in seconds), and `FILES` (of the leak)
 /// change the setting, and `ONLY` picks rows by their names.
 #[test]
 #[ignore = "a measurement"]
@@ -213,6 +219,15 @@ fn table() {
                 for task in [Task::Fetch].into_iter().chain(downloads) {
                     rows.push((format!("file of {size}"), key.clone(), task));
                 }
+            }
+        }
+        if only == "fetch" {
+            for size in [30_000, 200_000, 600_000, 1 << 20, 1_400_000] {
+                rows.push((
+                    format!("file of {size}"),
+                    fleet.publish_noise(size).await,
+                    Task::Fetch,
+                ));
             }
         }
         if "leak".contains(&only) {
@@ -231,7 +246,11 @@ fn table() {
                 }
             }
         }
-        fleet.go_wide().await;
+        fleet.go_wide();
+        // Couriers get ready for visits once they have met one.
+        let earlier = join_all((0..setting("EARLIER", 0)).map(|_| fleet.tab(THINKING * 5))).await;
+        earlier.iter().for_each(|tab| tab.client.machine.kill());
+        sleep(THINKING * 5).await;
         println!("{:<48}median    p90  worst  KB asked", "");
         for (name, key, task) in rows {
             let mut waits = measure(&fleet, &key, task).await;

@@ -1,0 +1,146 @@
+//! Reading ahead: what it saves, and where it must stop.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use shelf_client::{Feeds, Kind, feeds};
+use shelf_format::feed::FeedSecret;
+use shelf_net::{lane::Lane, roster::House};
+use shelf_sim::{World, scenario::CourierLie};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    leak,
+    waits::{Fleet, THINKING},
+};
+
+const SERVERS: usize = 30;
+/// By then a visit has its tails.
+const STARTED: Duration = Duration::from_secs(6);
+
+async fn timed(work: impl Future) -> Duration {
+    let began = Instant::now();
+    work.await;
+    began.elapsed()
+}
+
+#[test]
+fn a_document_has_come_by_the_time_that_it_is_wanted_and_of_a_large_one_only_the_start() {
+    World::run(1, async |world| {
+        let fleet = Fleet::start(&world, SERVERS).await;
+        let content = world.random_bytes(1_300_000);
+        let small = fleet.publish("small", Kind::File, &content).await;
+        let large = fleet.publish_noise(9_000_000).await;
+        fleet.go_wide();
+        let tab = fleet.tab(STARTED).await;
+
+        let item = tab.open(&small).await;
+        sleep(THINKING).await;
+        fleet.take_asked_bytes();
+        assert!(tab.download(&item, &Value::Null).await == content);
+        assert_eq!(tab.client.fetch_bytes(&small).await.unwrap(), content);
+        sleep(THINKING).await;
+        assert_eq!(fleet.take_asked_bytes(), 0);
+
+        // Closing it forgets it.
+        tab.call("close", json!({ "item": item })).await;
+        sleep(THINKING).await;
+        tab.client.fetch_bytes(&small).await.unwrap();
+        assert!(fleet.take_asked_bytes() >= content.len() as u64);
+
+        tab.open(&large).await;
+        sleep(10 * THINKING).await;
+        let asked = fleet.take_asked_bytes();
+        assert!((1_500_000..3_200_000).contains(&asked), "{asked}");
+    });
+}
+
+#[test]
+fn a_search_with_snippets_takes_under_five_round_trips_from_the_key_and_a_listing_one() {
+    World::run(2, async |world| {
+        let fleet = Fleet::start(&world, SERVERS).await;
+        let key = fleet.publish_leak(700).await;
+        let memo = fleet.publish_noise(1000).await;
+        fleet.go_wide();
+        let tab = fleet.tab(STARTED).await;
+        let round_trip = timed(tab.client.fetch_bytes(&memo)).await;
+        let began = Instant::now();
+        let item = tab.open(&key).await;
+        let rows = tab.list(&item, &Value::Null).await;
+        assert_eq!(tab.list(&item, &rows[3]["entry"]).await.len(), 50);
+        assert!(began.elapsed() < round_trip * 3 / 2, "{:?}", began.elapsed());
+        assert_eq!(tab.search(&item, &leak::word(200)).await, 10);
+        assert!(began.elapsed() < round_trip * 5, "{:?} of {round_trip:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn it_gives_way_to_other_fetches() {
+    World::run(3, async |world| {
+        let fleet = Fleet::start(&world, SERVERS).await;
+        let large = fleet.publish_noise(4_000_000).await;
+        let other = fleet.publish_noise(1_500_000).await;
+        fleet.go_wide();
+        let tabs = futures::future::join(fleet.tab(STARTED), fleet.tab(STARTED)).await;
+        tabs.0.open(&large).await;
+        let fetches = [&tabs.0, &tabs.1].map(|tab| timed(tab.client.fetch_bytes(&other)));
+        let waits = futures::future::join_all(fetches).await;
+        // With an equal share of the lane it would take 1.7 s longer.
+        assert!(waits[0] < waits[1] + Duration::from_millis(500), "{waits:?}");
+    });
+}
+
+#[test]
+fn what_a_liar_sent_ahead_is_read_again() {
+    World::run(4, async |world| {
+        let fleet = Fleet::start(&world, SERVERS).await;
+        let content = world.random_bytes(1_300_000);
+        let key = fleet.publish("small", Kind::File, &content).await;
+        fleet.go_wide();
+        let tab = fleet.tab(STARTED).await;
+        let item = tab.open(&key).await;
+        fleet.cluster.house(House::Courier).for_each(|it| CourierLie::WrongBytes.start(it));
+        sleep(THINKING).await;
+        fleet.cluster.house(House::Courier).for_each(|it| it.set_courier_lie(None));
+        fleet.take_asked_bytes();
+        assert!(tab.download(&item, &Value::Null).await == content);
+        assert!(fleet.take_asked_bytes() > 100_000, "nothing was spoilt");
+    });
+}
+
+#[test]
+fn nothing_is_read_ahead_on_a_slow_lane_or_in_a_story() {
+    World::run(5, async |world| {
+        let fleet = Fleet::start(&world, SERVERS).await;
+        // It is too large to come with its feed.
+        let size = feeds::Settings::for_lane(Lane::Reader).story_bytes_max as usize + 1;
+        let key = fleet.publish_noise(size).await;
+        let secret = FeedSecret::new([5; 32], "News").unwrap();
+        let post = feeds::Post { title: "A".into(), key: key.clone(), replaces: None, copies: 1 };
+        let poster = Feeds::start(&fleet.publisher, feeds::Settings::for_lane(Lane::Newsroom));
+        let posted = poster.post(&secret, post).await.unwrap();
+        let now = fleet.publisher.machine.host().unix_time();
+        sleep(Duration::from_secs(posted.edition).saturating_sub(now)).await;
+        fleet.go_wide();
+
+        let (follower, stranger) = (fleet.tab(Duration::ZERO).await, fleet.tab(STARTED).await);
+        follower.feeds.follow(&secret.address()).unwrap();
+        while follower.feeds.stories().is_empty() {
+            sleep(Duration::from_secs(1)).await;
+        }
+        sleep(3 * THINKING).await;
+        let slow = fleet.cluster.reader();
+        slow.ready().await;
+        for (client, feeds, reads_ahead) in [
+            (&follower.client, &follower.feeds, false),
+            (&stranger.client, &stranger.feeds, true),
+            (&slow, &stranger.feeds, false),
+        ] {
+            fleet.take_asked_bytes();
+            let _open = client.open_to_read(&key, feeds).await.unwrap();
+            sleep(3 * THINKING).await;
+            let asked = fleet.take_asked_bytes();
+            assert_eq!(asked > 2 * key.head_span().bytes.len() as u64, reads_ahead, "{asked}");
+        }
+    });
+}
