@@ -9,7 +9,7 @@ use std::{
 
 use futures::future::join_all;
 use rand::{Rng, seq::IndexedRandom};
-use shelf_net::{roster::Member, rpc::CallError};
+use shelf_net::roster::Member;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -87,11 +87,7 @@ async fn whole_at(set: &impl Set, peer: &Member, shared: &[Bucket]) -> Option<BT
     if !shared.iter().any(|it| spread.circles.lock().has_gap(*it)) {
         return Some(BTreeSet::new());
     }
-    match spread.node.peers.call(&peer.contact, &AskWhole, CALL_TIMEOUT).await {
-        // Version 0.6 cannot say, and an upgrade must not stop the groups.
-        Err(CallError::Unsupported) => Some(shared.iter().copied().collect()),
-        reply => reply.ok(),
-    }
+    spread.node.peers.call(&peer.contact, &AskWhole, CALL_TIMEOUT).await.ok()
 }
 
 async fn exchange<S: Set>(set: &Arc<S>, peer: Member, buckets: VecDeque<Bucket>) -> Option<()> {

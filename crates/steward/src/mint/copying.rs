@@ -153,7 +153,7 @@ impl Mint {
         self.level.send_replace(Some(amendments));
         drop(ledger);
         // One that has yet to catch up with these stewards will have more votes to give.
-        let is_final = |it: &Page| it.copied.is_none() || it.council == amendments;
+        let is_final = |it: &Page| it.council == amendments;
         self.gather_votes(network, &ledgers).await.is_some()
             && heard.iter().all(|it| ledgers.get(it).is_some_and(is_final))
     }

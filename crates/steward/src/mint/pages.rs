@@ -12,7 +12,7 @@ use shelf_format::PassKey;
 use shelf_net::{
     identity::{Contact, ServerId},
     roster::{self, Shelf},
-    rpc::{Call, CallError, Router},
+    rpc::{Call, Router},
     token::{Period, slot::Mark},
 };
 
@@ -51,7 +51,7 @@ pub struct SlotsPage {
     pub(super) rows: BTreeMap<Key, (u32, Vec<Mark>)>,
 }
 
-/// Like [`AskSlots`], with what version 0.6 does not tell.
+/// Like [`AskSlots`], with all that a steward needs to catch up.
 #[derive(Serialize, Deserialize)]
 struct AskLedger(AskSlots);
 
@@ -69,7 +69,7 @@ pub(super) struct Page {
     pub council: usize,
     /// The counts from before 0.6 that do not rest on one other steward's word.
     pub vouched: BTreeMap<Key, u32>,
-    /// The slots that it has on another steward's word alone. Version 0.6 does not say.
+    /// The slots that it has on another steward's word alone. Always `Some`, which keeps 0.7's bytes.
     pub copied: Option<BTreeSet<(Key, Mark)>>,
     /// Its newest snapshot of the grants.
     pub grants: Option<roster::Mark>,
@@ -164,14 +164,6 @@ impl Mint {
 
     async fn fetch_page(&self, from: &Contact, after: Option<Key>) -> Option<Page> {
         let ask = AskSlots { after, items_max: PAGE_ITEMS };
-        match self.peers.call(from, &AskLedger(ask), PATIENCE).await {
-            Err(CallError::Unsupported) => {
-                let slots = self.peers.call(from, &ask, PATIENCE).await.ok()??;
-                let vouched = slots.rows.iter().map(|(key, row)| (*key, row.0)).collect();
-                let amendments = self.directory.network().amendments();
-                Some(Page { slots, amendments, vouched, ..Page::default() })
-            }
-            reply => reply.ok()?,
-        }
+        self.peers.call(from, &AskLedger(ask), PATIENCE).await.ok()?
     }
 }

@@ -9,10 +9,8 @@ use serde::{Deserialize, Serialize};
 use shelf_net::{
     identity::{Contact, ServerId},
     roster::{Poll, SignedList},
-    rpc::{Call, CallError, Router},
+    rpc::{Call, Router},
 };
-use shelf_node::gossip;
-use tokio::time::timeout;
 
 use super::{OrderError, Shared, voting::ANSWER_PATIENCE};
 
@@ -67,15 +65,7 @@ impl Shared {
     }
 
     async fn ask_backing(&self, steward: &Contact, ask: &AskBacking) -> Option<Backed> {
-        match self.peers.call(steward, ask, ANSWER_PATIENCE).await {
-            // Version 0.6 backs a change only when it is told to, so its list is the whole answer.
-            Err(CallError::Unsupported) => {
-                let swap = gossip::swap(&self.directory, &self.peers, steward);
-                let swapped = timeout(ANSWER_PATIENCE, swap).await.ok()?.ok()?;
-                (swapped.told && swapped.level).then(|| self.backing_of(&steward.id))
-            }
-            reply => reply.ok()?,
-        }
+        self.peers.call(steward, ask, ANSWER_PATIENCE).await.ok()?
     }
 
     pub(super) async fn outlook(&self, after: usize) -> Outlook {

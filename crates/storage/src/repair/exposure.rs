@@ -2,21 +2,14 @@
 //! the large ones of a fleet from version 0.6.
 //!
 //! Repair moves them like any that are out of place. This tells the stewards how far it has come,
-//! and how many blocks lack a copy. It also holds back the moves that a holder of 0.6, whose ring
-//! has no bound, would undo.
+//! and how many blocks lack a copy.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use parking_lot::Mutex;
-use shelf_net::{identity::ServerId, placement, rpc::CallError, safety};
+use shelf_net::{placement, safety};
 
-use super::{
-    CALL_TIMEOUT, Repair,
-    calls::{AskExposure, Exposed},
-    each,
-    machine::Ranges,
-    plan::Group,
-};
+use super::{Repair, calls::Exposed, machine::Ranges, plan::Group};
 
 #[derive(Default)]
 pub struct Exposure {
@@ -24,8 +17,6 @@ pub struct Exposure {
     spread: Mutex<Ranges>,
     /// In each group, as many blocks as the last survey found with under three copies.
     short: Mutex<Ranges>,
-    /// The holders that are known to bound their ring.
-    upgraded: Mutex<BTreeSet<ServerId>>,
 }
 
 impl Repair {
@@ -71,35 +62,5 @@ impl Repair {
     pub(super) fn forget_spread(&self, changed: &Ranges) {
         let mut spread = self.exposure.spread.lock();
         changed.iter().for_each(|it| spread.remove(it.clone()));
-    }
-
-    /// Pins the groups that the bound has given other holders, if an old or new one runs 0.6.
-    pub(super) async fn pin_disputed(&self, groups: &mut [Group]) {
-        let roster = self.roster();
-        let Some(unbounded) = roster.ring().unbounded().filter(|_| !self.holder.is_retiring())
-        else {
-            return;
-        };
-        let parties = |range: &RangeInclusive<u64>| {
-            let [old, new] = [unbounded, roster.ring()].map(|ring| {
-                BTreeSet::from_iter(
-                    placement::holders(ring, *range.start()).iter().map(|it| it.id()),
-                )
-            });
-            if old == new { BTreeSet::new() } else { &old | &new }
-        };
-        let parties = Vec::from_iter(groups.iter().map(|it| parties(&it.range)));
-        let all = BTreeSet::from_iter(parties.iter().flatten().copied());
-        let mut unknown = &all - &self.exposure.upgraded.lock();
-        unknown.retain(|it| !self.peers.is_suspect(it));
-        let ask = |id| async move { (id, self.call_within(id, &AskExposure, CALL_TIMEOUT).await) };
-        let mut old = BTreeSet::new();
-        for (id, reply) in each(unknown, ask).await {
-            self.exposure.upgraded.lock().extend(reply.is_ok().then_some(id));
-            old.extend((reply == Err(CallError::Unsupported)).then_some(id));
-        }
-        for (group, parties) in groups.iter_mut().zip(parties) {
-            group.is_pinned = !parties.is_disjoint(&old);
-        }
     }
 }

@@ -33,8 +33,6 @@ pub struct Group {
     pub is_overdue: bool,
     /// Whether two copies will do for now, wherever they are.
     pub is_sparing: bool,
-    /// Whether three copies are left where they are, as a holder would move them back.
-    pub is_pinned: bool,
     /// Which moves are offered.
     pub moves: Moves,
     /// Whether every candidate is asked before a block counts as short.
@@ -130,7 +128,6 @@ impl Group {
             candidates,
             is_overdue: false,
             is_sparing: false,
-            is_pinned: false,
             moves: Moves::All,
             asks_all: false,
             asks_retiring: false,
@@ -196,7 +193,7 @@ impl Group {
             (Moves::All | Moves::FirstAlone, _) => better.clone(),
         };
         moves.retain(|it| says(it, Possession::Lacks));
-        if moves.is_empty() || self.is_sparing || self.is_pinned {
+        if moves.is_empty() || self.is_sparing {
             NextAction::Kept { provers, is_moving: !better.is_empty() }
         } else {
             NextAction::Offer(moves, Need::Move)

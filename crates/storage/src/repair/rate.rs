@@ -15,7 +15,6 @@ use shelf_net::{
     identity::ServerId,
     placement::HOLDER_HOUSES,
     roster::{House, Member, POINTS_USUAL, Roster},
-    rpc::CallError,
 };
 use shelf_node::calls::usage::AskRepairMeans;
 use tokio::time::{Instant, sleep};
@@ -145,12 +144,9 @@ impl Repair {
         let asked = holders(&roster).copied().choose_multiple(&mut self.node.host.rng(), ASKED);
         let tenth = roster.ring().tenth();
         let ask = |holder: Member| async move {
-            match self.peers.call(&holder.contact, &AskRepairMeans, CALL_TIMEOUT).await {
-                Ok(means) => means?.stored.checked_div(tenth.points_of(&holder).into()),
-                // Version 0.6 takes no more than its quarter, whatever is left.
-                Err(CallError::Unsupported) => Some(0),
-                Err(_) => None,
-            }
+            let means =
+                self.peers.call(&holder.contact, &AskRepairMeans, CALL_TIMEOUT).await.ok()??;
+            means.stored.checked_div(tenth.points_of(&holder).into())
         };
         let mut answers = Vec::from_iter(each(asked, ask).await.into_iter().flatten());
         answers.sort_unstable();

@@ -4,8 +4,7 @@
 
 use shelf_net::{
     identity::Contact,
-    roster::{Directory, List, Poll},
-    rpc::Router,
+    roster::{List, Poll},
 };
 use shelf_server::steward::{Order, Outlook};
 use shelf_sim::{ClusterSpec, World, cluster::SimSteward};
@@ -417,38 +416,6 @@ fn a_steward_that_withdraws_learns_whether_the_change_can_still_win() {
             let in_the_end = if expected == NoneWins { NoneWins } else { OneWins };
             old[0].machine.heal();
             assert_eq!(old[0].steward().outlook(0).await, in_the_end);
-        });
-    });
-}
-
-/// Leaves of a steward what version 0.6 has for a withdrawal: it swaps lists.
-fn only_swap_lists(steward: &SimSteward) -> Directory {
-    let (directory, mut router) = (steward.directory().to_file().directory(), Router::new());
-    shelf_server::gossip::routes(&directory, &mut router, |_, _| ());
-    steward.machine.restart();
-    crate::courier::calls::serve_with(&steward.machine, router);
-    directory
-}
-
-/// B2322.
-#[test]
-fn a_steward_that_withdraws_learns_what_those_on_0_6_back() {
-    use Outlook::*;
-    let cases =
-        [(1, 0, NoneWins), (2, 0, NoneWins), (1, 1, NoneWins), (2, 1, Unknown), (3, 0, OneWins)];
-    crate::in_parallel(cases, |&(backers, down, expected)| {
-        World::run(1, async move |world| {
-            let cluster = Cluster::start(&world, ClusterSpec::default());
-            let (old, newcomer) = (&cluster.stewards, candidate(&cluster).await);
-            old.iter().for_each(|it| it.machine.isolate());
-            order(&old[..backers], Order::Stewards(cards(old.iter().chain([&newcomer])))).await;
-            let theirs = [&old[1], &old[2]].map(only_swap_lists);
-            take_back(&old[0]).await;
-            old[..3 - down].iter().for_each(|it| it.machine.heal());
-            assert_eq!(old[0].steward().outlook(0).await, expected, "{backers} and {down}");
-            let [told, own] = [&theirs[0], &old[0].directory()]
-                .map(|it| it.list_of(&old[0].machine.contact().id).unwrap().backing.clone());
-            assert_eq!(told, own);
         });
     });
 }

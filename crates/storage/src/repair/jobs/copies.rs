@@ -94,7 +94,6 @@ impl Repair {
         let (groups, postponed) = self.work(move |repair| repair.groups(now, due)).await;
         let (mut groups, attempts): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
         self.add_displaced(&mut groups).await;
-        self.pin_disputed(&mut groups).await;
         self.put_first_moves_first(&mut groups);
         self.metrics.rounds.inc_by((!groups.is_empty()).into());
         let groups = self.survey(groups, Group::plan).await;
@@ -236,10 +235,9 @@ impl Repair {
             };
             let provers = provers.map(|prover| group.candidates[prover].id);
             // A retiring server may be out of reach of one of those, and count on this copy.
-            let is_held =
-                group.is_pinned || group.is_retiring(run.start) && !self.holder.is_retiring();
+            let is_held = group.is_retiring(run.start) && !self.holder.is_retiring();
             let is_prover = provers.contains(&self.node.id);
-            is_settled &= !is_moving && !group.is_pinned && (is_prover || !is_held);
+            is_settled &= !is_moving && (is_prover || !is_held);
             if is_prover || is_held {
                 continue;
             }
