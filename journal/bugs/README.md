@@ -597,7 +597,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2444](b2444-reading-aids-in-doc.md): a name with furigana was not found in a .doc
 - [B2460](b2460-message-cut-or-joined-by-a-guess.md): a guess at a `From ` line cut or joined a saved message
 - [B2461](b2461-quote-removed-that-was-never-added.md): a save removed a `>` that the mailbox had not added
-- [B2462](b2462-senders-own-quote.md): a sender's own `>From ` can lose its `>` (open)
+- [B2462](b2462-senders-own-quote.md): a sender's own `>From ` can lose its `>` (fixed in part)
 - [B2520](b2520-stalled-post-moves.md): a post that stood still moves an entry that another home had confirmed (fixed in part)
 - [B2521](b2521-repeat-is-refused.md): the repeat of a confirmed entry is refused while its number is shared (no fix in this protocol)
 - [B2522](b2522-post-costs-more.md): a post can cost more than its preview said (no fix)

@@ -33,3 +33,18 @@ Text for `docs/reference/search.md`: "Where a page or column of a PDF ends insid
 
 **A fix is left to try, so it stays a known issue.** I agree that the guess cannot be ended.
 But with `--no-snippets`, or for one word in a file of over 1 MB, the file is listed as a plain match, against FIND1. The mark in the index that is named above would end that. The row could then be a limit.
+
+## The mark in the index
+
+A term now has a second list: the files that have it only in guessed passages. A search says of such a file that it is a guess, on the page, on standard error and as `is_guess`. A word that runs into a likely header was the one guess with no mark, and has one now.
+
+| Option | Outcome |
+|---|---|
+| Leave guessed words out of the index | Misses every word that a footnote splits |
+| A term of its own for each guessed word | Its key lies in another leaf, so each word of each search would read one more |
+| A spare weight | Long lists' weights are not all read, and old readers would rank such files first |
+| **Entries straight after the term's own** | Chosen. They mostly share its leaf. Old readers never ask for those keys, so the version stays |
+
+A long list can cost one more leaf, in the same round of reads. The guess itself remains, for the reason above, so the row has moved to [the reference](../../docs/reference/search.md#queries).
+
+`known_bug_b1943_…` asked that no guess be made, which the proof above rules out. `b1943_…` in the index's tests and in the end-to-end `search.rs` take its place.

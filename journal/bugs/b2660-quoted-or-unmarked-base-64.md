@@ -29,6 +29,8 @@
 
 A small file with a long word now goes to the confined worker too.
 
-**Left (B3180), known from the code.** Unannounced base 64 is missed in lines of under 24 digits, with other text between its lines (such as a log's times), or in UTF-16 with no byte order mark. `--exclude` still sees no names inside unannounced base 64.
+**B3180.** Unannounced base 64 was still missed in lines of under 24 digits, in a log, or in UTF-16 with no byte order mark. More kinds of gap would never cover every log. So lines in a row that each have a word of one length are now joined, whatever else they hold (`columns.rs`). UTF-16 is known by 16 ASCII characters in a row in its first 4 KiB. The tests are `b3180_…`.
+
+**Left of B3180.** Lines with other lines between them, as where two programs share a log. Short lines with words after them. Whatever follows 16 MiB of such columns in one stream, or UTF-16 that starts later. `--exclude` still sees no names inside unannounced base 64.
 
 **Tests.** `crates/unpack/tests/base64.rs`, and `b2660_…` in `wrapped.rs` and in the end-to-end `secrets.rs`.

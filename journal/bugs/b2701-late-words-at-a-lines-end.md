@@ -29,3 +29,9 @@ Of 173 other PDFs, three changed besides the test's own: formulas and musical si
 
 **A fix is left to try, and FIND1 is broken, so the rest stays a known issue.** The phrase is missed in silence, and the file counts as fully indexed.
 The second reading that was not built could be marked as a guess, as [B1943](b1943-guessed-joins.md)'s joins are, and kept to this one shape. The rest has no test. Its rate, 1 in 1,520, was measured after the rule had been changed for those same layouts.
+
+## The second reading
+
+It is now built, for that shape alone (`pdf/src/text/strays.rs`): a line of at most four words, with no line of its own above or below, that touches an end of an earlier line. Search gets it in that line too, marked as a guess, and the file's shown text stays as it was. `quotations::b2701_a_late_word_that_juts_…` is the test. The 1,520 layouts were not run again.
+
+**Left.** A longer run, or two late runs on neighbouring lines, which look like a cell in every way.

@@ -44,6 +44,8 @@ pub struct Hit {
     pub path: Vec<u8>,
     /// It is here already if the file had to be read. Otherwise ask [`Browser::snippet`].
     pub snippet: Option<Snippet>,
+    /// Whether it matches only where a guess has joined the lines of a PDF.
+    pub is_guess: bool,
 }
 
 /// The results of one query, best first.
@@ -292,11 +294,13 @@ impl Search {
         }
         let paths = paths.into_iter().enumerate().filter(|it| below(&self.within, &it.1).is_some());
         let (places, paths): (Vec<_>, Vec<_>) = paths.unzip();
+        let is_guess = |place: usize| left.get(place).is_some_and(|it| self.index.is_guess(*it));
         if is_settled {
             self.seen.extend(hashes);
             self.done = self.done.saturating_add(looked_at);
             self.hits = self.hits.saturating_add(paths.len());
-            return Ok(paths.into_iter().map(|path| Hit { path, snippet: None }).collect());
+            let hit = |(path, place)| Hit { path, snippet: None, is_guess: is_guess(place) };
+            return Ok(paths.into_iter().zip(places).map(hit).collect());
         }
         self.browser.read_ahead(&paths).await?;
         // Small files are read side by side, and large ones in turn.
@@ -313,7 +317,10 @@ impl Search {
                 known => known,
             };
             match verdict {
-                Verdict::Matches(it) => hits.push(Hit { path: path.clone(), snippet: Some(it) }),
+                Verdict::Matches(it) => {
+                    let is_guess = is_guess(place) || it.is_guess();
+                    hits.push(Hit { path: path.clone(), snippet: Some(it), is_guess })
+                }
                 Verdict::Unknown => unchecked.push(path.clone()),
                 Verdict::DoesNotMatch => {}
             }

@@ -84,7 +84,10 @@ impl Pages {
                     (footer + header > 0 && !lines.last().is_some_and(is_in_word)).then_some("…"),
                 );
                 lines.extend(first[header..].iter().map(|it| &**it));
-                let mark = String::from_iter((footer + header > 0).then_some(GUESSED));
+                // If those lines may be margins, a word that runs into them is a guess too.
+                let ends_in_word = last.last().is_some_and(|it| hyphenated(it).is_some());
+                let is_guess = footer + header > 0 || guess != (0, 0) && ends_in_word;
+                let mark = String::from_iter(is_guess.then_some(GUESSED));
                 passages.extend([true, false].map(|all| mark.clone() + &mended(&lines, |_| all)));
             }
             passages.dedup();

@@ -281,6 +281,37 @@ fn b2305_a_wrong_length_does_not_hide_a_later_true_one() {
 }
 
 #[test]
+fn b2462_a_signature_tells_whose_quote_it_is() {
+    // Python's hashlib gave the hashes, of bodies that were put in canonical form by hand.
+    for (body, form, hash) in [
+        (
+            "From a\n\n>From  b \n",
+            "relaxed/relaxed",
+            "4xwQYqSrAR8GELhvTnVsBNEY0pDPlKrS5x4XL9ZT2i4=",
+        ),
+        (">From a\n\n>From  b \n", "relaxed", "omrMCpaEbBhxjXL5jevz6S1s6cRPk+rEWU6j+yO7S58="),
+        ("From a\n\nFrom  b \n", "simple/simple", "s7952xNreJqo15sllKxUnnR9h1yBMaFYlx4+qFIofck="),
+    ] {
+        let (start, end) = hash.split_at(20);
+        let head = format!(
+            "DKIM-Signature: v=1; a=rsa-sha256; c={form};\n\tbh={start}\n {end}; b=AA\nFrom: a@b\nSubject: One\n\n"
+        );
+        let written = format!("{ENVELOPE}{head}>From a\n\n>From  b \n\n");
+        let saved = Parser::unconfined().message(written.as_bytes(), "1 One.eml").unwrap();
+        assert_eq!((saved.bytes, saved.doubt), ((head + body).into(), None), "{form}");
+    }
+}
+
+#[test]
+fn b2462_a_line_amid_the_senders_quotation_is_in_doubt() {
+    for (body, is_in_doubt) in [(">It came\n>From us\n", true), ("> Whose?\n>From us\n", false)] {
+        let written = format!("{ENVELOPE}From: a@b\nSubject: One\n\n{body}\n");
+        let saved = Parser::unconfined().message(written.as_bytes(), "1 One.eml").unwrap();
+        assert_eq!(saved.doubt.is_some(), is_in_doubt, "{body}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "B2462")]
 fn known_bug_b2462_a_quote_that_the_sender_wrote_before_from_is_kept() {
     // As formail writes it, and as it writes the same message with no `>`.

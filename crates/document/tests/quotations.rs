@@ -100,10 +100,9 @@ fn b1943_a_guess_at_which_line_follows_says_so() {
 }
 
 #[test]
-#[should_panic(expected = "B1943")]
-fn known_bug_b1943_no_guess_gives_a_word_that_the_file_lacks() {
-    let pdf = typeset(&["The payment was un-", "related, and it was\nlawful."]);
-    assert_eq!(quoted("a.pdf", &pdf, "unlawful"), None, "B1943");
+fn b1943_a_word_that_runs_into_a_header_is_a_guess() {
+    let pdf = typeset(&["draft\nIt went\nto an off-", "draft\nshore trust\nin May."]);
+    assert!(quoted("a.pdf", &pdf, "offdraft").unwrap().starts_with("[lines joined by a guess: "));
 }
 
 #[test]
@@ -162,4 +161,20 @@ fn b2701_a_late_word_at_either_end_of_a_line_is_read_in_place() {
     // A justified cell on the left that is drawn late is no such word.
     let cells = [(120, 0, "right cell"), (60, 0, "the "), (96, 0, "left"), (60, 1, "one")];
     assert!(quoted("a.pdf", &in_turn(&cells), "the left one").is_some());
+}
+
+#[test]
+fn b2701_a_late_word_that_juts_out_of_its_paragraph_is_found_as_a_guess() {
+    // It is set flush right, and the late word's line is the longest.
+    let [first, second, last] = [(120, 0, "they said"), (120, 1, "was paid."), (132, 2, "and how")];
+    let on_left = in_turn(&[first, second, last, (84, 1, "Orlov ")]);
+    let on_right = in_turn(&[first, second, last, (174, 1, " Orlov")]);
+    for (pdf, phrase) in [(&on_left, "said Orlov was paid"), (&on_right, "paid Orlov and how")] {
+        let snippet = quoted("a.pdf", pdf, phrase).expect(phrase);
+        assert!(snippet.starts_with("[lines joined by a guess: "), "{snippet}");
+    }
+    // A cell goes on below itself, and a note in the margin stands apart.
+    let cell = in_turn(&[first, second, last, (84, 1, "Orlov "), (84, 2, "Berg")]);
+    let note = in_turn(&[first, second, last, (70, 1, "Orlov ")]);
+    assert_eq!([cell, note].map(|it| quoted("a.pdf", &it, "Orlov was paid")), [None, None]);
 }

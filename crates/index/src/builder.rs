@@ -10,6 +10,7 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use shelf_format::passages::{BREAK, GUESSED};
 
 use crate::{
     FILES_MAX, Numbers, Scratch,
@@ -123,6 +124,7 @@ impl<'a> Builder<'a> {
 fn join_parts(part: &mut Posting, kept: &mut Posting) -> bool {
     if part.file == kept.file {
         kept.followers |= part.followers;
+        kept.is_guess &= part.is_guess;
         kept.weight = kept.weight.max(part.weight);
     }
     part.file == kept.file
@@ -162,7 +164,11 @@ impl FileText<'_, '_> {
     pub fn push(&mut self, mut text: &str) -> io::Result<()> {
         while !text.is_empty() {
             let (piece, rest) = text.split_at(text.floor_char_boundary(4096));
-            self.splitter.push(piece, &mut |word| self.tally.add(word));
+            for passage in piece.split_inclusive([GUESSED, BREAK]) {
+                self.splitter.push(passage, &mut |word| self.tally.add(word));
+                self.tally.is_in_guess |= passage.ends_with(GUESSED);
+                self.tally.is_in_guess &= !passage.ends_with(BREAK);
+            }
             self.hand_in()?;
             text = rest;
         }
@@ -212,6 +218,8 @@ struct Tally {
     /// The last word's place, if it has followers.
     leader: Option<usize>,
     last_unspaced: String,
+    /// Whether the words that come are those of a guessed passage.
+    is_in_guess: bool,
     /// Of the parts that have ended.
     done: Vec<(Term, Posting)>,
 }
@@ -220,6 +228,7 @@ struct Seen {
     count: u32,
     class: u16,
     followers: u16,
+    is_guess: bool,
 }
 
 impl Tally {
@@ -249,10 +258,16 @@ impl Tally {
 
     fn count(&mut self, term: Term) -> usize {
         let place = *self.places.entry(term).or_insert_with_key(|term| {
-            self.seen.push(Seen { count: 0, class: lists::class(term), followers: 0 });
+            self.seen.push(Seen {
+                count: 0,
+                class: lists::class(term),
+                followers: 0,
+                is_guess: true,
+            });
             self.seen.len() as u32 - 1
         }) as usize;
         self.seen[place].count = self.seen[place].count.saturating_add(1);
+        self.seen[place].is_guess &= self.is_in_guess;
         place
     }
 
@@ -262,9 +277,9 @@ impl Tally {
         // The length counts in coarse steps, so that a small edit seldom changes every weight.
         let length_steps = (self.words / 256).max(1).ilog(8);
         self.done.extend(self.places.drain().map(|(term, place)| {
-            let Seen { count, followers, .. } = self.seen[place as usize];
+            let Seen { count, followers, is_guess, .. } = self.seen[place as usize];
             let weight = count.ilog2().saturating_sub(length_steps).min(WEIGHTS - 1) as u8;
-            (term, Posting { file: 0, followers, weight })
+            (term, Posting { file: 0, followers, weight, is_guess })
         }));
         self.seen.clear();
         self.words = 0;

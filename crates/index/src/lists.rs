@@ -35,6 +35,8 @@ pub struct Posting {
     pub followers: u16,
     /// How often it occurs, for the file's length.
     pub weight: u8,
+    /// Whether the file has it only where lines were joined by a guess.
+    pub is_guess: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +44,8 @@ pub enum Column {
     Files,
     Weights,
     Followers,
+    /// Not a column of the list, but a second list: those of its files that are guesses.
+    Guesses,
 }
 
 pub const COLUMNS: [Column; 3] = [Column::Files, Column::Weights, Column::Followers];
@@ -75,6 +79,13 @@ pub fn keys_of(key: &[u8], column: Column) -> Range<Vec<u8>> {
 
 /// The entries for a list, in the order of their keys.
 pub fn entries(key: &[u8], list: &[Posting]) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut entries = entries_of_columns(key, list);
+    let guesses = Vec::from_iter(list.iter().copied().filter(|it| it.is_guess));
+    entries.extend(guesses.chunks(CHUNK_FILES.end).map(|it| entry(key, Column::Guesses, it)));
+    entries
+}
+
+fn entries_of_columns(key: &[u8], list: &[Posting]) -> Vec<(Vec<u8>, Vec<u8>)> {
     // Unspaced terms have no followers, since their pairs do that job.
     let columns = &COLUMNS[..if list[0].followers == 0 { 2 } else { 3 }];
     if list.len() <= SHORT_MAX {
@@ -89,11 +100,15 @@ pub fn entries(key: &[u8], list: &[Posting]) -> Vec<(Vec<u8>, Vec<u8>)> {
         length = if ends { 0 } else { length };
         ends
     }));
-    let entry = |column, chunk: &[Posting]| {
-        let first = chunk[0].file;
-        ([key, &[0, column as u8], &first.to_be_bytes()].concat(), encode(chunk, first, &[column]))
-    };
-    columns.iter().flat_map(|column| chunks.iter().map(|chunk| entry(*column, chunk))).collect()
+    columns
+        .iter()
+        .flat_map(|column| chunks.iter().map(|chunk| entry(key, *column, chunk)))
+        .collect()
+}
+
+fn entry(key: &[u8], column: Column, chunk: &[Posting]) -> (Vec<u8>, Vec<u8>) {
+    let first = chunk[0].file;
+    ([key, &[0, column as u8], &first.to_be_bytes()].concat(), encode(chunk, first, &[column]))
 }
 
 fn encode(list: &[Posting], mut next: u32, columns: &[Column]) -> Vec<u8> {
@@ -102,7 +117,7 @@ fn encode(list: &[Posting], mut next: u32, columns: &[Column]) -> Vec<u8> {
     out.bits(count, count.ilog2());
     for column in columns {
         match column {
-            Column::Files => {
+            Column::Files | Column::Guesses => {
                 let width = ((list[list.len() - 1].file - next) / count * 3 / 4).max(1).ilog2();
                 out.bits(width, 5);
                 for posting in list {
@@ -135,10 +150,11 @@ pub fn decode(value: &[u8], mut next: u32, columns: &[Column]) -> Result<Vec<Pos
     ensure(count <= CHUNK_FILES.end && next < FILES_MAX)?;
     let mut list = vec![Posting::default(); count];
     for column in columns {
-        let width = if *column == Column::Files { bits.bits(5)? } else { 0 };
+        let width =
+            if matches!(column, Column::Files | Column::Guesses) { bits.bits(5)? } else { 0 };
         for posting in &mut list {
             match column {
-                Column::Files => {
+                Column::Files | Column::Guesses => {
                     posting.file = next + bits.rice(width, FILES_MAX - next)?;
                     next = posting.file + 1;
                 }

@@ -4,7 +4,10 @@
 #![cfg_attr(not(test), warn(clippy::indexing_slicing, clippy::string_slice))]
 #![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use shelf_format::ranged::Ranged;
 
@@ -34,6 +37,8 @@ const NUMBERS_STEP: u32 = 1 << 16;
 /// An index that is read by ranges.
 pub struct Index<R> {
     table: Table<R>,
+    /// Those of the last search.
+    guesses: BTreeSet<u32>,
 }
 
 struct Wanted {
@@ -58,12 +63,19 @@ impl Wanted {
     }
 }
 
+/// Whether a word counts that a file has only by a guess.
+#[derive(Clone, Copy, PartialEq)]
+enum Sureness {
+    Any,
+    Sure,
+}
+
 /// A file and its score.
 type Scored = (u32, f32);
 
 impl<R: Ranged> Index<R> {
     pub async fn open(source: R) -> Result<Self> {
-        Ok(Self { table: Table::open(source).await? })
+        Ok(Self { table: Table::open(source).await?, guesses: BTreeSet::new() })
     }
 
     pub fn counts(&self) -> Counts {
@@ -87,13 +99,19 @@ impl<R: Ranged> Index<R> {
         self.find(query, LISTS_BYTES_MAX).await
     }
 
+    /// Whether the last search found this file only by a word that a guess has put together.
+    pub fn is_guess(&self, file: u32) -> bool {
+        self.guesses.contains(&file)
+    }
+
     async fn find(&mut self, query: &Query, lists_bytes_max: u64) -> Result<(Vec<u32>, bool)> {
         let clauses = Vec::from_iter(query.clauses().into_iter().map(Wanted::of_clause));
         let terms = Vec::from_iter(clauses.iter().flatten().flatten());
         let (mut leaves, mut guides) = (Vec::new(), Vec::new());
         for term in &terms {
             leaves.push((term.keys(Column::Weights), WEIGHT_LEAVES));
-            guides.push(term.key.clone()..term.keys(Column::Followers).end);
+            leaves.push((term.keys(Column::Guesses), ALL));
+            guides.push(term.key.clone()..term.keys(Column::Guesses).end);
         }
         let all_paths = [path_keys(0..FILES_MAX)];
         if self.table.guide_bytes(&all_paths[0]) <= PATH_GUIDES_BYTES_MAX {
@@ -109,7 +127,7 @@ impl<R: Ranged> Index<R> {
             || lists().any(|keys| self.table.leaves_of(&keys).count() <= 2 * START_LEAVES);
         leaves.extend(lists().map(|keys| (keys, if is_all { ALL } else { START_LEAVES })));
         self.table.read_leaves(&leaves, &all_paths).await?;
-        let mut found = self.meeting(&clauses)?;
+        let mut found = self.meeting(&clauses, Sureness::Any)?;
 
         let worth = FOLLOWERS_BYTES_MAX.min(FILE_COST_BYTES.saturating_mul(found.len() as u64));
         leaves.clear();
@@ -122,18 +140,24 @@ impl<R: Ranged> Index<R> {
         if !leaves.is_empty() {
             drop(found);
             self.table.read_leaves(&leaves, &[]).await?;
-            found = self.meeting(&clauses)?;
+            found = self.meeting(&clauses, Sureness::Any)?;
+        }
+        self.guesses.clear();
+        if terms.iter().any(|term| !self.guesses_of(term).is_ok_and(|it| it.is_empty())) {
+            let sure = self.meeting(&clauses, Sureness::Sure)?;
+            let is_guess = |file: &u32| sure.binary_search_by_key(file, |it| it.0).is_err();
+            self.guesses.extend(found.iter().map(|it| it.0).filter(is_guess));
         }
         found.sort_unstable_by(|one, other| other.1.total_cmp(&one.1).then(one.0.cmp(&other.0)));
         Ok((found.into_iter().map(|(file, _)| file).collect(), is_all))
     }
 
     /// The files that meet every clause, in rising order.
-    fn meeting(&self, clauses: &[Vec<Vec<Wanted>>]) -> Result<Vec<Scored>> {
+    fn meeting(&self, clauses: &[Vec<Vec<Wanted>>], sureness: Sureness) -> Result<Vec<Scored>> {
         let Some((first, others)) = clauses.split_first() else { return Ok(Vec::new()) };
-        let mut found = self.having_any(first)?;
+        let mut found = self.having_any(first, sureness)?;
         for clause in others {
-            let mut also = self.having_any(clause)?.into_iter().peekable();
+            let mut also = self.having_any(clause, sureness)?.into_iter().peekable();
             found.retain_mut(|(file, score)| {
                 while also.next_if(|it| it.0 < *file).is_some() {}
                 also.next_if(|it| it.0 == *file).inspect(|it| *score += it.1).is_some()
@@ -143,11 +167,11 @@ impl<R: Ranged> Index<R> {
     }
 
     /// A file that has several of the alternatives scores for each.
-    fn having_any(&self, alternatives: &[Vec<Wanted>]) -> Result<Vec<Scored>> {
+    fn having_any(&self, alternatives: &[Vec<Wanted>], sureness: Sureness) -> Result<Vec<Scored>> {
         let Some((first, others)) = alternatives.split_first() else { return Ok(Vec::new()) };
-        let mut found = self.having_all(first)?;
+        let mut found = self.having_all(first, sureness)?;
         for terms in others {
-            found.extend(self.having_all(terms)?);
+            found.extend(self.having_all(terms, sureness)?);
             found.sort_by_key(|(file, _)| *file);
             found.dedup_by(|later, kept| {
                 let is_same = later.0 == kept.0;
@@ -161,7 +185,7 @@ impl<R: Ranged> Index<R> {
     }
 
     /// Goes by the leaves that are read.
-    fn having_all(&self, terms: &[Wanted]) -> Result<Vec<Scored>> {
+    fn having_all(&self, terms: &[Wanted], sureness: Sureness) -> Result<Vec<Scored>> {
         let mut counted = Vec::new();
         for term in terms {
             let mut count = 0usize;
@@ -185,8 +209,24 @@ impl<R: Ranged> Index<R> {
                     found.push((posting.file, score + rarity * often / (often + 1.2)));
                 }
             })?;
+            if sureness == Sureness::Sure {
+                let guesses = self.guesses_of(term)?;
+                found.retain(|(file, _)| guesses.binary_search(file).is_err());
+            }
         }
         Ok(found)
+    }
+
+    /// The files that have a term only by a guess, in rising order.
+    fn guesses_of(&self, term: &Wanted) -> Result<Vec<u32>> {
+        let mut files = Vec::new();
+        self.table.scan(&term.keys(Column::Guesses), |key, value| {
+            let list = lists::decode(value, first_file(term.suffix(key)?)?, &[Column::Guesses])?;
+            ensure(list.first().map(|it| &it.file) > files.last())?;
+            files.extend(list.iter().map(|it| it.file));
+            ensure(files.len() <= self.table.counts.indexed as usize)
+        })?;
+        Ok(files)
     }
 
     /// Passes on a term's postings in order, with as much of their columns as is read.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shelf_format::{
-    passages::{BREAK, END, OMITTED, remark, remark_after},
+    passages::{BREAK, END, GUESSED, OMITTED, remark, remark_after},
     printable::is_unprintable,
 };
 
@@ -24,6 +24,11 @@ pub(crate) type Remark = Option<&'static str>;
 type Letter = (char, Remark);
 
 impl Snippet {
+    /// Whether it quotes lines that only a guess has joined.
+    pub fn is_guess(&self) -> bool {
+        remark(GUESSED).is_some_and(|remark| self.text.contains(remark))
+    }
+
     /// From the text before the match, in it and after it. `held` is the remark at their start.
     pub(crate) fn of(parts: [&str; 3], mut held: Remark) -> Self {
         let [before, matched, after] = parts.map(|part| {

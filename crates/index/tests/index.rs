@@ -468,3 +468,34 @@ fn mutated_indexes_cause_no_panic() {
     }
     assert!((2000..4000).contains(&refused), "{refused}");
 }
+
+#[test]
+fn b1943_a_word_that_only_a_guess_gives_is_marked() {
+    use shelf_format::passages::{BREAK_LINE, GUESSED};
+    let guess = format!("{BREAK_LINE}{GUESSED}it was unlawful{BREAK_LINE}");
+    // So many words that the file is counted in parts.
+    let filler = String::from_iter((0..15_000).map(|it| format!(" w{it} ")));
+    let mut files = named(&[
+        ("guessed", &format!("it was un-{guess}lawful")),
+        ("both", &format!("unlawful{filler}{guess}")),
+        ("sure", "unlawful"),
+    ]);
+    // With these the word's list is cut into chunks.
+    for others in [0, 3000] {
+        files.extend((0..others).map(|it| (format!("other{it}"), "unlawful".into())));
+        let mut index = now(Index::open(build(&files))).unwrap();
+        for (query, is_guess) in [
+            ("unlawful", true),
+            ("unlawful lawful", true),
+            ("unlawful OR lawful", false),
+            ("lawful was", false),
+        ] {
+            let found = now(index.candidates(&query.parse().unwrap())).unwrap();
+            let paths = now(index.paths(&found)).unwrap();
+            assert!(paths.contains(&"guessed".into()), "{query}");
+            let guesses = found.iter().zip(paths).filter(|(file, _)| index.is_guess(**file));
+            let expected = Vec::from_iter(is_guess.then_some(b"guessed"));
+            assert_eq!(Vec::from_iter(guesses.map(|it| it.1)), expected, "{query}");
+        }
+    }
+}

@@ -72,7 +72,7 @@ async fn step(item: &Item, words: String, from: usize) -> anyhow::Result<Value> 
     }
     let shown = hits.iter().skip(from).take(RESULTS_AT_ONCE);
     let results = Vec::from_iter(shown.map(|hit| {
-        json!({ "file": describe(item, &hit.path), "snippet": hit.snippet.as_ref().and_then(parts) })
+        json!({ "file": describe(item, &hit.path), "snippet": hit.snippet.as_ref().and_then(parts), "isGuess": hit.is_guess })
     }));
     let answer = json!({
         "hasMore": !search.is_over() || from.saturating_add(results.len()) < hits.len(), "results": results,

@@ -5,6 +5,7 @@
 
 mod attachments;
 mod base64;
+mod columns;
 mod inner;
 mod json;
 mod lzma;

@@ -14,8 +14,14 @@ use regex::bytes::{Regex, RegexBuilder};
 use ruzstd::decoding::{StreamingDecoder, errors::FrameDecoderError};
 
 use crate::{
-    ReadWith, base64, lzma, runs::find_long_word, seven_zip, unannounced::Unannounced, uuencoding,
-    wide, window::Window,
+    ReadWith, base64,
+    columns::{Columns, has_column},
+    lzma,
+    runs::find_long_word,
+    seven_zip,
+    unannounced::Unannounced,
+    uuencoding, wide,
+    window::Window,
 };
 
 /// What a decompressor may remember.
@@ -75,7 +81,10 @@ pub(crate) fn pattern(shape: &str) -> Regex {
 
 /// Whether [`for_each_part`] would try to unpack anything in `bytes`.
 pub fn may_have_parts(bytes: &[u8]) -> bool {
-    has_mark(bytes) || find_long_word(bytes).is_some() || wide::byte_order(bytes).is_some()
+    has_mark(bytes)
+        || find_long_word(bytes).is_some()
+        || wide::byte_order(bytes).is_some()
+        || has_column(bytes)
 }
 
 /// As [`may_have_parts`], but a word that only looks like base 64 does not count.
@@ -96,9 +105,14 @@ pub(crate) fn is_zlib(start: &[u8]) -> bool {
 /// Says whether it had the memory for every part.
 pub fn for_each_part(stream: &mut dyn Read, depth: usize, visit: Visit) -> bool {
     let mut unannounced = Unannounced::default();
+    let mut columns = Columns::new(stream);
     let has_opened_all =
-        for_each_mark_and_part(stream, depth, Some(&mut unannounced), &mut |_| (), visit);
+        for_each_mark_and_part(&mut columns, depth, Some(&mut unannounced), &mut |_| (), visit);
     unannounced.flush(visit);
+    let joined = columns.finish();
+    if !joined.is_empty() {
+        visit(b"", &mut &joined[..]);
+    }
     has_opened_all
 }
 

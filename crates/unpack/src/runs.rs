@@ -8,6 +8,8 @@ use crate::{parts::pattern, window::Window};
 
 /// A word is the digits between two gaps, usually a line. Few words of prose are this long.
 pub const LONG_WORD_DIGITS: usize = 24;
+/// The shortest secret, a home's bare one, has so many.
+pub const RUN_DIGITS_MIN: usize = 43;
 /// A program that wraps its lines makes none this long, so such a word ends its run.
 const UNWRAPPED_DIGITS: usize = 4096;
 /// After so many lines of one width, a shorter one is the last.
@@ -36,7 +38,7 @@ static PLUS: LazyLock<Regex> = LazyLock::new(|| pattern(r"\A(?i:\\+u002b|%2b|&#4
 static SLASH: LazyLock<Regex> = LazyLock::new(|| pattern(r"\A(?i:\\+/|\\+u002f|%2f|&#47;|&#x2f;)"));
 
 /// Takes both alphabets: the usual one, and the one for web addresses.
-fn is_digit(byte: &u8) -> bool {
+pub fn is_digit(byte: &u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'+' | b'/' | b'-' | b'_')
 }
 

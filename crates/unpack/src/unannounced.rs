@@ -7,13 +7,11 @@ use std::io;
 use crate::{
     base64,
     parts::{MARKS, Pieces, Visit, is_zlib, pass},
-    runs::{LONG_WORD_DIGITS, Run, find_long_word},
+    runs::{LONG_WORD_DIGITS, RUN_DIGITS_MIN, Run, find_long_word},
     window::Window,
 };
 
 const GROUP_DIGITS: usize = 4;
-/// The shortest secret, a home's bare one, has so many.
-const RUN_DIGITS_MIN: usize = 43;
 /// A longer run is taken in sections, unless it holds something packed.
 const SECTION_DIGITS: usize = 64 << 10;
 /// Sections overlap by more than a secret or a mark takes.

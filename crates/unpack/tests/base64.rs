@@ -152,3 +152,35 @@ fn it_is_found_in_utf_16() {
         assert!(packs_secret(&mut &bytes[..], Sought::default()).unwrap());
     }
 }
+
+#[test]
+fn b3180_it_is_found_in_short_lines_and_in_a_log() {
+    type Form = fn(usize, &str) -> String;
+    let forms: [(usize, Form); 6] = [
+        (4, |_, digits| digits.into()),
+        (19, |_, digits| format!("> {digits}\r")),
+        (16, |at, digits| format!("{at}: {digits}")),
+        (64, |at, digits| format!("2026-03-01T10:00:{:02}Z relay[77]: {digits}", at % 60)),
+        (76, |at, digits| format!(r#"{{"line":{at},"text":"{digits}"}}"#)),
+        (32, |at, digits| format!("Mar  1 10:00:00 host data={digits} ({at} of many)")),
+    ];
+    for (width, form) in forms {
+        for (file, is_secret) in [(archive(3000), true), (gzipped(&noise(3000)), false)] {
+            let digits = wrapped(&BASE64.encode(&file), width, "\n");
+            let lines = digits.lines().enumerate().map(|(at, line)| form(at, line) + "\n");
+            let text = format!("She wrote:\n{}Thanks, Bo", String::from_iter(lines));
+            assert_eq!(is_refused(&text), is_secret, "{}", form(0, "digits"));
+        }
+    }
+    assert!(is_refused(&wrapped(&BASE64.encode(&pass()), 8, "\n")));
+}
+
+#[test]
+fn b3180_it_is_found_in_utf16_with_no_byte_order_mark() {
+    let text = format!("Привет!\n{}", wrapped(&BASE64.encode(&archive(3000)), 64, "\r\n"));
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let bytes = Vec::from_iter(text.encode_utf16().flat_map(order));
+        assert!(packs_secret(&mut &bytes[..], Sought::default()).unwrap());
+        assert!(may_have_parts(&bytes));
+    }
+}

@@ -11,6 +11,7 @@ const CALLS_AT_ONCE = 2;
 const SNIPPET_BYTES = 64_000;
 const SNIPPETS_MAX = 5;
 const UNCHECKED = "(It has all the words, but could not be read for the phrase.)";
+const GUESSED = "(It matches only where a guess has joined its lines.)";
 const NAMES = "Files' names were not searched: Find names does that.";
 const OLDER = "An older version made this index, and may have missed words in any file.";
 
@@ -29,8 +30,9 @@ export async function moreResults({ item }, listing, row, signal) {
   listing.status = found + (unchecked.length > 0 ? `, and ${number(unchecked.length)} that could not be checked for the phrase` : "");
   listing.notIndexed = `${coverage(notIndexedAtLeast, notIndexed)} ${NAMES}`;
   const doubtful = hasMore ? [] : unchecked.map((file) => ({ file, snippet: [UNCHECKED] }));
-  return [...results, ...doubtful].map(({ file, snippet }) => {
+  return [...results, ...doubtful].map(({ file, snippet, isGuess }) => {
     const result = { file: { ...file, isResult: true }, line: make("p", { className: "snippet below quiet", dir: "auto" }) };
+    if (isGuess) result.line.append(GUESSED);
     if (snippet) showSnippet(result, snippet);
     else (listing.lacking ??= new Set()).add(result);
     return row(result.file, result.line);

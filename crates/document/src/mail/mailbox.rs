@@ -10,10 +10,15 @@ use super::{
     lines,
     names::Name,
     parts::is_empty_line,
+    signature::BodyHash,
 };
 use crate::{Detached, Error, Result};
 
 const CHUNK_BYTES: usize = 64 << 10;
+/// With at most so many quoted lines, every way to read them is compared with a signature.
+const QUOTED_LINES_MAX: usize = 8;
+/// But no more are tried than hash so many bytes.
+const HASHED_BYTES_MAX: usize = 32 << 20;
 
 /// Why the message that was put into a mailbox is not known for sure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -45,7 +50,7 @@ pub fn messages(mut mailbox: impl BufRead) -> impl Iterator<Item = Result<(Strin
         let (end, number) = (bounds.end.unwrap_or(held_offset + held.len() as u64), count + 1);
         count += starts.drain(..starts.partition_point(|it| it.offset < end)).len() as u64;
         let written = Vec::from_iter(held.drain(..(end - held_offset) as usize));
-        let (bytes, _) = unpacked(&written[(bounds.start - held_offset) as usize..]);
+        let (bytes, _) = unpacked(&written[(bounds.start - held_offset) as usize..], &[]);
         held_offset = end;
         Ok(Some((Name::of_message(&bytes, number).listed, bytes)))
     };
@@ -59,24 +64,56 @@ pub fn message_number(name: &str) -> Option<u64> {
 
 /// The message that is `written` so in a mailbox, if this is its name.
 pub fn message(written: &[u8], name: &str) -> Result<Detached> {
-    let (bytes, envelope_bytes) = unpacked(written);
+    let senders_own = signed_quotes(written);
+    let (bytes, envelope_bytes) = unpacked(written, senders_own.as_deref().unwrap_or_default());
+    let doubt = doubt_in(written).filter(|it| *it != Doubt::Quoting || senders_own.is_none());
     if !message_number(name).is_some_and(|it| Name::of_message(&bytes, it).is(name)) {
         return Err(Error::NoSuchAttachment);
     }
     let envelope = bytes[..envelope_bytes].into();
     let bytes = bytes::Bytes::from(bytes).slice(envelope_bytes..);
-    Ok(Detached { bytes, envelope, doubt: doubt_in(written), ..Detached::default() })
+    Ok(Detached { bytes, envelope, doubt, ..Detached::default() })
+}
+
+/// The numbers of the lines whose `>` before `From ` the sender wrote, if a signature tells.
+fn signed_quotes(written: &[u8]) -> Option<Vec<usize>> {
+    let head_lines = lines(written).position(is_empty_line)? + 1;
+    let body = || lines(written).enumerate().skip(head_lines);
+    let quoted = body().filter(|(_, line)| quotes_before_from(line) > Some(0));
+    let quoted = Vec::from_iter(quoted.map(|(number, _)| number));
+    quoted.first()?;
+    let hashes =
+        BodyHash::all_in(&written[..lines(written).take(head_lines).map(<[u8]>::len).sum()]);
+    let chosen = |bits: usize| {
+        let numbers = quoted.iter().enumerate().filter(|(at, _)| bits >> at & 1 == 1);
+        Vec::from_iter(numbers.map(|(_, number)| *number))
+    };
+    let ways = if quoted.len() <= QUOTED_LINES_MAX { 1 << quoted.len() } else { 0 };
+    let mixed = (1..ways).map(chosen).take(HASHED_BYTES_MAX / written.len());
+    [Vec::new(), quoted.clone()].into_iter().chain(mixed).find(|own| {
+        let read = || body().map(|(number, line)| unquoted(line, number, own));
+        hashes.iter().any(|hash| hash.fits(read()))
+    })
+}
+
+/// `senders_own` has the numbers of the lines that stay as they are, in rising order.
+fn unquoted<'a>(line: &'a [u8], number: usize, senders_own: &[usize]) -> &'a [u8] {
+    let is_quoted =
+        quotes_before_from(line) > Some(0) && senders_own.binary_search(&number).is_err();
+    &line[usize::from(is_quoted)..]
 }
 
 /// Without the empty line after it, and the quoting of `From `. The line before it stays if that
 /// may be somebody's words, and the number is how many bytes it takes.
-fn unpacked(written: &[u8]) -> (Vec<u8>, usize) {
-    let (mut bytes, mut lines) = (Vec::with_capacity(written.len()), lines(written).peekable());
-    let envelope = lines.next().filter(|_| !has_envelope(written)).unwrap_or_default();
+fn unpacked(written: &[u8], senders_own: &[usize]) -> (Vec<u8>, usize) {
+    let (mut bytes, mut lines) =
+        (Vec::with_capacity(written.len()), lines(written).enumerate().peekable());
+    let envelope =
+        lines.next().map(|it| it.1).filter(|_| !has_envelope(written)).unwrap_or_default();
     bytes.extend(envelope);
-    while let Some(line) = lines.next() {
+    while let Some((number, line)) = lines.next() {
         if lines.peek().is_some() || !is_empty_line(line) {
-            bytes.extend(&line[usize::from(quotes_before_from(line) > Some(0))..]);
+            bytes.extend(unquoted(line, number, senders_own));
         }
     }
     (bytes, envelope.len())
@@ -103,6 +140,14 @@ fn doubt_in(written: &[u8]) -> Option<Doubt> {
             return Some(Doubt::Bounds);
         }
     }
+    // Beside other lines that are quoted with no space, it is likely the sender's quotation.
+    let is_tight = |line: &[u8]| {
+        line.starts_with(b">") && line.get(1).is_some_and(|it| !it.is_ascii_whitespace())
+    };
+    may_not_quote |= super::lines(written).zip(super::lines(written).skip(1)).any(|(one, next)| {
+        let froms = [one, next].map(|it| quotes_before_from(it).is_some());
+        is_tight(one) && is_tight(next) && froms[0] != froms[1]
+    });
     // Only some of the programs that quote `From ` also quote `>From `.
     (quotes_max > usize::from(!may_not_quote)).then_some(Doubt::Quoting)
 }

@@ -6,6 +6,7 @@ mod mailbox;
 mod names;
 mod parameters;
 mod parts;
+mod signature;
 mod text;
 mod transfer;
 

@@ -67,15 +67,22 @@ fn search(args: Args) -> Result<usize> {
     let (mut out, mut results, mut count) = (io::stdout(), Vec::new(), 0);
     let searched = loop {
         match connection.next(drop)? {
-            Reply::Hit(path, snippet) if args.json => results.push(json!({
+            Reply::Hit { path, snippet, is_guess } if args.json => results.push(json!({
                 "path": printable(path),
+                "is_guess": is_guess,
                 "matched": snippet.as_ref().map(|it| [it.matched.start, it.matched.end]),
                 "snippet": snippet.map(|it| it.text),
             })),
-            Reply::Hit(path, Some(snippet)) => {
-                writeln!(out, "{}\t{}", printable(path), snippet.text)?
+            Reply::Hit { path, snippet, is_guess } => {
+                let path = printable(path);
+                match &snippet {
+                    Some(snippet) => writeln!(out, "{path}\t{}", snippet.text)?,
+                    None => writeln!(out, "{path}")?,
+                }
+                if is_guess && !snippet.is_some_and(|it| it.is_guess()) {
+                    eprintln!("warning: {path} matches only where a guess has joined its lines");
+                }
             }
-            Reply::Hit(path, None) => writeln!(out, "{}", printable(path))?,
             Reply::Searched(searched) => break searched,
             _ => bail!(UNEXPECTED),
         }

@@ -131,7 +131,11 @@ pub enum Reply {
     Page(Zeroizing<String>),
     Feed(FeedReply),
     /// The path of a file that matches. Not final.
-    Hit(Vec<u8>, Option<Snippet>),
+    Hit {
+        path: Vec<u8>,
+        snippet: Option<Snippet>,
+        is_guess: bool,
+    },
     Searched(Searched),
     Stripes(Vec<StripeName>),
 }

@@ -40,7 +40,7 @@ pub async fn answer(
                 },
                 known => known,
             };
-            Ok(Some(Reply::Hit(hit.path, snippet)))
+            Ok(Some(Reply::Hit { path: hit.path, snippet, is_guess: hit.is_guess }))
         });
         let mut complete = complete.buffered(SNIPPETS_AT_ONCE);
         while let Some(hit) = complete.next().await {

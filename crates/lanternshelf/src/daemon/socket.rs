@@ -102,7 +102,7 @@ async fn answer(socket: Accepted, daemon: Arc<Daemon>) -> io::Result<()> {
                     reply,
                     Reply::SendAgain
                         | Reply::Rows(_)
-                        | Reply::Hit(..)
+                        | Reply::Hit { .. }
                         | Reply::Feed(control::feeds::FeedReply::Surcharge(_))
                 ) {
                     return io::Result::Ok(());

@@ -104,3 +104,24 @@ fn b3003_b3010_covered_text_is_warned_of_and_operators_are_understood_or_refused
     home.run("search invoice").input(&in_note).fails_with(&["Only note was searched"]);
     home.run("search").arg("orlov AND berg").input(key).fails_with(&["as one phrase"]);
 }
+
+#[test]
+fn b1943_a_file_that_matches_only_by_a_guess_says_so_with_no_snippet() {
+    let net = Net::shared();
+    let home = &net.publisher("--lane newsroom");
+    let lines = "20 99 Td 11 TL (It was un-)' (1 A note.)' (lawful then)'";
+    let length = format!("Length {}", 14 + lines.len());
+    home.write(
+        "leak/a.pdf",
+        PDF.replace("20 20 Td (Invoice) Tj", lines).replace("Length 35", &length),
+    );
+    let key = &home.publish("leak");
+    for (word, is_guess) in [("unlawful", true), ("lawful", false)] {
+        let command = format!("search --no-snippets {word}");
+        let output = home.run(&command).input(key).output();
+        assert_eq!(output.stdout, b"a.pdf\n");
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(said.contains("a.pdf matches only where a guess"), is_guess, "{said}");
+        assert_eq!(home.run(&command).input(key).json()["results"][0]["is_guess"], is_guess);
+    }
+}

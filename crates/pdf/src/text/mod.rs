@@ -11,6 +11,7 @@ mod lines;
 mod order;
 mod readings;
 mod spacing;
+mod strays;
 
 use std::sync::LazyLock;
 

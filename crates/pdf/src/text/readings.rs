@@ -2,7 +2,7 @@
 
 use shelf_format::passages::BREAK_LINE;
 
-use super::Word;
+use super::{Word, strays};
 
 /// How many words a passage has on either side, for the sake of phrases.
 const CONTEXT_WORDS: usize = 12;
@@ -56,7 +56,7 @@ pub fn readings(words: &[Word]) -> String {
         }
     }
     text.extend(with_initials(words, &first));
-    text
+    text + &strays::in_place(words, &first)
 }
 
 /// The passages that start with a large initial, which may be drawn long before them.
