@@ -31,6 +31,8 @@ A small file with a long word now goes to the confined worker too.
 
 **B3180.** Unannounced base 64 was still missed in lines of under 24 digits, in a log, or in UTF-16 with no byte order mark. More kinds of gap would never cover every log. So lines in a row that each have a word of one length are now joined, whatever else they hold (`columns.rs`). UTF-16 is known by 16 ASCII characters in a row in its first 4 KiB. The tests are `b3180_…`.
 
+In one run each on a busy machine, a release build before against a test build after, 30 MiB of noise went from 0.4 to 0.8 processor seconds. 400,000 lines of JSON with a random id of 32 digits each went from 24 to 27. Why that file was so slow already is not yet known.
+
 **Left of B3180.** Lines with other lines between them, as where two programs share a log. Short lines with words after them. Whatever follows 16 MiB of such columns in one stream, or UTF-16 that starts later. `--exclude` still sees no names inside unannounced base 64.
 
 **Tests.** `crates/unpack/tests/base64.rs`, and `b2660_…` in `wrapped.rs` and in the end-to-end `secrets.rs`.
