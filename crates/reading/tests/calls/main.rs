@@ -1,7 +1,10 @@
 //! The page's calls, on a simulated network.
 
+mod ahead;
 mod fetching;
 mod forged;
+mod leak;
+mod waits;
 
 use std::{
     io::{Cursor, Write},
