@@ -184,8 +184,7 @@ fn b743_fifty_kilobytes_on_pocket_take_a_median_of_five_seconds_through_raids() 
 }
 
 #[test]
-#[should_panic(expected = "B743:")]
-fn known_bug_b743_so_they_do_through_seven_changes_of_guard() {
+fn b743_so_they_do_through_seven_changes_of_guard() {
     fetch_through_raids(&[2, 5, 8, 11, 14, 17, 20]);
 }
 

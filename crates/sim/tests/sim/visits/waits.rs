@@ -21,8 +21,7 @@ fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
 }
 
 #[test]
-#[should_panic(expected = "hop 0")]
-fn known_bug_b1911_a_frozen_guard_adds_no_more_than_another_hop() {
+fn b1911_a_frozen_guard_adds_no_more_than_another_hop() {
     (1..=4).for_each(|seed| freeze_each_hop(seed, seconds(0.0)));
 }
 
