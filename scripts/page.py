@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import argparse
 import os
+import re
 import shutil
 import tempfile
 import threading
@@ -22,6 +23,7 @@ from browsing import (
     articles,
     correcting,
     documents,
+    films,
     folders,
     interruptions,
     leaks,
@@ -56,6 +58,7 @@ SUITES = [
     *visits.SUITES,
     *ways.SUITES,
     *tabs.SUITES,
+    *films.SUITES,
     *overload.SUITES,
     *interruptions.SUITES,
     *paying.SUITES,
@@ -127,7 +130,7 @@ def check(arguments: argparse.Namespace) -> None:
     """Each suite has a browser and a client of its own. They mostly wait, so they run together."""
 
     def run_suite(name: str, suite: Suite) -> int:
-        cases = [it for it in suite.cases if arguments.only in it.__name__]
+        cases = [it for it in suite.cases if re.search(arguments.only, it.__name__)]
         if not cases or suite.is_slow and not arguments.only:
             return 0
         own = network(12, "--capacity", "36MiB", "--bridges", 1)
@@ -164,7 +167,9 @@ def check(arguments: argparse.Namespace) -> None:
         publisher = net.client("newsroom").home
         start = starting.a_browser_outlasts_a_stall
         stalled = [it for it in names if it in USUAL_BROWSERS]
-        starts = pool.map(start, stalled if arguments.only in start.__name__ else [])
+        starts = pool.map(
+            start, stalled if re.search(arguments.only, start.__name__) else []
+        )
         failures = sum(
             sum(pool.map(lambda run: run_suite(*run), runs)) for runs in rounds
         )
@@ -261,7 +266,7 @@ def main() -> None:
         return subparser
 
     task("check", check, "every feature and guard").add_argument(
-        "only", nargs="?", default="", help="a part of a case's name"
+        "only", nargs="?", default="", help="a pattern in the cases' names"
     )
     timing = task("time", time_all, "waits, or only the first pages of some PDFs")
     timing.add_argument("pdfs", nargs="*", type=Path)

@@ -193,7 +193,7 @@ def no_fetched_file_runs_with_the_sites_origin(desk: Visitor) -> None:
     tab.until("window.duration == 2")
     # The script is the parser's own.
     types = set(tab.value("types")) - {"text/javascript"}
-    assert types == {"image/png", "video/mp4", "audio/wav"}, types
+    assert types == {"image/png", "audio/wav"}, types
     assert tab.value("[document.title, localStorage.length]") == ["Lanternshelf", 0]
 
 

@@ -4,11 +4,16 @@ import { forget, hasSealed } from "../js/storage.js";
 import { Helper } from "./helper.js";
 import { Save } from "./saves.js";
 
+const STREAMS_MAX = 8;
+
 export function serve(page, wasm, way) {
   /** How to cancel each call that the client is working on. */
   const running = new Map();
   /** Each has the `choice` that it was asked for with. */
   let saves = [];
+  /** The files that a player is reading, by number. */
+  const streams = new Map();
+  let lastStream = 0;
   let reader = null;
   /** What the next client takes over from the last. */
   let follows = "";
@@ -22,6 +27,7 @@ export function serve(page, wasm, way) {
     if (!reader) return;
     running.forEach((cancel) => cancel());
     saves.splice(0).forEach((save) => save.cancel());
+    for (const stream of streams.keys()) own["close-stream"]({ stream });
     follows = reader.follows();
     reader.free();
     reader = null;
@@ -49,6 +55,21 @@ export function serve(page, wasm, way) {
   const own = {
     state: () => ({ ...JSON.parse(reader.state(starts)), saveFolder: "", transfers: saves.map(({ view }) => view) }),
     media: (body, cancelled) => reader.media(JSON.stringify(body), cancelled),
+    async "open-stream"({ choice, from }, cancelled) {
+      const stream = await reader.stream(JSON.stringify(choice), from, cancelled);
+      // The page closes each, unless it gave up on this call just as it was answered.
+      if (streams.size >= STREAMS_MAX) own["close-stream"]({ stream: streams.keys().next().value });
+      streams.set(++lastStream, stream);
+      return lastStream;
+    },
+    "next-bytes"({ stream }, cancelled) {
+      if (!streams.has(stream)) throw new Error("the fetch failed part of the way");
+      return streams.get(stream).next(cancelled);
+    },
+    "close-stream"({ stream }) {
+      streams.get(stream)?.free();
+      streams.delete(stream);
+    },
     "saved-share": () => 0,
     async save(body, cancelled) {
       const choice = JSON.stringify(body);
@@ -84,6 +105,7 @@ export function serve(page, wasm, way) {
 
   page.onmessage = async ({ data: { id, name, body } }) => {
     if (!name) return running.get(id)?.();
-    page.postMessage({ id, ...(await answer(id, name, body).catch((error) => ({ failure: error.message }))) });
+    const outcome = await answer(id, name, body).catch((error) => ({ failure: error.message }));
+    page.postMessage({ id, ...outcome }, outcome.reply instanceof Uint8Array ? [outcome.reply.buffer] : []);
   };
 }

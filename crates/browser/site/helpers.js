@@ -11,7 +11,7 @@ const SAVE_MEMORY_BYTES = 128 << 20;
 const [NUDGE_BYTES, NUDGE_MS, NUDGES_MAX] = [128 << 20, 500, 40];
 
 const collected = new FinalizationRegistry((watch) => (watch.isCollected = true));
-const addressOf = (source) => URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
+export const addressOf = (source) => URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
 const saverAddress = addressOf(saverSource);
 
 export let supplyParserCode;

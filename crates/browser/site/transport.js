@@ -6,11 +6,14 @@ import { whileArriving } from "../../web/assets/arriving.js";
 import { make } from "../../web/assets/view.js";
 import { launch } from "../js/launch.js";
 import { resource } from "../js/resources.js";
-import { startHelper, supplyParserCode } from "./helpers.js";
+import { addressOf, startHelper, supplyParserCode } from "./helpers.js";
 
 /** The frame has the page's policy too. This one also keeps it from the site and the guards. */
 const ARTICLE_POLICY = "default-src 'none'; img-src blob:; base-uri 'none'; form-action 'none'";
 const RETRY_MS = 10_000;
+/** As crates/browse has it. */
+const WHOLE_BYTES_MAX = 128 << 20;
+const TOO_LARGE_TO_PLAY = "this browser cannot play this file as it arrives, and it is too large to fetch first. Save it, and open it in a player";
 
 const waiting = new Map();
 const answeredHere = new Map();
@@ -55,11 +58,29 @@ export async function call(name, body = {}, { signal } = {}) {
 
 /** A blob has the site's origin. Its type is always one of pixels or sound, which no browser takes for a page. */
 export async function openFile(file, note, signal) {
+  if (file.viewer !== "image" && file.size > WHOLE_BYTES_MAX) throw new Error(TOO_LARGE_TO_PLAY);
   const [type, content] = await whileArriving(file, note, call("media", { item: file.item, entry: file.entry }, { signal }));
   const address = URL.createObjectURL(new Blob([content], { type }));
   signal.addEventListener("abort", () => URL.revokeObjectURL(address));
   return { address, read: async (from, to) => content.slice(from, to) };
 }
+
+export async function* streamFile({ item, entry }, from, signal) {
+  const stream = await call("open-stream", { choice: { item, entry }, from }, { signal });
+  const close = () => call("close-stream", { stream }).catch(() => {});
+  signal.addEventListener("abort", close);
+  try {
+    for (let bytes; (bytes = await call("next-bytes", { stream }, { signal })); ) yield bytes;
+  } finally {
+    signal.removeEventListener("abort", close);
+    close();
+  }
+}
+
+/** From the disk, Chromium starts no module from a blob. */
+export const FILM_WORKER_TYPE = "classic";
+const filmWorker = Promise.withResolvers();
+export const filmWorkerAddress = () => filmWorker.promise;
 
 /** Neither kind of empty frame asks the site for anything. One with no source has quirks. */
 export async function loadFrame(frame, hasQuirks, attach) {
@@ -76,6 +97,8 @@ export async function loadFrame(frame, hasQuirks, attach) {
 
 /** Everyone fetches them, right after the start. On demand, that would show what was opened and when. */
 export function supplyParsers() {
-  const load = async () => Promise.all([(await resource("parser.js")).text(), (await resource("shelf_parsers.wasm")).arrayBuffer()]);
-  load().then(supplyParserCode, () => setTimeout(supplyParsers, RETRY_MS));
+  const supply = (load, take) => load().then(take, () => setTimeout(supply, RETRY_MS, load, take));
+  const text = async (name) => (await resource(name)).text();
+  supply(() => text("film.js"), (source) => filmWorker.resolve(addressOf(source)));
+  supply(async () => Promise.all([text("parser.js"), (await resource("shelf_parsers.wasm")).arrayBuffer()]), supplyParserCode);
 }

@@ -6,7 +6,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use futures::future::{Either, select};
+use futures::{
+    TryStreamExt,
+    future::{Either, select},
+    lock::Mutex,
+};
 use js_sys::{Array, Promise, Uint8Array};
 use shelf_client::{
     Client, Feeds, feeds,
@@ -50,6 +54,10 @@ pub struct Reader {
 
 #[wasm_bindgen]
 pub struct Download(Rc<shelf_reading::Download>, Arc<Room>);
+
+/// Freeing it ends its fetch.
+#[wasm_bindgen]
+pub struct Stream(Rc<Mutex<shelf_reading::Parts>>);
 
 struct Tab {
     client: Client,
@@ -143,6 +151,15 @@ impl Reader {
         }))
     }
 
+    /// A [`Stream`] of a file's bytes, from the offset `from` on.
+    pub fn stream(&self, choice: &str, from: f64, cancelled: Promise) -> Result<Promise, JsError> {
+        let (room, choice) = (self.room.clone(), serde_json::from_str::<Choice>(choice)?);
+        Ok(until(cancelled, async move {
+            let parts = room.stream(&choice, from as u64).await?;
+            Ok(Stream(Rc::new(Mutex::new(parts))))
+        }))
+    }
+
     pub fn download(&self, choice: &str, cancelled: Promise) -> Result<Promise, JsError> {
         let (room, choice) = (self.room.clone(), serde_json::from_str::<Choice>(choice)?);
         Ok(until(
@@ -169,6 +186,18 @@ impl Download {
         until(cancelled, async move {
             let renamed = download.send(&room, &saver).await?;
             Ok(Array::from_iter(renamed.into_iter().map(JsValue::from)))
+        })
+    }
+}
+
+#[wasm_bindgen]
+impl Stream {
+    /// Some verified bytes, or nothing at the end.
+    pub fn next(&self, cancelled: Promise) -> Promise {
+        let parts = self.0.clone();
+        until(cancelled, async move {
+            let part = parts.lock().await.try_next().await?;
+            Ok(part.map(|bytes| Uint8Array::from(&bytes[..])))
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, io::Write, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{TryStreamExt, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use rawzip::ZipArchiveWriter;
 use shelf_browse::{
     BrowseError, Browser, Content, File, Folder, Member, Node, WHOLE_BYTES_MAX, Zip, below, split,
@@ -15,6 +15,9 @@ use crate::{Answer, Choice, Refusal, Room, names, zip_names::saved_paths};
 
 /// A hostile folder can have a million names to change, and the list goes out with every poll.
 const RENAMED_MAX: usize = 1000;
+
+/// Verified bytes, in order.
+pub type Parts = BoxStream<'static, Answer<Bytes>>;
 
 /// Whoever takes a download's bytes.
 pub trait Receiver {
@@ -58,6 +61,14 @@ impl Room {
         let (item, file) = self.chosen_file(choice).await?;
         let bytes = item.read(&file).await.map_err(|error| self.refusal(error))?;
         Ok((names::presentation(&names::save_name(file.name())).1, bytes))
+    }
+
+    /// A file's bytes from the offset `from` on, for a player.
+    pub async fn stream(self: Arc<Self>, choice: &Choice, from: u64) -> Answer<Parts> {
+        let (item, file) = self.chosen_file(choice).await?;
+        let content = item.content(&file).await.map_err(|error| self.refusal(error))?;
+        let parts = content.part(from..u64::MAX).stream();
+        Ok(parts.map_err(move |error| self.refusal(error)).boxed())
     }
 
     pub async fn download(&self, choice: &Choice) -> Answer<Download> {

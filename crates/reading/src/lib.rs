@@ -36,7 +36,7 @@ use shelf_net::host::Host;
 
 pub use self::{
     article::{Draft, Preview},
-    download::{Download, Receiver, shortened},
+    download::{Download, Parts, Receiver, shortened},
     shelf::{Choice, Item, Pasted},
 };
 use self::{pdf::Drawing, shelf::Shelf, timeline::ReadMarks};

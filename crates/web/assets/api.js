@@ -6,7 +6,7 @@ export class Locked extends Error {}
 let locked = null;
 let transport;
 
-/** `chosen` has its own `call`, `openFile` and `loadFrame`. */
+/** `chosen` has its own `call`, `openFile`, `streamFile`, `startFilmWorker` and `loadFrame`. */
 export function useTransport(chosen) {
   transport = chosen;
 }
@@ -21,6 +21,16 @@ export async function call(name, body = {}, options = {}) {
 
 /** Gives a picture's, film's or sound's `address`, and `read(from, to)`. `note` is its status line. */
 export const openFile = (file, note, signal) => transport.openFile(file, note, signal);
+
+/** A file's verified bytes from the offset `from` on. Nothing more is fetched while they are not taken. */
+export const streamFile = (file, from, signal) => transport.streamFile(file, from, signal);
+
+/** A worker that runs film/worker.js. */
+export async function startFilmWorker(signal) {
+  const address = await transport.filmWorkerAddress();
+  signal.throwIfAborted();
+  return new Worker(address, { type: transport.FILM_WORKER_TYPE });
+}
 
 /** Loads an empty document, with article.css and a policy that lets it load nothing, once `attach` has put `frame` on the page. */
 export const loadFrame = (frame, hasQuirks, attach) => transport.loadFrame(frame, hasQuirks, attach);

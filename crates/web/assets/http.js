@@ -7,6 +7,7 @@ const STOPPED = "the client has stopped. Run `lanternshelf open` to start it aga
 /** These may wait for the network, and are safe to repeat. So is any request that can be cancelled. */
 const SLOW = ["front", "top", "review-post"];
 const NOT_YET = 202;
+const PART_BYTES = 16 << 20;
 
 export async function call(name, body, options = {}) {
   // A slow request comes back again and again, so that it does not keep one of the browser's few connections.
@@ -54,15 +55,37 @@ async function reasonOf(response) {
   return reply?.error ?? "the client did not understand. Run `lanternshelf open` again";
 }
 
-export function openFile({ item, entry }, _note, signal) {
-  const address = `/file/${item}${entry === undefined ? "" : `?entry=${entry}`}`;
-  async function read(from, to) {
-    const response = await fetch(address, { headers: { Range: `bytes=${from}-${to - 1}` }, signal });
-    if (!response.ok) throw new Error(await reasonOf(response));
-    return new Uint8Array(await response.arrayBuffer());
-  }
-  return { address, read };
+const addressOf = ({ item, entry }) => `/file/${item}${entry === undefined ? "" : `?entry=${entry}`}`;
+
+async function fetchRange(file, range, signal) {
+  ensureUnlocked();
+  const response = await fetch(addressOf(file), { headers: { Range: `bytes=${range}` }, signal });
+  if (!response.ok) throw new Error(await reasonOf(response));
+  return response;
 }
+
+export function openFile(file, _note, signal) {
+  const read = async (from, to) => new Uint8Array(await (await fetchRange(file, `${from}-${to - 1}`, signal)).arrayBuffer());
+  return { address: addressOf(file), read };
+}
+
+export async function* streamFile(file, from, signal) {
+  // A browser may take in a response that nobody reads, so only asking for one part at a time bounds what is fetched.
+  for (let start = from; start < file.size; start += PART_BYTES) {
+    const reader = (await fetchRange(file, `${start}-${start + PART_BYTES - 1}`, signal)).body.getReader();
+    const next = () => reader.read().catch(() => Promise.reject(new Error("the fetch failed part of the way")));
+    try {
+      for (let part; !(part = await next()).done; ) yield part.value;
+    } finally {
+      reader.cancel().catch(() => {});
+    }
+  }
+}
+
+export const FILM_WORKER_TYPE = "module";
+const FILM_WORKER = "/film/worker.js";
+const filmPolicy = globalThis.trustedTypes?.createPolicy("film", { createScriptURL: () => FILM_WORKER });
+export const filmWorkerAddress = () => filmPolicy?.createScriptURL("") ?? FILM_WORKER;
 
 export async function loadFrame(frame, hasQuirks, attach) {
   frame.src = hasQuirks ? "/article-quirks.html" : "/article.html";

@@ -7,14 +7,11 @@ import { isCutShort } from "./cut-short.js";
 import { documentReader } from "./documents.js";
 import { sentence } from "./format.js";
 import { pdfReader } from "./pdf.js";
+import { explainFailure, play } from "./player.js";
 import { ask } from "./question.js";
 import { announce, button, byId, copyText, foreign, latest, make, relabel, setText } from "./view.js";
 import { onKeys, zoomer } from "./zoom.js";
 
-/** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
-const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
-const NO_PICTURE = "Only sound is played. If the file has a picture, this browser cannot decode it: save the file, and open it in a player.";
-const NO_SOUND = "No sound is played. If the file has any, this browser cannot decode it: save the file, and open it in a player.";
 const LINK_ADVICE = "The link holds the key, so it opens the whole publication.";
 const CUT_PICTURE = "This file does not end as a picture does, so the picture may be cut short.";
 
@@ -23,11 +20,10 @@ const nextViewing = latest();
 
 /** Returns the signal for whatever is shown next. */
 export function closeViewer() {
-  // Without this a removed player goes on loading, and keeps the lane busy.
-  for (const media of viewer.querySelectorAll("video, audio, img")) {
-    media.onerror = null;
-    media.removeAttribute("src");
-    media.load?.();
+  // Without this a removed picture goes on loading, and keeps the lane busy.
+  for (const image of viewer.querySelectorAll("img")) {
+    image.onerror = null;
+    image.removeAttribute("src");
   }
   viewer.replaceChildren();
   viewer.hidden = true;
@@ -48,7 +44,8 @@ export async function view(file, actions) {
   try {
     if (file.size === null) file = { ...file, ...(await call("locate", { item: file.item, entry: file.entry }, { signal })).file };
     if (file.viewer === "article") await articleReader(file, { note, bar }, actions, signal);
-    else note.after(await ({ video: player, audio: player, image: player, pdf: pdfReader }[file.viewer] ?? documentReader)(file, note, signal, actions));
+    else if (file.viewer === "video" || file.viewer === "audio") await play(file, note, signal);
+    else note.after(await ({ image: picture, pdf: pdfReader }[file.viewer] ?? documentReader)(file, note, signal, actions));
   } catch (error) {
     if (signal.aborted || error instanceof Locked) return;
     note.className = "error";
@@ -86,34 +83,18 @@ async function articleReader(file, { note, bar }, actions, signal) {
   bar.lastChild.lastChild.before(source);
 }
 
-async function player(file, note, signal) {
+async function picture(file, note, signal) {
   const { address, read } = await openFile(file, note, signal);
-  // A player obeys a playlist whatever its name, and would ask for the addresses in it.
-  if (file.viewer !== "image" && !MEDIA_START.test(String.fromCharCode(...(await read(0, 8))))) {
-    throw new Error("this cannot be shown here: it is not the kind of file that its name says");
-  }
-  const element = file.viewer === "image" ? make("img", { alt: file.name }) : make(file.viewer, { controls: true, autoplay: true });
-  const shown = file.viewer === "image" ? zoomable(element, signal) : element;
-  const warn = (text) => {
-    note.className = text ? "notice" : "quiet";
-    setText(note, text || "");
-  };
+  const element = make("img", { alt: file.name });
+  const shown = zoomable(element, signal);
   element.onload = () => {
-    warn("");
-    isCutShort(read, file.size).then((isCut) => isCut && warn(CUT_PICTURE), () => {});
-  };
-  element.onloadedmetadata = () => warn(file.viewer === "video" && element.videoWidth === 0 && NO_PICTURE);
-  element.ontimeupdate = () => {
-    if (file.viewer !== "video" || element.currentTime === 0) return;
-    element.ontimeupdate = null;
-    if (element.mozHasAudio === false || element.webkitAudioDecodedByteCount === 0) warn(NO_SOUND);
+    setText(note, "");
+    const warn = () => Object.assign(note, { className: "notice", textContent: CUT_PICTURE });
+    isCutShort(read, file.size).then((isCut) => isCut && warn(), () => {});
   };
   element.onerror = () => {
     shown.remove();
-    note.className = "error";
-    setText(note, "This cannot be shown here: the fetch failed, or the browser does not know the format. Try Save.");
-    // The client may know better.
-    read(0, 1).catch((error) => error.name === "Error" && setText(note, sentence(error.message)));
+    explainFailure(note, read);
   };
   element.src = address;
   return shown;

@@ -5,10 +5,13 @@ import { state } from "./state.js";
 /** The bytes that the link brings each second, for now. */
 export const lineRate = () => Math.max(state.lane.rate, state.fastStart?.secondsLeft > 0 ? state.fastStart.rate : 0);
 
+/** Each rate that lies ahead, and in how many seconds it ends. */
+export const lineSteps = () => [...(state.fastStart?.steps ?? []), [state.lane.rate, Infinity]];
+
 /** Each step of a visit brings what it has time for, and the lane the rest. None counts as faster than `measured`. */
 export function fetchSeconds(size, measured = Infinity) {
   let [left, seconds] = [size, 0];
-  for (const [offered, endsIn] of [...(state.fastStart?.steps ?? []), [state.lane.rate, Infinity]]) {
+  for (const [offered, endsIn] of lineSteps()) {
     const rate = Math.max(1, Math.min(offered, measured));
     const brought = Math.min(left, Math.max(0, endsIn - seconds) * rate);
     left -= brought;

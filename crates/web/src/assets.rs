@@ -18,14 +18,19 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"
         "listing.js" "lookup.js" "main.js" "pdf.js" "picker.js" "post.js" "post-form.js" "publish.js"
         "question.js" "state.js" "stop.js" "stories.js" "story.js" "summary.js" "tabs.js"
-        "transfers.js" "unfinished.js" "view.js" "viewer.js"
+        "transfers.js" "unfinished.js" "view.js" "viewer.js" "player.js"
+        "film/container.js" "film/demuxer.js" "film/feeder.js" "film/mp4.js" "film/mp4-boxes.js"
+        "film/mp4-samples.js" "film/outlook.js" "film/read-ahead.js" "film/webm.js" "film/worker.js"
+        "vendor/mp4box/LICENSE" "vendor/mp4box/mp4box.all.mjs" "vendor/mp4box/styp-9TIZZDLN.mjs"
+        "vendor/mp4box/rolldown-runtime-w6R9maHv.mjs"
     );
     files.into_iter().fold(Router::new(), |routes, (path, text)| {
         let (path, kind) = match path.rsplit('.').next() {
             Some("html") => (path.trim_end_matches("index.html"), "text/html; charset=utf-8"),
             Some("css") => (path, "text/css; charset=utf-8"),
             Some("svg") => (path, "image/svg+xml"),
-            _ => (path, "text/javascript; charset=utf-8"),
+            Some("js" | "mjs") => (path, "text/javascript; charset=utf-8"),
+            _ => (path, "text/plain; charset=utf-8"),
         };
         routes.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
     })

@@ -26,8 +26,9 @@ const TICKET_LIFE: Duration = Duration::from_secs(600);
 
 /// Nothing from outside loads, and no string can become markup or script.
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
-    img-src 'self'; media-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-src 'self'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+    img-src 'self'; media-src 'self' blob:; connect-src 'self'; base-uri 'none'; \
+    form-action 'none'; frame-src 'self'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'";
 
 /// The empty documents that the page builds an article in.
 const ARTICLE_PATHS: [&str; 2] = ["/article.html", "/article-quirks.html"];

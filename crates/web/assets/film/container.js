@@ -1,0 +1,78 @@
+// @ts-check
+// What each kind of container gives the player. The others in this folder that know one run in worker.js.
+
+/**
+ * A file's verified bytes. `read` gives exactly what is asked for, or up to the end.
+ * @typedef {{size: number, read: (from: number, to: number) => Promise<Uint8Array<ArrayBuffer>>}} File
+ */
+
+/**
+ * One stream for the browser's MediaSource.
+ * @typedef {object} Track
+ * @property {number} id
+ * @property {"video" | "audio"} kind
+ * @property {string} type Its media type, with its codecs.
+ */
+
+/**
+ * Bytes to append for a track. `shift` is the seconds to add to the times in them, from now on.
+ * @typedef {{id: number, bytes: Uint8Array<ArrayBuffer>, shift?: number}} Segment
+ */
+
+/**
+ * A place where playing can begin.
+ * @typedef {{seconds: number, offset: number}} Landmark
+ */
+
+/**
+ * @typedef {object} Container
+ * @property {Track[]} tracks
+ * @property {(ids: number[]) => Promise<number | null>} choose Names the tracks to play. Gives the seconds that they last, if known.
+ * @property {(seconds: number) => Landmark} landmarkBefore
+ * @property {(seconds: number) => AsyncGenerator<Segment, void>} segmentsFrom From the landmark before that time, headers first.
+ */
+
+/** No header, index or frame may take more memory than this. */
+export const PART_BYTES_MAX = 64 << 20;
+/** Where a container's bytes are passed on as they are, this many go at a time. */
+const SLICE_BYTES = 32 << 10;
+
+/** @type {(file: File, from: number, to: number) => ReturnType<File["read"]>} */
+export async function readExactly(file, from, to) {
+  if (!(from >= 0 && from <= to && to <= file.size)) throw new Error("a part lies outside the file");
+  if (to - from > PART_BYTES_MAX) throw new Error("a part is too large");
+  return file.read(from, to);
+}
+
+/**
+ * The file as it is, from `offset` to `end`.
+ * @param {File} file
+ * @param {number} id
+ * @param {number} offset
+ * @returns {AsyncGenerator<Segment, void>}
+ */
+export async function* slices(file, id, offset, end = file.size) {
+  for (let from = offset; from < end; from += SLICE_BYTES) {
+    yield { id, bytes: await file.read(from, Math.min(from + SLICE_BYTES, end)) };
+  }
+}
+
+/** @type {(landmarks: Landmark[], seconds: number) => Landmark} The list is in order, and not empty. */
+export const lastBefore = (landmarks, seconds) => landmarks.findLast((it) => it.seconds <= seconds) ?? landmarks[0];
+
+/** @param {Uint8Array} bytes */
+export const viewOf = (bytes) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+
+/** @param {Uint8Array} bytes */
+export const ascii = (bytes) => new TextDecoder("latin1").decode(bytes);
+
+/** @param {Uint8Array[]} parts */
+export function joined(parts) {
+  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  let at = 0;
+  for (const part of parts) {
+    whole.set(part, at);
+    at += part.length;
+  }
+  return whole;
+}

@@ -1,0 +1,186 @@
+// @ts-check
+// MP4 and QuickTime, cut into the short fragments that MediaSource takes.
+
+import { PART_BYTES_MAX, readExactly } from "./container.js";
+import { boxesFrom, fragmentOf, headerOf, parsed } from "./mp4-boxes.js";
+import { Fragments, Table } from "./mp4-samples.js";
+
+/** @import {Container, File, Segment, Track} from "./container.js" */
+/** @import {Sample} from "./mp4-boxes.js" */
+/**
+ * A track that is played. `shift` is the seconds to add to its own times.
+ * @typedef {{id: number, scale: number, shift: number, table: Table, header: Uint8Array}} Played
+ */
+
+/** Short, so that the first frame waits for little more than itself. */
+const FRAGMENT = { seconds: 0.25, samples: 1000, bytes: 1 << 20 };
+/** MediaSource plays only where every track has something, so tracks may differ by no more than this. */
+const SECONDS_APART_MAX = { atStart: 1, atEnd: 10 };
+const KINDS = new Map(/** @type {const} */ ([["vide", "video"], ["soun", "audio"]]));
+
+/** @type {(file: File) => Promise<Container>} */
+export async function openMp4(file) {
+  const head = [];
+  for await (const box of boxesFrom(file, 0)) {
+    if (box.type === "ftyp" && head.length === 0) head.push(box);
+    if (box.type === "moov") return new Mp4(file, await parsed(file, ...head, box), box.end);
+  }
+  throw new Error("it has no header");
+}
+
+class Mp4 {
+  /** @type {Played[]} The first leads: playing can begin at its key frames. */
+  #played = [];
+  /** @type {Fragments | null} */
+  #fragments = null;
+
+  /** @param {File} file @param {any} movie @param {number} headerEnd */
+  constructor(file, movie, headerEnd) {
+    this.file = file;
+    this.movie = movie;
+    this.headerEnd = headerEnd;
+    /** @type {Track[]} */
+    this.tracks = movie.moov.traks.flatMap(described);
+  }
+
+  /** @param {number[]} ids */
+  async choose(ids) {
+    const { movie } = this;
+    this.#played = ids.map((id) => prepared(movie, movie.getTrackById(id)));
+    const [leader] = this.#played;
+    if (leader.table.count > 0) {
+      // Frames that an edit has cut off the start are needed to decode the next, so they are shown too.
+      const early = Math.min(0, shownAt(leader, 0));
+      for (const track of this.#played) track.shift -= early;
+    }
+    if (movie.moov.mvex) {
+      this.#fragments = new Fragments(this.file, movie.moov, this.headerEnd, leader);
+      await this.#fragments.readIndex();
+      return this.#fragments.seconds;
+    }
+    const ends = this.#played.map(({ table, scale, shift }) => table.times[table.count] / scale + shift);
+    const isLate = this.#played.some((track) => !(shownAt(track, 0) <= SECONDS_APART_MAX.atStart));
+    if (isLate || Math.max(...ends) - Math.min(...ends) > SECONDS_APART_MAX.atEnd) throw new Error("its tracks differ in length");
+    return Math.max(...ends);
+  }
+
+  /** @param {number} seconds */
+  landmarkBefore(seconds) {
+    const [leader] = this.#played;
+    const fragment = this.#fragmentBefore(seconds);
+    if (fragment) return { seconds: Math.max(0, fragment.seconds + leader.shift), offset: fragment.offset };
+    const at = keyBefore(leader, seconds);
+    return { seconds: shownAt(leader, at), offset: leader.table.offsets[at] };
+  }
+
+  /** None if that time is in the tables, which a fragmented file may have too. @param {number} seconds */
+  #fragmentBefore(seconds) {
+    const [{ shift, table }] = this.#played;
+    const landmark = this.#fragments?.landmarkBefore(seconds - shift);
+    return table.count > 0 && landmark?.seconds === -Infinity ? undefined : landmark;
+  }
+
+  /** @param {number} seconds */
+  async *segmentsFrom(seconds) {
+    const played = this.#played;
+    for (const { id, header, shift } of played) yield { id, bytes: header.slice(), shift };
+    const fragment = this.#fragmentBefore(seconds);
+    if (!fragment) {
+      const start = Math.min(seconds, this.landmarkBefore(seconds).seconds);
+      yield* this.#inTurn(played.map((track, at) => track.table.samplesFrom(keyBefore(track, at === 0 ? seconds : start))), seconds);
+    }
+    const firstTimes = new Map(played.map(({ id, table }) => [id, table.times[table.count]]));
+    for await (const samples of this.#fragments?.from(fragment?.offset ?? this.headerEnd, firstTimes) ?? []) {
+      yield* this.#inTurn(played.map(({ id }) => samples.get(id) ?? []), seconds);
+    }
+  }
+
+  /**
+   * Fragments of these samples of each track, the earliest first.
+   * @param {Iterable<Sample>[]} lists
+   * @param {number} sought The time that the player is seeking to.
+   * @returns {AsyncGenerator<Segment, void>}
+   */
+  async *#inTurn(lists, sought) {
+    const queues = this.#played.map((track, at) => {
+      const rest = grouped(lists[at], track.scale, sought - track.shift);
+      return { track, rest, next: rest.next().value ?? [] };
+    });
+    /** @param {typeof queues[0]} queue */
+    const due = ({ track, next }) => (next.length > 0 ? next[0].dts / track.scale + track.shift : Infinity);
+    // The fetch starts where the first read is, and cannot go back.
+    const lowest = Math.min(...queues.map(({ next }) => next[0]?.offset ?? Infinity));
+    if (lowest < this.file.size) await this.file.read(lowest, lowest + 1);
+    for (;;) {
+      const queue = queues.reduce((first, other) => (due(other) < due(first) ? other : first));
+      if (queue.next.length === 0) return;
+      const { id } = queue.track;
+      yield { id, bytes: fragmentOf(this.movie, id, queue.next, await dataOf(this.file, queue.next)) };
+      queue.next = queue.rest.next().value ?? [];
+    }
+  }
+}
+
+/** @type {(trak: any) => Track[]} */
+function described(trak) {
+  const kind = KINDS.get(trak.mdia.hdlr.handler);
+  if (!kind) return [];
+  const { stsd, stsz } = trak.mdia.minf.stbl;
+  if (stsd.entries.length !== 1) throw new Error("a track changes its coding");
+  const codec = stsz ? stsd.entries[0].getCodec().replace(/^(Opus|fLaC)$/, (/** @type {string} */ name) => name.toLowerCase()) : "none";
+  return [{ id: trak.tkhd.track_id, kind, type: `${kind}/mp4; codecs="${codec}"` }];
+}
+
+/** @type {(movie: any, trak: any) => Played} */
+function prepared(movie, trak) {
+  const scale = trak.mdia.mdhd.timescale;
+  // An edit list may begin with a pause, and then says where in the track to start.
+  const edits = [...(trak.edts?.elst?.entries ?? [])];
+  const pause = edits[0]?.media_time === -1 ? edits.shift().segment_duration / movie.moov.mvhd.timescale : 0;
+  if (edits.length > 1) throw new Error("its edits cut it into parts");
+  const shift = pause - (edits[0]?.media_time ?? 0) / scale;
+  const table = new Table(trak.mdia.minf.stbl);
+  return { id: trak.tkhd.track_id, scale, shift, table, header: headerOf(movie, trak) };
+}
+
+/** @type {(track: Played, at: number) => number} */
+const shownAt = ({ table, scale, shift }, at) => table.sample(at).cts / scale + shift;
+
+/** @type {(track: Played, seconds: number) => number} */
+const keyBefore = ({ table, scale, shift }, seconds) => table.keyBefore(Math.round((seconds - shift) * scale));
+
+/**
+ * @param {Iterable<Sample>} samples
+ * @param {number} scale
+ * @param {number} sought If a fragment ends just there, WebKit ends its seek, and then decodes the next without its key frame.
+ * @returns {Generator<Sample[], undefined>}
+ */
+function* grouped(samples, scale, sought) {
+  let group = [];
+  let bytes = 0;
+  for (const sample of samples) {
+    group.push(sample);
+    bytes += sample.size;
+    const end = (sample.dts + sample.duration) / scale;
+    const goesOn = end - group[0].dts / scale < FRAGMENT.seconds || Math.abs(end - sought) < FRAGMENT.seconds;
+    if (goesOn && group.length < FRAGMENT.samples && bytes < FRAGMENT.bytes) continue;
+    yield group;
+    group = [];
+    bytes = 0;
+  }
+  if (group.length > 0) yield group;
+}
+
+/** Samples that follow each other in the file are read as one. @type {(file: File, samples: Sample[]) => Promise<Uint8Array[]>} */
+async function dataOf(file, samples) {
+  /** @type {{from: number, to: number}[]} */
+  const runs = [];
+  for (const { offset, size } of samples) {
+    const last = runs.at(-1);
+    if (last?.to === offset && last.to - last.from + size <= PART_BYTES_MAX) last.to += size;
+    else runs.push({ from: offset, to: offset + size });
+  }
+  const data = [];
+  for (const { from, to } of runs) data.push(await readExactly(file, from, to));
+  return data;
+}

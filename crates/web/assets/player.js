@@ -1,0 +1,155 @@
+// @ts-check
+// Plays a film or sound: as it arrives where that can be done (film/), or else as the browser does by itself.
+
+import { openFile, startFilmWorker, streamFile } from "./api.js";
+import { Demuxer, Unstreamable } from "./film/demuxer.js";
+import { Feeder, Source } from "./film/feeder.js";
+import { advice, outlook } from "./film/outlook.js";
+import { AHEAD_BYTES, ReadAhead } from "./film/read-ahead.js";
+import { sentence } from "./format.js";
+import { make, setText } from "./view.js";
+import { fetchSeconds, lineRate, lineSteps } from "./waits.js";
+
+/** @import {Track} from "./film/container.js" */
+/** @import {Film} from "./film/feeder.js" */
+/** @typedef {{item: string, entry?: number, size: number, viewer: "video" | "audio"}} File */
+
+/** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
+const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
+const NO_PICTURE = "Only sound is played. If the file has a picture, this browser cannot decode it: save the file, and open it in a player.";
+const NO_SOUND = "No sound is played. If the file has any, this browser cannot decode it: save the file, and open it in a player.";
+const BROKEN = "This cannot be played any further: the file is damaged here, or this browser cannot decode it. Save it, and open it in a player.";
+const NOT_SHOWN = "This cannot be shown here: the fetch failed, or the browser does not know the format. Try Save.";
+const WAITING = "Nothing is arriving. This goes on by itself as soon as the network answers.";
+const ADVICE_MS = 1000;
+
+/**
+ * `note` is the status line. The player is put after it.
+ * @type {(file: File, note: HTMLElement, closed: AbortSignal) => Promise<void>}
+ */
+export async function play(file, note, closed) {
+  const ending = new AbortController();
+  const streaming = AbortSignal.any([closed, ending.signal]);
+  try {
+    await playAsItArrives(file, note, streaming, () => ending.abort());
+  } catch (error) {
+    ending.abort();
+    closed.throwIfAborted();
+    if (!(error instanceof Unstreamable)) throw error;
+    await playNatively(file, note, closed);
+  }
+}
+
+/** @type {(note: HTMLElement, text: string, className?: string) => void} */
+function say(note, text, className = "notice") {
+  note.className = text ? className : "quiet";
+  setText(note, text);
+}
+
+/**
+ * Ends with the first frame.
+ * @type {(file: File, note: HTMLElement, closed: AbortSignal, end: () => void) => Promise<void>}
+ */
+async function playAsItArrives(file, note, closed, end) {
+  const bytes = new ReadAhead({ size: file.size, stream: (from, signal) => streamFile(file, from, signal), rate: lineRate, closed });
+  const status = { warning: "", advice: () => "" };
+  const { promise: hasBegun, resolve, reject } = Promise.withResolvers();
+  let isShown = false;
+  const showStatus = () => {
+    // What fails before anything is shown may be for good, as with a file that is too large to take out of its zip.
+    if (bytes.failure && !isShown) reject(bytes.failure);
+    if (isShown) say(note, bytes.failure ? `${WAITING}\n${sentence(bytes.failure.message)}` : [status.warning, status.advice()].filter(Boolean).join("\n"));
+  };
+  const timer = setInterval(showStatus, ADVICE_MS);
+  closed.addEventListener("abort", () => {
+    clearInterval(timer);
+    reject(closed.reason);
+  });
+
+  const { film, leftOut } = await Promise.race([openFilm(file, bytes, closed), /** @type {Promise<never>} */ (hasBegun)]);
+  const element = newElement(file, closed);
+  /** @param {unknown} error */
+  const onFailure = (error) => {
+    if (!isShown) return element.remove(), reject(new Unstreamable(String(error)));
+    end();
+    say(note, BROKEN, "error");
+  };
+  element.onerror = () => onFailure(element.error?.message);
+  element.onloadeddata = () => {
+    element.onloadeddata = null;
+    isShown = true;
+    status.warning = file.viewer === "video" && element.videoWidth === 0 ? NO_PICTURE : leftOut.includes("audio") ? NO_SOUND : "";
+    showStatus();
+    resolve(null);
+  };
+  if (film.seconds) status.advice = () => adviceFor(film, element, file.size);
+  new Feeder(element, film, { closed, lineRate, onFailure });
+  note.after(element);
+  await hasBegun;
+}
+
+/** @type {(file: File, bytes: ReadAhead, closed: AbortSignal) => Promise<{film: Film, leftOut: string[]}>} */
+async function openFilm(file, bytes, closed) {
+  // A player obeys a playlist whatever its name, and would ask for the addresses in it.
+  const start = String.fromCharCode(...(await bytes.read(0, 8)));
+  if (!MEDIA_START.test(start)) throw new Error("this cannot be shown here: it is not the kind of file that its name says");
+  if (!Source) throw new Unstreamable("the browser has no MediaSource");
+  const demuxer = new Demuxer(await startFilmWorker(closed), bytes, closed);
+  /** @type {Track[]} */
+  const all = await demuxer.ask("open", file.size);
+  const kinds = (file.viewer === "video" ? ["video", "audio"] : ["audio"]).filter((kind) => all.some((track) => track.kind === kind));
+  const tracks = kinds.flatMap((kind) => all.find((track) => track.kind === kind && Source?.isTypeSupported(track.type)) ?? []);
+  if (tracks.length === 0) throw new Unstreamable("MediaSource takes none of its tracks");
+  const seconds = await demuxer.ask("choose", tracks.map(({ id }) => id));
+  const leftOut = kinds.filter((kind) => !tracks.some((track) => track.kind === kind));
+  return { film: { demuxer, bytes, tracks, seconds, byteRate: seconds ? file.size / seconds : 0 }, leftOut };
+}
+
+/** @type {(film: Film, element: HTMLMediaElement, size: number) => string} */
+function adviceFor({ bytes, byteRate }, { buffered, currentTime, duration }, size) {
+  const bufferedSeconds = buffered.length > 0 ? Math.max(0, buffered.end(buffered.length - 1) - currentTime) : 0;
+  if (bytes.hasReachedEnd) return "";
+  const heldBytes = bufferedSeconds * byteRate + bytes.heldAhead;
+  return advice(outlook({ secondsLeft: duration - currentTime, byteRate, heldBytes, heldBytesMax: AHEAD_BYTES }, lineSteps()), fetchSeconds(size));
+}
+
+/** @type {(file: File, closed: AbortSignal) => HTMLVideoElement} */
+function newElement(file, closed) {
+  const element = make(file.viewer, { controls: true, autoplay: true, playsInline: true });
+  // Without this a removed player goes on loading, and keeps the lane busy.
+  closed.addEventListener("abort", () => {
+    element.onerror = null;
+    element.removeAttribute("src");
+    element.srcObject = null;
+    element.load();
+  });
+  return element;
+}
+
+/** The local page serves it by ranges. The site must fetch it whole. @type {typeof play} */
+async function playNatively(file, note, closed) {
+  const { address, read } = await openFile(file, note, closed);
+  const element = newElement(file, closed);
+  element.onloadedmetadata = () => say(note, file.viewer === "video" && element.videoWidth === 0 ? NO_PICTURE : "");
+  element.ontimeupdate = () => {
+    if (file.viewer !== "video" || element.currentTime === 0) return;
+    element.ontimeupdate = null;
+    const { mozHasAudio, webkitAudioDecodedByteCount } = /** @type {any} */ (element);
+    if (mozHasAudio === false || webkitAudioDecodedByteCount === 0) say(note, NO_SOUND);
+  };
+  element.onerror = () => {
+    element.remove();
+    explainFailure(note, read);
+  };
+  element.src = address;
+  note.after(element);
+}
+
+/**
+ * For an element that has failed, which does not say why. The client may know better.
+ * @type {(note: HTMLElement, read: (from: number, to: number) => Promise<unknown>) => void}
+ */
+export function explainFailure(note, read) {
+  say(note, NOT_SHOWN, "error");
+  read(0, 1).catch((error) => error.name === "Error" && setText(note, sentence(error.message)));
+}
