@@ -16,11 +16,12 @@ use crate::{
 
 /// One leg, from its handshake on.
 pub struct Leg {
+    /// That of the tails that it orders now. Earlier ones may be larger.
     shape: Shape,
     stage: Stage,
     /// `None` until it runs.
     window: Option<Window>,
-    tails: BTreeMap<TailId, Stage>,
+    tails: BTreeMap<TailId, Tail>,
     last_id: TailId,
     sending_to: TailId,
     /// The tail before that, while its last cells are on their way.
@@ -29,6 +30,11 @@ pub struct Leg {
     notes: mux::Sender,
     was_note: bool,
     noise: Cipher,
+}
+
+struct Tail {
+    shape: Shape,
+    stage: Stage,
 }
 
 enum Stage {
@@ -83,6 +89,11 @@ impl Leg {
         matches!(self.stage, Stage::Built(_))
     }
 
+    /// Its next tails have the smaller cells of `shape`. So does the leg, once the others have ended.
+    pub fn step_down(&mut self, shape: Shape) {
+        self.shape = shape;
+    }
+
     /// Asks for a tail to `courier`. Returns its number, and any `Note` frame to send.
     pub fn order(
         &mut self,
@@ -97,8 +108,9 @@ impl Leg {
             }
         };
         let handshake = Handshake::start(courier, self.shape.lane);
-        let order = Order { tail, start, beats, courier, share: handshake.share().to_vec() };
-        self.tails.insert(tail, Stage::Asked(Some(handshake)));
+        let lane = self.shape.lane;
+        let order = Order { tail, start, lane, beats, courier, share: handshake.share().to_vec() };
+        self.tails.insert(tail, Tail { shape: self.shape, stage: Stage::Asked(Some(handshake)) });
         (tail, self.send(UpNote::Order(order)))
     }
 
@@ -152,13 +164,14 @@ impl Leg {
             return false;
         };
         let is_notes_turn = self.notes.queued_messages() > 0 && (urgent || !self.was_note);
-        let tail = self.tails.get_mut(&self.sending_to).filter(|_| !is_notes_turn);
-        let tail = tail.and_then(|tail| tail.layer().ok());
+        let tail = self.tails.get_mut(&self.sending_to);
+        let shape = tail.as_ref().map_or(self.shape, |tail| tail.shape);
+        let tail = tail.filter(|_| !is_notes_turn).and_then(|tail| tail.stage.layer().ok());
         self.was_note = tail.is_none();
         cell.clear();
         cell.extend(ack.to_le_bytes());
         if let Some(tail) = tail {
-            let size = UP_HEADER_BYTES + self.shape.payload_bytes[Direction::Up as usize];
+            let size = UP_HEADER_BYTES + shape.payload_bytes[Direction::Up as usize];
             cell.push(self.sending_to);
             fill(cell, size);
             // The same work either way, and only the courier can tell the results apart.
@@ -166,7 +179,7 @@ impl Leg {
             cell.resize(size, 0);
             cipher.seal_onto(cell, UP_HEADER_BYTES);
         } else {
-            let size = UP_HEADER_BYTES + self.shape.tail_cell_bytes(Direction::Up);
+            let size = UP_HEADER_BYTES + shape.tail_cell_bytes(Direction::Up);
             cell.push(NO_TAIL);
             self.notes.fill(cell, size);
             cell.resize(size, 0);
@@ -195,7 +208,9 @@ impl Leg {
             events.extend(self.take_note(body)?);
         }
         if let Some(tail) = self.tails.get_mut(&from) {
-            let cipher = &mut tail.layer()?.down;
+            // While the leg still has a larger tail, the middle pads this one's cells.
+            let body = body.get_mut(..tail.shape.tail_cell_bytes(Direction::Down)).ok_or(Broken)?;
+            let cipher = &mut tail.stage.layer()?.down;
             let after_gap = cipher.skip_to(number.into())?;
             events.push(Event::Cell { tail: from, fragments: cipher.open(body)?, after_gap });
         }
@@ -206,7 +221,7 @@ impl Leg {
                 events.push(Event::Ending(self.ending, left.into()));
             }
             if to != NO_TAIL {
-                self.tails.get_mut(&to).ok_or(Broken)?.layer()?;
+                self.tails.get_mut(&to).ok_or(Broken)?.stage.layer()?;
                 events.push(Event::Began(to));
             }
         }
@@ -224,7 +239,7 @@ impl Leg {
     fn take_note(&mut self, note: &[u8]) -> Result<Option<Event<'static>>, Broken> {
         Ok(match DownNote::decode(note)? {
             Some(DownNote::Built { tail, reply }) => match self.tails.get_mut(&tail) {
-                Some(stage) => stage.finish(&reply).map(|()| Some(Event::Built(tail)))?,
+                Some(it) => it.stage.finish(&reply).map(|()| Some(Event::Built(tail)))?,
                 // It crossed a `Drop` on the way.
                 None => None,
             },

@@ -34,6 +34,8 @@ pub enum Start {
 pub struct Order {
     pub tail: TailId,
     pub start: Start,
+    /// The byte of its lane: that of its leg, or a step below it.
+    pub lane: u8,
     /// Its life, which the courier is never told.
     pub beats: u16,
     pub courier: PublicKey,
@@ -81,8 +83,9 @@ pub struct DownHeader {
 impl UpNote {
     pub fn encode(&self) -> Vec<u8> {
         match self {
-            Self::Order(Order { tail, start, beats, courier, share }) => {
-                [&[1, *tail, *start as u8][..], &beats.to_le_bytes(), &courier.0, share].concat()
+            Self::Order(Order { tail, start, lane, beats, courier, share }) => {
+                [&[1, *tail, *start as u8 | lane << 2][..], &beats.to_le_bytes(), &courier.0, share]
+                    .concat()
             }
             Self::Drop(tail) => vec![2, *tail],
         }
@@ -93,11 +96,19 @@ impl UpNote {
         match *bytes {
             [1, tail @ 1..=TailId::MAX, start, b0, b1, ref rest @ ..] => {
                 let starts = [Start::Next, Start::Soon, Start::Standby];
-                let start = *starts.get(usize::from(start)).ok_or(Broken)?;
+                let lane = start >> 2;
+                let start = *starts.get(usize::from(start & 3)).ok_or(Broken)?;
                 let parts = rest.split_first_chunk().filter(|(_, it)| it.len() == SHARE_BYTES);
                 let (courier, share) = parts.ok_or(Broken)?;
                 let (beats, courier) = (u16::from_le_bytes([b0, b1]), PublicKey(*courier));
-                Ok(Some(Self::Order(Order { tail, start, beats, courier, share: share.to_vec() })))
+                Ok(Some(Self::Order(Order {
+                    tail,
+                    start,
+                    lane,
+                    beats,
+                    courier,
+                    share: share.to_vec(),
+                })))
             }
             [2, tail] => Ok(Some(Self::Drop(tail))),
             [] | [1 | 2, ..] => Err(Broken),
@@ -153,9 +164,15 @@ mod tests {
     #[test]
     fn the_layouts_are_pinned() {
         let (courier, share) = (PublicKey([7; 32]), vec![8; SHARE_BYTES]);
-        let order =
-            Order { tail: 3, start: Start::Soon, beats: 258, courier, share: share.clone() };
-        let bytes = [&[1, 3, 1, 2, 1][..], &courier.0, &share].concat();
+        let order = Order {
+            tail: 3,
+            start: Start::Soon,
+            lane: 6,
+            beats: 258,
+            courier,
+            share: share.clone(),
+        };
+        let bytes = [&[1, 3, 25, 2, 1][..], &courier.0, &share].concat();
         assert_eq!(bytes.len() + TAG_BYTES, HANDSHAKE_BYTES_MAX);
         for (note, bytes) in [(UpNote::Order(order), bytes), (UpNote::Drop(9), vec![2, 9])] {
             assert_eq!((note.encode(), UpNote::decode(&bytes)), (bytes, Ok(Some(note))));

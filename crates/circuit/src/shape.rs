@@ -54,6 +54,15 @@ impl Shape {
         header + self.tail_cell_bytes(direction) + TAG_BYTES
     }
 
+    /// The one with the larger cells.
+    pub(crate) fn larger(self, other: Self) -> Self {
+        if other.is_larger_than(&self) { other } else { self }
+    }
+
+    pub(crate) fn is_larger_than(&self, other: &Self) -> bool {
+        self.tail_cell_bytes(Direction::Down) > other.tail_cell_bytes(Direction::Down)
+    }
+
     /// The time between the cells that go up a tail. It is under a tick, or cells that a delay had
     /// bunched would wait at the middle for ever.
     pub fn slot(&self) -> Duration {

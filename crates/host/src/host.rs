@@ -21,12 +21,13 @@ use crate::{
     time::Instant,
 };
 
-/// The first byte on every connection.
-pub const PROTOCOL_VERSION: u8 = 3;
+/// Calls and links change apart, so that servers go on storing and repairing during an upgrade.
+const CALLS_VERSION: u8 = 3;
+const LINKS_VERSION: u8 = 4;
 /// All that a listener says to a caller of another version. No link or call starts this way.
 pub const OTHER_VERSION: &[u8] =
-    b"\xfe\xff\xff\xffthis server speaks Lanternshelf protocol 3 only\n";
-const _: () = assert!(OTHER_VERSION[OTHER_VERSION.len() - 7] == b'0' + PROTOCOL_VERSION);
+    b"\xfe\xff\xff\xffthis server speaks Lanternshelf protocol 4 only\n";
+const _: () = assert!(OTHER_VERSION[OTHER_VERSION.len() - 7] == b'0' + LINKS_VERSION);
 /// Larger than a batch of a reader's link, a warm link or an idle one.
 pub const FAST_BATCH_BYTES: usize = 4096;
 
@@ -220,7 +221,7 @@ impl Host {
     /// Connects to `to` and says what for.
     pub async fn dial(&self, to: &Contact, purpose: Purpose) -> io::Result<Box<dyn Stream>> {
         let mut stream = self.0.dial(to).await?;
-        stream.write_all(&[PROTOCOL_VERSION, purpose as u8]).await?;
+        stream.write_all(&[purpose.version(), purpose as u8]).await?;
         stream.flush().await?;
         Ok(stream)
     }
@@ -245,19 +246,29 @@ impl Host {
     }
 }
 
+impl Purpose {
+    /// The first byte on a connection for it.
+    pub const fn version(self) -> u8 {
+        match self {
+            Self::ClientLink | Self::RelayLink => LINKS_VERSION,
+            Self::Calls | Self::Bridge => CALLS_VERSION,
+        }
+    }
+}
+
 impl Accepted {
     /// Reads what [`Host::dial`] wrote. A caller of another version is told so.
     pub async fn purpose(&mut self) -> io::Result<Purpose> {
         let mut hello = [0; 2];
         self.stream.read_exact(&mut hello).await?;
-        if hello[0] != PROTOCOL_VERSION {
+        let purpose = [Purpose::ClientLink, Purpose::RelayLink, Purpose::Calls, Purpose::Bridge]
+            .into_iter()
+            .find(|purpose| hello[1] == *purpose as u8);
+        if hello[0] != purpose.map_or(CALLS_VERSION, Purpose::version) {
             self.turn_away().await?;
             return Err(io::Error::new(io::ErrorKind::Unsupported, "another protocol version"));
         }
-        [Purpose::ClientLink, Purpose::RelayLink, Purpose::Calls, Purpose::Bridge]
-            .into_iter()
-            .find(|purpose| hello[1] == *purpose as u8)
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "unknown purpose"))
+        purpose.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "unknown purpose"))
     }
 
     /// Tells the caller that this program speaks another version.

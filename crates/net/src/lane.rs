@@ -115,6 +115,18 @@ impl Lane {
         std::iter::successors(Some(self), |lane| lane.lower())
     }
 
+    /// This lane, and the steps down that a running link or leg can take. Those keep its tick, so
+    /// that only the size of its cells changes.
+    pub fn steps_in_place(self) -> impl Iterator<Item = Self> {
+        self.and_below().take_while(move |it| it.tick() == self.tick())
+    }
+
+    /// The one of [`Self::steps_in_place`] that the body of a `Run` or `Step` frame names. An
+    /// empty one names this lane.
+    pub fn step_named(self, body: &[u8]) -> Option<Self> {
+        self.steps_in_place().find(|it| body.is_empty() || body == [*it as u8])
+    }
+
     /// As users write it.
     pub const fn name(self) -> &'static str {
         TABLE[self as usize].0

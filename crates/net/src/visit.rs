@@ -13,6 +13,8 @@ pub const LENGTH: Duration = Duration::from_secs(630);
 /// Visits step down together, on multiples of this. A fetch that spans a step shows when that
 /// was, and so dates its reader's start only to within this.
 pub const MARK: Duration = Duration::from_secs(20);
+/// A step is announced this long before its mark, so that legs have smaller tails by then.
+pub const NOTICE: Duration = Duration::from_secs(4);
 /// A visit counts from the last mark that is at least this long before its start. So its burst lasts
 /// 20 s on average, and always covers a request at launch.
 pub const AGE_MIN: Duration = Duration::from_secs(10);

@@ -9,7 +9,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Shape, Time,
+    Direction, Shape, Time,
     message::{NO_TAIL, TailId},
 };
 
@@ -107,6 +107,11 @@ impl Downlink {
 
     pub fn cells_not_from(&self, tail: TailId) -> usize {
         self.queue.iter().filter(|held| ![tail, NO_TAIL].contains(&held.from)).count()
+    }
+
+    /// Whether a cell waits that is too large for `shape`.
+    pub fn exceeds(&self, shape: &Shape) -> bool {
+        self.queue.iter().any(|held| held.bytes.len() > shape.tail_cell_bytes(Direction::Down))
     }
 
     pub fn has_notes(&self) -> bool {

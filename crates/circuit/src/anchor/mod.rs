@@ -4,6 +4,7 @@
 //! carries out each [`Action`] in order. It lives on after its leg, until its last tail has ended.
 
 mod downlink;
+mod steps;
 mod tail;
 
 use std::{collections::VecDeque, time::Duration};
@@ -12,6 +13,7 @@ use shelf_format::signing::SigningKey;
 
 use self::{
     downlink::{Downlink, Held},
+    steps::Steps,
     tail::{Stage, Tail},
 };
 use crate::{
@@ -56,6 +58,7 @@ pub enum Action {
 /// One leg and its tails.
 pub struct Anchor {
     shape: Shape,
+    steps: Steps,
     /// `None` once the client has gone.
     leg: Option<LegEnd>,
     tails: Vec<Tail>,
@@ -97,7 +100,22 @@ impl Anchor {
             is_draining: false,
         };
         let (noise, tails, actions) = (Cipher::for_noise(seed), Vec::new(), VecDeque::new());
-        Ok((Self { shape, leg: Some(leg), tails, noise, actions }, reply))
+        Ok((Self { shape, steps: Steps::new(shape), leg: Some(leg), tails, noise, actions }, reply))
+    }
+
+    /// Lets its tails have these `shapes` too, which differ only in their smaller cells.
+    pub fn allow_steps(&mut self, shapes: impl IntoIterator<Item = Shape>) {
+        self.steps.allow(shapes);
+    }
+
+    /// The leg is about to run, with the bandwidth for `lane` set aside.
+    pub fn run_on(&mut self, lane: u8) -> Result<(), Broken> {
+        self.steps.run_on(lane)
+    }
+
+    /// The byte of the lane whose size the cells down the leg have now.
+    pub fn lane(&self) -> u8 {
+        self.steps.leg().lane
     }
 
     // The client's side. After an error, call `leg_ended`.
@@ -110,7 +128,7 @@ impl Anchor {
     /// Only for a leg whose bandwidth is set aside.
     pub fn handle_cell(&mut self, now: Time, cell: &mut [u8]) -> Result<(), Broken> {
         let (shape, leg) = (self.shape, self.leg.as_mut().ok_or(Broken)?);
-        if cell.len() != shape.leg_cell_bytes(Direction::Up) || leg.is_draining {
+        if !self.steps.has_up_cells_of(cell.len()) || leg.is_draining {
             return Err(Broken);
         }
         let &mut [a0, a1, to, ref body @ ..] = leg.layer.up.open(cell)? else { return Err(Broken) };
@@ -123,6 +141,11 @@ impl Anchor {
         if to == NO_TAIL {
             self.take_fragments(now, body)?;
         } else if let Some(tail) = self.tails.iter_mut().find(|tail| tail.id == to) {
+            if body.len() != tail.shape.tail_cell_bytes(Direction::Up)
+                || is_first && !self.steps.fits(&tail.shape)
+            {
+                return Err(Broken);
+            }
             if is_first && tail.stage == Stage::Built {
                 tail.begin(now);
             }
@@ -189,6 +212,7 @@ impl Anchor {
         let leg = self.leg.as_mut().ok_or(Broken)?;
         match UpNote::decode(note)? {
             Some(UpNote::Order(order)) => {
+                self.steps.ordered(order.lane)?;
                 let is_standby = |order: &Order| order.start == Start::Standby;
                 let ids = leg.orders.iter().map(|(it, _)| it.tail);
                 let mut ids = ids.chain(self.tails.iter().map(|it| it.id));
@@ -240,7 +264,7 @@ impl Anchor {
         let tail = self.tail(id).filter(|tail| tail.stage >= Stage::Running).ok_or(Broken)?;
         // A hundredth over the rate is allowed, for clocks that disagree.
         tail.due_at = tail.due_at.max(now) + shape.tick * 99 / 100;
-        if cell.len() != shape.tail_cell_bytes(Direction::Down)
+        if cell.len() != tail.shape.tail_cell_bytes(Direction::Down)
             || tail.due_at > now + shape.longer_of(BURST, BURST_TICKS)
             || tail.has_sent_all(&shape)
         {
@@ -285,8 +309,9 @@ impl Anchor {
         let tail = self.tail(id).filter(is_open).filter(|tail| tail.slot_at <= now)?;
         // Slots that a blocked link has missed are not made up.
         tail.slot_at = (tail.slot_at + shape.slot()).max(now.saturating_sub(shape.slot()));
+        let bytes = tail.shape.payload_bytes[Direction::Up as usize];
         tail.waiting.pop_front().or_else(|| {
-            let mut noise = vec![0; shape.payload_bytes[Direction::Up as usize]];
+            let mut noise = vec![0; bytes];
             self.noise.seal_onto(&mut noise, 0);
             Some(noise)
         })
@@ -331,9 +356,19 @@ impl Anchor {
             .find(|(_, release)| *release <= now)?;
         let leg = self.leg.as_mut()?;
         let (order, _) = leg.orders.remove(index);
+        let Some(shape) = self.steps.shape_of(order.lane).filter(|it| self.steps.fits(it)) else {
+            self.tell(now, DownNote::Lost { tail: order.tail, loss: Loss::Replaced });
+            return self.poll_order(now);
+        };
         let age = leg.running.as_ref().map_or(Time::ZERO, |(since, _)| now.saturating_sub(*since));
         let start = (order.start != Start::Standby).then(|| release + self.shape.lead());
-        self.tails.push(Tail::new(order.tail, start, self.shape.life(order.beats, age), now));
+        self.tails.push(Tail::new(
+            order.tail,
+            shape,
+            start,
+            self.shape.life(order.beats, age),
+            now,
+        ));
         Some(order)
     }
 
@@ -473,6 +508,8 @@ impl Anchor {
         let Some(leg) = &mut self.leg else { return false };
         let Some((_, window)) = &mut leg.running else { return false };
         let Some(received) = window.send(now) else { return false };
+        self.steps.follow(&self.tails, &leg.downlink);
+        let step = self.steps.leg();
         let Held { from, number, bytes } = leg.downlink.pop(now, &shape);
         // The client must have a tail's handshake before it is told to use the tail.
         if !leg.downlink.has_notes() {
@@ -485,10 +522,10 @@ impl Anchor {
         // Cells count as received once they have gone on, so the window bounds those that wait.
         let ack = received.wrapping_sub(waiting as u16);
         let left = leg.cells_left(&self.tails, now, &shape).min(u8::MAX.into()) as u8;
-        let mut cell = Vec::with_capacity(shape.leg_cell_bytes(Direction::Down));
+        let mut cell = Vec::with_capacity(step.leg_cell_bytes(Direction::Down));
         cell.extend(DownHeader { ack, from, number, to: leg.to, left }.encode());
         cell.extend(bytes);
-        cell.resize(DownHeader::BYTES + shape.tail_cell_bytes(Direction::Down), 0);
+        cell.resize(DownHeader::BYTES + step.tail_cell_bytes(Direction::Down), 0);
         leg.layer.down.seal_onto(&mut cell, 0);
         self.actions.push_back(Action::Cell(cell));
         true

@@ -23,6 +23,8 @@ pub enum Stage {
 
 pub struct Tail {
     pub id: TailId,
+    /// Only its sizes may differ from those of its leg's first.
+    pub shape: Shape,
     pub stage: Stage,
     /// When it came to that stage.
     pub since: Time,
@@ -51,9 +53,10 @@ pub struct Tail {
 
 impl Tail {
     /// `start` is a beat, or `None` for a standby.
-    pub fn new(id: TailId, start: Option<Time>, life: Duration, now: Time) -> Self {
+    pub fn new(id: TailId, shape: Shape, start: Option<Time>, life: Duration, now: Time) -> Self {
         Self {
             id,
+            shape,
             stage: Stage::Asked,
             since: now,
             is_standby: start.is_none(),

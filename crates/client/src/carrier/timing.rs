@@ -213,6 +213,8 @@ pub const STANDBYS_WITHIN: Duration = tenths(LINK_ROUND_TRIP, 240);
 pub fn resume_timeout(lane: Lane, has_spare: bool) -> Duration {
     if has_spare { round_trip(lane) } else { round_trip_max(lane) }
 }
+/// From the notice of a visit's step, until its spare legs order smaller standbys.
+pub const RENEW_AFTER_STEP: Duration = tenths(LINE_PAUSE, 5);
 /// Fetches wait this long for a visit's first tails, or its next, before they take steady ones.
 pub const VISIT_GAP_MAX: Duration = tenths(LINE_PAUSE, 35);
 /// A path on which a hop had no room is run only in place of a failed one for this long.

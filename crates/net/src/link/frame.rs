@@ -44,7 +44,7 @@ pub enum Kind {
     Note,
     /// Down: the answer to `Create`.
     Created,
-    /// Up: a spare circuit starts to carry cells.
+    /// Up: a spare circuit starts to carry cells. That of a visit's leg names its step.
     Run,
     /// Ends a circuit, or with [`NO_CIRCUIT`] refuses the link. One byte: 1 if for lack of room.
     Close,
@@ -66,6 +66,9 @@ pub enum Kind {
     /// Up: goes on with a spare leg that another link had. A
     /// [request](shelf_circuit::tether), after the usher's id on a client link. Down: the answer.
     Resume,
+    /// On a visit's link, with a lane's byte. Guard to client: step down to it on the coming mark.
+    /// Client to guard: the link is on it from now on.
+    Step = 19,
     /// Guard to client: a piece of an [item](crate::broadcast::Item), after a byte of flags.
     Broadcast = 20,
 }
@@ -104,7 +107,7 @@ impl Kind {
         use Kind::*;
         let kinds =
             [Cell, Create, Note, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Skip];
-        kinds.into_iter().chain([Rank, Resume, Broadcast]).find(|kind| *kind as u8 == byte)
+        kinds.into_iter().chain([Rank, Resume, Step, Broadcast]).find(|kind| *kind as u8 == byte)
     }
 }
 

@@ -159,6 +159,16 @@ impl Schedule {
         Self { lane, mode: Mode::Active, opening, opening_until: Some(now + opening.time) }
     }
 
+    /// The lane that the link is on.
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    /// Goes on with the sizes of `lane`, which is one of [`Lane::steps_in_place`].
+    pub fn step_down(&mut self, lane: Lane) {
+        self.lane = lane;
+    }
+
     /// How it begins.
     pub fn opening(&self) -> Opening {
         self.opening

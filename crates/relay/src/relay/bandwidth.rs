@@ -135,9 +135,9 @@ impl Bandwidth {
         Some((lane, Grant::Lent(loan)))
     }
 
-    /// Steps visits down, if room is short. A guard calls it on each mark.
-    pub fn pass_mark(&self, node: &Node) {
-        self.spare.pass_mark(self.room_for_links(node));
+    /// Has visits step down, if room is short. A guard calls it shortly before each mark.
+    pub fn plan_mark(&self, node: &Node) {
+        self.spare.plan_mark(self.room_for_links(node));
     }
 
     fn room_for_links(&self, node: &Node) -> Room {
@@ -219,6 +219,14 @@ impl Bandwidth {
 }
 
 impl Grant {
+    /// A visit's grant is a loan.
+    pub fn loan(&self) -> Option<&Loan> {
+        match self {
+            Self::Allotted(_) => None,
+            Self::Lent(loan) => Some(loan),
+        }
+    }
+
     /// From now on, any other grant that needs its room takes it.
     pub fn give_way(&mut self) {
         let Allotment { bandwidth, key, .. } = match self {

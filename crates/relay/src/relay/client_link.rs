@@ -31,9 +31,12 @@ use super::{
     port::Port,
     roster_feed::{Piece, RosterFeed},
     sources::Place,
+    spare::{Loan, Notice},
 };
 
 const DEAD_AFTER: Duration = Duration::from_secs(10);
+/// A client that was told to step down may take this much longer than the notice.
+const STEP_GRACE: Duration = Duration::from_secs(2);
 const CIRCUITS_MAX: usize = 8;
 const BACKLOG_MAX: Duration = Duration::from_secs(8);
 const BULK_BACKLOG_BYTES_MAX: usize = 2 * BULK_PART_BYTES_MAX;
@@ -64,6 +67,8 @@ pub struct ClientLink {
     is_going_warm: bool,
     /// Until then the link may run one more circuit.
     relief_until: Instant,
+    /// When a visit's link ends, unless it has stepped down to that lane by then.
+    deadline: Option<(Instant, Option<Lane>)>,
     /// Ticks left before a refused link is dropped, which lets the refusal out.
     refused: Option<u8>,
     new_phase: Option<Duration>,
@@ -123,6 +128,7 @@ impl ClientLink {
             awaits_opening: false,
             is_going_warm: false,
             relief_until: now,
+            deadline: None,
             refused: None,
             new_phase: None,
             intake: Intake::new(up_rate, REQUEST_INTERVAL, REQUEST_BURST),
@@ -197,6 +203,33 @@ impl ClientLink {
             Some(_) => self.port.queue.lock().push(Kind::Mode, NO_CIRCUIT, &[]),
             None => self.schedule.end_opening(),
         }
+    }
+
+    fn loan(&self) -> Option<&Loan> {
+        self.active.as_ref()?.1.first()?.loan()
+    }
+
+    /// Passes on what the guard's plan asks of a visit. If the link cannot take that step, it ends
+    /// on the mark, and its client comes back for the next.
+    fn give_notice(&mut self, now: Instant) {
+        let Some(notice) = self.loan().and_then(Loan::take_notice) else { return };
+        let mut steps = self.schedule.lane().steps_in_place();
+        self.deadline = match notice {
+            Notice::StepTo(lane) if steps.any(|it| it == lane) => {
+                self.port.queue.lock().push(Kind::Step, NO_CIRCUIT, &[&[lane as u8]]);
+                Some((now + visit::NOTICE + STEP_GRACE, Some(lane)))
+            }
+            Notice::StepTo(_) | Notice::End => Some((now + visit::NOTICE, None)),
+        };
+    }
+
+    /// Follows a visit's client down to `lane`.
+    fn step_down(&mut self, lane: Lane) {
+        self.schedule.step_down(lane);
+        self.loan().inspect(|loan| loan.step_down(lane));
+        self.place.iter().for_each(|it| _ = it.set_weight(self.relay.weight(lane, Mode::Active)));
+        self.deadline
+            .take_if(|(_, most)| most.is_some_and(|it| lane.down_rate() <= it.down_rate()));
     }
 
     fn running_max(&self, now: Instant) -> usize {
@@ -297,7 +330,9 @@ impl Endpoint for ClientLink {
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         prefetch(&*self.port);
-        let is_over = self.port.lane.is_spare() && now - self.made_at > visit::LENGTH;
+        self.give_notice(now);
+        let is_over = self.port.lane.is_spare() && now - self.made_at > visit::LENGTH
+            || self.deadline.is_some_and(|(at, _)| at <= now);
         if self
             .active
             .take_if(|(_, rates)| is_over || rates.iter().any(Grant::is_revoked))
@@ -323,7 +358,7 @@ impl Endpoint for ClientLink {
         if let Some(ticks) = &mut self.refused {
             *ticks = ticks.checked_sub(1).ok_or(LinkError::Refused)?;
         }
-        let lane = self.port.lane;
+        let lane = self.schedule.lane();
         let backlog_max = lane.batch_bytes(Direction::Down) * lane.ticks_in(BACKLOG_MAX) as usize;
         self.port.queue.lock().handle_tick()?;
         let outbox = &self.port.queue.lock().outbox;
@@ -366,6 +401,10 @@ impl Endpoint for ClientLink {
                 MODE_FAILOVER => self.go_active(Priority::Admitted, now),
                 _ => return Err(LinkError::Violation),
             },
+            Kind::Step if self.port.lane.is_spare() => {
+                let lane = self.schedule.lane().step_named(frame.body);
+                self.step_down(lane.ok_or(LinkError::Violation)?);
+            }
             Kind::Ping => self.answer_ping(now),
             Kind::Roster if self.roster.is_none() => {
                 self.roster = Some(RosterFeed::new(&self.relay.node.directory, now));

@@ -24,7 +24,7 @@ use super::{
     bandwidth::{Grant, Priority},
     errands::Errands,
     headroom::Headroom,
-    pace::{Pace, Stretch},
+    pace::{Load, Pace, Stretch},
     port::End,
 };
 
@@ -159,7 +159,7 @@ impl Endpoint for CourierLink {
     }
 
     fn rephase(&mut self, _now: Instant) -> Option<Duration> {
-        if self.pace.reserve(self.due_order.len()) {
+        if self.pace.reserve(Load::whole(self.due_order.len())) {
             return Some(self.phase());
         }
         self.pace.hurry(|| self.outbox.is_empty())
@@ -177,7 +177,7 @@ impl Endpoint for CourierLink {
                 self.close(circuit, End::Broken);
             }
         }
-        self.pace.handle_tick(now, silence, self.due_order.len(), &self.outbox)
+        self.pace.handle_tick(now, silence, Load::whole(self.due_order.len()), &self.outbox)
     }
 
     /// Cells are made only when the batch has room for them, so they carry the newest answers.

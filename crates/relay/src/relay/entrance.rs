@@ -156,8 +156,9 @@ impl Relay {
 
     async fn keep_marks(&self) {
         loop {
-            sleep(visit::MARK - visit::since_mark(self.node.host.unix_time())).await;
-            self.admission.bandwidth.pass_mark(&self.node);
+            let since_notice = visit::since_mark(self.node.host.unix_time() + visit::NOTICE);
+            sleep(visit::MARK - since_notice).await;
+            self.admission.bandwidth.plan_mark(&self.node);
         }
     }
 

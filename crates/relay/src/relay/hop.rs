@@ -58,10 +58,25 @@ struct State {
 }
 
 struct Running {
+    /// Its step, which the size of the cells that come down shows.
+    lane: Lane,
     /// `None` once it drains, when no more cells may go up.
     room: Option<[RunningSlot; 2]>,
     /// By direction.
     cells: [Meter; 2],
+}
+
+impl Running {
+    /// Steps down, and says so, if `cell` has come down with the size of a lower step.
+    fn follow_cell(&mut self, cell: &[u8]) -> bool {
+        let mut lower = self.lane.steps_in_place().skip(1);
+        let Some(lane) = lower.find(|it| it.cell_bytes(Direction::Down, 2) == cell.len()) else {
+            return false;
+        };
+        self.lane = lane;
+        self.room.iter_mut().flatten().for_each(|slot| slot.set_lane(lane));
+        true
+    }
 }
 
 impl Hop {
@@ -166,7 +181,7 @@ impl Hop {
         }
         match (usher, frame.kind) {
             (Some(usher), _) if usher.is_revoked() => return Err(End::NoRoom),
-            (Some(usher), Kind::Run) => usher.run(self.lane)?,
+            (Some(usher), Kind::Run) => usher.run(self.step_named(frame.body)?)?,
             (Some(usher), Kind::Close) if frame.body == CLIENT_GONE && running.is_none() => {
                 self.await_client(usher);
                 return Ok(());
@@ -197,9 +212,10 @@ impl Hop {
             }
             (Kind::Rank, None) => onward.send(Kind::Rank, &[frame.flag().into()]),
             (Kind::Run, None) => {
-                onward.send(Kind::Run, &[]);
-                let slots = [back.port.add_running(), onward.port.add_running()];
-                *running = Some(Running { room: Some(slots), cells: [Meter::new(now); 2] });
+                let lane = self.step_named(frame.body)?;
+                onward.send(Kind::Run, frame.body);
+                let slots = [back.port.add_running(lane), onward.port.add_running(lane)];
+                *running = Some(Running { lane, room: Some(slots), cells: [Meter::new(now); 2] });
             }
             _ => return Err(End::Broken),
         }
@@ -213,6 +229,9 @@ impl Hop {
             _ if state.place.is_none() => {}
             Kind::Cell => {
                 let running = state.running.as_mut().ok_or(End::Broken)?;
+                if running.follow_cell(frame.body) {
+                    state.usher.iter().for_each(|it| it.step_down(running.lane));
+                }
                 let lead = self.check_cell(running, now, Direction::Down, frame.body)?;
                 state.back.send_cell(now, lead, self.lane, frame.body);
             }
@@ -259,7 +278,11 @@ impl Hop {
         });
     }
 
-    /// Cells have one size, so that a length carries no mark, and one rate, so that no circuit
+    fn step_named(&self, body: &[u8]) -> Result<Lane, End> {
+        self.lane.step_named(body).ok_or(End::Broken)
+    }
+
+    /// Cells have their step's size, so that a length carries no mark, and one rate, so that no circuit
     /// takes room from the others on its link. Returns how far ahead of that rate the cell is.
     fn check_cell(
         &self,
@@ -268,9 +291,17 @@ impl Hop {
         direction: Direction,
         cell: &[u8],
     ) -> Result<Duration, End> {
-        let lead = running.cells[direction as usize].charge_cell(now, self.lane);
-        let is_sound = cell.len() == self.lane.cell_bytes(direction, 2)
-            && lead <= self.lane.longer_of(BURST_MAX, BURST_TICKS);
+        let due_bytes = running.lane.cell_bytes(direction, 2);
+        // Around a step, a cell that goes up may have the size from before or after it.
+        let is_of_a_step =
+            || self.lane.steps_in_place().any(|it| it.cell_bytes(direction, 2) == cell.len());
+        let has_size = cell.len() == due_bytes || direction == Direction::Up && is_of_a_step();
+        let meter = &mut running.cells[direction as usize];
+        (due_bytes..cell.len())
+            .step_by(due_bytes)
+            .for_each(|_| _ = meter.charge_cell(now, self.lane));
+        let lead = meter.charge_cell(now, self.lane);
+        let is_sound = has_size && lead <= self.lane.longer_of(BURST_MAX, BURST_TICKS);
         is_sound.then_some(lead).ok_or(End::Broken)
     }
 

@@ -51,6 +51,8 @@ struct State {
     back: Option<Outlet>,
     /// The leg's room on that link, and how far ahead of its rate it is.
     running: Option<(RunningSlot, Meter)>,
+    /// The step that its room and its grant are for.
+    lane: Lane,
     /// For the leg and its tails together.
     grant: Option<Grant>,
     /// Whether it is to be listed as a second leg, once it runs.
@@ -80,16 +82,18 @@ impl Junction {
     pub fn create(relay: &Arc<Relay>, port: &Arc<Port>, frame: Frame<'_>) {
         let Some((back, place)) = port.accept(relay, frame.circuit) else { return };
         let (node, shape) = (&relay.node, port.lane.shape());
-        let Ok((anchor, reply)) =
+        let Ok((mut anchor, reply)) =
             Anchor::answer(&node.identity, shape, frame.body, node.host.random())
         else {
             return back.close(End::Broken);
         };
+        anchor.allow_steps(port.lane.steps_in_place().skip(1).map(Lane::shape));
         back.send(Kind::Created, &reply);
         let state = State {
             anchor,
             back: Some(back),
             running: None,
+            lane: port.lane,
             grant: None,
             is_second: false,
             tails: BTreeMap::new(),
@@ -98,17 +102,20 @@ impl Junction {
         };
         let this = Arc::new(Self { clock: relay.clock, state: state.into(), alarm: Notify::new() });
         port.insert(frame.circuit, Passage::Leg(this.clone()));
-        node.host.spawn(Pool::Paced, this.keep_time(relay.clone(), port.lane, place));
+        node.host.spawn(Pool::Paced, this.keep_time(relay.clone(), place));
     }
 
-    async fn keep_time(self: Arc<Self>, relay: Arc<Relay>, lane: Lane, _place: Share) {
+    async fn keep_time(self: Arc<Self>, relay: Arc<Relay>, _place: Share) {
         loop {
             let (wakes_at, is_finished) = self.with(Instant::now(), |state, time| {
                 state.anchor.advance(time);
-                while let Some(Order { tail, courier, share, .. }) = state.anchor.poll_order(time) {
+                while let Some(Order { tail, lane, courier, share, .. }) =
+                    state.anchor.poll_order(time)
+                {
                     // The number may be that of a tail that has just ended.
                     state.act(self.clock.instant(time), time);
-                    let port = relay.onward(ServerId(courier), lane);
+                    let port =
+                        Lane::from_byte(lane).and_then(|it| relay.onward(ServerId(courier), it));
                     match port.and_then(|port| port.allocate(Passage::Tail(self.clone(), tail))) {
                         Some(onward) => {
                             onward.send(Kind::Create, &share);
@@ -239,9 +246,12 @@ impl State {
             (Kind::Note, _) => self.anchor.handle_note(time, frame.body)?,
             (Kind::Rank, None) => self.is_second = port.lane.is_fast() && !frame.flag(),
             (Kind::Run, None) => {
-                self.grant = Some(relay.reserve(port.lane, port.lane.middle_rate())?);
+                self.lane = port.lane.step_named(frame.body).ok_or(End::Broken)?;
+                self.anchor.run_on(self.lane as u8)?;
+                self.grant = Some(relay.reserve(self.lane, self.lane.middle_rate())?);
                 let ticks_down = port.lane.shape().ticks_down;
-                let slot = if ticks_down { back.open() } else { port.add_running() };
+                let mut slot = if ticks_down { back.open() } else { port.add_running(self.lane) };
+                slot.set_lane(self.lane);
                 self.running = Some((slot, Meter::new(now)));
             }
             (Kind::Cell, Some(_)) => self.anchor.handle_cell(time, frame.body)?,
@@ -260,7 +270,18 @@ impl State {
         self.anchor.leg_ended(time);
     }
 
+    /// Gives back the room that the leg no longer needs, if its cells have become smaller.
+    fn follow_anchor(&mut self) {
+        let Some(lane) = Lane::from_byte(self.anchor.lane()).filter(|it| *it != self.lane) else {
+            return;
+        };
+        self.lane = lane;
+        self.running.iter_mut().for_each(|(slot, _)| slot.set_lane(lane));
+        self.grant.iter().filter_map(Grant::loan).for_each(|it| it.shrink_to(lane.middle_rate()));
+    }
+
     fn act(&mut self, now: Instant, time: Time) {
+        self.follow_anchor();
         while let Some(action) = self.anchor.poll_action() {
             let down = |kind, body: &[u8]| self.back.iter().for_each(|it| it.send(kind, body));
             let up = |tail, kind, body: &[u8]| {

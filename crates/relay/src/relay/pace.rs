@@ -49,6 +49,27 @@ pub enum Stretch {
     Tail,
 }
 
+/// The circuits that run on a link.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub circuits: usize,
+    /// Their cells together, in hundredths of one of the link's lane. A leg that has stepped down
+    /// counts for less.
+    pub hundredths: usize,
+}
+
+impl Load {
+    /// So many circuits of the link's own lane.
+    pub fn whole(circuits: usize) -> Self {
+        Self { circuits, hundredths: 100 * circuits }
+    }
+
+    fn max(self, other: Self) -> Self {
+        let hundredths = self.hundredths.max(other.hundredths);
+        Self { circuits: self.circuits.max(other.circuits), hundredths }
+    }
+}
+
 pub struct Pace {
     lane: Lane,
     /// The time between one circuit's cells.
@@ -56,8 +77,8 @@ pub struct Pace {
     direction: Direction,
     frame_bytes: usize,
     batches: u64,
-    /// The most circuits seen in the last period, and in this one.
-    peaks: [usize; 2],
+    /// The most seen in the last period, and in this one.
+    peaks: [Load; 2],
     period_end: Instant,
     /// Set for visits' tails, most of which have a link to themselves for a few seconds. They end
     /// on the beat, so padding on after the last would hide nothing.
@@ -79,14 +100,14 @@ impl Pace {
             direction,
             batches: 0,
             frame_bytes,
-            peaks: [0; 2],
+            peaks: Default::default(),
             period_end: Instant::now() + PERIOD,
             stops_at_once: lane.is_spare() && stretch == Stretch::Tail,
             hurried: false,
             spare_circuits: 0,
             headroom,
         };
-        pace.book(0);
+        pace.book(Load::default());
         pace
     }
 
@@ -96,17 +117,18 @@ impl Pace {
 
     /// Raises the rate to carry `running` circuits. True if the link should now tick for the new
     /// one's first cell: it was idle, or it goes up and its rate has risen by a tenth or more.
-    pub fn reserve(&mut self, running: usize) -> bool {
+    pub fn reserve(&mut self, running: Load) -> bool {
         let before = self.circuits();
         self.peaks[1] = self.peaks[1].max(running);
-        running > before && (before == 0 || self.direction == Direction::Up && before <= 10)
+        running.circuits > before
+            && (before == 0 || self.direction == Direction::Up && before <= 10)
     }
 
     pub fn handle_tick(
         &mut self,
         now: Instant,
         silence: Duration,
-        running: usize,
+        running: Load,
         outbox: &Outbox,
     ) -> Result<(), LinkError> {
         let backlog_max = self.frame_bytes * self.lane.ticks_in(BACKLOG_MAX) as usize;
@@ -115,10 +137,10 @@ impl Pace {
             return Err(LinkError::Silent);
         }
         if now >= self.period_end {
-            (self.peaks, self.period_end) = ([self.peaks[1], 0], now + PERIOD);
+            (self.peaks, self.period_end) = ([self.peaks[1], Load::default()], now + PERIOD);
         }
-        if self.stops_at_once && running == 0 && outbox.queued_bytes() == 0 {
-            self.peaks = [0; 2];
+        if self.stops_at_once && running.circuits == 0 && outbox.queued_bytes() == 0 {
+            self.peaks = Default::default();
         }
         self.reserve(running);
         self.book(running);
@@ -127,12 +149,12 @@ impl Pace {
 
     /// Books what the link sends beyond the grants of its `running` circuits. It gives up its spare
     /// circuits while they do not fit.
-    fn book(&mut self, running: usize) {
+    fn book(&mut self, running: Load) {
         let rate = match self.period == self.lane.tick() {
             true => self.lane.relay_rate(self.direction),
             false => self.lane.middle_rate() - self.lane.relay_rate(Direction::Down),
         };
-        let granted = running as u64 * rate;
+        let granted = running.hundredths as u64 * rate / 100;
         let beyond = |pace: &Self| {
             let tick = pace.interval_for(pace.circuits().max(1));
             Beat { tick, bytes: pace.room_in(tick) }.rate() as i64 - granted as i64
@@ -175,9 +197,9 @@ impl Pace {
     }
 
     fn room_in(&self, interval: Duration) -> usize {
-        let circuits = self.circuits();
-        let slack = SLACK_HUNDREDTHS.clamp(2 * circuits, 4 * circuits);
-        let hundredths = (circuits * 100 + slack).max((circuits + self.spare_circuits) * 100);
+        let cells = self.peaks[0].max(self.peaks[1]).hundredths;
+        let slack = SLACK_HUNDREDTHS.clamp(cells.div_ceil(50), cells.div_ceil(25));
+        let hundredths = cells + slack.max(self.spare_circuits * 100);
         let step = 1 << (usize::BITS - hundredths.leading_zeros()).saturating_sub(STEP_BITS);
         let per_period = hundredths.next_multiple_of(step) * self.frame_bytes / 100;
         let share = per_period as u128 * interval.as_micros();
@@ -206,7 +228,12 @@ impl Pace {
 
     /// The most circuits that have run lately.
     fn circuits(&self) -> usize {
-        self.peaks[0].max(self.peaks[1])
+        self.peaks[0].max(self.peaks[1]).circuits
+    }
+
+    /// The way that it sends.
+    pub fn direction(&self) -> Direction {
+        self.direction
     }
 }
 
@@ -222,8 +249,9 @@ mod tests {
             (Lane::Reader, Stretch::Tail, false),
         ] {
             let mut pace = Pace::new(lane, Direction::Down, stretch, Headroom::default());
-            pace.reserve(1);
-            pace.handle_tick(Instant::now(), Duration::ZERO, 0, &Outbox::default()).unwrap();
+            pace.reserve(Load::whole(1));
+            pace.handle_tick(Instant::now(), Duration::ZERO, Load::whole(0), &Outbox::default())
+                .unwrap();
             assert_eq!(pace.is_idle(), stops, "{lane}");
         }
     }
@@ -233,7 +261,7 @@ mod tests {
         for lane in Lane::ALL {
             for running in 1..700 {
                 let mut pace = Pace::new(lane, Direction::Down, Stretch::Leg, Headroom::default());
-                pace.reserve(running);
+                pace.reserve(Load::whole(running));
                 let offered = pace.cell_room() as f64 / pace.interval().as_secs_f64();
                 let needed = (running * pace.frame_bytes) as f64 / lane.tick().as_secs_f64();
                 let most = 1.06 * (running + pace.spare_circuits) as f64 / running as f64;

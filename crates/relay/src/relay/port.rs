@@ -14,16 +14,17 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use shelf_circuit::{Broken, message::TailId};
 use shelf_net::{
-    lane::Lane,
+    lane::{Direction, Lane},
     link::{
-        frame::{CircuitId, CircuitMap, Kind, NO_CIRCUIT},
+        frame::{CircuitId, CircuitMap, HEADER_BYTES, Kind, NO_CIRCUIT},
         prefetch,
     },
 };
 use tokio::time::Instant;
 
 use super::{
-    Relay, admission::Share, backlog::Backlog, hop::Hop, junction::Junction, queue::Queue,
+    Relay, admission::Share, backlog::Backlog, hop::Hop, junction::Junction, pace::Load,
+    queue::Queue,
 };
 
 /// A lead of this many ticks is ordinary jitter. Cells beyond it yield to other circuits.
@@ -36,6 +37,8 @@ pub struct Port {
     /// Set when a circuit ends for lack of room, here or further on.
     pub met_no_room: AtomicBool,
     running: AtomicUsize,
+    /// What those circuits take of the link, by direction: see [`Load::hundredths`].
+    hundredths: [AtomicUsize; 2],
     table: Mutex<Table>,
 }
 
@@ -70,7 +73,10 @@ pub enum End {
 }
 
 /// Room for one running circuit on a link, until it is dropped.
-pub struct RunningSlot(Arc<Port>);
+pub struct RunningSlot {
+    port: Arc<Port>,
+    hundredths: [usize; 2],
+}
 
 impl Port {
     pub fn new(lane: Lane, backlog: &Backlog) -> Arc<Self> {
@@ -80,6 +86,7 @@ impl Port {
             waker: AtomicWaker::new(),
             met_no_room: AtomicBool::new(false),
             running: AtomicUsize::new(0),
+            hundredths: Default::default(),
             table: Mutex::default(),
         })
     }
@@ -104,6 +111,11 @@ impl Port {
 
     pub fn running(&self) -> usize {
         self.running.load(Relaxed)
+    }
+
+    pub fn load(&self, direction: Direction) -> Load {
+        let hundredths = self.hundredths[direction as usize].load(Relaxed);
+        Load { circuits: self.running(), hundredths }
     }
 
     /// Finds a place for a circuit that the other end has begun, or refuses it.
@@ -146,10 +158,13 @@ impl Port {
         Some(Outlet { port: self.clone(), circuit })
     }
 
-    pub fn add_running(self: &Arc<Self>) -> RunningSlot {
+    /// Makes room for a circuit that runs on `lane`, which is the link's own or a step below it.
+    pub fn add_running(self: &Arc<Self>, lane: Lane) -> RunningSlot {
+        let mut slot = RunningSlot { port: self.clone(), hundredths: [0; 2] };
+        slot.set_lane(lane);
         self.running.fetch_add(1, Relaxed);
         self.waker.wake();
-        RunningSlot(self.clone())
+        slot
     }
 
     /// Starts to load what frames for `circuits` will need.
@@ -250,7 +265,7 @@ impl Outlet {
         {
             table.open.insert(index, (self.circuit, Some(Instant::now()), passage));
         }
-        self.port.add_running()
+        self.port.add_running(self.port.lane)
     }
 
     pub fn close(&self, end: End) {
@@ -275,8 +290,27 @@ impl From<Broken> for End {
     }
 }
 
+impl RunningSlot {
+    /// From now on its circuit has the cells of `lane`.
+    pub fn set_lane(&mut self, lane: Lane) {
+        self.set([Direction::Up, Direction::Down].map(|direction| {
+            let frame_bytes = |lane: Lane| HEADER_BYTES + lane.cell_bytes(direction, 2);
+            (100 * frame_bytes(lane)).div_ceil(frame_bytes(self.port.lane))
+        }));
+    }
+
+    fn set(&mut self, hundredths: [usize; 2]) {
+        for (way, total) in self.port.hundredths.iter().enumerate() {
+            total.fetch_add(hundredths[way], Relaxed);
+            total.fetch_sub(self.hundredths[way], Relaxed);
+        }
+        self.hundredths = hundredths;
+    }
+}
+
 impl Drop for RunningSlot {
     fn drop(&mut self) {
-        self.0.running.fetch_sub(1, Relaxed);
+        self.port.running.fetch_sub(1, Relaxed);
+        self.set([0; 2]);
     }
 }

@@ -68,7 +68,7 @@ impl Endpoint for RelayLink {
     }
 
     fn rephase(&mut self, _now: Instant) -> Option<Duration> {
-        if self.pace.reserve(self.port.running()) {
+        if self.pace.reserve(self.port.load(self.pace.direction())) {
             return Some(self.phase);
         }
         self.pace.hurry(|| self.port.queue.lock().outbox.is_empty())
@@ -76,7 +76,8 @@ impl Endpoint for RelayLink {
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         self.port.queue.lock().handle_tick()?;
-        self.pace.handle_tick(now, silence, self.port.running(), &self.port.queue.lock().outbox)?;
+        let load = self.port.load(self.pace.direction());
+        self.pace.handle_tick(now, silence, load, &self.port.queue.lock().outbox)?;
         if self.inbound.is_some() {
             return Ok(());
         }

@@ -1,6 +1,6 @@
 //! Lends a server's spare bandwidth to visits, and takes it back for any lane (R23).
 //!
-//! On each mark a guard makes room for as many newcomers as came since the last. The fastest visits
+//! Shortly before each mark a guard makes room for as many newcomers as came since the last. The fastest visits
 //! step down, the oldest of them first, so all stay within a step of each other. That follows from
 //! counts of links alone, and looks like a step of the timetable. Further on, whoever comes first
 //! keeps the room, since guards lend no more than there is.
@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, Ordering::Relaxed},
     },
 };
 
@@ -52,7 +52,7 @@ pub struct Room {
 #[derive(Default)]
 struct Books {
     /// With their rates.
-    loans: BTreeMap<Key, (u64, Arc<AtomicBool>)>,
+    loans: BTreeMap<Key, (u64, Arc<Terms>)>,
     /// By serial.
     links: BTreeMap<u64, Link>,
     serials: u64,
@@ -75,7 +75,7 @@ enum Use {
 struct Link {
     lane: Lane,
     source: Source,
-    /// The mark that its visit counts from. Each step is a new link, so a link's age would not do.
+    /// The mark that its visit counts from. Its link may be younger.
     began: u64,
     /// Whether it has asked for a first step since the last mark.
     is_new: bool,
@@ -99,7 +99,24 @@ type Greed = (bool, u64);
 pub struct Loan {
     spare: Spare,
     key: Key,
-    is_revoked: Arc<AtomicBool>,
+    terms: Arc<Terms>,
+}
+
+/// What a loan's owner reads on each tick, without a lock.
+struct Terms {
+    is_revoked: AtomicBool,
+    /// The byte of the lane that a link may have after the coming mark, or one of the two below.
+    next_lane: AtomicU8,
+}
+
+const KEEPS: u8 = u8::MAX;
+const ENDS: u8 = u8::MAX - 1;
+
+/// What a link must do on the coming mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    StepTo(Lane),
+    End,
 }
 
 impl Spare {
@@ -142,12 +159,13 @@ impl Spare {
         let books = &mut *self.books.lock();
         let last = asked.and_below().last().filter(|it| rate(*it) <= room.most)?;
         let (greedy, plan, held) = (books.greedy(room), books.plan(), books.links_rate());
+        let promised: u64 = books.links.values().map(|it| rate(it.lane)).sum();
         let bar = plan.and_then(|it| it.bar);
         let is_barred = |lane| bar.is_some_and(|bar| greed(&greedy, source, lane) > bar);
         let have_come = books.links.values().filter(|it| it.is_new).count() + 1;
         let to_come = plan.map_or(0, |it| it.newcomers.saturating_sub(have_come)) as u64;
         let is_planned =
-            |it: Lane| held + rate(it) + to_come * it.lower().map_or(0, rate) <= room.planned;
+            |it: Lane| promised + rate(it) + to_come * it.lower().map_or(0, rate) <= room.planned;
         // The next mark will make room for that much. A link never steps up.
         let even_share = room.planned / (books.links.len() as u64 + 1 + to_come);
         let is_due = |it| !is_barred(it) && (is_planned(it) || rate(it) <= even_share);
@@ -163,8 +181,8 @@ impl Spare {
         Some((lane, loan))
     }
 
-    /// Call it on each mark, as often as you like. A link that is ended comes back for its next step.
-    pub fn pass_mark(&self, room: Room) {
+    /// Gives notice to the links that must step down. Call it before each mark, as often as you like.
+    pub fn plan_mark(&self, room: Room) {
         let books = &mut *self.books.lock();
         if books.plan.is_some_and(|it| it.made_at.elapsed() < MARK / 2) {
             return;
@@ -197,7 +215,7 @@ impl Spare {
                 plan.rate = room.planned;
                 break;
             }
-            self.revoke(books, (Use::Link, serial));
+            self.give_notice(books, serial, lane.lower());
             line.extend(lane.lower().map(|it| ((greed.0, rate(it)), age, it)));
             plan.rate -= rate(lane) - lane.lower().map_or(0, rate);
             plan.bar = Some(greed);
@@ -219,24 +237,36 @@ impl Spare {
 
     fn lend(&self, books: &mut Books, to: Use, rate: u64) -> Loan {
         books.serials += 1;
-        let (key, is_revoked) = ((to, books.serials), Arc::<AtomicBool>::default());
-        books.loans.insert(key, (rate, is_revoked.clone()));
+        let key = (to, books.serials);
+        let terms = Arc::new(Terms { is_revoked: false.into(), next_lane: KEEPS.into() });
+        books.loans.insert(key, (rate, terms.clone()));
         self.lent.inc_by(rate as i64);
-        Loan { spare: self.clone(), key, is_revoked }
+        Loan { spare: self.clone(), key, terms }
+    }
+
+    /// Plans for a link to be on `lane` after the mark. Its loan stands until it has stepped down.
+    fn give_notice(&self, books: &mut Books, serial: u64, lane: Option<Lane>) {
+        let Some((_, terms)) = books.loans.get(&(Use::Link, serial)) else { return };
+        terms.next_lane.store(lane.map_or(ENDS, |it| it as u8), Relaxed);
+        self.shortened.inc();
+        match (lane, books.links.get_mut(&serial)) {
+            (Some(lane), Some(link)) => link.lane = lane,
+            _ => _ = books.links.remove(&serial),
+        }
     }
 
     fn revoke(&self, books: &mut Books, key: Key) {
-        if let Some(is_revoked) = self.remove(books, key) {
-            is_revoked.store(true, Relaxed);
+        if let Some(terms) = self.remove(books, key) {
+            terms.is_revoked.store(true, Relaxed);
             self.shortened.inc();
         }
     }
 
-    fn remove(&self, books: &mut Books, key: Key) -> Option<Arc<AtomicBool>> {
-        let (rate, is_revoked) = books.loans.remove(&key)?;
+    fn remove(&self, books: &mut Books, key: Key) -> Option<Arc<Terms>> {
+        let (rate, terms) = books.loans.remove(&key)?;
         books.links.remove(&key.1);
         self.lent.dec_by(rate as i64);
-        Some(is_revoked)
+        Some(terms)
     }
 }
 
@@ -261,6 +291,10 @@ impl Books {
 
     /// The next to give way.
     fn first_link(&self, greedy: &BTreeSet<Source>) -> Option<Key> {
+        let is_ending = |key: &&Key| !self.links.contains_key(&key.1);
+        if let Some(ending) = self.loans.range((Use::Link, 0)..).map(|it| it.0).find(is_ending) {
+            return Some(*ending);
+        }
         let first = self
             .links
             .iter()
@@ -285,7 +319,33 @@ impl Books {
 impl Loan {
     /// Whether its room has been taken back. Its owner must then stop sending.
     pub fn is_revoked(&self) -> bool {
-        self.is_revoked.load(Relaxed)
+        self.terms.is_revoked.load(Relaxed)
+    }
+
+    /// What the plan for the coming mark asks of its link, once.
+    pub fn take_notice(&self) -> Option<Notice> {
+        match self.terms.next_lane.swap(KEEPS, Relaxed) {
+            ENDS => Some(Notice::End),
+            byte => Lane::from_byte(byte).map(Notice::StepTo),
+        }
+    }
+
+    /// Gives back all but `rate`.
+    pub fn shrink_to(&self, rate: u64) {
+        if let Some((lent, _)) = self.spare.books.lock().loans.get_mut(&self.key) {
+            let freed = lent.saturating_sub(rate);
+            *lent -= freed;
+            self.spare.lent.dec_by(freed as i64);
+        }
+    }
+
+    /// Its link has stepped down to `lane`.
+    pub fn step_down(&self, lane: Lane) {
+        self.shrink_to(rate(lane));
+        let links = &mut self.spare.books.lock().links;
+        if let Some(link) = links.get_mut(&self.key.1).filter(|it| rate(it.lane) > rate(lane)) {
+            link.lane = lane;
+        }
     }
 
     /// From now on, any circuit that needs its room takes it.
@@ -313,7 +373,7 @@ mod tests {
 
     use super::*;
 
-    /// A guard, and its visitors by age, who come back for the next step.
+    /// A guard, and its visitors by age, who step down as they are told.
     struct Guard {
         spare: Spare,
         room: Room,
@@ -338,14 +398,15 @@ mod tests {
 
         async fn pass_mark(&mut self) {
             sleep(MARK).await;
-            self.spare.pass_mark(self.room);
-            let back =
-                |(address, (lane, loan)): (_, (Lane, Loan)), this: &Self| match loan.is_revoked() {
-                    true => Some(this.enter(lane.lower()?, address)),
-                    false => Some((address, (lane, loan))),
-                };
-            let visits = std::mem::take(&mut self.visits).into_iter();
-            self.visits = visits.filter_map(|it| back(it, self)).collect();
+            self.spare.plan_mark(self.room);
+            self.visits.retain_mut(|(_, (lane, loan))| {
+                let notice = loan.take_notice();
+                if let Some(Notice::StepTo(lower)) = notice {
+                    loan.step_down(lower);
+                    *lane = lower;
+                }
+                notice != Some(Notice::End)
+            });
         }
 
         fn lanes(&self) -> Vec<Lane> {
@@ -401,8 +462,8 @@ mod tests {
             spare.lend_link(room, source, Walk, began.into()).unwrap().1
         };
         let loans = [8, 9, 3, 2].map(lend);
-        spare.pass_mark(Room { planned: 3 * rate(Walk), ..room });
-        assert_eq!(loans.each_ref().map(Loan::is_revoked), [false, false, false, true]);
+        spare.plan_mark(Room { planned: 3 * rate(Walk), ..room });
+        assert_eq!(loans.each_ref().map(Loan::take_notice), [None, None, None, Some(Notice::End)]);
         spare.take_back(2 * rate(Walk));
         assert_eq!(loans.each_ref().map(Loan::is_revoked), [false, false, true, true]);
     }

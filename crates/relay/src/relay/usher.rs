@@ -31,6 +31,11 @@ pub struct Ushering {
     loan: Option<Grant>,
 }
 
+/// What an usher sends for a leg that runs.
+fn rate(lane: Lane) -> u64 {
+    lane.relay_rate(Direction::Down) + lane.relay_rate(Direction::Up)
+}
+
 impl Ushering {
     /// Answers a `Create`. Returns the body of the `Created` too.
     pub fn answer(relay: &Arc<Relay>, lane: Lane, share: &[u8]) -> Result<(Self, Vec<u8>), End> {
@@ -53,9 +58,13 @@ impl Ushering {
 
     /// Borrows the bandwidth for the leg to run.
     pub fn run(&mut self, lane: Lane) -> Result<(), End> {
-        let rate = lane.relay_rate(Direction::Down) + lane.relay_rate(Direction::Up);
-        self.loan = Some(self.relay.reserve(lane, rate)?);
+        self.loan = Some(self.relay.reserve(lane, rate(lane))?);
         Ok(())
+    }
+
+    /// Gives back what the leg no longer needs on `lane`.
+    pub fn step_down(&self, lane: Lane) {
+        self.loan.iter().filter_map(Grant::loan).for_each(|it| it.shrink_to(rate(lane)));
     }
 
     pub fn is_revoked(&self) -> bool {

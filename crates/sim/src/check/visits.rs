@@ -1,5 +1,5 @@
 //! P6 on a visit's links: every write has its lane's size and keeps its tick, both ways, and each
-//! link lasts exactly as long as its step of the timetable (R7, R8).
+//! link steps down and ends exactly when the timetable says (R7, R8).
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -39,6 +39,8 @@ struct Link {
     is_brief: bool,
     /// The times of the first and the last batch: up, and down.
     batches: [Option<(Duration, Duration)>; 2],
+    /// The step that each way has come down to, if it has left `lane`.
+    lowered: [Option<Lane>; 2],
 }
 
 impl Watch {
@@ -74,12 +76,21 @@ impl Watch {
         let origin =
             earlier.and_then(|link| link.origin).filter(|at| asked_at + SHIFT < *at + length);
         let is_next_step = earlier.is_some_and(|link| {
-            link.lane.lower() == Some(lane) && link.ends_at().abs_diff(asked_at) < DIAL_TIME
+            link.last_step().lower() == Some(lane) && link.ends_at().abs_diff(asked_at) < DIAL_TIME
         });
         let (has_answer, batches) = (false, [None; 2]);
         let is_brief = packet.bytes[1] & BRIEF != 0 && earlier.is_some() && !is_next_step;
-        let link =
-            Link { client, client_lane, lane, asked_at, origin, has_answer, is_brief, batches };
+        let link = Link {
+            client,
+            client_lane,
+            lane,
+            asked_at,
+            origin,
+            has_answer,
+            is_brief,
+            batches,
+            lowered: [None; 2],
+        };
         self.links.insert(packet.connection, link);
         let is_allowed = steps(client_lane).any(|step| step.lane == lane);
         (!is_next_step)
@@ -113,9 +124,18 @@ impl Watch {
 }
 
 impl Link {
+    /// The lowest that it can reach without a new link.
+    fn last_step(&self) -> Lane {
+        self.lane.steps_in_place().last().unwrap_or(self.lane)
+    }
+
     fn ends_at(&self) -> Duration {
+        self.end_of(self.last_step())
+    }
+
+    fn end_of(&self, step: Lane) -> Duration {
         let until =
-            steps(self.client_lane).find(|it| it.lane == self.lane).map_or(LENGTH, |it| it.until);
+            steps(self.client_lane).find(|it| it.lane == step).map_or(LENGTH, |it| it.until);
         self.origin.map_or(self.asked_at + until, |origin| origin + until - SHIFT)
     }
 
@@ -139,8 +159,15 @@ impl Link {
         let (age, tick) = (at.saturating_sub(first), self.lane.tick());
         let Opening { beat: opening_beat, time: opening } =
             Opening::of_visit(self.lane, self.is_brief);
-        let [is_opening, is_steady] = [opening_beat, Beat::steady]
-            .map(|beat| beat(self.lane, Mode::Active, direction).bytes == size);
+        let fits = |lane| {
+            [opening_beat, Beat::steady].map(|it| it(lane, Mode::Active, direction).bytes == size)
+        };
+        let lowered = &mut self.lowered[direction as usize];
+        let before = lowered.unwrap_or(self.lane);
+        let lane = before.steps_in_place().find(|it| fits(*it).contains(&true)).unwrap_or(before);
+        *lowered = Some(lane);
+        let is_due = before.lower() == Some(lane) && at.abs_diff(self.end_of(before)) < DIAL_TIME;
+        let [is_opening, is_steady] = fits(lane);
         // The link begins up to a tick before its first batch.
         let may_be_steady = age + tick >= opening;
         let fault = Some(Excuse::Fault);
@@ -149,7 +176,10 @@ impl Link {
             _ if !(is_opening || is_steady && may_be_steady) => {
                 (fault, format!("wrote {size} bytes"))
             }
-            _ if at > self.ends_at() + DIAL_TIME => (fault, "outlasted its step".to_owned()),
+            _ if lane != before && !is_due => {
+                (Some(Excuse::GuardChange), format!("stepped down to {lane}"))
+            }
+            _ if at > self.end_of(lane) + DIAL_TIME => (fault, "outlasted its step".to_owned()),
             Some(last) if at != last + tick => {
                 (fault, format!("waited {:?}", at.saturating_sub(last)))
             }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use shelf_net::host::{PROTOCOL_VERSION, Purpose, Stream};
+use shelf_net::host::{Purpose, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{Packet, World, network::End};
@@ -27,7 +27,7 @@ impl SimStream {
 fn announced(bytes: &[u8]) -> Option<Purpose> {
     [Purpose::ClientLink, Purpose::RelayLink, Purpose::Calls]
         .into_iter()
-        .find(|purpose| bytes == [PROTOCOL_VERSION, *purpose as u8])
+        .find(|purpose| bytes == [purpose.version(), *purpose as u8])
 }
 
 impl Stream for SimStream {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shelf_client::carrier::Outage;
 use shelf_format::COLUMNS;
 use shelf_net::{
-    host::{OTHER_VERSION, PROTOCOL_VERSION},
+    host::{OTHER_VERSION, Purpose},
     lane::Lane,
     roster::House,
     rpc::{CallError, Peers},
@@ -61,9 +61,10 @@ fn a_caller_of_another_version_is_told_so() {
         let cluster = Cluster::start(&world, ClusterSpec::default());
         let host = cluster.servers[1].machine.host();
         for listener in [&cluster.servers[0].machine, &cluster.stewards[0].machine] {
-            for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1] {
+            let others = |it: Purpose| [[it.version() - 1, it as u8], [it.version() + 1, it as u8]];
+            for [version, purpose] in [Purpose::ClientLink, Purpose::Calls].map(others).concat() {
                 let mut stream = host.platform().dial(&listener.contact()).await.unwrap();
-                stream.write_all(&[version, 0, 1, 2, 3]).await.unwrap();
+                stream.write_all(&[version, purpose, 1, 2, 3]).await.unwrap();
                 let mut reply = [0; OTHER_VERSION.len()];
                 stream.read_exact(&mut reply).await.unwrap();
                 assert_eq!(reply, OTHER_VERSION);

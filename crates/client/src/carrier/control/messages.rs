@@ -83,6 +83,8 @@ pub enum LinkEvent {
     Cell,
     /// Whether the relays behind it take none of its circuits.
     LacksPaths(bool),
+    /// The guard needs room, and asks for this step on its coming mark.
+    StepAsked(Lane),
     /// No usher answers through this guard.
     NoUsher,
 }
@@ -137,6 +139,15 @@ pub enum Ushers {
     Awaited,
 }
 
+/// Where a visit's running link stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stepping {
+    /// That of its batches.
+    pub lane: Lane,
+    /// That of the tails that it orders. It is lower once a step has been announced.
+    pub tails: Lane,
+}
+
 /// What one link should know and do now.
 #[derive(Clone, Copy)]
 pub struct Orders {
@@ -153,6 +164,8 @@ pub struct Orders {
     pub is_excused: bool,
     /// When an overdue guard may be left, once our own line is known to work.
     pub leave_at: Option<Instant>,
+    /// The step of a visit's link.
+    pub step: Option<Stepping>,
     /// How late the batches of a steady link may be.
     pub batch_patience: Patience,
     /// For how long the cells of a steady leg may be missing.

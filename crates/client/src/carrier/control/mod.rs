@@ -27,7 +27,7 @@ use self::{
 };
 pub use self::{
     guards::{GuardChanges, LinkHealth, LinkRole, Loss},
-    messages::{Action, Dial, Event, LinkEvent, LinkId, Orders, Ushers, VisitRequest},
+    messages::{Action, Dial, Event, LinkEvent, LinkId, Orders, Stepping, Ushers, VisitRequest},
     report::Report,
     visit::{FastRecord, RunningVisit, extra_bytes},
 };
@@ -153,6 +153,7 @@ impl Control {
             | LinkEvent::Granted { .. }
             | LinkEvent::Cell
             | LinkEvent::LacksPaths(_)
+            | LinkEvent::StepAsked(_)
             | LinkEvent::NoUsher => {}
         }
     }
@@ -178,6 +179,7 @@ impl Control {
             was_refused: guards.refused_lately(now),
             is_excused: guards.is_line_crowded(now),
             leave_at: None,
+            step: None,
             batch_patience: guards.link_patience,
             cell_patience: guards.circuit_patience.limit(guards.round_trip),
         };
@@ -191,7 +193,12 @@ impl Control {
                 ..unneeded
             },
             LinkId::Visit(serial) => match self.visits.takes_over(serial) {
-                Some(takes_over) => Orders { role: LinkRole::Active, takes_over, ..unneeded },
+                Some(takes_over) => Orders {
+                    role: LinkRole::Active,
+                    takes_over,
+                    step: self.visits.step(serial),
+                    ..unneeded
+                },
                 None => unneeded,
             },
         }

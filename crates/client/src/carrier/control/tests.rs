@@ -147,6 +147,10 @@ impl Bench {
         self.control.orders(link, self.now).role
     }
 
+    fn step(&self) -> Stepping {
+        self.control.orders(self.visit_link(), self.now).step.unwrap()
+    }
+
     fn visit_link(&self) -> LinkId {
         let open = Vec::from_iter(self.open.iter().filter(|it| matches!(it, LinkId::Visit(_))));
         assert_eq!(open.len(), 1, "{open:?}");
@@ -164,9 +168,20 @@ impl Bench {
 fn a_visit_keeps_its_timetable_and_warm_links_come_only_after_it() {
     let mut bench = Bench::visitor();
     assert!(bench.is_booked);
-    bench.pass(WARM_FROM + SECOND);
+    for (second, lane, tails) in [
+        (15, Lane::Sprint, Lane::Sprint),
+        (16, Lane::Sprint, Lane::Jog),
+        (19, Lane::Sprint, Lane::Jog),
+        (20, Lane::Jog, Lane::Jog),
+        (579, Lane::Jog, Lane::Trot),
+        (599, Lane::Trot, Lane::Trot),
+    ] {
+        bench.pass(bench.start + SECOND * second + SECOND / 2 - bench.now);
+        assert_eq!(bench.step(), Stepping { lane, tails }, "at {second} s");
+    }
+    bench.pass(bench.start + WARM_FROM - bench.now);
     assert!(!bench.is_booked);
-    let steps = [(0, Lane::Sprint), (20, Lane::Jog), (580, Lane::Trot), (600, Lane::Walk)];
+    let steps = [(0, Lane::Sprint), (600, Lane::Walk)];
     assert_eq!(bench.dialled(true), steps.map(|(second, lane)| (second, 0, lane)));
     let steady_dials = Vec::from_iter(bench.dialled(false).iter().map(|it| (it.0, it.1)));
     assert_eq!(steady_dials, [(0, 0), (660, 1), (660, 2)]);
@@ -236,6 +251,21 @@ fn a_guard_that_needs_the_room_costs_one_step_and_a_slow_line_as_many_as_it_must
         bench.tell(bench.visit_link(), reading(20, 3, 50_000));
     }
     assert_eq!(bench.report().visit.map(|it| it.lane), Some(Lane::Walk));
+}
+
+#[test]
+fn a_guard_that_gives_notice_gets_its_step_on_the_same_link_and_can_raise_none() {
+    let mut bench = Bench::visitor();
+    for lane in [Lane::Trot, Lane::Jog, Lane::Walk] {
+        bench.tell(bench.visit_link(), LinkEvent::StepAsked(lane));
+    }
+    bench.pass(3 * SECOND);
+    assert_eq!(bench.step(), Stepping { lane: Lane::Sprint, tails: Lane::Trot });
+    bench.pass(SECOND);
+    assert_eq!(bench.report().visit.map(|it| it.lane), Some(Lane::Trot));
+    bench.pass(60 * SECOND);
+    assert_eq!(bench.step(), Stepping { lane: Lane::Trot, tails: Lane::Trot });
+    assert_eq!(bench.dialled(true).len(), 1);
 }
 
 #[test]

@@ -40,6 +40,7 @@ const LOSSES_MAX: u32 = 3;
 /// One leg, in whichever stage.
 pub struct Circuit {
     pub path: Path,
+    /// That of the tails that it orders.
     pub lane: Lane,
     pub pulse: Pulse,
     id: CircuitId,
@@ -64,6 +65,7 @@ pub struct Circuit {
 }
 
 struct Tail {
+    lane: Lane,
     courier: ServerId,
     life: Duration,
     start: Start,
@@ -291,7 +293,29 @@ impl Circuit {
         self.standby = None;
         self.pulse.restart();
         self.leg.run(tail);
-        outbox.push(Kind::Run, self.id, &[]);
+        let lane = tail.and_then(|id| self.tails.get(&id)).map_or(self.lane, |it| it.lane);
+        let step = [lane as u8];
+        outbox.push(Kind::Run, self.id, &[if lane.is_spare() { &step } else { &[] }]);
+    }
+
+    /// Has smaller tails, on `lane`, take the place of its present ones.
+    pub fn step_down(&mut self, lane: Lane, now: Instant) {
+        self.lane = lane;
+        self.leg.step_down(lane.shape());
+        // Not at once, since its handshake would hold up the orders of the legs that run.
+        self.standby
+            .iter_mut()
+            .for_each(|(_, renew_at)| *renew_at = now + timing::RENEW_AFTER_STEP);
+    }
+
+    /// Drops a standby from before a step, which a link on `lane` has no room for.
+    pub fn drop_standby_above(&mut self, lane: Lane, outbox: &mut Outbox) {
+        let is_large = |tail: &Tail| tail.lane.down_rate() > lane.down_rate();
+        if self.running.is_none() && self.tails.values().any(is_large) {
+            let kept = self.tails.iter().find(|(_, it)| !is_large(it)).map(|(id, _)| *id);
+            self.standby.take_if(|(id, _)| Some(*id) != kept);
+            self.drop_standbys(kept, outbox);
+        }
     }
 
     /// The courier that errands go to.
@@ -326,7 +350,7 @@ impl Circuit {
         let current = running.current.and_then(|(id, since)| Some((self.tails.get(&id)?, since)));
         let mut start = if running.is_cut { Start::Soon } else { Start::Next };
         if let Some((tail, since)) = current {
-            if running.leaves_at.is_some_and(|at| at <= now) {
+            if running.leaves_at.is_some_and(|at| at <= now) || tail.lane != lane {
                 start = Start::Soon;
             } else if now < since + timing::order_after(lane, tail.life) {
                 // A tail's first cells carry the errands that its forerunner took with it.
@@ -377,7 +401,15 @@ impl Circuit {
         let life = BEAT * beats.into();
         self.tails.insert(
             tail,
-            Tail { courier, life, start, is_built: false, pipe: None, overtaken_by: 0 },
+            Tail {
+                lane: self.lane,
+                courier,
+                life,
+                start,
+                is_built: false,
+                pipe: None,
+                overtaken_by: 0,
+            },
         );
         note.iter().for_each(|note| self.send_note(note, outbox));
         self.pulse.ordered(self.running.is_some());
@@ -402,7 +434,7 @@ impl Circuit {
         let leg_trip = self.leg.round_trip().filter(|_| tail.start != Start::Standby);
         let wait = leg_trip.map_or(Duration::ZERO, |trip| trip + self.lane.shape().head_start());
         tail.pipe =
-            Some(PipeEnd::open(self.shared.clone(), hops, self.lane, role, now + wait..now + life));
+            Some(PipeEnd::open(self.shared.clone(), hops, tail.lane, role, now + wait..now + life));
         running.current = Some((id, now));
         running.courier_before = running.courier.replace(tail.courier);
         running.leaves_at = None;
@@ -509,7 +541,8 @@ impl Circuit {
                 .current
                 .zip(self.current())
                 .map(|((_, at), it)| at + timing::urgent_after(self.lane, it.life));
-            self.make_cell(is_late_at.is_none_or(|at| now >= at), outbox, now);
+            let is_stepping = self.current().is_some_and(|it| it.lane != self.lane);
+            self.make_cell(is_stepping || is_late_at.is_none_or(|at| now >= at), outbox, now);
         }
     }
 
@@ -573,8 +606,9 @@ impl Circuit {
                 if self.running.is_none() {
                     let term = timing::standby_term(self.lane, self.standby.is_some());
                     let share = paths::share(&self.shared.secret, &self.guard, &self.path);
-                    self.standby =
-                        Some((id, now + term.start + (term.end - term.start).mul_f64(share)));
+                    let term = term.start + (term.end - term.start).mul_f64(share);
+                    let is_large = self.tails.get(&id).is_some_and(|it| it.lane != self.lane);
+                    self.standby = Some((id, if is_large { now } else { now + term }));
                     self.losses_in_a_row = 0;
                     self.drop_standbys(Some(id), outbox);
                 }

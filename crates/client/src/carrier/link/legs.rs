@@ -45,7 +45,10 @@ pub struct Legs {
     guard: Guard,
     /// The guard that a visit's paths were drawn for. It stays when they go on through another.
     first_guard: Guard,
+    /// That of its link as it opened, which legs are built on.
     lane: Lane,
+    /// That of the tails that they order.
+    step: Lane,
     last_id: CircuitId,
     /// The roster's generation and the day that its paths were drawn for.
     drawn_for: Option<(u64, u64)>,
@@ -68,6 +71,7 @@ impl Legs {
             guard,
             first_guard: guard,
             lane,
+            step: lane,
             last_id: NO_CIRCUIT,
             drawn_for,
             batches,
@@ -128,8 +132,18 @@ impl Legs {
         let mut ids = (1..=CircuitId::MAX).map(|step| self.last_id.wrapping_add(step));
         let id = ids.find(|id| *id != NO_CIRCUIT && !self.circuits.contains_key(id));
         let (id, hops) = (id.expect("it has few legs"), (self.guard.contact.id, path));
-        self.circuits.insert(id, Circuit::create(&self.shared, hops, self.lane, id, outbox));
+        let mut circuit = Circuit::create(&self.shared, hops, self.lane, id, outbox);
+        circuit.step_down(self.step, Instant::now());
+        self.circuits.insert(id, circuit);
         self.last_id = id;
+    }
+
+    /// Has every leg change to tails on `lane`, unless theirs are no larger.
+    pub fn step_down(&mut self, lane: Lane, now: Instant) {
+        if lane.down_rate() < self.step.down_rate() {
+            self.step = lane;
+            self.circuits.values_mut().for_each(|it| it.step_down(lane, now));
+        }
     }
 
     /// Notes that tails have just been lost, here or on another link.

@@ -55,6 +55,11 @@ impl Meter {
         Self { beat, window, so_far: Reading::default() }
     }
 
+    /// Begins a new window, on `lane`.
+    pub fn step_down(&mut self, lane: Lane) {
+        *self = Self::new(lane, self.window);
+    }
+
     pub fn sent_batch(&mut self) {
         self.so_far.batches_sent += 1;
     }

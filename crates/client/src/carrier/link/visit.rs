@@ -8,7 +8,7 @@ use shelf_net::{
     lane::CIRCUITS_PER_LINK,
     link::{
         LinkError,
-        frame::{CircuitId, Frame, Kind},
+        frame::{CircuitId, Frame, Kind, NO_CIRCUIT},
         schedule::Schedule,
     },
     time::Instant,
@@ -92,6 +92,7 @@ impl Policy for Visit {
     }
 
     fn tend_legs(&mut self, link: &mut Parts, now: Instant) {
+        follow_step(link, now);
         link.legs.draw(&mut link.outbox, now);
         self.run_legs(link, now);
         self.build_legs(link, now);
@@ -104,6 +105,11 @@ impl Policy for Visit {
         frame: Frame<'_>,
         now: Instant,
     ) -> Result<(), LinkError> {
+        if frame.kind == Kind::Step {
+            let lane = link.lane.step_named(frame.body);
+            lane.into_iter().for_each(|it| link.port.tell(LinkEvent::StepAsked(it), now));
+            return Ok(());
+        }
         // A server that has no room has answered too.
         if frame.kind != Kind::Stalled && (frame.kind != Kind::Close || frame.flag()) {
             self.unanswered_for = None;
@@ -181,6 +187,21 @@ impl Visit {
         legs.count(Circuit::is_serving) == 0
             && (self.ushers != Ushers::Expected
                 || failed >= legs.slots.iter().count().min(PATHS_PER_GUARD))
+    }
+}
+
+/// Takes the tails down to the step that is announced, and on its mark the link too.
+fn follow_step(link: &mut Parts, now: Instant) {
+    let Some(step) = link.port.orders(now).step else { return };
+    link.legs.step_down(step.tails, now);
+    if std::mem::replace(&mut link.lane, step.lane) != step.lane {
+        link.outbox.push(Kind::Step, NO_CIRCUIT, &[&[step.lane as u8]]);
+        link.schedule.step_down(step.lane);
+        link.meter.step_down(step.lane);
+        link.legs
+            .circuits
+            .values_mut()
+            .for_each(|it| it.drop_standby_above(step.lane, &mut link.outbox));
     }
 }
 

@@ -42,7 +42,8 @@ impl Hop {
     pub fn resume(relay: &Relay, port: &Arc<Port>, frame: Frame<'_>) {
         let Some(new) = port.outlet_for_new(frame.circuit) else { return };
         let hop = tether::name_in(frame.body).and_then(|name| relay.tethers.find(name));
-        let Some(hop) = hop.filter(|hop| hop.lane == port.lane) else {
+        let Some(hop) = hop.filter(|hop| hop.lane.steps_in_place().any(|it| it == port.lane))
+        else {
             return new.close(End::Broken);
         };
         let State { back, usher: Some(usher), running: None, .. } = &mut *hop.state.lock() else {

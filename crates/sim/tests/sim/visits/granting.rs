@@ -34,23 +34,26 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
     World::run(1, async |world| {
         let cluster = narrow(&world);
         let mut visitors = Vec::new();
-        for _ in 0..3 {
-            let secret = world.rng().random();
-            let before = Vec::from_iter(visitors.iter().map(step).chain([Some(Lane::Sprint)]));
-            visitors.push(cluster.visitor(world.machine(None), Lane::Reader, None, secret));
-            sleep(until_mark(&cluster)).await;
-            assert!(visitors.iter().map(step).eq(before), "one stepped down off the marks");
-            sleep(seconds(6.5)).await;
+        for _ in 0..7 {
+            sleep(until_mark(&cluster) + seconds(6.5)).await;
+            let before = Vec::from_iter(visitors.iter().map(step));
+            visitors.push(visit(&cluster, Lane::Reader).await);
+            let granted = step(visitors.last().unwrap());
+            sleep(until_mark(&cluster) - seconds(0.1)).await;
+            let expected = before.into_iter().chain([granted]);
+            assert!(visitors.iter().map(step).eq(expected), "one stepped down off the marks");
         }
         let steps = || Vec::from_iter(visitors.iter().map(step));
-        assert_eq!(steps(), [Lane::Jog, Lane::Jog, Lane::Sprint].map(Some));
+        let rates = Vec::from_iter(steps().iter().map(|it| it.unwrap().down_rate()));
+        assert!(rates.is_sorted() && steps()[0] == Some(Lane::Trot), "{:?}", steps());
+        assert!(rates[6] >= Lane::Jog.down_rate(), "{:?}", steps());
         assert!(visitors.iter().all(|it| it.carrier().status().ready));
 
         let crowd: Vec<_> = (0..48).map(|_| cluster.reader()).collect();
         join_all(crowd.iter().map(|it| it.ready())).await;
         assert!(crowd.iter().all(|it| it.carrier().status().ready));
         sleep(until_mark(&cluster) + seconds(1.0)).await;
-        assert!(!steps().contains(&Some(Lane::Sprint)));
+        assert!(steps().iter().flatten().all(|it| it.down_rate() < Lane::Jog.down_rate()));
         // What is still lent is room that the middle has left over.
         let guard = cluster.house(House::Guard).next().unwrap();
         let taken = guard.metric("lane_rate_bytes") + guard.metric("fast_start_rate_bytes");

@@ -61,6 +61,38 @@ fn a_visit_steps_down_on_the_marks_within_its_cost_and_is_quick_for_most_of_its_
 }
 
 #[test]
+fn a_step_keeps_the_link_and_its_legs_and_leaves_no_gap_and_servers_get_the_room_back() {
+    crate::in_parallel(1..=4, |seed| {
+        World::run(*seed, async |world| {
+            let cluster =
+                Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
+            let document = Document::publish(&cluster, 20_000).await;
+            go_wide(&world);
+            let client = visit(&cluster, Lane::Reader).await;
+            document.wait(&client).await;
+            let me = client.machine.id();
+            let dials = world.record(move |it| it.from == me && it.visit_asked().is_some());
+            let middle = || client.carrier().visit_circuits()[0].path()[1];
+            let first_middle = middle();
+            let lent_at_first = cluster.metric("fast_start_rate_bytes");
+
+            let began = Instant::now();
+            let fetch = async |turn: u32| {
+                sleep(seconds(0.25) * turn).await;
+                assert_eq!(middle(), first_middle);
+                document.wait(&client).await
+            };
+            let waits = futures::future::join_all((0..140).map(fetch)).await;
+            assert!(waits.iter().all(|it| *it < seconds(2.0)), "{waits:.1?}");
+            assert!(began.elapsed() > MARK * 3 / 2 && dials.take().is_empty());
+            assert_eq!(step(&client), Some(Lane::Jog));
+            let share = cluster.metric("fast_start_rate_bytes") / lent_at_first;
+            assert!((0.3..0.45).contains(&share), "{share}");
+        })
+    });
+}
+
+#[test]
 fn b702_a_visit_keeps_to_the_marks_through_short_sleeps() {
     World::run(3, async |world| {
         let cluster = Cluster::start(&world, ClusterSpec::default());
@@ -184,8 +216,7 @@ fn b743_fifty_kilobytes_on_pocket_take_a_median_of_five_seconds_through_raids() 
 }
 
 #[test]
-#[should_panic(expected = "B743:")]
-fn known_bug_b743_so_they_do_through_seven_changes_of_guard() {
+fn b743_so_they_do_through_seven_changes_of_guard() {
     fetch_through_raids(&[2, 5, 8, 11, 14, 17, 20]);
 }
 

@@ -1,7 +1,7 @@
 //! One visit, over all the guards that it meets. It asks each that becomes active for what is left.
 //!
 //! ```text
-//! Seeking ─▶ Dialling ─▶ Running ─▶ Dialling (a lower step, or a detour)
+//! Seeking ─▶ Dialling ─▶ Running ─▶ Dialling (a step that cannot be taken in place, or a detour)
 //!                                ─▶ Paused   (to save bytes), then Dialling
 //!                                ─▶ Resting  (it broke), then Dialling
 //! ```
@@ -14,7 +14,7 @@ use shelf_net::{
     entry::Welcome,
     lane::Lane,
     time::Instant,
-    visit::{AGE_MIN, MARK, WARM_FROM, first_age},
+    visit::{AGE_MIN, MARK, NOTICE, WARM_FROM, first_age},
 };
 
 use super::{
@@ -25,7 +25,8 @@ use super::{
 };
 use crate::carrier::{
     control::{
-        Action, Dial, LinkEvent, LinkId, Loss, Profile, Ushers, VisitRequest, guards::Blame,
+        Action, Dial, LinkEvent, LinkId, Loss, Profile, Stepping, Ushers, VisitRequest,
+        guards::Blame,
     },
     dispatch::joins,
     paths::Guard,
@@ -76,9 +77,21 @@ pub struct RunningLink {
     pub line: LineMonitor,
     /// Whether the link to another guard had just been lost.
     pub takes_over: bool,
-    lane: Lane,
+    pub step: Stepping,
+    /// The visit's age at which the link follows its tails down, if they are on a lower lane.
+    steps_at: Option<Duration>,
     /// The visit's age at which the timetable is next asked.
     until: Duration,
+}
+
+impl RunningLink {
+    /// Has its tails go down to `lane` at once, and itself by the time that the visit has `age`.
+    fn announce(&mut self, lane: Lane, age: Duration) {
+        if self.step.tails.steps_in_place().any(|it| it == lane) && lane != self.step.lane {
+            self.step.tails = lane;
+            self.steps_at = Some(self.steps_at.map_or(age, |at| at.min(age)));
+        }
+    }
 }
 
 impl Course {
@@ -155,8 +168,12 @@ impl Course {
             (LinkEvent::Granted { welcome, round_trip }, &mut Phase::Dialling { wants_brief }) => {
                 self.run(welcome, round_trip, wants_brief, turn);
             }
-            (LinkEvent::Cell, &mut Phase::Running(RunningLink { lane, .. })) => {
-                self.hold_fetches(lane, turn);
+            (LinkEvent::Cell, &mut Phase::Running(RunningLink { step, .. })) => {
+                self.hold_fetches(step.lane, turn);
+            }
+            (LinkEvent::StepAsked(lane), Phase::Running(link)) => {
+                link.announce(lane, self.timetable.age(turn.clock) + NOTICE);
+                self.follow_timetable(turn);
             }
             (LinkEvent::LacksPaths(lacks), Phase::Running(_)) => self.news.lacks_paths = lacks,
             (LinkEvent::NoUsher, Phase::Running(_)) => self.detour(turn),
@@ -168,8 +185,8 @@ impl Course {
                 }
             }
             // The guard needs the room.
-            (LinkEvent::Ended(Loss::Full), &mut Phase::Running(RunningLink { lane, .. })) => {
-                self.step_down(lane.lower(), turn);
+            (LinkEvent::Ended(Loss::Full), &mut Phase::Running(RunningLink { step, .. })) => {
+                self.step_down(step.lane.lower(), turn);
             }
             (LinkEvent::Ended(loss), Phase::Dialling { .. } | Phase::Running(_)) => {
                 self.lose_link(loss, turn);
@@ -287,16 +304,23 @@ impl Course {
             && ushers == Ushers::Expected
             && turn.guards.was_served_within(VISIT_GAP_MAX, now);
         let line = LineMonitor::new(lane, round_trip);
-        self.phase = Phase::Running(RunningLink { line, takes_over, lane, until: Duration::ZERO });
+        let step = Stepping { lane, tails: lane };
+        let link = RunningLink { line, takes_over, step, steps_at: None, until: Duration::ZERO };
+        self.phase = Phase::Running(link);
         self.follow_timetable(turn);
     }
 
-    /// Asks the timetable about the running link, as it opens and on each mark.
+    /// Asks the timetable about the running link, as it opens, and before and on each mark.
     fn follow_timetable(&mut self, turn: &mut Turn) {
+        self.step_in_place(turn);
         let Phase::Running(link) = &mut self.phase else { return };
-        let lane = link.lane;
+        let lane = link.step.lane;
+        if let Some((lower, mark)) = self.timetable.step_ahead(lane, turn.clock) {
+            link.announce(lower, mark);
+        }
         match self.timetable.outlook(lane, turn.clock) {
             Outlook::RunUntil(until) => {
+                let until = link.steps_at.map_or(until, |at| at.min(until));
                 link.until = until;
                 self.wake_at_age(until, turn);
             }
@@ -305,7 +329,19 @@ impl Course {
         }
     }
 
-    /// A lower step is a new link, which also drops what the old one had queued on the line.
+    /// Takes the step that was announced, if its time has come.
+    fn step_in_place(&mut self, turn: &Turn) {
+        let Phase::Running(link) = &mut self.phase else { return };
+        if link.steps_at.take_if(|at| *at <= self.timetable.age(turn.clock)).is_some() {
+            let lane = link.step.tails;
+            link.step.lane = lane;
+            link.line.step_down(lane);
+            self.timetable.lane = Some(lane);
+            self.set_running(self.news.running.map(|it| RunningVisit { lane, ..it }), turn);
+        }
+    }
+
+    /// A step that had no notice is a new link, which also drops what the old one had queued on the line.
     fn step_down(&mut self, lane: Option<Lane>, turn: &mut Turn) {
         self.timetable.lane = lane;
         self.hold_fetches(lane.unwrap_or(self.profile.lane), turn);

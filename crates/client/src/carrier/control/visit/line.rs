@@ -30,6 +30,12 @@ impl LineMonitor {
         Self { lane, window, last_bytes: 0, has_kept_up: false, short_windows: 0 }
     }
 
+    /// The link goes on with less. What the line has shown so far still holds.
+    pub fn step_down(&mut self, lane: Lane) {
+        self.lane = lane;
+        self.short_windows = 0;
+    }
+
     pub fn observe(&mut self, reading: Reading) {
         let bytes = reading.bytes_received;
         let is_ramping = self.last_bytes > 0 && bytes as f64 > self.last_bytes as f64 * RAMP;

@@ -17,7 +17,7 @@ use shelf_net::{lane::Lane, time::Instant};
 
 pub use self::{clock::Clock, cost::extra_bytes, record::FastRecord};
 use self::{clock::Stopwatch, course::Course};
-use super::{Action, LinkEvent, LinkId, Profile, guards::GuardSet};
+use super::{Action, LinkEvent, LinkId, Profile, Stepping, guards::GuardSet};
 use crate::carrier::timing::{FIRST_TICK, REVIEW_CALM, VISIT_GAP_MAX};
 
 /// A running client begins another visit after so many grace periods without a link.
@@ -167,6 +167,11 @@ impl Visits {
     /// If that link is the running one, whether it takes over from one to another guard.
     pub fn takes_over(&self, serial: u32) -> Option<bool> {
         Some(self.course()?.running_link(serial)?.takes_over)
+    }
+
+    /// If that link is the running one, its step.
+    pub fn step(&self, serial: u32) -> Option<Stepping> {
+        Some(self.course()?.running_link(serial)?.step)
     }
 
     fn course(&self) -> Option<&Course> {

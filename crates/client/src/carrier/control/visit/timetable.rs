@@ -6,7 +6,7 @@ use shelf_net::{
     entry::Welcome,
     lane::Lane,
     link::schedule::{Mode, Opening, opening_time},
-    visit::{MARK, Step, bytes_max, first_age, opening_bytes, steady_bytes, steps},
+    visit::{MARK, NOTICE, Step, bytes_max, first_age, opening_bytes, steady_bytes, steps},
 };
 
 use super::{
@@ -31,7 +31,7 @@ pub struct Timetable {
 
 /// What a running link should do.
 pub enum Outlook {
-    /// It can run until the visit has this age, which is the next mark.
+    /// It can run until the visit has this age, which is the next mark or the notice before it.
     RunUntil(Duration),
     StepDown,
     /// It has to pause, in order to last to its end.
@@ -110,8 +110,19 @@ impl Timetable {
         } else if self.debt(lane, 0, clock) > 0 {
             Outlook::Pause
         } else {
-            Outlook::RunUntil(next_mark(age))
+            let notice = next_mark(age) - NOTICE;
+            Outlook::RunUntil(if age < notice { notice } else { next_mark(age) })
         }
+    }
+
+    /// The step that a link on `lane` can take in place on the next mark, and that mark, if it is
+    /// time to announce one.
+    pub fn step_ahead(&self, lane: Lane, clock: Clock) -> Option<(Lane, Duration)> {
+        let age = self.age(clock);
+        let mark = next_mark(age);
+        let is_last_mark = steps(self.own_lane).any(|it| it.lane == lane && it.until == mark);
+        let lower = lane.steps_in_place().nth(1)?;
+        (is_last_mark && age + NOTICE >= mark).then_some((lower, mark))
     }
 
     /// What a new link on `lane` will probably take to open.
@@ -132,7 +143,7 @@ impl Timetable {
         let mut rest = more;
         for step in steps(self.own_lane).skip_while(|it| it.lane != lane) {
             rest += steady_bytes(step.lane, Mode::Active, step.until.saturating_sub(from));
-            if step.lane != lane {
+            if lane.steps_in_place().all(|it| it != step.lane) {
                 rest += opening(step.lane, false);
             }
             from = from.max(step.until);

@@ -36,7 +36,7 @@ impl Handover {
         now: Instant,
     ) -> Option<Legs> {
         let mut legs = self.legs;
-        if legs.lane != lane || now > self.left_at + RESUMABLE_FOR {
+        if legs.lane.steps_in_place().all(|it| it != lane) || now > self.left_at + RESUMABLE_FOR {
             return None;
         }
         let unfit = paths::unfit_behind(&legs.shared.directory.current(), &guard);
@@ -44,6 +44,9 @@ impl Handover {
             let is_fit = circuit.servers().all(|id| !unfit.contains(&id));
             is_fit && circuit.resume(guard.contact.id, outbox).is_ok()
         });
+        legs.lane = lane;
+        legs.step_down(lane, now);
+        legs.circuits.values_mut().for_each(|circuit| circuit.drop_standby_above(lane, outbox));
         legs.guard = guard;
         legs.drawn_for = None;
         // The old guard may have caused what the paths' records say.
