@@ -3,6 +3,7 @@
 use std::{io::Cursor, ops::ControlFlow};
 
 use shelf_document::{Extracted, Parser};
+use shelf_format::passages::{BREAK, GUESSED};
 use shelf_index::{Matcher, Query};
 
 /// The snippet, with its match between `<` and `>`.
@@ -102,7 +103,16 @@ fn b1943_a_guess_at_which_line_follows_says_so() {
 #[test]
 fn b1943_a_word_that_runs_into_a_header_is_a_guess() {
     let pdf = typeset(&["draft\nIt went\nto an off-", "draft\nshore trust\nin May."]);
-    assert!(quoted("a.pdf", &pdf, "offdraft").unwrap().starts_with("[lines joined by a guess: "));
+    let mut text = String::new();
+    let take = &mut |told| {
+        let Extracted::Text(more) = told else { panic!("it is not whole") };
+        text += &more;
+        ControlFlow::Continue(())
+    };
+    Parser::unconfined().extract("a.pdf", Cursor::new(pdf), take).unwrap();
+    // One passage with no mark would make the index sure of the word.
+    let passages = Vec::from_iter(text.split(BREAK).filter(|it| it.contains("offdraft")));
+    assert!(!passages.is_empty() && passages.iter().all(|it| it.contains(GUESSED)), "{text:?}");
 }
 
 #[test]
