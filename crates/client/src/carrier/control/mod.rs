@@ -27,7 +27,7 @@ use self::{
 };
 pub use self::{
     guards::{GuardChanges, LinkHealth, LinkRole, Loss},
-    messages::{Action, Dial, Event, LinkEvent, LinkId, Orders, Ushers, VisitRequest},
+    messages::{Action, Dial, Event, LinkEvent, LinkId, Orders, Stepping, Ushers, VisitRequest},
     report::Report,
     visit::{FastRecord, RunningVisit, extra_bytes},
 };
@@ -168,6 +168,7 @@ impl Control {
             | LinkEvent::Granted { .. }
             | LinkEvent::Cell
             | LinkEvent::LacksPaths(_)
+            | LinkEvent::StepAsked(_)
             | LinkEvent::NoUsher => {}
         }
     }
@@ -191,6 +192,7 @@ impl Control {
             is_failover: false,
             is_stranded: guards.is_shut_out(now) && guards.was_served_within(Duration::MAX, now),
             leave_at: None,
+            step: None,
             batch_patience: guards.link_patience,
             cell_patience: guards.circuit_patience.limit(guards.round_trip),
         };
@@ -204,7 +206,12 @@ impl Control {
                 ..unneeded
             },
             LinkId::Visit(serial) => match self.visits.takes_over(serial) {
-                Some(takes_over) => Orders { role: LinkRole::Active, takes_over, ..unneeded },
+                Some(takes_over) => Orders {
+                    role: LinkRole::Active,
+                    takes_over,
+                    step: self.visits.step(serial),
+                    ..unneeded
+                },
                 None => unneeded,
             },
         }
