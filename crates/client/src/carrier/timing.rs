@@ -120,15 +120,10 @@ pub fn meter_window(lane: Lane) -> Duration {
     lane.longer_of(LINE_PAUSE, 8)
 }
 
-/// The same for a visit's lane, through a guard that is `link` away and back. On a long line it has
-/// three round trips, in each of which TCP doubles its rate.
-pub fn visit_meter_window(lane: Lane, link: Duration) -> Duration {
+/// A link reports what it has carried this often, if its guard is `link` away and back. On a long
+/// line that is three round trips, in each of which TCP doubles its rate.
+pub fn reading_window(lane: Lane, link: Duration) -> Duration {
     lane.longer_of(Duration::from_secs(1), 6).max(link.min(LINE_PAUSE) * 3)
-}
-
-/// A steady link reports what it has carried this often.
-pub fn steady_meter_window(lane: Lane, link: Duration) -> Duration {
-    lane.longer_of(visit_meter_window(link), 4)
 }
 
 // Guards.

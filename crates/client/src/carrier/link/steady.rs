@@ -72,7 +72,7 @@ impl Link<Steady> {
             guard,
             lane,
             schedule,
-            timing::steady_meter_window(lane, round_trip),
+            timing::reading_window(lane, round_trip),
         );
         link.schedule.end_opening();
         policy.rephase(&mut link, now);
@@ -187,7 +187,7 @@ impl Steady {
         }
         self.liveness.set_mode(mode, now);
         self.shortage = Shortage::new(link.lane);
-        link.meter = Meter::new(link.lane, timing::steady_meter_window(link.lane, self.round_trip));
+        link.meter = Meter::new(link.lane, timing::reading_window(link.lane, self.round_trip));
         let has_run = |it: &mut Circuit| it.is_sending() || it.is_draining();
         link.legs.close_where(&mut link.outbox, now, false, has_run);
         restart_handshake_clocks(link);

@@ -56,7 +56,7 @@ impl Link<Visit> {
         now: Instant,
     ) -> Self {
         let schedule = Schedule::of_visit(lane, is_brief, now);
-        let window = timing::visit_meter_window(lane, round_trip);
+        let window = timing::reading_window(lane, round_trip);
         let mut link = Parts::new(shared, port, guard, lane, schedule, window);
         let mut policy = Visit {
             patience: Patience::new(lane, now),

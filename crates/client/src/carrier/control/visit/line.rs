@@ -24,7 +24,7 @@ pub struct LineMonitor {
 
 impl LineMonitor {
     pub fn new(lane: Lane, round_trip: Duration) -> Self {
-        let window = timing::visit_meter_window(lane, round_trip);
+        let window = timing::reading_window(lane, round_trip);
         Self { lane, window, last_bytes: 0, has_kept_up: false, short_windows: 0 }
     }
 
