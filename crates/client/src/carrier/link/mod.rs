@@ -7,6 +7,7 @@
 //! watch for: [`steady`] for warm and active links, and [`visit`] for a visit's.
 
 pub(super) mod circuit;
+mod lead;
 mod legs;
 mod liveness;
 mod meter;
@@ -30,7 +31,7 @@ use shelf_net::{
     time::Instant,
 };
 
-use self::legs::Legs;
+use self::{lead::Lead, legs::Legs};
 pub use self::{
     legs::Handover,
     meter::{ENOUGH, Meter, RAMP, Reading},
@@ -61,6 +62,7 @@ pub struct Parts {
     outbox: Outbox,
     legs: Legs,
     meter: Meter,
+    lead: Lead,
     /// What has come of the guard's batches since the legs were last judged.
     unjudged_bytes: usize,
 }
@@ -124,6 +126,7 @@ impl Parts {
             schedule,
             outbox: Outbox::default(),
             meter: Meter::new(lane, window),
+            lead: Lead::new(window),
             unjudged_bytes: 0,
         }
     }
@@ -205,7 +208,12 @@ impl<P: Policy> Endpoint for Link<P> {
             link.port.tell(LinkEvent::SpentExtra(bytes), now);
         }
         link.meter.sent_batch();
-        link.legs.fill(&link.schedule, &mut link.outbox, now, batch);
+        let beat = link.schedule.beat(Direction::Up);
+        if link.lead.take_turn(beat.tick) {
+            link.legs.fill(&link.schedule, &mut link.outbox, now, batch);
+        } else {
+            link.outbox.fill(batch, beat.bytes);
+        }
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<(), LinkError> {
@@ -225,6 +233,7 @@ impl<P: Policy> Endpoint for Link<P> {
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
         self.parts.unjudged_bytes += count;
         self.parts.meter.received(count);
+        self.parts.lead.received(count, self.parts.schedule.beat(Direction::Down));
         let delay = self.policy.heard(now);
         self.parts.port.tell(LinkEvent::Heard { bytes: count, delay }, now);
         Ok(())

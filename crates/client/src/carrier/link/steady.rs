@@ -17,8 +17,8 @@ use shelf_net::{
 };
 
 use super::{
-    Link, Meter, Parts, Policy, circuit::Circuit, liveness::Liveness, roster_intake::RosterIntake,
-    shortage::Shortage, slots::Slot,
+    Link, Meter, Parts, Policy, circuit::Circuit, lead::Lead, liveness::Liveness,
+    roster_intake::RosterIntake, shortage::Shortage, slots::Slot,
 };
 use crate::carrier::{
     Shared,
@@ -187,7 +187,9 @@ impl Steady {
         }
         self.liveness.set_mode(mode, now);
         self.shortage = Shortage::new(link.lane);
-        link.meter = Meter::new(link.lane, timing::reading_window(link.lane, self.round_trip));
+        let window = timing::reading_window(link.lane, self.round_trip);
+        link.meter = Meter::new(link.lane, window);
+        link.lead = Lead::new(window);
         let has_run = |it: &mut Circuit| it.is_sending() || it.is_draining();
         link.legs.close_where(&mut link.outbox, now, false, has_run);
         restart_handshake_clocks(link);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use shelf_circuit::tether::RESUMABLE_FOR;
 use shelf_client::carrier::paths;
-use shelf_net::{identity::ServerId, roster::House};
+use shelf_net::{identity::ServerId, roster::House, visit::MARK};
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
 
@@ -48,7 +48,8 @@ fn a_failed_guard_costs_a_fetch_no_new_handshakes() {
             go_wide(&world);
             let secret = secret_with_ushers_apart(&cluster);
             let client = cluster.visitor(world.machine(None), Lane::Reader, None, secret);
-            sleep(SETTLED).await;
+            // Standbys are replaced just before a step.
+            sleep(2 * MARK).await;
             let calm = document.wait(&client).await;
             for _ in 0..2 {
                 let guard = &cluster.server(&guard_of(&client)).machine;
