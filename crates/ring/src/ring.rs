@@ -33,7 +33,7 @@ const UNUSED_BITS: u32 = 64 - BUCKET_BITS - OFFSET_BITS;
 const _: () = assert!(2 * SERVERS_MAX <= 1 << OWNER_BITS);
 
 /// The three houses' points, and which servers are present.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Ring {
     circles: [Circle; 3],
     tenth: Tenth,
@@ -45,6 +45,7 @@ pub struct Ring {
 }
 
 /// One house's part of the ring.
+#[derive(Clone)]
 struct Circle {
     admitted: Arc<Admitted>,
     /// By index in `admitted`.
@@ -218,6 +219,15 @@ impl Ring {
             touch
         });
         arcs
+    }
+
+    /// The part of one house's present points that `servers` have.
+    pub fn share_of(&self, house: House, servers: &BTreeSet<ServerId>) -> f64 {
+        let Circle { admitted, present, .. } = &self.circles[house.index()];
+        let present = admitted.members.iter().zip(present).filter(|it| *it.1).map(|it| it.0);
+        let points = |member: &Member| f64::from(member.points.min(admitted.bound));
+        let theirs = present.clone().filter(|it| servers.contains(&it.id()));
+        theirs.map(points).sum::<f64>() / present.map(points).sum::<f64>().max(1.0)
     }
 
     /// Bytes that the points take. Lays them out if nobody has yet.

@@ -23,6 +23,10 @@ pub struct Missing(pub BTreeSet<Tag>);
 #[derive(Serialize, Deserialize)]
 pub struct ListCharges;
 
+/// Asks a steward what the caller last answered to [`ListCharges`].
+#[derive(Serialize, Deserialize)]
+pub struct RecallCharges;
+
 /// Asks how many of a holder's blocks are less safe than they should be. It tells only a steward.
 #[derive(Serialize, Deserialize)]
 pub struct AskExposure;
@@ -33,6 +37,8 @@ pub struct Charge {
     pub operator: Operator,
     /// Less what has been refilled since.
     pub copies: u64,
+    /// The same for those that went into the room that publishes leave.
+    pub in_reserve: u64,
     pub limit: u64,
     /// Whether it has lately turned copies down.
     pub refuses: bool,
@@ -45,6 +51,11 @@ pub fn are_many(missing: usize, all: usize) -> bool {
 
 impl Call for ListCharges {
     const KIND: u8 = 130;
+    type Reply = Vec<Charge>;
+}
+
+impl Call for RecallCharges {
+    const KIND: u8 = 133;
     type Reply = Vec<Charge>;
 }
 

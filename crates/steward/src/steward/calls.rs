@@ -90,6 +90,7 @@ impl Shared {
         self.oversight_routes(&mut router);
         self.farewell_route(&mut router);
         self.backing_route(&mut router);
+        self.recall_route(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.
         gossip::routes(&self.directory, &mut router, move |peer, _| {

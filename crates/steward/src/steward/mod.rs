@@ -48,7 +48,10 @@ use shelf_net::{
     wire,
 };
 pub use shelf_node::calls::request::{AskRequest, Request};
-use shelf_node::{calls::repair::Missing, gossip};
+use shelf_node::{
+    calls::repair::{Charge, Missing},
+    gossip,
+};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -152,6 +155,8 @@ struct Shared {
     save_records: tokio::sync::Mutex<Save<Records>>,
     usage: Mutex<Option<FleetUsage>>,
     unpaid: Mutex<Vec<Unpaid>>,
+    /// What each holder last said that it has charged.
+    charges: Mutex<BTreeMap<ServerId, Vec<Charge>>>,
     mint: Arc<Mint>,
 }
 
@@ -199,6 +204,7 @@ impl Steward {
             save_records: tokio::sync::Mutex::new(save_records),
             usage: Mutex::default(),
             unpaid: Mutex::default(),
+            charges: Mutex::default(),
             mint: Mint::new(
                 host.clone(),
                 identity.clone(),

@@ -124,6 +124,8 @@ impl Holder {
                 self.notify(CopyChange::Saved { position });
                 if is_publish {
                     spares::note_new_block(self, position);
+                } else {
+                    spares::note_repaired_block(self, position);
                 }
             }
             self.write_backs.lock().settle(position);

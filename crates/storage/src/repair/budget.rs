@@ -1,7 +1,7 @@
 //! Bounds what one operator can have stored on its own word (C2).
 //!
 //! A real last copy and an invented one look alike, so both are taken, and charged to the operator
-//! that they come from. The accounts live in memory, so they are full after a restart.
+//! that they come from. The accounts live in memory, and a restart [recalls](super::recall) them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -109,7 +109,25 @@ fn charges_that_fill(slots: usize) -> usize {
 
 type Sums = BTreeMap<Operator, f64>;
 
+impl Budget {
+    /// Adds the charges of an earlier run.
+    pub fn restore(&mut self, roster: &Roster, charges: Vec<Charge>) {
+        let admitted = House::ALL.iter().flat_map(|house| roster.admitted_in(*house));
+        let operators = BTreeSet::from_iter(admitted.map(|it| it.operator));
+        for charge in charges.into_iter().filter(|it| operators.contains(&it.operator)) {
+            let account = self.accounts.entry(charge.operator).or_default();
+            account.all.add(charge.copies);
+            account.in_reserve.add(charge.in_reserve);
+        }
+    }
+}
+
 impl Tally {
+    fn add(&mut self, copies: u64) {
+        self.copies += copies as f64;
+        self.refilled_at.get_or_insert_with(Instant::now);
+    }
+
     /// How many more copies it allows.
     fn left(&mut self, now: Instant, limit: u64) -> usize {
         let since = now - self.refilled_at.replace(now).unwrap_or(now);
@@ -139,6 +157,9 @@ impl Repair {
         if need == Need::Move && !alone.is_empty() {
             sleep(NEWS_TIME).await;
             alone = inquiry.unseconded(alone, source).await;
+        }
+        if !alone.is_empty() {
+            self.first_try_to_recall().await;
         }
         let (covered, in_reserve) = self.draw(source.operator, alone.len(), true);
         let mut charged = Vec::from_iter(alone);
@@ -184,9 +205,16 @@ impl Repair {
             account.all.left(now, limit);
             let refuses =
                 account.refused_at.is_some_and(|at| now < at + alarm::lasts_for(&self.node));
-            Charge { operator, copies: account.all.copies.ceil() as u64, limit, refuses }
+            account.in_reserve.left(now, self.reserve_limit());
+            let copies = account.all.copies.ceil() as u64;
+            let in_reserve = account.in_reserve.copies.ceil() as u64;
+            Charge { operator, copies, in_reserve, limit, refuses }
         };
-        operators.into_iter().map(charge).filter(|it| it.copies > 0 || it.refuses).collect()
+        operators
+            .into_iter()
+            .map(charge)
+            .filter(|it| it.copies + it.in_reserve > 0 || it.refuses)
+            .collect()
     }
 
     /// How many of `wanted` copies are covered, and how many of those need the reserve.
@@ -194,13 +222,11 @@ impl Repair {
         if wanted == 0 {
             return (0, 0);
         }
-        let (open, reserve) = self.holder.room_for_last_copies();
-        let open = charges_that_fill(open);
-        let reserve = charges_that_fill(reserve / RESERVE_PARTS).max(CHARGES_MIN);
+        let open = charges_that_fill(self.holder.room_for_last_copies().0);
         let (now, budget) = (Instant::now(), &mut *self.budget.lock());
         let limit = self.limit(budget, operator);
         let account = budget.accounts.entry(operator).or_default();
-        let room = open + account.in_reserve.left(now, reserve as u64);
+        let room = open + account.in_reserve.left(now, self.reserve_limit());
         let covered = wanted.min(room).min(account.all.left(now, limit));
         let in_reserve = covered.saturating_sub(open);
         if is_booked {
@@ -213,6 +239,12 @@ impl Repair {
             self.refusing.raise();
         }
         (covered, in_reserve)
+    }
+
+    /// How many of one operator's copies may go into the room that publishes leave.
+    fn reserve_limit(&self) -> u64 {
+        let (_, reserve) = self.holder.room_for_last_copies();
+        charges_that_fill(reserve / RESERVE_PARTS).max(CHARGES_MIN) as u64
     }
 
     fn limit(&self, budget: &mut Budget, operator: Operator) -> u64 {

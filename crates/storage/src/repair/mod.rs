@@ -11,11 +11,13 @@ pub mod calls;
 pub mod drain;
 mod exposure;
 mod first_moves;
+mod footprint;
 mod jobs;
 mod machine;
 mod metrics;
 mod plan;
 mod rate;
+mod recall;
 mod returns;
 mod serve;
 mod survey;
@@ -54,6 +56,7 @@ use self::{
     machine::{Event, Machine, Ranges},
     metrics::Metrics,
     plan::Delay,
+    recall::Recall,
     returns::Returns,
 };
 pub use self::{
@@ -83,6 +86,7 @@ pub struct Repair {
     /// Repair's own jobs share one blocking thread, and its answers two. The rest are for reads.
     job_thread: Semaphore,
     budget: Mutex<Budget>,
+    recall: Recall,
     /// Why a retiring holder's blocks are still here, by the last survey of each range.
     delays: Mutex<RangeInclusiveMap<u64, Delay>>,
     /// Where blocks have found no place among their usual candidates, and are not settled yet.
@@ -127,6 +131,7 @@ impl Repair {
             changed: Notify::new(),
             job_thread: Semaphore::new(1),
             budget: Mutex::default(),
+            recall: Recall::default(),
             delays: Mutex::default(),
             cramped: Mutex::default(),
             said_full_at: Mutex::default(),
@@ -145,6 +150,7 @@ impl Repair {
         });
         serve::add_routes(&repair, router);
         repair.route_missing(router);
+        repair.node.host.spawn(Pool::Work, repair.clone().recall_charges());
         repair.node.host.spawn(Pool::Work, repair.clone().follow_reports());
         repair.node.host.spawn(Pool::Work, repair.clone().follow_the_port());
         repair.node.host.spawn(Pool::Work, repair.clone().hand_over_all());

@@ -27,7 +27,7 @@ use super::{
     },
     machine::{Capacity, Event, FetchQueue},
 };
-use crate::{holder::Space, spares::Spares};
+use crate::holder::Space;
 
 /// A guard gets its answer at a multiple of this after asking, so it cannot time the holder's disk.
 const DRAIN_TICK: Duration = Duration::from_millis(250);
@@ -86,8 +86,10 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
         let mut accepted = accepted.into_iter();
         covered.iter().map(|it| *it && accepted.next() == Some(true)).collect()
     });
-    service.route(router, |repair, peer, ListCharges| {
-        repair.node.directory.network().steward(&peer).map_or(Vec::new(), |_| repair.charges())
+    let own = repair.clone();
+    router.route_unless_busy::<ListCharges, _>(move |peer, ListCharges| {
+        let is_steward = own.node.directory.network().steward(&peer).is_some();
+        std::future::ready(if is_steward { own.charges_for_steward() } else { Ok(Vec::new()) })
     });
     service.route(router, |repair, peer, AskExposure| {
         repair.node.directory.network().steward(&peer).map(|_| repair.exposed())
@@ -119,9 +121,6 @@ pub fn add_routes(repair: &Arc<Repair>, router: &mut Router) {
     });
     service.route(router, |repair, peer, Refill| {
         repair.handle(Event::PeerWiped(peer));
-        if let Some(spares) = Spares::of(&repair.holder) {
-            spares.note_lacking(peer);
-        }
     });
     let own = service.clone();
     router.route::<Nudge>(move |peer, call| own.clone().nudge(peer, call));

@@ -9,6 +9,7 @@ use shelf_net::wire;
 use super::timetable::{Due, ROUND, ROUNDS_KEPT};
 
 const VERSION: u8 = 1;
+const DAY_SECONDS: u64 = 24 * 3600;
 /// With this many, every copy from before a loss has been given anew.
 const ROUNDS_AHEAD_MAX: usize = ROUNDS_KEPT as usize;
 /// The date that erases copies runs at most this many times as fast as the timers.
@@ -45,14 +46,22 @@ impl Bookmark {
         wire::decode::<Self>(note).ok().filter(|it| it.version == VERSION)
     }
 
+    /// The dates of losses and of the upgrade are rounded up to a day.
     pub fn encode(&self) -> Vec<u8> {
-        wire::encode(self).to_vec()
+        let round_up =
+            |date: Duration| Duration::from_secs(date.as_secs().next_multiple_of(DAY_SECONDS));
+        let ahead_until = self.ahead_until.map(round_up);
+        wire::encode(&Self { ahead_until, undated_until: round_up(self.undated_until), ..*self })
+            .to_vec()
     }
 
     /// Up to where copies should have been given by `date`.
     pub fn target(&self, date: Duration) -> Due {
-        let rounds_ahead = self.ahead_until.iter().filter(|until| date < **until).count();
-        Due::at(date).rounds_later(rounds_ahead as u32)
+        Due::at(date).rounds_later(self.rounds_ahead(date))
+    }
+
+    pub fn rounds_ahead(&self, date: Duration) -> u32 {
+        self.ahead_until.iter().filter(|until| date < **until).count() as u32
     }
 
     /// Moves the target on by a round, until the copies that are now out have all ended.
@@ -100,7 +109,20 @@ mod tests {
             assert_eq!(bookmark.target(DATE), Due::at(DATE + rounds * ROUND));
         }
         assert_eq!(bookmark.target(DATE + 3 * ROUND), Due::at(DATE + 3 * ROUND));
-        assert_eq!(Bookmark::decode(&bookmark.encode()), Some(bookmark));
+    }
+
+    #[test]
+    fn b3280_the_disk_has_only_the_day_of_a_loss_or_of_the_upgrade() {
+        let midnight = Duration::from_secs(DATE.as_secs().next_multiple_of(DAY_SECONDS));
+        let after_a_loss_at = |date| {
+            let mut bookmark = Bookmark { undated_until: date, ..Bookmark::new(DATE) };
+            bookmark.run_ahead(date);
+            bookmark
+        };
+        for date in [midnight - 5 * HOUR, midnight - HOUR, midnight] {
+            let stored = Bookmark::decode(&after_a_loss_at(date).encode());
+            assert_eq!(stored, Some(after_a_loss_at(midnight)));
+        }
     }
 
     #[test]

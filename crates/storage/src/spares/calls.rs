@@ -45,9 +45,13 @@ pub struct Give {
     pub block: Block,
 }
 
-/// Asks whether the callee has started on an empty disk, and so has lost the copies that it kept.
+/// Says that the caller has started on an empty disk, and so has lost the copies that it kept.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WasEmptied;
+pub struct Emptied;
+
+/// Says that the blocks at these positions are new, in case the callee has restarted since their upload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remind(pub Vec<u64>);
 
 /// Asks until when the callee keeps ahead of the timetable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,8 +86,14 @@ impl Call for Give {
     type Reply = bool;
 }
 
-impl Call for WasEmptied {
+impl Call for Emptied {
     const KIND: u8 = 217;
+    type Reply = ();
+}
+
+impl Call for Remind {
+    const KIND: u8 = 219;
+    /// Whether it has no copy of them left to give.
     type Reply = bool;
 }
 

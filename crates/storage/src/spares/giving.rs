@@ -1,6 +1,6 @@
 //! Hands spare copies to random keepers, and forgets who they are (C4).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, iter::successors, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
@@ -34,12 +34,15 @@ const COPIES_AT_ONCE: usize = 64;
 pub(super) const CALL_MAX: Duration = Duration::from_secs(3);
 /// The pace of a server that has set no bandwidth: what a gigabit port would allow.
 const RATE_USUAL: u64 = 6_250_000;
-/// The copies of new blocks that may wait: those of 8 GiB on this disk.
-const QUEUE_MAX: usize = ROUNDS_KEPT as usize * (1 << 18);
+/// The new blocks whose copies may wait: 8 GiB of this disk.
+const QUEUE_MAX: usize = 1 << 18;
 
 pub struct Giving {
     pace: Mutex<TokenBucket>,
+    /// The newest copy of each new block, which stands for its older ones too.
     queue: Sender<Due>,
+    /// The positions of those, until they have been given.
+    waiting: Mutex<BTreeSet<u64>>,
 }
 
 impl Giving {
@@ -48,25 +51,39 @@ impl Giving {
         let (queue, inbox) = mpsc::channel(QUEUE_MAX);
         let rate = node.limits.spare_copy_budget().unwrap_or(RATE_USUAL);
         let pace = Mutex::new(TokenBucket::new(rate, Duration::from_secs(1), Instant::now()));
-        (Self { pace, queue }, inbox)
+        (Self { pace, queue, waiting: Mutex::default() }, inbox)
+    }
+
+    /// Whether copies of the new block at `position` have yet to be given.
+    pub fn is_waiting(&self, position: u64) -> bool {
+        self.waiting.lock().contains(&position)
     }
 }
 
 impl Spares {
     /// Queues the very copies that a block at `position` would have if it were old (R2).
     pub(super) fn queue_new_block(&self, position: u64) {
-        let ended = Due::at(self.date()).rounds_earlier(ROUNDS_KEPT);
-        let mut due = self.bookmark.lock().given_to.last_for(position);
-        while due > ended {
-            // The next rounds make up for one that is dropped.
-            let _ = self.giving.queue.try_send(due);
-            due = due.rounds_earlier(1);
+        let newest = self.bookmark.lock().given_to.last_for(position);
+        let mut waiting = self.giving.waiting.lock();
+        // The next rounds make up for one that is dropped.
+        if self.giving.queue.try_send(newest).is_ok() {
+            waiting.insert(position);
         }
     }
 
     pub(super) async fn give_new_blocks(self: &Arc<Self>, mut inbox: Receiver<Due>) {
         let batches = stream::poll_fn(|context| inbox.poll_recv(context)).ready_chunks(BATCH_MAX);
-        let give = async |batch| self.give_all(self.own_copies(batch).await).await;
+        let give = async |batch: Vec<Due>| {
+            let ended = Due::at(self.date()).rounds_earlier(ROUNDS_KEPT);
+            let with_older = |newest: &Due| {
+                successors(Some(*newest), |it| Some(it.rounds_earlier(1)))
+                    .take_while(|it| *it > ended)
+            };
+            let copies = Vec::from_iter(batch.iter().flat_map(with_older));
+            self.give_all(self.own_copies(copies).await).await;
+            let mut waiting = self.giving.waiting.lock();
+            batch.iter().for_each(|it| _ = waiting.remove(&it.position));
+        };
         batches.for_each_concurrent(BATCHES_AT_ONCE, give).await;
     }
 

@@ -6,13 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use shelf_net::{
-    host::Pool,
-    identity::ServerId,
-    placement::HOLDER_HOUSES,
-    roster::{Member, Operator, Roster},
-    rpc::Busy,
-};
+use shelf_net::{host::Pool, identity::ServerId, rpc::Busy};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
@@ -190,7 +184,10 @@ impl Spares {
         // A round has a copy for every third saved one. So this is enough even in a fleet that is
         // full to its repair reserve.
         let saved_max = self.store.slots() * (100 - REPAIR_RESERVE_PERCENT) / 100;
-        let share = share_of(&roster, giver, saved_max / ROUNDS_KEPT as usize);
+        // No label names its giver, so the copies from before the start count against all alike.
+        let recovered = self.keeping.ledger.lock().count(Claim { due, giver: Claim::UNKNOWN });
+        let unclaimed = (saved_max / ROUNDS_KEPT as usize).saturating_sub(recovered);
+        let share = self.shares.of(&roster, giver, unclaimed);
         let allowance = if is_open { share + CLAIMS_BEYOND_SHARE } else { 0 };
         Ok(Applicant { claim: Claim { due, giver }, allowance, room })
     }
@@ -220,21 +217,4 @@ impl Applicant {
         }
         ledger.word(self.claim.due, urgency, self.room)
     }
-}
-
-/// The part of `whole` that goes to `operator` by its points: on the ring, or on the settled one,
-/// where its blocks may still lie.
-pub(super) fn share_of(roster: &Roster, operator: Operator, whole: usize) -> usize {
-    let share_among = |counts: &dyn Fn(&Member) -> bool| {
-        let (mut own, mut all) = (0, 0);
-        for holder in HOLDER_HOUSES.iter().flat_map(|house| roster.counted_in(*house)) {
-            let points = usize::from(roster.ring().tenth().points_of(holder));
-            let points = if counts(holder) { points } else { 0 };
-            all += points;
-            own += if holder.operator == operator { points } else { 0 };
-        }
-        whole * own / all.max(1)
-    };
-    let settled = roster.is_growing().then(|| share_among(&|it| !roster.is_new(&it.id())));
-    share_among(&|_| true).max(settled.unwrap_or(0))
 }

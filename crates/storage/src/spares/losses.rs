@@ -1,8 +1,11 @@
 //! Tells when so many keepers have gone that every block needs a fresh copy.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
-use futures::future::join_all;
 use shelf_net::{
     identity::ServerId,
     placement::HOLDER_HOUSES,
@@ -12,8 +15,6 @@ use shelf_node::expiring::Expiring;
 
 use super::{
     Spares,
-    calls::WasEmptied,
-    giving::CALL_MAX,
     timetable::{ROUND, ROUNDS_KEPT},
 };
 
@@ -45,8 +46,22 @@ impl Losses {
         Self { roster, lost: BTreeMap::new(), counted }
     }
 
+    /// Counts the holders that were gone at the start, or each restart would forget a small loss,
+    /// and a raider could take one such wave after another. They stay listed about as long as a
+    /// copy lasts.
+    pub fn count_the_absent(&mut self) {
+        let roster = &self.roster;
+        let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.admitted_in(*house));
+        let points = |holder: &Member| f64::from(roster.ring().tenth().points_of(holder));
+        let all_points: f64 = holders.clone().map(points).sum();
+        for holder in holders.filter(|it| roster.member(&it.id()).is_none()) {
+            let loss = Loss { share: points(holder) / all_points, was_emptied: false };
+            self.lost.entry(holder.id()).or_insert(loss);
+        }
+    }
+
     /// Takes in the present roster, and returns how many rounds to run ahead.
-    fn observe(&mut self, roster: Arc<Roster>, emptied: &[ServerId]) -> u32 {
+    fn observe(&mut self, roster: Arc<Roster>, emptied: &BTreeSet<ServerId>) -> u32 {
         let before = mem::replace(&mut self.roster, roster.clone());
         let is_present =
             |id: &ServerId| roster.member(id).is_some_and(|it| it.house != House::Guard);
@@ -74,22 +89,16 @@ impl Losses {
 }
 
 impl Spares {
-    /// Notes that a holder lacks blocks, and so perhaps the copies that it kept.
-    pub fn note_lacking(&self, keeper: ServerId) {
-        self.lacking.lock().insert(keeper);
+    /// Notes that a holder has lost the copies that it kept. A new one had none.
+    pub(super) fn note_emptied(&self, keeper: ServerId) {
+        let roster = self.node.directory.current();
+        if roster.member(&keeper).is_some() && !roster.is_new(&keeper) {
+            self.emptied.lock().insert(keeper);
+        }
     }
 
     /// How many rounds to run ahead, for the keepers that have gone since the last call.
-    pub(super) async fn rounds_for(&self, losses: &mut Losses) -> u32 {
-        let roster = self.node.directory.current();
-        let peers = self.node.peers.background();
-        // A holder also lacks blocks when it is new, or has missed some publishes.
-        let ask = async |id: ServerId| {
-            let keeper = roster.member(&id).filter(|_| !roster.is_new(&id))?;
-            peers.call(&keeper.contact, &WasEmptied, CALL_MAX).await.ok()?.then_some(id)
-        };
-        let lacking = mem::take(&mut *self.lacking.lock());
-        let emptied = join_all(lacking.into_iter().map(ask)).await;
-        losses.observe(roster.clone(), &Vec::from_iter(emptied.into_iter().flatten()))
+    pub(super) fn rounds_for(&self, losses: &mut Losses) -> u32 {
+        losses.observe(self.node.directory.current(), &mem::take(&mut self.emptied.lock()))
     }
 }

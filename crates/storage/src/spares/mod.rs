@@ -12,7 +12,9 @@ mod giving;
 mod keeping;
 mod ledger;
 mod losses;
+mod reminding;
 mod rounds;
+mod shares;
 mod showing;
 mod timetable;
 
@@ -44,9 +46,11 @@ pub(crate) use self::showing::{SEEK_CALL_MAX, ask_public_holders};
 pub use self::timetable::{Due, ROUND};
 use self::{
     bookmark::Bookmark,
-    calls::{Give, HowFarAhead, Offer, Seek, Shelter, WasEmptied},
+    calls::{Emptied, Give, HowFarAhead, Offer, Remind, Seek, Shelter},
     giving::Giving,
     keeping::Keeping,
+    reminding::Reminding,
+    shares::Shares,
     showing::Showing,
 };
 use crate::{holder::Holder, repair::Repair};
@@ -61,10 +65,12 @@ pub struct Spares {
     /// Whether the disk had a bookmark at the start.
     has_run_before: bool,
     bookmark: Mutex<Bookmark>,
-    /// The holders that have lately said that they lack blocks. The roster bounds it.
-    lacking: Mutex<BTreeSet<ServerId>>,
+    /// The holders that have lately said that they were emptied. The roster bounds it.
+    emptied: Mutex<BTreeSet<ServerId>>,
     giving: Giving,
     keeping: Keeping,
+    reminding: Reminding,
+    shares: Shares,
     showing: Showing,
     metrics: Metrics,
 }
@@ -87,7 +93,16 @@ pub(crate) fn can_hide(roster: &Roster) -> bool {
 /// Has `holder` give its spare copies of a block that has just been saved for the first time.
 pub fn note_new_block(holder: &Holder, position: u64) {
     if let Some(spares) = Spares::of(holder) {
+        spares.note_arrival(position);
         spares.queue_new_block(position);
+        spares.plan_reminders(position);
+    }
+}
+
+/// Notes that repair has saved a copy at `holder`. That gives no spare copy.
+pub(crate) fn note_repaired_block(holder: &Holder, position: u64) {
+    if let Some(spares) = Spares::of(holder) {
+        spares.note_arrival(position);
     }
 }
 
@@ -110,9 +125,11 @@ impl Spares {
             started: Instant::now(),
             has_run_before: bookmark.is_some(),
             bookmark: Mutex::new(bookmark.unwrap_or(Bookmark::new(node.host.unix_time()))),
-            lacking: Mutex::default(),
+            emptied: Mutex::default(),
             giving,
             keeping: Keeping::new(),
+            reminding: Reminding::new(),
+            shares: Shares::default(),
             showing: Showing::new(),
             metrics: Metrics::new(registry),
         });
@@ -124,7 +141,12 @@ impl Spares {
         let own = spares.clone();
         router.route::<HowFarAhead>(move |_, _| ready(own.bookmark.lock().ahead_until));
         let own = spares.clone();
-        router.route::<WasEmptied>(move |_, WasEmptied| ready(own.was_emptied()));
+        router.route::<Emptied>(move |peer, Emptied| {
+            own.note_emptied(peer);
+            ready(())
+        });
+        let own = spares.clone();
+        router.route::<Remind>(move |peer, call| ready(own.heed(&peer, call)));
         let own = spares.clone();
         router.route_unless_busy::<Seek, _>(move |peer, call| own.clone().seek(peer, call));
         let own = spares.clone();
@@ -139,6 +161,7 @@ impl Spares {
                 spares.run_keeper(),
                 spares.run_rounds(),
                 spares.give_new_blocks(new_blocks),
+                spares.give_reminders(),
                 spares.restore_orphans(),
             );
         });
@@ -163,7 +186,8 @@ impl Spares {
         roster.admitted(&self.node.id).is_some_and(|it| it.house != House::Guard)
     }
 
-    fn was_emptied(&self) -> bool {
+    /// Whether it has started on an empty disk, and so has lost the copies that it kept.
+    pub fn was_emptied(&self) -> bool {
         !self.has_run_before && self.keeping.had_copies.get() != Some(&true)
     }
 

@@ -4,7 +4,7 @@
 //! after a loss every block gets its next copy early. That erases nothing, and in the long run
 //! costs no traffic, since that copy is then not given when it is due.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use tokio::time::{Instant, sleep};
 
@@ -21,6 +21,7 @@ impl Spares {
     pub(super) async fn run_rounds(self: &Arc<Self>) {
         let mut losses = Losses::new(self.node.directory.current());
         let mut polls_left = FIRST_POLLS;
+        let mut is_restart = self.has_run_before;
         loop {
             self.give_what_is_due().await;
             self.save_bookmark().await;
@@ -28,7 +29,10 @@ impl Spares {
             while saved_at.elapsed() < SAVE_EVERY {
                 sleep(self.grace()).await;
                 let lead = self.bookmark.lock().ahead_until;
-                for _ in 0..self.rounds_for(&mut losses).await {
+                if mem::take(&mut is_restart) {
+                    self.catch_up_on(&mut losses).await;
+                }
+                for _ in 0..self.rounds_for(&mut losses) {
                     self.bookmark.lock().run_ahead(self.date());
                 }
                 if !self.has_run_before && polls_left > 0 {
@@ -42,6 +46,15 @@ impl Spares {
                     break;
                 }
             }
+        }
+    }
+
+    /// Makes up for the losses that a restart has made this holder forget, or miss.
+    async fn catch_up_on(&self, losses: &mut Losses) {
+        self.keep_up_with_others().await;
+        // Otherwise they have been counted already.
+        if self.bookmark.lock().rounds_ahead(self.date()) == 0 {
+            losses.count_the_absent();
         }
     }
 

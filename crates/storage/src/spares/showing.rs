@@ -20,7 +20,6 @@ use tokio::time::{Instant, sleep};
 use super::{
     Spares,
     calls::{Seek, Urgency},
-    keeping::share_of,
     ledger::Claim,
 };
 use crate::{
@@ -197,7 +196,7 @@ impl Spares {
         let share = match operator {
             Claim::UNKNOWN if roster.is_growing() => self.store.slots(),
             Claim::UNKNOWN => self.store.slots() / 64,
-            _ => share_of(&roster, operator, FAVOUR_SHARES * self.room().claims),
+            _ => self.shares.of(&roster, operator, FAVOUR_SHARES * self.room().claims),
         };
         let (now, mut favours) = (Instant::now(), self.showing.favours.lock());
         favours.retain(|_, (since, _)| now < *since + FAVOURS_FOR);

@@ -4,6 +4,7 @@ mod abuse;
 mod aimed;
 mod full_size;
 mod raider;
+mod restarts;
 mod room;
 mod secrecy;
 mod timetable;

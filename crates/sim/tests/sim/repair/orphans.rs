@@ -92,3 +92,36 @@ fn b3002_a_stripe_that_its_holders_lost_while_they_stay_listed_is_saved_from_spa
         assert!(is_restored(&cluster, &[stripe].into()).await);
     });
 }
+
+/// A keeper is never one of a block's holders, until the loss of those makes it one.
+#[test]
+fn b3262_a_block_that_its_new_holder_restores_gets_its_other_copies_at_once() {
+    World::run(3, async |world| {
+        let plan = ClusterSpec { newcomers: 33, slots: 300, ..ClusterSpec::default() };
+        let cluster = settled(&world, plan).await;
+        let (founders, newcomers) = cluster.servers.split_at(plan.servers);
+        let founders = holders_among(founders);
+        stop_moving(&founders);
+        admit(&cluster, newcomers).await;
+        until_others_have_enough(&cluster, &founders).await;
+        sleep(PROMPT).await;
+
+        let gone = BTreeSet::from_iter(founders.iter().map(|it| it.id()));
+        let after = cluster.servers[0].directory().current().without(&gone);
+        let keepers = holders_among(newcomers);
+        let mut lone_copies = 0;
+        for position in blocks(&cluster).map(|it| it.position()) {
+            let is_heir = |keeper: &&&SimServer| {
+                keeper.store().has_spare(position)
+                    && placement::is_holder(after.ring(), position, &keeper.id())
+            };
+            let Some(heir) = keepers.iter().find(is_heir) else { continue };
+            let others = keepers.iter().filter(|it| it.id() != heir.id());
+            others.for_each(|it| it.store().remove_spare(position));
+            lone_copies += 1;
+        }
+        assert!(lone_copies > 0);
+        founders.iter().for_each(|it| it.kill());
+        heals_within(&cluster, 2 * plan.grace + PROMPT).await;
+    });
+}

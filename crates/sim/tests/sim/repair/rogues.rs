@@ -359,6 +359,16 @@ const LEFT_BY_PUBLISHES: usize = 90;
 /// A rogue offers invented blocks for `time` to a network with so much `room`, and a holder is lost.
 /// Returns the least room that was free before that, and how many saved blocks stay short.
 fn after_a_flood_of(time: Duration, room: usize, seed: u64) -> (usize, usize) {
+    after_a_flood_and_restarts(time, room, seed, 0)
+}
+
+/// The same, where the other holders all restart so many times, and the flood goes on.
+fn after_a_flood_and_restarts(
+    time: Duration,
+    room: usize,
+    seed: u64,
+    restarts: usize,
+) -> (usize, usize) {
     World::run(seed, async |world| {
         let cluster = settled(&world, ClusterSpec { slots: 200, ..ClusterSpec::default() }).await;
         let (mut invented, mut rng) = (std::collections::BTreeMap::new(), world.rng());
@@ -398,6 +408,12 @@ fn after_a_flood_of(time: Duration, room: usize, seed: u64) -> (usize, usize) {
             });
         });
         sleep(time).await;
+        for _ in 0..restarts {
+            let others =
+                all_holders(&cluster).into_iter().filter(|it| it.id() != rogue(&cluster).id());
+            others.for_each(SimServer::restart);
+            sleep(3 * cluster.plan.grace).await;
+        }
         for (holder, room) in all_holders(&cluster).into_iter().zip(before) {
             let charges = holder.with(|server| server.charges()).unwrap_or_default();
             assert!(
@@ -445,6 +461,12 @@ fn known_bug_b551_nor_in_a_network_that_an_older_version_has_filled() {
 #[test]
 fn b551_nor_does_a_flood_that_outlasts_every_deadline_leave_a_saved_block_short() {
     let (least, short) = after_a_flood_of(P4 + P4 / 6, LEFT_BY_PUBLISHES, 15);
+    assert!(least >= 40 && short == 0, "{least} free slots, and {short} blocks short");
+}
+
+#[test]
+fn b551_nor_do_restarts_of_the_holders_renew_its_allowance() {
+    let (least, short) = after_a_flood_and_restarts(P4 / 6, LEFT_BY_PUBLISHES, 16, 4);
     assert!(least >= 40 && short == 0, "{least} free slots, and {short} blocks short");
 }
 

@@ -1,4 +1,4 @@
-//! Finds the blocks that a change affects, counts their copies, and offers those that are missing.
+//! Counts the copies of blocks, and offers those that are missing.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -6,23 +6,16 @@ use shelf_format::CheckedBlock;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
-    placement::{self, HOLDER_HOUSES, Placement},
-    ring::{DEPTH, Ring},
-    roster::{Member, Roster},
+    placement::{self, Placement},
+    roster::Roster,
 };
 use tokio::time::Instant;
 
-use crate::{
-    orphans,
-    repair::{
-        Repair,
-        calls::Possession,
-        machine::{
-            Attempt, Event, Loss, REPAIR_DEADLINE, Ranges, Review, Risk, Surplus, Surveyed,
-            Unsettled,
-        },
-        plan::{Answer, Delay, Group, NextAction, State},
-    },
+use crate::repair::{
+    Repair,
+    calls::Possession,
+    machine::{Attempt, REPAIR_DEADLINE, Surplus, Surveyed, Unsettled},
+    plan::{Answer, Delay, Group, NextAction, State},
 };
 
 /// These bound a survey's memory.
@@ -33,62 +26,6 @@ const SURVEY_GROUPS_MAX: usize = 2048;
 type Due = Vec<(RangeInclusive<u64>, Attempt)>;
 
 impl Repair {
-    /// Finds where this store has blocks that gained or lost a candidate, and what may have no copy.
-    pub(super) fn review(
-        &self,
-        Review { now, old, new, wiped, absent, mut losses }: Review,
-    ) -> Event {
-        let (mut changed, mut lost) = (Ranges::new(), Vec::new());
-        if self.store.is_empty() {
-            return Event::Reviewed { changed, losses, risk: Risk::default() };
-        }
-        let mut note = |ranges: &[RangeInclusive<u64>]| {
-            changed.extend(ranges.iter().filter(|range| self.has_any(range)).cloned());
-        };
-        if !absent.is_empty() {
-            let rings = orphans::rings_of_admitted(&new, |it| absent.contains(&it.id()));
-            for id in absent {
-                // Some have been gone for weeks, and as fallbacks they would put every block at risk.
-                losses.insert(id, Arc::new(Loss::new(now, &held_by(&id, &rings), &[])));
-                lost.push(id);
-            }
-        }
-        let left = Vec::from_iter(changed_holders(&old, &new).map(Member::id));
-        for (ids, roster) in [(left, &old), (wiped, &new)] {
-            let rings = orphans::rings_of_present(roster, |it| ids.contains(&it.id()));
-            for id in ids {
-                let held = held_by(&id, &rings);
-                let allowed = on_both(roster.ring(), |it| it.arcs(&id, DEPTH));
-                note(&held);
-                note(&allowed);
-                losses.insert(id, Arc::new(Loss::new(now, &held, &allowed)));
-                lost.push(id);
-            }
-        }
-        if old.ring().tenth().bound != new.ring().tenth().bound {
-            note(&[0..=u64::MAX]);
-        }
-        for member in changed_holders(&new, &old) {
-            note(&placement::segments_of(new.ring(), &member.id()));
-        }
-        for member in HOLDER_HOUSES.iter().flat_map(|house| new.house(*house)) {
-            if old.member(&member.id()).is_some_and(|it| it.zone != member.zone) {
-                note(&placement::segments_of(old.ring(), &member.id()));
-                note(&placement::segments_of(new.ring(), &member.id()));
-            }
-        }
-        self.forget_spread(&changed);
-        if changed_holders(&new, &old).next().is_some() {
-            self.first_moves.lock().forget();
-        }
-        let risk = if lost.is_empty() {
-            Risk::default()
-        } else {
-            Risk::of(&losses, &lost, self.store.len(), self.store.unread())
-        };
-        Event::Reviewed { changed, losses, risk }
-    }
-
     pub(super) async fn count_copies(self: &Arc<Self>, due: Due) -> Surveyed {
         let now = Instant::now();
         let (groups, postponed) = self.work(move |repair| repair.groups(now, due)).await;
@@ -270,32 +207,10 @@ impl Repair {
     }
 }
 
-/// Where `id` is a rightful holder on any of `rings`.
-fn held_by(id: &ServerId, rings: &[Ring]) -> Vec<RangeInclusive<u64>> {
-    let held_on = |ring| on_both(ring, |it| placement::segments_of(it, id));
-    Vec::from_iter(Ranges::from_iter(rings.iter().flat_map(held_on)))
-}
-
-/// The `ranges` of this ring and of the unbounded one, since copies may lie by either.
-fn on_both(
-    ring: &Ring,
-    ranges: impl Fn(&Ring) -> Vec<RangeInclusive<u64>>,
-) -> Vec<RangeInclusive<u64>> {
-    let Some(unbounded) = ring.unbounded() else { return ranges(ring) };
-    Vec::from_iter(Ranges::from_iter([ring, unbounded].into_iter().flat_map(ranges)))
-}
-
 fn stranded(group: &Group) -> Vec<u64> {
     let runs = if group.is_overdue { group.runs() } else { Vec::new() }.into_iter();
     runs.filter(|run| group.is_stranded(run.start))
         .flatten()
         .map(|it| group.positions[it])
         .collect()
-}
-
-/// The holders in `roster` that `other` lacks, or places differently.
-fn changed_holders<'a>(roster: &'a Roster, other: &'a Roster) -> impl Iterator<Item = &'a Member> {
-    let place = |member: &Member| (member.house, member.points, member.salt, member.operator);
-    let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
-    holders.filter(move |member| other.member(&member.id()).map(place) != Some(place(member)))
 }

@@ -6,6 +6,7 @@ mod keepers;
 mod outliers;
 mod parked;
 mod reports;
+mod review;
 mod scrub;
 mod siblings;
 mod stranded;

@@ -17,6 +17,7 @@ use crate::repair::{
     each,
     machine::{Event, back_off},
 };
+use crate::spares::{Spares, calls::Emptied};
 
 /// How long co-holders get to offer a block that rotted here.
 const OFFER_WAIT: Duration = Duration::from_secs(3);
@@ -36,12 +37,21 @@ impl Repair {
         let mut untold: Vec<_> = holders.map(Member::id).collect();
         for tries in 1..=ANNOUNCE_TRIES {
             let tell =
-                |peer| async move { self.call(peer, &Refill).await.is_none().then_some(peer) };
+                |peer| async move { self.tell_of_loss(peer).await.is_none().then_some(peer) };
             untold = each(untold, tell).await.into_iter().flatten().collect();
             sleep(back_off(grace, tries + 1)).await;
         }
         sleep(grace / 2).await;
         Event::Announced
+    }
+
+    async fn tell_of_loss(&self, peer: ServerId) -> Option<()> {
+        self.call(peer, &Refill).await?;
+        // A holder also lacks blocks when it has missed some publishes.
+        if Spares::of(&self.holder).is_some_and(|it| it.was_emptied()) {
+            self.call(peer, &Emptied).await;
+        }
+        Some(())
     }
 
     pub(super) async fn report_damage(&self, mut positions: Vec<u64>) -> Event {

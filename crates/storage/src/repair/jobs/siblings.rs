@@ -91,7 +91,7 @@ impl Suspects {
 impl Repair {
     pub(super) fn search(&self, step: SearchStep) -> Event {
         let (own, next_slot) =
-            self.store.search_next_columns(step.from_slot, |it| step.ranges.contains(&it));
+            self.store.search_next_columns(step.from_slot, |it| step.danger.contains(it));
         let saved = own.into_iter().filter(|address| self.has_saved(address.position()));
         Event::Searched {
             next_columns: saved.map(BlockAddress::next_column).collect(),

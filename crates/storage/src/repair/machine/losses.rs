@@ -3,249 +3,338 @@
 //! Such a block is in nobody's digest. But a run of lost columns always follows one that survives,
 //! so each holder searches its store for the blocks whose next column lay there.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use rangemap::RangeInclusiveSet;
 use shelf_net::{identity::ServerId, placement::COPIES};
 use tokio::time::Instant;
 
+use crate::repair::footprint::{Footprint, Role};
+
 /// Losses further apart than this are repaired one by one, and cannot add up to a lost block.
-pub const LOSSES_KEPT_FOR: Duration = Duration::from_secs(3600);
+const LOSSES_KEPT_FOR: Duration = Duration::from_secs(3600);
+/// Each keeps rings alive, which can take megabytes.
+const LOSSES_MAX: usize = 8;
 /// A search that is expected to read fewer labels than this is always worth making.
 const CHEAP_SEARCH_LABELS: f64 = 4096.0;
+/// Listing one server's ranges takes as long as asking about this many positions.
+const POSITIONS_PER_LISTING: usize = 16_384;
 
 /// A set of ring positions.
 pub type Ranges = RangeInclusiveSet<u64>;
 
-/// The latest loss of each server.
-pub type Losses = BTreeMap<ServerId, Arc<Loss>>;
+/// The servers that have lately left the roster, or lost blocks. The oldest come first.
+#[derive(Clone, Default)]
+pub struct Losses(Vec<Loss>);
 
-/// The first and last of a run of positions' top halves, which are all that a search sees.
-type Span = [u32; 2];
+#[derive(Clone)]
+struct Loss {
+    first_at: Instant,
+    last_at: Instant,
+    footprint: Footprint,
+}
 
-/// A server that left the roster, or lost blocks. An hour of raids leaves a thousand of these.
-pub struct Loss {
-    pub at: Instant,
-    /// Where it was a rightful holder.
-    held: Box<[Span]>,
-    /// Where it was a candidate, and may have held a copy for another.
-    allowed: Box<[Span]>,
+/// The positions at which three lost servers had one role, one of them lately.
+pub struct Danger {
+    losses: Losses,
+    /// Earlier losses have been searched for already.
+    since: Instant,
+    role: Role,
+    /// All of it lies in here. That spares a large store most of the questions.
+    within: Ranges,
 }
 
 /// Where new losses, with earlier ones, may have taken every copy.
 #[derive(Default)]
 pub struct Risk {
     /// All three rightful holders were lost.
-    likely: Ranges,
+    likely: Option<Danger>,
     /// Three candidates were lost. That matters only where copies lie with fallbacks.
-    possible: Ranges,
+    possible: Option<Danger>,
     is_possible_cheap: bool,
 }
 
-/// The searches of the store that are under way or waiting: the likely one, then the possible one.
+/// The searches of the store that are under way or waiting, the most urgent first.
 #[derive(Default)]
 pub struct Searches {
-    running: [Option<(Arc<Ranges>, usize)>; 2],
-    waiting: [Ranges; 2],
-    /// The possible search runs only until then: an hour after a sign that it is worth its cost.
-    possible_until: Option<Instant>,
+    running: [Option<(Arc<Danger>, usize)>; 3],
+    waiting: [Option<Danger>; 3],
+    /// The costly search runs only until then: an hour after a sign that it is worth its cost.
+    costly_until: Option<Instant>,
 }
+
+const LIKELY: usize = 0;
+const CHEAP: usize = 1;
+const COSTLY: usize = 2;
 
 /// One step of a search.
 pub struct SearchStep {
-    /// Which of the two searches it belongs to.
-    pub search: usize,
-    pub ranges: Arc<Ranges>,
+    /// Which of the searches it belongs to.
+    search: usize,
+    pub danger: Arc<Danger>,
     pub from_slot: usize,
 }
 
-impl Loss {
-    pub fn new(at: Instant, held: &[RangeInclusive<u64>], allowed: &[RangeInclusive<u64>]) -> Self {
-        Self { at, held: spans(held), allowed: spans(allowed) }
+impl Losses {
+    /// When `server` was last lost.
+    pub fn last_of(&self, server: &ServerId) -> Option<Instant> {
+        self.0.iter().rfind(|it| it.footprint.servers.contains(server)).map(|it| it.last_at)
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        self.0.retain(|it| now < it.last_at + LOSSES_KEPT_FOR);
+    }
+
+    pub fn add(&mut self, now: Instant, footprint: Footprint) {
+        if self.0.len() == LOSSES_MAX {
+            self.join_the_closest();
+        }
+        self.0.push(Loss { first_at: now, last_at: now, footprint });
+    }
+
+    /// The earlier one's rings serve for both, since a block that loses every copy also loses the
+    /// three holders that it had then.
+    fn join_the_closest(&mut self) {
+        let are_alike = |it: &usize| self.0[it - 1].footprint.is_like(&self.0[*it].footprint);
+        let span = |later: &usize| self.0[*later].last_at - self.0[later - 1].first_at;
+        let later = (1..self.0.len()).filter(are_alike).min_by_key(span).unwrap_or(1);
+        let Loss { last_at, footprint, .. } = self.0.remove(later);
+        self.0[later - 1].last_at = last_at;
+        self.0[later - 1].footprint.servers.extend(footprint.servers);
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Footprint> {
+        self.0.iter().map(|it| &it.footprint)
+    }
+
+    fn since(&self, moment: Instant) -> impl Iterator<Item = &Footprint> {
+        self.0.iter().filter(move |it| it.last_at >= moment).map(|it| &it.footprint)
+    }
+
+    /// About how much of the ring has lost three candidates, one of them since `moment`.
+    fn share_without_three_candidates(&self, moment: Instant) -> f64 {
+        // By Poisson's law.
+        let three_or_more = |mean: f64| 1.0 - (-mean).exp() * (1.0 + mean + mean * mean / 2.0);
+        let all: f64 = self.all().map(Footprint::mean_candidates).sum();
+        let new: f64 = self.since(moment).map(Footprint::mean_candidates).sum();
+        three_or_more(all) - (-new).exp() * three_or_more(all - new)
+    }
+}
+
+impl Danger {
+    fn new(losses: &Losses, since: Instant, role: Role, blocks: usize) -> Self {
+        let servers: usize = losses.since(since).map(|it| it.servers.len()).sum();
+        let within = if servers * POSITIONS_PER_LISTING < blocks {
+            losses.since(since).flat_map(|it| it.ranges(role)).collect()
+        } else {
+            [0..=u64::MAX].into()
+        };
+        Self { losses: losses.clone(), since, role, within }
+    }
+
+    /// Where three holders were lost, it is left to the search for those.
+    pub fn contains(&self, position: u64) -> bool {
+        self.within.contains(&position)
+            && self.has_lost_three(position, self.role)
+            && (self.role == Role::Holder || !self.has_lost_three(position, Role::Holder))
+    }
+
+    fn has_lost_three(&self, position: u64, role: Role) -> bool {
+        let lost = |footprint: &Footprint| footprint.at(position, role);
+        self.losses.since(self.since).any(|it| !lost(it).is_empty())
+            && BTreeSet::from_iter(self.losses.all().flat_map(lost)).len() >= COPIES
+    }
+
+    /// Takes in what an `earlier` one covers.
+    fn following(mut self, earlier: Option<Self>) -> Self {
+        if let Some(earlier) = earlier {
+            self.since = earlier.since;
+            self.within.extend(earlier.within);
+        }
+        self
     }
 }
 
 impl Risk {
-    /// What the `new` ones among `losses` put at risk, for a store with this many blocks, of which
-    /// a search would have to read `unread` in any case.
-    pub fn of(losses: &Losses, new: &[ServerId], blocks: usize, unread: usize) -> Self {
-        let overlap = |part: fn(&Loss) -> &[Span]| {
-            overlap(losses.iter().map(|(id, loss)| (part(loss), new.contains(id))))
-        };
-        let (likely, mut possible) = (overlap(|it| &it.held), overlap(|it| &it.allowed));
-        likely.iter().for_each(|range| possible.remove(range.clone()));
-        let share = share_of_ring(&possible);
+    /// What the `losses` since `now` put at risk, for a store with this many blocks, of which a
+    /// search would have to read `unread` in any case.
+    pub fn of(losses: &Losses, now: Instant, blocks: usize, unread: usize) -> Self {
+        let servers = BTreeSet::from_iter(losses.all().flat_map(|it| &it.servers));
+        if servers.len() < COPIES || losses.since(now).next().is_none() {
+            return Self::default();
+        }
+        let labels = losses.share_without_three_candidates(now) * blocks as f64 + unread as f64;
         Self {
-            likely,
-            possible,
-            is_possible_cheap: share * blocks as f64 + (unread as f64) < CHEAP_SEARCH_LABELS,
+            likely: Some(Danger::new(losses, now, Role::Holder, blocks)),
+            possible: Some(Danger::new(losses, now, Role::Candidate, blocks)),
+            is_possible_cheap: labels < CHEAP_SEARCH_LABELS,
         }
     }
 }
 
 impl Searches {
-    /// Has these ranges searched, after any search that is under way.
+    /// Has the store searched for `risk`, after any search that is under way.
     pub fn add(&mut self, now: Instant, risk: Risk) {
-        if risk.is_possible_cheap {
-            return self.waiting[0].extend(risk.likely.into_iter().chain(risk.possible));
+        if risk.possible.is_some() && !risk.is_possible_cheap && !self.is_costly_allowed(now) {
+            self.waiting[COSTLY] = None;
         }
-        if self.possible_until.is_none_or(|until| until <= now) {
-            self.waiting[1].clear();
+        let possible = if risk.is_possible_cheap { CHEAP } else { COSTLY };
+        for (search, danger) in [(LIKELY, risk.likely), (possible, risk.possible)] {
+            if let Some(danger) = danger {
+                self.waiting[search] = Some(danger.following(self.waiting[search].take()));
+            }
         }
-        self.waiting[0].extend(risk.likely);
-        self.waiting[1].extend(risk.possible);
     }
 
     /// Notes that a server is full, so copies do lie with fallbacks.
     pub fn saw_full_server(&mut self, now: Instant) {
-        self.possible_until = Some(now + LOSSES_KEPT_FOR);
+        self.costly_until = Some(now + LOSSES_KEPT_FOR);
     }
 
     /// The next step of the most urgent search.
     pub fn next(&mut self, now: Instant) -> Option<SearchStep> {
-        let may_start = [true, self.possible_until.is_some_and(|until| now < until)];
-        (0..2).find_map(|search| {
-            if self.running[search].is_none()
-                && may_start[search]
-                && !self.waiting[search].is_empty()
-            {
-                self.running[search] =
-                    Some((Arc::new(std::mem::take(&mut self.waiting[search])), 0));
+        [LIKELY, CHEAP, COSTLY].into_iter().find_map(|search| {
+            if self.running[search].is_none() && (search != COSTLY || self.is_costly_allowed(now)) {
+                self.running[search] = self.waiting[search].take().map(|it| (Arc::new(it), 0));
             }
-            let (ranges, from_slot) = self.running[search].clone()?;
-            Some(SearchStep { search, ranges, from_slot })
+            let (danger, from_slot) = self.running[search].clone()?;
+            Some(SearchStep { search, danger, from_slot })
         })
     }
 
     /// Ends a step. The search goes on from `next_slot`, if there is one.
     pub fn finish(&mut self, step: SearchStep, next_slot: Option<usize>) {
-        self.running[step.search] = next_slot.map(|slot| (step.ranges, slot));
+        self.running[step.search] = next_slot.map(|slot| (step.danger, slot));
     }
-}
 
-/// `ranges` are sorted, and do not overlap.
-fn spans(ranges: &[RangeInclusive<u64>]) -> Box<[Span]> {
-    let span = |range: RangeInclusive<u64>| {
-        let (first, last) = (range.start().div_ceil(1 << 32), range.end() >> 32);
-        (first <= last).then_some([first as u32, last as u32])
-    };
-    let runs = ranges.chunk_by(|last, next| last.end() + 1 == *next.start());
-    runs.filter_map(|run| span(*run[0].start()..=*run[run.len() - 1].end())).collect()
-}
-
-fn share_of_ring(ranges: &Ranges) -> f64 {
-    ranges.iter().map(|it| (it.end() - it.start()) as f64 / u64::MAX as f64).sum()
-}
-
-/// The positions that three of the lists cover, one of them new. No list overlaps itself.
-fn overlap<'a>(lists: impl Iterator<Item = (&'a [Span], bool)>) -> Ranges {
-    // One more loss must not have all the hour's spans sorted again, so far ones are left out.
-    let (lists, mut has_new) = (Vec::from_iter(lists), vec![false; 1 << 16]);
-    let sectors = |span: &Span| (span[0] >> 16) as usize..=(span[1] >> 16) as usize;
-    for span in lists.iter().filter(|(_, is_new)| *is_new).flat_map(|it| it.0) {
-        has_new[sectors(span)].fill(true);
+    fn is_costly_allowed(&self, now: Instant) -> bool {
+        self.costly_until.is_some_and(|until| now < until)
     }
-    // An edge is a position, whether a span ends there, and whether that span is new.
-    let mut edges = Vec::new();
-    for (spans, is_new) in lists {
-        let near = spans.iter().filter(|it| has_new[sectors(it)].contains(&true));
-        edges.extend(near.flat_map(|it| [(it[0], false, is_new), (it[1], true, is_new)]));
-    }
-    edges.sort_unstable();
-    let (mut all, mut new, mut start, mut overlap) = (0, 0, None, Ranges::new());
-    for (top_half, is_end, is_new) in edges {
-        let position = u64::from(top_half) << 32;
-        let step = if is_end { -1 } else { 1 };
-        (all, new) = (all + step, new + step * i32::from(is_new));
-        if all >= COPIES as i32 && new > 0 {
-            start.get_or_insert(position);
-        } else if let Some(start) = start.take() {
-            overlap.insert(start..=position);
-        }
-    }
-    overlap
 }
 
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
-    use shelf_net::{placement, ring::DEPTH};
+    use shelf_net::{placement, ring::DEPTH, roster::Roster};
 
-    use super::*;
+    use super::{
+        super::tests::{footprint, id, roster},
+        *,
+    };
 
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    fn positions(count: usize) -> impl Iterator<Item = u64> {
+        StdRng::seed_from_u64(3).random_iter().take(count)
+    }
+
+    /// Twelve waves are more than are kept apart. The large store lists ranges, and the small does not.
     #[test]
-    fn the_overlap_agrees_with_counting_at_every_position() {
-        let mut rng = StdRng::seed_from_u64(3);
-        for shift in [31, 46, 57].repeat(70) {
-            let mut range = |from: u64| {
-                (from + rng.random_range(0..10)) << shift
-                    ..=(from + rng.random_range(9..20)) << shift
-            };
-            let lists =
-                [false, false, false, true, true].map(|new| ([0, 20, 40].map(&mut range), new));
-            let spans = lists.each_ref().map(|(ranges, is_new)| (spans(ranges), *is_new));
-            let overlap = overlap(spans.iter().map(|(ranges, is_new)| (&ranges[..], *is_new)));
-            for position in (0..61).map(|it| it << shift.max(32)) {
-                let covering =
-                    lists.iter().filter(|it| it.0.iter().any(|it| it.contains(&position)));
-                let expected = covering.clone().count() >= 3 && covering.clone().any(|it| it.1);
-                assert_eq!(overlap.contains(&position), expected);
+    fn the_danger_agrees_with_counting_at_every_position() {
+        let roster = roster(0..180);
+        let ring = roster.ring();
+        let mut now = Instant::now();
+        let mut losses = Losses::default();
+        let mut lost = Vec::new();
+        let mut found = [0; 2];
+        for wave in 0..12 {
+            let new = [3 * wave + 1, 3 * wave + 2].map(id);
+            now += MINUTE;
+            losses.add(now, footprint(&roster, &new));
+            lost.extend(new.map(|it| [placement::segments_of(ring, &it), ring.arcs(&it, DEPTH)]));
+            let risks = [100, 10_000_000].map(|blocks| Risk::of(&losses, now, blocks, 0));
+            for position in positions(500) {
+                let [is_likely, is_possible] = [0, 1].map(|role| {
+                    let covers = |it: &&[Vec<std::ops::RangeInclusive<u64>>; 2]| {
+                        it[role].iter().any(|range| range.contains(&position))
+                    };
+                    lost.iter().filter(covers).count() >= COPIES
+                        && lost.iter().rev().take(new.len()).any(|it| covers(&it))
+                });
+                for Risk { likely, possible, .. } in &risks {
+                    let has = |it: &Option<Danger>| it.iter().any(|it| it.contains(position));
+                    assert_eq!(has(likely), is_likely);
+                    assert_eq!(has(possible), is_possible && !is_likely);
+                }
+                found[0] += usize::from(is_likely);
+                found[1] += usize::from(is_possible);
             }
         }
+        assert!(found[0] > 0 && found[1] > 100 && losses.0.len() == LOSSES_MAX, "{found:?}");
+    }
+
+    #[test]
+    fn a_block_whose_holders_go_one_by_one_is_found_among_many_other_losses() {
+        let mut roster: Arc<Roster> = roster(0..180);
+        let holders = Vec::from_iter(placement::holders(roster.ring(), 7).iter().map(|it| it.id()));
+        let others = (0..60).map(|it| id(3 * it + 1)).filter(|it| !holders.contains(it));
+        let mut order = Vec::from_iter(others.take(20));
+        for (place, holder) in [3, 12, 22].into_iter().zip(holders) {
+            order.insert(place, holder);
+        }
+        let mut now = Instant::now();
+        let mut losses = Losses::default();
+        for server in order {
+            now += MINUTE;
+            losses.add(now, footprint(&roster, &[server]));
+            roster = Arc::new(roster.without(&[server].into()));
+        }
+        assert!(Risk::of(&losses, now, 100, 0).likely.unwrap().contains(7));
     }
 
     /// Each hour 0.5% of 3,000 servers go silent, as in `journal/measurements-0.3.md`. Prints the figures.
     #[test]
     fn under_steady_churn_a_full_disk_reads_a_thousandth_of_its_labels_an_hour() {
-        const HOURS: u32 = 100;
-        let roster = super::super::tests::roster(0..3000);
-        let (start, mut rng, mut losses) =
-            (Instant::now(), StdRng::seed_from_u64(1), Losses::new());
-        let (mut share, mut likely_searches) = (0.0, 0);
+        const HOURS: u32 = 20;
+        const SAMPLES: usize = 20_000;
+        let roster = roster(0..3000);
+        let start = Instant::now();
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut losses = Losses::default();
+        let mut hits = 0;
+        let mut expected = 0.0;
         for turn in 0..15 * HOURS {
-            let (now, lost) = (
-                start + LOSSES_KEPT_FOR / 15 * turn,
-                super::super::tests::id(rng.random_range(0..3000)),
-            );
-            losses.retain(|_, loss| now < loss.at + LOSSES_KEPT_FOR);
+            let now = start + LOSSES_KEPT_FOR / 15 * turn;
+            let lost = id(rng.random_range(0..3000));
+            losses.forget_old(now);
             if roster.member(&lost).is_some_and(|it| placement::HOLDER_HOUSES.contains(&it.house)) {
-                let ring = roster.ring();
-                let (held, allowed) =
-                    (placement::segments_of(ring, &lost), ring.arcs(&lost, DEPTH));
-                losses.insert(lost, Arc::new(Loss::new(now, &held, &allowed)));
-                let risk = Risk::of(&losses, &[lost], 10_000_000, 0);
-                share += share_of_ring(&risk.likely) + share_of_ring(&risk.possible);
-                likely_searches += usize::from(!risk.likely.is_empty());
+                losses.add(now, footprint(&roster, &[lost]));
+                expected += losses.share_without_three_candidates(now);
+                let Risk { likely, possible, .. } = Risk::of(&losses, now, 10_000_000, 0);
+                for danger in likely.iter().chain(&possible) {
+                    hits += (0..SAMPLES).filter(|_| danger.contains(rng.random())).count();
+                }
             }
         }
-        let labels = share * 1e7 / f64::from(HOURS);
-        println!(
-            "{labels:.0} labels an hour; {likely_searches} times three rightful holders were lost"
-        );
-        assert!(labels < 10_000.0);
+        let labels = |share: f64| share * 1e7 / f64::from(HOURS);
+        let (labels, expected) = (labels(hits as f64 / SAMPLES as f64), labels(expected));
+        println!("{labels:.0} labels an hour, of {expected:.0} that were expected");
+        assert!(labels < 10_000.0 && labels < expected && expected < 3.0 * labels);
     }
 
     #[test]
     fn a_new_loss_never_restarts_a_search_and_a_costly_one_needs_a_full_server() {
-        let (now, mut searches) = (Instant::now(), Searches::default());
-        let risk = |at| Risk {
-            likely: [at..=at].into(),
-            possible: [50..=99].into(),
-            is_possible_cheap: false,
+        let (start, mut searches) = (Instant::now(), Searches::default());
+        let risk = |minute| {
+            let danger = |role| Danger::new(&Losses::default(), start + minute * MINUTE, role, 0);
+            let (likely, possible) = (Some(danger(Role::Holder)), Some(danger(Role::Candidate)));
+            Risk { likely, possible, is_possible_cheap: false }
         };
         let step = |searches: &mut Searches, next_slot| {
-            let step = searches.next(now)?;
-            let seen = (*step.ranges.first()?.start(), step.from_slot);
+            let step = searches.next(start)?;
+            let minute = (step.danger.since - start).as_secs() / 60;
+            let seen = (step.danger.role, minute, step.from_slot);
             searches.finish(step, next_slot);
             Some(seen)
         };
-        searches.add(now, risk(1));
-        assert_eq!(step(&mut searches, Some(7)), Some((1, 0)));
-        searches.add(now, risk(2));
-        assert_eq!(step(&mut searches, None), Some((1, 7)));
-        assert_eq!(step(&mut searches, None), Some((2, 0)));
+        searches.add(start, risk(1));
+        assert_eq!(step(&mut searches, Some(7)), Some((Role::Holder, 1, 0)));
+        searches.add(start, risk(2));
+        searches.add(start, risk(3));
+        assert_eq!(step(&mut searches, None), Some((Role::Holder, 1, 7)));
+        assert_eq!(step(&mut searches, None), Some((Role::Holder, 2, 0)));
         assert_eq!(step(&mut searches, None), None);
-        searches.saw_full_server(now);
-        assert_eq!(step(&mut searches, None), Some((50, 0)));
+        searches.saw_full_server(start);
+        assert_eq!(step(&mut searches, None), Some((Role::Candidate, 3, 0)));
     }
 }

@@ -31,14 +31,14 @@ use tokio::time::Instant;
 
 pub use self::{
     cap::{Cap, SendCap},
-    losses::{Loss, Losses, Ranges, Risk, SearchStep},
+    losses::{Losses, Ranges, Risk, SearchStep},
     messages::*,
     queue::{Capacity, Delivery, Fetch, FetchQueue},
     routines::{SCRUB_STEP_BLOCKS, Sweep, Swept},
     schedule::Attempt,
 };
 use self::{
-    losses::{LOSSES_KEPT_FOR, Searches},
+    losses::Searches,
     routines::{HURRIED_SCRUB_PAUSE, Scrub},
     schedule::Schedule,
     suspects::Suspects,
@@ -128,7 +128,7 @@ impl Machine {
             reviewed: roster.clone(),
             wiped: BTreeMap::new(),
             absent: absent_holders(&roster),
-            losses: Losses::new(),
+            losses: Losses::default(),
             schedule: Schedule::default(),
             surplus: Vec::new(),
             distrusted: BTreeMap::new(),
@@ -163,8 +163,7 @@ impl Machine {
             Event::RosterChanged(roster) => self.roster_changed(now, roster),
             Event::PeerWiped(peer) => {
                 // Each report costs a survey, so one server's are spaced out.
-                let due =
-                    self.losses.get(&peer).map_or(now, |loss| now.max(loss.at + self.grace / 2));
+                let due = self.losses.last_of(&peer).map_or(now, |at| now.max(at + self.grace / 2));
                 self.wiped.entry(peer).or_insert(due);
                 self.timers.request(Duty::Review, due + GATHER + stagger::gathering(&self.roster));
             }
@@ -174,9 +173,11 @@ impl Machine {
                     self.check_segment(position, now + WRITE_TIME);
                 }
             }
-            // The search after the loss had no column of this stripe to start from. Other keepers
-            // get a while to restore theirs, which costs less than decoding them.
             Event::Restored(address) => {
+                // Nobody else has the block, so nobody else would see that it is short.
+                self.check_segment(address.position(), now);
+                // The search after the loss had no column of this stripe to start from. Other
+                // keepers get a while to restore theirs, which costs less than decoding them.
                 self.suspect(vec![address.next_column()], now + self.back_off(u32::MAX));
             }
             Event::Damaged(position) => {
@@ -318,7 +319,7 @@ impl Machine {
         Some(match duty {
             Duty::AskGuards => Job::AskGuards,
             Duty::Review => {
-                self.losses.retain(|_, loss| now < loss.at + LOSSES_KEPT_FOR);
+                self.losses.forget_old(now);
                 let wiped =
                     self.wiped.extract_if(.., |_, due| *due <= now).map(|it| it.0).collect();
                 let (new, losses) = (self.roster.clone(), self.losses.clone());

@@ -5,6 +5,7 @@ use shelf_net::{
 };
 
 use super::{routines::SCRUB_PAUSE, *};
+use crate::{orphans, repair::footprint::Footprint};
 
 const SECOND: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(300);
@@ -30,6 +31,11 @@ pub fn roster(servers: impl Iterator<Item = u16>) -> Arc<Roster> {
         shelf_format::Pass::from_seed([0; 32]),
     );
     roster::found(network, [&steward], &members, pass.key(), SECOND).unwrap().directory().current()
+}
+
+pub fn footprint(roster: &Roster, servers: &[ServerId]) -> Footprint {
+    let rings = orphans::rings_of_present(roster, |it| servers.contains(&it.id()));
+    Footprint::of_holders(servers.iter().copied(), rings).with_candidates()
 }
 
 impl Rig {
@@ -110,7 +116,8 @@ fn a_peer_that_keeps_reporting_losses_is_heard_twice_in_a_grace_period() {
         (0..100).for_each(|_| rig.handle(Event::PeerWiped(id(2))));
         let Some((wait, Job::Review(review))) = rig.next() else { panic!("no review") };
         assert_eq!((wait, &review.wiped[..]), (least + GATHER, &[id(2)][..]));
-        let losses = [(id(2), Arc::new(Loss::new(rig.1, &[], &[])))].into();
+        let mut losses = Losses::default();
+        losses.add(rig.1, footprint(&review.new, &review.wiped));
         rig.handle(Event::Reviewed { changed: Ranges::new(), losses, risk: Risk::default() });
     }
 }
