@@ -59,6 +59,7 @@ impl Shared {
                     BTreeMap::from_iter(charges.into_iter().map(|it| (it.operator, it)));
                 charges.retain(|operator, _| totals.contains_key(operator));
                 self.charges.lock().insert(holder, charges.values().copied().collect());
+                charges.retain(|_, it| it.copies > 0 || it.refuses);
                 for (operator, charge) in charges {
                     let Some(total) = totals.get_mut(&operator) else { continue };
                     total.copies = total.copies.saturating_add(charge.copies);

@@ -1,7 +1,7 @@
 //! Bounds what one operator can have stored on its own word (C2).
 //!
 //! A real last copy and an invented one look alike, so both are taken, and charged to the operator
-//! that they come from. The accounts live in memory, and a restart [recalls](super::recall) them.
+//! that they come from. The accounts live in memory, and a restart [recalls](super::recall) a part.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -110,24 +110,17 @@ fn charges_that_fill(slots: usize) -> usize {
 type Sums = BTreeMap<Operator, f64>;
 
 impl Budget {
-    /// Adds the charges of an earlier run.
-    pub fn restore(&mut self, roster: &Roster, charges: Vec<Charge>) {
-        let admitted = House::ALL.iter().flat_map(|house| roster.admitted_in(*house));
-        let operators = BTreeSet::from_iter(admitted.map(|it| it.operator));
-        for charge in charges.into_iter().filter(|it| operators.contains(&it.operator)) {
-            let account = self.accounts.entry(charge.operator).or_default();
-            account.all.add(charge.copies);
-            account.in_reserve.add(charge.in_reserve);
+    /// Adds the copies that an earlier run took into the reserve.
+    pub fn restore(&mut self, in_reserve: BTreeMap<Operator, u64>) {
+        for (operator, copies) in in_reserve {
+            let tally = &mut self.accounts.entry(operator).or_default().in_reserve;
+            tally.copies += copies as f64;
+            tally.refilled_at.get_or_insert_with(Instant::now);
         }
     }
 }
 
 impl Tally {
-    fn add(&mut self, copies: u64) {
-        self.copies += copies as f64;
-        self.refilled_at.get_or_insert_with(Instant::now);
-    }
-
     /// How many more copies it allows.
     fn left(&mut self, now: Instant, limit: u64) -> usize {
         let since = now - self.refilled_at.replace(now).unwrap_or(now);

@@ -1,6 +1,8 @@
-//! Gets the accounts of the last run back from the stewards, so that a restart renews no budget.
+//! Learns from the stewards what each operator has used of the repair reserve, so that a restart
+//! does not renew that allowance.
 //!
-//! No disk may show them (R14). The stewards ask for them in every grace period anyway.
+//! No disk may show it (R14). The stewards ask for it in every grace period anyway. The rest of a
+//! budget is renewed, which is how volunteers let real last copies in. It costs saved blocks no room.
 
 use std::{
     collections::BTreeMap,
@@ -57,32 +59,27 @@ impl Repair {
         let answers = join_all(Vec::from_iter(calls)).await;
         let answers = Vec::from_iter(answers.into_iter().flatten());
         if answers.len() >= network.majority() {
-            let roster = self.node.directory.current();
-            self.budget.lock().restore(&roster, agreed(&answers, network.majority()));
+            self.budget.lock().restore(agreed(&answers, network.majority()));
             self.recall.is_done.store(true, Relaxed);
         }
     }
 }
 
-/// For each operator, the most that a `majority` of the answers bear out. So no steward alone can
-/// keep an operator's last copies out.
-fn agreed(answers: &[Vec<Charge>], majority: usize) -> Vec<Charge> {
-    let mut said = BTreeMap::<Operator, Vec<Charge>>::new();
+/// For each operator, the most copies in the reserve that a `majority` of the answers bear out. So
+/// no steward alone can keep an operator's last copies out.
+fn agreed(answers: &[Vec<Charge>], majority: usize) -> BTreeMap<Operator, u64> {
+    let mut said = BTreeMap::<Operator, Vec<u64>>::new();
     for answer in answers {
-        for (operator, charge) in BTreeMap::from_iter(answer.iter().map(|it| (it.operator, *it))) {
-            said.entry(operator).or_default().push(charge);
+        let each_once = BTreeMap::from_iter(answer.iter().map(|it| (it.operator, it.in_reserve)));
+        for (operator, copies) in each_once {
+            said.entry(operator).or_default().push(copies);
         }
     }
-    let agree = |charges: Vec<Charge>| {
-        let borne_out = |count: fn(&Charge) -> u64| {
-            let mut counts = Vec::from_iter(charges.iter().map(count));
-            counts.sort_unstable();
-            counts.into_iter().nth_back(majority - 1)
-        };
-        let copies = borne_out(|it| it.copies)?;
-        Some(Charge { copies, in_reserve: borne_out(|it| it.in_reserve)?, ..charges[0] })
+    let borne_out = |(operator, mut counts): (Operator, Vec<u64>)| {
+        counts.sort_unstable();
+        Some((operator, counts.into_iter().nth_back(majority - 1)?))
     };
-    said.into_values().filter_map(agree).collect()
+    said.into_iter().filter_map(borne_out).collect()
 }
 
 #[cfg(test)]
@@ -100,6 +97,7 @@ mod tests {
         };
         let honest = vec![charge(1, 10), charge(2, 20)];
         let lie = vec![charge(1, 99), charge(1, 99), charge(3, 99), charge(3, 99)];
-        assert_eq!(agreed(&[honest.clone(), lie, honest.clone()], 2), honest);
+        let expected = BTreeMap::from_iter(honest.iter().map(|it| (it.operator, it.in_reserve)));
+        assert_eq!(agreed(&[honest.clone(), lie, honest], 2), expected);
     }
 }

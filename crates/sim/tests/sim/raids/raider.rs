@@ -9,7 +9,7 @@ use std::{
 use rand::seq::IteratorRandom;
 use shelf_format::BLOCK_BYTES;
 use shelf_net::rpc::Busy;
-use shelf_server::{holder::calls::Get, repair::calls::Refill};
+use shelf_server::{holder::calls::Get, repair::calls::Refill, spares::calls::Emptied};
 use shelf_sim::world::{Conditions, Packet, Recording};
 
 use super::*;
@@ -179,6 +179,8 @@ impl<'a> Raider<'a> {
         for _ in 0..4 {
             flood_with_reads(cluster, &[raid.blocks[0].stripe]).await;
             join_all(self.spies.iter().map(|it| ask(&cluster.world, *it, servers(), Refill))).await;
+            join_all(self.spies.iter().map(|it| ask(&cluster.world, *it, servers(), Emptied)))
+                .await;
             sleep(2 * cluster.plan.grace).await;
         }
         let packets = tap.take();
