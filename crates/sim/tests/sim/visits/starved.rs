@@ -58,20 +58,17 @@ fn start_and_fetch(seed: u64, lane: Lane, stall: f64) -> Duration {
 
 #[test]
 fn b825_a_start_after_half_of_the_middles_are_lost_ends_in_the_file_or_a_prompt_true_refusal() {
-    let readers = [0.0, 0.28, 12.0].map(|stall| (Lane::Reader, stall));
-    let pockets = [0.0, 0.28, 2.0, 12.0].map(|stall| (Lane::Pocket, stall));
-    crate::in_parallel(readers.into_iter().chain(pockets), |&(lane, stall)| {
+    let cases = [0.0, 0.28, 2.0, 12.0].map(|it| [(Lane::Reader, it), (Lane::Pocket, it)]);
+    crate::in_parallel(cases.concat(), |&(lane, stall)| {
         let wait = start_and_fetch(1, lane, stall);
         let limit = if stall > 1.0 { 63.0 } else { 30.0 };
         assert!(wait < seconds(limit), "{lane}, stalls of {stall} s: {wait:?}");
     });
 }
 
-/// Cells queue at the starved guard, so each tail's end costs the fetch another 19 s.
+/// Cells that queued at the starved guard made three seeds in four miss this.
 #[test]
-#[should_panic(expected = "B825:")]
-fn known_bug_b825_so_does_a_readers_while_servers_stall_for_two_seconds() {
-    // It shows on three seeds in four.
+fn b825_so_does_a_readers_on_any_seed_while_servers_stall_for_two_seconds() {
     for seed in 1..9 {
         let wait = start_and_fetch(seed, Lane::Reader, 2.0);
         assert!(wait < seconds(63.0), "B825: it took {wait:?}");
