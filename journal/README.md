@@ -62,6 +62,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [tail](tail.md): What the slowest 1% of fetches wait for.
 - [failed-guards](failed-guards.md): What the slowest fetches wait for in 0.6 (B841, B842).
 - [hedging](hedging.md): When a courier gives up on a holder.
+- [resuming-legs](resuming-legs.md): A visit's spare legs outlive its guard, and its running ones do not (B1911).
 - [fair-guards](fair-guards.md): Share a full guard between addresses.
 - [uneven-fleet](uneven-fleet.md): Spread clients and reads by bandwidth, with room for a failure.
 - [small-files](small-files.md): Close and flush small files as carefully as fetched ones.

@@ -327,7 +327,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B704, B705](b704-late-index-and-shared-tails.md): a late index, and a tail with a feed and a key
 - [B712](b712-private-window-draws-guards.md): a private window draws new guards at each load (no fix)
 - [B721](b721-copy-of-a-save.md): a killed Chromium leaves a copy of a save (fixed up to 128 MiB)
-- [B743](b743-pocket-through-raids.md): through raids, 50 KB on `pocket` takes a median of over 5 s (open)
+- [B743](b743-pocket-through-raids.md): through raids, 50 KB on `pocket` took a median of over 5 s
 - [B771](b771-too-many-seals.md): too many seals at once, and none ended
 - [B781](b781-old-key-goes-unasked.md): `--yes` published an earlier edition's key
 - [B782](b782-deleted-word-in-doc.md): a deleted word in a .doc runs into its replacement
@@ -335,7 +335,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B790](b790-lending-ignores-processor-time.md): servers lend to visits by bandwidth alone (open)
 - [B800](b800-lost-packets-mark-a-visit.md): lost packets mark a visit for its guard and courier
 - [B820 to B826](b820-hints-and-bills.md): a review of hints, monthly limits, editions and search
-- [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute (open)
+- [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute
 - [B840](b840-full-while-retiring.md): a network with room was called full while many holders retired
 - [B843](b843-a-pause-dials-other-guards.md): a pause of its line shows a visitor to two more guards (open)
 - [B860](b860-a-starved-guard.md): a starved guard seemed to send busy clients less (not found)
@@ -637,6 +637,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3013, B3221](b3013-tabs-pass-the-ration.md): tabs passed the day's ration, and a fast lane was resumed unasked
 - [B3014, B3220, B3222](b3014-tabs-do-not-hear.md): in WebKit, tabs of the single file stayed connected, and erasing erased nothing
 - [B3015](b3015-held-link-dropped.md): a tapped link was dropped in silence
+- [B3022](b3022-a-slow-guard-holds-visitors.md): a slow guard was ten times worse than a dead one
 - [B3024](b3024-webkit-articles-and-saves.md): in WebKit an article's links did nothing, and the single file could not save
 - [B3027](b3027-stale-free-room.md): `steward status` showed 590 MiB free when about 160 were
 - [B3100](b3100-a-room-ticket-at-two-couriers.md): two couriers were shown one publish's ticket for the last room

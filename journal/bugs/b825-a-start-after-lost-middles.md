@@ -1,10 +1,10 @@
-# B825: a start just after half of the middles are lost took a minute (open)
+# B825: a start just after half of the middles are lost took a minute
 
 **Found by** [a reproduction of B365](b820-hints-and-bills.md), on an overloaded machine. It kept no reason.
 
 **Run again.** We killed two of four middles, and started eight clients in turn: visitors and steady ones, on a debug build, at a load of about 115 on 19 cores. Each had its file in 3 to 4 s on `reader`, and 8 to 13 s on `pocket`.
 
-**A possible cause** is [B1880](b1880-a-crawling-guard-is-kept.md): a client that started on a starved guard stayed there, and its fetch could fail. That is not proved, so the bug stays listed.
+**A possible cause** is [B1880](b1880-a-crawling-guard-is-kept.md): a client that started on a starved guard stayed there, and its fetch could fail.
 
 **On real processes,** with two of four middles killed or frozen, 48 of 48 new clients had their file within 15 s of the launch.
 
@@ -26,6 +26,19 @@ The fetch makes progress throughout, so it is not refused. After the client leav
 
 **What failed.** We guessed that a visit which keeps breaking off takes the reads back. Leaving those on the steady circuits changed none of 16 seeds, and was not kept.
 
-**To try.** Leave a slow guard as soon as a dead one (B3022).
+Nor did [leaving a slow guard sooner](b3022-a-slow-guard-holds-visitors.md) help, since the next is as starved: 13 of 16 seeds still took 60 s or more.
 
-**Tests.** That one case is now the expected failure `known_bug_b825_…`, with the same limit. The other seven stay in `visits::starved::b825_…`.
+## The fix
+
+A leg's window has 3 s of cells until its first round trip is timed, and a full one still lets a quarter of the rate through. That is several times what such a guard passes on.
+Now each of the guard's batches earns one cell for each leg, and a link may be only a second ahead (`link/lead.rs`). Beyond that it sends padding, so its line looks the same.
+
+| Cells may be ahead by | 16 seeds, s |
+|---|---|
+| Any time | 45 to 70, and three fail |
+| **1 s** | 21 to 30 |
+| 0.5 s | 21 to 30 |
+
+**Not shown.** The first report kept no reason, so this is the one cause that we could find. It was not run on starved real processes.
+
+**Tests.** `visits::starved::b825_…`. That case is back among the other seven, and also runs on eight seeds.

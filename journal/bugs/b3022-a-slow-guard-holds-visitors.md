@@ -1,0 +1,23 @@
+# B3022: a slow guard was ten times worse than a dead one
+
+**Found by** a model tester. Six visitors shared a guard whose line had 1 Mbit/s, and 30 KB took up to 56 s.
+
+**Cause.** Two monitors each deferred to the other. The visit's took any slow link for the client's own line, and said that this was crowded. The steady link's began again whenever it heard so, and needed 16 to 24 s.
+
+**Fix.** Links only report, and `control/guards/fitness.rs` judges the guard, by the bytes of both. A visit is an excuse only as far as it brings bytes. If the two links together bring less than the steady lane, the visit is not the cause.
+One rule gives the verdict: three spans in a row that lack batches, two of which lack cells too.
+
+| A span brings under | Its length on `reader` | The verdict comes after | It came after |
+|---|--:|--:|--:|
+| Two thirds of the lane | 1 s | 3 s | 16 s if under half, else 24 |
+| 85% | 3 s | 9 s | 24 s |
+| All but half a batch | 8 s | 24 s | 24 s |
+
+In the simulator, with each of the guard's connections held to 2 or 10 KB/s, 30 KB takes 8.6 s from the launch, and 6.7 s if the guard slows down later.
+
+**Not taken.** Dialling another guard as soon as a visit is too slow would tell the guard from the line at once. But every phone on a slow line would then show itself to three guards (B801).
+So a guard that still brings the steady lane only lowers the visit, as a slow line does. Adding up the missing time, with one limit, was too slow for a line that is 3% short: 67 s by calculation.
+
+**Cost.** A client whose own line falls under two thirds of its lane for 3 s now tries its two warm guards, where that took 16 s or more. The visit has stepped down by the time that it leaves, and does not step up again.
+
+**Tests.** `visits::slow_guards`, and those in `fitness.rs`.
