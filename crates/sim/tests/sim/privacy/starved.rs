@@ -28,8 +28,11 @@ async fn idle_and_busy<F: Future>(
 ) -> [Sight; 2] {
     let watch = async || {
         let (recording, mut times) = (world.record(links.clone()), BTreeMap::<_, Vec<_>>::new());
-        sleep(SPAN).await;
-        let packets = recording.take();
+        // A batch of this very instant may have left already, so the span begins just after it.
+        let began = world.elapsed();
+        sleep(SPAN + MS).await;
+        let mut packets = recording.take();
+        packets.retain(|it| began < it.at && it.at <= began + SPAN);
         packets.iter().for_each(|it| times.entry(it.connection).or_default().push(it.at));
         let late = times.values().map(|times| {
             let mut gaps = Vec::from_iter(times.windows(2).map(|it| it[1] - it[0]));
