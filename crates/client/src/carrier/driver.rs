@@ -47,7 +47,7 @@ pub struct Driver {
     asking: Option<BoxFuture<'static, Option<Booking>>>,
     booking: Option<Booking>,
     early: EarlyConnection,
-    /// For hanging up single steady links.
+    /// For hanging up any one of `steady_links`, which also has a scout's.
     handles: Vec<(LinkId, AbortHandle)>,
     /// That of the roster that the list of guards was made from.
     generation: u64,
@@ -104,6 +104,8 @@ impl Driver {
             let woke_at = self.shared.woke_at();
             if replace(&mut self.woke_at, woke_at) != woke_at {
                 self.tell(Event::Woke);
+                // The roster has aged meanwhile.
+                self.renew_guards(&self.board.ask(Control::guard_ids));
             } else if !poll_for_an_end(&mut self.steady_links, cx) {
                 let now = Instant::now();
                 if self.board.ask(|control| control.review_due(now)) > now {
@@ -181,7 +183,7 @@ impl Driver {
         let link = keep(self.shared.clone(), self.board.clone(), dial, connecting);
         match dial.link {
             LinkId::Visit(_) => self.visit_links.push(link.boxed()),
-            LinkId::Steady(_) => {
+            LinkId::Steady(_) | LinkId::Scout(_) => {
                 let (link, handle) = abortable(link);
                 self.steady_links.push(link.map(drop).boxed());
                 self.handles.push((dial.link, handle));
@@ -194,14 +196,17 @@ impl Driver {
         let Shared { secret, lane, bridged, by_web, directory, .. } = &*self.shared;
         self.generation = directory.generation();
         let roster = directory.current();
+        let can_reach = |id: &_| !by_web || directory.web_address(id).is_some();
         let guards = if bridged.is_empty() {
-            let can_reach = |id: &_| !by_web || directory.web_address(id).is_some();
             paths::renewed_among(old, secret, &roster, *lane, can_reach)
         } else {
             // The reader chose these, so a blocker can steer it to no other (R9).
             paths::guards_among(secret, &roster, *lane, bridged.len(), |id| bridged.contains(id))
         };
-        self.tell(Event::Roster { guards, grace: directory.network().grace });
+        let others =
+            paths::runners_up(&guards, secret, &roster, |id| bridged.is_empty() && can_reach(id));
+        let age = self.shared.host.unix_time().saturating_sub(directory.signed_at());
+        self.tell(Event::Roster { guards, others, age, grace: directory.network().grace });
         *self.shared.guards.lock() = self.board.ask(Control::guard_ids);
     }
 
@@ -268,6 +273,9 @@ async fn dial_and_run(
     let now = Instant::now();
     stream.hold_batches(0);
     Err(match grant {
+        None if matches!(dial.link, LinkId::Scout(_)) => {
+            Link::scout(shared, port, dial.guard, dial.lane, now).run(stream).await
+        }
         None => {
             port.tell(LinkEvent::Admitted, now);
             Link::steady(shared, port, dial.guard, dial.lane, round_trip, now).run(stream).await

@@ -100,6 +100,17 @@ pub fn renewed_among(
     list
 }
 
+/// The best guards beyond a client's `own`. It asks them for nothing but the roster.
+pub fn runners_up(
+    own: &[Guard],
+    secret: &[u8; 32],
+    roster: &Roster,
+    can_reach: impl Fn(&ServerId) -> bool,
+) -> Vec<Guard> {
+    let is_other = |id: &ServerId| can_reach(id) && own.iter().all(|it| it.contact.id != *id);
+    guards_among(secret, roster, Lane::Reader, GUARDS, is_other)
+}
+
 /// If all the guards that a client links to are in one zone, the last gives its place to the best
 /// of another. That one must rank well by itself, or a zone of one server would have every client.
 fn span_zones(

@@ -181,6 +181,14 @@ pub const STEP_UP_AFTER: Range<Duration> = tenths(MEMORY, 100)..tenths(MEMORY, 2
 pub const RECAP_TIME: Duration = tenths(LINE_PAUSE, 200);
 /// How much later it asks a courier. That is random, so that the question does not date its start.
 pub const ROSTER_CHECK_AFTER: Range<Duration> = Duration::ZERO..tenths(LINE_PAUSE, 400);
+/// A client whose guards all fail asks others for the roster if its own is this old, and this often.
+pub const SCOUT_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
+/// If it has reached none of those either, its line may be down, and it tries again sooner.
+pub const SCOUT_AGAIN_AFTER: Duration = tenths(MEMORY, 200);
+/// What such a guard gets to bring the roster. It is enough for 512 KiB.
+pub fn scouting_time(lane: Lane) -> Duration {
+    RECAP_TIME.max(Duration::from_secs(512 * 1024 / lane.down_rate()))
+}
 /// How long `ready` waits for the whole lane once part of it works.
 pub const FULL_RATE_WAIT: Duration = tenths(LINE_PAUSE, 20);
 pub const READY_POLL: Duration = Duration::from_millis(20);

@@ -28,6 +28,8 @@ mod guards;
 mod holder;
 #[cfg(feature = "links")]
 mod interruptions;
+#[cfg(feature = "links")]
+mod long_absence;
 #[cfg(feature = "transfers")]
 mod one_way_cuts;
 #[cfg(feature = "passes")]

@@ -14,6 +14,8 @@ pub enum LinkId {
     Steady(Guard),
     /// A visit's links are numbered, so that the last word of one is not taken for the next one's.
     Visit(u32),
+    /// It only asks for the roster, and there is at most one.
+    Scout(Guard),
 }
 
 /// Something that has happened. None of these follows demand (R7).
@@ -25,6 +27,10 @@ pub enum Event {
     /// The client's guards, best first, and the grace period, by the newest roster.
     Roster {
         guards: Vec<Guard>,
+        /// Those that come next, and that it may ask for the roster alone.
+        others: Vec<Guard>,
+        /// The time since the stewards signed it, by the client's clock.
+        age: Duration,
         grace: Duration,
     },
     /// [`review_due`](super::Control::review_due) has come, or a steady link has gone.
@@ -118,7 +124,7 @@ pub struct Dial {
     pub lane: Lane,
     /// For how long to wait for the guard's word.
     pub patience: Duration,
-    /// `None` for a steady link.
+    /// `None` unless it is a visit's.
     pub visit: Option<VisitRequest>,
 }
 

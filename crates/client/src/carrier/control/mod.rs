@@ -5,11 +5,13 @@
 //!
 //! - [`steady`] chooses the lane of the steady links, and has them dialled and dropped.
 //! - [`guards`] says which guards those go to. Its `blame` tells a guard's fault from the line's.
+//! - [`scouting`] asks other guards for the roster, if those have all failed.
 //! - [`visit`] runs the timetable. It can read `guards` but not change it (R8).
 
 mod guards;
 mod messages;
 mod report;
+mod scouting;
 mod steady;
 #[cfg(test)]
 mod tests;
@@ -22,6 +24,7 @@ use shelf_net::{identity::ServerId, lane::Lane, time::Instant};
 
 use self::{
     guards::GuardSet,
+    scouting::Scouting,
     steady::Steady,
     visit::{Clock, Turn, Visits},
 };
@@ -57,6 +60,7 @@ pub struct Control {
     steady: Steady,
     guards: GuardSet,
     visits: Visits,
+    scouting: Scouting,
     /// For how long the machine has slept in all.
     asleep: Duration,
     dice: Dice,
@@ -71,6 +75,7 @@ impl Control {
             steady: Steady::new(profile.lane, now),
             guards,
             visits: Visits::new(profile, Clock { now, asleep }),
+            scouting: Scouting::new(profile.lane, now),
             asleep,
             dice,
         }
@@ -91,13 +96,15 @@ impl Control {
                 actions.push(Action::HangUpSteady);
                 self.guards.wake(self.steady.lane(), now);
             }
-            Event::Roster { guards, grace } => {
+            Event::Roster { guards, others, age, grace } => {
+                self.scouting.set_roster(others, age, now);
                 self.guards.set_guards(guards, now);
                 self.visits.set_grace(grace);
             }
             Event::Review => {
                 self.guards.is_visiting = self.visits.is_on(self.guards.online_at, now);
                 self.steady.review(&mut self.guards, &self.dice, now, &mut actions);
+                self.scouting.review(&self.guards, now, &mut actions);
             }
             Event::VisitAlarm => {
                 self.visits.ring(&mut Turn { clock, guards: &self.guards, actions: &mut actions });
@@ -105,6 +112,9 @@ impl Control {
             Event::Booked(has_room) => {
                 let turn = &mut Turn { clock, guards: &self.guards, actions: &mut actions };
                 self.visits.booked(has_room, turn);
+            }
+            Event::Link(LinkId::Scout(guard), event) => {
+                self.scouting.handle_link(&guard, &event, now)
             }
             Event::Link(link, LinkEvent::SpentExtra(bytes)) => self.visits.charge(link, bytes),
             Event::Link(LinkId::Steady(guard), event) => self.handle_steady(&guard, event, now),
@@ -197,6 +207,7 @@ impl Control {
             cell_patience: guards.circuit_patience.limit(guards.round_trip),
         };
         match link {
+            LinkId::Scout(_) => Orders { role: LinkRole::Active, ..unneeded },
             LinkId::Steady(guard) => Orders {
                 role: guards.role(&guard),
                 takes_over: guards

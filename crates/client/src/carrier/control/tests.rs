@@ -80,7 +80,12 @@ impl Bench {
             steady_loss: None,
             visit_loss: None,
         };
-        bench.send(Event::Roster { guards: (0..5).map(guard).collect(), grace: GRACE });
+        bench.send(Event::Roster {
+            guards: (0..5).map(guard).collect(),
+            others: Vec::new(),
+            age: Duration::ZERO,
+            grace: GRACE,
+        });
         bench
     }
 

@@ -4,7 +4,8 @@
 //! follows the orders that it gets, and knows nothing of any other link.
 //!
 //! [`Link`] is what all lanes share. A [`Policy`] says which legs to build and run, and what to
-//! watch for: [`steady`] for warm and active links, and [`visit`] for a visit's.
+//! watch for: [`steady`] for warm and active links, [`visit`] for a visit's, and [`scout`] for one
+//! that only takes in the roster.
 
 pub(super) mod circuit;
 mod lead;
@@ -13,6 +14,7 @@ mod liveness;
 mod meter;
 mod pulse;
 pub(super) mod roster_intake;
+mod scout;
 mod shortage;
 mod slots;
 mod steady;

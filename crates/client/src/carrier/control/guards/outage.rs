@@ -23,6 +23,11 @@ impl GuardSet {
         }
     }
 
+    /// Whether no guard has a link, and the last try of each has failed with no word from it.
+    pub fn have_all_failed(&self) -> bool {
+        self.entries.iter().all(|it| it.link().is_none() && it.is_cut_off())
+    }
+
     /// The guards other than `guard`: first those that have not failed, and the best of those.
     pub fn others(&self, guard: &Guard) -> Vec<Guard> {
         let mut others = Vec::from_iter(self.entries.iter().filter(|it| it.guard != *guard));

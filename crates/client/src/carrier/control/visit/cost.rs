@@ -43,7 +43,7 @@ impl Cost {
     pub fn add(&mut self, link: LinkId, bytes: u64) {
         match link {
             LinkId::Visit(_) => self.own += bytes,
-            LinkId::Steady(_) => self.steady += bytes,
+            LinkId::Steady(_) | LinkId::Scout(_) => self.steady += bytes,
         }
     }
 

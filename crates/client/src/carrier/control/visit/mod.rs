@@ -17,7 +17,7 @@ use shelf_net::{lane::Lane, time::Instant};
 
 pub use self::{clock::Clock, cost::extra_bytes, record::FastRecord};
 use self::{clock::Stopwatch, course::Course};
-use super::{Action, LinkEvent, LinkId, Profile, Stepping, guards::GuardSet};
+use super::{Action, Dial, LinkEvent, LinkId, Profile, Stepping, guards::GuardSet};
 use crate::carrier::timing::{FIRST_TICK, REVIEW_CALM, VISIT_GAP_MAX};
 
 /// A running client begins another visit after so many grace periods without a link.
@@ -121,7 +121,7 @@ impl Visits {
     /// Takes in what the steady side has just done, which is all of `turn`'s actions so far.
     pub fn follow_guards(&mut self, turn: &mut Turn) {
         let dialled = |action: &Action| match action {
-            Action::Dial(dial) => Some(dial.guard),
+            Action::Dial(Dial { link: LinkId::Steady(guard), .. }) => Some(*guard),
             _ => None,
         };
         let dials = Vec::from_iter(turn.actions.iter().filter_map(dialled));

@@ -2,6 +2,7 @@
 
 mod detours;
 mod losses;
+mod moves;
 mod sightings;
 mod steady;
 mod visitors;

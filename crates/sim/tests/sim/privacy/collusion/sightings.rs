@@ -26,20 +26,20 @@ pub struct Log {
     _tap: Tap,
 }
 
-struct Seen {
+pub struct Seen {
     /// Its connection, and its number there.
     circuit: (u64, u16),
     /// Who dialled, and who answered.
-    ends: [MachineId; 2],
-    is_up: bool,
+    pub ends: [MachineId; 2],
+    pub is_up: bool,
     lane: Lane,
-    kind: Kind,
+    pub kind: Kind,
     /// When it was sent, in seconds.
     at: f64,
     /// Whether its sender's TCP had to send it again.
     is_lost: bool,
     /// A cell's is left out.
-    body: Vec<u8>,
+    pub body: Vec<u8>,
 }
 
 /// The two spies' notes. A guard and a courier that carried the same visit have a time in common for
@@ -120,6 +120,11 @@ impl Log {
             }
         });
         Self { frames, dials, _tap: tap }
+    }
+
+    /// The frames so far.
+    pub fn take(&self) -> Vec<Seen> {
+        std::mem::take(&mut self.frames.lock())
     }
 
     pub fn sighting(&self, cluster: &Cluster, trial: &Trial) -> Sighting {

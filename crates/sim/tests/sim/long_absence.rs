@@ -1,0 +1,70 @@
+//! A client that has been away for long, and whose guards all fail (K38).
+
+use std::{collections::BTreeSet, time::Duration};
+
+use shelf_client::carrier::paths;
+use shelf_net::{host::Purpose, identity::ServerId, lane::Lane, roster::House};
+use shelf_server::steward::Order;
+use shelf_sim::{Cluster, ClusterSpec, World};
+use tokio::time::sleep;
+
+const SECRET: [u8; 32] = [5; 32];
+const MINUTE: Duration = Duration::from_secs(60);
+
+struct Return {
+    is_ready: bool,
+    /// The guards beyond its old eight that it has written to, and how many it now has in their place.
+    strangers: usize,
+    replaced: usize,
+}
+
+/// What has become of a visitor, `wait` after it has started with a roster from `days` before.
+fn come_back(are_revoked: bool, days: i64, wait: Duration) -> Return {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 81, seed_stripes: 0, slots: 4, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let guards = paths::guards(&SECRET, &cluster.network.directory().current(), Lane::Reader);
+        let old = Vec::from_iter(guards.iter().map(|it| it.contact.id));
+        // The stewards take no order until they have heard each other.
+        sleep(MINUTE).await;
+        for id in &old {
+            cluster.server(id).kill();
+            if are_revoked {
+                assert_eq!(cluster.order(Order::Revoke(*id)).await, 3);
+            }
+        }
+        sleep(MINUTE).await;
+        // The stewards' clocks stay, so no roster that it gets seems any newer.
+        let machine = world.machine(None);
+        machine.jump_clock(days * 24 * 3600);
+        let me = machine.id();
+        let sent = world.record(move |it| it.from == me && it.purpose == Some(Purpose::ClientLink));
+        let client = cluster.visitor(machine, Lane::Reader, None, SECRET);
+        sleep(wait).await;
+        let reached = BTreeSet::from_iter(sent.take().iter().map(|it| it.to));
+        let is_new = |id: &ServerId| !old.contains(id);
+        let strangers = cluster.house(House::Guard).filter(|it| is_new(&it.id()));
+        Return {
+            is_ready: client.carrier().status().ready,
+            strangers: strangers.filter(|it| reached.contains(&it.machine.id())).count(),
+            replaced: client.carrier().guards().into_iter().filter(is_new).count(),
+        }
+    })
+}
+
+#[test]
+fn k38_a_client_whose_guards_were_all_revoked_while_it_was_away_gets_back_in() {
+    let Return { is_ready, replaced, .. } = come_back(true, 40, MINUTE / 2);
+    assert!(is_ready && replaced == 8, "{replaced} were replaced");
+}
+
+#[test]
+fn whoever_only_blocks_them_moves_it_to_no_other_guard_and_shows_it_to_eight_at_most() {
+    let Return { is_ready, strangers, replaced } = come_back(false, 40, 20 * MINUTE);
+    assert_eq!((is_ready, strangers, replaced), (false, 8, 0));
+}
+
+#[test]
+fn one_whose_roster_is_recent_shows_itself_to_no_other_guard() {
+    assert_eq!(come_back(false, 0, 2 * MINUTE).strangers, 0);
+}
