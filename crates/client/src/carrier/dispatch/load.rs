@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use shelf_circuit::mux::{HEADER_BYTES, MessageId, REFUSED};
-use shelf_format::BLOCK_BYTES;
+use shelf_format::{BLOCK_BYTES, STRIPE_DATA_BYTES};
 use shelf_net::{
     lane::{Direction, Lane},
     time::Instant,
@@ -315,7 +315,9 @@ impl Load {
                 break id;
             }
         };
-        let (tag, message_bytes, reading) = (message[0], message.len(), part.range.len());
+        let (tag, message_bytes, asked) = (message[0], message.len(), part.range.len());
+        let is_passed = part.is_stalled(self.lane) && self.can_pass();
+        let reading = if is_passed { 0 } else { asked };
         let (is_fetch, may_use_visit) = (flow.is_fetch(), may_move && flow.is_fetch());
         self.fetching += if is_fetch { reading } else { 0 };
         let is_pinned = flow.is_pinned();
@@ -345,7 +347,7 @@ impl Load {
             reading,
             overdue: false,
             written_off: false,
-            asked: reading,
+            asked,
             received: 0,
         };
         self.sent.insert(id, sent);
@@ -362,6 +364,7 @@ impl Load {
             self.lag = (self.age - sent.sent_at + block_time) * u32::from(is_starved);
         }
         sent.received += bytes;
+        sent.part.iter_mut().for_each(|part| part.starved = Duration::ZERO);
         if bytes > 0 {
             self.served = self.served.into_iter().chain([sent.turn()]).min();
         }
@@ -412,6 +415,9 @@ impl Load {
             self.pipe.distrust();
         }
         self.shun_if_distrusted();
+        if is_cover[0] {
+            self.pass_stalled_reads();
+        }
         let mut moved = Vec::new();
         for sent in self.sent.values_mut() {
             let Some(part) = &sent.part else { continue };
@@ -435,6 +441,29 @@ impl Load {
             self.sent.values_mut().for_each(|it| (it.overdue, it.written_off) = (false, true));
         }
         moved
+    }
+
+    /// Counts a cell of cover, and takes the reads that have stalled out of their flows' windows.
+    /// A stack whose holders are gone would fill those until its spare copies were found.
+    fn pass_stalled_reads(&mut self) {
+        let can_pass = self.can_pass();
+        for sent in self.sent.values_mut().filter(|sent| sent.received == 0) {
+            let Some(part) = &mut sent.part else { continue };
+            part.starved += self.lane.tick();
+            if can_pass && part.is_stalled(self.lane) {
+                sent.release(usize::MAX, &mut self.reading);
+            }
+        }
+    }
+
+    /// Whether more may be asked in the place of stalled reads. Only a visit's courier can keep that
+    /// from holders that are overloaded.
+    fn can_pass(&self) -> bool {
+        let passed = self.sent.values().filter(|sent| sent.reading == 0 && sent.part.is_some());
+        self.lane.is_spare()
+            && self.lane.is_fast()
+            && !self.are_holders_slow()
+            && passed.map(|sent| sent.asked).sum::<usize>() < STRIPE_DATA_BYTES
     }
 
     /// Each time that the courier is distrusted anew, it is shunned for twice as long.
@@ -484,7 +513,7 @@ impl Load {
         let share = per_cell * cells as usize / self.flows().max(1);
         let has_all_left = self.pipe.outgoing.lock().queued_bytes() == 0;
         let mut in_turn: Vec<_> = self.sent.values_mut().collect();
-        in_turn.sort_by_key(|sent| (sent.received == 0, sent.order));
+        in_turn.sort_by_key(|sent| (sent.received == 0, sent.reading == 0, sent.order));
         let (mut rooms, mut moved) = (BTreeMap::new(), Vec::new());
         for sent in in_turn {
             let Some(part) = &mut sent.part else { continue };

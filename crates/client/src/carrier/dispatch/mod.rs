@@ -74,6 +74,8 @@ struct Part {
     slow: Option<ServerId>,
     /// One that was asked for it on a tail that has ended, and so may have its blocks.
     warm: Option<ServerId>,
+    /// The cover that couriers have sent in its place, since its last byte.
+    starved: Duration,
 }
 
 impl Dispatcher {
@@ -167,6 +169,7 @@ impl Dispatcher {
             patience: timing::read_patience(self.lane),
             slow: None,
             warm: None,
+            starved: Duration::ZERO,
         };
         queue_of(&mut self.queues, &job.flow, &part, self.turns).push_back(part);
         self.jobs.insert(serial, Pending { job, bytes: Vec::new(), missing, couriers: Vec::new() });
@@ -295,6 +298,13 @@ impl Dispatcher {
         if let Some(pending) = self.jobs.remove(&job) {
             pending.finish(failure);
         }
+    }
+}
+
+impl Part {
+    /// Whether cover has come in its place for longer than an answer takes.
+    fn is_stalled(&self, lane: Lane) -> bool {
+        self.starved > timing::round_trip(lane)
     }
 }
 
