@@ -3,8 +3,9 @@
 //! Their bytes are unchecked. A [`Reading`](super::reading::Reading) takes them in place of its own
 //! first try, and checks them as it would any others.
 
-use std::{num::NonZeroUsize, ops::Range};
+use std::{future::ready, num::NonZeroUsize, ops::Range};
 
+use bytes::Bytes;
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, Shared},
@@ -108,13 +109,9 @@ impl EarlyReads {
 
     /// Puts one read in the carrier's queue.
     pub(super) fn ask(&self, column: Column, bytes: Range<u32>, need: Need) {
-        let mut reads = self.reads.lock();
-        let reads = reads.get_or_insert_mut(column, Vec::new);
-        if reads.len() < RANGES_PER_COLUMN_MAX {
-            let flow = &self.session.flow;
-            let read = flow.start_read(column.stack.stripes(), column.number, bytes.clone());
-            reads.push(EarlyRead { bytes, need, answer: read.map(Result::ok).boxed().shared() });
-        }
+        let flow = &self.session.flow;
+        let read = flow.start_read(column.stack.stripes(), column.number, bytes.clone());
+        self.add(column, EarlyRead { bytes, need, answer: read.map(Result::ok).boxed().shared() });
     }
 
     /// Notes that a reader has asked for `span`.
@@ -125,6 +122,24 @@ impl EarlyReads {
             ranges.truncate(RANGES_PER_COLUMN_MAX - 1);
             ranges.push(bytes);
         }
+    }
+
+    /// Keeps the verified bytes that a reader has fetched by itself, which fill the gap that it left.
+    pub(super) fn keep(&self, span: &Span, mut stored: Bytes) {
+        for (column, bytes) in Column::all_of(span) {
+            let part = Delivered { bytes: stored.split_to(bytes.len()), couriers: Vec::new() };
+            if self.gaps(column, bytes.clone()) == [bytes.clone()] {
+                let answer = ready(Some(part)).boxed().shared();
+                self.add(column, EarlyRead { bytes, need: Need::Sure, answer });
+            }
+        }
+    }
+
+    fn add(&self, column: Column, read: EarlyRead) {
+        let mut reads = self.reads.lock();
+        let reads = reads.get_or_insert_mut(column, Vec::new);
+        reads.truncate(RANGES_PER_COLUMN_MAX - 1);
+        reads.push(read);
     }
 
     /// The parts of `bytes` that no early read brings.

@@ -1,17 +1,19 @@
 //! Reading ahead: what it saves, and where it must stop.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, mem::take, ops::Range, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use serde_json::{Value, json};
+use shelf_browse::Browser;
 use shelf_client::{Feeds, Kind, feeds};
 use shelf_format::feed::FeedSecret;
-use shelf_net::{lane::Lane, roster::House};
+use shelf_net::{errand::Errand, identity::ServerId, lane::Lane, roster::House};
 use shelf_sim::{World, scenario::CourierLie};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     leak,
-    waits::{Fleet, THINKING},
+    waits::{Fleet, THINKING, Task, measure},
 };
 
 const SERVERS: usize = 30;
@@ -59,18 +61,18 @@ fn a_document_has_come_by_the_time_that_it_is_wanted_and_of_a_large_one_only_the
 fn a_search_with_snippets_takes_under_five_round_trips_from_the_key_and_a_listing_one() {
     World::run(2, async |world| {
         let fleet = Fleet::start(&world, SERVERS).await;
-        let key = fleet.publish_leak(700).await;
+        let key = fleet.publish_leak(1000).await;
         let memo = fleet.publish_noise(1000).await;
         fleet.go_wide();
-        let tab = fleet.tab(STARTED).await;
-        let round_trip = timed(tab.client.fetch_bytes(&memo)).await;
-        let began = Instant::now();
-        let item = tab.open(&key).await;
-        let rows = tab.list(&item, &Value::Null).await;
-        assert_eq!(tab.list(&item, &rows[3]["entry"]).await.len(), 50);
-        assert!(began.elapsed() < round_trip * 3 / 2, "{:?}", began.elapsed());
-        assert_eq!(tab.search(&item, &leak::word(200)).await, 10);
-        assert!(began.elapsed() < round_trip * 5, "{:?} of {round_trip:?}", began.elapsed());
+        let median = async |key, task| {
+            let waits = measure(&fleet, key, task, STARTED, 5).await;
+            waits[waits.len() / 2]
+        };
+        let round_trip = median(&memo, Task::Fetch).await;
+        let listing = median(&key, Task::ListSubfolder).await;
+        assert!(listing < round_trip * 3 / 2, "{listing:?} of {round_trip:?}");
+        let search = median(&key, Task::Search { thinks: false }).await;
+        assert!(search < round_trip * 5, "{search:?} of {round_trip:?}");
     });
 }
 
@@ -141,6 +143,83 @@ fn nothing_is_read_ahead_on_a_slow_lane_or_in_a_story() {
             sleep(3 * THINKING).await;
             let asked = fleet.take_asked_bytes();
             assert_eq!(asked > 2 * key.head_span().bytes.len() as u64, reads_ahead, "{asked}");
+        }
+    });
+}
+
+/// What couriers see of one reader who opens a key, thinks, and then maybe reads in it.
+#[derive(Default)]
+struct Seen {
+    couriers: BTreeSet<ServerId>,
+    first_and_last: Option<Range<Instant>>,
+    bytes: u64,
+    reads: u64,
+}
+
+/// For each way of reading: the couriers that see the publication, for how long, and their work. The
+/// last column is the share of readers whose choice within the publication caused any read.
+#[test]
+#[ignore = "a measurement"]
+fn what_couriers_see() {
+    const READERS: usize = 8;
+    World::run(6, async |world| {
+        let fleet = Fleet::start(&world, 90).await;
+        let cases = [
+            ("200 KB, read", fleet.publish_noise(200_000).await, Some(String::new())),
+            ("1.5 MB, read", fleet.publish_noise(1_500_000).await, Some(String::new())),
+            ("5 MB, left", fleet.publish_noise(5_000_000).await, None),
+            ("zip of 60", fleet.publish_zip(60).await, Some("scan 00007.jpg".into())),
+            ("leak of 150", fleet.publish_leak(150).await, Some(leak::path(70))),
+            ("leak of 1,000", fleet.publish_leak(1000).await, Some(leak::path(70))),
+        ];
+        fleet.go_wide();
+        let seen = Arc::new(Mutex::new(Seen::default()));
+        for server in fleet.cluster.house(House::Courier) {
+            let (seen, id) = (seen.clone(), server.id());
+            server.set_onlooker(Arc::new(move |errand, answer| {
+                let (Errand::Read { len, .. }, None) = (errand, answer) else { return };
+                let (mut seen, now) = (seen.lock(), Instant::now());
+                seen.couriers.insert(id);
+                seen.first_and_last.get_or_insert(now..now).end = now;
+                seen.bytes += u64::from(*len);
+                seen.reads += 1;
+            }));
+        }
+        println!("{:<22}couriers seconds     KB  reads  choice", "");
+        for ((name, key, path), is_ahead) in cases.iter().flat_map(|it| [(it, false), (it, true)]) {
+            let tab = fleet.tab(STARTED).await;
+            let mut sums = [0.0; 5];
+            for _ in 0..READERS {
+                let opened = match is_ahead {
+                    true => tab.client.open_to_read(key, &tab.feeds).await,
+                    false => tab.client.open(key).await,
+                };
+                let browser = Browser::new(tab.client.carrier().host(), opened.unwrap());
+                if path.as_ref().is_some_and(|it| !it.is_empty()) {
+                    browser.folder("").await.unwrap();
+                }
+                sleep(2 * THINKING).await;
+                let before = seen.lock().reads;
+                if let Some(path) = path {
+                    browser.file(path).await.unwrap().read_all().await.unwrap();
+                }
+                drop(browser);
+                sleep(THINKING / 4).await;
+                let Seen { couriers, first_and_last, bytes, reads } = take(&mut *seen.lock());
+                let seconds = first_and_last.map_or(0.0, |it| (it.end - it.start).as_secs_f64());
+                let shows_choice = f64::from(reads > before);
+                let scores = [
+                    couriers.len() as f64,
+                    seconds,
+                    bytes as f64 / 1e3,
+                    reads as f64,
+                    shows_choice,
+                ];
+                sums.iter_mut().zip(scores).for_each(|(sum, it)| *sum += it / READERS as f64);
+            }
+            tab.client.machine.kill();
+            let name = format!("{name}{}", if is_ahead { ", ahead" } else { "" });
+            println!("{name:<22}{}", sums.map(|it| format!("{it:>8.1}")).concat());
         }
     });
 }

@@ -34,7 +34,15 @@ pub fn word(rank: u32) -> String {
     letters.iter().map(|byte| char::from(b'a' + byte % 26)).collect()
 }
 
-pub fn folder_name(number: usize) -> String {
+pub fn path(file: usize) -> String {
+    format!("{}/{}", folder_name(file / FILES_PER_FOLDER), file_name(file))
+}
+
+fn file_name(number: usize) -> String {
+    format!("memo {number:06}.txt")
+}
+
+fn folder_name(number: usize) -> String {
     format!("box {number:04}")
 }
 
@@ -51,8 +59,8 @@ pub fn stream(files: usize, random: &mut StdRng) -> Vec<u8> {
     for file in 0..files {
         let text = text((1000.0 * 40f64.powf(random.random())) as usize, random);
         let folder = file / FILES_PER_FOLDER;
-        let name = format!("memo {file:06}.txt");
-        let path = format!("{}/{name}", folder_name(folder));
+        let name = file_name(file);
+        let path = path(file);
         manifest.push_in(Some(folder), name.as_bytes(), Some(text.len() as u64)).unwrap();
         units.begin_file(path.as_bytes(), text.len() as u64).unwrap();
         units.content(text.as_bytes()).unwrap();

@@ -153,7 +153,7 @@ impl Tab {
 
 /// What a visitor does. It waits from the key on, or after [`THINKING`] only for the last step.
 #[derive(Clone, Copy, Debug)]
-enum Task {
+pub enum Task {
     Fetch,
     Download { thinks: bool },
     Search { thinks: bool },
@@ -253,8 +253,8 @@ fn table() {
         sleep(THINKING * 5).await;
         println!("{:<48}median    p90  worst  KB asked", "");
         for (name, key, task) in rows {
-            let mut waits = measure(&fleet, &key, task).await;
-            waits.sort();
+            let age = Duration::from_secs(setting("AGE", 8) as u64);
+            let waits = measure(&fleet, &key, task, age, setting("VISITORS", 16)).await;
             let at = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_secs_f64();
             let asked = fleet.take_asked_bytes() / waits.len() as u64 / 1000;
             let name = format!("{name}: {task:?}");
@@ -263,8 +263,14 @@ fn table() {
     });
 }
 
-async fn measure(fleet: &Fleet, key: &FileKey, task: Task) -> Vec<Duration> {
-    let age = Duration::from_secs(setting("AGE", 8) as u64);
+/// The waits of so many new `visitors` at about this `age` of their visits, shortest first.
+pub async fn measure(
+    fleet: &Fleet,
+    key: &FileKey,
+    task: Task,
+    age: Duration,
+    visitors: usize,
+) -> Vec<Duration> {
     let visit = async |number| {
         let offset = || Duration::from_millis(fleet.cluster.world.rng().random_range(0..4000));
         sleep(offset()).await;
@@ -274,5 +280,7 @@ async fn measure(fleet: &Fleet, key: &FileKey, task: Task) -> Vec<Duration> {
         tab.client.machine.kill();
         wait
     };
-    join_all((0..setting("VISITORS", 16)).map(visit)).await
+    let mut waits = join_all((0..visitors).map(visit)).await;
+    waits.sort();
+    waits
 }

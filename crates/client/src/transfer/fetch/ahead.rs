@@ -26,6 +26,10 @@ const BYTES_MAX: u64 = 2 << 20;
 const TIME_MAX: Duration = Duration::from_secs(8);
 /// Where a round trip holds less than this, a reader waits for the lane and not for round trips.
 const ROUND_TRIP_BYTES_MIN: u64 = 4 * BLOCK_BYTES as u64;
+/// How much of a generous round trip may be filled. The root must last until the head has been acted
+/// on. A guess would rather leave the lane idle than stand in a queue at the courier.
+const ROOT_PERCENT: u64 = 100;
+const GUESS_PERCENT: u64 = 65;
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Spans that are joined before they are cut into columns.
 const SPANS_AT_ONCE: usize = 128;
@@ -74,9 +78,11 @@ pub(super) fn first_guess(head: &Head) -> Vec<Likely> {
 }
 
 async fn run(early: Arc<EarlyReads>, root: Span, mut guesses: watch::Receiver<Option<Guess>>) {
-    // The root ends as the content does: with a folder's list, a zip's directory or a PDF's table.
-    let root_backwards = Vec::from_iter(Column::all_of(&root)).into_iter().rev();
-    let _ = timeout(TIME_MAX, ask_in_turn(&early, root_backwards)).await;
+    // The root starts with the index's top nodes. It ends as the content does: with a folder's list,
+    // a zip's directory or a PDF's table.
+    let mut columns = Vec::from_iter(Column::all_of(&root));
+    columns[1..].reverse();
+    let _ = timeout(TIME_MAX, ask_in_turn(&early, columns, ROOT_PERCENT)).await;
     loop {
         let guess = guesses.borrow_and_update().clone();
         let work = async {
@@ -123,19 +129,25 @@ impl Guess {
                     let cost = bytes.len().max(BLOCK_BYTES / 4) as u64;
                     let Some(left) = bytes_left.checked_sub(cost) else { return };
                     bytes_left = left;
-                    ask_in_turn(early, [(column, bytes)]).await;
+                    ask_in_turn(early, [(column, bytes)], GUESS_PERCENT).await;
                 }
             }
         }
     }
 }
 
-/// Asks for what nobody has asked for of `parts`, each when the lane has room for it.
-async fn ask_in_turn(early: &EarlyReads, parts: impl IntoIterator<Item = (Column, Range<u32>)>) {
+/// Asks for what nobody has asked for of `parts`, each when the client waits for less than this
+/// `percent` of a round trip's bytes.
+async fn ask_in_turn(
+    early: &EarlyReads,
+    parts: impl IntoIterator<Item = (Column, Range<u32>)>,
+    percent: u64,
+) {
     let flow = &early.session().flow;
     for (column, mut bytes) in parts {
         while let Some(unasked) = early.first_unasked(column, bytes.clone()) {
-            if is_worth_it(early) && flow.awaited_bytes() < flow.round_trip_bytes() {
+            if is_worth_it(early) && flow.awaited_bytes() < flow.round_trip_bytes() * percent / 100
+            {
                 bytes.start = unasked.end;
                 early.ask(column, unasked, Need::Guessed);
             } else {

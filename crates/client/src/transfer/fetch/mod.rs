@@ -293,6 +293,7 @@ impl Origin {
             match open(&bytes) {
                 Ok(opened) => {
                     reading.accept();
+                    self.early.iter().for_each(|early| early.keep(span, bytes.clone()));
                     return Ok(opened);
                 }
                 Err(OpenError::Wrong) => {}

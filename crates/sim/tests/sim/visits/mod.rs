@@ -1,6 +1,7 @@
 //! A client's first minutes: how fast they are, and who gets them.
 
 mod granting;
+mod holders;
 mod no_relays;
 mod one_guard;
 mod path_order;

@@ -1,0 +1,76 @@
+//! What a visit's reads wait for at holders.
+
+use std::sync::{Arc, OnceLock};
+
+use futures::{FutureExt, TryStreamExt};
+use shelf_net::{errand::Errand, roster::House};
+use shelf_sim::ClusterSpec;
+use tokio::time::{sleep, sleep_until};
+
+use super::*;
+
+/// About what a search for spare copies takes.
+const STALL: Duration = Duration::from_secs(12);
+
+/// The wait for 6 MB after the burst, if no courier can read these stacks until [`STALL`] after the first try.
+fn wait_with_stalls(stalled: &[usize]) -> Duration {
+    World::run(1, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
+        let document = Document::publish(&cluster, 6_000_000).await;
+        let publication = cluster.client(Lane::Desk).await.open(&document.key).await.unwrap();
+        let stacks: Vec<_> = publication.stacks().try_collect().await.unwrap();
+        let ends =
+            Arc::new(Vec::from_iter(stalled.iter().map(|at| (stacks[*at], OnceLock::new()))));
+        for courier in cluster.house(House::Courier) {
+            let ends = ends.clone();
+            courier.set_courier_lie(Some(Arc::new(move |honest, errand| {
+                let stripes = match &errand {
+                    Errand::Read { stripes, .. } => &stripes[..],
+                    _ => &[],
+                };
+                let end = ends.iter().find(|(stack, _)| stack.stripes() == stripes);
+                let end = end.map(|(_, end)| *end.get_or_init(|| Instant::now() + STALL));
+                async move {
+                    sleep_until(end.unwrap_or_else(Instant::now)).await;
+                    honest.answer(errand).await
+                }
+                .boxed()
+            })));
+        }
+        go_wide(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        sleep(seconds(45.0)).await;
+        document.wait(&client).await
+    })
+}
+
+#[test]
+fn b3162_a_fetch_reads_on_past_stacks_that_have_stalled() {
+    let waits = crate::in_parallel([&[][..], &[1, 4]], |stalled| wait_with_stalls(stalled));
+    println!("{waits:?}");
+    assert!(waits[1] < waits[0] + STALL, "{waits:?}");
+}
+
+#[test]
+fn a_courier_that_has_carried_an_idle_visit_dials_no_holder_for_the_next() {
+    World::run(2, async |world| {
+        let spec = ClusterSpec { servers: 210, slots: 60, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, spec);
+        let stripe = cluster.plant_random();
+        go_wide(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        sleep(seconds(3.0)).await;
+        let used = cluster.server(&client.carrier().visit_circuits()[0].courier());
+        sleep(seconds(4.0)).await;
+        client.machine.kill();
+        sleep(seconds(120.0)).await;
+
+        let courier = used.with(|it| it.courier().clone()).unwrap();
+        for column in 0..16 {
+            let began = Instant::now();
+            let read = Errand::Read { stripes: vec![stripe], column, offset: 0, len: 9 };
+            courier.answer(read).await.unwrap();
+            assert!(began.elapsed() < seconds(0.15), "{:?}", began.elapsed());
+        }
+    });
+}
