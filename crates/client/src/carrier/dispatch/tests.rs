@@ -226,6 +226,7 @@ fn a_read_that_a_whole_block_overtakes_stays_with_its_courier_on_every_lane() {
                 patience: timing::read_patience(lane),
                 slow: None,
                 warm: None,
+                starved: Duration::ZERO,
             };
             load.send(&rig.flow, part, vec![1; 100].into(), true);
         }
