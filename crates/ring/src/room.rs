@@ -13,6 +13,7 @@ use crate::{
     receipt::{Nonce, hint},
     ring::DEPTH,
     roster::{Member, Roster},
+    safety::FleetSize,
     wire,
 };
 
@@ -70,6 +71,15 @@ struct HouseRoom {
     points: u64,
     /// How many of a block's copies go to this house on average, in hundredths.
     copies_percent: u64,
+}
+
+/// When one holder is full.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Filling {
+    /// The copies that the whole ring takes until then.
+    full_after: u64,
+    points: u64,
+    id: ServerId,
 }
 
 impl Slots {
@@ -174,19 +184,19 @@ impl HouseRoom {
     /// How many stripes fit before blocks find every candidate in the house full.
     fn stripes_within_reach(&self, count: fn(&Slots) -> u64) -> u32 {
         let holders = filling_order(&self.answers, self.points, count);
-        let sampled: u64 = holders.iter().map(|(_, own)| own).sum();
+        let sampled: u64 = holders.iter().map(|it| it.points).sum();
         let (mut servers, mut share) = (0.0, 0.0);
-        let last = holders.iter().find(|(_, own)| {
+        let last = holders.iter().find(|holder| {
             servers += self.servers as f64 / holders.len() as f64;
-            share += *own as f64 / sampled as f64;
+            share += holder.points as f64 / sampled as f64;
             // Each full candidate takes its part of the ring out of the draw for the next.
             let passed = (0..DEPTH).map(|candidates| share * candidates as f64 / servers);
             let chance = passed.map(|it| (share - it) / (1.0 - it)).product::<f64>();
             servers >= DEPTH as f64 && chance > SHUT_OUT_CHANCE_MAX
         });
-        let Some((level, _)) = last else { return u32::MAX };
+        let Some(level) = last.map(|it| it.full_after) else { return u32::MAX };
         // What the full ones turn away goes to the rest, so only copies that find a slot count.
-        let taken = |(lasts, own): &(u64, u64)| u128::from(*lasts.min(level)) * u128::from(*own);
+        let taken = |it: &Filling| u128::from(it.full_after.min(level)) * u128::from(it.points);
         let copies = holders.iter().map(taken).sum::<u128>() / u128::from(sampled);
         let blocks = copies * 100 / u128::from(self.copies_percent);
         (blocks / COLUMNS as u128).try_into().unwrap_or(u32::MAX)
@@ -291,27 +301,38 @@ fn stripes_well_placed(
 ) -> u32 {
     let Some(safe_percent) = roster.ring().tenth().full_ring_percent_max() else { return 0 };
     let percent_max = FULL_RING_PERCENT_MAX.min(safe_percent);
-    let holders = filling_order(answers, points, count);
-    let (sampled, mut full) = (holders.iter().map(|(_, own)| own).sum::<u64>(), 0);
-    let last = holders.into_iter().find(|(_, own)| {
-        full += own;
+    let order = filling_order(answers, points, count);
+    let (sampled, mut full) = (order.iter().map(|it| it.points).sum::<u64>(), 0);
+    // Those that were not heard count as open, so that no courier can make a network look full.
+    let mut open = Vec::from_iter(holders(roster).copied());
+    let is_small = open.len() <= SAMPLE_MAX;
+    let last = order.into_iter().find(|holder| {
+        full += holder.points;
         100 * full > percent_max * sampled
+            || is_small && {
+                open.retain(|it| it.id() != holder.id);
+                !roster.ring().tenth().allows_writes_to(&open, FleetSize::of(roster))
+            }
     });
-    let copies = last.map_or(0, |(copies, _)| copies);
+    let copies = last.map_or(0, |it| it.full_after);
     (copies / (COPIES * COLUMNS) as u64).try_into().unwrap_or(u32::MAX)
 }
 
-/// For each holder, how many copies a ring of `points` takes until it is full, and its own points.
+/// The holders that answered, in the order in which they fill on a ring of `points`.
 fn filling_order(
     answers: &[(Member, Slots)],
     points: u64,
     count: fn(&Slots) -> u64,
-) -> Vec<(u64, u64)> {
-    let lasts = |(holder, slots): &(Member, Slots)| {
+) -> Vec<Filling> {
+    let filling = |(holder, slots): &(Member, Slots)| {
         let own = u64::from(holder.points.max(1));
-        (count(slots).saturating_mul(points) / own, own)
+        Filling {
+            full_after: count(slots).saturating_mul(points) / own,
+            points: own,
+            id: holder.id(),
+        }
     };
-    let mut holders: Vec<_> = answers.iter().map(lasts).collect();
+    let mut holders: Vec<_> = answers.iter().map(filling).collect();
     holders.sort_unstable();
     holders
 }

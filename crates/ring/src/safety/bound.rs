@@ -18,6 +18,8 @@ const EXPOSED_MAX: u64 = 12_500;
 const EXPOSED_IN_OUTAGE_MAX: u64 = 2 * EXPOSED_MAX;
 /// What full holders turn away goes to the rest, of whose ring a tenth of the servers may have this much.
 const TENTH_OF_OPEN_RING_MAX: f64 = 0.4;
+/// That exposes 64,000 new blocks in a million. A ring with few points needs a margin for its luck.
+const NEW_EXPOSED_MAX: u64 = 40_000;
 /// A bound has this many significant bits, so that few admissions change it.
 const BOUND_BITS: u32 = 4;
 
@@ -86,6 +88,16 @@ impl Tenth {
         let share = (self.exposed as f64 / MILLION as f64).cbrt();
         (share <= TENTH_OF_OPEN_RING_MAX)
             .then(|| (100.0 - 100.0 * share / TENTH_OF_OPEN_RING_MAX) as u64)
+    }
+
+    /// Whether new blocks are safe if only the `open` holders take them. Among a few holders that
+    /// depends on which are full, and not only on how much of the ring is.
+    pub fn allows_writes_to(&self, open: &[Member], servers: FleetSize) -> bool {
+        let bound = self.bound.unwrap_or(u16::MAX);
+        let houses = HOLDER_HOUSES.map(|house| {
+            shares(&Vec::from_iter(open.iter().copied().filter(|it| it.house == house)), bound)
+        });
+        exposed_by_points(&houses, servers.tenth().min(open.len())) <= NEW_EXPOSED_MAX
     }
 
     /// Whether all of `holders` are among the largest tenth of the servers.

@@ -98,6 +98,11 @@ fn worst_of_new_blocks(share: f64) -> f64 {
         for holder in holders {
             let Some(left) = allowed.checked_sub(points(holder)) else { break };
             allowed = left;
+            let open =
+                holders_of(&ring).into_iter().filter(|it| *it != holder && !full.contains(it));
+            if !tenth.allows_writes_to(&Vec::from_iter(open.copied()), FleetSize(servers)) {
+                break;
+            }
             full.push(holder);
         }
         let blocks = place(&ring, |it| !full.contains(&it), &mut rng);
@@ -116,8 +121,7 @@ fn no_tenth_has_many_new_blocks_while_half_as_much_of_the_ring_is_full_as_may_be
 }
 
 #[test]
-#[should_panic(expected = "B3120")]
-fn known_bug_b3120_no_tenth_has_many_new_blocks_while_as_much_of_the_ring_is_full_as_may_be() {
+fn b3120_no_tenth_has_many_new_blocks_while_as_much_of_the_ring_is_full_as_may_be() {
     let worst = worst_of_new_blocks(1.0);
     assert!(worst <= NEW_BLOCKS_PERCENT_MAX, "B3120: {worst}%");
 }

@@ -6,7 +6,7 @@
 //! | From | Answer | Used by |
 //! |---|---|---|
 //! | The roster | [`Tenth`]: how many points a holder may have | The ring, and receipts |
-//! | The roster | [`Tenth::full_ring_percent_max`]: how much of the ring may be full | Room for publishes |
+//! | The roster | [`Tenth::full_ring_percent_max`] and [`Tenth::allows_writes_to`]: which holders may be full | Room for publishes |
 //! | One stripe's holders | [`must_wait`]: whether a few of them have too much | Couriers |
 //! | Holders' reports | [`danger`] and [`has_spread`]: whether blocks lie where they belong | Stewards |
 //!

@@ -116,6 +116,7 @@ impl Shared {
             own,
             watched: detector.watched().collect(),
             silent: detector.silent().map(|id| (id, detector.silence_of(&id))).collect(),
+            overdue: detector.overdue().collect(),
         };
         let mut tags = self.standings.lock().tags(&sight, Instant::now());
         tags.extend(sight.silent.keys().map(Tag::of));

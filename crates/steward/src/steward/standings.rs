@@ -29,6 +29,8 @@ pub(super) struct Sight<'a> {
     pub watched: Vec<ServerId>,
     /// Those that its next list calls silent, with how much of that silence it has timed.
     pub silent: BTreeMap<ServerId, Duration>,
+    /// Those that do not answer, and are still listed. In a large outage that lasts many minutes.
+    pub overdue: BTreeSet<ServerId>,
 }
 
 pub(super) struct Standings {
@@ -74,7 +76,7 @@ impl Standings {
     fn away_in(&mut self, house: House, sight: &Sight, now: Instant) -> Vec<ServerId> {
         let Sight { roster, silent, .. } = sight;
         let mut surplus =
-            roster.counted_in(house).len().saturating_sub(self.peak(house, roster, now));
+            roster.counted_in(house).len().saturating_sub(self.peak(house, sight, now));
         let mut away = Vec::new();
         let mut replaceable = Vec::new();
         for (id, silence) in silent {
@@ -95,8 +97,10 @@ impl Standings {
         away
     }
 
-    fn peak(&mut self, house: House, roster: &Roster, now: Instant) -> usize {
-        let present = roster.house(house).len();
+    fn peak(&mut self, house: House, sight: &Sight, now: Instant) -> usize {
+        let Sight { roster, silent, overdue, .. } = sight;
+        let answers = |id: &ServerId| !silent.contains_key(id) && !overdue.contains(id);
+        let present = roster.house(house).iter().map(Member::id).filter(answers).count();
         let last = self.peaks[house.index()].filter(|it| now - it.at < self.grace * AWAY_GRACES);
         let peak = match last {
             Some(last) if present < last.servers => last,
@@ -109,7 +113,7 @@ impl Standings {
     }
 
     fn new_servers(&mut self, sight: &Sight) -> Vec<ServerId> {
-        let Sight { roster, own, watched, silent } = sight;
+        let Sight { roster, own, watched, silent, .. } = sight;
         // We follow a majority, or one steward's word could settle those whose admission we missed.
         let is_called_new =
             |id: &ServerId| own.silent.contains(&Tag::of_new(id)) || roster.is_new(id);

@@ -12,7 +12,7 @@ const TICKETS_MAX: usize = 4096;
 const SERIALS_MAX: usize = 65_536;
 const SERIALS_FOR: Duration = Duration::from_secs(24 * 3600);
 /// The room is only an estimate until the others' copies have found their places. So its end is
-/// promised only to a publish that is alone.
+/// promised only to a publish that is alone, or among files of one stripe, which waste no more.
 const SLACK_STRIPES: u64 = 1;
 
 type Ticket = [u8; 16];
@@ -41,7 +41,8 @@ impl Reservations {
         }
         let before = self.reserved.remove(&ticket).unwrap_or(0);
         let others: u64 = self.reserved.oldest_first().map(|(_, it)| u64::from(*it)).sum();
-        let slack = if others > 0 { SLACK_STRIPES } else { 0 };
+        let are_all_small = stripes <= 1 && self.reserved.oldest_first().all(|(_, it)| *it <= 1);
+        let slack = if others > 0 && !are_all_small { SLACK_STRIPES } else { 0 };
         if stripes > before && others + slack + u64::from(stripes) > room.into() {
             return Err(Refusal::Full);
         }

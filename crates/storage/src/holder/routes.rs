@@ -213,7 +213,9 @@ impl Holder {
     fn abandon(&self, Abandon { stripe, permit }: Abandon) {
         if self.check(permit, Action::Abandon(&stripe)).is_ok() {
             let mut unsaved = self.unsaved.lock();
-            (0..COLUMNS as u8).for_each(|column| unsaved.abandon(BlockAddress { stripe, column }));
+            (0..COLUMNS as u8).for_each(|column| {
+                unsaved.abandon(BlockAddress { stripe, column }, Instant::now())
+            });
         }
     }
 

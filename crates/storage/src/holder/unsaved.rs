@@ -17,8 +17,24 @@ const MARKS_MAX: usize = 1 << 19;
 /// After this long, an upload that nobody has abandoned is taken for the remains of a dead one.
 const UNDER_WAY_FOR: Duration = Duration::from_secs(1800);
 
-/// When a copy may give way. `None` is now, and sorts first.
-type Due = Option<Instant>;
+/// A publish that waits for its turn abandons its uploads, and wants the room back within this time.
+/// Until then the room stays contested, so that those who wait keep their order.
+const WANTED_BACK_FOR: Duration = Duration::from_secs(8);
+
+/// When a copy may give way. The first in line sorts first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Due {
+    /// Since then, so it may give way at once.
+    Abandoned(Instant),
+    At(Instant),
+}
+
+impl Due {
+    fn time(self) -> Instant {
+        let (Self::Abandoned(time) | Self::At(time)) = self;
+        time
+    }
+}
 
 /// One holder's marks.
 #[derive(Default)]
@@ -37,22 +53,22 @@ impl Unsaved {
     /// Marks a copy that is about to be written. It keeps its room at least until `due`.
     pub fn mark(&mut self, address: BlockAddress, due: Instant) {
         if self.marks.len() < MARKS_MAX {
-            self.set(address, Some(due));
+            self.set(address, Due::At(due));
             self.arriving += 1;
         }
     }
 
     /// Puts a marked copy first in line. Any other is left alone.
-    pub fn abandon(&mut self, address: BlockAddress) {
+    pub fn abandon(&mut self, address: BlockAddress, now: Instant) {
         if self.is_marked(&address) {
-            self.set(address, None);
+            self.set(address, Due::Abandoned(now));
         }
     }
 
     /// Sends a marked copy to the back of the line, because a publish still wants it.
     pub fn renew(&mut self, address: BlockAddress, due: Instant) {
         if self.is_marked(&address) {
-            self.set(address, Some(due));
+            self.set(address, Due::At(due));
         }
     }
 
@@ -69,7 +85,7 @@ impl Unsaved {
         if count > self.queue.len() {
             return None;
         }
-        let due = self.queue.iter().take(count).take_while(|(due, _)| *due <= Some(now));
+        let due = self.queue.iter().take(count).take_while(|(due, _)| *due <= Due::At(now));
         let positions: Vec<u64> = due.map(|(_, position)| *position).collect();
         if positions.len() < count {
             return None;
@@ -81,7 +97,7 @@ impl Unsaved {
     /// Like [`Self::evict`] for one copy, whether or not it is due.
     pub fn evict_first(&mut self) -> Option<Vec<BlockAddress>> {
         let (due, _) = *self.queue.first()?;
-        self.evict(1, due.unwrap_or_else(Instant::now))
+        self.evict(1, due.time())
     }
 
     /// Call before a commit changes anything, with the disk's empty slots.
@@ -133,8 +149,14 @@ impl Unsaved {
 
     /// How many of them belong to publishes that may still be running.
     pub fn under_way(&self, now: Instant) -> usize {
-        let is_recent = |(due, _): &&(Due, u64)| due.is_some_and(|at| now < at + UNDER_WAY_FOR);
-        self.queue.iter().rev().take_while(is_recent).count().saturating_sub(self.arriving)
+        let is_recent = |(due, _): &&(Due, u64)| match *due {
+            Due::Abandoned(at) => now < at + WANTED_BACK_FOR,
+            Due::At(at) => now < at + UNDER_WAY_FOR,
+        };
+        let abandoned = self.queue.range(..=(Due::Abandoned(now), u64::MAX));
+        let kept = self.queue.iter().rev().take_while(|(due, _)| matches!(due, Due::At(_)));
+        let recent = abandoned.rev().take_while(is_recent).chain(kept.take_while(is_recent));
+        recent.count().saturating_sub(self.arriving)
     }
 
     fn is_marked(&self, address: &BlockAddress) -> bool {
@@ -171,14 +193,23 @@ mod tests {
     }
 
     #[test]
+    fn an_abandoned_copy_keeps_the_room_contested_for_a_moment() {
+        let (mut unsaved, start) = (Unsaved::default(), Instant::now());
+        (0..3).for_each(|column| unsaved.mark(block(column), start));
+        unsaved.end_commit();
+        unsaved.abandon(block(0), start);
+        assert_eq!([start, start + WANTED_BACK_FOR].map(|it| unsaved.under_way(it)), [3, 2]);
+    }
+
+    #[test]
     fn abandoned_copies_go_first_then_the_oldest_and_never_one_that_was_saved() {
         let (mut unsaved, start) = (Unsaved::default(), Instant::now());
         let at = |seconds: u8| start + Duration::from_secs(seconds.into());
         (0..5).for_each(|column| unsaved.mark(block(column), at(10 + column)));
         unsaved.clear(block(0).position());
-        unsaved.abandon(block(0));
+        unsaved.abandon(block(0), at(1));
         unsaved.renew(block(0), at(0));
-        unsaved.abandon(block(4));
+        unsaved.abandon(block(4), at(1));
         unsaved.renew(block(1), at(30));
 
         assert_eq!(unsaved.evict(2, at(11)), None);

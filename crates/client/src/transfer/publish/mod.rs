@@ -30,6 +30,7 @@ mod stock;
 mod tickets;
 mod window;
 mod work;
+mod yielding;
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -313,7 +314,7 @@ impl Publisher {
         };
         let reused = source.reused();
         let stripes = [stripes, reused.clone()].concat();
-        room.ensure_seal().await?;
+        staging.until_ready_to_seal().await?;
         progress.start_sealing();
         let session = Session::new(&self.carrier);
         let seal = || async {

@@ -30,6 +30,7 @@ const MISSES_MAX: u32 = 12;
 const LACK_BELIEVED_BYTES: u64 = 2 * PART_BYTES_MAX as u64;
 
 /// A new stripe, as the client sends it.
+#[derive(Clone)]
 pub(super) struct Upload {
     pub(super) name: StripeName,
     pub(super) filler: [u8; 32],

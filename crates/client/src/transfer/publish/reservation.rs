@@ -5,7 +5,7 @@
 
 use shelf_format::Pass;
 use shelf_net::{
-    errand::{Errand, ROOM_RESERVED_FOR, RoomAnswer, RoomRequest},
+    errand::{Errand, ROOM_RESERVED_FOR, Refusal, RoomAnswer, RoomRequest},
     identity::ServerId,
     time::{Instant, timeout},
     wire,
@@ -86,6 +86,10 @@ impl Reservation {
                 Ok(RoomAnswer::Plenty) | Err(_) => {}
             },
             Ok(Err(Failure::CourierGone)) => (self.asked, self.has_moved) = (None, true),
+            // The room has shrunk since the last look. One that has its turn goes on.
+            Ok(Err(Failure::Refused { refusal: Refusal::Full, .. })) => {
+                return self.reserved() >= stripes;
+            }
             Ok(Err(Failure::Refused { .. })) | Err(_) => {}
         }
         true

@@ -18,7 +18,7 @@ use shelf_net::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{Payer, PublishError, reservation::Reservation};
+use super::{Payer, PublishError, receipts::Upload, reservation::Reservation, yielding::Yielding};
 use crate::{
     carrier::{Carrier, Route},
     transfer::session::{PATIENCE, Session, Trouble},
@@ -39,10 +39,12 @@ const RIVALS_SHOW_AFTER: Duration = Duration::from_secs(1);
 /// Others may finish, or be refused more, and give their reservations back. A publish waits for
 /// that until it is this old, and at least for the second time. While the room has not shrunk,
 /// nobody has finished, so a third of that will do.
-const TAKEN_UNTIL: Duration = Duration::from_millis(4500);
+const TAKEN_UNTIL: Duration = Duration::from_millis(6500);
 const TAKEN_WAIT_MIN: Duration = Duration::from_millis(1500);
 /// Those who lose their turn take this long to learn it, and to abandon their uploads.
 const GIVE_WAY_TIME: Duration = Duration::from_millis(3500);
+/// By then, those who started with a publish and lost their turn have given up.
+const SETTLED_AFTER: Duration = Duration::from_secs(8);
 /// A courier's count of the room may be this old when it asks for a reservation. One that missed
 /// our seals must still find our reservation, or that room would be reserved twice.
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(1);
@@ -93,6 +95,9 @@ struct State {
     stored: u32,
     /// Those that have not.
     storing: BTreeSet<StripeName>,
+    yielding: Yielding,
+    /// Whether it has had to wait for its turn.
+    has_waited: bool,
 }
 
 impl Room {
@@ -174,8 +179,7 @@ impl Room {
         write: impl Fn() -> F,
     ) -> Result<T, PublishError> {
         let (mut attempt, mut refused_at) = (Box::pin(write()), None);
-        // By then, those who started with this publish and lost their turn have given way.
-        let settled_at = self.began + TAKEN_UNTIL + GIVE_WAY_TIME;
+        let settled_at = self.began + SETTLED_AFTER;
         loop {
             tokio::select! {
                 biased;
@@ -187,20 +191,32 @@ impl Room {
             }
             let waited =
                 self.session.carrier.awake_since(*refused_at.get_or_insert_with(Instant::now));
+            // A publish that waits for its turn must not take what those ahead of it need.
+            drop(self.reservation.lock().await);
             let vacancy = self.measure(Route::Any).await?;
             let error = match vacancy.filter(|it| it.is_tight) {
                 None if waited < PATIENCE => continue,
+                // Some have signed that they are full, and too few of the others answer.
+                None if vacancy.is_none() && self.has_seen_full_holders() => {
+                    PublishError::Unreachable
+                }
                 None => PublishError::Busy,
                 Some(_) if Instant::now() < settled_at => continue,
                 // The room is all our own, with a part of the stripe that was refused.
                 Some(vacancy) if vacancy.uploading <= self.state.lock().stored + 1 => {
                     PublishError::NetworkFull
                 }
-                Some(_) if waited < GIVE_WAY_TIME || self.may_meet_remains() => continue,
+                // Rivals that began with it have given way as it has.
+                Some(_) if waited < GIVE_WAY_TIME && !self.state.lock().has_waited => continue,
+                Some(_) if self.may_meet_remains() => continue,
                 Some(_) => PublishError::RoomTaken,
             };
             return Err(error);
         }
+    }
+
+    fn has_seen_full_holders(&self) -> bool {
+        self.state.lock().full.as_ref().is_some_and(|it| !it.is_empty())
     }
 
     /// Whether uploads from before this publish may yet give way, as those of a killed one do.
@@ -227,6 +243,27 @@ impl Room {
         let mut state = self.state.lock();
         state.stored += 1;
         state.storing.remove(&name);
+    }
+
+    /// Lets a stored stripe give way while the publish waits for its turn. On a slow lane, uploading
+    /// it again would take minutes.
+    pub(super) fn keep_to_yield(&self, upload: &Upload) {
+        if self.is_short() && self.session.carrier.lane().is_fast() {
+            self.state.lock().yielding.keep(upload);
+        }
+    }
+
+    /// The stripes that have given way.
+    pub(super) fn take_yielded(&self) -> Vec<Upload> {
+        self.state.lock().yielding.take_yielded()
+    }
+
+    async fn give_way(&self) {
+        let pass = self.payer.permit_key().await;
+        let names = self.state.lock().give_way();
+        let abandon = |name| self.session.flow.call(Errand::abandon(name, &pass), Route::Any);
+        // One that comes after the next upload only lets that give way early, which the seal notices.
+        let _ = timeout(STORE_TIME, join_all(names.into_iter().map(abandon))).await;
     }
 
     /// The stripes noted so far.
@@ -291,6 +328,7 @@ impl Room {
                         return Err(PublishError::RoomTaken);
                     }
                     self.state.lock().hold_back();
+                    self.give_way().await;
                     continue;
                 }
             }
@@ -377,6 +415,13 @@ impl State {
             true if Some(vacancy.usable) < self.usable_max => TAKEN_WAIT_MIN,
             true => TAKEN_WAIT_MIN / 3,
         }
+    }
+
+    fn give_way(&mut self) -> Vec<StripeName> {
+        let names = self.yielding.give_way();
+        self.stored -= names.len() as u32;
+        self.has_waited = true;
+        names
     }
 
     fn hold_back(&mut self) {

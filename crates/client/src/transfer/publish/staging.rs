@@ -10,7 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt, channel::mpsc, future::try_join,
+    FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt,
+    channel::mpsc,
+    future::{ready, try_join, try_join_all},
     stream,
 };
 use shelf_format::{FileKey, STRIPE_DATA_BYTES, Stack, Stripe, StripeName, xor_into};
@@ -331,7 +333,36 @@ impl Staging<'_> {
             self.bill.into_iter().for_each(Bill::spend);
         }
         self.room.note_stored(made.upload.name);
+        self.room.keep_to_yield(&made.upload);
         made.credit.show_all();
+        Ok(())
+    }
+
+    /// Returns once the publish has its turn, and has uploaded again what it gave up meanwhile.
+    pub(super) async fn until_ready_to_seal(&self) -> Result<(), PublishError> {
+        let session = Session::new(&self.publisher.carrier);
+        loop {
+            self.room.ensure_seal().await?;
+            let yielded = self.room.take_yielded();
+            if yielded.is_empty() {
+                return Ok(());
+            }
+            try_join_all(yielded.iter().map(|it| self.upload_again(&session, it))).await?;
+        }
+    }
+
+    /// The stripe's token pays for this too.
+    async fn upload_again(&self, session: &Session, upload: &Upload) -> Result<(), PublishError> {
+        self.room.ensure().await?;
+        let stored = |courier| {
+            self.losses.note_stored(upload.name, courier);
+            ready(())
+        };
+        if self.room.insist(|| upload.stage(session, self.payer, None, None, stored)).await? {
+            self.bill.into_iter().for_each(Bill::spend);
+        }
+        self.room.note_stored(upload.name);
+        self.room.keep_to_yield(upload);
         Ok(())
     }
 }

@@ -216,3 +216,15 @@ fn a_size_that_is_known_ahead_spares_the_upload_of_a_slow_source() {
         assert_eq!(stripes_written(&cluster), 0);
     });
 }
+
+#[test]
+fn b3260_with_half_of_the_holders_down_and_the_rest_full_the_network_is_not_called_busy() {
+    World::run(18, async |world| {
+        let cluster = with_room(&world, 12, 2 * MB, 300);
+        let client = cluster.client(Lane::Newsroom).await;
+        while client.seed(1).await.is_ok() {}
+        cluster.servers[6..].iter().for_each(|it| it.kill());
+        let outcome = client.publish_bytes("file", world.random_bytes(10_000)).await;
+        assert!(matches!(outcome, Err(PublishError::Unreachable)), "{outcome:?}");
+    });
+}

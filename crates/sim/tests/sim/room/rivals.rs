@@ -28,7 +28,7 @@ async fn compete(cluster: &Cluster, lane: Lane, sizes: &[usize], room: usize) ->
         let stored = reader.seed(smallest_refused).await;
         assert!(
             matches!(stored, Err(PublishError::NetworkFull)),
-            "K1: {smallest_refused} stacks fitted in {left}: {stored:?}"
+            "{smallest_refused} stacks fitted in {left}: {stored:?}"
         );
     }
     reader.machine.kill();
@@ -59,20 +59,12 @@ fn a_mix_of_sizes_competes(&(seed, servers, largest): &(u64, usize, f64)) {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn a_mix_of_sizes_fills_nine_tenths_of_the_room_or_leaves_too_little_for_the_refused() {
-    in_parallel([(4, 12, 2e7), (6, 12, 3e6)], a_mix_of_sizes_competes);
+    in_parallel([(4, 12, 2e7), (6, 12, 3e6), (7, 60, 3e6)], a_mix_of_sizes_competes);
 }
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
-#[should_panic(expected = "K1:")]
-fn known_bug_k1_so_does_a_mix_of_small_sizes_on_sixty_servers() {
-    a_mix_of_sizes_competes(&(7, 60, 3e6));
-}
-
-#[test]
-#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
-#[should_panic(expected = "K1:")]
-fn known_bug_k1_a_crowd_leaves_no_room_that_a_refused_file_fits_in() {
+fn a_crowd_leaves_no_room_that_a_refused_file_fits_in() {
     a_mix_of_sizes_competes(&(5, 60, 2e7));
 }
 

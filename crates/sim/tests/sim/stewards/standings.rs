@@ -79,6 +79,19 @@ fn b3011_servers_that_have_been_replaced_stop_counting_and_come_back_as_new() {
 }
 
 #[test]
+fn b3261_so_do_those_of_a_zone_that_was_too_large_to_drop_at_once() {
+    World::run(5, async |world| {
+        let cluster = start(&world, 27, 9, 0).await;
+        cluster.servers[18..27].iter().for_each(SimServer::kill);
+        sleep(2 * GRACE).await;
+        assert_eq!(roster(&cluster).len(), 27);
+        admit(&cluster, &cluster.servers[27..]).await;
+        sleep(2 * REPLACING).await;
+        assert_eq!(count(&cluster, Roster::is_away), 9);
+    });
+}
+
+#[test]
 fn b2004_servers_in_an_outage_count_for_three_days_of_the_stewards_own_time() {
     World::run(2, async |world| {
         let grace = 2 * SECOND;
