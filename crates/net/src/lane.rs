@@ -31,7 +31,7 @@ const SLACK_BYTES_MIN: usize = (1 + CIRCUITS_PER_LINK) * frame::HEADER_BYTES + 1
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
 /// Each lane's name, its rates down and up, and its tick in milliseconds.
-const TABLE: [(&str, u64, u64, u64); 11] = [
+const TABLE: [(&str, u64, u64, u64); 12] = [
     ("reader", 32 * KIB, 2 * KIB, 100),
     ("desk", 512 * KIB, 512 * KIB, 50),
     ("newsroom", 8 * MIB, 8 * MIB, 40),
@@ -43,6 +43,7 @@ const TABLE: [(&str, u64, u64, u64); 11] = [
     ("walk", 48 * KIB, 2 * KIB, 100),
     ("stroll", 15 * KIB, 1700, 160),
     ("amble", 6 * KIB, 700, 400),
+    ("field", 320 * KIB, 128 * KIB, 50),
 ];
 
 /// A fixed rate in each direction, chosen before a client starts.
@@ -59,7 +60,7 @@ pub enum Lane {
     Newsroom,
     Archive,
     Pocket,
-    /// No client is started on this lane or those after it. They are the steps of a visit.
+    /// No client is started on this lane or the five after it. They are the steps of a visit.
     #[serde(skip)]
     Sprint,
     #[serde(skip)]
@@ -72,17 +73,18 @@ pub enum Lane {
     Stroll,
     #[serde(skip)]
     Amble,
+    Field,
 }
 
 /// A name that is no lane's.
 #[derive(Debug, thiserror::Error)]
-#[error("the lanes are pocket, reader, desk, newsroom and archive")]
+#[error("the lanes are pocket, reader, field, desk, newsroom and archive")]
 pub struct UnknownLane;
 
 impl Lane {
     /// Those that a client can run on, slowest first.
-    pub const ALL: [Self; 5] =
-        [Self::Pocket, Self::Reader, Self::Desk, Self::Newsroom, Self::Archive];
+    pub const ALL: [Self; 6] =
+        [Self::Pocket, Self::Reader, Self::Field, Self::Desk, Self::Newsroom, Self::Archive];
 
     /// Those that run only in room that no other lane wants.
     pub const SPARE: [Self; 6] =
@@ -95,7 +97,7 @@ impl Lane {
 
     /// Whether it is one of [`Self::SPARE`].
     pub const fn is_spare(self) -> bool {
-        self as u8 >= Self::Sprint as u8
+        self as u8 >= Self::Sprint as u8 && !matches!(self, Self::Field)
     }
 
     /// The next step down, for when there is no room for this one.
@@ -198,7 +200,7 @@ impl Lane {
     pub const fn turn(self) -> Range<Duration> {
         let (least, most) = match self {
             Self::Reader => (12, 18),
-            Self::Desk | Self::Newsroom | Self::Archive => (24, 36),
+            Self::Field | Self::Desk | Self::Newsroom | Self::Archive => (24, 36),
             Self::Pocket => (90, 124),
             Self::Stroll => (8, 12),
             Self::Amble => (24, 32),
@@ -261,7 +263,7 @@ impl Lane {
     pub const fn errands_max(self) -> usize {
         match self {
             Self::Newsroom | Self::Archive => 4096,
-            Self::Desk | Self::Sprint => 1024,
+            Self::Field | Self::Desk | Self::Sprint => 1024,
             _ => 256,
         }
     }
@@ -270,7 +272,7 @@ impl Lane {
     pub const fn errands_per_tick(self) -> u32 {
         match self {
             Self::Newsroom | Self::Archive => 32,
-            Self::Desk => 8,
+            Self::Field | Self::Desk => 8,
             Self::Pocket | Self::Sprint | Self::Amble => 4,
             _ => 2,
         }

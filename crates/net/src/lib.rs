@@ -5,6 +5,7 @@ pub mod broadcast;
 pub mod copy_counts;
 pub mod entry;
 pub mod errand;
+pub mod hold;
 pub mod lane;
 pub mod link;
 pub mod notices;

@@ -31,12 +31,14 @@ pub use feed_secret::{FeedFileError, write_feed_secret};
 pub use keeping::{KEPT_STORY_BYTES, KEPT_STORY_BYTES_MAX, KeepError, Keeping, has_lost_letters};
 pub use service::Service;
 pub use shelf_browse as browse;
+pub use shelf_client::carrier::{Hold, HoldError};
 pub use shelf_client::status::{Allowance, State, Status};
 pub use shelf_client::{Cost, FetchError, Folder, Progress, PublishError};
 pub use shelf_client::{Feeds, feeds};
 pub use shelf_document::serve_if_worker;
 pub use shelf_format::FileKey;
 pub use shelf_format::feed::{Address, FeedSecret};
+pub use shelf_net::hold::Span as HoldSpan;
 pub use shelf_runtime::{Machine, files::read_network};
 
 use shelf_net::{lane::Lane, visit};

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use zeroize::Zeroizing;
 
 use crate::{
-    Error, Status, checkpoint, guard_list,
+    Error, Hold, HoldError, HoldSpan, Status, checkpoint, guard_list,
     home::{Claim, Home, HomeError, Settings},
     keeping::Vault,
 };
@@ -216,6 +216,17 @@ impl Service {
             ..Setup::reader(lane, steady, bridged, &self.reach.obstacles)
         };
         Status::of(&self.client, setup, self.settled_at.get().map(Instant::elapsed))
+    }
+
+    /// Holds the `field` lane for `span`, from the next of the marks that the whole network shares.
+    /// Call it only on the user's word, after showing [its cost](HoldSpan::cost_bytes).
+    pub async fn hold_field(&self, span: HoldSpan) -> Result<Hold, HoldError> {
+        self.client.carrier().hold_field(span).await
+    }
+
+    /// Gives up a hold that has not begun.
+    pub async fn cancel_hold(&self) -> Result<(), HoldError> {
+        self.client.carrier().cancel_hold().await
     }
 
     /// Asks the stewards now whether the allowance has been raised, and waits to hear. If too few

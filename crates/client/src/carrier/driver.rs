@@ -25,11 +25,13 @@ use shelf_net::{
     link::LinkError,
     time::{Instant, sleep_until, timeout},
 };
+use tokio::sync::mpsc;
 
 use super::{
     Shared,
     control::{Action, Control, Dial, Event, LinkEvent, LinkId, Loss, Report},
     early::{Connecting, EarlyConnection, connect},
+    holding::Wish,
     link::Link,
     paths,
     port::{Port, Switchboard},
@@ -40,6 +42,7 @@ type Links = FuturesUnordered<BoxFuture<'static, ()>>;
 pub struct Driver {
     shared: Arc<Shared>,
     board: Switchboard,
+    wishes: mpsc::Receiver<Wish>,
     steady_links: Links,
     /// A visit has at most one.
     visit_links: Links,
@@ -58,10 +61,16 @@ pub struct Driver {
 
 impl Driver {
     /// `guards` are those that the client had at its last stop.
-    pub fn new(shared: Arc<Shared>, control: Control, guards: &[ServerId]) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        control: Control,
+        guards: &[ServerId],
+        wishes: mpsc::Receiver<Wish>,
+    ) -> Self {
         let mut driver = Self {
             report: control.report(Instant::now()),
             board: Switchboard::new(control, shared.mailbox.clone()),
+            wishes,
             steady_links: Links::new(),
             visit_links: Links::new(),
             asking: None,
@@ -82,6 +91,7 @@ impl Driver {
         let mut timer = pin!(sleep_until(Instant::now()));
         poll_fn(|cx| {
             self.tell(Event::Slept(self.shared.host.platform().time_asleep()));
+            self.poll_wishes(cx);
             self.poll_steady(cx);
             self.poll_visit(cx);
             self.early.poll(cx);
@@ -96,6 +106,14 @@ impl Driver {
             Poll::Pending
         })
         .await
+    }
+
+    fn poll_wishes(&mut self, cx: &mut Context<'_>) {
+        while let Poll::Ready(Some(Wish { span, reply })) = self.wishes.poll_recv(cx) {
+            let result = self.board.choose_hold(span, Instant::now());
+            self.publish_report();
+            let _ = reply.send(result);
+        }
     }
 
     /// The links go first, so that a review sees what they have just found.

@@ -17,6 +17,7 @@ mod dispatch;
 mod driver;
 mod early;
 mod flow;
+mod holding;
 mod link;
 pub mod paths;
 mod patience;
@@ -56,7 +57,7 @@ use self::{
     wakefulness::Wakefulness,
 };
 pub use self::{
-    control::{FastRecord, GuardChanges, RunningVisit},
+    control::{FastRecord, GuardChanges, Hold, HoldError, RunningVisit},
     flow::{CircuitHandle, Delivered, Failure, Flow, Route},
     pipe::SteadyPace,
     status::{Outage, State, Status},
@@ -123,6 +124,7 @@ struct Shared {
     report: Mutex<Report>,
     guards: Mutex<Vec<ServerId>>,
     mailbox: Arc<Mailbox>,
+    wishes: tokio::sync::mpsc::Sender<holding::Wish>,
     /// The circuits of the steady links.
     pipes: Pipes,
     wakefulness: Mutex<Wakefulness>,
@@ -176,6 +178,7 @@ impl Carrier {
         let dice = host.clone();
         let control = Control::new(profile, Box::new(move || dice.rng()), asleep, now);
         let (mailbox, inbox) = Mailbox::new();
+        let (wishes, drivers_wishes) = tokio::sync::mpsc::channel(1);
         let shared = Arc::new(Shared {
             host: host.clone(),
             lane,
@@ -188,12 +191,13 @@ impl Carrier {
             report: Mutex::new(control.report(now)),
             guards: Mutex::default(),
             mailbox: mailbox.clone(),
+            wishes,
             pipes: Pipes::new(),
             wakefulness: Mutex::new(Wakefulness::new(now, asleep)),
             heard: Heard::new(),
             visit_pipes: Pipes::new(),
         });
-        let driver = Driver::new(shared.clone(), control, &guards);
+        let driver = Driver::new(shared.clone(), control, &guards, drivers_wishes);
         let dispatcher = host.spawn_owned(Pool::Work, Dispatcher::new(lane, mailbox).run(inbox));
         // A task's own copy must not hold the tasks, or they would never stop.
         let bare = Self { shared, _dispatcher: Arc::new(dispatcher), links: Arc::default() };
@@ -260,7 +264,7 @@ impl Carrier {
         self.shared.offline
     }
 
-    /// The lane that it was started on, or a step lower while servers have no room for that.
+    /// The lane that it was started on or that it holds, or a step lower while servers have no room for that.
     pub fn lane(&self) -> Lane {
         self.shared.report().lane
     }

@@ -143,16 +143,36 @@ pub fn day(secret: &[u8; 32], unix_time: Duration) -> u64 {
 /// The only paths that the client will try through `guard` on `day`.
 pub fn paths(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
     let draw = path_draw(guard, day);
-    let weights =
-        [House::Middle, House::Courier].map(|house| Weights::of(roster.admitted_in(house)));
-    let ranked =
-        |draw: &[u8], weights, from: &ServerId| ranked(secret, roster, draw, weights, from);
-    let middles = far_first(ranked(&draw, &weights[0], &guard.contact.id), roster, guard);
+    let weights = Weights::of(roster.admitted_in(House::Middle));
+    let middles = ranked(secret, roster, &draw, &weights, &guard.contact.id);
+    through(middles, secret, roster, guard, &draw)
+}
+
+/// The same on `field`, with middles from the whole house. That lane has so few clients that a
+/// neighbour of their guard would name them to a courier and a watcher of the lines.
+pub fn of_field(secret: &[u8; 32], roster: &Roster, guard: &Guard, day: u64) -> Vec<Path> {
+    let draw = [b"field", &path_draw(guard, day)[..]].concat();
+    let mut middles = race(secret, &draw, roster, House::Middle);
+    middles.retain(|it| roster.member(&it.id()).is_some());
+    middles.truncate(2 * GUARDS);
+    through(middles, secret, roster, guard, &draw)
+}
+
+/// A steady link's paths through the best of `middles`.
+fn through(
+    middles: Vec<Member>,
+    secret: &[u8; 32],
+    roster: &Roster,
+    guard: &Guard,
+    draw: &[u8],
+) -> Vec<Path> {
+    let weights = Weights::of(roster.admitted_in(House::Courier));
+    let middles = far_first(middles, roster, guard);
     let too_near = too_near(roster, guard, House::Courier);
     let mut paths: Vec<Path> = Vec::new();
     for middle in middles.iter().map(Member::id).cycle().take(PATHS_PER_GUARD) {
-        let draw = [&draw[..], middle.as_bytes()].concat();
-        let least_used = ranked(&draw, &weights[1], &middle)
+        let draw = [draw, middle.as_bytes()].concat();
+        let least_used = ranked(secret, roster, &draw, &weights, &middle)
             .iter()
             .map(|courier| Path { usher: None, middle, courier: courier.id() })
             .filter(|path| !paths.contains(path))

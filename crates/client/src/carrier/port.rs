@@ -10,10 +10,11 @@ use std::sync::{
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use shelf_net::hold::Span;
 use shelf_net::time::Instant;
 
 use super::{
-    control::{Action, Control, Event, LinkEvent, LinkId, Orders},
+    control::{Action, Control, Event, HoldError, LinkEvent, LinkId, Orders},
     link::Handover,
     pipe::Mailbox,
 };
@@ -64,6 +65,10 @@ impl Switchboard {
                 _ => wiring.for_driver.push(action),
             }
         }
+    }
+
+    pub fn choose_hold(&self, span: Option<Span>, now: Instant) -> Result<(), HoldError> {
+        self.0.lock().control.choose_hold(span, now)
     }
 
     pub fn ask<T>(&self, question: impl FnOnce(&Control) -> T) -> T {

@@ -52,7 +52,7 @@ impl Carrier {
         left().map(|step| (self.rate_with(Some(step.lane)), ends_in(step))).collect()
     }
 
-    /// The most that [`Self::down_rate`] can be.
+    /// The most that [`Self::down_rate`] can be, unless a hold begins.
     pub fn peak_rate(&self) -> u64 {
         let is_used = !self.is_steady() && !self.shared.publishes;
         self.rate_with(steps(self.shared.lane).next().filter(|_| is_used).map(|step| step.lane))

@@ -50,8 +50,8 @@ impl Carrier {
     pub fn status(&self) -> Status {
         let now = Instant::now();
         let (circuits, changed_at) = self.shared.pipes.count();
-        let Report { lane, outage, is_shut_out, is_line_narrow, .. } = self.shared.report();
-        let is_lowered = lane != self.shared.lane;
+        let Report { lane, outage, is_shut_out, is_line_narrow, is_lowered, .. } =
+            self.shared.report();
         let state = match circuits {
             1.. => State::Online,
             0 if lane.lower().is_none() && is_shut_out => State::Busy,

@@ -57,7 +57,7 @@ fn upload_time(lane: Lane) -> Duration {
 
 /// Whether a short-lived circuit has the time to upload a stripe.
 fn uploads_in_a_turn(lane: Lane) -> bool {
-    upload_time(lane) < TURN / 2
+    upload_time(lane) < lane.turn().start.max(TURN) / 2
 }
 
 /// What an order for a tail takes to leave, in every other cell.

@@ -15,7 +15,7 @@ use shelf_net::{
 pub use self::allowance::Allowance;
 use crate::{
     Client, FetchError, PublishError,
-    carrier::{self, GuardChanges, Outage},
+    carrier::{self, GuardChanges, Hold, Outage},
     wallet::DrawState,
 };
 
@@ -65,6 +65,9 @@ pub struct Status {
     /// For how much longer a visit uses data, even one that makes no fetch faster.
     #[serde(default)]
     pub visit_seconds_left: u64,
+    /// The hold of the `field` lane that is on, or that waits for its mark.
+    #[serde(default)]
+    pub hold: Option<Hold>,
     /// Whether the client goes without visits.
     #[serde(default)]
     pub steady: bool,
@@ -144,6 +147,7 @@ impl Status {
             down_bytes_per_second: carrier.down_rate(),
             fast_seconds_left,
             visit_seconds_left,
+            hold: carrier.hold(),
             steady: setup.steady,
             outage: link.outage,
             guard_changes: carrier.guard_changes(),
@@ -255,6 +259,12 @@ impl Status {
                  read. To go online, stop it and start it again"
             }
             Some(Outage::SlowLine) => &too_slow,
+            Some(Outage::Full)
+                if self.ready && self.hold.is_some_and(|it| it.begins_in.is_zero()) =>
+            {
+                "the servers or your connection lack the room for the field lane, so transfers are \
+                 slower for now. The client tries again within ten minutes"
+            }
             Some(Outage::Full) if self.lane.is_fast() => {
                 "network busy: servers have no room for this lane, and fast lanes give way to \
                  readers. Try later, or use a slower lane"

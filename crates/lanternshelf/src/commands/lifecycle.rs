@@ -38,6 +38,8 @@ pub enum Command {
     },
     /// Show how much the pass may still publish, or refresh that after a raise
     Allowance(super::allowance::Args),
+    /// Switch to the faster field lane for one hour or four, for a large fetch or publish
+    Hold(super::hold::Args),
     /// Stop the client, and save what is kept. Its transfers end, and can be resumed later
     Stop(HomeArg),
     /// Stop the client and erase its home: settings, pass, allowance, guards and unfinished publishes
@@ -75,6 +77,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Status { home, json } => show(&control::status(&home.locate()?)?, json),
         Command::Allowance(args) => super::allowance::run(&args),
+        Command::Hold(args) => super::hold::run(&args),
         Command::Stop(home) => stop(&home.locate()?),
         Command::Erase { home, yes } => erase(&home.locate()?, yes),
         Command::Run { home, offline } => daemon::run(home.locate()?, offline),
@@ -92,6 +95,9 @@ fn show(status: &Status, json: bool) -> Result<()> {
         false => writeln!(out, "Ready:       {}", yes_or_no(status.ready))?,
     }
     writeln!(out, "Lane:        {}", status.lane)?;
+    if let Some(hold) = status.hold {
+        writeln!(out, "Hold:        field, {}", super::hold::describe(hold))?;
+    }
     writeln!(out, "Speed:       {}/s", ByteSize(status.down_bytes_per_second).display().si())?;
     match (status.fast_seconds_left, status.visit_seconds_left) {
         _ if status.steady => writeln!(out, "Fast visit:  off")?,

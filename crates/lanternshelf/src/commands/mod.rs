@@ -5,6 +5,7 @@ mod bar;
 pub mod check;
 pub mod feeds;
 mod fetch;
+mod hold;
 mod home;
 mod keys;
 mod lifecycle;

@@ -41,7 +41,7 @@ pub struct StartArgs {
     /// The network's network.toml; needed the first time
     #[arg(long, value_name = "FILE")]
     pub(super) network: Option<PathBuf>,
-    /// The fixed rate of the link: pocket, reader, desk, newsroom or archive [default: reader]
+    /// The fixed rate of the link: pocket, reader, field, desk, newsroom or archive [default: reader]
     #[arg(long)]
     lane: Option<Lane>,
     /// Go without the fast visit that each start begins with. It saves data, but hides less: with

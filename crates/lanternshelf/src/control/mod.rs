@@ -25,7 +25,7 @@ pub use self::connection::{Connection, UNEXPECTED, Uploader, status, stop};
 use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
-pub const VERSION: u8 = 7;
+pub const VERSION: u8 = 8;
 /// Room for a network file of many thousand servers.
 pub const REQUEST_BYTES_MAX: usize = 256 * CHUNK_BYTES;
 pub const OTHER_SETTINGS: &str =
@@ -108,6 +108,8 @@ pub enum Request {
     Stripes {
         key: KeyText,
     },
+    /// Holds the `field` lane, or with `None` gives up a hold that waits. The reply is the status.
+    Hold(Option<shelf_sdk::HoldSpan>),
 }
 
 #[derive(Serialize, Deserialize)]

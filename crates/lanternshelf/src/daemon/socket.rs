@@ -156,6 +156,13 @@ async fn perform(
             anyhow::ensure!(wanted == service.way(), crate::control::OTHER_SETTINGS);
             Reply::Status(service.status())
         }
+        Request::Hold(span) => {
+            match span {
+                Some(span) => _ = service.hold_field(span).await?,
+                None => service.cancel_hold().await?,
+            }
+            Reply::Status(service.status())
+        }
         Request::Refresh => {
             service.refresh_allowance().await;
             Reply::Status(service.status())

@@ -66,6 +66,8 @@ pub enum Kind {
     /// Up: goes on with a spare leg that another link had. A
     /// [request](shelf_circuit::tether), after the usher's id on a client link. Down: the answer.
     Resume,
+    /// Guard to client, as a steady link becomes active: [the time](crate::hold::clock_frame).
+    Clock = 18,
     /// On a visit's link, with a lane's byte. Guard to client: step down to it on the coming mark.
     /// Client to guard: the link is on it from now on.
     Step = 19,
@@ -107,7 +109,10 @@ impl Kind {
         use Kind::*;
         let kinds =
             [Cell, Create, Note, Created, Run, Close, Stalled, Mode, Roster, Bulk, Ping, Skip];
-        kinds.into_iter().chain([Rank, Resume, Step, Broadcast]).find(|kind| *kind as u8 == byte)
+        kinds
+            .into_iter()
+            .chain([Rank, Resume, Clock, Step, Broadcast])
+            .find(|kind| *kind as u8 == byte)
     }
 }
 

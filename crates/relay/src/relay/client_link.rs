@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use shelf_feedstore::notices::Cursor;
 use shelf_net::{
+    hold,
     lane::{CIRCUITS_PER_LINK, Direction, Lane},
     link::{
         Endpoint, LinkError,
@@ -166,6 +167,10 @@ impl ClientLink {
             self.new_phase = Some(lane.tick() * 8 / 10);
         }
         self.open(mode, now);
+        if mode == Mode::Active {
+            let time = hold::clock_frame(self.relay.node.host.unix_time());
+            self.port.queue.lock().push(Kind::Clock, NO_CIRCUIT, &[&time]);
+        }
     }
 
     /// Makes the change that the client has asked for, if it has.

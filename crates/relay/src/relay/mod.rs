@@ -61,7 +61,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const LANE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slowest lanes on which one circuit makes enough work to show in a link's timing: on a
 /// client's link, and between relays. Holding the rest would only cost time.
-const GUARDS_HOLD_FROM: Lane = Lane::Desk;
+const GUARDS_HOLD_FROM: Lane = Lane::Field;
 const RELAYS_HOLD_FROM: Lane = Lane::Newsroom;
 
 /// Carries the circuits that pass through one server.
@@ -199,9 +199,12 @@ impl Relay {
 }
 
 /// Steady lanes keep to a few neighbours, which keeps their links few and full. A visit may go to
-/// any usher or server of the next house, or its path would tell a courier where it came from.
+/// any usher or server of the next house, or its path would tell a courier where it came from. For
+/// that reason a guard may also take `field`, which has few clients, to any middle.
 fn may_relay(roster: &Roster, from: &ServerId, to: &ServerId, lane: Lane) -> bool {
-    if lane.is_spare() { may_visit(roster, from, to) } else { roster.may_relay(from, to) }
+    let is_guard = |id| roster.admitted(id).is_some_and(|it| it.house == House::Guard);
+    let goes_anywhere = lane.is_spare() || lane == Lane::Field && is_guard(from) && !is_guard(to);
+    if goes_anywhere { may_visit(roster, from, to) } else { roster.may_relay(from, to) }
 }
 
 fn may_visit(roster: &Roster, from: &ServerId, to: &ServerId) -> bool {

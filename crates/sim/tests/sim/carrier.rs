@@ -44,7 +44,7 @@ async fn read(carrier: &Carrier, stripe: &Stripe, bytes: usize) -> Duration {
 #[test]
 fn every_lane_runs_at_its_rate() {
     for (lane, bytes) in
-        Lane::ALL.into_iter().zip([100_000, 300_000, 3_000_000, 12_000_000, 40_000_000])
+        Lane::ALL.into_iter().zip([100_000, 300_000, 2_000_000, 3_000_000, 12_000_000, 40_000_000])
     {
         World::run(1, async |world| {
             let (_cluster, carrier, stripe) = start(&world, lane).await;

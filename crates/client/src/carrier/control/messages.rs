@@ -60,6 +60,8 @@ pub enum LinkEvent {
     // From a steady link.
     /// The guard has let it in.
     Admitted,
+    /// By the guard's clock, the last mark for holds was so long ago.
+    SinceMark(Duration),
     /// The legs were aged. `gap` is the longest silence that ended, and `round_trip` the shortest
     /// among those that bring cells, if any does.
     Aged {

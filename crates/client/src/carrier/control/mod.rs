@@ -1,13 +1,16 @@
 //! Decides which links the client has, to which guards, and on which lanes.
 //!
-//! [`Control::handle`] is the only way to change anything here. It takes an event and the time, and
+//! [`Control::handle`] is the only way to change anything here, but for the user's choice of a hold.
+//! It takes an event and the time, and
 //! returns what to do. It has no lock, socket or clock, and no event follows demand (R7).
 //!
 //! - [`steady`] chooses the lane of the steady links, and has them dialled and dropped.
+//! - [`holds`] says when that lane is `field`, by the user's choice.
 //! - [`guards`] says which guards those go to. Its `blame` tells a guard's fault from the line's.
 //! - [`visit`] runs the timetable. It can read `guards` but not change it (R8).
 
 mod guards;
+mod holds;
 mod messages;
 mod report;
 mod steady;
@@ -18,18 +21,19 @@ mod visit;
 use std::time::Duration;
 
 use rand::{Rng, rngs::StdRng};
-use shelf_net::{identity::ServerId, lane::Lane, time::Instant};
+use shelf_net::{hold::Span, identity::ServerId, lane::Lane, time::Instant};
 
 use self::{
     guards::GuardSet,
     steady::Steady,
-    visit::{Clock, Turn, Visits},
+    visit::{Turn, Visits},
 };
 pub use self::{
     guards::{GuardChanges, LinkHealth, LinkRole, Loss},
+    holds::{Hold, HoldError, Holds},
     messages::{Action, Dial, Event, LinkEvent, LinkId, Orders, Stepping, Ushers, VisitRequest},
     report::Report,
-    visit::{FastRecord, RunningVisit, extra_bytes},
+    visit::{Clock, FastRecord, RunningVisit, extra_bytes},
 };
 use super::{paths::Guard, timing};
 
@@ -68,7 +72,7 @@ impl Control {
         let mut guards = GuardSet::new(profile.lane, now);
         guards.dials_directly = profile.dials_directly;
         Self {
-            steady: Steady::new(profile.lane, now),
+            steady: Steady::new(profile.lane, Clock { now, asleep }),
             guards,
             visits: Visits::new(profile, Clock { now, asleep }),
             asleep,
@@ -97,7 +101,13 @@ impl Control {
             }
             Event::Review => {
                 self.guards.is_visiting = self.visits.is_on(self.guards.online_at, now);
-                self.steady.review(&mut self.guards, &self.dice, now, &mut actions);
+                let lane = self.steady.lane();
+                self.steady.review(&mut self.guards, &self.dice, clock, &mut actions);
+                // The line that the held lane is for has no room for both.
+                if self.steady.lane() != lane && self.steady.holds.is_on(clock) {
+                    let turn = &mut Turn { clock, guards: &self.guards, actions: &mut actions };
+                    self.visits.stop(turn);
+                }
             }
             Event::VisitAlarm => {
                 self.visits.ring(&mut Turn { clock, guards: &self.guards, actions: &mut actions });
@@ -106,6 +116,7 @@ impl Control {
                 let turn = &mut Turn { clock, guards: &self.guards, actions: &mut actions };
                 self.visits.booked(has_room, turn);
             }
+            Event::Link(_, LinkEvent::SinceMark(time)) => self.steady.holds.set_marks(time, clock),
             Event::Link(link, LinkEvent::SpentExtra(bytes)) => self.visits.charge(link, bytes),
             Event::Link(LinkId::Steady(guard), event) => self.handle_steady(&guard, event, now),
             Event::Link(LinkId::Visit(serial), event) => {
@@ -165,12 +176,19 @@ impl Control {
             }
             LinkEvent::Health(health) => guards.report(guard, health, now),
             LinkEvent::SpentExtra(_)
+            | LinkEvent::SinceMark(_)
             | LinkEvent::Granted { .. }
             | LinkEvent::Cell
             | LinkEvent::LacksPaths(_)
             | LinkEvent::StepAsked(_)
             | LinkEvent::NoUsher => {}
         }
+    }
+
+    /// Takes the user's word to hold `field` for `span`, or with `None` not to. Nothing comes of it
+    /// before the network's next mark.
+    pub fn choose_hold(&mut self, span: Option<Span>, now: Instant) -> Result<(), HoldError> {
+        self.steady.choose_hold(span, self.clock(now))
     }
 
     /// When to send [`Event::Review`]. Any event may bring that forward.

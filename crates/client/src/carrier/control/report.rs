@@ -2,14 +2,17 @@
 
 use shelf_net::{lane::Lane, time::Instant};
 
-use super::{Control, FastRecord, GuardChanges, RunningVisit};
+use super::{Control, FastRecord, GuardChanges, Holds, RunningVisit};
 use crate::carrier::Outage;
 
 /// A copy of the controller's state. It has no field that changes on every tick.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Report {
-    /// That of the steady links now: the client's own, or a step lower while servers have no room.
+    /// That of the steady links now: the client's own, the one that it holds, or a step lower while servers have no room.
     pub lane: Lane,
+    /// Whether that is below the lane that it should have.
+    pub is_lowered: bool,
+    pub holds: Holds,
     /// The likeliest reason, if no circuit runs.
     pub outage: Outage,
     /// Whether every guard and path has had its chance since a refusal, and none took us.
@@ -36,6 +39,8 @@ impl Control {
         let news = self.visits.news();
         Report {
             lane: self.steady.lane(),
+            is_lowered: self.steady.is_lowered(self.clock(now)),
+            holds: self.steady.holds,
             outage: self.guards.outage(now),
             is_shut_out: self.guards.is_shut_out(now),
             is_line_narrow: self.guards.is_line_narrow(),

@@ -1,15 +1,21 @@
-//! Keeps the steady links, on a lower lane while servers have no room for the client's own.
+//! Keeps the steady links, on a lower lane while servers have no room for the client's own, and
+//! on a faster one while the user holds that.
 
 use rand::Rng;
-use shelf_net::{lane::Lane, time::Instant};
+use shelf_net::{
+    hold::{self, Span},
+    lane::Lane,
+    time::Instant,
+};
 
-use super::{Action, Dial, Dice, LinkId, guards::GuardSet};
+use super::{Action, Clock, Dial, Dice, HoldError, Holds, LinkId, guards::GuardSet};
 use crate::carrier::{
     paths::Guard,
     timing::{DIAL_TIMEOUT, REVIEW_CALM, REVIEW_SOON, STEP_UP_AFTER},
 };
 
 pub struct Steady {
+    pub holds: Holds,
     /// The lane that the client was started on.
     own_lane: Lane,
     lane: Lane,
@@ -23,19 +29,39 @@ pub struct Steady {
 }
 
 impl Steady {
-    pub fn new(lane: Lane, now: Instant) -> Self {
+    pub fn new(lane: Lane, clock: Clock) -> Self {
         Self {
+            holds: Holds::new(lane, clock),
             own_lane: lane,
             lane,
             steps_up_at: None,
             dialled: Vec::new(),
-            reviews_at: now,
+            reviews_at: clock.now,
             was_alone: false,
         }
     }
 
     pub fn lane(&self) -> Lane {
         self.lane
+    }
+
+    /// Whether it lacks its own lane, or the one that it holds.
+    pub fn is_lowered(&self, clock: Clock) -> bool {
+        self.lane.down_rate() < self.own_lane.down_rate() || self.holds.is_resting(clock)
+    }
+
+    pub fn choose_hold(&mut self, span: Option<Span>, clock: Clock) -> Result<(), HoldError> {
+        match span {
+            Some(span) => _ = self.holds.hold(span, clock)?,
+            None => self.holds.cancel(clock)?,
+        }
+        self.review_by_next_change(clock);
+        Ok(())
+    }
+
+    fn review_by_next_change(&mut self, clock: Clock) {
+        let change = self.holds.changes_in(clock).map(|time| clock.now + time);
+        self.reviews_at = change.map_or(self.reviews_at, |at| at.min(self.reviews_at));
     }
 
     /// A visitor has no warm link to fall back on, so its guard's trouble cannot wait.
@@ -49,10 +75,11 @@ impl Steady {
         &mut self,
         guards: &mut GuardSet,
         dice: &Dice,
-        now: Instant,
+        clock: Clock,
         actions: &mut Vec<Action>,
     ) {
-        if let Some(lane) = self.next_lane(guards, dice, now) {
+        let now = clock.now;
+        if let Some(lane) = self.next_lane(guards, dice, clock) {
             self.lane = lane;
             guards.change_lane(lane, now);
             actions.push(Action::HangUpSteady);
@@ -74,10 +101,20 @@ impl Steady {
         }
         self.was_alone = guards.keeps_alone(now);
         self.reviews_at = now + if guards.is_settled(now) { REVIEW_CALM } else { REVIEW_SOON };
+        self.review_by_next_change(clock);
     }
 
     /// The lane to change to, if it is time for that.
-    fn next_lane(&mut self, guards: &GuardSet, dice: &Dice, now: Instant) -> Option<Lane> {
+    fn next_lane(&mut self, guards: &GuardSet, dice: &Dice, clock: Clock) -> Option<Lane> {
+        let now = clock.now;
+        let is_holding = self.lane == hold::LANE && hold::helps(self.own_lane);
+        if is_holding && (guards.should_step_down(now) || guards.is_line_narrow()) {
+            self.holds.rest(clock);
+        }
+        if self.holds.is_on(clock) != is_holding {
+            self.steps_up_at = None;
+            return Some(if is_holding { self.own_lane } else { hold::LANE });
+        }
         if let Some(lower) = self.lane.lower().filter(|_| guards.should_step_down(now)) {
             self.steps_up_at = Some(now + dice().random_range(STEP_UP_AFTER));
             return Some(lower);

@@ -95,6 +95,8 @@ impl Legs {
             let own = paths::of_moved_visit(secret, &roster, &self.first_guard, &self.guard, day);
             self.fallbacks.retain(|path| !own.contains(path));
             [own, self.fallbacks.clone()].concat()
+        } else if self.lane == Lane::Field {
+            paths::of_field(secret, &roster, &self.guard, day)
         } else {
             paths::paths(secret, &roster, &self.guard, day)
         };

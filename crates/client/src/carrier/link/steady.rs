@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
+    hold,
     host::Stream,
     lane::{CIRCUITS_PER_LINK, Lane},
     link::{
@@ -119,6 +120,11 @@ impl Policy for Steady {
                     run_relief(link, now);
                 }
                 self.begin_opening(link, now);
+                return Ok(());
+            }
+            Kind::Clock => {
+                let since_mark = hold::since_mark(frame.body).ok_or(LinkError::Violation)?;
+                link.port.tell(LinkEvent::SinceMark(since_mark), now);
                 return Ok(());
             }
             Kind::Roster => return self.roster.take(frame.body),

@@ -76,7 +76,7 @@ impl Job {
     }
 
     pub(super) fn read_in_order(self: Arc<Self>, wanted: Range<u64>) -> Results<Bytes> {
-        let window = self.window(STREAM_WINDOW_BYTES_MAX);
+        let window = self.window(STREAM_WINDOW_BYTES_MAX, self.length(&wanted));
         let (job, host) = (self.clone(), self.session.host().clone());
         let open = move |wanted, limit| {
             let parts = self.clone().parts(wanted, window, limit, None);
@@ -94,12 +94,12 @@ impl Job {
         progress: &Progress,
     ) -> Result<(), FetchError> {
         let (host, about) = (self.session.host(), self.head().about().clone());
-        let length = |range: &Range<u64>| range.end.min(about.size).saturating_sub(range.start);
-        progress.set_total(ranges.iter().map(length).sum());
+        let total = ranges.iter().map(|range| self.length(range)).sum();
+        progress.set_total(total);
         let starting = sink.clone();
         host.blocking(move || starting.begin(&about)).await.map_err(FetchError::Output)?;
 
-        let window = self.window(WINDOW_BYTES_MAX);
+        let window = self.window(WINDOW_BYTES_MAX, total);
         let limit = Arc::new(Semaphore::new(WINDOW_BYTES_MAX as usize));
         let earlier = sink.resumes().then(|| sink.clone());
         let parts: Vec<_> = ranges
@@ -136,7 +136,7 @@ impl Job {
             }
         };
         let pieces = stream::iter(node.pieces(&(0..u64::MAX))).map(with_those_below);
-        pieces.buffered(self.window(WALK_WINDOW_BYTES_MAX)).try_flatten().boxed()
+        pieces.buffered(self.window(WALK_WINDOW_BYTES_MAX, 0)).try_flatten().boxed()
     }
 
     /// Where the pieces of `wanted` are stored, in order.
@@ -148,9 +148,17 @@ impl Job {
         &self.publication.opened.head
     }
 
-    /// How many batches to have on their way.
-    fn window(&self, bytes_max: u64) -> usize {
-        let bytes = bytes_max.min(self.session.flow.peak_rate() * WINDOW_SECONDS);
+    fn length(&self, range: &Range<u64>) -> u64 {
+        range.end.min(self.head().about().size).saturating_sub(range.start)
+    }
+
+    /// How many batches to have on their way, in order to fetch `total` bytes.
+    fn window(&self, bytes_max: u64, total: u64) -> usize {
+        let rate = self.session.flow.peak_rate();
+        // The user may hold a faster lane before so long a fetch is over.
+        let is_long = total > rate * shelf_net::hold::MARK.as_secs();
+        let rate = if is_long { rate.max(shelf_net::hold::LANE.down_rate()) } else { rate };
+        let bytes = bytes_max.min(rate * WINDOW_SECONDS);
         match bytes as usize / PIECE_BYTES {
             few @ ..4 => few.max(2),
             batches => batches.max(WHOLE_BLOCKS_WINDOW),

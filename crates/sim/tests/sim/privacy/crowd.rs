@@ -32,7 +32,7 @@ pub const MIX: [f64; 2] = [0.25, 0.35];
 /// A read this early in its tail has probably waited for it.
 const EARLY: Duration = Duration::from_millis(600);
 
-type Draw = fn(&[u8; 32], &Roster, &Guard, u64) -> Vec<Path>;
+pub type Draw = fn(&[u8; 32], &Roster, &Guard, u64) -> Vec<Path>;
 
 #[derive(Clone, Copy)]
 pub struct Trial {
@@ -42,6 +42,8 @@ pub struct Trial {
     /// And until a courier had the first read. Holders see it later still.
     pub seen: f64,
     pub is_early: bool,
+    /// That of its tail, which the courier sees.
+    pub lane: Lane,
     pub client: MachineId,
     /// The guard, middle and courier of that read, and the world's time then.
     pub path: [ServerId; 3],
@@ -87,7 +89,11 @@ pub async fn visits(
         let watch = async {
             loop {
                 for tail in client.carrier().visit_circuits() {
-                    tails.entry(tail.serial()).or_insert((Instant::now(), tail.path()));
+                    tails.entry(tail.serial()).or_insert((
+                        Instant::now(),
+                        tail.path(),
+                        tail.lane(),
+                    ));
                 }
                 sleep(20 * MS).await;
             }
@@ -98,8 +104,8 @@ pub async fn visits(
         };
         tokio::select! { biased; _ = fetch => {} () = watch => {} }
         let (at, courier) = reads.lock()[&name];
-        let tail = tails.values().rfind(|(began, it)| it[2] == courier && *began <= at);
-        let &(began, path) = tail.expect("a steady tail's middle would name the guard");
+        let tail = tails.values().rfind(|(began, it, _)| it[2] == courier && *began <= at);
+        let &(began, path, lane) = tail.expect("a steady tail's middle would name the guard");
         let seen = (at - started).as_secs_f64();
         let read_at = world.elapsed() - at.elapsed();
         let is_early = at - began < EARLY;
@@ -108,7 +114,7 @@ pub async fn visits(
             client.machine.kill();
         }
         let (client, quit_at) = (client.machine.id(), world.elapsed());
-        Trial { is_pasted, asked, seen, is_early, client, path, read_at, quit_at, lift: 1.0 }
+        Trial { is_pasted, asked, seen, is_early, lane, client, path, read_at, quit_at, lift: 1.0 }
     };
     let seat = async |key| {
         let mut trials = Vec::new();
@@ -121,7 +127,7 @@ pub async fn visits(
 }
 
 /// The share of all clients that a middle leaves as candidates, once a watcher knows their guards.
-fn share_left(servers: u16, draw: Draw, clients: usize) -> f64 {
+pub fn share_left(servers: u16, draw: Draw, clients: usize) -> f64 {
     let identity = |number: u16| Identity::from_seed(blake3::hash(&number.to_le_bytes()).into());
     let contact = |number| Contact {
         id: ServerId::of(&identity(number)),
@@ -157,13 +163,14 @@ pub fn scores(worlds: &[Vec<Trial>], starts: f64, others: f64) -> [f64; 2] {
         for trial in &known {
             let alike = known.iter().filter(|it| it.is_pasted == trial.is_pasted).count();
             let (number, width) = bin(trial.seen);
-            *density.entry((trial.is_early, number)).or_insert(0.0) +=
+            *density.entry((trial.is_early, trial.lane, number)).or_insert(0.0) +=
                 MIX[usize::from(trial.is_pasted)] / alike as f64 / width;
         }
         for trial in
             trials.iter().cycle().take(trials.len() * (20.0 / starts).min(50.0).ceil() as usize)
         {
-            let odds = |ago| density.get(&(trial.is_early, bin(ago).0)).unwrap_or(&0.0) + 1e-9;
+            let odds =
+                |ago| density.get(&(trial.is_early, trial.lane, bin(ago).0)).unwrap_or(&0.0) + 1e-9;
             let (mut rivals, mut ago) = (starts * others, 0.0);
             while ago < 120.0 {
                 ago -= (-rng.random::<f64>()).ln_1p() / starts;
@@ -189,6 +196,7 @@ fn play(lane: Lane, size: (usize, usize)) {
     let mut bare = worlds.clone();
     for trial in bare.iter_mut().flatten() {
         (trial.seen, trial.is_early) = (trial.asked + rng.random::<f64>(), false);
+        trial.lane = lane;
     }
     for ((clients, servers), limits) in NETWORKS.into_iter().zip(LIMITS) {
         let floor = scores(&bare, clients * STARTS, 1.0 - MIX[0] - MIX[1]);

@@ -7,6 +7,7 @@ mod cells;
 mod collusion;
 mod crowd;
 mod faults;
+mod holds;
 mod last_visit;
 mod own_guard;
 mod passes;

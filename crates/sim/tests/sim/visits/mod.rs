@@ -2,6 +2,7 @@
 
 mod granting;
 mod holders;
+mod holds;
 mod no_relays;
 mod one_guard;
 mod path_order;

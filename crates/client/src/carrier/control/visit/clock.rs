@@ -5,14 +5,14 @@ use std::time::Duration;
 use shelf_net::time::Instant;
 
 /// One moment, by both counts.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Clock {
     pub now: Instant,
     /// For how long the machine has slept in all.
     pub asleep: Duration,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Stopwatch {
     first_reading: Duration,
     started: Clock,

@@ -15,8 +15,12 @@ use std::time::Duration;
 
 use shelf_net::{lane::Lane, time::Instant};
 
-pub use self::{clock::Clock, cost::extra_bytes, record::FastRecord};
-use self::{clock::Stopwatch, course::Course};
+use self::course::Course;
+pub use self::{
+    clock::{Clock, Stopwatch},
+    cost::extra_bytes,
+    record::FastRecord,
+};
 use super::{Action, LinkEvent, LinkId, Profile, Stepping, guards::GuardSet};
 use crate::carrier::timing::{FIRST_TICK, REVIEW_CALM, VISIT_GAP_MAX};
 
