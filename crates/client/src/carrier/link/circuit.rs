@@ -541,7 +541,9 @@ impl Circuit {
                 .current
                 .zip(self.current())
                 .map(|((_, at), it)| at + timing::urgent_after(self.lane, it.life));
-            let is_stepping = self.current().is_some_and(|it| it.lane != self.lane);
+            // A standby's first cells must start it, and carry the errands that were lost.
+            let is_stepping =
+                self.pulse.has_served() && self.current().is_some_and(|it| it.lane != self.lane);
             self.make_cell(is_stepping || is_late_at.is_none_or(|at| now >= at), outbox, now);
         }
     }

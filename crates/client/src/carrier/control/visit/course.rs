@@ -142,7 +142,14 @@ impl Course {
                 self.wake_at_age(until, turn);
             }
             Phase::Paused { .. } => self.next_link(turn),
-            Phase::Running(_) => self.follow_timetable(turn),
+            Phase::Running(RunningLink { until, step, steps_at, .. }) => {
+                let ahead = self.timetable.step_ahead(step.lane, turn.clock).map(|it| it.0);
+                match steps_at.map(|_| step.tails).or(ahead) {
+                    // The process was frozen. What has piled up would take long on the lower step.
+                    Some(lane) if age > until + NOTICE / 4 => self.step_down(Some(lane), turn),
+                    _ => self.follow_timetable(turn),
+                }
+            }
             Phase::Resting if turn.guards.blame_for_break() == Blame::OwnLine => {
                 self.hold_fetches_for_dial(turn);
                 self.alarm_at = Some(now + REVIEW_SOON);
