@@ -10,7 +10,6 @@ use rand::Rng;
 use shelf_net::{
     lane::{CIRCUITS_PER_LINK, Lane},
     roster::House,
-    visit::LENGTH,
 };
 use shelf_sim::{Cluster, ClusterSpec, Conditions, World, cluster::SimClient};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -19,6 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 const BYTES_PER_VISITOR: f64 = 125_000.0;
 /// A visitor who waits longer has its story printed.
 const SLOW: Duration = Duration::from_secs(280);
+/// How long the peak lasts, and how long each visitor stays.
+const LENGTH: Duration = Duration::from_secs(600);
 const CALM: Duration = Duration::from_secs(200);
 
 #[derive(Parser)]
@@ -33,6 +34,9 @@ struct Args {
     /// A house's widest port is this many times its narrowest
     #[arg(long, default_value_t = 4.0)]
     spread: f64,
+    /// The guards' ports are this many times those of another house. The sum of all stays the same
+    #[arg(long, default_value_t = 1.0)]
+    guards: f64,
     /// The servers that fail at the peak [default: a tenth, of middling size]
     #[arg(long, value_delimiter = ',')]
     victims: Option<Vec<usize>>,
@@ -48,7 +52,9 @@ fn main() {
         let size = |place: usize| args.spread.powf(place as f64 / (servers / 3 - 1) as f64);
         let unit =
             BYTES_PER_VISITOR * args.visitors as f64 / (0..servers / 3).map(size).sum::<f64>();
-        let cluster = Cluster::start_uneven(&world, plan, |it| Some((unit * size(it / 3)) as u64));
+        let share = |house: usize| [args.guards, 1.0, 1.0][house] * 3.0 / (args.guards + 2.0);
+        let port = |index: usize| Some((unit * size(index / 3) * share(index % 3)) as u64);
+        let cluster = Cluster::start_uneven(&world, plan, port);
         rush(&cluster, &args).await;
     });
 }

@@ -56,6 +56,23 @@ fn a_visit_that_is_only_cover_shows_in_the_status() {
     assert!(!rate_and_is_fast(&home).1);
 }
 
+/// It never waits for the mark, which may be ten minutes off, or come at any moment.
+#[test]
+fn a_hold_is_for_one_hour_or_four_and_shows_in_the_status() {
+    let net = Net::up("--servers 12");
+    let home = net.reader("--lane reader");
+    let said = |words: &str| String::from_utf8(home.run(words).output().stderr).unwrap();
+    assert!(said("client hold --hours 2").contains("1 hour or 4"));
+    assert!(said("client hold --cancel").contains("No hold"));
+    assert!(home.status()["hold"].is_null());
+
+    assert!(said("client hold --hours 4").contains("That uses 7."));
+    let seconds = |name: &str| home.status()["hold"][name]["secs"].as_u64().unwrap();
+    assert!(seconds("begins_in") <= 600 && seconds("ends_in") > 3 * 3600);
+    let status = home.run("client status").output().stdout;
+    assert!(String::from_utf8_lossy(&status).contains("Hold:        field, for 2"));
+}
+
 #[test]
 fn an_older_home_stays_steady_and_is_told_so_once() {
     let net = Net::up("--servers 12");

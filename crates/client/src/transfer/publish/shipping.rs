@@ -128,6 +128,10 @@ impl<'a> Shipper<'a> {
         let (mut outlets, mut sending) = (Vec::new(), FuturesUnordered::new());
         let (mut failures, mut moved_at) = (0, Instant::now());
         while !unsent.is_empty() || !sending.is_empty() {
+            if !self.is_in_use() {
+                // A hold of a fast lane has begun, whose couriers take no parcels.
+                return Ok(false);
+            }
             self.renew(&mut outlets);
             while let Some(outlet) =
                 outlets.iter_mut().filter(|it| it.has_room()).min_by_key(|it| it.bytes)

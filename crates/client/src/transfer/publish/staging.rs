@@ -68,7 +68,10 @@ struct Made {
     /// Of its record in the checkpoint.
     tag: [u8; TAG_BYTES],
     credit: Credit,
-    shipped: Option<(Shipped, [StripeName; 2])>,
+    randomizers: [StripeName; 2],
+    shipped: Option<Shipped>,
+    /// Its load, if that was not shipped because the lane was fast.
+    unshipped: Option<Bytes>,
     _place: OwnedSemaphorePermit,
 }
 
@@ -222,6 +225,7 @@ impl Staging<'_> {
             }
         };
         let mut credit = self.progress.credit(load.credit);
+        let unshipped = (!self.shipper.is_in_use()).then(|| load.bytes.clone());
         let (pair, shipped) = self.ship_beside(pair, &load.bytes, &mut credit).await?;
         let (mut randomizers, mut upload) = self.mix(&load.bytes, pair, mark.filler).await;
         while redraws > 0 && !self.room.has_place(upload.name).await {
@@ -235,8 +239,9 @@ impl Staging<'_> {
         let tag = mark.tag;
         self.picker.note(upload.name, stack.stripes());
         self.log.note(mark, load.sent, stack, upload.name).await?;
-        let shipped = shipped.map(|it| (it, randomizers));
-        Ok(Stacked::Made(Box::new(Made { stack, upload, tag, credit, shipped, _place: place })))
+        let made =
+            Made { stack, upload, tag, credit, randomizers, shipped, unshipped, _place: place };
+        Ok(Stacked::Made(Box::new(made)))
     }
 
     /// Ships `load` while its randomizers come. Progress follows whichever is further behind.
@@ -315,9 +320,23 @@ impl Staging<'_> {
     }
 
     async fn upload(&self, session: &Session, mut made: Box<Made>) -> Result<(), PublishError> {
-        let parcels = made.shipped.take().map(|(it, on)| Parcels::new(&self.shipper, it, on));
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
+        loop {
+            // A hold of a fast lane has ended since it was made, and it cannot go up whole.
+            if let Some(load) = made.unshipped.take_if(|_| self.shipper.is_in_use()) {
+                made.shipped = self.shipper.ship(load, &AtomicUsize::new(0)).await?;
+            }
+            match self.stage(session, &mut made).await {
+                Err(_) if made.unshipped.is_some() && self.shipper.is_in_use() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn stage(&self, session: &Session, made: &mut Made) -> Result<(), PublishError> {
+        let parcels =
+            made.shipped.take().map(|it| Parcels::new(&self.shipper, it, made.randomizers));
         let name = made.upload.name;
         // Its first courier may have parked it. The failed seal has shown its name to another anyway.
         let shunned = self.losses.lost_by(&name);
