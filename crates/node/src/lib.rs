@@ -10,6 +10,7 @@ pub mod late_records;
 mod node;
 pub mod read_limit;
 pub mod retirement;
+pub mod savings;
 pub mod spread;
 pub mod stagger;
 pub mod strangers;

@@ -1,21 +1,18 @@
 //! What the parts of one server share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64},
-};
+use std::{sync::{Arc, atomic::{AtomicBool, AtomicU64}}, time::Duration};
 
 use prometheus_client::metrics::gauge::Gauge;
 use shelf_net::{
     host::Host,
     identity::{Identity, ServerId},
-    roster::{Directory, House},
+    roster::{Directory, House, Member},
     rpc::Peers,
 };
 
 use crate::{
     calls::request::Request, displaced::Displaced, read_limit::ReadLimit, retirement::Retirement,
-    throttle::Throttle,
+    savings::{PURSE_TIME, Savings}, throttle::Throttle,
 };
 
 /// What a holder gives to lanes. The rest is for calls, those of repair included.
@@ -31,6 +28,10 @@ const READ_PERCENT: u64 = 10;
 const SPARE_COPY_PERCENT: u64 = 100 - LANE_PERCENT - REPAIR_PERCENT;
 /// What lanes and calls may take together. The rest covers the bursts that the throttle allows.
 const SHARED_PERMILLE: u64 = 975;
+/// What packets' headers leave of a port.
+const PORT_PERCENT: u64 = 90;
+/// A burst goes no further above the bandwidth, so a few seconds of one never empty a purse.
+const BURST_TIMES_MAX: u64 = 1000;
 
 pub struct Node {
     pub host: Host,
@@ -49,6 +50,8 @@ pub struct Node {
     pub spare_reads: Arc<ReadLimit>,
     /// Holds all calls, outgoing and answered, to [`Limits::call_rate`].
     pub throttle: Throttle,
+    /// Only with a monthly plan and a faster port.
+    pub savings: Option<Savings>,
     pub displaced: Displaced,
     pub retirement: Retirement,
     /// Reads the volunteer's latest request to the stewards. It may block.
@@ -72,6 +75,8 @@ pub struct LaneRates {
 pub struct Limits {
     /// Everything together: cover, reads, publishes and repair.
     pub bandwidth: Option<u64>,
+    /// The line's speed, if `bandwidth` comes from a monthly plan. See [`crate::savings`].
+    pub port: Option<u64>,
     pub repair_rate: Option<u64>,
     /// Clients that a guard admits. It takes a third more of those whose own guard has failed.
     pub clients_max: usize,
@@ -89,7 +94,12 @@ impl Node {
         let id = ServerId::of(&identity);
         let lane_rates = LaneRates::default();
         let booked = lane_rates.clone();
-        let call_rate = move || limits.call_rate(booked.total());
+        let savings = Savings::new(limits);
+        let purses = savings.clone();
+        let call_rate = move || {
+            let paid_for = purses.as_ref().map_or(u64::MAX, |it| it.allowance().calls);
+            limits.at_port().call_rate(booked.total()).map(|rate| rate.min(paid_for))
+        };
         let throttle = match call_rate() {
             Some(_) => Throttle::following(move || call_rate().unwrap_or(u64::MAX)),
             None => Throttle::new(None),
@@ -108,6 +118,7 @@ impl Node {
             usual_repair_need: AtomicU64::new(0),
             spare_reads: Arc::new(ReadLimit::for_visits()),
             throttle,
+            savings,
             displaced: Displaced::default(),
             request: Default::default(),
             retirement: Retirement::default(),
@@ -142,6 +153,20 @@ impl LaneRates {
 }
 
 impl Limits {
+    /// The rates that the roster lists for `member`.
+    pub fn listed(member: &Member) -> Self {
+        Self { bandwidth: Some(member.bandwidth), port: member.port, ..Self::default() }
+    }
+
+    /// The limits during a burst. With no port they are the same.
+    pub fn at_port(&self) -> Self {
+        let bandwidth = self.bandwidth.map(|steady| {
+            let usable = self.port.unwrap_or(0) / 100 * PORT_PERCENT;
+            usable.clamp(steady, steady.saturating_mul(BURST_TIMES_MAX))
+        });
+        Self { bandwidth, port: None, ..*self }
+    }
+
     /// For padded links. It is a fixed share, since their rate must never follow demand (R7).
     pub fn lane_budget(&self, house: House) -> Option<u64> {
         self.share(if house == House::Guard { GUARD_LANE_PERCENT } else { LANE_PERCENT })
@@ -182,8 +207,20 @@ impl Limits {
         let all = self.call_rate(lane_rate)?;
         let left = all.saturating_sub(2 * peak + self.spare_copy_budget()?);
         let needed = need.min(all.saturating_sub(self.share(READ_PERCENT)?.max(mean / 4 * 5)));
-        let most = self.share(REPAIR_PERCENT_MAX).into_iter().chain(self.repair_rate).min()?;
-        self.repair_budget().max(Some(left.max(needed).min(most)))
+        self.repair_budget().max(Some(left.max(needed).min(self.repair_rate_max()?)))
+    }
+
+    /// What repair may take if nothing else is sent.
+    pub fn repair_rate_max(&self) -> Option<u64> {
+        self.share(REPAIR_PERCENT_MAX).into_iter().chain(self.repair_rate).min()
+    }
+
+    /// What repair can keep up for `time`, if its purse is `percent` full.
+    pub fn repair_rate_from_savings(&self, percent: u64, time: Duration) -> Option<u64> {
+        self.port?;
+        let saved = self.share(percent)? * PURSE_TIME.as_secs();
+        let rate = self.repair_budget()? + saved / time.as_secs().max(1);
+        Some(rate.min(self.at_port().repair_rate_max()?))
     }
 
     /// What visits leave of a holder's lane budget, so that repair has its `need`. A third more is
@@ -204,6 +241,6 @@ impl Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { bandwidth: None, repair_rate: None, clients_max: 25_000, cache_bytes: 256 << 20 }
+        Self { bandwidth: None, port: None, repair_rate: None, clients_max: 25_000, cache_bytes: 256 << 20 }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The allowance is earned second by second while the process runs, and starts at nothing. So it
 //! needs no date and no file, and holds for any 31 days, whatever kills or restarts the process.
+//! A server may set part of it aside as savings, and [release](Quota::release) that later.
 
 use std::{
     io,
@@ -41,6 +42,7 @@ const RECEIVED: usize = 1;
 /// One process's allowance. Each pair is for what it sends and what it receives.
 pub struct Quota {
     rates: [u64; 2],
+    debt_max: Duration,
     /// When all that has been counted so far is paid for.
     paid_at: Mutex<[Instant; 2]>,
     billed: [Counter; 2],
@@ -69,19 +71,42 @@ pub(super) struct Tab {
 }
 
 impl Quota {
+    /// The time in which a month's traffic is earned.
+    pub const MONTH: Duration = HOUR.saturating_mul(31 * 24).saturating_add(MARGIN);
+
     /// Allows so many bytes to be sent, and so many to be received, in any 31 days.
     pub fn monthly(bytes: [u64; 2]) -> Self {
         Self {
             rates: bytes.map(|it| Self::rate(it).max(1)),
+            debt_max: DEBT_MAX,
             paid_at: Mutex::new([Instant::now(); 2]),
             billed: Default::default(),
             links_ended: Counter::default(),
         }
     }
 
+    /// For a server that releases its savings `bytes` ahead. Calls may spend those first, and no
+    /// link may end for that (R7).
+    pub fn with_advance(self, bytes: u64) -> Self {
+        Self { debt_max: DEBT_MAX + self.time_for(SENT, bytes), ..self }
+    }
+
+    /// Allows so many more bytes each way, out of savings. A negative number goes into them.
+    pub fn release(&self, bytes: i64) {
+        let mut paid_at = self.paid_at.lock();
+        self.forget_lapsed(&mut paid_at);
+        for way in [SENT, RECEIVED] {
+            let time = self.time_for(way, bytes.unsigned_abs());
+            paid_at[way] = match bytes < 0 {
+                true => paid_at[way] + time,
+                false => paid_at[way].checked_sub(time).unwrap_or(paid_at[way]),
+            };
+        }
+    }
+
     /// The bytes that a month's traffic earns each second, headers included.
     pub fn rate(monthly_bytes: u64) -> u64 {
-        monthly_bytes / (31 * 24 * HOUR + MARGIN).as_secs()
+        monthly_bytes / Self::MONTH.as_secs()
     }
 
     pub(super) fn register(&self, registry: &mut Registry) {
@@ -98,14 +123,23 @@ impl Quota {
 
     /// Counts bytes, and says when they are paid for.
     fn charge(&self, bytes: [u64; 2]) -> [Instant; 2] {
-        let (mut paid_at, now) = (self.paid_at.lock(), Instant::now());
+        let mut paid_at = self.paid_at.lock();
+        self.forget_lapsed(&mut paid_at);
         for way in [SENT, RECEIVED] {
-            let lapsed = now.saturating_duration_since(paid_at[way] + SAVED_MAX);
-            let nanos = (u128::from(bytes[way]) * 1_000_000_000).div_ceil(self.rates[way].into());
-            paid_at[way] += lapsed + Duration::from_nanos(nanos as u64);
+            paid_at[way] += self.time_for(way, bytes[way]);
             self.billed[way].inc_by(bytes[way]);
         }
         *paid_at
+    }
+
+    fn forget_lapsed(&self, paid_at: &mut [Instant; 2]) {
+        let now = Instant::now();
+        paid_at.iter_mut().for_each(|it| *it += now.saturating_duration_since(*it + SAVED_MAX));
+    }
+
+    fn time_for(&self, way: usize, bytes: u64) -> Duration {
+        let nanos = (u128::from(bytes) * 1_000_000_000).div_ceil(self.rates[way].into());
+        Duration::from_nanos(nanos as u64)
     }
 }
 
@@ -184,7 +218,7 @@ impl Tab {
 
     fn hold_until(&mut self, way: usize, paid_at: Instant) -> io::Result<()> {
         let debt = paid_at.saturating_duration_since(Instant::now());
-        if self.is_link && debt > DEBT_MAX {
+        if self.is_link && debt > self.quota.debt_max {
             self.quota.links_ended.inc();
             return Err(io::ErrorKind::QuotaExceeded.into());
         }
@@ -257,6 +291,22 @@ mod tests {
             };
             assert!((LIMIT * 97 / 100..=LIMIT).contains(&most_in(MONTH)), "{}", most_in(MONTH));
             assert!(most_in(24 * HOUR) < LIMIT / 24);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_is_set_aside_cannot_be_spent_until_it_is_released_and_then_at_once() {
+        for way in [SENT, RECEIVED] {
+            let (quota, times) = (Arc::new(Quota::monthly([1000 * LIMIT; 2])), RefCell::default());
+            let hours_worth = (quota.rates[way] * HOUR.as_secs()) as i64;
+            let percent_spent = || times.borrow().len() as i64 * PIECE as i64 * 100 / hours_worth;
+            sleep(HOUR).await;
+            quota.release(-hours_worth);
+            let _ = timeout(HOUR / 1000, be_greedy(quota.clone(), way, &times)).await;
+            assert_eq!(percent_spent(), 0);
+            quota.release(hours_worth);
+            let _ = timeout(HOUR / 1000, be_greedy(quota.clone(), way, &times)).await;
+            assert_eq!(percent_spent(), 100);
         }
     }
 

@@ -48,7 +48,7 @@ impl Traffic {
         self.quota.get_or_init(|| quota.into());
     }
 
-    pub(super) fn quota(&self) -> Option<&Arc<Quota>> {
+    pub fn quota(&self) -> Option<&Arc<Quota>> {
         self.quota.get()
     }
 }

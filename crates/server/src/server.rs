@@ -9,7 +9,7 @@ use shelf_net::{
     roster::Directory,
     rpc::Router,
 };
-use shelf_node::{Limits, Node};
+use shelf_node::{Limits, Node, savings::{self, SavingsFile}};
 use shelf_relay::{
     courier::Courier,
     relay::{Answers, Relay},
@@ -76,6 +76,7 @@ impl Server {
     ) -> Self {
         let Config { identity, directory, store, notices, spent, limits } = config;
         let node = Node::new(host.clone(), identity, directory, limits);
+        node.savings.iter().for_each(|it| it.register(&mut registry));
         let mut router = Router::new();
         let holder = Holder::new(node.clone(), store, &mut registry);
         holder.routes(&mut router);
@@ -121,6 +122,11 @@ impl Server {
     /// Lets in the bridges that this server has signed, but for these. Only the first call counts.
     pub fn admit_bridges_except(&self, revoked: Vec<shelf_net::source::BridgeId>) {
         let _ = self.door.revoked_bridges.set(revoked);
+    }
+
+    /// Lets a server with a plan and a port burst: see [`savings::start`]. Call it once.
+    pub fn keep_savings(&self, file: SavingsFile, release: impl Fn(i64) + Send + 'static) {
+        savings::start(&self.parts.node, file, release);
     }
 
     /// For tools that run errands with no circuit.

@@ -14,9 +14,9 @@ use shelf_net::{
     rpc::{Call, Router},
 };
 pub use shelf_node::calls::usage::{AskRepairMeans, AskUsage, RepairMeans, Usage};
-use shelf_node::{Limits, Node};
+use shelf_node::{Limits, Node, savings::Savings};
 use shelf_relay::relay::Relay;
-use shelf_storage::holder::{Holder, Space};
+use shelf_storage::{holder::{Holder, Space}, repair::time_for_repair};
 use shelf_store::SLOT_BYTES;
 use tokio::time::Instant;
 
@@ -73,10 +73,11 @@ fn route<C: Call<Reply = Option<T>>, T: Copy + Send + 'static>(
 fn repair_means(node: &Node, holder: &Holder, lane_rate: u64) -> RepairMeans {
     let limits = node.limits;
     let lane_rate = rounded(lane_rate, limits.bandwidth.unwrap_or(0));
-    RepairMeans {
-        stored: stored_bytes(holder),
-        rate: limits.repair_rate_beside(lane_rate, [0; 2], 0).or(limits.repair_rate),
-    }
+    let steady = limits.repair_rate_beside(lane_rate, [0; 2], 0).or(limits.repair_rate);
+    let saved_percent = node.savings.as_ref().map(Savings::repair_percent);
+    let time = time_for_repair(node.directory.network().grace);
+    let burst = saved_percent.and_then(|it| limits.repair_rate_from_savings(it, time));
+    RepairMeans { stored: stored_bytes(holder), rate: steady.max(burst) }
 }
 
 /// `lane_rate` is the bytes a second that the server has allotted to lanes.

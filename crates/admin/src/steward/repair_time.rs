@@ -21,7 +21,7 @@ pub fn problem(remote: &Remote, directory: &Directory) -> Result<Option<String>>
     let replies =
         remote.call_stewards(&Vec::from_iter(asked.map(|it| it.contact)), &AskRepairMeans)?;
     let means = Vec::from_iter(replies.into_iter().filter_map(|(id, reply)| {
-        let (means, port) = (reply.ok()??, roster.member(&id)?.bandwidth);
+        let (means, port) = (reply.ok()??, roster.member(&id)?.peak_rate());
         Some(RepairMeans { rate: Some(means.rate.unwrap_or(port).min(port)), ..means })
     }));
     let mut points =

@@ -15,7 +15,7 @@ use shelf_runtime::files;
 
 use super::{
     Folder, Settings,
-    folder::{IDENTITY, LOG, RETIRING, ROSTER, SETTINGS},
+    folder::{IDENTITY, LOG, RETIRING, ROSTER, SAVINGS, SETTINGS},
 };
 
 const LOG_KINDS_SHOWN: usize = 20;
@@ -47,6 +47,7 @@ fn describe(folder: &Folder, settings: &Settings, path: &Path) -> &'static str {
         ),
         (Path::new(super::records::SPENT), "Noise. Holds hashes of some spent tokens."),
         (Path::new(LOG), "See below."),
+        (Path::new(SAVINGS), "Roughly how much of the plan is saved. It does not follow reads."),
         (Path::new(RETIRING), "Says that the server is retiring."),
         (Path::new("pid"), "The server's process number."),
         (Path::new("lock"), "Empty."),

@@ -1,9 +1,10 @@
 //! What a volunteer gives of a line: a speed, or a month's traffic, which is a speed too.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Deserializer};
 use shelf_runtime::Quota;
+use shelf_server::{Limits, savings::{ADVANCE, PURSE_TIME, REPAIR_INCOME_PARTS}};
 
 use super::amounts::{self, exact_rate, exact_size, parse_rate, parse_size, parse_stored_rate};
 
@@ -32,11 +33,32 @@ impl Bandwidth {
         }
     }
 
-    pub(super) fn quota(self) -> Option<Quota> {
+    /// The same for a server that bursts, if this is a plan. It is less, since the plan must also
+    /// cover repair's income, and both purses being emptied within a month.
+    pub fn rate_beside_savings(self) -> Option<u64> {
+        let [monthly, _] = self.monthly_bytes()?;
+        let earning = Quota::MONTH.as_secs() + Quota::MONTH.as_secs() / REPAIR_INCOME_PARTS;
+        Some(monthly / 100 * PLANNED_PERCENT / (earning + 2 * PURSE_TIME.as_secs()))
+    }
+
+    /// What bounds the packets of a server with these `limits`.
+    pub(super) fn quota(self, limits: &Limits) -> Option<Quota> {
+        let monthly = self.monthly_bytes()?;
+        if limits.port.is_none() {
+            return Some(Quota::monthly(monthly));
+        }
+        let both_purses = |rate: u64, time: Duration| with_headers(2 * (rate * time.as_secs()) as i64) as u64;
+        let saved = both_purses(limits.bandwidth?, PURSE_TIME);
+        let advance = both_purses(limits.at_port().bandwidth?, ADVANCE);
+        Some(Quota::monthly(monthly.map(|it| it - saved)).with_advance(advance))
+    }
+
+    /// What a plan lets the server send, and receive.
+    fn monthly_bytes(self) -> Option<[u64; 2]> {
         match self {
             Self::Rate(_) => None,
-            Self::Monthly(bytes) => Some(Quota::monthly([bytes / 2; 2])),
-            Self::MonthlyOut(bytes) => Some(Quota::monthly([bytes, u64::MAX])),
+            Self::Monthly(bytes) => Some([bytes / 2; 2]),
+            Self::MonthlyOut(bytes) => Some([bytes, u64::MAX]),
         }
     }
 
@@ -56,6 +78,11 @@ impl Bandwidth {
             .map(kind)
             .ok_or(format!("{text:?} is not a clear amount. Write it like \"20TB/month\""))
     }
+}
+
+/// What the plan is charged for so many planned bytes.
+pub(super) fn with_headers(bytes: i64) -> i64 {
+    bytes * 100 / PLANNED_PERCENT as i64
 }
 
 impl FromStr for Bandwidth {

@@ -27,6 +27,7 @@ pub const IDENTITY: &str = "identity.key";
 pub const ROSTER: &str = "roster.toml";
 pub const LOG: &str = "server.log";
 pub const RETIRING: &str = "retiring";
+pub const SAVINGS: &str = "savings";
 const IN_USE: &str = "another process is using it. Stop the server first";
 
 #[derive(Clone, Debug)]

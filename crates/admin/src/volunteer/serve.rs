@@ -16,12 +16,12 @@ use shelf_net::{
     roster::{Directory, House},
     rpc::Peers,
 };
-use shelf_runtime::{Reach, files, logging, process};
-use shelf_server::{Config, Server, gossip};
+use shelf_runtime::{Reach, RecordsAt, files, logging, process};
+use shelf_server::{Config, Server, gossip, savings::SavingsFile};
 use shelf_store::Store;
 use tokio::time::sleep;
 
-use super::{Folder, Settings, folder::RETIRING, metrics, records, resize, upgrade};
+use super::{Folder, Settings, bandwidth::with_headers, folder::{RETIRING, SAVINGS}, metrics, records, resize, upgrade};
 
 /// The names of gauges, which `server status` reads.
 pub const OVER_CAPACITY: &str = "capacity_alarm";
@@ -53,12 +53,14 @@ pub fn run(folder: &Folder) -> Result<()> {
     let notices = folder.open_notices(&settings, &identity)?;
     let spent = folder.open_spent(&settings, &identity)?;
     let passes_capacity = resize::passes_capacity(folder, &settings);
+    let savings = SavingsFile::open(Arc::new(RecordsAt(folder.file(SAVINGS))));
     drop(folder.lock_port());
 
     shelf_runtime::run(settings.threads(), |machine| async move {
         let metrics_listener = metrics::listen(settings.metrics).await?;
         let reach = Reach::direct(directory.network().private);
-        if let Some(quota) = settings.bandwidth.and_then(super::Bandwidth::quota) {
+        let limits = settings.limits();
+        if let Some(quota) = settings.bandwidth.and_then(|it| it.quota(&limits)) {
             machine.traffic().limit(quota);
         }
         let host = machine.server_host(&identity, settings.listen, reach)?;
@@ -90,7 +92,6 @@ pub fn run(folder: &Folder) -> Result<()> {
             store_freed.clone(),
         );
         let peers = Peers::new(host.clone(), ServerId::of(&identity));
-        let limits = settings.limits();
         let config = Config {
             identity,
             directory: directory.clone(),
@@ -101,6 +102,9 @@ pub fn run(folder: &Folder) -> Result<()> {
         };
         let server = Arc::new(Server::start_with(host.clone(), config, registry));
         server.admit_bridges_except(settings.revoked_bridges()?);
+        if let Some(quota) = machine.traffic().quota().cloned() {
+            server.keep_savings(savings, move |bytes| quota.release(with_headers(bytes)));
+        }
         let own = folder.clone();
         server.read_request_with(move || super::apply::last_request(&own));
         if folder.file(RETIRING).exists() {

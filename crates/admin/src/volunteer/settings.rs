@@ -109,6 +109,11 @@ impl Settings {
             "the bandwidth must be at least 1 Mbit/s, which is 855 GB/month, or 428 GB/month out"
         );
         ensure!(
+            self.offered_bandwidth() >= BANDWIDTH_MIN,
+            "this plan is too small to save for bursts. That takes 1100 GB/month, or 550 GB/month \
+             out. Leave out the port speed"
+        );
+        ensure!(
             self.port_speed.is_none_or(|it| it >= self.offered_bandwidth()),
             "the port speed must be at least the bandwidth, which is {}",
             exact_rate(self.offered_bandwidth())
@@ -140,8 +145,20 @@ impl Settings {
     }
 
     pub fn limits(&self) -> Limits {
-        let Self { bandwidth, repair_rate, clients_max, cache_bytes, .. } = *self;
-        Limits { bandwidth: bandwidth.map(Bandwidth::rate), repair_rate, clients_max, cache_bytes }
+        let Self { repair_rate, clients_max, cache_bytes, .. } = *self;
+        let (bandwidth, port) = (self.steady_rate(), self.port_for_bursts());
+        Limits { bandwidth, port, repair_rate, clients_max, cache_bytes }
+    }
+
+    fn steady_rate(&self) -> Option<u64> {
+        let bandwidth = self.bandwidth?;
+        self.port_for_bursts().and(bandwidth.rate_beside_savings()).or(Some(bandwidth.rate()))
+    }
+
+    /// Only a plan can be saved, and only a line that is faster than it can spend the savings.
+    fn port_for_bursts(&self) -> Option<u64> {
+        let plan = self.bandwidth.filter(|it| it.rate_beside_savings().is_some())?;
+        self.port_speed.map(|it| it.min(BANDWIDTH_MAX)).filter(|it| *it > plan.rate())
     }
 
     pub fn threads(&self) -> Threads {
@@ -158,7 +175,7 @@ impl Settings {
 
     /// The bandwidth to ask the stewards for.
     pub fn offered_bandwidth(&self) -> u64 {
-        self.bandwidth.map_or(BANDWIDTH_USUAL, Bandwidth::rate).min(BANDWIDTH_MAX)
+        self.steady_rate().unwrap_or(BANDWIDTH_USUAL).min(BANDWIDTH_MAX)
     }
 
     /// The port to ask them for, if it is faster than that.

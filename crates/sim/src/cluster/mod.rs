@@ -112,6 +112,16 @@ impl Cluster {
         plan: ClusterSpec,
         bandwidth: impl Fn(usize) -> Option<u64>,
     ) -> Self {
+        Self::start_with_plans(world, plan, bandwidth, |_| None)
+    }
+
+    /// As [`Self::start_uneven`]. Server `i` saves, and bursts to `port(i)`, if that is set.
+    pub fn start_with_plans(
+        world: &World,
+        plan: ClusterSpec,
+        bandwidth: impl Fn(usize) -> Option<u64>,
+        port: impl Fn(usize) -> Option<u64>,
+    ) -> Self {
         let mut rng = world.rng();
         let pass = Pass::from_seed(rng.random());
         let servers: Vec<_> =
@@ -125,6 +135,7 @@ impl Cluster {
             .map(|(i, it)| Member {
                 operator: plan.operator(i).unwrap_or(it.operator),
                 zone: plan.zone(i),
+                port: port(i),
                 points: plan.size(i).1,
                 ..it
             })
@@ -143,7 +154,7 @@ impl Cluster {
         let servers = servers.into_iter().zip(members).enumerate().map(
             |(i, ((machine, identity), member))| {
                 let limits =
-                    Limits { bandwidth: bandwidth(i).or(plan.limits.bandwidth), ..plan.limits };
+                    Limits { bandwidth: bandwidth(i).or(plan.limits.bandwidth), port: member.port, ..plan.limits };
                 SimServer::new(
                     world,
                     machine,

@@ -16,7 +16,7 @@ use shelf_net::{
     rpc::Router,
 };
 use shelf_server::{
-    Config, Limits, Node, Server, Status, courier::Courier, gossip, relay::Answers,
+    Config, Limits, Node, Server, Status, courier::Courier, gossip, relay::Answers, savings::{Levels, SavingsFile},
 };
 use shelf_store::{Disk, Records, Store, StoreError, StoreKey, disk_bytes_for};
 
@@ -43,6 +43,8 @@ pub struct Site {
     pub notice_disk: Arc<SimDisk>,
     /// Holds spent tokens.
     pub spent_disk: Arc<SimDisk>,
+    /// The file of a plan's savings.
+    pub savings_file: Arc<Mutex<Vec<u8>>>,
     pub identity: Arc<Identity>,
     pub member: Member,
     /// Applies from the next start.
@@ -134,6 +136,7 @@ impl SimServer {
             disk,
             notice_disk,
             spent_disk,
+            savings_file: Arc::default(),
             identity,
             member,
             limits,
@@ -209,6 +212,14 @@ impl SimServer {
         self.restart_on(self.disk.clone());
     }
 
+    /// Restarts a server with a plan, as if it had run for long enough to save this much.
+    pub async fn restart_with_savings(&self, levels: Levels) {
+        let host = self.machine.restart();
+        let mut file = SavingsFile::open(self.savings_file.clone());
+        file.write(&host, levels).await.expect("memory can be written");
+        self.restart();
+    }
+
     /// Like [`Self::restart`], with a wrapped disk.
     pub fn restart_on(&self, disk: Arc<dyn Disk>) {
         let (lie, seals) = (self.courier_lie.clone(), self.seals.clone());
@@ -268,6 +279,9 @@ impl SimServer {
             limits: *self.limits.lock(),
         };
         let server = program(host, config);
+        if let Some(server) = &server {
+            server.keep_savings(SavingsFile::open(self.savings_file.clone()), |_| {});
+        }
         *self.state.lock() = State { directory, store, server, has_run: true };
     }
 

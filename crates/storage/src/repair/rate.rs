@@ -16,7 +16,7 @@ use shelf_net::{
     placement::HOLDER_HOUSES,
     roster::{House, Member, POINTS_USUAL, Roster},
 };
-use shelf_node::calls::usage::AskRepairMeans;
+use shelf_node::{Node, calls::usage::AskRepairMeans};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -29,6 +29,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const OVERHEAD: f64 = 1.3;
 /// Repair aims to end in this much of its time.
 const AIM: f64 = 0.8;
+/// A holder with savings books this many times the mean need, since some must send more than others.
+const BURST_MARGIN: f64 = 1.5;
 /// A guard goes by the median of so many holders.
 const ASKED: usize = 9;
 /// Within this of its start, a server hears what it has missed.
@@ -73,6 +75,11 @@ impl Departures {
         share_to_send(lost, left) / aim(grace)
     }
 
+    /// Whether a holder has gone `since` then.
+    fn has_seen_any(&self, since: Instant) -> bool {
+        self.gone.values().any(|it| it.1 > since)
+    }
+
     /// The seconds that are left of the [`aim`], or enough to outlast the wait for new offers.
     fn seconds_left(&self, grace: Duration) -> f64 {
         let passed = self.gone.values().map(|it| it.1.elapsed()).min().unwrap_or_default();
@@ -102,6 +109,7 @@ impl Repair {
         let started = Instant::now();
         let is_guard =
             departures.roster.admitted(&node.id).is_none_or(|it| it.house == House::Guard);
+        let mut may_burst = false;
         loop {
             let grace = node.directory.network().grace;
             // Visits give way only to losses that their guard has seen happen.
@@ -111,7 +119,9 @@ impl Repair {
             let pace = departures.pace(node.directory.current(), grace);
             let need = (pace * (self.store.len() * BLOCK_BYTES) as f64) as u64;
             let others = [mean as u64, peak];
-            let rate = node.limits.repair_rate_beside(node.lane_rates.total(), others, need);
+            // The losses that it found at its start may be old. Savings go only to real ones.
+            may_burst |= self.has_had_work(started) || departures.has_seen_any(started);
+            let rate = self.rate_for(need, others, may_burst);
             let Some(rate) = rate else { return };
             // What it cannot fetch in time goes to holders with more to spare.
             let is_large = node.limits.kept_for_repair(need) > 0;
@@ -136,6 +146,31 @@ impl Repair {
             (mean, peak) = (mean + (others - mean) / 8.0, (others as u64).max(peak - peak / 4));
             sent = now;
         }
+    }
+
+    /// What repair may take beside the mean and peak of `others`. Savings are booked for its `need`
+    /// whether or not it keeps up, so readers who slow it do not change their level.
+    fn rate_for(&self, need: u64, others: [u64; 2], may_burst: bool) -> Option<u64> {
+        let Node { limits, lane_rates, savings, .. } = &*self.node;
+        let Some(savings) = savings else {
+            return limits.repair_rate_beside(lane_rates.total(), others, need);
+        };
+        let (at_port, own) = (limits.at_port(), limits.repair_budget()?);
+        let wanted = ((need as f64 * BURST_MARGIN) as u64).min(at_port.repair_rate_max()?);
+        savings.book_repair(if may_burst { wanted.saturating_sub(own) } else { 0 });
+
+        let allowance = savings.allowance();
+        // While links save what they leave of their share, repair cannot have it.
+        let lane_rate = if allowance.is_overflowing { lane_rates.total() } else { u64::MAX };
+        let steady = limits.repair_rate_beside(lane_rate, others, need)?;
+        let room = at_port.repair_rate_beside(lane_rates.total(), others, wanted)?;
+        Some(steady.max(room.min(own + allowance.repair)))
+    }
+
+    /// Whether it is fetching blocks, or has sent a missing copy `since` then.
+    fn has_had_work(&self, since: Instant) -> bool {
+        let machine = self.machine.lock();
+        machine.queue.len() > 0 || machine.send_cap.busy_until() > since
     }
 
     /// What holders store for each of their ring points, if any of those that are asked says.
