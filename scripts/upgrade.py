@@ -175,7 +175,10 @@ class Fleet:
     def list_port(self, stewards: list[int]) -> None:
         folder = self.dir / "servers" / str(PORTED_GUARD)
         settings = folder / "server.toml"
-        settings.write_text('port_speed = "10 Gbit/s"\n' + settings.read_text())
+        lines = settings.read_text().splitlines()
+        others = [it for it in lines if not it.startswith("bandwidth")]
+        plan = ['bandwidth = "1000 TB/month"', 'port_speed = "10 Gbit/s"']
+        settings.write_text("\n".join([*plan, *others, ""]))
 
         def is_listed() -> bool:
             run("server", "apply", "--dir", folder)

@@ -1,6 +1,12 @@
 //! What the parts of one server share.
 
-use std::{sync::{Arc, atomic::{AtomicBool, AtomicU64}}, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64},
+    },
+    time::Duration,
+};
 
 use prometheus_client::metrics::gauge::Gauge;
 use shelf_net::{
@@ -11,8 +17,12 @@ use shelf_net::{
 };
 
 use crate::{
-    calls::request::Request, displaced::Displaced, read_limit::ReadLimit, retirement::Retirement,
-    savings::{PURSE_TIME, Savings}, throttle::Throttle,
+    calls::request::Request,
+    displaced::Displaced,
+    read_limit::ReadLimit,
+    retirement::Retirement,
+    savings::{Allowance, PURSE_TIME, Savings},
+    throttle::Throttle,
 };
 
 /// What a holder gives to lanes. The rest is for calls, those of repair included.
@@ -140,6 +150,11 @@ impl Node {
         }
     }
 
+    /// What its savings pay for now, if it has any.
+    pub fn allowance(&self) -> Option<Allowance> {
+        self.savings.as_ref().map(Savings::allowance)
+    }
+
     /// This server's house, while the roster lists it.
     pub fn house(&self) -> Option<House> {
         self.directory.current().member(&self.id).map(|member| member.house)
@@ -241,6 +256,12 @@ impl Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { bandwidth: None, port: None, repair_rate: None, clients_max: 25_000, cache_bytes: 256 << 20 }
+        Self {
+            bandwidth: None,
+            port: None,
+            repair_rate: None,
+            clients_max: 25_000,
+            cache_bytes: 256 << 20,
+        }
     }
 }

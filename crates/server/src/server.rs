@@ -9,7 +9,10 @@ use shelf_net::{
     roster::Directory,
     rpc::Router,
 };
-use shelf_node::{Limits, Node, savings::{self, SavingsFile}};
+use shelf_node::{
+    Limits, Node,
+    savings::{self, SavingsFile},
+};
 use shelf_relay::{
     courier::Courier,
     relay::{Answers, Relay},

@@ -16,7 +16,10 @@ use shelf_net::{
 pub use shelf_node::calls::usage::{AskRepairMeans, AskUsage, RepairMeans, Usage};
 use shelf_node::{Limits, Node, savings::Savings};
 use shelf_relay::relay::Relay;
-use shelf_storage::{holder::{Holder, Space}, repair::time_for_repair};
+use shelf_storage::{
+    holder::{Holder, Space},
+    repair::time_for_repair,
+};
 use shelf_store::SLOT_BYTES;
 use tokio::time::Instant;
 

@@ -4,7 +4,10 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Deserializer};
 use shelf_runtime::Quota;
-use shelf_server::{Limits, savings::{ADVANCE, PURSE_TIME, REPAIR_INCOME_PARTS}};
+use shelf_server::{
+    Limits,
+    savings::{ADVANCE, PURSE_TIME, REPAIR_INCOME_PARTS},
+};
 
 use super::amounts::{self, exact_rate, exact_size, parse_rate, parse_size, parse_stored_rate};
 
@@ -47,7 +50,8 @@ impl Bandwidth {
         if limits.port.is_none() {
             return Some(Quota::monthly(monthly));
         }
-        let both_purses = |rate: u64, time: Duration| with_headers(2 * (rate * time.as_secs()) as i64) as u64;
+        let both_purses =
+            |rate: u64, time: Duration| with_headers(2 * (rate * time.as_secs()) as i64) as u64;
         let saved = both_purses(limits.bandwidth?, PURSE_TIME);
         let advance = both_purses(limits.at_port().bandwidth?, ADVANCE);
         Some(Quota::monthly(monthly.map(|it| it - saved)).with_advance(advance))

@@ -21,7 +21,12 @@ use shelf_server::{Config, Server, gossip, savings::SavingsFile};
 use shelf_store::Store;
 use tokio::time::sleep;
 
-use super::{Folder, Settings, bandwidth::with_headers, folder::{RETIRING, SAVINGS}, metrics, records, resize, upgrade};
+use super::{
+    Folder, Settings,
+    bandwidth::with_headers,
+    folder::{RETIRING, SAVINGS},
+    metrics, records, resize, upgrade,
+};
 
 /// The names of gauges, which `server status` reads.
 pub const OVER_CAPACITY: &str = "capacity_alarm";

@@ -146,17 +146,18 @@ impl Settings {
 
     pub fn limits(&self) -> Limits {
         let Self { repair_rate, clients_max, cache_bytes, .. } = *self;
-        let (bandwidth, port) = (self.steady_rate(), self.port_for_bursts());
+        let (bandwidth, port) = (self.steady_rate(), self.offered_port());
         Limits { bandwidth, port, repair_rate, clients_max, cache_bytes }
     }
 
     fn steady_rate(&self) -> Option<u64> {
         let bandwidth = self.bandwidth?;
-        self.port_for_bursts().and(bandwidth.rate_beside_savings()).or(Some(bandwidth.rate()))
+        self.offered_port().and(bandwidth.rate_beside_savings()).or(Some(bandwidth.rate()))
     }
 
-    /// Only a plan can be saved, and only a line that is faster than it can spend the savings.
-    fn port_for_bursts(&self) -> Option<u64> {
+    /// The port that it bursts to, and asks the stewards to list. Only a plan can be saved, and only
+    /// a line that is faster than the plan can spend the savings.
+    pub fn offered_port(&self) -> Option<u64> {
         let plan = self.bandwidth.filter(|it| it.rate_beside_savings().is_some())?;
         self.port_speed.map(|it| it.min(BANDWIDTH_MAX)).filter(|it| *it > plan.rate())
     }
@@ -176,11 +177,6 @@ impl Settings {
     /// The bandwidth to ask the stewards for.
     pub fn offered_bandwidth(&self) -> u64 {
         self.steady_rate().unwrap_or(BANDWIDTH_USUAL).min(BANDWIDTH_MAX)
-    }
-
-    /// The port to ask them for, if it is faster than that.
-    pub fn offered_port(&self) -> Option<u64> {
-        self.port_speed.map(|it| it.min(BANDWIDTH_MAX)).filter(|it| *it > self.offered_bandwidth())
     }
 
     /// All the bytes that the server may write.

@@ -8,11 +8,7 @@ mod purses;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    io,
-    sync::Arc,
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
@@ -116,7 +112,8 @@ impl SavingsFile {
 pub fn start(node: &Arc<Node>, file: SavingsFile, release: impl Fn(i64) + Send + 'static) {
     let Some(savings) = node.savings.clone() else { return };
     let purses = Arc::new(Mutex::new(Purses::new(node.limits, file.levels())));
-    node.host.spawn(Pool::Work, keep_settled(node.clone(), savings.clone(), purses.clone(), release));
+    node.host
+        .spawn(Pool::Work, keep_settled(node.clone(), savings.clone(), purses.clone(), release));
     // A task of its own, so that a disk that hangs ends bursts and nothing else.
     node.host.spawn(Pool::Work, keep_saved(node.host.clone(), savings, purses, file));
 }

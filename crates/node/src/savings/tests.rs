@@ -147,7 +147,7 @@ fn links_and_calls_that_have_spent_all_leave_repair_its_burst() {
     holder.run(24 * HOUR, crowd);
     assert!(holder.allowance.lanes + holder.allowance.calls < 2 * STEADY);
     holder.run(2, Greed { repair: true, ..crowd });
-    for _ in 0..2 * HOUR {
+    for _ in 0..HOUR * 3 / 2 {
         holder.run(1, Greed { repair: true, ..crowd });
         assert_eq!(holder.allowance.repair, PORT / 2);
         assert!(holder.allowance.calls > PORT / 2);

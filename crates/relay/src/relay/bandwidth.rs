@@ -16,21 +16,15 @@ use std::{
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use shelf_net::{
-    lane::{CIRCUITS_PER_LINK, Direction, Lane},
-    roster::{House, Member, POINTS_USUAL, Roster},
-    source::Source,
+use shelf_net::{host::Pool, lane::Lane, source::Source};
+use shelf_node::{LaneRates, Node, savings};
+use tokio::time::sleep;
+
+use super::{
+    rate_limits::{RateLimits, RateRange},
+    spare::{Loan, Room, Spare},
 };
-use shelf_node::{LaneRates, Limits, Node};
 
-use super::spare::{Loan, Room, Spare};
-
-/// The share of a house that newcomers leave free: a tenth, and some for uneven luck.
-const RESERVE: f64 = 0.15;
-/// A house of at least this many servers also keeps back the share of one.
-const SMALL_HOUSE_MIN: usize = 4;
-/// The share of what newcomers may take that is open to fast lanes.
-const FAST_SHARE: f64 = 0.75;
 /// Guards plan to lend this much of what the narrowest house has to spare. Luck is uneven, so more
 /// would only have relays refuse what guards have lent.
 const PLANNED_SHARE: f64 = 0.98;
@@ -66,7 +60,7 @@ struct Books {
     grants: BTreeMap<Key, Arc<AtomicBool>>,
     serials: u64,
     /// The limits, and the roster's generation and repair's need that they were worked out for.
-    limits: Option<([u64; 2], RateLimits)>,
+    limits: Option<([u64; 2], RateRange)>,
 }
 
 /// A grant's class, rate and serial.
@@ -80,17 +74,6 @@ enum Class {
     Fast,
     /// A tail whose client has gone.
     Orphan,
-}
-
-#[derive(Clone, Copy)]
-struct RateLimits {
-    total: u64,
-    newcomers: u64,
-    /// What a guard's links may come to, before they would fill its share of what repair leaves in
-    /// a later house.
-    onward: u64,
-    /// What guards send as ushers, for each byte on the links of visits.
-    ushering: f64,
 }
 
 /// A rate that its owner may send at, given back on drop.
@@ -140,13 +123,40 @@ impl Bandwidth {
         self.spare.plan_mark(self.room_for_links(node));
     }
 
+    /// Has a server with savings give room back as they run down, for as long as its host runs.
+    pub fn follow_savings(&self, node: &Arc<Node>) {
+        let Some(savings) = node.savings.clone() else { return };
+        let (bandwidth, own) = (self.clone(), node.clone());
+        node.host.spawn(Pool::Work, async move {
+            loop {
+                let surcharge = bandwidth.range(&own).surcharge_on(own.lane_rates.total());
+                savings.set_surcharge(surcharge);
+                bandwidth.shrink_to(bandwidth.limits(&own));
+                sleep(savings::TICK).await;
+            }
+        });
+    }
+
+    /// Ends the weakest and newest allotments, and then loans, until the rest are within `limits`.
+    fn shrink_to(&self, limits: RateLimits) {
+        let books = &mut *self.books.lock();
+        let is_over =
+            |class| self.allotted.get() as u64 > limits.for_admitted(class >= Class::Fast);
+        while self.revoke_weakest(books, is_over).is_some() {}
+        self.spare.take_back(self.left_of(limits.total));
+    }
+
     fn room_for_links(&self, node: &Node) -> Room {
-        let RateLimits { total, onward, ushering, .. } = self.limits(node);
-        let spare =
-            (self.left_of(total) as f64 / (1.0 + ushering)).min(self.left_of(onward) as f64);
+        let planned = |RateLimits { total, onward, ushering, .. }| {
+            let spare =
+                (self.left_of(total) as f64 / (1.0 + ushering)).min(self.left_of(onward) as f64);
+            (spare * PLANNED_SHARE) as u64
+        };
+        let limits = self.limits(node);
         Room {
-            planned: (spare * PLANNED_SHARE) as u64,
-            most: self.left_of(total),
+            planned: planned(self.range(node).usual(node.allowance())),
+            for_a_rush: planned(limits),
+            most: self.left_of(limits.total),
             links: node.limits.clients_max.div_ceil(CLIENTS_PER_FAST_LINK),
         }
     }
@@ -158,7 +168,7 @@ impl Bandwidth {
 
     /// Whether an admitted client of `lane` would be granted `rate` now.
     pub fn has_room(&self, node: &Node, lane: Lane, rate: u64) -> bool {
-        let total = self.limits(node).total;
+        let total = self.limits(node).for_admitted(lane.is_fast());
         let books = self.books.lock();
         let weaker = books.grants.keys().rev().take_while(|(class, ..)| *class > Class::of(lane));
         let mut needed = self.allotted.get() as u64 + rate;
@@ -179,14 +189,27 @@ impl Bandwidth {
     }
 
     fn limits(&self, node: &Node) -> RateLimits {
+        let limits = self.range(node).within(node.allowance());
+        self.budget.set(limits.total.try_into().unwrap_or(0));
+        limits
+    }
+
+    fn range(&self, node: &Node) -> RateRange {
         let (generation, need) =
             (node.directory.generation(), node.usual_repair_need.load(Relaxed));
         let cached = &mut self.books.lock().limits;
         cached.take_if(|(seen, _)| *seen != [generation, need]);
-        let (_, limits) =
-            cached.get_or_insert_with(|| ([generation, need], RateLimits::of(node, need)));
-        self.budget.set(limits.total.try_into().unwrap_or(0));
-        *limits
+        cached.get_or_insert_with(|| ([generation, need], RateRange::of(node, need))).1
+    }
+
+    /// Takes back the allotment that is the first to give way, if its class `may_go`.
+    fn revoke_weakest(&self, books: &mut Books, may_go: impl Fn(Class) -> bool) -> Option<()> {
+        let weakest = books.grants.last_entry().filter(|it| may_go(it.key().0))?;
+        let ((_, largest, _), is_revoked) = weakest.remove_entry();
+        is_revoked.store(true, Relaxed);
+        self.allotted.dec_by(largest as i64);
+        self.revocations.inc();
+        Some(())
     }
 
     fn grant_within(
@@ -198,16 +221,12 @@ impl Bandwidth {
     ) -> Option<Grant> {
         let limit = match priority {
             Priority::Newcomer => limits.for_newcomers(lane.is_fast()),
-            Priority::Admitted => limits.total,
+            Priority::Admitted => limits.for_admitted(lane.is_fast()),
         };
         let (books, class) = (&mut *self.books.lock(), Class::of(lane));
         let claim = if priority == Priority::Admitted { class } else { Class::Fast };
         while self.allotted.get() as u64 + rate > limit {
-            let weakest = books.grants.last_entry().filter(|it| it.key().0 > claim)?;
-            let ((_, largest, _), is_revoked) = weakest.remove_entry();
-            is_revoked.store(true, Relaxed);
-            self.allotted.dec_by(largest as i64);
-            self.revocations.inc();
+            self.revoke_weakest(books, |class| class > claim)?;
         }
         self.allotted.inc_by(rate as i64);
         self.spare.take_back(self.left_of(limits.total));
@@ -267,63 +286,6 @@ impl Class {
     }
 }
 
-impl RateLimits {
-    fn for_newcomers(self, is_fast: bool) -> u64 {
-        if is_fast { (self.newcomers as f64 * FAST_SHARE) as u64 } else { self.newcomers }
-    }
-
-    /// Only guards can tell newcomers from others, so they keep the whole fleet's reserve.
-    fn of(node: &Node, repair_need: u64) -> Self {
-        let roster = node.directory.current();
-        let house = roster.admitted(&node.id).map_or(House::Middle, |member| member.house);
-        let Some(total) = node.limits.lane_budget(house) else {
-            let all = u64::MAX;
-            return Self { total: all, newcomers: all, onward: all, ushering: 0.0 };
-        };
-        if house != House::Guard {
-            return Self { total, newcomers: total, onward: total, ushering: 0.0 };
-        }
-        // This guard's part of a house.
-        let part = |house, need| {
-            total as f64
-                * (house_total(&roster, house, need)
-                    / house_total(&roster, House::Guard, 0).max(1.0))
-        };
-        let usable = |house| part(house, 0) * (1.0 - reserve_of(roster.house(house).len()));
-        let newcomers = House::ALL.map(usable).into_iter().fold(f64::INFINITY, f64::min) as u64;
-        let onward = part(House::Courier, repair_need)
-            .min(part(House::Middle, repair_need) / cost(Lane::Reader.middle_rate()))
-            as u64;
-        let relayed = [Direction::Down, Direction::Up].map(|it| Lane::Reader.relay_rate(it));
-        let has_ushers = roster.house(House::Guard).len() > 1;
-        let ushering = if has_ushers { cost(relayed[0] + relayed[1]) } else { 0.0 };
-        Self { total, newcomers, onward, ushering }
-    }
-}
-
-/// What a hop that books `leg_rate` sends for each byte that a guard does. It is much the same on
-/// every step of a visit as on `reader`.
-fn cost(leg_rate: u64) -> f64 {
-    let link = Lane::Reader.link_rate(Direction::Down) + Lane::Reader.link_rate(Direction::Up);
-    CIRCUITS_PER_LINK as f64 * leg_rate as f64 / link as f64
-}
-
-/// The share that newcomers leave free in a house of so many `servers`.
-fn reserve_of(servers: usize) -> f64 {
-    if servers < SMALL_HOUSE_MIN { RESERVE } else { RESERVE.max(1.0 / servers as f64) }
-}
-
-/// What all of a house gives to lanes, while a usual holder sends `repair_need`.
-fn house_total(roster: &Roster, house: House, repair_need: u64) -> f64 {
-    let given = |member: &Member| {
-        let limits = Limits { bandwidth: Some(member.bandwidth), ..Limits::default() };
-        let points = roster.ring().tenth().points_of(member);
-        let need = repair_need.saturating_mul(points.into()) / u64::from(POINTS_USUAL);
-        Some(limits.lane_budget(house)?.saturating_sub(limits.kept_for_repair(need)))
-    };
-    roster.house(house).iter().filter_map(given).sum::<u64>() as f64
-}
-
 #[cfg(test)]
 mod tests {
     use super::{Priority::*, *};
@@ -331,7 +293,7 @@ mod tests {
     #[test]
     fn admitted_readers_get_the_reserve_and_then_the_room_of_the_largest_fast_lane() {
         let bandwidth = Bandwidth::default();
-        let limits = RateLimits { total: 100, newcomers: 80, onward: 100, ushering: 0.0 };
+        let limits = RateLimits::new(100, 80, 100, 0.0);
         let ask = |lane, rate, priority| bandwidth.grant_within(limits, lane, rate, priority);
         let fast = [40, 20].map(|rate| ask(Lane::Desk, rate, Newcomer).unwrap());
         assert!(ask(Lane::Desk, 1, Newcomer).is_none() && ask(Lane::Desk, 41, Admitted).is_none());

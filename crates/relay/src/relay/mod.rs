@@ -15,6 +15,7 @@ mod outreach;
 mod pace;
 mod port;
 mod queue;
+mod rate_limits;
 mod relay_link;
 mod roster_feed;
 mod second_legs;
@@ -89,6 +90,7 @@ impl Relay {
         registry: &mut Registry,
     ) -> Arc<Self> {
         let admission = Admission::new(&node, registry);
+        admission.bandwidth.follow_savings(&node);
         Arc::new(Self {
             clock: Clock::start(&node.host),
             tethers: Tethers::default(),

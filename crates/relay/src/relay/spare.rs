@@ -44,6 +44,8 @@ pub struct Spare {
 pub struct Room {
     /// By the next mark.
     pub planned: u64,
+    /// The same, once all are on their last step. It is more only with savings, which keep a reserve.
+    pub for_a_rush: u64,
     /// All that the guard itself has.
     pub most: u64,
     pub links: usize,
@@ -211,8 +213,8 @@ impl Spare {
         while plan.rate > room.planned
             && let Some((greed, age @ Reverse((.., serial)), lane)) = line.pop()
         {
-            if lane.lower().is_none() && plan.rate <= room.planned + doubtful * rate(lane) {
-                plan.rate = room.planned;
+            if lane.lower().is_none() && plan.rate <= room.for_a_rush + doubtful * rate(lane) {
+                plan.rate = plan.rate.min(room.for_a_rush);
                 break;
             }
             self.give_notice(books, serial, lane.lower());
@@ -309,7 +311,7 @@ impl Books {
             (*sum, *count) = (*sum + rate(link.lane), *count + 1);
         }
         held.retain(|_, &mut (sum, count)| {
-            let share = (sum as f64 / room.planned as f64).max(count as f64 / room.links as f64);
+            let share = (sum as f64 / room.for_a_rush as f64).max(count as f64 / room.links as f64);
             count >= GREEDY_LINKS && share > GREEDY_SHARE
         });
         held.into_keys().collect()
@@ -383,7 +385,8 @@ mod tests {
     impl Guard {
         fn with_room_for(lanes: &[Lane]) -> Self {
             let planned = lanes.iter().map(|it| rate(*it)).sum();
-            let room = Room { planned, most: planned / 4 * 5, links: usize::MAX };
+            let room =
+                Room { planned, for_a_rush: planned, most: planned / 4 * 5, links: usize::MAX };
             Self { spare: Spare::default(), room, visits: Vec::new() }
         }
 
@@ -462,7 +465,7 @@ mod tests {
             spare.lend_link(room, source, Walk, began.into()).unwrap().1
         };
         let loans = [8, 9, 3, 2].map(lend);
-        spare.plan_mark(Room { planned: 3 * rate(Walk), ..room });
+        spare.plan_mark(Room { planned: 3 * rate(Walk), for_a_rush: 3 * rate(Walk), ..room });
         assert_eq!(loans.each_ref().map(Loan::take_notice), [None, None, None, Some(Notice::End)]);
         spare.take_back(2 * rate(Walk));
         assert_eq!(loans.each_ref().map(Loan::is_revoked), [false, false, true, true]);

@@ -153,8 +153,11 @@ impl Cluster {
         let founding = network.directory();
         let servers = servers.into_iter().zip(members).enumerate().map(
             |(i, ((machine, identity), member))| {
-                let limits =
-                    Limits { bandwidth: bandwidth(i).or(plan.limits.bandwidth), port: member.port, ..plan.limits };
+                let limits = Limits {
+                    bandwidth: bandwidth(i).or(plan.limits.bandwidth),
+                    port: member.port,
+                    ..plan.limits
+                };
                 SimServer::new(
                     world,
                     machine,

@@ -16,7 +16,11 @@ use shelf_net::{
     rpc::Router,
 };
 use shelf_server::{
-    Config, Limits, Node, Server, Status, courier::Courier, gossip, relay::Answers, savings::{Levels, SavingsFile},
+    Config, Limits, Node, Server, Status,
+    courier::Courier,
+    gossip,
+    relay::Answers,
+    savings::{Levels, SavingsFile},
 };
 use shelf_store::{Disk, Records, Store, StoreError, StoreKey, disk_bytes_for};
 

@@ -120,7 +120,8 @@ impl Repair {
             let need = (pace * (self.store.len() * BLOCK_BYTES) as f64) as u64;
             let others = [mean as u64, peak];
             // The losses that it found at its start may be old. Savings go only to real ones.
-            may_burst |= self.has_had_work(started) || departures.has_seen_any(started);
+            may_burst |= self.has_had_work(started)
+                || departures.has_seen_any(started + CATCHING_UP.min(grace / 2));
             let rate = self.rate_for(need, others, may_burst);
             let Some(rate) = rate else { return };
             // What it cannot fetch in time goes to holders with more to spare.
@@ -128,6 +129,8 @@ impl Repair {
             let smoothed = usual.map_or(rate as f64, |it| it + (rate as f64 - it) / 16.0);
             usual = is_large.then_some(smoothed);
             let blocks = |rate| (rate * departures.seconds_left(grace)) as usize / BLOCK_BYTES + 1;
+            let is_burst = node.allowance().is_some_and(|it| it.repair > 0);
+            self.machine.lock().set_burst(Instant::now(), is_burst.then_some(rate));
             self.machine.lock().set_rate(Instant::now(), rate, usual.map(blocks));
 
             if pace == 0.0 {

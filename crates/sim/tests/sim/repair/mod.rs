@@ -18,6 +18,7 @@ mod orphans;
 mod other_version;
 mod parked;
 mod passing_faults;
+mod plans;
 mod refilling;
 mod remains;
 mod retiring;

@@ -6,6 +6,7 @@ mod holds;
 mod no_relays;
 mod one_guard;
 mod path_order;
+mod plans;
 mod resuming;
 mod slow_guards;
 mod starved;

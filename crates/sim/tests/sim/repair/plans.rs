@@ -1,0 +1,90 @@
+//! P4 on monthly plans: 400 GB of blocks, 20 TB a month and 1 Gbit/s, in their proportions.
+
+use futures::future::join_all;
+use shelf_format::BLOCK_BYTES;
+use shelf_net::lane::Lane;
+use shelf_server::savings::{Levels, STEPS, SavingsFile};
+
+use super::*;
+
+/// With a grace period of 20 s, times are a fifteenth of the real ones.
+const TIMES: u32 = 15;
+/// What a holder has saved a week after it was set up.
+const A_WEEK: Levels = Levels { repair: STEPS / 3, links: 0 };
+
+/// Each holder's port sends its blocks in 3,200 s, and its plan's steady rate is a 55th of that.
+async fn on_plans(world: &World, levels: Levels) -> Cluster {
+    let plan = ClusterSpec { servers: 21, seed_stripes: 380, slots: 3782, ..Default::default() };
+    let stored = (plan.seed_stripes * COLUMNS * 3 * BLOCK_BYTES / 14) as u64;
+    let port = stored * u64::from(TIMES) / 3200;
+    let cluster = Cluster::start_with_plans(world, plan, |_| Some(port / 55), |_| Some(port));
+    for server in &cluster.servers {
+        server.restart_with_savings(levels).await;
+    }
+    sleep(20 * plan.grace).await;
+    cluster
+}
+
+fn on_disks(cluster: &Cluster) -> Vec<Levels> {
+    cluster.running().map(|it| SavingsFile::open(it.savings_file.clone()).levels()).collect()
+}
+
+#[test]
+fn a_tenth_is_repaired_in_time_out_of_savings() {
+    World::run(1, async |world| {
+        let cluster = on_plans(&world, A_WEEK).await;
+        cluster.servers[1..3].iter().for_each(SimServer::kill);
+        heals_within(&cluster, P4 / TIMES).await;
+        sleep(P4).await;
+        let lowest = on_disks(&cluster).iter().map(|it| it.repair).min();
+        assert!(lowest < Some(A_WEEK.repair / 2), "{lowest:?}");
+    });
+}
+
+#[test]
+fn a_holder_with_no_savings_repairs_at_its_steady_rate() {
+    World::run(1, async |world| {
+        let cluster = on_plans(&world, Levels::default()).await;
+        cluster.servers[1..3].iter().for_each(SimServer::kill);
+        sleep(P4 / TIMES).await;
+        for holder in all_holders(&cluster).into_iter().filter(|it| it.is_running()) {
+            let earned = holder.member.bandwidth * 9 / 8 * world.elapsed().as_secs();
+            assert!(holder.metric("repair_blocks_sent") as u64 * BLOCK_BYTES as u64 <= earned);
+        }
+        assert!(written(&cluster) > 0 && short_of_copies(&cluster) > 1000);
+    });
+}
+
+/// Says what the disks keep afterwards.
+fn heals_beside_readers(are_busy: bool) -> Vec<Levels> {
+    World::run(2, async |world| {
+        let cluster = on_plans(&world, Levels { links: STEPS, ..A_WEEK }).await;
+        let reporter = cluster.client(Lane::Reader).await;
+        let content = world.random_bytes(100_000);
+        let key = reporter.publish_bytes("file", content.clone()).await.unwrap();
+        reporter.machine.kill();
+        let readers = [(); 3].map(|()| cluster.reader());
+        sleep(P4 / TIMES).await;
+        cluster.servers[1..3].iter().for_each(SimServer::kill);
+        let read = readers.iter().map(async |reader| {
+            loop {
+                if !are_busy {
+                    break;
+                }
+                assert!(reader.fetch_bytes(&key).await.unwrap() == content);
+            }
+            sleep(P4).await;
+        });
+        assert!(tokio::time::timeout(P4 / TIMES, join_all(read)).await.is_err());
+        assert_eq!(short_of_copies(&cluster), 0);
+        on_disks(&cluster)
+    })
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn busy_readers_neither_make_repair_late_nor_spend_its_savings() {
+    let repair =
+        |are_busy| Vec::from_iter(heals_beside_readers(are_busy).iter().map(|it| it.repair));
+    assert_eq!(repair(true), repair(false));
+}
