@@ -27,15 +27,6 @@ impl TokenBucket {
         self.per_second = per_second.max(1);
     }
 
-    /// Changes the rate, for what is still owed too.
-    pub fn set_rate_of_debt(&mut self, now: Instant, per_second: u64) {
-        let owed = self.tokens_in(self.paid_at.saturating_duration_since(now));
-        let gained = self.available(now);
-        self.set_rate(per_second);
-        self.paid_at = now + self.time_for(owed);
-        self.refund(gained);
-    }
-
     /// How long it takes to gain this many tokens.
     pub fn time_for(&self, tokens: usize) -> Duration {
         let nanos = (tokens as u128 * 1_000_000_000).div_ceil(self.per_second.into());
@@ -82,15 +73,6 @@ mod tests {
         assert_eq!(bucket.available(start), 10);
         let taken = (0..).take_while(|_| bucket.take(start, 1) <= start + 60 * SECOND).count();
         assert_eq!(taken, 610);
-    }
-
-    #[test]
-    fn a_debt_can_be_paid_off_at_a_new_rate() {
-        let now = Instant::now();
-        let mut bucket = TokenBucket::new(10, SECOND, now);
-        bucket.take(now, 110);
-        bucket.set_rate_of_debt(now + SECOND, 100);
-        assert_eq!(bucket.ready_at(now + SECOND, 0), now + 2 * SECOND);
     }
 
     #[test]

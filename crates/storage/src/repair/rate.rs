@@ -129,8 +129,6 @@ impl Repair {
             let smoothed = usual.map_or(rate as f64, |it| it + (rate as f64 - it) / 16.0);
             usual = is_large.then_some(smoothed);
             let blocks = |rate| (rate * departures.seconds_left(grace)) as usize / BLOCK_BYTES + 1;
-            let is_burst = node.allowance().is_some_and(|it| it.repair > 0);
-            self.machine.lock().set_burst(Instant::now(), is_burst.then_some(rate));
             self.machine.lock().set_rate(Instant::now(), rate, usual.map(blocks));
 
             if pace == 0.0 {

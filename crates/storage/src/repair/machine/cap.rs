@@ -37,11 +37,6 @@ impl Cap {
         self.0.set_rate(bytes_per_second);
     }
 
-    /// Has what was booked at the old rate go at this one.
-    pub fn hurry(&mut self, now: Instant, bytes_per_second: u64) {
-        self.0.set_rate_of_debt(now, bytes_per_second);
-    }
-
     /// How many blocks it allows in `time`.
     pub fn blocks_in(&self, time: Duration) -> usize {
         self.0.tokens_in(time) / BLOCK_BYTES
@@ -81,10 +76,6 @@ impl SendCap {
 
     pub fn set_rate(&mut self, bytes_per_second: u64) {
         self.cap.set_rate(bytes_per_second);
-    }
-
-    pub fn hurry(&mut self, now: Instant, bytes_per_second: u64) {
-        self.cap.hurry(now, bytes_per_second);
     }
 
     /// About when the last missing copy was sent.

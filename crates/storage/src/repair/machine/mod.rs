@@ -157,12 +157,6 @@ impl Machine {
         self.send_cap.set_rate(rate);
     }
 
-    /// Says that the rate is about to be many times the usual one, or with `None`, that it is not.
-    pub fn set_burst(&mut self, now: Instant, rate: Option<u64>) {
-        self.queue.set_burst(now, rate);
-        rate.into_iter().for_each(|rate| self.send_cap.hurry(now, rate));
-    }
-
     /// Takes in something that happened.
     pub fn handle(&mut self, now: Instant, event: Event) {
         match event {

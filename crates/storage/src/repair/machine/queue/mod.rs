@@ -46,8 +46,6 @@ pub struct FetchQueue {
     cap: Cap,
     /// The time that a block is expected to take.
     block_time: Duration,
-    /// The same, which is less during a burst. Waits for a source go by it.
-    turn_time: Duration,
     /// The most blocks that it accepts.
     limit: usize,
     fetch_within: Duration,
@@ -109,7 +107,6 @@ impl FetchQueue {
             rejected: BTreeMap::new(),
             cap: Cap::new(now, bytes_per_second),
             block_time,
-            turn_time: block_time,
             limit: fetch_within.div_duration_f64(block_time).ceil() as usize,
             fetch_within,
             pace: Pace::new(now),
@@ -130,16 +127,6 @@ impl FetchQueue {
         if excess > 0 {
             self.give_up_third_copies(excess, 0);
             self.turned_away_at = Some(now);
-        }
-    }
-
-    /// Keeps what was booked at the steady rate from holding up a burst.
-    pub fn set_burst(&mut self, now: Instant, bytes_per_second: Option<u64>) {
-        self.turn_time = self.block_time;
-        if let Some(rate) = bytes_per_second {
-            self.cap.hurry(now, rate);
-            let block_time = Duration::from_secs_f64(BLOCK_BYTES as f64 / rate.max(1) as f64);
-            self.turn_time = self.block_time.min(block_time);
         }
     }
 
@@ -285,7 +272,7 @@ impl FetchQueue {
                 .filter(|_| need == Need::FirstCopy),
             is_overdue: need == Need::Move && self.are_moves_overdue(now),
             // Waiting in a busy source's line would leave an idle one unused.
-            patience: (Duration::from_secs(1) + self.turn_time / 2) * (1 << source.failures),
+            patience: (Duration::from_secs(1) + self.block_time / 2) * (1 << source.failures),
             positions,
         };
         self.cap.take(now, fetch.cost());
@@ -346,7 +333,7 @@ impl FetchQueue {
         let gives_way = fetch.need == Need::Move && !fetch.is_overdue;
         let (source, rest) = (
             &mut self.offers.sources[usize::from(number)],
-            Duration::from_millis(250) + self.turn_time,
+            Duration::from_millis(250) + self.block_time,
         );
         // Its offers were dropped at the last failure, so it has been alive since then.
         source.is_unreachable = is_unanswered && source.failures == FAILURES_MAX;
