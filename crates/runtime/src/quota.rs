@@ -109,6 +109,11 @@ impl Quota {
         monthly_bytes / Self::MONTH.as_secs()
     }
 
+    /// The bytes that this one earns each second for sending.
+    pub fn sent_rate(&self) -> u64 {
+        self.rates[SENT]
+    }
+
     pub(super) fn register(&self, registry: &mut Registry) {
         let [sent, received] = self.billed.clone();
         registry.register("billed_sent_bytes", "Bytes sent, with packets' headers", sent);
@@ -297,7 +302,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn what_is_set_aside_cannot_be_spent_until_it_is_released_and_then_at_once() {
         for way in [SENT, RECEIVED] {
-            let (quota, times) = (Arc::new(Quota::monthly([1000 * LIMIT; 2])), RefCell::default());
+            let quota = Arc::new(Quota::monthly([1000 * LIMIT; 2]));
+            let times = RefCell::new(Vec::new());
             let hours_worth = (quota.rates[way] * HOUR.as_secs()) as i64;
             let percent_spent = || times.borrow().len() as i64 * PIECE as i64 * 100 / hours_worth;
             sleep(HOUR).await;

@@ -134,6 +134,21 @@ mod tests {
         assert_eq!([Monthly(2 * BYTES).rate(), MonthlyOut(BYTES).rate()], [584_795; 2]);
     }
 
+    #[test]
+    fn the_purses_are_filled_from_the_plan_and_never_on_top_of_it() {
+        for plan in [Monthly(1_100_000_000_000), Monthly(20_000_000_000_007), MonthlyOut(1 << 50)] {
+            let steady = plan.rate_beside_savings().unwrap();
+            let limits =
+                Limits { bandwidth: Some(steady), port: Some(1 << 33), ..Limits::default() };
+            let earned = plan.quota(&limits).unwrap().sent_rate();
+            let purses = with_headers((2 * steady * PURSE_TIME.as_secs()) as i64) as u64;
+            assert!(earned * Quota::MONTH.as_secs() + purses <= plan.monthly_bytes().unwrap()[0]);
+            let shared_out = with_headers((steady + steady / REPAIR_INCOME_PARTS) as i64) as u64;
+            assert!(steady >= 125_000 && (shared_out..shared_out + 5).contains(&earned));
+        }
+        assert_eq!(Rate(1 << 20).rate_beside_savings(), None);
+    }
+
     /// B822.
     #[test]
     fn settings_never_take_a_plans_traffic_for_each_second() {

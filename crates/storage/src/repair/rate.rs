@@ -16,7 +16,7 @@ use shelf_net::{
     placement::HOLDER_HOUSES,
     roster::{House, Member, POINTS_USUAL, Roster},
 };
-use shelf_node::{Node, calls::usage::AskRepairMeans};
+use shelf_node::{Limits, Node, calls::usage::AskRepairMeans};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -93,6 +93,11 @@ fn aim(grace: Duration) -> f64 {
     AIM * time_for_repair(grace).min(5 * grace).max(SECOND).as_secs_f64()
 }
 
+/// What a holder with savings books for repair in all.
+fn wanted_burst(limits: &Limits, need: u64) -> Option<u64> {
+    Some(limits.at_port().repair_rate_max()?.min((need as f64 * BURST_MARGIN) as u64))
+}
+
 fn holders(roster: &Roster) -> impl Iterator<Item = &Member> {
     HOLDER_HOUSES.iter().flat_map(|it| roster.house(*it))
 }
@@ -126,7 +131,8 @@ impl Repair {
             let Some(rate) = rate else { return };
             // What it cannot fetch in time goes to holders with more to spare.
             let is_large = node.limits.kept_for_repair(need) > 0;
-            let smoothed = usual.map_or(rate as f64, |it| it + (rate as f64 - it) / 16.0);
+            let lasting = self.lasting_burst(need, others, grace).unwrap_or(0).max(rate) as f64;
+            let smoothed = usual.map_or(lasting, |it| it + (lasting - it) / 16.0);
             usual = is_large.then_some(smoothed);
             let blocks = |rate| (rate * departures.seconds_left(grace)) as usize / BLOCK_BYTES + 1;
             self.machine.lock().set_rate(Instant::now(), rate, usual.map(blocks));
@@ -157,7 +163,7 @@ impl Repair {
             return limits.repair_rate_beside(lane_rates.total(), others, need);
         };
         let (at_port, own) = (limits.at_port(), limits.repair_budget()?);
-        let wanted = ((need as f64 * BURST_MARGIN) as u64).min(at_port.repair_rate_max()?);
+        let wanted = wanted_burst(limits, need)?;
         savings.book_repair(if may_burst { wanted.saturating_sub(own) } else { 0 });
 
         let allowance = savings.allowance();
@@ -166,6 +172,18 @@ impl Repair {
         let steady = limits.repair_rate_beside(lane_rate, others, need)?;
         let room = at_port.repair_rate_beside(lane_rates.total(), others, wanted)?;
         Some(steady.max(room.min(own + allowance.repair)))
+    }
+
+    /// The burst that its savings can keep up, if it has any. A burst takes some seconds to begin, and
+    /// offers that were turned down meanwhile would go to fallbacks, and be moved a second time.
+    fn lasting_burst(&self, need: u64, others: [u64; 2], grace: Duration) -> Option<u64> {
+        let Node { limits, lane_rates, savings, .. } = &*self.node;
+        let percent = savings.as_ref()?.repair_percent();
+        let saved =
+            limits.repair_rate_from_savings(percent, Duration::from_secs_f64(aim(grace)))?;
+        let wanted = wanted_burst(limits, need)?;
+        let room = limits.at_port().repair_rate_beside(lane_rates.total(), others, wanted)?;
+        Some(saved.min(wanted).min(room))
     }
 
     /// Whether it is fetching blocks, or has sent a missing copy `since` then.

@@ -9,15 +9,20 @@ use super::*;
 
 /// With a grace period of 20 s, times are a fifteenth of the real ones.
 const TIMES: u32 = 15;
-/// What a holder has saved a week after it was set up.
-const A_WEEK: Levels = Levels { repair: STEPS / 3, links: 0 };
+/// The real port is 55 times the steady rate. Here that would leave 5 KB/s, which the stewards'
+/// probes and the roster use up, since they do not shrink with the blocks.
+const PORT_TIMES: u64 = 14;
+/// What a real holder has saved a week after it was set up: a third of a purse that is a quarter as
+/// large, for its port.
+const A_WEEK: Levels = Levels { repair: STEPS / 3 / 4, links: 0 };
 
-/// Each holder's port sends its blocks in 3,200 s, and its plan's steady rate is a 55th of that.
+/// Each holder's port sends its blocks in 3,200 s.
 async fn on_plans(world: &World, levels: Levels) -> Cluster {
     let plan = ClusterSpec { servers: 21, seed_stripes: 380, slots: 3782, ..Default::default() };
     let stored = (plan.seed_stripes * COLUMNS * 3 * BLOCK_BYTES / 14) as u64;
     let port = stored * u64::from(TIMES) / 3200;
-    let cluster = Cluster::start_with_plans(world, plan, |_| Some(port / 55), |_| Some(port));
+    let cluster =
+        Cluster::start_with_plans(world, plan, |_| Some(port / PORT_TIMES), |_| Some(port));
     for server in &cluster.servers {
         server.restart_with_savings(levels).await;
     }
