@@ -84,7 +84,7 @@ fn a_rush_of_ten_times_the_steady_rate_walks_on_the_reserve() {
 fn a_crowd_that_outstays_the_savings_is_brought_down_to_the_plan() {
     World::run(3, async |world| {
         let cluster = on_plans(&world, 1).await;
-        let _crowd = rush(&cluster, 20, None).await;
+        let _crowd = rush(&cluster, 30, None).await;
         let mut booked = vec![0.0; cluster.servers.len()];
         let lanes = |it: &shelf_sim::cluster::SimServer| {
             it.metric("lane_rate_bytes") + it.metric("fast_start_rate_bytes")
