@@ -73,6 +73,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [cost-per-reader](cost-per-reader.md): Cut what an idle reader costs.
 - [relay-cpu](relay-cpu.md): The floor under a relay's processor time, and how near it came.
 - [read-cost](read-cost.md): Cut what a busy reader costs.
+- [reading-ahead](reading-ahead.md): Read ahead in place of padding, what couriers see of it, and why a megabyte keeps its second round trip.
+- [warm-holders](warm-holders.md): A courier that carries visits keeps every holder connected.
 - [carrier-one-owner](carrier-one-owner.md): The carrier has one owner.
 
 ## Privacy
