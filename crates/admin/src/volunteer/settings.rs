@@ -109,6 +109,11 @@ impl Settings {
             "the bandwidth must be at least 1 Mbit/s, which is 855 GB/month, or 428 GB/month out"
         );
         ensure!(
+            self.offered_bandwidth() >= BANDWIDTH_MIN,
+            "this plan is too small to save for bursts. That takes 1100 GB/month, or 550 GB/month \
+             out. Leave out the port speed"
+        );
+        ensure!(
             self.port_speed.is_none_or(|it| it >= self.offered_bandwidth()),
             "the port speed must be at least the bandwidth, which is {}",
             exact_rate(self.offered_bandwidth())
@@ -140,8 +145,21 @@ impl Settings {
     }
 
     pub fn limits(&self) -> Limits {
-        let Self { bandwidth, repair_rate, clients_max, cache_bytes, .. } = *self;
-        Limits { bandwidth: bandwidth.map(Bandwidth::rate), repair_rate, clients_max, cache_bytes }
+        let Self { repair_rate, clients_max, cache_bytes, .. } = *self;
+        let (bandwidth, port) = (self.steady_rate(), self.offered_port());
+        Limits { bandwidth, port, repair_rate, clients_max, cache_bytes }
+    }
+
+    fn steady_rate(&self) -> Option<u64> {
+        let bandwidth = self.bandwidth?;
+        self.offered_port().and(bandwidth.rate_beside_savings()).or(Some(bandwidth.rate()))
+    }
+
+    /// The port that it bursts to, and asks the stewards to list. Only a plan can be saved, and only
+    /// a line that is faster than the plan can spend the savings.
+    pub fn offered_port(&self) -> Option<u64> {
+        let plan = self.bandwidth.filter(|it| it.rate_beside_savings().is_some())?;
+        self.port_speed.map(|it| it.min(BANDWIDTH_MAX)).filter(|it| *it > plan.rate())
     }
 
     pub fn threads(&self) -> Threads {
@@ -158,12 +176,7 @@ impl Settings {
 
     /// The bandwidth to ask the stewards for.
     pub fn offered_bandwidth(&self) -> u64 {
-        self.bandwidth.map_or(BANDWIDTH_USUAL, Bandwidth::rate).min(BANDWIDTH_MAX)
-    }
-
-    /// The port to ask them for, if it is faster than that.
-    pub fn offered_port(&self) -> Option<u64> {
-        self.port_speed.map(|it| it.min(BANDWIDTH_MAX)).filter(|it| *it > self.offered_bandwidth())
+        self.steady_rate().unwrap_or(BANDWIDTH_USUAL).min(BANDWIDTH_MAX)
     }
 
     /// All the bytes that the server may write.

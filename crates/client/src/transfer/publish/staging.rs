@@ -10,7 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt, channel::mpsc, future::try_join,
+    FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt,
+    channel::mpsc,
+    future::{ready, try_join, try_join_all},
     stream,
 };
 use shelf_format::{FileKey, STRIPE_DATA_BYTES, Stack, Stripe, StripeName, xor_into};
@@ -66,7 +68,10 @@ struct Made {
     /// Of its record in the checkpoint.
     tag: [u8; TAG_BYTES],
     credit: Credit,
-    shipped: Option<(Shipped, [StripeName; 2])>,
+    randomizers: [StripeName; 2],
+    shipped: Option<Shipped>,
+    /// Its load, if that was not shipped because the lane was fast.
+    unshipped: Option<Bytes>,
     _place: OwnedSemaphorePermit,
 }
 
@@ -220,6 +225,7 @@ impl Staging<'_> {
             }
         };
         let mut credit = self.progress.credit(load.credit);
+        let unshipped = (!self.shipper.is_in_use()).then(|| load.bytes.clone());
         let (pair, shipped) = self.ship_beside(pair, &load.bytes, &mut credit).await?;
         let (mut randomizers, mut upload) = self.mix(&load.bytes, pair, mark.filler).await;
         while redraws > 0 && !self.room.has_place(upload.name).await {
@@ -233,8 +239,9 @@ impl Staging<'_> {
         let tag = mark.tag;
         self.picker.note(upload.name, stack.stripes());
         self.log.note(mark, load.sent, stack, upload.name).await?;
-        let shipped = shipped.map(|it| (it, randomizers));
-        Ok(Stacked::Made(Box::new(Made { stack, upload, tag, credit, shipped, _place: place })))
+        let made =
+            Made { stack, upload, tag, credit, randomizers, shipped, unshipped, _place: place };
+        Ok(Stacked::Made(Box::new(made)))
     }
 
     /// Ships `load` while its randomizers come. Progress follows whichever is further behind.
@@ -313,9 +320,23 @@ impl Staging<'_> {
     }
 
     async fn upload(&self, session: &Session, mut made: Box<Made>) -> Result<(), PublishError> {
-        let parcels = made.shipped.take().map(|(it, on)| Parcels::new(&self.shipper, it, on));
         self.room.ensure().await?;
         self.room.note_upload(made.upload.name);
+        loop {
+            // A hold of a fast lane has ended since it was made, and it cannot go up whole.
+            if let Some(load) = made.unshipped.take_if(|_| self.shipper.is_in_use()) {
+                made.shipped = self.shipper.ship(load, &AtomicUsize::new(0)).await?;
+            }
+            match self.stage(session, &mut made).await {
+                Err(_) if made.unshipped.is_some() && self.shipper.is_in_use() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn stage(&self, session: &Session, made: &mut Made) -> Result<(), PublishError> {
+        let parcels =
+            made.shipped.take().map(|it| Parcels::new(&self.shipper, it, made.randomizers));
         let name = made.upload.name;
         // Its first courier may have parked it. The failed seal has shown its name to another anyway.
         let shunned = self.losses.lost_by(&name);
@@ -331,7 +352,36 @@ impl Staging<'_> {
             self.bill.into_iter().for_each(Bill::spend);
         }
         self.room.note_stored(made.upload.name);
+        self.room.keep_to_yield(&made.upload);
         made.credit.show_all();
+        Ok(())
+    }
+
+    /// Returns once the publish has its turn, and has uploaded again what it gave up meanwhile.
+    pub(super) async fn until_ready_to_seal(&self) -> Result<(), PublishError> {
+        let session = Session::new(&self.publisher.carrier);
+        loop {
+            self.room.ensure_seal().await?;
+            let yielded = self.room.take_yielded();
+            if yielded.is_empty() {
+                return Ok(());
+            }
+            try_join_all(yielded.iter().map(|it| self.upload_again(&session, it))).await?;
+        }
+    }
+
+    /// The stripe's token pays for this too.
+    async fn upload_again(&self, session: &Session, upload: &Upload) -> Result<(), PublishError> {
+        self.room.ensure().await?;
+        let stored = |courier| {
+            self.losses.note_stored(upload.name, courier);
+            ready(())
+        };
+        if self.room.insist(|| upload.stage(session, self.payer, None, None, stored)).await? {
+            self.bill.into_iter().for_each(Bill::spend);
+        }
+        self.room.note_stored(upload.name);
+        self.room.keep_to_yield(upload);
         Ok(())
     }
 }

@@ -1,9 +1,12 @@
 //! A client's first minutes: how fast they are, and who gets them.
 
 mod granting;
+mod holders;
+mod holds;
 mod no_relays;
 mod one_guard;
 mod path_order;
+mod plans;
 mod resuming;
 mod slow_guards;
 mod starved;
