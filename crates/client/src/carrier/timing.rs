@@ -208,15 +208,17 @@ pub fn rebuild_after(failures: u32) -> Duration {
 pub const REBUILD_WITH_ENOUGH: Duration = MEMORY;
 /// A visit's leg waits this long for one on an earlier path, whose guard may have to dial its middle.
 pub const OVERTAKE_AFTER: Duration = tenths(LINK_ROUND_TRIP, 40);
-/// After a change of guard, a visit waits this long for its three handshakes in a row: usher, middle
-/// and standby. A leg that ran sooner would drop its standby, and wait up to 3 s for a beat.
-pub const STANDBYS_WITHIN: Duration = tenths(LINK_ROUND_TRIP, 240);
 /// A leg that is resumed waits this long for its usher's answer. The new guard may have to dial.
 pub fn resume_timeout(lane: Lane, has_spare: bool) -> Duration {
     if has_spare { round_trip(lane) } else { round_trip_max(lane) }
 }
 /// From the notice of a visit's step, until its spare legs order smaller standbys.
 pub const RENEW_AFTER_STEP: Duration = tenths(LINE_PAUSE, 5);
+/// A visit's leg that takes over waits this long for its standby. One that ran sooner would drop
+/// that, and wait about as long again for a beat.
+pub fn standby_within(lane: Lane) -> Duration {
+    lane.shape().lead() + BEAT / 2
+}
 /// Fetches wait this long for a visit's first tails, or its next, before they take steady ones.
 pub const VISIT_GAP_MAX: Duration = tenths(LINE_PAUSE, 35);
 /// A path on which a hop had no room is run only in place of a failed one for this long.

@@ -158,6 +158,13 @@ impl Circuit {
         self.running.is_none() && self.standby.is_none()
     }
 
+    /// Whether it is likely to be a spare sooner than it would get a tail on a beat.
+    pub fn expects_standby(&self) -> bool {
+        self.is_being_built()
+            && self.losses_in_a_row == 0
+            && self.pulse.silence() < timing::standby_within(self.lane)
+    }
+
     /// Whether a hop is silent now: a relay says so, or a handshake is overdue on an empty link.
     pub fn is_stuck(&self) -> bool {
         self.pulse.is_stalled || self.is_being_built() && self.pulse.is_overdue()

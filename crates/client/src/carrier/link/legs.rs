@@ -174,12 +174,14 @@ impl Legs {
         let path = circuit.standby_path().unwrap_or(circuit.path);
         let has_courier = !self.lane.is_spare() || circuit.is_spare();
         let shares_middle = self.count(|it| it.is_running() && it.path.middle == path.middle);
+        let has_partner = self.count(|it| it.is_usable() && it.path.has_leg_of(&path)) > 1;
         (
             self.is_in_a_hurry(now) && !circuit.is_spare(),
             self.slots.was_full(&circuit.path, now),
             has_courier && self.couriers.was_lost(&path.courier, now),
             has_courier && self.taken(NO_CIRCUIT).contains(&path.courier),
             has_courier && self.couriers.is_distrusted(&path.courier, now),
+            self.lane.is_spare() && !has_partner,
             shares_middle,
             (!self.lane.is_spare()).then(|| self.shared.pipes.sharing(&path)),
         )
@@ -279,8 +281,10 @@ impl Legs {
         now: Instant,
     ) {
         let spares = self.count(|it| it.is_spare() && self.may_run(&it.path));
-        // Those of a visit's other middle help only when its own is lost.
-        let has_any = self.count(Circuit::is_spare) > 0;
+        // Those of a visit's other middles help only when its own is lost. Even one that has yet to
+        // get a standby is quicker than waiting to be sure of that.
+        let is_other = |it: &Circuit| it.is_built() && !self.may_run(&it.path);
+        let has_other = self.count(is_other) > 0;
         // Where middles are full too, or tiny, a spare might not get the place that a leg has.
         let is_tight = self.count(Circuit::lacked_room) > 0 && {
             let (roster, least) =
@@ -294,7 +298,7 @@ impl Legs {
         let timeout = timing::handshake_timeout(link);
         let stays = |it: &Circuit| is_tight && it.lacked_room();
         self.close_where(outbox, now, true, |it| {
-            let has_spare = (spares > 0 || has_any && !it.pulse.is_leg_alive()) && !stays(it);
+            let has_spare = (spares > 0 || has_other && !it.pulse.is_leg_alive()) && !stays(it);
             it.has_failed(timeout, patience, has_spare)
         });
         let stranded = self.circuits.values_mut().filter(|it| it.is_between_tails() && !stays(it));

@@ -15,6 +15,7 @@ mod pulse;
 pub(super) mod roster_intake;
 mod shortage;
 mod slots;
+mod spares;
 mod steady;
 mod visit;
 

@@ -14,15 +14,15 @@ use shelf_net::{
     time::Instant,
 };
 
-use super::{Link, Parts, Policy, circuit::Circuit, legs::Legs};
+use super::{Link, Parts, Policy, circuit::Circuit, legs::Legs, spares};
 use crate::carrier::{
     Shared,
     control::{LinkEvent, Ushers},
-    paths::{Guard, PATHS_PER_GUARD, Path},
+    paths::{Guard, PATHS_PER_GUARD},
     patience::Patience,
     pipe::CircuitRole,
     port::Port,
-    timing::{self, LINE_PAUSE, LINK_ROUND_TRIP, OVERTAKE_AFTER, STANDBYS_WITHIN},
+    timing::{self, LINE_PAUSE, LINK_ROUND_TRIP, OVERTAKE_AFTER},
 };
 
 /// The pace of new legs, and how many may get ahead of it. A guard ends a link that asks for more.
@@ -35,8 +35,6 @@ pub struct Visit {
     builds_at: Instant,
     /// Since when a built leg has waited for that of an earlier path.
     overtaken_at: Option<Instant>,
-    /// Until then only legs with a standby run, since that is quicker than a beat.
-    takes_over_until: Instant,
     ushers: Ushers,
     /// For how long, in the guard's batches, new legs have had no answer and no other leg a cell.
     unanswered_for: Option<Duration>,
@@ -62,7 +60,6 @@ impl Link<Visit> {
             patience: Patience::new(lane, now),
             builds_at: now,
             overtaken_at: None,
-            takes_over_until: now,
             ushers,
             unanswered_for: None,
             round_trip: round_trip.min(LINE_PAUSE),
@@ -75,7 +72,6 @@ impl Link<Visit> {
         }
         if link.port.orders(now).takes_over {
             link.legs.hurry(now);
-            policy.takes_over_until = now + STANDBYS_WITHIN;
         }
         Self::new(link, guard, policy)
     }
@@ -136,12 +132,12 @@ impl Policy for Visit {
 
 impl Visit {
     fn build_legs(&mut self, link: &mut Parts, now: Instant) {
-        if let Some(path) = spare_in_the_way(&link.legs, now) {
+        if let Some(path) = spares::in_the_way(&link.legs, now) {
             link.legs.close_where(&mut link.outbox, now, false, |it| it.path == path);
         }
         while link.legs.circuits.len() < PATHS_PER_GUARD
             && self.builds_at <= now + BUILD_INTERVAL * BUILDS_AHEAD
-            && let Some(path) = next_path(&link.legs, now)
+            && let Some(path) = spares::next_path(&link.legs, now)
         {
             link.legs.build(path, &mut link.outbox);
             self.unanswered_for = self.unanswered_for.or(path.usher.map(|_| Duration::ZERO));
@@ -169,8 +165,8 @@ impl Visit {
             return None;
         };
         if running > 0 || legs.is_in_a_hurry(now) {
-            let may_run = now >= self.takes_over_until || legs.circuits[&best].is_spare();
-            return may_run.then_some(best);
+            let waits = legs.is_in_a_hurry(now) && legs.circuits[&best].expects_standby();
+            return (!waits).then_some(best);
         }
         let first = |fits: fn(&Circuit) -> bool| {
             legs.circuits.iter().find(|(_, it)| fits(it)).map(|(id, _)| *id)
@@ -203,20 +199,4 @@ fn follow_step(link: &mut Parts, now: Instant) {
             .values_mut()
             .for_each(|it| it.drop_standby_above(step.lane, &mut link.outbox));
     }
-}
-
-/// The best path that has no leg, and may have one by `now`.
-fn next_path(legs: &Legs, now: Instant) -> Option<Path> {
-    let is_free = |path| legs.count(|it| it.path == path) == 0;
-    let due = legs.slots.iter().filter(|it| it.retry_at <= now && is_free(it.path));
-    let due = due.filter(|it| legs.may_build(&it.path, now));
-    due.min_by_key(|it| (!legs.may_run(&it.path), it.failures)).map(|slot| slot.path)
-}
-
-/// A spare at another middle that has the place of a lone running leg's partner.
-fn spare_in_the_way(legs: &Legs, now: Instant) -> Option<Path> {
-    let is_blocked = legs.circuits.len() >= PATHS_PER_GUARD
-        && legs.count(|it| legs.may_run(&it.path)) < CIRCUITS_PER_LINK
-        && next_path(legs, now).is_some_and(|it| legs.may_run(&it));
-    legs.circuits.values().map(|it| it.path).rfind(|it| is_blocked && !legs.may_run(it))
 }

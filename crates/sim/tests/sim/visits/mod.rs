@@ -9,6 +9,7 @@ mod path_order;
 mod plans;
 mod resuming;
 mod slow_guards;
+mod spares;
 mod starved;
 mod timetable;
 mod waits;
