@@ -586,11 +586,11 @@ impl Circuit {
                     }
                     None => self.leg.handle_created(frame.body)?,
                 }
-                self.pulse.restart();
+                self.pulse.answered();
             }
             Kind::Note if self.approach.is_some() => {
                 self.leg.handle_created(self.approach.take().ok_or(Broken)?.finish(frame.body)?)?;
-                self.pulse.restart();
+                self.pulse.answered();
             }
             Kind::Note => {
                 let event = self.leg.handle_note(frame.body)?;

@@ -27,6 +27,8 @@ pub struct Pulse {
     waited: Duration,
     /// From the newest tail's first errand to its first cell.
     head_start: Duration,
+    /// What the slowest of the leg's own handshakes took. A first cell may take as long.
+    handshake_time: Duration,
     has_served: bool,
     /// Whether the newest tail has yet to bring a cell.
     awaits_tail: bool,
@@ -47,6 +49,7 @@ impl Pulse {
             deficit,
             waited,
             head_start: Duration::ZERO,
+            handshake_time: Duration::ZERO,
             has_served,
             awaits_tail,
         }
@@ -55,6 +58,15 @@ impl Pulse {
     /// Starts the wait for a new handshake, or for a first cell.
     pub fn restart(&mut self) {
         (self.silence, self.is_sent) = (Duration::ZERO, false);
+    }
+
+    /// Notes the usher's or the middle's answer.
+    pub fn answered(&mut self) {
+        // A steady leg's answers wait for room on a warm link, which says nothing of its path.
+        if self.lane.is_spare() {
+            self.handshake_time = self.handshake_time.max(self.silence);
+        }
+        self.restart();
     }
 
     /// Notes a new tail, whose first cell is due after `wait`.
@@ -148,7 +160,7 @@ impl Pulse {
             false if self.is_stalled => patience * 3 / 4,
             false => patience,
             true if self.is_stalled => return true,
-            true => patience + timing::round_trip(self.lane),
+            true => patience + timing::round_trip(self.lane).max(self.handshake_time),
         };
         let head_start = self.head_start * u32::from(self.awaits_tail);
         self.silence > limit + head_start || self.deficit > timing::deficit_max(self.lane)
