@@ -15,14 +15,8 @@ fn start(world: &World) -> Cluster {
 }
 
 #[test]
-fn a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
-    // A new fast link's first tails wait for a beat.
-    freeze_each_hop(1, BEAT);
-}
-
-#[test]
-fn b1911_a_frozen_guard_adds_no_more_than_another_hop() {
-    (1..=4).for_each(|seed| freeze_each_hop(seed, seconds(0.0)));
+fn b1911_a_megabyte_takes_two_seconds_and_any_frozen_hop_adds_under_three() {
+    crate::in_parallel(1..=4, |seed| freeze_each_hop(*seed));
 }
 
 #[test]
@@ -44,7 +38,7 @@ async fn start_wide(world: &World) -> (Cluster, Document, SimClient) {
     (cluster, document, client)
 }
 
-fn freeze_each_hop(seed: u64, guards_extra: std::time::Duration) {
+fn freeze_each_hop(seed: u64) {
     World::run(seed, async |world| {
         let (cluster, document, client) = start_wide(&world).await;
         assert!(document.wait(&client).await < seconds(2.3));
@@ -55,10 +49,7 @@ fn freeze_each_hop(seed: u64, guards_extra: std::time::Duration) {
                 server.machine.pause();
             };
             let (wait, ()) = tokio::join!(document.wait(&client), freeze);
-            assert!(
-                wait < seconds(5.0) + guards_extra * u32::from(hop == 0),
-                "hop {hop}: {wait:?}"
-            );
+            assert!(wait < seconds(5.0), "hop {hop}: {wait:?}");
             assert_eq!(step(&client), Some(due_step(&client)));
         }
     });
