@@ -29,6 +29,8 @@ pub struct Leg {
     /// Notes that wait for cells to travel in.
     notes: mux::Sender,
     was_note: bool,
+    /// Whether its next cell is the first, and must start the standby.
+    starts_standby: bool,
     noise: Cipher,
 }
 
@@ -75,6 +77,7 @@ impl Leg {
             ending: NO_TAIL,
             notes: mux::Sender::default(),
             was_note: false,
+            starts_standby: false,
             noise: Cipher::for_noise(seed),
         };
         (leg, share)
@@ -137,8 +140,7 @@ impl Leg {
     pub fn run(&mut self, standby: Option<TailId>) {
         self.window = Some(Window::new(self.shape));
         self.sending_to = standby.unwrap_or(NO_TAIL);
-        // The first cell must be the one that starts the standby.
-        self.was_note = true;
+        self.starts_standby = standby.is_some();
     }
 
     /// The shortest round trip to the middle, once it runs.
@@ -163,7 +165,9 @@ impl Leg {
         let Some(ack) = self.window.as_mut().and_then(|window| window.send(now)) else {
             return false;
         };
-        let is_notes_turn = self.notes.queued_messages() > 0 && (urgent || !self.was_note);
+        let starts_standby = std::mem::take(&mut self.starts_standby);
+        let is_notes_turn =
+            self.notes.queued_messages() > 0 && (urgent || !self.was_note) && !starts_standby;
         let tail = self.tails.get_mut(&self.sending_to);
         let shape = tail.as_ref().map_or(self.shape, |tail| tail.shape);
         let tail = tail.filter(|_| !is_notes_turn).and_then(|tail| tail.stage.layer().ok());

@@ -429,3 +429,17 @@ fn b3020_a_courier_gets_twice_the_legs_round_trip_to_answer() {
         assert_eq!(when(Told::Ending(1)) == when(Told::Began(next)), is_awaited, "{answers_at}");
     }
 }
+
+#[test]
+fn b3320_an_urgent_order_does_not_keep_a_standby_from_beginning() {
+    let mut path = Path::new(Time::ZERO);
+    let standby = path.order(Start::Standby, 3);
+    path.until(SECOND);
+    path.leg.run(Some(standby));
+    path.order(Start::Soon, 3);
+    let mut cell = Vec::new();
+    assert!(path.leg.make_cell(path.now, true, &mut cell, |_, _| {}));
+    path.anchor.handle_cell(path.now, &mut cell).unwrap();
+    path.until(2 * SECOND);
+    assert!(path.count(Told::Cell(standby)) > 5);
+}
