@@ -13,6 +13,8 @@ use super::weights::Weights;
 
 /// Paths through each guard. With 10% of the fleet down, all six fail 5 times in 100,000.
 pub const PATHS_PER_GUARD: usize = 6;
+/// A visit's legs: a pair at each of its middles, and one more beside those that run.
+pub const LEGS_PER_VISIT: usize = MIDDLES_PER_VISIT * CIRCUITS_PER_LINK + 1;
 
 /// Couriers that the tails on one path go to.
 pub const COURIERS_PER_PATH: usize = 6;
@@ -276,12 +278,12 @@ fn ushered(roster: &Roster, ushers: &[Member], middles: &[ServerId]) -> Vec<Path
         for (rank, &middle) in middles.iter().enumerate() {
             let usher = ushers.iter().cycle().nth(rank + round).map(Member::id);
             for (leg, courier) in couriers.iter().take(CIRCUITS_PER_LINK + 1).enumerate() {
-                let is_later = round > 0 || rank + leg > CIRCUITS_PER_LINK;
+                let is_later = round > 0 || rank > 0 && leg >= CIRCUITS_PER_LINK;
                 paths.push((is_later, Path { usher, middle, courier: courier.id() }));
             }
         }
     }
-    // A link builds the first six: three legs at one middle, two at the next and one at the last.
+    // A link builds the first seven: three legs at one middle, and two at each of the others.
     paths.sort_by_key(|(is_later, _)| *is_later);
     paths.into_iter().map(|(_, path)| path).collect()
 }

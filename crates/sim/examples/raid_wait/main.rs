@@ -6,6 +6,7 @@
 //! ```
 
 mod line;
+mod slow_start;
 mod steady;
 mod visit_report;
 mod visits;
@@ -49,6 +50,9 @@ struct Args {
     /// Of packets on a visitor's line, each way
     #[arg(long, default_value_t = 0.0, requires = "visit")]
     line_loss_percent: f64,
+    /// Have every connection begin in TCP's slow start
+    #[arg(long, requires = "visit")]
+    slow_start: bool,
     /// Leave out the raids
     #[arg(long, requires = "visit")]
     calm: bool,

@@ -1,12 +1,12 @@
 //! Which legs a visit keeps beside those that run.
 //!
-//! One has their usher and middle, and takes over when a courier fails. A pair shares neither, and
-//! takes over when one of those does (B3021).
+//! One has their usher and middle, and takes over when a courier fails. Two pairs share neither, and
+//! take over when one of those does (B3021).
 
 use shelf_net::{lane::CIRCUITS_PER_LINK, time::Instant};
 
 use super::legs::Legs;
-use crate::carrier::paths::{PATHS_PER_GUARD, Path};
+use crate::carrier::paths::{LEGS_PER_VISIT, Path};
 
 /// How a path stands to that of the running legs, most wanted first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,12 +23,16 @@ pub fn next_path(legs: &Legs, now: Instant) -> Option<Path> {
     let is_free = |path| legs.count(|it| it.path == path) == 0;
     let due = legs.slots.iter().filter(|it| it.retry_at <= now && is_free(it.path));
     let due = due.filter(|it| legs.may_build(&it.path, now));
-    due.min_by_key(|it| (kinship(legs, &it.path), it.failures)).map(|slot| slot.path)
+    let is_surplus = |path: &Path| {
+        !legs.may_run(path) && legs.count(|it| it.path.has_leg_of(path)) >= CIRCUITS_PER_LINK
+    };
+    let best = due.min_by_key(|it| (kinship(legs, &it.path), is_surplus(&it.path), it.failures));
+    best.map(|slot| slot.path)
 }
 
 /// On a link that has no place left: a spare that should make way for a pair that is wanted more.
 pub fn in_the_way(legs: &Legs, now: Instant) -> Option<Path> {
-    if legs.circuits.len() < PATHS_PER_GUARD {
+    if legs.circuits.len() < LEGS_PER_VISIT {
         return None;
     }
     let wanted = kinship(legs, &next_path(legs, now)?);

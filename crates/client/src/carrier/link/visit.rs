@@ -18,7 +18,7 @@ use super::{Link, Parts, Policy, circuit::Circuit, legs::Legs, spares};
 use crate::carrier::{
     Shared,
     control::{LinkEvent, Ushers},
-    paths::{Guard, PATHS_PER_GUARD},
+    paths::{Guard, LEGS_PER_VISIT, PATHS_PER_GUARD},
     patience::Patience,
     pipe::CircuitRole,
     port::Port,
@@ -135,7 +135,7 @@ impl Visit {
         if let Some(path) = spares::in_the_way(&link.legs, now) {
             link.legs.close_where(&mut link.outbox, now, false, |it| it.path == path);
         }
-        while link.legs.circuits.len() < PATHS_PER_GUARD
+        while link.legs.circuits.len() < LEGS_PER_VISIT
             && self.builds_at <= now + BUILD_INTERVAL * BUILDS_AHEAD
             && let Some(path) = spares::next_path(&link.legs, now)
         {

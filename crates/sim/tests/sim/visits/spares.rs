@@ -121,6 +121,8 @@ fn b3021_before_it_has_standbys_a_failure_costs_one_handshake_more() {
     let waits = crate::in_parallel(cases, |&(seed, (hop, is_frozen))| {
         World::run(seed, async |world| {
             let visitor = Watched::start(&world).await;
+            // Until a first tail has brought cells, the next must begin on a beat too.
+            visitor.document.wait(&visitor.client).await;
             visitor.wait_through(hop, is_frozen).await
         })
     });
