@@ -32,6 +32,8 @@ const SMALL_BYTES_MAX: usize = 128;
 const FEW_FLOWS: usize = 3;
 /// A fetch shares a circuit with news for this much. On one circuit, a megabyte takes a minute (P3).
 const BESIDE_NEWS_BYTES: u64 = 256 * 1024;
+/// What a read takes beyond the wait for a tail's first cell.
+const HOLDERS_TIME: Duration = Duration::from_millis(100);
 const DOUBLINGS_MAX: u32 = 5;
 
 pub struct Load {
@@ -506,22 +508,30 @@ impl Load {
         self.oldest_for.saturating_sub(self.oldest_excused)
     }
 
+    /// The cells that come before a read's answer begins, on a visit's tail. Such a tail often has
+    /// fewer left when it is handed over, since the next one's courier had to be dialled (B3321).
+    fn answer_cells(&self) -> u32 {
+        let wait = self.pipe.flows_at.saturating_duration_since(self.opened_at);
+        if self.lane.is_spare() { self.lane.ticks_in(wait + HOLDERS_TIME) } else { 0 }
+    }
+
     /// Returns all that is wanted but the start of each flow's reads, which `cells` will bring.
     pub fn hand_over(&mut self, cells: u32) -> Vec<Part> {
         // Counting on one byte too many would cost a round trip.
         let per_cell = self.lane.payload_bytes(Direction::Down) - 3 * HEADER_BYTES;
         let share = per_cell * cells as usize / self.flows().max(1);
         let has_all_left = self.pipe.outgoing.lock().queued_bytes() == 0;
+        let shortfall = self.answer_cells().saturating_sub(cells);
         let mut in_turn: Vec<_> = self.sent.values_mut().collect();
         in_turn.sort_by_key(|sent| (sent.received == 0, sent.reading == 0, sent.order));
         let (mut rooms, mut moved) = (BTreeMap::new(), Vec::new());
         for sent in in_turn {
             let Some(part) = &mut sent.part else { continue };
             let room = rooms.entry(sent.flow).or_insert(share);
-            // The cells that will still come take about as long as an answer does.
+            // The cells that will still come take as long as an answer does, but for the shortfall.
             let cells_ago = self.lane.ticks_in(self.age - sent.sent_at);
             let in_time = match sent.received {
-                0 => per_cell * cells_ago.saturating_sub(1) as usize,
+                0 => per_cell * cells_ago.saturating_sub(1 + shortfall) as usize,
                 _ => usize::MAX,
             };
             let will_come = !sent.is_idle && (has_all_left || cells_ago > cells);

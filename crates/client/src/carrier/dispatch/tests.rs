@@ -279,6 +279,27 @@ fn b831_reads_that_were_sent_just_before_a_handover_share_the_cells_that_are_lef
 }
 
 #[tokio::test(start_paused = true)]
+async fn b3321_a_late_handover_leaves_fewer_cells_for_reads_that_have_not_begun() {
+    // An answer takes 14 cells, and the reads were sent 6 cells ago.
+    for (cells_left, cells_kept) in [(14, 5), (10, 1)] {
+        let mut rig = Rig::on(Lane::Jog);
+        let now = Instant::now();
+        let span = now + Duration::from_millis(600)..now + Duration::from_secs(4);
+        let serial = rig.dispatcher.mailbox.serial();
+        let pipe = Pipe::new(serial, [courier(0); 3], Lane::Jog, CircuitRole::Keys, span, true);
+        let mut load = Load::new(pipe);
+        let _outcome = rig.read(0..1, Route::Any);
+        let part = rig.dispatcher.circuits.values().flat_map(Load::wanted).next().unwrap().1;
+        let part = Part { range: 0..60_000, ..part.clone() };
+        load.send(&rig.flow, part, vec![0].into(), true);
+        load.pipe.outgoing.lock().fill(&mut Vec::new(), usize::MAX);
+        (0..6).for_each(|_| drop(load.count_cell(load::Filling::Cover, true)));
+        let kept = load.hand_over(cells_left)[0].range.start as usize;
+        assert_eq!(kept, cells_kept * (rig.cell_bytes() - 3 * mux::HEADER_BYTES));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn b832_a_visits_first_tail_leaves_half_of_a_stack_for_the_second() {
     let mut rig = Rig::new();
     let (mailbox, now) = (rig.dispatcher.mailbox.clone(), Instant::now());
