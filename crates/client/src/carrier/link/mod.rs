@@ -17,6 +17,7 @@ pub(super) mod roster_intake;
 mod scout;
 mod shortage;
 mod slots;
+mod spares;
 mod steady;
 mod visit;
 
