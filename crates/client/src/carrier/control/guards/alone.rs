@@ -19,7 +19,7 @@ impl GuardSet {
                 let is_silent = link.health.silent && !self.is_line_crowded(now);
                 !is_silent
                     && !link.is_starved()
-                    && entry.unfit.is_none_or(|(_, at)| now - at >= UNFIT_FOR)
+                    && entry.unfit_at.is_none_or(|at| now - at >= UNFIT_FOR)
             }
             _ => true,
         };

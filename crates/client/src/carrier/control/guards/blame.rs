@@ -59,6 +59,7 @@ impl GuardSet {
         let lane = self.lane;
         let was_refused = self.refused_lately(now);
         let Some(link) = self.link_mut(guard) else { return };
+        link.unfit = None;
         let fitness = link.fitness.get_or_insert_with(|| Fitness::new(lane));
         fitness.observe(Reading {
             bytes_received: reading.bytes_received + crowding_bytes,

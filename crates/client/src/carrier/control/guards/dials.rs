@@ -80,6 +80,7 @@ impl GuardSet {
                 is_failover: false,
                 health,
                 fitness: None,
+                unfit: None,
                 window: Default::default(),
                 since: now,
                 calm_since: now,

@@ -17,8 +17,10 @@ use crate::carrier::{
     timing,
 };
 
-/// One pause can cut into two spans.
+/// One pause can cut into two spans. Where a long round trip makes the readings longer than the
+/// spans, it is their time that counts, so that a guard gains little by answering late.
 const SHORT_SPANS_MIN: u32 = 3;
+const SPAN_MIN: Duration = Duration::from_secs(1);
 /// So many of them must lack cells too.
 const LEAN_SPANS_MIN: u32 = 2;
 
@@ -38,15 +40,14 @@ struct Trend {
     share: f64,
     so_far: Reading,
     last_bytes: usize,
-    short_spans: u32,
+    short_for: Duration,
     lean_spans: u32,
 }
 
 impl Fitness {
     pub fn new(lane: Lane) -> Self {
         let period = timing::throughput_period(lane);
-        // The first has the length of one reading.
-        let trends = [(Duration::ZERO, 2.0 / 3.0), (period / 3, ENOUGH), (period, 1.0)]
+        let trends = [(SPAN_MIN, 2.0 / 3.0), (period / 3, ENOUGH), (period, 1.0)]
             .map(|(span, share)| Trend { span, share, ..Trend::default() });
         Self { lane, trends, empty_for: Duration::ZERO }
     }
@@ -61,8 +62,9 @@ impl Fitness {
 
     /// Whether the guard, or the line to it, cannot carry the lane.
     pub fn is_too_slow(&self) -> bool {
-        let fails =
-            |it: &Trend| it.short_spans >= SHORT_SPANS_MIN && it.lean_spans >= LEAN_SPANS_MIN;
+        let fails = |it: &Trend| {
+            it.short_for >= it.span * SHORT_SPANS_MIN && it.lean_spans >= LEAN_SPANS_MIN
+        };
         self.trends.iter().any(fails)
     }
 
@@ -84,10 +86,10 @@ impl Trend {
         let last_bytes = std::mem::replace(&mut self.last_bytes, span.bytes_received);
         let is_ramping = last_bytes > 0 && span.bytes_received as f64 > last_bytes as f64 * RAMP;
         if batches >= ticks * self.share || batches > ticks - 0.5 {
-            self.short_spans = 0;
+            self.short_for = Duration::ZERO;
             self.lean_spans = 0;
         } else if !span.is_outage() && !is_ramping {
-            self.short_spans += 1;
+            self.short_for += lane.tick() * span.ticks;
             let cells_due = ticks * CIRCUITS_PER_LINK as f64;
             self.lean_spans += u32::from(f64::from(span.cells) < cells_due * ENOUGH);
         }
@@ -129,6 +131,15 @@ mod tests {
         }
         // TCP brings what a pause of the line has held up.
         assert_eq!(verdict(&[(6, 6), (6, 6), (18, 18)].repeat(40)), None);
+    }
+
+    #[test]
+    fn two_readings_are_enough_where_a_long_round_trip_stretches_them() {
+        let mut fitness = Fitness::new(Lane::Reader);
+        for count in 1..=2 {
+            fitness.observe(Reading { ticks: 30, bytes_received: 40_000, ..Reading::default() });
+            assert_eq!(fitness.is_too_slow(), count == 2);
+        }
     }
 
     #[test]

@@ -69,8 +69,9 @@ impl GuardSet {
     /// Notes that an active guard cannot carry the lane. It gives way only to one of which that is
     /// not known, so a client whose own line is to blame soon stays where it is.
     pub fn unfit(&mut self, guard: &Guard, lacks_room: bool, now: Instant) {
-        if let Some(entry) = self.entry(guard) {
-            entry.unfit = Some((if lacks_room { Reason::Full } else { Reason::Silent }, now));
+        if let Some(Entry { state: Connection::Linked(link), unfit_at, .. }) = self.entry(guard) {
+            link.unfit = Some(if lacks_room { Reason::Full } else { Reason::Silent });
+            *unfit_at = Some(now);
         }
         self.assign_roles(now);
     }

@@ -79,8 +79,8 @@ struct Entry {
     dial_time: Option<Duration>,
     /// Why its last link or dial ended, and when.
     last_loss: Option<(Loss, Instant)>,
-    /// Why it could not carry the lane over a link that stayed up, and when.
-    unfit: Option<(Reason, Instant)>,
+    /// When it last could not carry the lane over a link that stayed up.
+    unfit_at: Option<Instant>,
 }
 
 /// Why a link ended, or could not be made.
@@ -109,6 +109,8 @@ struct Link {
     health: LinkHealth,
     /// `None` until it has reported in its present role.
     fitness: Option<Fitness>,
+    /// Why it cannot carry the lane, by its latest reading.
+    unfit: Option<Reason>,
     /// Its readings since the line was last judged by them.
     window: Reading,
     /// When the role, or the health as far as it matters, last changed.
@@ -190,7 +192,7 @@ impl GuardSet {
                     failures: 0,
                     dial_time: None,
                     last_loss: None,
-                    unfit: None,
+                    unfit_at: None,
                 },
             }
         }));
@@ -316,12 +318,7 @@ impl Entry {
     }
 
     fn was_unfit_lately(&self, now: Instant) -> bool {
-        self.unfit.is_some_and(|(_, at)| now - at < RETURN_AFTER_REFUSAL)
-    }
-
-    /// Each of its link's readings says so again, for as long as it is true.
-    fn unfit_now(&self, now: Instant) -> Option<Reason> {
-        self.unfit.filter(|(_, at)| *at == now).map(|(reason, _)| reason)
+        self.unfit_at.is_some_and(|at| now - at < RETURN_AFTER_REFUSAL)
     }
 
     fn has_head_start(&self, now: Instant) -> bool {
@@ -357,6 +354,7 @@ impl Link {
         self.leave_at = None;
         self.has_been_sound = false;
         self.fitness = None;
+        self.unfit = None;
         if role == LinkRole::Active {
             self.health.circuits = CIRCUITS_PER_LINK;
         }

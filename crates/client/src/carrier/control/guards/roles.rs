@@ -17,9 +17,7 @@ impl GuardSet {
         while let Some((active, warm)) = self.next_to_swap(now) {
             let reason = match self.entries[active].link() {
                 Some(link) if link.health.silent => Reason::Silent,
-                Some(link) if link.is_sound() => {
-                    self.entries[active].unfit_now(now).unwrap_or(Reason::Returned)
-                }
+                Some(link) if link.is_sound() => link.unfit.unwrap_or(Reason::Returned),
                 _ => Reason::NoPaths,
             };
             self.plan_recall(warm, now);
@@ -67,7 +65,7 @@ impl GuardSet {
                 let is_unfit = |rank: usize| self.entries[rank].was_unfit_lately(now);
                 match active.is_sound() {
                     true if is_unfit(rank) => false,
-                    true if self.entries[active_rank].unfit_now(now).is_some() => {
+                    true if active.unfit.is_some() => {
                         warm.is_sound() && !self.entries[rank].was_full_lately(now)
                     }
                     true => is_preferred && active.gives_back_to(warm, now),
