@@ -26,6 +26,7 @@ from browsing import (
     films,
     folders,
     interruptions,
+    keeping,
     leaks,
     memory,
     office,
@@ -42,6 +43,7 @@ from browsing import (
     truth,
     visits,
     waits,
+    watching,
     ways,
 )
 from browsing.browser import NARROW, browser
@@ -59,6 +61,7 @@ SUITES = [
     *ways.SUITES,
     *tabs.SUITES,
     *films.SUITES,
+    *keeping.SUITES,
     *overload.SUITES,
     *interruptions.SUITES,
     *paying.SUITES,
@@ -207,7 +210,21 @@ def save_large(arguments: argparse.Namespace) -> None:
     ):
         desk = new_desk("newsroom", is_at_site=True)
         assert isinstance(desk, Visitor)
-        memory.of_save(desk, arguments.megabytes * MEGABYTE)
+        memory.of_save(desk, arguments.megabytes * MEGABYTE, arguments.kept)
+
+
+def watch(arguments: argparse.Namespace) -> None:
+    size = arguments.kilobits * 125 * arguments.seconds
+    with (
+        network(12, "--capacity", f"{(size // MEGABYTE + 64) * 2}MiB") as net,
+        desks(
+            net, net.client("archive").home, arguments.browser or "chromium"
+        ) as new_desk,
+    ):
+        is_visit = arguments.lane == "reader"
+        desk = new_desk(arguments.lane, starts_fast=is_visit, is_at_site=True)
+        assert isinstance(desk, Visitor)
+        watching.of_film(desk, arguments.seconds, arguments.kilobits, arguments.speed)
 
 
 def shoot(arguments: argparse.Namespace) -> None:
@@ -273,9 +290,14 @@ def main() -> None:
     timing.add_argument(
         "--steady", action="store_true", help="open them without a fast start"
     )
-    task("memory", save_large, "a large save at the site").add_argument(
-        "megabytes", type=int
-    )
+    large = task("memory", save_large, "a large save at the site")
+    large.add_argument("megabytes", type=int)
+    large.add_argument("--kept", action="store_true", help="under a passphrase")
+    film = task("watch", watch, "a film's waits, stalls and memory at the site")
+    film.add_argument("--seconds", type=int, default=600)
+    film.add_argument("--kilobits", type=int, default=2000, help="a second")
+    film.add_argument("--lane", default="reader", help="any other has no visit")
+    film.add_argument("--speed", type=float, default=1, help="of playing")
     task("shoot", shoot, "screenshots").add_argument("folder", type=Path)
     arguments = parser.parse_args()
     arguments.run(arguments)

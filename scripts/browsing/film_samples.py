@@ -34,7 +34,13 @@ def write_film(
     )
     sources = ["-f", "lavfi", "-i", picture, "-f", "lavfi", "-i", "sine=r=16000"]
     rate = ["-b:v", bits_a_second, "-maxrate", bits_a_second, "-bufsize", bits_a_second]
-    ffmpeg(*sources, "-t", seconds, "-threads", 2, *rate, *coding.split(), path)
+    ffmpeg(*sources, "-t", seconds, "-threads", 1, *rate, *coding.split(), path)
+    return path
+
+
+def write_sound(path: Path) -> Path:
+    noise = ["-f", "lavfi", "-i", "anoisesrc=r=32000"]
+    ffmpeg(*noise, "-t", SECONDS, "-b:a", "128k", "-compression_level", 9, path)
     return path
 
 

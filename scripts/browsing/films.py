@@ -16,6 +16,7 @@ from .film_samples import (
     repacked,
     with_endless_table,
     write_film,
+    write_sound,
 )
 from .visitor import Visitor, at_site
 
@@ -40,6 +41,7 @@ SAMPLES: dict[str, Callable[[Path], Path]] = {
     "fragments.mp4": of_usual("-movflags frag_keyframe"),
     "indexed.mp4": of_usual("-movflags frag_keyframe+empty_moov+dash+global_sidx"),
     "open.webm": lambda it: write_film(it, VP8),
+    "hearing.mp3": write_sound,
     "dense.mp4": lambda it: write_film(it, seconds=40, bits_a_second=500_000),
     "endless.mp4": lambda it: with_endless_table(sample(it.parent, "large.mp4"), it),
 }
@@ -76,6 +78,8 @@ def plays_at(tab: Tab, seconds: float) -> None:
     start = tab.value(f"{PLAYER}.currentTime")
     assert start >= seconds - 3.1, start
     tab.until(f"{PLAYER}.currentTime > {start + 0.5}")
+    if tab.sees("#viewer audio"):
+        return
     off = f"Math.abs({LEVEL} - {PLAYER}.currentTime / {SECONDS_A_LEVEL})"
     tab.until(f"{PLAYER}.currentTime < {seconds + 60} && {off} < 4")
 
@@ -117,6 +121,12 @@ def so_does_a_film_with_a_leading_index(desk: Desk) -> None:
 
 def so_does_a_webm_film(desk: Desk) -> None:
     plays_and_seeks(desk, "open.webm")
+
+
+def so_does_an_mp3(desk: Desk) -> None:
+    """Firefox's MediaSource takes none, so there the site fetches it whole."""
+    if desk.tab.driver.name != "firefox":
+        plays_and_seeks(desk, "hearing.mp3")
 
 
 def a_film_that_is_faster_than_the_lane_says_how_long_to_wait(desk: Desk) -> None:
@@ -176,6 +186,7 @@ SUITES = [
         [
             a_film_of_over_128_mib_plays_and_seeks_as_it_arrives,
             a_film_that_cannot_play_says_so_and_offers_a_save,
+            so_does_an_mp3,
             a_film_plays_in_the_single_file,
         ],
         is_at_site=True,

@@ -11,6 +11,7 @@ from typing import Any
 from testnet import Client
 
 from .desk import MEGABYTE, NEWEST
+from .keeping import keep
 from .visitor import Visitor
 
 
@@ -36,13 +37,15 @@ def used_by(pid: int) -> int:
     return total
 
 
-def of_save(desk: Visitor, size: int) -> None:
+def of_save(desk: Visitor, size: int, is_kept: bool) -> None:
     document, saved = Client(desk.publisher).publish(size), desk.downloads / "document"
     driver: Any = desk.tab.driver
     desk.tab.go("about:blank")
     time.sleep(5)
     empty = peak = used_by(driver.service.process.pid)
     desk.tidy()
+    if is_kept:
+        keep(desk.tab)
     desk.look_up(document.key)
     start = time.monotonic()
     desk.start()

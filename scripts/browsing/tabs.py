@@ -161,7 +161,7 @@ def tabs_share_the_days_ration(desk: Visitor) -> None:
         third = tabs.enter_context(second_tab(desk))
         third.shows("#connection", "Connected")
         time.sleep(GRANT_S)
-        assert not third.text("#fast-left")
+        assert "Fast visit" not in third.text("#fast-left")
     with second_tab(desk) as tab:
         tab.shows("#fast-left", "Fast visit")
     desk.tidy()

@@ -205,7 +205,7 @@ def a_parser_that_dies_takes_nothing_with_it(desk: Desk) -> None:
 
 
 @at_site
-def a_save_that_failed_goes_on_from_where_it_was(desk: Visitor) -> None:
+def a_save_goes_on_by_itself_after_an_outage(desk: Visitor) -> None:
     content, guards = os.urandom(16 * MEGABYTE), range(0, desk.net.size, 3)
     desk.publisher = desk.net.client("newsroom").home
     desk.look_up(desk.publish(desk.write("film.bin", content)))
@@ -219,13 +219,12 @@ def a_save_that_failed_goes_on_from_where_it_was(desk: Visitor) -> None:
     desk.tab.shows(NEWEST, "Paused")
     desk.net.fault("kill", guards)
     desk.steer("Resume")
-    desk.tab.shows(NEWEST, "no file was saved")
+    desk.tab.shows(NEWEST, "goes on by itself")
     failed_at = desk.progress()
     assert failed_at > 0 and not any(desk.downloads.iterdir())
     desk.net.fault("restart", guards)
     desk.tab.shows("#connection", "Connected")
-    desk.steer("Try again")
-    desk.tab.until(f"{query(NEWEST)}.dataset.phase != 'failed'")
+    desk.tab.until(f"{query(NEWEST)}.dataset.phase != 'waiting'")
     assert desk.progress() >= failed_at
     desk.await_download(set())
     assert (desk.downloads / "film.bin").read_bytes() == content
@@ -316,7 +315,7 @@ def without_webassembly_it_says_what_to_do(desk: Visitor) -> None:
 SUITES = [
     Suite(
         "desk",
-        [a_save_that_failed_goes_on_from_where_it_was],
+        [a_save_goes_on_by_itself_after_an_outage],
         has_own_network=True,
         is_at_site=True,
     ),

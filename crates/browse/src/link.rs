@@ -7,6 +7,9 @@ use shelf_format::{FileKey, KeyError};
 use zeroize::Zeroizing;
 
 const START: &str = "?path=(";
+/// Some chat programs and browsers encode the brackets.
+const ENCODED_START: &str = "?path=%28";
+const ENCODED_END: &str = "%29";
 /// Chat programs take `_`, `*` and `~` for styles.
 const ENCODED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-');
 
@@ -89,24 +92,36 @@ fn stretches(text: &str) -> impl Iterator<Item = (&str, Option<Result<Vec<u8>, L
     std::iter::from_fn(move || {
         let text = rest.take()?;
         let mut marks = text.match_indices('?').filter_map(|(at, _)| text.split_at_checked(at));
+        let after_either = |text| after_start(text, START).or(after_start(text, ENCODED_START));
         let Some((before, marked, after)) =
-            marks.find_map(|it| Some((it.0, it.1, after_start(it.1)?)))
+            marks.find_map(|it| Some((it.0, it.1, after_either(it.1)?)))
         else {
             return Some((text, None));
         };
         let is_in_path = |it: char| it.is_ascii_alphanumeric() || "/.-%".contains(it) || is_gap(it);
-        let (path, after) = after.split_at(after.find(|it| !is_in_path(it)).unwrap_or(after.len()));
-        if !after.starts_with(')') {
+        let end = after.find(|it| !is_in_path(it)).unwrap_or(after.len());
+        let (path, beyond) = after.split_at(end);
+        let end = match after_start(marked, START) {
+            Some(_) => beyond.starts_with(')').then_some(end),
+            None => encoded_end(path),
+        };
+        let Some((path, after)) = end.map(|end| after.split_at(end)) else {
             rest = marked.strip_prefix('?');
             return Some((before, Some(Err(LinkError::Path))));
-        }
+        };
         rest = Some(after);
         Some((before, Some(Ok(percent_decode_str(&path.replace(is_gap, "")).collect()))))
     })
 }
 
-fn after_start(text: &str) -> Option<&str> {
-    START.chars().try_fold(text, |text, next| text.trim_start_matches(is_gap).strip_prefix(next))
+/// The path's own brackets look the same, so its end is the last before any gap.
+fn encoded_end(text: &str) -> Option<usize> {
+    let word = text.split(is_gap).next()?.trim_end_matches('.');
+    word.strip_suffix(ENCODED_END).map(str::len)
+}
+
+fn after_start<'a>(text: &'a str, start: &str) -> Option<&'a str> {
+    start.chars().try_fold(text, |text, next| text.trim_start_matches(is_gap).strip_prefix(next))
 }
 
 /// A web address later in the message may have a path too.
@@ -140,6 +155,13 @@ mod tests {
             let wrapped = format!("> See ({}\r\n> {}). Regards", &text[..at], &text[at..]);
             assert_eq!(path_in(&wrapped).as_ref(), Ok(&path), "{wrapped}");
         }
+    }
+
+    #[test]
+    fn a_link_whose_brackets_were_encoded_keeps_its_path() {
+        let path = |end: &str| path_in(&format!("https://example.org/#{KEY}?path=%28{end}"));
+        assert_eq!(path("a%20%281%29/b.txt%29. Regards"), Ok(b"a (1)/b.txt".into()));
+        assert_eq!(path("a%20%281%29/b.t"), Err(LinkError::Path));
     }
 
     #[test]

@@ -27,6 +27,21 @@ export function hold(kind, onTaken) {
 }
 
 /**
+ * Takes the lock of this name, and gives a way to release it. Gives null if it is held already.
+ * @param {string} name
+ * @returns {Promise<(() => void) | null>}
+ */
+export function holdIfFree(name) {
+  const unlocked = () => {};
+  if (!navigator.locks) return Promise.resolve(unlocked);
+  return new Promise((resolve) => {
+    /** @param {globalThis.Lock | null} lock */
+    const untilReleased = (lock) => (lock ? new Promise((release) => resolve(() => release(undefined))) : resolve(null));
+    navigator.locks.request(name, { ifAvailable: true }, untilReleased).catch(() => resolve(unlocked));
+  });
+}
+
+/**
  * The names of all tabs' locks of this kind. It fails if the browser does.
  * @param {string} kind
  */

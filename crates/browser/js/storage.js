@@ -1,7 +1,7 @@
 // Values by name, kept in IndexedDB. Where a browser refuses that, guards last as long as the page.
 //
 // Other files that are opened from the disk can read and write a local page's storage. So only
-// what src/storage.rs has sealed goes there.
+// what src/storage.rs or site/sealing.js has sealed goes there.
 
 const DATABASE = "lanternshelf";
 const STORE = "kept";
@@ -41,6 +41,22 @@ export async function replaceBytes(name, isSealed, old, bytes) {
   const isOld = (value) => asBytes(value).length === old.length && old.every((byte, at) => byte === value[at]);
   return isOld(await access(name, isSealed, (value) => (isOld(value) ? bytes : undefined)));
 }
+
+const startingWith = (prefix) => IDBKeyRange.bound(prefix, `${prefix}\uffff`);
+
+export async function namesFrom(prefix) {
+  let names;
+  await transact((store) => (names = store.getAllKeys(startingWith(prefix))), "readonly");
+  return /** @type {string[]} */ (names.result);
+}
+
+export const removeFrom = (prefix) => transact((store) => store.delete(startingWith(prefix)));
+
+// Stores something sealed, unless the record `owner` has gone. So what is erased stays erased.
+export const putBeside = (owner, name, bytes) =>
+  transact((store) => {
+    store.count(owner).onsuccess = ({ target }) => (target.result > 0 ? store.put(bytes, name) : store.transaction.abort());
+  });
 
 // Whether bridges, or the choice of none, are kept under a passphrase.
 export async function hasSealed() {

@@ -19,7 +19,25 @@ function turns() {
   };
 }
 
-onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pacer] }) => {
+async function unpacked({ loader, code }) {
+  await startLoader({ module_or_path: loader });
+  return unpack(new Uint8Array(code));
+}
+
+const load = async (program) => wasm.default({ module_or_path: await unpacked(program) });
+
+// What launch.js starts another such worker for.
+const JOBS = {
+  unpack: unpacked,
+  stretch: ({ passphrase, salt, ...program }) => load(program).then(() => wasm.stretch(passphrase, salt)),
+};
+
+onmessage = ({ data, ports }) => {
+  if (!data.job) return runClient(data, ports);
+  JOBS[data.job](data).then((result) => postMessage({ result }, [result.buffer]), (error) => postMessage({ failure: error.message }));
+};
+
+async function runClient({ network, isLocal, ...program }, [page, pacer]) {
   setLocal(isLocal);
   /** The sockets that are open, or wait for their grant. */
   const sockets = new Set();
@@ -49,8 +67,7 @@ onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pac
     replaceBytes,
   };
   try {
-    await startLoader({ module_or_path: loader });
-    await wasm.default({ module_or_path: unpack(new Uint8Array(code)) });
+    await load(program);
     pacer.onmessage = ({ data: { news, id, value } }) => {
       wasm[news](id, value);
       // The module has its own copy, so this one need not wait for the garbage collector.
@@ -62,4 +79,4 @@ onmessage = async ({ data: { loader, code, network, isLocal }, ports: [page, pac
   } catch (error) {
     postMessage({ failure: String(error), isUnsupported: error instanceof WebAssembly.CompileError });
   }
-};
+}

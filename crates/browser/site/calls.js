@@ -2,15 +2,16 @@
 
 import { forget, hasSealed } from "../js/storage.js";
 import { Helper } from "./helper.js";
-import { Save } from "./saves.js";
+import { Keeper } from "./keeper.js";
+import { SaveList } from "./save-list.js";
 
 const STREAMS_MAX = 8;
 
 export function serve(page, wasm, way) {
   /** How to cancel each call that the client is working on. */
   const running = new Map();
-  /** Each has the `choice` that it was asked for with. */
-  let saves = [];
+  const keeper = new Keeper(wasm.keptPartBytes());
+  const saves = new SaveList(page, wasm.keptPartBytes(), keeper, () => reader);
   /** The files that a player is reading, by number. */
   const streams = new Map();
   let lastStream = 0;
@@ -26,7 +27,8 @@ export function serve(page, wasm, way) {
   function hangUp() {
     if (!reader) return;
     running.forEach((cancel) => cancel());
-    saves.splice(0).forEach((save) => save.cancel());
+    saves.stopAll();
+    keeper.detach();
     for (const stream of streams.keys()) own["close-stream"]({ stream });
     follows = reader.follows();
     reader.free();
@@ -46,6 +48,9 @@ export function serve(page, wasm, way) {
       hangUp();
       const chosen = await way.choose(bridges, areBridgesNew);
       reader = await wasm.Reader.start(lane, steady, chosen, areBridgesNew, needsBridges, passphrase, follows);
+      await keeper.attach(reader);
+      // Failing storage must not stop a start. The saves are still there for the next.
+      await saves.joinKept().catch(() => {});
       starts++;
       onStart();
       return { bridges: reader.bridges() };
@@ -53,7 +58,7 @@ export function serve(page, wasm, way) {
   };
 
   const own = {
-    state: () => ({ ...JSON.parse(reader.state(starts)), saveFolder: "", transfers: saves.map(({ view }) => view) }),
+    state: () => ({ ...JSON.parse(reader.state(keeper.status, starts)), saveFolder: "", transfers: saves.views(), areFollowsUnstored: keeper.isBehind }),
     media: (body, cancelled) => reader.media(JSON.stringify(body), cancelled),
     async "open-stream"({ choice, from }, cancelled) {
       const stream = await reader.stream(JSON.stringify(choice), from, cancelled);
@@ -71,19 +76,19 @@ export function serve(page, wasm, way) {
       streams.delete(stream);
     },
     "saved-share": () => 0,
-    async save(body, cancelled) {
-      const choice = JSON.stringify(body);
-      const download = await reader.download(choice, cancelled);
-      const same = saves.find((it) => it.choice === choice && it.view.phase !== "done");
-      if (same) same.resume();
-      else saves.push(Object.assign(new Save(download, page), { choice }));
+    save: (body, cancelled) => saves.start(JSON.stringify(body), cancelled),
+    steer: (order) => saves.steer(order),
+    "resume-held": () => saves.resumeHeld(),
+    follow: (body, cancelled) => reader.call("follow", JSON.stringify(body), cancelled).finally(() => keeper.saveFollows()),
+    unfollow: (body, cancelled) => reader.call("unfollow", JSON.stringify(body), cancelled).finally(() => keeper.saveFollows()),
+    "vault-salt": () => keeper.salt(),
+    async unlock({ salt, key }) {
+      await keeper.unlock(salt, key);
+      await saves.joinKept();
     },
-    steer({ transfer, action }) {
-      const save = saves.find(({ view }) => view.id === transfer);
-      if (action === "pause" || action === "resume") return save?.[action]();
-      if (action === "cancel" && save?.view.phase === "done") throw new Error("it finished before it could be cancelled");
-      save?.cancel();
-      saves = saves.filter((it) => it !== save);
+    async "forget-kept"() {
+      await keeper.forget();
+      saves.keepNone();
     },
   };
 

@@ -37,20 +37,30 @@ export async function hold(open) {
   setHeldAside();
   const mine = (held = { open });
   const typed = box.value;
+  const isWanted = () => held === mine && notice.isConnected;
+  await waitForCrowd(isWanted, () => (notice.hidden = false));
+  if (!isWanted()) return;
+  const hasGoneOn = !item.hidden || ![typed, ""].includes(box.value);
+  if (hasGoneOn) setHeldAside();
+  else takeHeld()?.();
+}
+
+/**
+ * Ends once the crowd hides a request, or at a random time, or when that is no longer wanted.
+ * @param {() => boolean} isWanted
+ * @param {() => void} onWaiting
+ */
+export async function waitForCrowd(isWanted, onWaiting) {
   const share = crypto.getRandomValues(new Uint32Array(1))[0] / 2 ** 32;
   let left = WAIT_MS.least + share * (WAIT_MS.most - WAIT_MS.least);
   for (;;) {
     const before = performance.now();
     const { state, launchIsHidden } = await call("state");
-    if (held !== mine || !notice.isConnected) return;
-    if (launchIsHidden || left <= 0) break;
-    if (state === "online") notice.hidden = false;
+    if (!isWanted() || launchIsHidden || left <= 0) return;
+    if (state === "online") onWaiting();
     await new Promise((resolve) => setTimeout(resolve, POLL_MS));
     if (state === "online") left -= Math.min(performance.now() - before, STEP_MS_MAX);
   }
-  const hasGoneOn = !item.hidden || ![typed, ""].includes(box.value);
-  if (hasGoneOn) setHeldAside();
-  else takeHeld()?.();
 }
 
 /** Offers what is held, until the reader opens it or turns it down. */

@@ -10,6 +10,7 @@ import { onState, poll, state } from "../../web/assets/state.js";
 import { byId, onChange, setText } from "../../web/assets/view.js";
 import { NoWebAssembly } from "../js/launch.js";
 import { hold, isHolding } from "./holding.js";
+import { unlock } from "./keeping.js";
 import { beginReading, erase, hasUnfinishedSaves, stop, takeNews } from "./settings.js";
 import * as transport from "./transport.js";
 
@@ -18,7 +19,8 @@ Update the browser, or use another. Tor Browser allows it only at the Standard l
 If you need those protections, keep them, and install the Lanternshelf program on a computer instead.`;
 
 function openAddress(isAtStart) {
-  const text = location.hash.slice(1);
+  // Some chat programs encode all that follows the key once more.
+  const text = location.hash.slice(1).replace(/%3Fpath%3D.*/i, (rest) => rest.replace(/%(3F|3D|2F|25)/gi, decodeURIComponent));
   if (!text || !state || !byId("page")) return;
   if (isHolding() || isAtStart) hold(() => lookUpText(text));
   else lookUpText(text);
@@ -33,17 +35,20 @@ async function main() {
   byId("starting").hidden = true;
   await beginReading();
   transport.supplyParsers();
+  // The single file has asked for a passphrase already, which may be the same.
+  const unlockOnce = onChange(() => state.feeds.kept === "locked" && byId("seal").value && unlock(byId("seal").value).catch(() => {}));
+  onState(() => unlockOnce(true));
   const once = onChange(() => queueMicrotask(() => openAddress(true)));
   onState(() => once(true));
   await poll();
 }
 
 byId("stop").onclick = async () => {
-  const losses = [hasUnfinishedSaves() && "Unfinished saves are lost.", "The feeds that you follow are forgotten."];
+  const losses = [hasUnfinishedSaves() && "Unfinished saves are lost.", state?.feeds.kept !== "yes" && "The feeds that you follow are forgotten."];
   if (await ask("Stop the client?", { yes: "Stop the client", no: "Keep it running" }, ...losses)) stop(() => "the client has stopped, and uses no more data");
 };
 byId("erase").onclick = async () => {
-  const loss = "This stops the client, in every tab. Your next visit gets new guards, and has no bridges. It does not clear the browser's history or downloads.";
+  const loss = "This stops the client, in every tab. Your next visit gets new guards, and has no bridges, follows or unfinished saves. It does not clear the browser's history or downloads.";
   if (await ask("Erase what this page has stored?", { yes: "Erase it", no: "Keep it" }, loss)) erase();
 };
 byId("to-trust").onclick = () => byId("trust-title").focus();

@@ -1,73 +1,164 @@
-// The site's list of saves, in the client's worker. The browser is handed a file only once all of it is verified.
+// @ts-check
+// One of the site's saves, in the client's worker. The browser is handed a file only once all of it is verified.
 
 import { Helper } from "./helper.js";
 
+/** @import {Kept} from "./keeper.js" */
+/** @typedef {{send(receiver: object, cancelled: Promise<void>): Promise<string[]>}} Download As src/page.rs has it. */
+/**
+ * @typedef {object} Client
+ * @property {MessagePort} page
+ * @property {number} partBytes
+ * @property {(link: string, cancelled: Promise<void>) => Promise<Download>} open
+ */
+
 const BATCH_BYTES = 1 << 20;
+/** The client waits a minute for the network by itself, so this need not grow. */
+const RETRY_MS = 2000;
 const NO_ROOM = "the browser has no room for this file. Free some space, or try outside a private tab";
 
 let lastId = 0;
 
 export class Save {
-  #batch = new Uint8Array(BATCH_BYTES);
+  /** @type {Kept | null} */
+  #kept = null;
+  #batch = new Uint8Array();
   #filled = 0;
-  /** Set while the download stands still, and can go on. */
+  /** How far it has come in being passed to the saver, and in being kept. */
+  #reached = { passed: 0, kept: 0 };
+  #isRecalling = false;
+  /** Ends a standstill. @type {(() => void) | null} */
   #goOn = null;
+  /** Set while it runs. @type {(() => void) | null} */
   #cancel = null;
-  #again;
+  #client;
+  #download;
 
-  /** `download` is the client's, and `page` the port to the page. */
-  constructor(download, page) {
-    const { name, size } = download;
-    this.view = { id: String(++lastId), kind: "save", name, size, storedBytes: null, where: "your downloads", started: Date.now() / 1000 };
-    this.#again = () => this.#run(download, new Helper(page, { helper: "saver", name }));
-    this.#again();
+  /**
+   * It waits until it is resumed.
+   * @param {{link: string, name: string, size: number, started: number}} about
+   * @param {Client} client
+   * @param {Download} [download] If its file is open already.
+   */
+  constructor({ link, name, size, started }, client, download) {
+    this.about = { link, name, size, started };
+    this.#client = client;
+    this.#download = download;
+    this.view = { id: String(++lastId), kind: "save", name, size, started, storedBytes: null, where: "your downloads", phase: "held", done: 0, moved: 0, isKept: false };
+  }
+
+  get isDone() {
+    return this.view.phase === "done";
+  }
+
+  /** From now on, what comes is kept there. @param {Kept | null} kept */
+  async keepIn(kept) {
+    this.#kept?.release();
+    this.#kept = kept;
+    this.view.isKept = kept !== null;
+    if (this.isDone) await this.discard();
   }
 
   pause() {
-    if (this.view.phase === "running") this.view.phase = "paused";
+    if (["running", "waiting", "held"].includes(this.view.phase)) this.view.phase = "paused";
   }
 
   resume() {
-    if (this.view.phase === "done") return;
+    if (this.isDone) return;
     this.view.phase = "running";
     if (this.#cancel) this.#goOn?.();
-    else this.#again();
+    else this.#run();
   }
 
-  cancel() {
+  /** What is kept of it stays, for a later client. */
+  stop() {
     this.#cancel?.();
+    this.keepIn(null);
   }
 
-  async #run(download, saver) {
-    Object.assign(this.view, { phase: "running", done: 0, moved: 0 });
-    this.#filled = 0;
+  /** Stops it, and deletes what is kept of it. */
+  async discard() {
+    const kept = this.#kept;
+    this.#cancel?.();
+    this.#kept = null;
+    this.view.isKept = false;
+    await kept?.remove();
+  }
+
+  async #run() {
+    this.#batch = new Uint8Array(BATCH_BYTES);
+    this.#filled = this.view.done = this.view.moved = 0;
+    this.#reached = { passed: 0, kept: 0 };
+    this.#isRecalling = false;
+    const saver = new Helper(this.#client.page, { helper: "saver", name: this.about.name });
+    /** @type {Promise<void>} */
     const cancelled = new Promise((resolve) => (this.#cancel = resolve));
     cancelled.then(() => saver.kill());
     let isFull = false;
     const full = () => {
       isFull = true;
-      this.cancel();
+      this.#cancel?.();
       throw new Error(NO_ROOM);
     };
+    /** @param {Uint8Array | null} bytes */
     const pass = (bytes) => saver.exchange(bytes).catch(full);
-    const receiver = {
-      take: (bytes) => this.#take(bytes, pass),
-      waitAfter: (error) => this.#standStill({ phase: "failed", error }),
-    };
     try {
       await saver.ready.catch(full);
-      const renamed = await download.send(receiver, cancelled);
+      const renamed = await this.#send(this.#receiver(pass), cancelled);
       await pass(this.#batch.slice(0, this.#filled));
       await pass(null);
+      // If this fails, the next unlocking hands the file over again.
+      await this.discard().catch(() => {});
       Object.assign(this.view, { phase: "done", isHandedOver: true, renamed });
-      this.#batch = null;
     } catch (error) {
-      Object.assign(this.view, { phase: "failed", error: isFull ? NO_ROOM : error.message });
+      Object.assign(this.view, { phase: "failed", error: isFull ? NO_ROOM : /** @type {Error} */ (error).message });
     }
-    this.cancel();
+    this.#batch = new Uint8Array();
+    this.#cancel?.();
     this.#cancel = null;
   }
 
+  /** Once content flows, the download itself outlasts an outage. This is for its head and its list of files. @type {Download["send"]} */
+  async #send(receiver, cancelled) {
+    for (;;) {
+      try {
+        this.#download ??= await this.#client.open(this.about.link, cancelled);
+        return await this.#download.send(receiver, cancelled);
+      } catch (error) {
+        if (/** @type {Error} */ (error).name !== "Outage" || this.#reached.passed > 0) throw error;
+        await this.#waitAfter(/** @type {Error} */ (error));
+      }
+    }
+  }
+
+  /** crates/reading's `Receiver`. @param {(bytes: Uint8Array) => Promise<unknown>} pass */
+  #receiver(pass) {
+    return {
+      take: (/** @type {Uint8Array} */ bytes) => this.#take(bytes, pass),
+      waitAfter: (/** @type {Error} */ error) => this.#waitAfter(error),
+      isKeeping: () => this.view.isKept,
+      has: async (/** @type {number} */ number) => {
+        const part = await this.#kept?.parts.recall(number);
+        this.#reached.kept = number * this.#client.partBytes + (part?.length ?? 0);
+        await this.#advance(0);
+        return Boolean(part);
+      },
+      countForKeeping: (/** @type {number} */ count) => {
+        this.#reached.kept += count;
+        return this.#advance(count);
+      },
+      keep: async (/** @type {number} */ number, /** @type {Uint8Array} */ part) => {
+        await this.#kept?.parts.keep(number, part).catch(() => (this.view.isKept = false));
+      },
+      recall: async (/** @type {number} */ number) => {
+        const part = await this.#kept?.parts.recall(number);
+        this.#isRecalling = Boolean(part);
+        return part;
+      },
+    };
+  }
+
+  /** @type {(bytes: Uint8Array, pass: (bytes: Uint8Array) => Promise<unknown>) => Promise<void>} */
   async #take(bytes, pass) {
     for (let rest = bytes; rest.length > 0; ) {
       const part = rest.subarray(0, BATCH_BYTES - this.#filled);
@@ -76,14 +167,32 @@ export class Save {
       this.#filled = (this.#filled + part.length) % BATCH_BYTES;
       if (this.#filled === 0) await pass(this.#batch.slice());
     }
-    this.view.done = this.view.moved = Math.min(this.view.size, this.view.done + bytes.length);
+    const count = bytes.length;
     // Frees it now. Garbage would pile up to tens of megabytes first.
-    bytes.buffer.transfer?.(0);
-    if (this.view.phase === "paused") await this.#standStill({});
+    /** @type {ArrayBuffer} */ (bytes.buffer).transfer?.(0);
+    this.#reached.passed += count;
+    await this.#advance(this.#isRecalling ? 0 : count);
   }
 
-  #standStill(news) {
-    Object.assign(this.view, news);
+  /** Shows how far it has come, and stands still while it is paused. @param {number} fetched */
+  async #advance(fetched) {
+    const { view } = this;
+    view.done = Math.min(view.size, Math.max(this.#reached.passed, this.#reached.kept));
+    view.moved += fetched;
+    if (view.phase === "waiting" && fetched > 0) view.phase = "running";
+    if (view.phase === "paused") await this.#standStill();
+  }
+
+  /** After an outage it goes on by itself, and after any other failure when the reader says so. @param {Error} error */
+  async #waitAfter({ name, message }) {
+    const isOutage = name === "Outage";
+    if (this.view.phase !== "paused") Object.assign(this.view, { phase: isOutage ? "waiting" : "failed", error: message });
+    if (isOutage) await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    if (["paused", "failed"].includes(this.view.phase)) await this.#standStill();
+  }
+
+  /** @returns {Promise<void>} */
+  #standStill() {
     return new Promise((resolve) => (this.#goOn = resolve));
   }
 }

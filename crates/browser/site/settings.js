@@ -2,7 +2,7 @@
 
 import { ensureUnlocked, lock } from "../../web/assets/api.js";
 import { usePastedBridges } from "../../web/assets/bridges.js";
-import { bytes } from "../../web/assets/format.js";
+import { bytes, duration } from "../../web/assets/format.js";
 import { takeItem } from "../../web/assets/item.js";
 import { lookUpText } from "../../web/assets/lookup.js";
 import { ask } from "../../web/assets/question.js";
@@ -14,6 +14,7 @@ import { hold, takeHeld } from "./holding.js";
 import { isFromDisk } from "./parts.js";
 import { answerHere, call } from "./transport.js";
 
+const PHOTO_BYTES = 500_000;
 const LANES = { metered: "pocket", unmetered: "reader" };
 /** As src/start.rs says it. */
 const NO_BRIDGES = "no bridges are kept";
@@ -35,7 +36,8 @@ const looksMetered = () => Boolean(navigator.connection?.saveData || navigator.c
 const hasSealed = () => call("has-sealed");
 const answered = () => ({ isAnswered: true, lookedMetered: looksMetered() });
 
-export const hasUnfinishedSaves = () => state?.transfers.some(({ phase }) => phase !== "done");
+/** Those that are kept under a passphrase outlast the client. */
+export const hasUnfinishedSaves = () => state?.transfers.some(({ phase, isKept }) => phase !== "done" && !isKept);
 
 /** Ends once the client has started. */
 export async function beginReading() {
@@ -64,8 +66,8 @@ async function restore() {
 function showCosts(lanes) {
   for (const [id, name] of Object.entries(LANES)) {
     const lane = lanes.find((it) => it.name === name);
-    const cost = `Up to ${bytes(lane.visitBytes)} in ten minutes, plus ${bytes(hourlyBytes(lane))} an hour.`;
-    setText(byId(id).lastElementChild, `${cost} Starts at ${bytes(lane.visitRate)}/s.`);
+    const cost = `It uses up to ${bytes(lane.visitBytes)} in the first ten minutes, plus ${bytes(hourlyBytes(lane))} an hour.`;
+    setText(byId(id).lastElementChild, `${cost} A photo takes about ${duration(PHOTO_BYTES / lane.visitRate)}.`);
   }
   byId("lane-choice").append(...lanes.map(({ name }) => make("option", {}, name)));
 }

@@ -4,9 +4,10 @@ import { lock } from "../../web/assets/api.js";
 import articleStyles from "../../web/assets/article.css" with { type: "text" };
 import { whileArriving } from "../../web/assets/arriving.js";
 import { make } from "../../web/assets/view.js";
-import { launch } from "../js/launch.js";
+import { launch, unpackModule } from "../js/launch.js";
 import { resource } from "../js/resources.js";
 import { addressOf, startHelper, supplyParserCode } from "./helpers.js";
+import { isFromDisk } from "./parts.js";
 
 /** The frame has the page's policy too. This one also keeps it from the site and the guards. */
 const ARTICLE_POLICY = "default-src 'none'; img-src blob:; base-uri 'none'; form-action 'none'";
@@ -82,6 +83,8 @@ export const FILM_WORKER_TYPE = "classic";
 const filmWorker = Promise.withResolvers();
 export const filmWorkerAddress = () => filmWorker.promise;
 
+export const siteAddress = () => (isFromDisk ? undefined : location.origin + location.pathname);
+
 /** Neither kind of empty frame asks the site for anything. One with no source has quirks. */
 export async function loadFrame(frame, hasQuirks, attach) {
   if (!hasQuirks) frame.srcdoc = globalThis.trustedTypes?.emptyHTML ?? "";
@@ -100,5 +103,5 @@ export function supplyParsers() {
   const supply = (load, take) => load().then(take, () => setTimeout(supply, RETRY_MS, load, take));
   const text = async (name) => (await resource(name)).text();
   supply(() => text("film.js"), (source) => filmWorker.resolve(addressOf(source)));
-  supply(async () => Promise.all([text("parser.js"), (await resource("shelf_parsers.wasm")).arrayBuffer()]), supplyParserCode);
+  supply(async () => Promise.all([text("parser.js"), unpackModule(await (await resource("shelf_parsers.lzma")).arrayBuffer())]), supplyParserCode);
 }

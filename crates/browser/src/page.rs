@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use bytes::Bytes;
 use futures::{
     TryStreamExt,
     future::{Either, select},
@@ -22,12 +23,13 @@ use shelf_net::{
     lane::Lane,
     obstacle::Obstacles,
     time::Instant,
+    wire,
 };
-use shelf_reading::{Choice, Owner, Receiver, Refusal, Room, overview};
+use shelf_reading::{Cause, Choice, Owner, Receiver, Refusal, Room, overview};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::{JsFuture, future_to_promise};
 
-use crate::{Choices, Running};
+use crate::{Choices, Running, record, storage};
 
 /// Stories that arrive unasked may fill this much of a phone's memory.
 const STORY_BYTES_MAX: u64 = 32 << 20;
@@ -40,7 +42,17 @@ extern "C" {
     #[wasm_bindgen(catch, method, js_name = take)]
     async fn pass_on(this: &Saver, bytes: Uint8Array) -> Result<(), JsValue>;
     #[wasm_bindgen(method, js_name = waitAfter)]
-    async fn stand_still(this: &Saver, failure: &str);
+    async fn stand_still(this: &Saver, failure: JsValue);
+    #[wasm_bindgen(method, js_name = isKeeping)]
+    fn keeps_parts(this: &Saver) -> bool;
+    #[wasm_bindgen(method, js_name = has)]
+    async fn has_part(this: &Saver, number: f64) -> JsValue;
+    #[wasm_bindgen(method, js_name = countForKeeping)]
+    async fn count_bytes(this: &Saver, bytes: usize);
+    #[wasm_bindgen(method, js_name = keep)]
+    async fn keep_part(this: &Saver, number: f64, part: Uint8Array);
+    #[wasm_bindgen(method, js_name = recall)]
+    async fn recall_part(this: &Saver, number: f64) -> JsValue;
 }
 
 /// A running client. Freeing it hangs up.
@@ -73,6 +85,19 @@ struct Tab {
 #[wasm_bindgen]
 pub fn lanes() -> String {
     serde_json::json!(Lane::ALL.map(overview::lane)).to_string()
+}
+
+/// The key of a passphrase. It takes a second and 64 MiB, so a worker of its own calls this.
+#[wasm_bindgen]
+pub fn stretch(passphrase: String, salt: &[u8]) -> Result<Vec<u8>, JsError> {
+    let passphrase = zeroize::Zeroizing::new(passphrase);
+    storage::check_length(&passphrase)?;
+    Ok(shelf_crypto::stretch(&passphrase, salt).map_err(|_| crate::StartError::Damaged)?.to_vec())
+}
+
+#[wasm_bindgen(js_name = keptPartBytes)]
+pub fn kept_part_bytes() -> f64 {
+    shelf_reading::KEPT_PART_BYTES as f64
 }
 
 /// The bridges' lines in a message, without its other words.
@@ -133,9 +158,35 @@ impl Reader {
         chosen.map(|feed| format!("{}\n", *feed.address.expose_text())).collect()
     }
 
+    /// The follows and what is known of their entries, for `site/vault.js` to seal.
+    pub fn snapshot(&self) -> Vec<u8> {
+        wire::encode(&self.feeds.snapshot())
+    }
+
+    /// Adds `follows`, with what `snapshot` knows of them. Another tab may have changed one and not
+    /// the other, and then `follows` counts.
+    pub fn restore(&self, snapshot: &[u8], follows: &str) -> Result<(), JsError> {
+        let addresses = |text: &str| Vec::from_iter(Address::find_all(text).flatten());
+        let wanted = addresses(&(self.follows() + follows));
+        // Follows must not be lost with a snapshot that this version cannot read.
+        let mut snapshot: feeds::Snapshot = wire::decode(snapshot).unwrap_or_default();
+        addresses(follows).into_iter().for_each(|address| snapshot.follow(address, None));
+        self.feeds.restore(snapshot, Default::default())?;
+        for address in addresses(&self.follows()).iter().filter(|it| !wanted.contains(it)) {
+            self.feeds.unfollow(address);
+        }
+        Ok(())
+    }
+
+    /// What a sealed record of this network is stored under.
+    #[wasm_bindgen(js_name = sealedName)]
+    pub fn sealed_name(&self, name: &str) -> String {
+        record::full_name(&self.running.network, true, name)
+    }
+
     /// `starts` counts this tab's clients, so that the page takes a new one's stories for news.
-    pub fn state(&self, starts: u32) -> String {
-        self.room.state("no", u64::from(starts) << 32).to_string()
+    pub fn state(&self, kept: &str, starts: u32) -> String {
+        self.room.state(kept, u64::from(starts) << 32).to_string()
     }
 
     pub fn call(&self, name: &str, body: &str, cancelled: Promise) -> Promise {
@@ -210,8 +261,29 @@ impl Receiver for Saver {
         }
     }
 
-    async fn wait_after(&self, failure: &str) {
-        self.stand_still(failure).await;
+    async fn wait_after(&self, failure: &Refusal) {
+        self.stand_still(error_of(failure)).await;
+    }
+
+    fn is_keeping(&self) -> bool {
+        self.keeps_parts()
+    }
+
+    async fn has(&self, number: u64) -> bool {
+        self.has_part(number as f64).await.is_truthy()
+    }
+
+    async fn count_for_keeping(&self, bytes: usize) {
+        self.count_bytes(bytes).await;
+    }
+
+    async fn keep(&self, number: u64, part: &[u8]) {
+        self.keep_part(number as f64, part.into()).await;
+    }
+
+    async fn recall(&self, number: u64) -> Option<Bytes> {
+        let part = self.recall_part(number as f64).await.dyn_into::<Uint8Array>();
+        Some(part.ok()?.to_vec().into())
     }
 }
 
@@ -230,6 +302,14 @@ impl Owner for Tab {
     }
 }
 
+fn error_of(refusal: &Refusal) -> JsValue {
+    let error = js_sys::Error::new(&refusal.message);
+    if refusal.cause == Cause::Outage {
+        error.set_name("Outage");
+    }
+    error.into()
+}
+
 /// Drops `work` once `cancelled` settles.
 fn until<T: Into<JsValue>>(
     cancelled: Promise,
@@ -239,7 +319,7 @@ fn until<T: Into<JsValue>>(
         match select(JsFuture::from(cancelled), pin!(work)).await {
             Either::Left(_) => Err(JsError::new("it was cancelled").into()),
             Either::Right((Ok(reply), _)) => Ok(reply.into()),
-            Either::Right((Err(refusal), _)) => Err(JsError::new(&refusal.message).into()),
+            Either::Right((Err(refusal), _)) => Err(error_of(&refusal)),
         }
     })
 }

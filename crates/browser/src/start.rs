@@ -56,6 +56,8 @@ pub struct Running {
     pub obstacles: Obstacles,
     /// A line for each bridge that it uses.
     pub bridges: String,
+    /// Its id.
+    pub network: Vec<u8>,
     _saving: RemoteHandle<()>,
 }
 
@@ -134,7 +136,7 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
     let (saving, _saving) =
         keep_saved(storage, client.carrier().clone(), kept, owns_guards).remote_handle();
     wasm_bindgen_futures::spawn_local(saving);
-    Ok(Running { client, obstacles, bridges: lines, _saving })
+    Ok(Running { client, obstacles, bridges: lines, network: file.network.id.to_vec(), _saving })
 }
 
 impl Kept {

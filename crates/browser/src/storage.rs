@@ -31,6 +31,13 @@ async fn recall(name: &str, is_sealed: bool) -> Result<Vec<u8>, StartError> {
     try_recall(name, is_sealed).await.map(|it| it.to_vec()).map_err(|_| StartError::NoStorage)
 }
 
+pub(crate) fn check_length(passphrase: &str) -> Result<(), StartError> {
+    if passphrase.chars().count() < shelf_crypto::PASSPHRASE_CHARS_MIN {
+        return Err(StartError::ShortPassphrase);
+    }
+    Ok(())
+}
+
 pub(crate) struct Storage {
     network: Vec<u8>,
     seal: Option<Gcm>,
@@ -40,9 +47,7 @@ impl Storage {
     pub(crate) async fn open(network: &[u8], passphrase: Option<&str>) -> Result<Self, StartError> {
         let network = network.to_vec();
         let Some(passphrase) = passphrase else { return Ok(Self { network, seal: None }) };
-        if passphrase.chars().count() < shelf_crypto::PASSPHRASE_CHARS_MIN {
-            return Err(StartError::ShortPassphrase);
-        }
+        check_length(passphrase)?;
         let name = record::full_name(&network, true, SALT);
         replace(&name, true, Vec::new(), random::<16>().into())
             .await

@@ -8,10 +8,9 @@ use rawzip::ZipArchiveWriter;
 use shelf_browse::{
     BrowseError, Browser, Content, File, Folder, Member, Node, WHOLE_BYTES_MAX, Zip, below, split,
 };
-use shelf_client::FetchError;
 use shelf_format::{folder::FolderError, printable::printable};
 
-use crate::{Answer, Choice, Refusal, Room, names, zip_names::saved_paths};
+use crate::{Answer, Choice, Refusal, Room, cursor::Cursor, names, zip_names::saved_paths};
 
 /// A hostile folder can have a million names to change, and the list goes out with every poll.
 const RENAMED_MAX: usize = 1000;
@@ -24,7 +23,18 @@ pub trait Receiver {
     /// Nothing more is asked of the network until this returns.
     fn take(&self, bytes: &[u8]) -> impl Future<Output = ()>;
     /// The network has failed. If this returns, the download goes on from where it was.
-    fn wait_after(&self, failure: &str) -> impl Future<Output = ()>;
+    fn wait_after(&self, failure: &Refusal) -> impl Future<Output = ()>;
+
+    /// Whether it keeps the content's parts, for a later download of the same. If so, it is given
+    /// all that it lacks of them before [`take`](Self::take) gets anything more.
+    fn is_keeping(&self) -> bool;
+    fn has(&self, number: u64) -> impl Future<Output = bool>;
+    /// So many more bytes of the next part have come. It may hold the download up, as `take` does.
+    fn count_for_keeping(&self, bytes: usize) -> impl Future<Output = ()>;
+    /// If it has no room, it stops keeping.
+    fn keep(&self, number: u64, part: &[u8]) -> impl Future<Output = ()>;
+    /// Exactly what was kept, or nothing.
+    fn recall(&self, number: u64) -> impl Future<Output = Option<Bytes>>;
 }
 
 pub struct Download {
@@ -41,14 +51,6 @@ enum Packed {
     Folder,
     Published(Range<u64>),
     InZip(Arc<Zip>, Member),
-}
-
-/// Reads ranges of some content. While each follows the last, one fetch serves them all.
-struct Cursor {
-    content: Content,
-    position: u64,
-    unread: Bytes,
-    stream: Option<BoxStream<'static, Result<Bytes, FetchError>>>,
 }
 
 /// What a zip's writer has written, until it is passed on.
@@ -110,12 +112,16 @@ impl Download {
         receiver: &impl Receiver,
     ) -> anyhow::Result<Vec<String>> {
         let entries = self.entries_of(folder).await?;
-        let ends = entries.iter().map(|(_, packed)| match packed {
-            Packed::Published(range) => range.end,
-            _ => 0,
-        });
-        let (publication, end) = (self.browser.publication().clone(), ends.max().unwrap_or(0));
-        let mut published = Cursor::new(Content::Published(publication, 0..end));
+        let ranges = || {
+            entries.iter().filter_map(|(_, packed)| match packed {
+                Packed::Published(range) if !range.is_empty() => Some(range),
+                _ => None,
+            })
+        };
+        let start = ranges().map(|range| range.start).min().unwrap_or(0);
+        let end = ranges().map(|range| range.end).max().unwrap_or(0);
+        let publication = self.browser.publication().clone();
+        let mut published = Cursor::keeping(Content::Published(publication, start..end));
         let (written, mut renamed) = (Written::default(), Vec::new());
         let mut saved = saved_paths(entries.iter().map(|(path, _)| path.as_slice()));
         let mut zip = ZipArchiveWriter::new(&written);
@@ -129,9 +135,12 @@ impl Download {
                     zip.new_dir(format!("{path}/").as_str()).create()?;
                     continue;
                 }
-                Packed::Published(range) => (&mut published, range.clone()),
+                Packed::Published(range) => (
+                    &mut published,
+                    range.start.saturating_sub(start)..range.end.saturating_sub(start),
+                ),
                 Packed::InZip(from, member) => (
-                    &mut Cursor::new(unpacked(from, member, room, receiver).await?),
+                    &mut Cursor::new(unpacked(from, member, Cursor::new, room, receiver).await?),
                     0..member.size(),
                 ),
             };
@@ -177,10 +186,12 @@ pub fn shortened(mut lines: Vec<String>) -> Vec<String> {
 async fn send_file(file: &File, room: &Room, receiver: &impl Receiver) -> anyhow::Result<()> {
     let content = match (file.kept(), file.member()) {
         (Some(bytes), _) => Content::Held(bytes),
-        (None, Some((zip, member))) => unpacked(zip, member, room, receiver).await?,
+        (None, Some((zip, member))) => {
+            unpacked(zip, member, Cursor::keeping, room, receiver).await?
+        }
         (None, None) => file.content().await?,
     };
-    let (mut cursor, mut range) = (Cursor::new(content), 0..file.size());
+    let (mut cursor, mut range) = (Cursor::keeping(content), 0..file.size());
     while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
         receiver.take(&bytes).await;
     }
@@ -191,6 +202,7 @@ async fn send_file(file: &File, room: &Room, receiver: &impl Receiver) -> anyhow
 async fn unpacked(
     zip: &Zip,
     member: &Member,
+    cursor_over: fn(Content) -> Cursor,
     room: &Room,
     receiver: &impl Receiver,
 ) -> Result<Content, BrowseError> {
@@ -199,50 +211,12 @@ async fn unpacked(
     if member.size().max(content.size()) > WHOLE_BYTES_MAX {
         return Err(BrowseError::TooLarge(member.path().into()));
     }
-    let (mut range, mut cursor, mut packed) = (0..content.size(), Cursor::new(content), Vec::new());
+    let (mut range, mut cursor, mut packed) = (0..content.size(), cursor_over(content), Vec::new());
     while let Some(bytes) = cursor.next(&mut range, room, receiver).await {
         packed.extend_from_slice(&bytes);
     }
     let member = member.clone();
     Ok(Content::Held(room.host().blocking(move || member.unpack(&packed)).await?.into()))
-}
-
-impl Cursor {
-    fn new(content: Content) -> Self {
-        Self { content, position: 0, unread: Bytes::new(), stream: None }
-    }
-
-    /// Takes some bytes off the start of `range`, until it is empty.
-    async fn next(
-        &mut self,
-        range: &mut Range<u64>,
-        room: &Room,
-        receiver: &impl Receiver,
-    ) -> Option<Bytes> {
-        if range.is_empty() {
-            return None;
-        }
-        if range.start != self.position {
-            (self.position, self.unread, self.stream) = (range.start, Bytes::new(), None);
-        }
-        while self.unread.is_empty() {
-            let rest = || self.content.part(range.start..u64::MAX).stream();
-            let failure = match self.stream.get_or_insert_with(rest).try_next().await {
-                Ok(Some(bytes)) => {
-                    self.unread = bytes;
-                    continue;
-                }
-                Ok(None) => "the publication is shorter than its list of files says".into(),
-                Err(error) => room.refusal(error).message,
-            };
-            self.stream = None;
-            receiver.wait_after(&failure).await;
-        }
-        let count = range.end.saturating_sub(range.start).min(self.unread.len() as u64);
-        range.start = range.start.saturating_add(count);
-        self.position = range.start;
-        Some(self.unread.split_to(count as usize))
-    }
 }
 
 impl Write for &Written {

@@ -8,6 +8,7 @@
 #![cfg_attr(not(test), warn(clippy::arithmetic_side_effects, clippy::unwrap_used))]
 
 mod article;
+mod cursor;
 mod documents;
 mod download;
 mod entries;
@@ -30,12 +31,13 @@ use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
-use shelf_client::{Client, Feeds, status::Status};
+use shelf_client::{Client, Feeds, FetchError, status::Status};
 use shelf_format::feed::Address;
 use shelf_net::host::Host;
 
 pub use self::{
     article::{Draft, Preview},
+    cursor::KEPT_PART_BYTES,
     download::{Download, Parts, Receiver, shortened},
     shelf::{Choice, Item, Pasted},
 };
@@ -84,6 +86,8 @@ pub struct Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     Failed,
+    /// The network does not answer for now, so the same call may work later.
+    Outage,
     /// The page named a call, an item or an entry that does not exist.
     NotFound,
     /// The call's fields are wrong.
@@ -143,7 +147,13 @@ impl Room {
 
     /// A failure of the client, in the words that the commands use too.
     pub fn refusal(&self, error: impl Into<anyhow::Error>) -> Refusal {
-        Refusal::new(self.owner.status().explain(&*error.into()))
+        let error = error.into();
+        // By their words, since a transparent wrapper hides an error's type.
+        let outages = [FetchError::Offline, FetchError::Busy, FetchError::Unreachable]
+            .map(|it| it.to_string());
+        let is_outage = error.chain().any(|cause| outages.contains(&cause.to_string()));
+        let cause = if is_outage { Cause::Outage } else { Cause::Failed };
+        Refusal { cause, message: self.owner.status().explain(&*error) }
     }
 
     fn host(&self) -> &Host {

@@ -29,6 +29,8 @@ impl Room {
     pub fn state(&self, kept: &str, kept_changes: u64) -> Value {
         let (status, feeds) = (self.owner.status(), self.owner.feeds());
         let steps = self.owner.client().carrier().rates_ahead();
+        let record = self.owner.client().carrier().fast_record();
+        let is_ration_spent = record.is_some_and(|it| !it.allows_visit(self.host().unix_time()));
         let changes = feeds.changes().borrow().wrapping_add(kept_changes);
         json!({
             "feeds": { "changes": changes, "count": feeds.feeds().len(), "kept": kept },
@@ -39,6 +41,7 @@ impl Room {
             "lane": lane(status.lane),
             "fastStart": (!status.steady && !status.offline).then(|| json!({
                 "bytes": visit::bytes_max(status.lane),
+                "isRationSpent": is_ration_spent,
                 "secondsLeft": status.fast_seconds_left,
                 "rate": status.down_bytes_per_second,
                 "steps": Vec::from_iter(steps.iter().map(|(rate, ends_in)| [*rate, ends_in.as_secs()])),

@@ -32,6 +32,9 @@ export async function startFilmWorker(signal) {
   return new Worker(address, { type: transport.FILM_WORKER_TYPE });
 }
 
+/** The address of a site that opens the key after its #, if one is known. */
+export const siteAddress = () => transport.siteAddress?.();
+
 /** Loads an empty document, with article.css and a policy that lets it load nothing, once `attach` has put `frame` on the page. */
 export const loadFrame = (frame, hasQuirks, attach) => transport.loadFrame(frame, hasQuirks, attach);
 

@@ -3,6 +3,7 @@
 import { call } from "./api.js";
 import { addLevel } from "./back.js";
 import { bytes, duration, moment } from "./format.js";
+import { copyLink } from "./links.js";
 import { offerSearch } from "./listing.js";
 import { pickSaveFolder } from "./picker.js";
 import { enter, leavePlaces, reach, showFront } from "./places.js";
@@ -53,6 +54,11 @@ function showItem(opened) {
   // A folder's size counts its list of files until that has come.
   setText(byId("item-size"), `${item.folder ? "at most " : ""}${bytes(item.size)}`);
   setText(byId("save"), item.folder ? "Save the whole folder" : "Save");
+  // A film begins long before all of it has come.
+  const isPlayed = viewer === "video" || viewer === "audio";
+  setText(byId("item-wait-title"), isPlayed ? "Time to save it" : "Expected wait");
+  byId("save").classList.toggle("primary", !isPlayed);
+  byId("view").classList.toggle("primary", isPlayed);
   offerToView(item.folder || viewer === "zip" ? item.front : { name, size, viewer });
   byId("search").hidden = true;
   byId("download").hidden = item.folder;
@@ -215,6 +221,7 @@ byId("download").onclick = (event) => {
   event.preventDefault();
   inItem(() => download(byId("download").href));
 };
+byId("copy-link").onclick = () => copyLink({ item: item.item });
 byId("view").onclick = () => showFront(item.front);
 byId("save-in").onclick = () => inItem(pickSaveFolder);
 byId("close").onclick = () => {

@@ -7,7 +7,7 @@ import { call } from "./api.js";
 import { bytes, counted, number } from "./format.js";
 import { arrowKeys, onEnter } from "./input.js";
 import { fillSnippets, moreResults } from "./results.js";
-import { attempt, button, byId, foreign, latest, make, quiet, setText, verbFor } from "./view.js";
+import { attempt, bringUp, button, byId, foreign, latest, make, quiet, setText, verbFor } from "./view.js";
 
 const [list, field, more] = ["files", "filter", "more"].map(byId);
 const nextLoad = latest();
@@ -58,6 +58,8 @@ async function load() {
     while ((rows = await step()).length === 0 && listing.hasMore) showState(`${listing.status}…`);
     (listing.rows ??= []).push(...rows);
     list.append(...rows);
+    // Only the first results: later ones come while the reader is at the end of the list.
+    if (listing.words && listing.rows.length === rows.length) bringUp(byId("search"));
     if (hadFocus) (rows[0]?.querySelector("button") ?? byId("matches")).focus();
   });
   if (signal.aborted || !list.isConnected) return;

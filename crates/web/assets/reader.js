@@ -38,11 +38,17 @@ const showLane = onChange(([lane, lanes, proxied]) => {
   byId("lanes").replaceChildren(...lanes.map(row));
 });
 
+function describeVisit({ secondsLeft, rate, steps, isRationSpent }) {
+  if (secondsLeft === 0) return isRationSpent ? "Today's fast visits are used up, so files come slowly until tomorrow." : "";
+  const [step, next] = steps;
+  const seconds = Math.min(secondsLeft, next ? step[1] : Infinity);
+  const left = `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+  return next ? `Fast visit: ${bytes(rate)}/s for up to ${left} more, then ${bytes(next[0])}/s` : `Fast visit: ${bytes(rate)}/s for up to ${left} more`;
+}
+
 function showFastStart({ fastStart }) {
   byId("fast-start").hidden = !fastStart;
-  const { secondsLeft = 0, rate } = fastStart ?? {};
-  const left = `${Math.floor(secondsLeft / 60)}:${String(secondsLeft % 60).padStart(2, "0")}`;
-  setText(byId("fast-left"), secondsLeft > 0 ? `Fast visit: ${bytes(rate)}/s for up to ${left} more` : "");
+  setText(byId("fast-left"), fastStart ? describeVisit(fastStart) : "");
   if (fastStart) setText(byId("fast-bytes"), bytes(fastStart.bytes));
 }
 

@@ -5,6 +5,7 @@ import { addLevel, syncHistory } from "./back.js";
 import { ALL, NEW, countNew, feedChooser, feedNotes, nameOf, showCount, timelineNotes } from "./feeds.js";
 import { counted, number } from "./format.js";
 import { arrowKeys } from "./input.js";
+import { offerCopy } from "./links.js";
 import { ask } from "./question.js";
 import { onState, state } from "./state.js";
 import { cancelOpening, storyRow } from "./story-row.js";
@@ -85,7 +86,7 @@ const showHead = onChange(() => {
   byId("timeline-title").replaceChildren(feed ? foreign(nameOf(feed)) : chosen === NEW ? "New stories" : "All stories");
   byId("feed-notes").replaceChildren(...(feed ? feedNotes(feed) : timelineNotes(feeds)));
   if (chosen === NEW) byId("feed-notes").prepend(make("p", { className: "quiet" }, WHAT_IS_NEW[state.feeds.kept]));
-  byId("unfollow").hidden = !feed;
+  byId("unfollow").hidden = byId("copy-address").hidden = !feed;
   if (feed) relabel(byId("unfollow"), "Unfollow", `${nameOf(feed)} ${feed.fingerprint}`);
 });
 
@@ -165,6 +166,7 @@ search.onkeydown = (event) => {
   event.preventDefault();
 };
 byId("to-list").onclick = () => byId("close").click();
+byId("copy-address").onclick = () => offerCopy("This feed's address", chosenFeed().id, "Whoever has the address can follow this feed.");
 byId("unfollow").onclick = inTab(unfollow);
 byId("mark-read").onclick = inTab(markRead);
 byId("older").onclick = inTab(showOlder);

@@ -56,7 +56,7 @@ class Row {
 
   async proceed() {
     const { outdated } = this.transfer;
-    if (!outdated) return this.steer(isMoving(this.transfer) ? "pause" : "resume");
+    if (!outdated) return this.steer(isMoving(this.transfer) || this.transfer.phase === "waiting" ? "pause" : "resume");
     await this.steer("cancel");
     await publishing.reviewAgain(outdated);
   }
@@ -102,7 +102,7 @@ class Row {
     if (this.element.dataset.phase && !isMoving(this.transfer)) announce(`${name}: ${this.detail.textContent}`);
     this.element.dataset.phase = phase;
     this.detail.className = `detail ${phase === "failed" ? "error" : "quiet"}`;
-    relabel(this.main, outdated ? "Review again" : ({ paused: "Resume", failed: "Try again" }[phase] ?? "Pause"), this.about());
+    relabel(this.main, outdated ? "Review again" : ({ paused: "Resume", held: "Resume now", failed: "Try again" }[phase] ?? "Pause"), this.about());
     relabel(this.elsewhere, "Save elsewhere", this.about());
     relabel(this.remove, phase === "done" ? "Clear" : "Cancel", this.about());
     const focused = document.activeElement;
@@ -136,6 +136,10 @@ class Row {
         return `${kind === "save" ? "Fetching" : "Publishing"}: ${amount}${this.timeLeft()}`;
       case "sealing":
         return "Collecting the servers' receipts…";
+      case "held":
+        return "This save goes on by itself within a minute. To start at a random time hides you better.";
+      case "waiting":
+        return `Nothing is arriving, at ${amount}. This save goes on by itself as soon as the network answers.\n${sentence(error)}`;
       case "paused":
         return `Paused at ${amount}.`;
       case "failed":

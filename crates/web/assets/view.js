@@ -56,6 +56,11 @@ export function announce(text) {
   toastTimer = setTimeout(() => (toast.textContent = ""), TOAST_MS);
 }
 
+/** For what a press has just brought, which on a phone may begin below the screen. */
+export function bringUp(element) {
+  if (element.getBoundingClientRect().top > innerHeight * 0.6) element.scrollIntoView();
+}
+
 /** Says whether the browser allowed it. */
 export const copyText = async (text) => navigator.clipboard?.writeText(text).then(() => true, () => false);
 
@@ -68,6 +73,8 @@ export async function attempt(errorId, work) {
   } catch (error) {
     if (error instanceof Locked || error.name === "AbortError") return;
     line.textContent = sentence(error.message);
+    // On a phone, the button that led to it may be a screen away.
+    line.scrollIntoView({ block: "nearest" });
   }
 }
 

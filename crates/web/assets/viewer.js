@@ -6,13 +6,12 @@ import { Refused, showArticle } from "./article.js";
 import { isCutShort } from "./cut-short.js";
 import { documentReader } from "./documents.js";
 import { sentence } from "./format.js";
+import { copyLink } from "./links.js";
 import { pdfReader } from "./pdf.js";
 import { explainFailure, play } from "./player.js";
-import { ask } from "./question.js";
-import { announce, button, byId, copyText, foreign, latest, make, relabel, setText } from "./view.js";
+import { bringUp, button, byId, foreign, latest, make, relabel, setText } from "./view.js";
 import { onKeys, zoomer } from "./zoom.js";
 
-const LINK_ADVICE = "The link holds the key, so it opens the whole publication.";
 const CUT_PICTURE = "This file does not end as a picture does, so the picture may be cut short.";
 
 const viewer = byId("viewer");
@@ -53,16 +52,8 @@ export async function view(file, actions) {
   }
   relabel(leave, "Hide", file.name);
   // On a phone, the publication's own card fills the first screen.
-  const isLow = viewer.getBoundingClientRect().top > innerHeight * 0.6;
-  if (isLow && own.length > 0 && file.viewer !== "article" && document.activeElement === viewer) viewer.scrollIntoView();
-}
-
-async function copyLink({ item, entry }) {
-  const link = await call("link", { item, entry }).catch((error) => announce(sentence(error.message)));
-  if (!link) return;
-  const isCopied = await copyText(link);
-  if (isCopied) announce(`Copied. ${LINK_ADVICE}`);
-  else if (await ask("The link to this file", { yes: "Copy it", no: "Close" }, make("code", {}, link), LINK_ADVICE)) copyLink({ item, entry });
+  const isLarge = own.length > 0 || ["video", "audio", "pdf"].includes(file.viewer);
+  if (isLarge && file.viewer !== "article" && document.activeElement === viewer) bringUp(viewer);
 }
 
 /** One that is past a limit is offered as its source, which is shown only in part. */

@@ -107,7 +107,7 @@ impl Refusal {
 impl From<shelf_reading::Refusal> for Refusal {
     fn from(refusal: shelf_reading::Refusal) -> Self {
         let status = match refusal.cause {
-            Cause::Failed => StatusCode::BAD_REQUEST,
+            Cause::Failed | Cause::Outage => StatusCode::BAD_REQUEST,
             Cause::NotFound => StatusCode::NOT_FOUND,
             Cause::Malformed => StatusCode::UNPROCESSABLE_ENTITY,
         };

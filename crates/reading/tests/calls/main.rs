@@ -3,6 +3,7 @@
 mod ahead;
 mod fetching;
 mod forged;
+mod keeping;
 mod leak;
 mod waits;
 

@@ -14,6 +14,8 @@ const BEHIND_SECONDS = 5;
 const EXACT_SEEK_SECONDS = 1;
 /** A track's first frame may be shown this much after its time. */
 const GAP_SECONDS_MAX = 1;
+/** Far less than a frame, and more than any rounding. */
+const NUDGE_SECONDS = 0.001;
 const TICK_MS = 250;
 
 /** An iPhone has only the second. @type {typeof MediaSource | undefined} */
@@ -38,6 +40,7 @@ export class Feeder {
   /** Where that began, or what it has dropped since. */
   #from = 0;
   #sought = 0;
+  #lostSeek = { ticks: 0, ticksMax: 3000 / TICK_MS };
 
   /**
    * @param {HTMLMediaElement} element
@@ -71,7 +74,11 @@ export class Feeder {
       return page.onFailure(new Unstreamable(String(error)));
     }
     element.addEventListener("seeking", () => this.#followSeek(), { signal: page.closed });
-    const timer = setInterval(() => this.#crossGap(), TICK_MS);
+    const watch = () => {
+      this.#crossGap();
+      this.#repeatLostSeek();
+    };
+    const timer = setInterval(watch, TICK_MS);
     page.closed.addEventListener("abort", () => clearInterval(timer));
     this.#restart(0);
   }
@@ -94,6 +101,16 @@ export class Feeder {
     else this.#restart(currentTime);
   }
 
+  /** WebKit can miss that a seek's frames have come. The patience grows, since a phone may just be slow to decode them. */
+  #repeatLostSeek() {
+    const { seeking, currentTime } = this.element;
+    const isSupplied = this.#sought !== Infinity && (this.#source.readyState === "ended" || this.#hasEnough());
+    this.#lostSeek.ticks = seeking && isSupplied ? this.#lostSeek.ticks + 1 : 0;
+    if (this.#lostSeek.ticks < this.#lostSeek.ticksMax) return;
+    this.#lostSeek = { ticks: 0, ticksMax: 2 * this.#lostSeek.ticksMax };
+    this.element.currentTime = currentTime + NUDGE_SECONDS;
+  }
+
   #bufferedEnd() {
     const { buffered } = this.element;
     return buffered.length > 0 ? buffered.end(buffered.length - 1) : 0;
@@ -110,20 +127,19 @@ export class Feeder {
 
   /** @type {(seconds: number, signal: AbortSignal) => Promise<void>} */
   async #feed(seconds, signal) {
-    const { demuxer, bytes } = this.film;
+    const { demuxer } = this.film;
     /** @type {Landmark} */
     const landmark = await demuxer.ask("landmarkBefore", seconds);
     signal.throwIfAborted();
-    bytes.turnTo(landmark.offset);
+    await demuxer.turnTo(landmark.offset);
     await this.#change(signal, () => this.#empty());
     this.#from = Math.min(landmark.seconds, seconds);
     this.#sought = seconds;
-    if (this.#isFarFrom(landmark, seconds)) this.element.currentTime = landmark.seconds + 0.001;
+    if (this.#isFarFrom(landmark, seconds)) this.element.currentTime = landmark.seconds + NUDGE_SECONDS;
     await demuxer.ask("seek", seconds);
     for (;;) {
       signal.throwIfAborted();
-      /** @type {Segment | undefined} */
-      const segment = await demuxer.ask("next");
+      const segment = await demuxer.next();
       if (!segment) break;
       await this.#append(segment, signal);
       while (this.#hasEnough()) await tick(signal);

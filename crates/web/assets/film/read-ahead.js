@@ -50,7 +50,10 @@ export class ReadAhead {
     });
   }
 
-  /** Waits for as long as it takes, and fails only if `turnTo` is called meanwhile. @type {(from: number, to: number) => Promise<Uint8Array<ArrayBuffer>>} */
+  /**
+   * One read at a time. It waits for as long as it takes, and fails only if `turnTo` is called meanwhile.
+   * @type {(from: number, to: number) => Promise<Uint8Array<ArrayBuffer>>}
+   */
   async read(from, to) {
     const { signal } = this.#reading;
     const bytes = new Uint8Array(Math.max(0, Math.min(to, this.#source.size) - from));

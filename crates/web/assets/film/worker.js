@@ -2,6 +2,7 @@
 // A worker that takes one stranger's film or sound apart, so that no such file can stall the page. demuxer.js is its other end.
 
 import { ascii } from "./container.js";
+import { openMp3 } from "./mp3.js";
 import { openMp4 } from "./mp4.js";
 import { openWebm } from "./webm.js";
 
@@ -11,6 +12,7 @@ import { openWebm } from "./webm.js";
 const CONTAINERS = [
   [/^....(ftyp|moov|mdat|wide|free)/s, openMp4],
   [/^\x1aE\xdf\xa3/, openWebm],
+  [/^(ID3|\xff)/, openMp3],
 ];
 
 /** @type {Container} */

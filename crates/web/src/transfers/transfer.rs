@@ -1,6 +1,10 @@
 //! One save, publish or post, from its start to its outcome.
 
-use std::{path::Path, sync::Arc, time::SystemTime};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -14,14 +18,18 @@ use shelf_format::{
     printable::{printable, printable_path},
 };
 use shelf_net::host::{Pool, Task};
+use shelf_reading::{Cause, Refusal};
 use shelf_sdk::{
     Error,
     saving::{Destination, Renamed},
     source::Source,
 };
+use tokio::time::sleep;
 
 use crate::{Site, familiar, publishing::Selection, random_id, unix_seconds};
 
+/// A run waits a minute for the network by itself, so this need not grow.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const OVERTAKEN: &str = "This has been published or forgotten since it stopped, so going on would \
     pay for all of it again. Review it again if you want that.";
 
@@ -72,6 +80,8 @@ pub struct Transfer {
     progress: Progress,
     /// How far earlier runs got. A resumed run counts from zero again, quickly.
     reached: u64,
+    /// Why the last run of a save ended, if that was an outage. The next has then begun by itself.
+    outage: Option<String>,
 }
 
 pub enum Phase {
@@ -102,7 +112,7 @@ impl Transfer {
     pub fn new(job: Job, size: Size) -> Self {
         let (id, started, progress) = (random_id(), SystemTime::now(), Progress::default());
         let phase = Phase::Paused;
-        Self { id, job, phase, size, started, progress, reached: 0 }
+        Self { id, job, phase, size, started, progress, reached: 0, outage: None }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -154,12 +164,20 @@ impl Transfer {
         let (id, job, progress) = (self.id.clone(), self.job.clone(), self.progress.clone());
         let (has_begun, ticket) = (self.reached > 0, job.ticket());
         let (host, site) = (site.service.host(), site.clone());
+        let is_save = matches!(job, Job::Save(_));
+        self.outage = None;
         let _task = host.spawn_owned(Pool::Work, async move {
             let outcome = job.run(&site, &progress, has_begun).await;
-            let phase = outcome.unwrap_or_else(|error| Phase::Failed {
-                is_outdated: error.downcast_ref().is_some_and(Error::is_outdated),
-                message: site.refusal(error).1,
+            let mut outage = None;
+            let phase = outcome.unwrap_or_else(|error| {
+                let is_outdated = error.downcast_ref().is_some_and(Error::is_outdated);
+                let Refusal { cause, message } = site.room.refusal(error);
+                outage = (is_save && cause == Cause::Outage).then(|| message.clone());
+                Phase::Failed { is_outdated, message }
             });
+            if outage.is_some() {
+                sleep(RETRY_PAUSE).await;
+            }
             if let Some(ticket) = ticket {
                 site.transfers.disown_if_gone(ticket, &site.service).await;
             }
@@ -170,6 +188,10 @@ impl Transfer {
                     *source = Arc::new(source.without_content());
                 }
                 transfer.phase = phase;
+                if outage.is_some() {
+                    transfer.resume(&site);
+                    transfer.outage = outage;
+                }
             });
         });
         self.phase = Phase::Running { _task };
@@ -199,6 +221,12 @@ impl Transfer {
         }
         view["phase"] = json!(match &self.phase {
             Phase::Running { .. } if self.progress.sealing() => "sealing",
+            Phase::Running { .. }
+                if self.outage.is_some() && self.progress.done() == self.progress.reused() =>
+            {
+                view["error"] = json!(self.outage);
+                "waiting"
+            }
             Phase::Running { .. } => "running",
             Phase::Paused => "paused",
             Phase::Failed { message, is_outdated } => {

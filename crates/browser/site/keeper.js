@@ -1,0 +1,163 @@
+// @ts-check
+// Keeps a tab's follows and unfinished saves in the vault, once its reader has given a passphrase.
+
+import { holdIfFree } from "../js/locks.js";
+import { namesFrom, removeFrom } from "../js/storage.js";
+import { KeptParts, partsPrefix } from "./kept-parts.js";
+import { randomBytes } from "./sealing.js";
+import { Gone, Vault } from "./vault.js";
+
+/** @import {Bytes} from "./sealing.js" */
+/** @import {KeptSave} from "./vault.js" */
+/**
+ * The running client, as src/page.rs has it.
+ * @typedef {{follows(): string, snapshot(): Bytes, restore(snapshot: Bytes, follows: string): void, sealedName(name: string): string}} Reader
+ */
+/**
+ * One tab's hold on a kept save. `release` leaves it for another tab, and `remove` deletes it.
+ * @typedef {{save: KeptSave, parts: KeptParts, release: () => void, remove: () => Promise<void>}} Kept
+ */
+
+/** A timer drives it, so that the disk does not show when anything was read. */
+const SAVE_MS = 5000;
+const SAVES_MAX = 100;
+const NO_STORAGE = "this browser cannot store anything now. Free some space, or try outside a private tab";
+
+export class Keeper {
+  /** @type {"no" | "locked" | "yes"} */
+  status = "no";
+  /** Whether the last change of the follows could not be stored. */
+  isBehind = false;
+  /** @type {Vault | null} */
+  #vault = null;
+  /** @type {Reader | null} */
+  #reader = null;
+  #name = "";
+  /** This tab's, as it last stored or read them. @type {{follows: string[], snapshot: Uint8Array}} */
+  #saved = { follows: [], snapshot: new Uint8Array() };
+  #saving = Promise.resolve();
+  #partBytes;
+
+  /** @param {number} partBytes */
+  constructor(partBytes) {
+    this.#partBytes = partBytes;
+    setInterval(() => this.saveFollows(), SAVE_MS);
+  }
+
+  /** For each client that this tab starts. @param {Reader} reader */
+  async attach(reader) {
+    this.#name = reader.sealedName("vault");
+    if (this.#vault) await this.#restore(this.#vault, reader).catch(() => (this.#vault = null));
+    if (!this.#vault) await this.salt().catch(() => {});
+    this.#reader = reader;
+  }
+
+  detach() {
+    this.#reader = null;
+  }
+
+  /** What the passphrase must be stretched with. */
+  async salt() {
+    const stored = await Vault.saltOf(this.#name).catch(() => Promise.reject(new Error(NO_STORAGE)));
+    if (!this.#vault) this.status = stored ? "locked" : "no";
+    return stored ?? Vault.newSalt();
+  }
+
+  /** @type {(salt: Bytes, key: Bytes) => Promise<void>} */
+  async unlock(salt, key) {
+    if (!crypto.subtle) throw new Error("a page on plain HTTP cannot keep anything under a passphrase");
+    const vault = await Vault.open(this.#name, salt, key).catch((error) => Promise.reject(error instanceof DOMException ? new Error(NO_STORAGE) : error));
+    if (!this.#reader) throw new Error("the client was restarted meanwhile. Try again");
+    await this.#restore(vault, this.#reader);
+    this.#vault = vault;
+    this.status = "yes";
+    await this.saveFollows();
+  }
+
+  /** @type {(vault: Vault, reader: Reader) => Promise<void>} */
+  async #restore(vault, reader) {
+    const { follows, snapshot } = await vault.read();
+    reader.restore(snapshot, follows.join("\n"));
+    this.#saved = { follows, snapshot };
+  }
+
+  /** Deletes the vault and all parts. It takes no passphrase, which may have been lost. */
+  async forget() {
+    await removeFrom(this.#name);
+    this.#vault = null;
+    this.status = "no";
+    this.isBehind = false;
+  }
+
+  /** It never fails, and the timer tries again. */
+  saveFollows() {
+    return (this.#saving = this.#saving.then(async () => {
+      try {
+        await this.#storeChanges();
+        this.isBehind = false;
+      } catch (error) {
+        this.isBehind = !(error instanceof Gone);
+        if (this.isBehind) return;
+        this.#vault = null;
+        await this.salt().catch(() => (this.status = "no"));
+      }
+    }));
+  }
+
+  /** Only what this tab has changed, since another may have followed or unfollowed a feed. */
+  async #storeChanges() {
+    if (!this.#vault || !this.#reader) return;
+    const old = this.#saved;
+    const follows = this.#reader.follows().split("\n").filter(Boolean);
+    const snapshot = this.#reader.snapshot();
+    if (snapshot.length === old.snapshot.length && snapshot.every((byte, at) => byte === old.snapshot[at])) return;
+    const added = follows.filter((it) => !old.follows.includes(it));
+    const isDropped = (/** @type {string} */ it) => old.follows.includes(it) && !follows.includes(it);
+    await this.#vault.update((stored) => ({ snapshot, follows: [...new Set([...stored.follows, ...added])].filter((it) => !isDropped(it)) }));
+    this.#saved = { follows, snapshot };
+  }
+
+  /** Begins to keep a save. Gives null without a passphrase, and fails without room. @type {(about: Omit<KeptSave, "id" | "key">) => Promise<Kept | null>} */
+  async add(about) {
+    const vault = this.#vault;
+    if (!vault) return null;
+    const save = { ...about, id: crypto.randomUUID(), key: [...randomBytes(32)] };
+    const kept = await this.#take(vault, save);
+    try {
+      await vault.update(({ saves }) => {
+        if (saves.length >= SAVES_MAX) throw new Error("too many saves are kept");
+        return { saves: [...saves, save] };
+      });
+    } catch (error) {
+      kept?.release();
+      throw error;
+    }
+    return kept;
+  }
+
+  /** The kept saves that no tab is working on. It also deletes parts that a closed tab has left without their save. */
+  async takeUnfinished() {
+    const vault = this.#vault;
+    if (!vault) return [];
+    const prefix = partsPrefix(vault.name);
+    // The names are read first, since a save is listed before it has a part.
+    const owners = new Set((await namesFrom(prefix)).map((name) => name.slice(prefix.length).split(" ")[0]));
+    const { saves } = await vault.read();
+    for (const id of owners) if (!saves.some((save) => save.id === id)) await removeFrom(`${prefix}${id} `);
+    return (await Promise.all(saves.map((save) => this.#take(vault, save)))).filter((kept) => kept !== null);
+  }
+
+  /** @type {(vault: Vault, save: KeptSave) => Promise<Kept | null>} */
+  async #take(vault, save) {
+    const release = await holdIfFree(`save ${save.id}`);
+    if (!release) return null;
+    const parts = new KeptParts(vault.name, save, this.#partBytes);
+    async function remove() {
+      // Its key goes first, and with it all that the parts could tell.
+      await vault.update(({ saves }) => ({ saves: saves.filter(({ id }) => id !== save.id) })).catch((error) => error instanceof Gone || Promise.reject(error));
+      await parts.remove();
+      release?.();
+    }
+    return { save, parts, release, remove };
+  }
+}
