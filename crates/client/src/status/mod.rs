@@ -33,6 +33,9 @@ const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 const LISTS_AGE_MAX: Duration = Duration::from_secs(24 * 3600);
 /// How long a client must have been running before old lists mean anything.
 const CATCH_UP: Duration = Duration::from_secs(600);
+const UNANSWERED_IN_A_TAB: &str = "offline: none of the network's servers answers. If other \
+    websites work, Lanternshelf may be blocked here: use bridges. Otherwise try later, or get a \
+    newer copy of this page";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -280,6 +283,8 @@ impl Status {
                 "offline: your connection works and a guard answers, but no server behind it does. \
                  Try later; if it lasts, tell a steward"
             }
+            // A tab has no home, proxy or network file of its own.
+            Some(Outage::GuardsGone) if cfg!(target_family = "wasm") => UNANSWERED_IN_A_TAB,
             Some(Outage::GuardsGone) => {
                 "offline: the guards in your network file have gone or changed, or something turns \
                  connections to them away. Try later, or get a newer network file. Bridges, a \
@@ -298,6 +303,7 @@ impl Status {
                 "offline: no guard answers through the proxy. Check that the proxy works; if it \
                  does, get a newer network file"
             }
+            _ if cfg!(target_family = "wasm") => UNANSWERED_IN_A_TAB,
             _ => {
                 "offline: no guard answers. If your connection works, the network may be blocked \
                  here (use bridges, or a proxy such as Tor) or your network file may be too old. \
