@@ -130,6 +130,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [the-page-in-a-browser](the-page-in-a-browser.md): B720, B721: one set of handlers for the local page and the site, its size, and saving.
 - [trying-the-site](trying-the-site.md): B810 to B819: ways in which a reader with bridges still connected directly, and other finds.
 - [one-identity-for-entries](one-identity-for-entries.md): An entry has one identity, and stories are worked out once.
+- [films-in-a-browser](films-in-a-browser.md): Playing a film as it arrives: the library, reading ahead, and what WebKit does at a seek.
+- [saves-that-outlast-a-tab](saves-that-outlast-a-tab.md): Unfinished saves and follows under a passphrase, and what the storage shows.
 - [what-tabs-share](what-tabs-share.md): What tabs share.
 
 ## Stewards

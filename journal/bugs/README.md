@@ -653,6 +653,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3261](b3261-replaced-zone-is-not-away.md): a large zone that is replaced does not become away (open)
 - [B3262](b3262-restored-block-keeps-one-copy.md): a restored block can keep one copy (open)
 - [B3102](b3102-last-room-after-second-seals.md): a crowd may leave more of the last room unused than on 0.7 (open)
+- [B3440](b3440-encoded-brackets.md): a link whose brackets were encoded opened the wrong place in silence
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?

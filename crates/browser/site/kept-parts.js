@@ -5,7 +5,7 @@
 // nobody without the passphrase can tell from content. So the storage does not show which file it is.
 
 import { namesFrom, putBeside, recallBytes, removeFrom } from "../js/storage.js";
-import { keyOf, randomBytes, seal, unseal } from "./sealing.js";
+import { free, keyOf, randomBytes, seal, unseal } from "./sealing.js";
 
 /** @import {Bytes} from "./sealing.js" */
 /** @import {KeptSave} from "./vault.js" */
@@ -46,6 +46,7 @@ export class KeptParts {
     const name = this.#prefix + number;
     const stored = await recallBytes(name, true).catch(() => null);
     const plain = stored && (await unseal(await this.#key, name, /** @type {Bytes} */ (stored)));
+    free(stored);
     return plain && plain.subarray(LENGTH_BYTES, LENGTH_BYTES + new DataView(plain.buffer).getUint32(0));
   }
 
@@ -57,6 +58,7 @@ export class KeptParts {
     new DataView(plain.buffer).setUint32(0, part.length);
     plain.set(part, LENGTH_BYTES);
     await this.#put(number, await this.#key, plain);
+    free(plain);
   }
 
   async remove() {
@@ -71,5 +73,6 @@ export class KeptParts {
     const sealed = await seal(key, name, plain);
     if (this.#isRemoved) throw new Error("the save was cancelled");
     await (this.#writing = putBeside(this.#vaultName, name, sealed));
+    free(sealed);
   }
 }

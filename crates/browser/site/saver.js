@@ -17,7 +17,11 @@ onmessage = async ({ data: { wantsBlob, memoryBytes }, ports: [client] }) => {
   const pull = (stream) => next().then((data) => (data ? stream.enqueue(data) : stream.close()));
   try {
     const parts = [];
-    for (let data; size < memoryBytes && (data = await next()); ) parts.push(new Blob([data]));
+    for (let data; size < memoryBytes && (data = await next()); ) {
+      parts.push(new Blob([data]));
+      // The blob has a copy, so this one need not wait for the garbage collector.
+      data.buffer.transfer?.(0);
+    }
     if (size >= memoryBytes) parts.push(await new Response(new ReadableStream({ pull })).blob());
     const blob = new Blob(parts, { type: "application/octet-stream" });
     // A blob that found no room may fail only when it is read. From the disk, WebKit lets only the page try.

@@ -2,6 +2,7 @@
 // One of the site's saves, in the client's worker. The browser is handed a file only once all of it is verified.
 
 import { Helper } from "./helper.js";
+import { free } from "./sealing.js";
 
 /** @import {Kept} from "./keeper.js" */
 /** @typedef {{send(receiver: object, cancelled: Promise<void>): Promise<string[]>}} Download As src/page.rs has it. */
@@ -26,7 +27,8 @@ export class Save {
   #filled = 0;
   /** How far it has come in being passed to the saver, and in being kept. */
   #reached = { passed: 0, kept: 0 };
-  #isRecalling = false;
+  /** The kept part that is being passed on, if any. @type {Uint8Array | null | undefined} */
+  #recalled;
   /** Ends a standstill. @type {(() => void) | null} */
   #goOn = null;
   /** Set while it runs. @type {(() => void) | null} */
@@ -89,7 +91,7 @@ export class Save {
     this.#batch = new Uint8Array(BATCH_BYTES);
     this.#filled = this.view.done = this.view.moved = 0;
     this.#reached = { passed: 0, kept: 0 };
-    this.#isRecalling = false;
+    this.#recalled = null;
     const saver = new Helper(this.#client.page, { helper: "saver", name: this.about.name });
     /** @type {Promise<void>} */
     const cancelled = new Promise((resolve) => (this.#cancel = resolve));
@@ -140,6 +142,7 @@ export class Save {
       has: async (/** @type {number} */ number) => {
         const part = await this.#kept?.parts.recall(number);
         this.#reached.kept = number * this.#client.partBytes + (part?.length ?? 0);
+        free(part);
         await this.#advance(0);
         return Boolean(part);
       },
@@ -149,11 +152,12 @@ export class Save {
       },
       keep: async (/** @type {number} */ number, /** @type {Uint8Array} */ part) => {
         await this.#kept?.parts.keep(number, part).catch(() => (this.view.isKept = false));
+        free(part);
       },
       recall: async (/** @type {number} */ number) => {
-        const part = await this.#kept?.parts.recall(number);
-        this.#isRecalling = Boolean(part);
-        return part;
+        // The client has copied the last by now.
+        free(this.#recalled);
+        return (this.#recalled = await this.#kept?.parts.recall(number));
       },
     };
   }
@@ -168,10 +172,9 @@ export class Save {
       if (this.#filled === 0) await pass(this.#batch.slice());
     }
     const count = bytes.length;
-    // Frees it now. Garbage would pile up to tens of megabytes first.
-    /** @type {ArrayBuffer} */ (bytes.buffer).transfer?.(0);
+    free(bytes);
     this.#reached.passed += count;
-    await this.#advance(this.#isRecalling ? 0 : count);
+    await this.#advance(this.#recalled ? 0 : count);
   }
 
   /** Shows how far it has come, and stands still while it is paused. @param {number} fetched */

@@ -7,6 +7,11 @@ const SEAL_BYTES = NONCE_BYTES + TAG_BYTES;
 
 /** @typedef {Uint8Array<ArrayBuffer>} Bytes */
 
+/** Frees them now. At a save's speed, garbage would pile up to tens of megabytes first. @param {...(Uint8Array | null | undefined)} all */
+export function free(...all) {
+  for (const bytes of all) /** @type {ArrayBuffer | undefined} */ (bytes?.buffer)?.transfer?.(0);
+}
+
 /** @param {number} count */
 export const randomBytes = (count) => crypto.getRandomValues(new Uint8Array(count));
 
@@ -21,7 +26,9 @@ export async function seal(key, name, plain) {
   const sealed = new Uint8Array(plain.length + SEAL_BYTES);
   const nonce = randomBytes(NONCE_BYTES);
   sealed.set(nonce);
-  sealed.set(new Uint8Array(await crypto.subtle.encrypt(mode(nonce, name), key, plain)), NONCE_BYTES);
+  const encrypted = new Uint8Array(await crypto.subtle.encrypt(mode(nonce, name), key, plain));
+  sealed.set(encrypted, NONCE_BYTES);
+  free(encrypted);
   return sealed;
 }
 

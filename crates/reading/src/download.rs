@@ -1,6 +1,6 @@
 //! A file, or a folder as a zip, in one run of verified bytes, for a reader who has no disk of ours.
 
-use std::{cell::RefCell, io::Write, ops::Range, sync::Arc};
+use std::{cell::RefCell, future::ready, io::Write, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
@@ -27,14 +27,28 @@ pub trait Receiver {
 
     /// Whether it keeps the content's parts, for a later download of the same. If so, it is given
     /// all that it lacks of them before [`take`](Self::take) gets anything more.
-    fn is_keeping(&self) -> bool;
-    fn has(&self, number: u64) -> impl Future<Output = bool>;
+    fn is_keeping(&self) -> bool {
+        false
+    }
+
+    fn has(&self, _number: u64) -> impl Future<Output = bool> {
+        ready(false)
+    }
+
     /// So many more bytes of the next part have come. It may hold the download up, as `take` does.
-    fn count_for_keeping(&self, bytes: usize) -> impl Future<Output = ()>;
+    fn count_for_keeping(&self, _bytes: usize) -> impl Future<Output = ()> {
+        ready(())
+    }
+
     /// If it has no room, it stops keeping.
-    fn keep(&self, number: u64, part: &[u8]) -> impl Future<Output = ()>;
+    fn keep(&self, _number: u64, _part: &[u8]) -> impl Future<Output = ()> {
+        ready(())
+    }
+
     /// Exactly what was kept, or nothing.
-    fn recall(&self, number: u64) -> impl Future<Output = Option<Bytes>>;
+    fn recall(&self, _number: u64) -> impl Future<Output = Option<Bytes>> {
+        ready(None)
+    }
 }
 
 pub struct Download {

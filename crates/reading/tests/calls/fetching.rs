@@ -5,7 +5,6 @@ use std::{
     io::{Cursor, Read, Write},
 };
 
-use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use shelf_browse::{BrowseError, Browser, Link};
@@ -34,26 +33,6 @@ impl Receiver for Unlucky<'_> {
         assert_eq!(failure.cause, Cause::Outage, "{}", failure.message);
         self.has_waited.set(true);
         self.rig.machine.heal();
-    }
-
-    fn is_keeping(&self) -> bool {
-        false
-    }
-
-    async fn has(&self, _: u64) -> bool {
-        unreachable!("it keeps nothing")
-    }
-
-    async fn count_for_keeping(&self, _: usize) {
-        unreachable!("it keeps nothing")
-    }
-
-    async fn keep(&self, _: u64, _: &[u8]) {
-        unreachable!("it keeps nothing")
-    }
-
-    async fn recall(&self, _: u64) -> Option<Bytes> {
-        unreachable!("it keeps nothing")
     }
 }
 

@@ -46,7 +46,7 @@ impl Receiver for Saved {
         self.0.lock().extend(bytes);
     }
 
-    async fn wait_after(&self, _: &str) {}
+    async fn wait_after(&self, _: &shelf_reading::Refusal) {}
 }
 
 impl Fleet {

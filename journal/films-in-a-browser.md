@@ -1,0 +1,38 @@
+# Films in a browser
+
+The site fetched a film whole before it played, and refused one of over 128 MiB. The local page gave the browser an address with ranges, which read too little ahead to use a visit's fast start, and gave up at an outage.
+A trial had shown that only MediaSource works both at a site and from the disk. A service worker would also tell the web server when a film was opened.
+
+## The library
+
+| | For | Against |
+|---|---|---|
+| Mediabunny 1.66 | Reads MP4, Matroska, MP3, WAV, Ogg and FLAC lazily | MPL-2.0, which is not among the licences that `deny.toml` allows. By its source, it ends a fragment only at a key frame, so the first frame would wait for up to ten seconds of film. Not built |
+| mp4box 2.4.1, as its manual uses it | BSD, and cuts anywhere | Makes an object for each sample: **200 MB** and 1.1 s for two hours (554,000 samples, in Node). A table of 20 bytes can claim four billion, and a camera's uncompressed sound has 48,000 a second |
+| **mp4box for parsing and writing boxes, with our own table of samples** | **22 MB** and 0.5 s for the same film. 46 kB packed | About 150 lines of ours read tables and fragments |
+
+WebM and MP3 go to MediaSource as they are, so each needed only its length and its places to seek to. WAV, Ogg and FLAC would need a new container, and are still fetched whole at the site.
+The program is built without npm, so the library's files are in the tree, unchanged. `.ci/javascript` compares them with the pinned package.
+
+## Reading ahead
+
+MediaSource holds little on a phone, and drops what it likes. So it gets 15 s, and the page keeps up to 64 MiB of the file's own bytes. The bytes that a visit's first step brings early then cover its slow ones.
+Sound may lie far from its picture, so there can be two fetches, and the one that the player waits for has the line. Before playing begins there is one: a phone's film has its header last, and a paused response still fills several megabytes of socket buffers.
+
+An exact seek must fetch from the key frame before it, which can be 2.5 MB at 2 Mbit/s, or 8 s of a visit. So if that would take over a second, the seek lands on the key frame.
+
+## What failed
+
+- **WebKit showed grey after some seeks,** while its clock ran on, so a test of `currentTime` passed. Each frame's brightness now says its time. It happened when a fragment ended just at the sought time. Our reading is that WebKit then ends the seek, finds no frame, and decodes the next fragment without its key frame. No fragment ends there now.
+- **WebKit once stayed in `seeking`** on a loaded machine, and 66 seeks did not repeat that. Reading the code found that an abandoned segment could go on reading beside the new one, which is fixed. The player also repeats a seek that has all its frames and does not end. We do not know which was the cause.
+- **Crossing holes** at first skipped a frame whenever the line was slow. Frames come out of order, so the end of what is buffered always has holes.
+- An HEVC film with open groups showed grey after a seek in WebKitGTK, which was not traced. Chromium's MediaSource refuses Opus in an MP4 that ffmpeg made from 16 kHz, and the page then plays it the old way.
+
+## The download
+
+Since 0.6 the client's module has grown from 934 to 1,227 kB, before this work. `regex` has come back into it, by `File::readable` and `MailboxSplitter`: about 345 kB of code before packing, and its tables. Moving those calls to the parsers' worker was not tried.
+The parsers are now packed with LZMA too, and unpacked in a worker of their own: 2,974 to 2,465 kB.
+
+## The link's timing
+
+Parsing runs in its own worker, and decoding in the browser's media threads, so neither holds the client's thread or the pacer's. They still share the processor. No game was played with a film, so [B1752](bugs/b1752-a-starved-tab.md) must be taken to hold for it on one core.

@@ -1,0 +1,29 @@
+# Saves that outlast a tab
+
+A phone closes a background tab at will, and the site then began a save again and forgot its follows. A save that met an outage waited for a press. Keys are public, so nothing that a key alone opens or recognises may stay in the browser.
+
+## What is kept
+
+| Way | Why not |
+|---|---|
+| The network's own pieces | The file's key opens them |
+| The bytes that go to the download | A folder's zip ends with every member's checksum, so it cannot be taken up in the middle, and a later version may write it differently |
+| Content, while the same bytes also go to the browser's spool | A killed browser leaves the spool in the clear (B721), and phones kill browsers |
+| **Content, and nothing to the spool until all has come** | Chosen. It costs one more pass over the disk |
+
+The cursor that reads a download asks at each step whether its receiver keeps parts. So a passphrase can be given in the middle of a save, and only what came before it is fetched again after a reload.
+There is no index of parts. A part is there if it decrypts, which also finds damage, and costs one read of all that is kept at each resumption.
+
+## Padding
+
+Taking the whole padded size at the start, as the program does for stories, would show the file's size class at once. Growing by steps shows only how far the save has come, which follows from the time and the lane. Four steps to a doubling waste at most a quarter.
+The order in which a browser wrote its files may still tell parts from noise. That gives the progress to a MiB, and the size only of a save that was complete and not yet handed over.
+
+## Off the client's thread
+
+Argon2id takes 64 MiB, which a WebAssembly module never gives back, and would stop the links for about a second in the middle of a visit. So a second copy of the module does it, in a worker that then ends. Parts are sealed by WebCrypto: by [an earlier figure](browser-client.md) the module would hold its thread for 12 ms at each MiB, and only while its reader saves.
+
+## Tabs
+
+Each tab stores only the follows that it has added or dropped, in one transaction. What is known of the feeds' entries is the last writer's, so another tab's stories can show as new twice. A lock for each save keeps two tabs from fetching it.
+A part is written only if the vault exists in the same transaction, so erasing wins over a running save. Cancelling did not at first: a test found noise being written after the removal.
