@@ -18,6 +18,8 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
     for _ in range(1500):
         desk.write(f"many/{base64.urlsafe_b64encode(os.urandom(180)).decode()}", b"")
     video, folder = desk.publish(original), desk.publish(desk.files / "many")
+    # The client has the head of what it has opened, and needs no network for that.
+    unopened = desk.publish(desk.write("unopened.txt", b"unopened"))
     desk.look_up(video)
     desk.start()
     desk.reach(1)
@@ -26,7 +28,7 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
         tab.shows("#matches", "Fetching")
         tab.shows("#connection", "Offline")
         other = Tab(tab.driver, desk.link())
-        other.paste("#key", video)
+        other.paste("#key", unopened)
         other.click("#stop-looking")
         assert other.text("#looking") == "" and other.has_focus("#key")
         other.click("#look-up")

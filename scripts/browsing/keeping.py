@@ -141,7 +141,7 @@ def a_folder_that_is_kept_midway_goes_on_by_itself_on_another_lane(
     desk.steer("Resume")
     wait_for(lambda: parts(tab))
     tab.shows(NEWEST, "Paused")
-    desk.choose("newsroom", starts_fast=False)
+    desk.choose("desk", starts_fast=True)
     desk.await_download(set())
     with zipfile.ZipFile(desk.downloads / "scans.zip") as archive:
         assert {it: archive.read(it) for it in archive.namelist()} == files
