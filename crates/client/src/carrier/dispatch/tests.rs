@@ -282,7 +282,7 @@ fn b831_reads_that_were_sent_just_before_a_handover_share_the_cells_that_are_lef
 async fn b3321_a_late_handover_leaves_fewer_cells_for_reads_that_have_not_begun() {
     // An answer takes 14 cells, and the reads were sent 6 cells ago.
     for (cells_left, cells_kept) in [(14, 5), (10, 1)] {
-        let mut rig = Rig::on(Lane::Jog);
+        let mut rig = Rig::new();
         let now = Instant::now();
         let span = now + Duration::from_millis(600)..now + Duration::from_secs(4);
         let serial = rig.dispatcher.mailbox.serial();
@@ -295,7 +295,8 @@ async fn b3321_a_late_handover_leaves_fewer_cells_for_reads_that_have_not_begun(
         load.pipe.outgoing.lock().fill(&mut Vec::new(), usize::MAX);
         (0..6).for_each(|_| drop(load.count_cell(load::Filling::Cover, true)));
         let kept = load.hand_over(cells_left)[0].range.start as usize;
-        assert_eq!(kept, cells_kept * (rig.cell_bytes() - 3 * mux::HEADER_BYTES));
+        let per_cell = Lane::Jog.payload_bytes(Direction::Down) - 3 * mux::HEADER_BYTES;
+        assert_eq!(kept, cells_kept * per_cell);
     }
 }
 
