@@ -138,6 +138,14 @@ impl<'a> Input<'a> {
         Self { source: Source::Memory(bytes), start: 0, len: bytes.len() as u64, work_limit }
     }
 
+    /// All of `bytes`, paid for as this range is.
+    pub fn of_bytes<'b>(self, bytes: &'b [u8]) -> Input<'b>
+    where
+        'a: 'b,
+    {
+        Input::of_memory(bytes, self.work_limit)
+    }
+
     /// How many bytes are left.
     pub fn len(&self) -> u64 {
         self.len
@@ -146,6 +154,11 @@ impl<'a> Input<'a> {
     /// Whether no bytes are left.
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    /// Where the range starts in its file, or in the bytes that it was made of.
+    pub fn start(&self) -> u64 {
+        self.start
     }
 
     /// The `len` bytes at `offset`.

@@ -1,4 +1,5 @@
-//! Looks in a file for details that could identify its source. It only reads.
+//! Looks in a file for details that could identify its source, and copies pictures and videos
+//! without them.
 //!
 //! A file is a tree of parts. Each part is searched, or is content (pixels, sound, a page's text),
 //! or is listed as [`Unread`]. Leaked files are hostile input, so depth, work and memory are
@@ -14,11 +15,13 @@
 //! | `shapes` | What paths, mail addresses and accounts look like |
 //! | `sweep` | Searches bytes of unknown layout for paths, addresses and embedded files |
 //! | `secrets` | Opens the same parts, in search of a pass or another of our own secrets |
+//! | [`clean`] | Says which parts of a picture or a video make up a copy with no details |
 //! | `input`, `scan` | What a format reads from and reports to. They enforce the limits |
 //! | `worker` | The confined process, and its parent's hold on it |
 
 mod blacked;
 mod boxes;
+pub mod clean;
 mod formats;
 mod input;
 mod metadata;

@@ -11,7 +11,13 @@ use shelf_confine::files::{FileWorker, Serve, Served, TimeLimit, serve_tasks, se
 use shelf_format::printable::is_unprintable;
 use shelf_unpack::{GAVE_UP, Sought, may_have_parts};
 
-use crate::{Detail, Reason, Report, Unread, formats, inspect_telling, scan::Finding, secrets};
+use crate::{
+    Detail, Reason, Report, Unread,
+    clean::{self, Medium, Piece, Plan, Refusal},
+    formats, inspect_telling,
+    scan::Finding,
+    secrets,
+};
 
 /// The argument with which this program must run [`serve`].
 pub const WORKER_COMMAND: &str = "check-files";
@@ -25,6 +31,10 @@ const DRAWING_TIME_FACTOR: u64 = 10;
 const PLAIN_TIME_FACTOR: u32 = 30;
 /// More than a sound worker sends for one file.
 const DETAILS_BYTES_MAX: usize = 64 << 20;
+/// The same for a plan.
+const PLAN_BYTES_MAX: usize = 512 << 20;
+/// How many pieces of a plan go in one message.
+const PIECES_PER_MESSAGE: usize = 128;
 /// A shorter file with nothing to parse or unpack is spared the trip to the worker.
 const PLAIN_BYTES_MAX: u64 = 256 << 10;
 
@@ -38,10 +48,19 @@ enum Task {
     SecretsPlainly(u64, Sought),
 }
 
+/// A task, or the plan for a clean copy of a file of this size.
+#[derive(Serialize, Deserialize)]
+enum Job {
+    Search(Task),
+    Plan(u64),
+}
+
 #[derive(Serialize, Deserialize)]
 enum Told {
     Found(Finding),
     Unread(Vec<Unread>),
+    Pieces(Vec<Piece>),
+    Planned(Result<Medium, Refusal>),
 }
 
 /// Checks files in a confined process.
@@ -96,6 +115,27 @@ impl Checker {
         verdict(self.run(Task::SecretsInStream(sought), &mut serve)?)
     }
 
+    /// How to make a clean copy of `file`. It fails as [`check`](Self::check) does.
+    pub fn plan(&mut self, mut file: impl Read + Seek) -> io::Result<Result<Plan, Refusal>> {
+        let size = file.seek(SeekFrom::End(0))?;
+        let time = self.time_max + Duration::from_secs(size / BYTES_PER_SECOND_MIN);
+        let (mut pieces, mut held, mut medium) = (Vec::new(), 0, Err(Refusal::BrokeOff));
+        let mut take = |told| {
+            match told {
+                Told::Pieces(more) => {
+                    held += more.iter().map(Piece::memory_bytes).sum::<usize>();
+                    pieces.extend(more);
+                }
+                Told::Planned(outcome) => medium = outcome,
+                Told::Found(_) | Told::Unread(_) => return ControlFlow::Break(()),
+            }
+            if held < PLAN_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        let serve = &mut serving(file, size);
+        self.worker.run(&Job::Plan(size), TimeLimit::InAll(time), serve, &mut take)?;
+        Ok(medium.and_then(|medium| Plan::new(medium, pieces, size)))
+    }
+
     fn run_on_file(
         &mut self,
         task: impl FnOnce(u64) -> Task,
@@ -119,7 +159,7 @@ impl Checker {
         };
         let printable = |text: String| text.replace(is_unprintable, "");
         let (mut report, mut held, mut has_secret) = (Report::default(), 0, false);
-        let is_done = self.worker.run(&task, limit, serve, &mut |told| {
+        let is_done = self.worker.run(&Job::Search(task), limit, serve, &mut |told| {
             match told {
                 Told::Found(Finding::Secret) => {
                     has_secret = !matches!(task, Task::Details(_));
@@ -131,6 +171,7 @@ impl Checker {
                     let (value, part) = (printable(value), printable(part));
                     report.details.push(Detail { kind, value, part });
                 }
+                Told::Pieces(_) | Told::Planned(_) => return ControlFlow::Break(()),
                 Told::Unread(unread) => {
                     let clean = |it: Unread| Unread { part: printable(it.part), ..it };
                     report.unread = unread.into_iter().map(clean).collect();
@@ -166,7 +207,19 @@ fn verdict(report: Option<Report>) -> io::Result<bool> {
 
 /// The worker's whole life: confines the process, and checks files until its input closes.
 pub fn serve() -> io::Result<()> {
-    serve_tasks(|task, tell| {
+    serve_tasks(|job, tell| {
+        let task = match job {
+            Job::Search(task) => task,
+            Job::Plan(size) => {
+                let medium = clean::plan(Served::new(size))?.map(|plan| {
+                    let messages = plan.pieces.chunks(PIECES_PER_MESSAGE);
+                    messages.for_each(|pieces| tell(Told::Pieces(pieces.to_vec())));
+                    plan.medium
+                });
+                tell(Told::Planned(medium));
+                return Ok(());
+            }
+        };
         let found = |finding| tell(Told::Found(finding));
         match task {
             Task::Details(size) => {

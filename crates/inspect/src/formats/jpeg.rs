@@ -10,8 +10,10 @@ use crate::{
     sweep,
 };
 
-const END_OF_IMAGE: u8 = 0xd9;
-const START_OF_SCAN: u8 = 0xda;
+/// The marker that ends a picture.
+pub const END_OF_IMAGE: u8 = 0xd9;
+/// The marker of the segment that pixel data follows.
+pub const START_OF_SCAN: u8 = 0xda;
 const JOINED_BYTES_MAX: usize = 8 << 20;
 
 /// Checks a file. Phones append further pictures, such as a depth map, and then a video.
@@ -34,16 +36,36 @@ pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
 /// Checks the picture at the front of `input`, and consumes it.
 pub fn picture(input: &mut Input, scan: &mut Scan) -> Result {
     while headers(input, scan)? == START_OF_SCAN {
-        // In pixel data, 0xff is followed only by a zero or a restart marker.
-        let marker = input.search(2, |bytes| {
-            memchr::memchr_iter(0xff, bytes)
-                .find(|at| !matches!(bytes.get(at + 1), None | Some(0 | 0xd0..=0xd7 | 0xff)))
-        })?;
         // A picture that was cut short has nothing more to read.
-        let Some(marker) = marker else { return input.split(input.len()).map(drop) };
-        input.split(marker)?;
+        let Some(len) = pixels_len(*input)? else { return input.split(input.len()).map(drop) };
+        input.split(len)?;
     }
     Ok(())
+}
+
+/// The length of the pixel data at the front of `input`, if a marker ends it.
+pub fn pixels_len(input: Input) -> Result<Option<u64>> {
+    // In pixel data, 0xff is followed only by a zero or a restart marker.
+    input.search(2, |bytes| {
+        memchr::memchr_iter(0xff, bytes)
+            .find(|at| !matches!(bytes.get(at + 1), None | Some(0 | 0xd0..=0xd7 | 0xff)))
+    })
+}
+
+/// Splits off the next segment, and gives its marker and contents. The picture's end has none.
+pub fn next_segment<'a>(input: &mut Input<'a>) -> Result<(u8, Input<'a>)> {
+    loop {
+        let [0xff, mut marker] = input.array()? else { return Err(Damaged) };
+        while marker == 0xff {
+            [marker] = input.array()?;
+        }
+        let len = match marker {
+            END_OF_IMAGE => 0,
+            0x01 | 0xd0..=0xd8 => continue,
+            _ => input.be(2)?.checked_sub(2).ok_or(Damaged)?,
+        };
+        return Ok((marker, input.split(len)?));
+    }
 }
 
 /// Checks the segments up to the next pixel data or the picture's end. Returns which it was.
@@ -75,24 +97,15 @@ fn segments(
     scan: &mut Scan,
 ) -> Result<u8> {
     loop {
-        let [0xff, mut marker] = input.array()? else { return Err(Damaged) };
-        while marker == 0xff {
-            [marker] = input.array()?;
-        }
-        match marker {
-            END_OF_IMAGE => return Ok(marker),
-            0x01 | 0xd0..=0xd8 => continue,
-            _ => {}
-        }
-        let len = input.be(2)?.checked_sub(2).ok_or(Damaged)?;
-        let mut body = input.split(len)?;
+        let (marker, mut body) = next_segment(input)?;
+        let len = body.len();
         let mut join = |block, piece: Input| {
             let bytes: &mut Vec<u8> = joined.entry(block).or_default();
             bytes.extend(&*piece.bytes()?);
             if bytes.len() > JOINED_BYTES_MAX { Err(TooLarge) } else { Ok(()) }
         };
         match marker {
-            START_OF_SCAN => return Ok(marker),
+            START_OF_SCAN | END_OF_IMAGE => return Ok(marker),
             // Frames and tables.
             0xc0..=0xdf => {}
             0xe0 if body.starts_with(b"JFIF\0") => {}

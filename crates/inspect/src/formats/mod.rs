@@ -17,7 +17,7 @@ mod ole;
 pub mod pdf;
 pub mod png;
 mod psd;
-mod riff;
+pub mod riff;
 mod rtf;
 
 mod zip;

@@ -31,8 +31,7 @@ pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
 pub fn picture(input: &mut Input, scan: &mut Scan) -> Result {
     input.split(MAGIC.len() as u64)?;
     loop {
-        let (len, id) = (input.be(4)?, input.array()?);
-        let body = input.split(len + 4)?.up_to(len);
+        let (id, body) = next_chunk(input)?;
         if &id == b"IEND" {
             scan.unknown(&super::chunk_name(&id), body);
             return Ok(());
@@ -40,6 +39,12 @@ pub fn picture(input: &mut Input, scan: &mut Scan) -> Result {
             scan.part("", |scan| chunk(&id, body, scan));
         }
     }
+}
+
+/// Splits off one chunk with its checksum, and gives its name and contents.
+pub fn next_chunk<'a>(input: &mut Input<'a>) -> Result<([u8; 4], Input<'a>)> {
+    let (len, id) = (input.be(4)?, input.array()?);
+    Ok((id, input.split(len + 4)?.up_to(len)))
 }
 
 fn chunk(id: &[u8; 4], mut body: Input, scan: &mut Scan) -> Result {

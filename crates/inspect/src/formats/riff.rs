@@ -28,6 +28,24 @@ pub fn scan(input: Input, scan: &mut Scan) -> Result {
     chunks(input, input.starts_with(b"FORM"), 0, scan)
 }
 
+/// One chunk.
+pub struct Chunk<'a> {
+    /// Its name.
+    pub id: [u8; 4],
+    /// Its contents.
+    pub body: Input<'a>,
+    /// A recording that was cut short, or streamed, claims more than it has.
+    pub is_whole: bool,
+}
+
+/// Splits off one chunk.
+pub fn next_chunk<'a>(input: &mut Input<'a>, big_endian: bool) -> Result<Chunk<'a>> {
+    let id = input.array()?;
+    let len = if big_endian { input.be(4)? } else { input.le(4)? };
+    let body = input.split((len + len % 2).min(input.len()))?.up_to(len);
+    Ok(Chunk { id, body, is_whole: body.len() == len })
+}
+
 fn chunks(mut input: Input, big_endian: bool, depth: usize, scan: &mut Scan) -> Result {
     if depth > DEPTH_MAX {
         return Err(TooDeep);
@@ -36,10 +54,7 @@ fn chunks(mut input: Input, big_endian: bool, depth: usize, scan: &mut Scan) -> 
     while input.len() >= 8
         && (depth > 0 || input.starts_with(if big_endian { b"FORM" } else { b"RIFF" }))
     {
-        let id = input.array()?;
-        let len = if big_endian { input.be(4)? } else { input.le(4)? };
-        // A recording that was cut short, or streamed, claims more than it has.
-        let mut body = input.split((len + len % 2).min(input.len()))?.up_to(len);
+        let Chunk { id, mut body, .. } = next_chunk(&mut input, big_endian)?;
         match &id {
             b"RIFF" | b"FORM" | b"LIST" if body.strip(b"movi") => {}
             b"RIFF" | b"FORM" | b"LIST" => chunks(body.after(4)?, big_endian, depth + 1, scan)?,

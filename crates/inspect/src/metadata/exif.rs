@@ -29,6 +29,16 @@ pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
     directories(input, Table::Main, scan)
 }
 
+/// How the picture is to be turned or mirrored, from 2 to 8, if a block of Exif asks for that.
+pub fn orientation(mut input: Input) -> Option<u8> {
+    input.strip(b"Exif\0\0");
+    let (tiff, first) = Tiff::open(input).ok()?;
+    let (fields, _) = tiff.fields(first).ok()?;
+    let field = fields.iter().find(|field| field.tag == 0x112)?;
+    let value = *tiff.integers(field).ok()?.first()?;
+    (2..=8).contains(&value).then_some(value as u8)
+}
+
 /// Checks every directory, and lists the bytes that none of them points to.
 pub fn directories(input: Input, first_table: Table, scan: &mut Scan) -> Result {
     let (tiff, first) = Tiff::open(input)?;

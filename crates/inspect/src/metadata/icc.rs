@@ -33,14 +33,14 @@ const COMMON: [&str; 16] = [
     "Dot Gain 20%",
 ];
 /// The types of tag that hold only numbers on colour.
-const NUMBERS: [&[u8; 4]; 22] = [
+pub const NUMBERS: [&[u8; 4]; 22] = [
     b"XYZ ", b"curv", b"para", b"sf32", b"uf32", b"mft1", b"mft2", b"mAB ", b"mBA ", b"mpet",
     b"sig ", b"meas", b"view", b"chrm", b"cicp", b"clro", b"clrt", b"scrn", b"vcgt", b"vcgp",
     b"ndin", b"MHC2",
 ];
 
-/// Accounts for every tag. A common profile's own description and makers are not shown.
-pub fn scan(profile: Input, scan: &mut Scan) -> Result {
+/// The tags, each with its name, up to a limit.
+pub fn tags(profile: Input) -> Result<Vec<([u8; 4], Input)>> {
     let mut table = profile.after(128)?;
     let count = table.be(4)?;
     let mut tags = Vec::new();
@@ -48,6 +48,13 @@ pub fn scan(profile: Input, scan: &mut Scan) -> Result {
         let (name, offset, len) = (table.array::<4>()?, table.be(4)?, table.be(4)?);
         tags.push((name, profile.after(offset)?.up_to(len)));
     }
+    Ok(tags)
+}
+
+/// Accounts for every tag. A common profile's own description and makers are not shown.
+pub fn scan(profile: Input, scan: &mut Scan) -> Result {
+    let tags = tags(profile)?;
+    let count = profile.after(128)?.be(4)?;
     let description = tags.iter().find(|(name, _)| name == b"desc").map(|(_, tag)| tag_text(*tag));
     let is_common = description.transpose()?.is_some_and(|text| COMMON.contains(&&*text));
     for (name, tag) in tags {

@@ -2,6 +2,7 @@
 
 mod blacked;
 mod build;
+mod cleaning;
 mod covered;
 mod documents;
 mod limits;

@@ -3,6 +3,7 @@
 mod allowance;
 mod bar;
 pub mod check;
+mod clean;
 pub mod feeds;
 mod fetch;
 mod hold;
@@ -25,6 +26,8 @@ pub enum Command {
     /// Start, stop or erase the background client, which every transfer goes through
     #[command(subcommand)]
     Client(lifecycle::Command),
+    /// Copy photos and videos without their positions, names, devices and times
+    Clean(clean::Args),
     /// Publish a file, a folder or a pipe, and print its key
     Publish(publish::Args),
     /// Fetch a file or folder. The key is read from standard input
@@ -44,6 +47,7 @@ pub enum Command {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Client(command) => lifecycle::run(command),
+        Command::Clean(args) => clean::run(args),
         Command::Publish(args) => publish::run(args),
         Command::Fetch(args) => fetch::run(args),
         Command::List(args) => list::run(args),

@@ -1,6 +1,7 @@
 //! The real program, with real processes, sockets and disks. Nothing here has a speed limit.
 
 mod bridges;
+mod cleaning;
 mod client;
 mod delivery;
 mod excluding;

@@ -1,6 +1,6 @@
 //! MP4, QuickTime, M4A, HEIC and AVIF, which are all trees of named boxes.
 
-mod items;
+pub mod items;
 mod tags;
 
 use crate::{
@@ -26,7 +26,8 @@ const CONTENT: &[u8] = b"ftyp styp mdat wide vmhd smhd nmhd hmhd gmhd elst stts 
     trun tfra mfro sidx clef prof enof load pitm iinf iloc idat iref ipma grpl hvcC av1C avcC ispe irot \
     imir pixi pasp clap clli mdcv auxC rloc a1op a1lx lsel ctry lang mhdr WLOC SelO AllF LOOP";
 
-fn is_among(list: &[u8], id: &[u8; 4]) -> bool {
+/// Whether `id` is in a list of names with a space between each two.
+pub fn is_among(list: &[u8], id: &[u8; 4]) -> bool {
     list.chunks(5).any(|listed| listed.starts_with(id))
 }
 
@@ -47,7 +48,7 @@ pub fn is_mp4(start: &[u8]) -> bool {
 /// Checks a file.
 pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
     movie(&mut input, scan)?;
-    if input.after(4).is_ok_and(|rest| rest.starts_with(b"mdat") || rest.starts_with(b"moov")) {
+    if is_cut_short(input) {
         crate::sweep::bytes(input, scan)?;
         return Err(Damaged);
     }
@@ -55,18 +56,30 @@ pub fn scan(mut input: Input, scan: &mut Scan) -> Result {
     Ok(())
 }
 
+/// Whether what follows a file's last whole box is the start of one that it needs.
+pub fn is_cut_short(rest: Input) -> bool {
+    let name = rest.after(4).and_then(|mut rest| rest.array());
+    name.is_ok_and(|name| is_among(b"mdat moov moof", &name))
+}
+
 /// Checks the boxes at the front of `input`, and consumes them.
 pub fn movie(input: &mut Input, scan: &mut Scan) -> Result {
     let file = *input;
-    let is_name = |id: &[u8; 4]| id.iter().all(|byte| (b' '..=b'~').contains(byte));
-    let mut rest = *input;
-    while let Ok((id, body)) = next_box(&mut rest)
-        && is_name(&id)
-    {
+    while let Some((id, body)) = next_top_box(input) {
         scan.part("", |scan| visit(&id, body, Place { file, parent: *b"file", depth: 0 }, scan));
-        *input = rest;
     }
     Ok(())
+}
+
+/// Splits off one of a file's outermost boxes, unless something else has been appended here.
+pub fn next_top_box<'a>(input: &mut Input<'a>) -> Option<([u8; 4], Input<'a>)> {
+    let mut rest = *input;
+    let (id, body) = next_box(&mut rest).ok()?;
+    let is_name = id.iter().all(|byte| (b' '..=b'~').contains(byte));
+    is_name.then(|| {
+        *input = rest;
+        (id, body)
+    })
 }
 
 /// Splits off one box, and gives its name and contents.
@@ -81,7 +94,7 @@ fn next_box<'a>(input: &mut Input<'a>) -> Result<([u8; 4], Input<'a>)> {
 }
 
 /// Calls `visit` for each box in `input`.
-fn each_box<'a>(
+pub fn each_box<'a>(
     mut input: Input<'a>,
     mut visit: impl FnMut(&[u8; 4], Input<'a>) -> Result,
 ) -> Result {
