@@ -19,4 +19,4 @@ In postcard an `Option` is an enum with two cases. `AndPort` adds a third. With 
 
 Once a port is approved, nodes of 0.7 take no further table. They still take lists, and serve by their last table. `scripts/upgrade.py` lists one as soon as two stewards are upgraded, to show that this loses nothing. A steward of 0.7 cannot read an application that has one.
 
-The setting is `port_speed`, since `--port` beside `--address` would be read as a TCP port. Nothing bursts to it yet.
+The setting is `port_speed`, since `--port` beside `--address` would be read as a TCP port. [Purses](purses.md) make use of it.

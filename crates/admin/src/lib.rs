@@ -8,3 +8,4 @@ mod roster;
 pub mod steward;
 mod unit;
 pub mod volunteer;
+mod worth;

@@ -2,7 +2,11 @@
 
 use std::{future::ready, sync::Arc};
 
-use prometheus_client::{encoding::text, metrics::counter::Counter, registry::Registry};
+use prometheus_client::{
+    encoding::text,
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
 use shelf_net::{
     host::{Host, Pool, Task},
     identity::Identity,
@@ -57,6 +61,7 @@ struct Parts {
     repair: Arc<Repair>,
     drainer: Arc<Drainer>,
     leaver: Arc<Leaver>,
+    is_unlisted: Gauge,
     registry: Registry,
 }
 
@@ -100,6 +105,9 @@ impl Server {
         courier.routes(&mut router);
         let (gatekeeper, calls) = (node.clone(), Counter::<u64>::default());
         registry.register("calls", "Calls of all kinds that came in", calls.clone());
+        let is_unlisted = Gauge::default();
+        let help = "1 while the stewards do not list this server";
+        registry.register("unlisted_alarm", help, is_unlisted.clone());
         let listener = fitness.clone();
         router.filter(move |peer, kind| {
             calls.inc();
@@ -116,6 +124,7 @@ impl Server {
             repair,
             drainer,
             leaver,
+            is_unlisted,
             registry,
         });
         let door = Door::new(node, fitness, relay, router, parts.control());
@@ -202,6 +211,7 @@ impl Parts {
     }
 
     fn metrics_text(&self) -> String {
+        self.is_unlisted.set(self.node.house().is_none().into());
         let mut metrics = String::new();
         text::encode(&mut metrics, &self.registry).expect("a string takes any text");
         metrics

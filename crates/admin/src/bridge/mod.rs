@@ -181,7 +181,7 @@ fn serve(dir: &Path) -> Result<()> {
         eprintln!("Passing readers from {} to the guard at {}", settings.listen, guard.address);
         tokio::select! {
             biased;
-            stopped = process::stop_requested() => stopped,
+            stopped = process::service_stopped() => stopped,
             () = bridge => Ok(()),
         }
     })

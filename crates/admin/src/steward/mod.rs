@@ -202,6 +202,6 @@ fn serve(folder: Folder) -> Result<()> {
             ledger,
         };
         let _steward = Steward::start(host, config);
-        process::stop_requested().await
+        process::service_stopped().await
     })
 }

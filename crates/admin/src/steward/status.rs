@@ -31,7 +31,7 @@ use super::{
     unpaid::UnpaidStatus,
     zones::ZoneStatus,
 };
-use crate::volunteer::rough_rate;
+use crate::{volunteer::rough_rate, worth::FleetWorth};
 
 /// Without `--all`, no more servers or zones than this are listed.
 const SERVERS_SHOWN_MAX: usize = 20;
@@ -63,6 +63,7 @@ struct Status {
     room_age_seconds: Option<u64>,
     /// By house, in bytes a second.
     bandwidth: BTreeMap<House, Outlook>,
+    worth: FleetWorth,
     unpaid: Vec<UnpaidStatus>,
     zones: Vec<ZoneStatus>,
     /// What to do.
@@ -195,6 +196,7 @@ impl Status {
             room_for_files: Outlook::of_room(report).map(|it| files_in(it.free)),
             room_age_seconds: report.usage.map(|it| seconds_since(it.at)),
             bandwidth: House::ALL.into_iter().filter_map(lanes).collect(),
+            worth: FleetWorth::of(&roster, network.grace),
             unpaid: report.unpaid.iter().map(UnpaidStatus::new).collect(),
             zones: ZoneStatus::all(roster.members()),
             next: Vec::new(),
@@ -295,6 +297,7 @@ impl Status {
             )
         });
         writeln!(text, "room      {}", room.as_deref().unwrap_or("not measured yet"))?;
+        writeln!(text, "{}", self.worth)?;
         self.unpaid.iter().try_for_each(|it| writeln!(text, "unpaid    {it}"))?;
         for zone in self.zones.iter().take(if all { usize::MAX } else { SERVERS_SHOWN_MAX }) {
             writeln!(text, "zone      {zone}")?;

@@ -3,12 +3,15 @@
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{self, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use shelf_format::BLOCK_BYTES;
 use shelf_net::identity::Identity;
 use shelf_runtime::{Reach, Threads, files};
+use shelf_server::holder::PUBLISH_FILL_PERCENT;
 
 use super::{
     Folder, Settings,
@@ -16,6 +19,7 @@ use super::{
     apply::{self, Introduction},
     check::Outsider,
 };
+use crate::worth;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +39,8 @@ pub struct Args {
     /// both ways, and "20TB/month out" only what is sent
     #[arg(long, value_name = "RATE", default_value = "1Gbit/s")]
     bandwidth: super::Bandwidth,
-    /// How fast the line is, such as 1Gbit/s, if --bandwidth is a plan
+    /// How fast the line is, such as 1Gbit/s, if --bandwidth is a plan. The server then saves part of
+    /// the plan, and bursts to this speed for repair and for visitors
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     port_speed: Option<u64>,
     /// A further limit on what it sends for repair
@@ -90,6 +95,7 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
             Some(_) => eprintln!("Filling {} with noise...", ByteSize(settings.store_bytes())),
             None => eprintln!("With no --capacity, this server can only be a guard."),
         }
+        let worth = describe_worth(&settings, network.network.grace);
         let create = {
             let folder = folder.clone();
             move || folder.create(&settings, &identity)
@@ -98,6 +104,7 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
 
         let outsider = Outsider::connect(folder, &machine).await?;
         outsider.reachability().await.iter().for_each(|finding| eprintln!("{finding}"));
+        worth.iter().for_each(|line| eprintln!("{line}"));
         eprintln!("Made this server. Start it with `lanternshelf server run`.");
         let zone = args.introduction.zone;
         println!("{}", outsider.request(zone));
@@ -110,6 +117,17 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
         }
         apply::send(folder, &outsider, args.introduction, false).await
     })
+}
+
+fn describe_worth(settings: &Settings, grace: Duration) -> Vec<String> {
+    let slots = settings.capacity.map(|_| shelf_store::slots_in(settings.store_bytes()));
+    let block_bytes = slots.map(|it| (it * PUBLISH_FILL_PERCENT / 100 * BLOCK_BYTES) as u64);
+    let mut lines = worth::describe(&settings.limits(), grace, block_bytes);
+    let is_plan = settings.bandwidth.is_some_and(|it| it.rate_beside_savings().is_some());
+    if is_plan && settings.port_speed.is_none() {
+        lines.push("Set port_speed in server.toml, and it can save its plan for bursts.".into());
+    }
+    lines
 }
 
 /// Behind a router, the public address is not one of the machine's own.

@@ -143,7 +143,7 @@ pub fn run(folder: &Folder) -> Result<()> {
         };
         tokio::select! {
             biased;
-            stopped = process::stop_requested() => stopped.inspect(|()| log::info!("stopped")),
+            stopped = process::service_stopped() => stopped.inspect(|()| log::info!("stopped")),
             lost = watch => lost,
             failed = metrics::serve(metrics_listener, server.clone()) => failed,
             never = records::watch(files, &records_failing) => never,

@@ -23,6 +23,7 @@ use shelf_server::{
     fitness::{CUT_OFF, GUARD_CUT_OFF},
     holder::DiskState,
     repair::{alarm, drain::DrainProgress},
+    savings,
 };
 use shelf_store::SLOT_BYTES;
 use tokio::time::{Instant, sleep};
@@ -76,6 +77,10 @@ impl Report {
             (
                 is_set(ROSTER_UNSAVED),
                 "it cannot save its roster, so a restart would begin with an old one. The log says why",
+            ),
+            (
+                is_set(savings::UNSAVED),
+                "it cannot write `savings`, so it cannot burst. Check the disk of the server's folder",
             ),
             (
                 is_holder && is_set(RECORDS_FAILING),
@@ -290,6 +295,10 @@ impl fmt::Display for Report {
                 0 => writeln!(f)?,
                 _ => writeln!(f, ". The month's limit has ended {ended} links")?,
             }
+        }
+        let saved = |what| self.count(&format!("savings_{what}_percent"));
+        if let [Some(repair), Some(links)] = ["repair", "links"].map(saved) {
+            writeln!(f, "Savings  {repair}% of the most for repair, and {links}% for visitors")?;
         }
         let disk = match disk {
             DiskState::Good => "good",

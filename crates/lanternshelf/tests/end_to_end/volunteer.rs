@@ -428,6 +428,37 @@ fn a_roster_that_cannot_be_saved_is_an_alarm_until_it_is_saved() {
     assert!(folder.join("roster.toml").exists());
 }
 
+/// B3026.
+#[test]
+fn a_server_that_is_not_listed_raises_an_alarm_and_one_that_is_does_not() {
+    let volunteer = Volunteer::new();
+    let _running = volunteer.start();
+    assert_eq!(volunteer.report().count("unlisted_alarm"), Some(1));
+    let net = Net::small();
+    let listed = program("server status").flag("--dir", net.server(1)).json();
+    assert_eq!(listed["metrics"]["unlisted_alarm"], 0);
+}
+
+/// B3026. Its unit restarts it only after a failure.
+#[test]
+fn a_hangup_is_logged_and_is_a_failure() {
+    let volunteer = Volunteer::new();
+    // The tests themselves may run under `nohup`.
+    let mut command = Command::new("env");
+    command.arg("--default-signal=HUP").arg(env!("CARGO_BIN_EXE_lanternshelf"));
+    command.args(["server", "run", "--dir"]).arg(volunteer.file("")).stderr(Stdio::null());
+    let mut running = Running(command.spawn().unwrap());
+    // This page is served only once the server listens for signals.
+    eventually("it serves its metrics", || {
+        let Ok(mut page) = TcpStream::connect(volunteer.metrics) else { return false };
+        page.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").is_ok()
+            && page.read(&mut [0]).is_ok_and(|count| count == 1)
+    });
+    kill_process(Pid::from_child(&running.0), Signal::HUP).unwrap();
+    assert_eq!(running.0.wait().unwrap().code(), Some(1));
+    assert!(fs::read_to_string(volunteer.file("server.log")).unwrap().contains("SIGHUP"));
+}
+
 #[test]
 fn a_holder_that_cannot_make_its_notices_raises_an_alarm() {
     let net = Net::small();

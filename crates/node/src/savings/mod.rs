@@ -23,6 +23,8 @@ pub use self::purses::{ADVANCE, Allowance, Levels, PURSE_TIME, REPAIR_INCOME_PAR
 use self::purses::{Demand, Purses};
 use crate::{Limits, Node};
 
+/// The name of the gauge that is 1 while the file cannot be written.
+pub const UNSAVED: &str = "savings_alarm";
 /// How often the purses are settled.
 pub const TICK: Duration = Duration::from_secs(1);
 /// A process that was paused earns no more than this for that time. It sent nothing meanwhile.
@@ -67,7 +69,7 @@ impl Savings {
         registry.register("savings_repair_percent", help, repair_percent.clone());
         let help = "How full the savings for links are";
         registry.register("savings_links_percent", help, links_percent.clone());
-        registry.register("savings_alarm", "1 while savings cannot be noted", unsaved.clone());
+        registry.register(UNSAVED, "1 while savings cannot be noted", unsaved.clone());
     }
 
     pub fn allowance(&self) -> Allowance {

@@ -169,6 +169,15 @@ fn restarts_cost_repair_nothing_and_a_disk_that_cannot_be_written_leaves_the_ste
     assert!((STEADY * 9 / 10..=INCOME).contains(&(sent / HOUR as u64)), "{sent}");
 }
 
+/// `scripts/bill.py` writes these bytes too.
+#[test]
+fn the_file_of_this_version_opens() {
+    let bytes = [&[1, 2, 0, 0, 0, 4, 3], &blake3::hash(&[4, 3]).as_bytes()[..8]].concat();
+    println!("{bytes:02x?}");
+    let file = SavingsFile::open(Arc::new(Mutex::new(bytes)));
+    assert_eq!(file.levels(), Levels { repair: 4, links: 3 });
+}
+
 #[test]
 fn a_damaged_file_holds_no_savings() {
     let file = Arc::new(Mutex::new(b"\x09 not ours".to_vec()));

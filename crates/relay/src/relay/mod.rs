@@ -43,7 +43,6 @@ use tokio::{
     time::timeout,
 };
 
-pub use self::errands::Answers;
 use self::{
     admission::Admission,
     bandwidth::{Grant, Priority},
@@ -57,6 +56,7 @@ use self::{
     second_legs::SecondLegs,
     tethers::Tethers,
 };
+pub use self::{errands::Answers, rate_limits::booked_for};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const LANE_TIMEOUT: Duration = Duration::from_secs(10);

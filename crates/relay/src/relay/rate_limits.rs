@@ -121,6 +121,21 @@ impl RateLimits {
     }
 }
 
+/// What the servers of `house` send each second, in all, for one link on `lane`.
+pub fn booked_for(house: House, lane: Lane) -> u64 {
+    let both_ways =
+        |rate: fn(Lane, Direction) -> u64| rate(lane, Direction::Down) + rate(lane, Direction::Up);
+    let legs = CIRCUITS_PER_LINK as u64;
+    match house {
+        House::Guard if lane.is_spare() => {
+            both_ways(Lane::link_rate) + legs * both_ways(Lane::relay_rate)
+        }
+        House::Guard => both_ways(Lane::link_rate),
+        House::Middle => legs * lane.middle_rate(),
+        House::Courier => legs * lane.relay_rate(Direction::Down),
+    }
+}
+
 /// What a hop that books `leg_rate` sends for each byte that a guard does. It is much the same on
 /// every step of a visit as on `reader`.
 fn cost(leg_rate: u64) -> f64 {

@@ -38,8 +38,7 @@ fn authorities() -> io::Result<Arc<WebPkiServerVerifier>> {
     static READ: Mutex<Option<Arc<WebPkiServerVerifier>>> = Mutex::new(None);
     let mut read = READ.lock();
     if read.is_none() {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        let roots = roots(rustls_native_certs::load_native_certs().certs, cfg!(windows));
         *read =
             WebPkiServerVerifier::builder_with_provider(roots.into(), default_provider().into())
                 .build()
@@ -47,6 +46,17 @@ fn authorities() -> io::Result<Arc<WebPkiServerVerifier>> {
     }
     read.clone()
         .ok_or_else(|| io::Error::other("this computer's certificate authorities cannot be read"))
+}
+
+/// Windows fetches most authorities only when one of its own programs needs them, and those that it
+/// has are filtered by its clock. So there Mozilla's are added, which carry no dates.
+fn roots(system: Vec<CertificateDer<'static>>, adds_mozillas: bool) -> RootCertStore {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(system);
+    if adds_mozillas {
+        roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
+    }
+    roots
 }
 
 /// Passes if `verify` does `now`, or at any time since `earliest`.
@@ -112,6 +122,16 @@ impl ServerCertVerifier for Verifier {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// B3025. Under a clock that is far off, Windows gives no authority at all.
+    #[test]
+    fn lets_encrypt_is_known_where_the_system_gives_no_authority() {
+        let name = b"ISRG Root X1";
+        let knows = |roots: RootCertStore| {
+            roots.roots.iter().any(|it| it.subject.windows(name.len()).any(|it| it == name))
+        };
+        assert!(knows(roots(Vec::new(), true)) && !knows(roots(Vec::new(), false)));
+    }
 
     #[test]
     fn a_certificate_passes_under_any_clock_unless_it_ended_before_the_stewards_last_signed() {

@@ -199,6 +199,20 @@ pub async fn stop_requested() -> Result<()> {
     }
 }
 
+/// [`stop_requested`], for a program that should stay up. SIGHUP is a failure, since systemd would
+/// take death by it for a clean stop, and start nothing.
+pub async fn service_stopped() -> Result<()> {
+    tokio::select! {
+        biased;
+        stopped = stop_requested() => stopped,
+        hung_up = unless_ignored(SignalKind::hangup()) => {
+            hung_up?;
+            log::error!("stopped by SIGHUP");
+            anyhow::bail!("stopped by SIGHUP")
+        }
+    }
+}
+
 /// Waits for whatever ends a command in a terminal: [`stop_requested`], the terminal's closing or
 /// SIGQUIT. The last two count only if the caller has not had them ignored, as `nohup` does.
 pub async fn interrupted() -> Result<()> {

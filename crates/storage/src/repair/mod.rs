@@ -61,7 +61,7 @@ use self::{
 };
 pub use self::{
     budget::bucket,
-    rate::{share_to_send, time_for_repair},
+    rate::{block_bytes_max, share_to_send, time_for_repair},
 };
 use crate::{
     gathering::gather::Gatherer,

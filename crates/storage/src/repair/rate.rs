@@ -46,6 +46,15 @@ pub fn share_to_send(lost: u64, left: u64) -> f64 {
     OVERHEAD * lost as f64 / left.max(1) as f64
 }
 
+/// The bytes of blocks that a holder may keep, and still do its part in time when a tenth of all
+/// servers, all of them holders, are lost. Full savings must last for two such losses.
+pub fn block_bytes_max(limits: &Limits, grace: Duration) -> Option<u64> {
+    let time = time_for_repair(grace);
+    let burst = limits.repair_rate_from_savings(50, time.mul_f64(BURST_MARGIN));
+    let rate = limits.repair_rate_max().max(burst)?;
+    Some((rate as f64 * AIM * time.as_secs_f64() / share_to_send(3, 17)) as u64)
+}
+
 /// The holders whose blocks may still be under repair.
 struct Departures {
     roster: Arc<Roster>,

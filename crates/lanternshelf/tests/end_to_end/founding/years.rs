@@ -302,8 +302,11 @@ fn a_port_speed_is_applied_for_approved_and_changed_in_place() {
     net.approve_latest();
     net.await_present(13);
     let listed = net.listed("cy", &card);
-    assert!(listed["port"] == 125_000_000 && listed["bandwidth"] == 2_923_976, "{listed}");
+    assert!(listed["port"] == 125_000_000 && listed["bandwidth"] == 2_279_202, "{listed}");
     assert_eq!(listed["is_new"], true);
+    assert!(net.server("metered", "status --json").ok().contains("savings_repair_percent"));
+    let worth = net.status("cy")["worth"].clone();
+    assert!(worth["narrowest"] == "guard" && worth["visits_an_hour"]["guard"].as_u64() > Some(0));
 
     net.edit("metered/server.toml", "\nport_speed = \"1000", "\nport_speed = \"300");
     assert!(net.server("metered", "check").ok().contains("do not list port_speed"));
