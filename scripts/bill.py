@@ -134,8 +134,10 @@ def main() -> None:
     ordinary_packets = ["mtu", "1500", "gso_max_segs", "1"]
     subprocess.run(["ip", "link", "set", "lo", "up", *ordinary_packets], check=True)
     monthly_bytes = round(args.terabytes * 1e12)
-    with network(SERVERS, *(["--capacity", "256MiB"] if args.burst else [])) as net:
-        sys.exit(not measure(net, monthly_bytes, args.seconds, args.readers, args.burst))
+    options = ["--capacity", "256MiB"] if args.burst else []
+    with network(SERVERS, *options) as net:
+        passed = measure(net, monthly_bytes, args.seconds, args.readers, args.burst)
+    sys.exit(not passed)
 
 
 if __name__ == "__main__":
