@@ -44,9 +44,16 @@ impl Loss {
         positions.retain(|position| {
             let gone_on = |ring| holders_gone(ring, *position, is_gone);
             let has_just_lost_one = last.iter().any(|ring| gone_on(ring) > 0);
-            has_just_lost_one && last.iter().chain(&first).any(|ring| gone_on(ring) == COPIES)
+            let is_orphan_on = |ring| gone_on(ring) == COPIES && !self.is_old_on(ring, *position);
+            has_just_lost_one && last.iter().chain(&first).any(is_orphan_on)
         });
         positions
+    }
+
+    /// Whether the block was looked after when the last of these holders left. Each look doubles its
+    /// spare copies, and under heavy turnover those would push out all others.
+    fn is_old_on(&self, ring: &Ring, position: u64) -> bool {
+        placement::holders(ring, position).iter().all(|it| self.admitted.is_away(&it.id()))
     }
 
     fn is_gone(&self, holder: &Member) -> bool {
@@ -122,6 +129,15 @@ mod tests {
 
     /// A fleet of the first `servers`, of which some are new and some silent.
     fn fleet(servers: u8, new: Range<u8>, silent: Range<u8>) -> Arc<Roster> {
+        fleet_with_away(servers, new, silent, 0..0)
+    }
+
+    fn fleet_with_away(
+        servers: u8,
+        new: Range<u8>,
+        silent: Range<u8>,
+        away: Range<u8>,
+    ) -> Arc<Roster> {
         let member = |number| Member::new(contact(number), House::ALL[number as usize % 3], [0; 8]);
         let members = Vec::from_iter((0..servers).map(member));
         let steward = Identity::from_seed([STEWARD; 32]);
@@ -132,10 +148,22 @@ mod tests {
 
         let mut tags = BTreeSet::from_iter(new.map(|it| Tag::of_new(&contact(it).id)));
         tags.extend(silent.map(|it| Tag::of(&contact(it).id)));
+        tags.extend(away.map(|it| Tag::of_away(&contact(it).id)));
         let old = directory.list_of(&contact(STEWARD).id).unwrap();
         let list = List { silent: tags, ..List::clone(&old) };
         directory.take_list(list.sign(&directory.network(), &steward, NOW).unwrap()).unwrap();
         directory.current()
+    }
+
+    #[test]
+    fn a_restart_does_not_make_orphans_of_blocks_whose_holders_all_left_long_ago() {
+        let positions = Vec::from_iter(StdRng::seed_from_u64(2).random_iter().take(1000));
+        let orphans_at_a_start = |away| {
+            let now = fleet_with_away(150, 12..150, 0..12, away);
+            Loss { admitted: now.clone(), before: None, now }.orphans(positions.clone()).len()
+        };
+        assert_eq!([0..0, 0..12].map(orphans_at_a_start), [1000, 0]);
+        assert!((100..900).contains(&orphans_at_a_start(0..11)));
     }
 
     #[test]

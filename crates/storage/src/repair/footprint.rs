@@ -84,18 +84,15 @@ impl Footprint {
             .fold(0..=u64::MAX, |all, it| *all.start().max(it.start())..=*all.end().min(it.end()))
     }
 
-    /// Everywhere that any of the servers has `role`. This takes milliseconds for each server.
-    pub fn ranges(&self, role: Role) -> Ranges {
-        let mut ranges = Ranges::new();
-        for ring in self.rings_for(role) {
-            for id in &self.servers {
-                ranges.extend(match role {
-                    Role::Holder => placement::segments_of(ring, id),
-                    Role::Candidate => ring.arcs(id, DEPTH),
-                });
-            }
-        }
-        ranges
+    /// For each of the servers, everywhere that it has `role`. That takes a millisecond for each.
+    pub fn ranges(&self, role: Role) -> impl Iterator<Item = Ranges> {
+        self.servers.iter().map(move |id| {
+            let on_ring = |ring| match role {
+                Role::Holder => placement::segments_of(ring, id),
+                Role::Candidate => ring.arcs(id, DEPTH),
+            };
+            self.rings_for(role).flat_map(on_ring).collect()
+        })
     }
 
     /// How many of a block's candidates are among the servers, on average.

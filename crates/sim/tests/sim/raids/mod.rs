@@ -2,6 +2,7 @@
 
 mod abuse;
 mod aimed;
+mod churn;
 mod full_size;
 mod raider;
 mod restarts;

@@ -18,7 +18,7 @@ const LOSSES_MAX: usize = 8;
 /// A search that is expected to read fewer labels than this is always worth making.
 const CHEAP_SEARCH_LABELS: f64 = 4096.0;
 /// Listing one server's ranges takes as long as asking about this many positions.
-const POSITIONS_PER_LISTING: usize = 16_384;
+const POSITIONS_PER_LISTING: usize = 2048;
 
 /// A set of ring positions.
 pub type Ranges = RangeInclusiveSet<u64>;
@@ -123,9 +123,9 @@ impl Losses {
 
 impl Danger {
     fn new(losses: &Losses, since: Instant, role: Role, blocks: usize) -> Self {
-        let servers: usize = losses.since(since).map(|it| it.servers.len()).sum();
+        let servers: usize = losses.all().map(|it| it.servers.len()).sum();
         let within = if servers * POSITIONS_PER_LISTING < blocks {
-            losses.since(since).flat_map(|it| it.ranges(role)).collect()
+            covered_thrice(losses.all().flat_map(|it| it.ranges(role)))
         } else {
             [0..=u64::MAX].into()
         };
@@ -210,6 +210,26 @@ impl Searches {
     fn is_costly_allowed(&self, now: Instant) -> bool {
         self.costly_until.is_some_and(|until| now < until)
     }
+}
+
+/// The positions that are in at least three of the `sets`.
+fn covered_thrice(sets: impl Iterator<Item = Ranges>) -> Ranges {
+    // An edge is a position, and whether a range ends there.
+    let edges = sets.flatten().flat_map(|it| [(*it.start(), false), (*it.end(), true)]);
+    let mut edges = Vec::from_iter(edges);
+    edges.sort_unstable();
+    let mut covered = Ranges::new();
+    let mut depth = 0;
+    let mut start = 0;
+    for (position, is_end) in edges {
+        match (is_end, depth) {
+            (false, 2) => start = position,
+            (true, 3) => covered.insert(start..=position),
+            _ => {}
+        }
+        depth += if is_end { -1 } else { 1 };
+    }
+    covered
 }
 
 #[cfg(test)]
@@ -310,6 +330,33 @@ mod tests {
         let (labels, expected) = (labels(hits as f64 / SAMPLES as f64), labels(expected));
         println!("{labels:.0} labels an hour, of {expected:.0} that were expected");
         assert!(labels < 10_000.0 && labels < expected && expected < 3.0 * labels);
+    }
+
+    /// For `journal/raid-work.md`. Run it under `valgrind --tool=callgrind --toggle-collect='*judge*'`.
+    #[test]
+    #[ignore = "a measurement"]
+    fn the_work_of_judging_a_lost_tenth() {
+        #[inline(never)]
+        fn judge(roster: &Roster, lost: &[ServerId], blocks: usize) -> usize {
+            let (now, mut losses) = (Instant::now(), Losses::default());
+            let footprint = footprint(roster, lost);
+            let changed = positions(blocks.min(3000))
+                .filter(|it| footprint.covers(*footprint.segment(*it).start()));
+            let changed = changed.count();
+            losses.add(now, footprint);
+            let Risk { likely, possible, is_possible_cheap } = Risk::of(&losses, now, blocks, 0);
+            let dangers = likely.into_iter().chain(possible.filter(|_| is_possible_cheap));
+            changed
+                + dangers
+                    .map(|it| positions(blocks).filter(|at| it.contains(*at)).count())
+                    .sum::<usize>()
+        }
+        let setting = |name| std::env::var(name).map_or(300, |it| it.parse().unwrap());
+        let servers = setting("SERVERS") as u16;
+        let roster = roster(0..servers);
+        roster.ring().bytes();
+        let lost = Vec::from_iter((0..servers / 10).filter(|it| it % 3 != 0).map(id));
+        assert!(judge(&roster, &lost, setting("BLOCKS")) > 0);
     }
 
     #[test]
