@@ -641,7 +641,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3024](b3024-webkit-articles-and-saves.md): in WebKit an article's links did nothing, and the single file could not save
 - [B3027](b3027-stale-free-room.md): `steward status` showed 590 MiB free when about 160 were
 - [B3100](b3100-a-room-ticket-at-two-couriers.md): two couriers were shown one publish's ticket for the last room
-- [B3120](b3120-last-writes-gather.md): a small, nearly full fleet's last writes gather on few holders (open)
+- [B3120](b3120-last-writes-gather.md): a small, nearly full fleet's last writes gathered on few holders
 - [B3140](b3140-moves-charged-after-admission.md): an ordinary move was charged as an unpaid copy
 - [B3160 to B3162](b3160-spare-copies-left-short.md): spare copies that are left short, or found late (open)
 - [B3280](b3280-spare-copies-show-dates.md): spare copies by timetable show a little of ages and dates (open)
@@ -654,6 +654,10 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3262](b3262-restored-block-keeps-one-copy.md): a restored block can keep one copy (open)
 - [B3102](b3102-last-room-after-second-seals.md): a crowd may leave more of the last room unused than on 0.7 (open)
 - [B3440](b3440-encoded-brackets.md): a link whose brackets were encoded opened the wrong place in silence
+- [B3260](b3260-full-is-called-busy.md): with a zone down, a full network was called busy
+- [B3261](b3261-replaced-zone-is-not-away.md): a large zone that was replaced did not become away
+- [B3262](b3262-restored-block-keeps-one-copy.md): a restored block could keep one copy
+- [B3102](b3102-last-room-after-second-seals.md): a crowd left more of the last room unused than on 0.7
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
@@ -700,3 +704,5 @@ One file for each: who found it, its cause, the fix and its cost.
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
 - [W29](w29-hidden-text.md): an article's hidden text had no notice
+- [B3380](b3380-old-orphans-multiply.md): under heavy turnover, a few blocks got ever more spare copies (fixed in part)
+- [B3381](b3381-restarts-forget-small-losses.md): restarts forgot small losses of keepers

@@ -1,4 +1,4 @@
-# B3102: a crowd may leave more of the last room unused than on 0.7 (open)
+# B3102: a crowd left more of the last room unused than on 0.7
 
 **Found by** two tests of `room::rivals` on 60 servers, after second seals and the 55% limit. Files of one stripe are told "busy", the winners fill 0.89 and 0.87 of the room, and one more stripe then fits. That is K1's second kind. Nothing is lost.
 
@@ -16,6 +16,26 @@
 
 None was kept.
 
-**To try.** A publish that is behind could abandon its uploads and go on waiting, so that it blocks nobody and still gets what the winners leave. It must then be able to read its source again.
+## The fix
 
-**Tests.** Both cases are now expected failures, `known_bug_k1_so_does_a_mix_…` and `known_bug_k1_a_crowd_…`, with their seeds and limits. **That is looser than 0.7,** where they had to pass. Exact bytes and prompt refusals are still required in both.
+The cause was that those who wait kept their uploads, so the winners could finish only after the losers had given up.
+
+1. **A publish that is behind abandons its uploads,** and retries no refused one. It keeps up to four in memory and sends them again if its turn comes, so a pipe can do it too.
+2. **Abandoned copies keep the room contested for 8 s.** Otherwise, by reading, the line would close when the winners seal, and all who wait would rush in together.
+3. **It waits until it is 6.5 s old,** not 4.5.
+4. **A reservation that is refused as too large counts as behind.** Two publishes of six stripes had taken that for leave to go on.
+5. **Files of one stripe may reserve the last,** if no larger one has a reservation.
+
+On seed 7, the first three had the winners end at 3.8 s, not 7.7, and gave a share of 0.913. The last two raised it to 0.935. They were not measured apart beyond that.
+
+| Crowd | Runs that pass | Share of the room |
+|---|---|---|
+| Files up to 3 MB, 60 servers | 7 of 7 | 0.913 to 0.957 |
+| Files up to 20 MB, 60 servers | 7 of 7 | 0.913 to 0.957 |
+| Twenty reporters on `desk` | 5 of 5 | 0.901, as 16 files fit and 17 do not |
+
+Twelve of the first 14 seeds were fresh. Before, 2 of 8 failed.
+
+**Cost.** "Busy" comes 2 s later, at about 7 s. A publish that gets its turn late sends up to 2 MiB twice.
+
+**Tests.** Both cases in `room::rivals` are ordinary tests again, as on 0.7. A share of 0.913 is the least that passes, so an unlucky seed may still fail.

@@ -9,3 +9,24 @@
 - **B3162.** `b1800_unread_files_outlast_the_worst_tenth_of_3000_full_servers` fails: 20 MB did not come in 60 s. How late it was is not known.
   The same raid with 1,200 servers, 60 spies and 125 more took 49 s. Its trace shows enough copies, and that each of two wholly taken stripes stalled the fetch for 12 s, one after the other, since the reader reaches the second only after the first. A fleet of 3,000 needs one or two more waves of 3 s for each search.
   Not tried: ask as many holders as the lacking columns need once one block has shown the stripe to be real, and let a fetch read on past a stack that has stalled.
+
+## B3160: the other holders remind it
+
+| Option | Verdict |
+|---|---|
+| The restarted holder asks its co-holders what is new | It has 1,500, and the seal may come hours later |
+| Give at the upload | Abandoned uploads would get spare copies |
+| **Each holder of a new block reminds the other two** | Chosen (`spares/reminding.rs`). It tries for 34 minutes |
+
+A holder heeds a reminder only on its first day, only for a block that it had at the start, and once. So a lying co-holder gains one more copy of each shared block, and sees no older keeper.
+It costs two small calls for each new copy. A holder that gives its copy and restarts within the next few seconds gives it twice.
+
+`raids::restarts::b3160_…` (two) failed before. **Left:** all three restart between the upload and the gift, as when a whole fleet is restarted at once. Only the publisher then knows that the stripe is new, and must not say (R2).
+
+## B3161: what was recovered counts against all
+
+A round has room for 27% of the slots. After a restart, operators share what the recovered copies leave of it. Honest givers need 18% at most, so they still fit.
+In `raids::restarts::b3161_…`, three rogues got 21 copies and then 21 more after a restart. They now get under half as many the second time.
+
+**Left.** A round is open for 45 days, and is empty at first. By calculation, weekly restarts give a rogue about 2.5 shares of it, where they gave 6. Exact counts would name givers on the disk (R14).
+A bucket that fills only with running time was rejected by reading: it would refuse the round that follows a raid at every keeper that had just restarted.

@@ -7,4 +7,7 @@
 
 The rules were not reworded for either.
 
-**To try.** Round the bookmark's dates to a day. Its place in the round would still date the last run, unless it is rounded too and a restart gives some copies twice. Run the test of guesses at 55% full as well as at a quarter.
+**Done.** The dates of losses and of the upgrade are stored rounded up to a day (`bookmark::tests::b3280_…`). Both are public anyway, in the roster.
+
+**Left.** The place in the round dates the last run. Rounded down to a day, it would have each weekly restart give half a day's copies twice, which is 7% more, on one arc of the ring. Rounded up, as many would be skipped. The store file's own date shows the same moment, with no key.
+Giving a day's copies in one burst would keep the place on whole days, and was not built. Nothing was tried for the part of R2.

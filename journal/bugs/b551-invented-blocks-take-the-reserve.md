@@ -50,3 +50,19 @@ A water line would end that, and would refuse real last copies in a fleet that h
 - A restarted holder could learn from the stewards or its peers which operators have used theirs up. That needs nothing on its disk.
 
 Restarts are weekly in the target, so the 30 days of OPS12 do not bind. The rest has no test. The fleet of 72%, which an upgrade can bring, still misses the old test's 40 slots.
+
+## Restarts no longer renew the reserve
+
+Stewards ask every holder for its charges in each grace period. They now keep the answers in memory, and a holder that starts asks for its own back. It believes what a majority bear out, and answers no steward until it has them (`repair/recall.rs`).
+Peers could not be asked, since charges are told only to stewards.
+
+After a flood and four restarts of all other holders, the fullest kept 35 of 200 slots, and now keeps over 40 (`rogues::b551_nor_do_restarts_…`).
+
+**What failed.** The first version (9787aad0) recalled the whole budget, and `budget::refused_blocks_are_offered_again_…` left 154 real blocks short. A restart is the documented way to let an honest operator's last copies in. So only the part in the reserve is recalled (8cb72c1b).
+
+**Left.**
+
+- Restarts still renew the budget for open room, so OPS12's 30 days hold only for the reserve. Closing that needs an order by which stewards forgive an operator.
+- A holder forgets if most stewards restart while it is down.
+- An honest operator that has used its part of the reserve now needs more room, and not a restart.
+- The fleet that 0.7 filled to 72% (`known_bug_b551_…`). Keeping the last slots for first and second copies was not tried.

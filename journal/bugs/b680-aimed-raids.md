@@ -63,3 +63,6 @@ A rebuild that is seen through now does so too. All six raids and the second wav
 
 **B684** stays. A stripe that all its holders deny can be told from a made-up one only by asking keepers, and `a_made_up_key_starts_no_search_…` forbids that. A ration for such searches could be used up with made-up keys.
 A noisy "I may keep some of it" would need nearly every holder to be asked, and gives the raider a short list.
+
+Two more ideas for B684 were only calculated. A key could carry a proof that its stripes were sealed, which no old key has. Or keepers could check their own copies: at one question a second, one of a stripe's 72 keepers meets it in about 27 hours.
+But each question shows the keeper, so each would first pass the block on twice, and a keeper would send 2 blocks a second for ever. It would also not help the first day's readers.

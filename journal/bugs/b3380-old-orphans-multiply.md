@@ -1,0 +1,21 @@
+# B3380: under heavy turnover, a few blocks got ever more spare copies (fixed in part)
+
+**Found by** a simulated month (`raids::churn`). It has 60 servers that are 45% full, and repair is capped in the target's proportion. Every server restarts each week, and those that leave are replaced. A week lasts 120 grace periods, not 2,016, and the dates jump.
+
+**Cause.** While newcomers keep coming the fleet is always growing, so servers that are away stay on the settled ring. A block whose three holders there had all gone was an orphan again at each restart of a keeper, though repair had moved it long before. A keeper passes such a block on twice before it asks.
+
+**Fix.** Three holders that are all away make no orphan.
+
+| Turnover a month | Most spare copies of a block | Blocks with none, of 336 | Fewest saved copies at the end |
+|---|---|---|---|
+| 5% | 6 | 0 | 3 |
+| 50%, before | 29 | 5 | 3 |
+| 50%, after | 18 | 5 | 3 |
+
+Each row is one seed. No stripe was lost, and nobody acted but to admit.
+
+**A wrong guess:** that the multiplying copies were what left other blocks with none. That number did not change. More likely, keepers leave faster than the timetable and its three rounds ahead replace them.
+
+**Left.** The third holder's leaving still triples a block's copies, even if the other two left weeks before. Leaving that out would trust that repair had followed, which a capped one may not have.
+
+**Test.** `orphans::tests::a_restart_does_not_make_orphans_…`.

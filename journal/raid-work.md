@@ -1,0 +1,41 @@
+# A raid's work follows a holder's blocks, not the fleet
+
+**The problem.** Every holder listed the ranges of every holder that left or was wiped. A tenth is ever more servers, so that was 30% of a raid's processor time among 750, and would have filled one machine at 3,000.
+
+## What grew
+
+`cargo run -p shelf-sim --example raid_work` counts calls by kind, and reading found the rest.
+
+| Work of one holder | Grew with | Now |
+|---|---|---|
+| Listing each lost holder's ranges | The tenth | It asks of each of its own segments whether a lost holder is there (`repair/footprint.rs`) |
+| Finding where three were lost | The tenth | It asks that of each block's next column. If it has over 2,048 blocks for each lost holder, listing is cheaper, and it does that first |
+| Adding up an operator's share, at each offer of a spare copy | The fleet | Once for each roster |
+| Asking each wiped holder whether it was emptied | The tenth | That one says so, on the connection that it has just opened |
+| Being told by each wiped holder | The tenth | The same. With real disks every pair shares blocks, and must talk anyway |
+
+## Figures
+
+Millions of instructions to judge the loss of a tenth, by callgrind, in a development build (`losses::tests::the_work_of_judging_a_lost_tenth`). The old figure is the listing alone, without the sort and the search that followed.
+
+| | 250 servers | 3,000 | Ratio |
+|---|--:|--:|--:|
+| Before, any store | 158 | 2,043 | 13 |
+| 64 blocks, as in a test fleet | 4 | 10 | 2.5 |
+| 10,000 blocks | 479 | 618 | 1.3 |
+| 11 million blocks | 7,110 | 13,377 | 1.9 |
+
+So a small store's work falls 200 times at 3,000. What still grows there is copying the list of who is present. A full disk lists ranges as before. About 6,500 of its figures are one look-up for each block, which the old search made too.
+A middling store in a small fleet does more than the old listing, since it also asks about each of its own segments.
+
+**The mark of 1.3 times for a server's whole processor time is not shown here.** That takes real processes, for the handshakes. The simulator's own time is mostly its allocator's: 750 servers took over nine minutes.
+
+## What failed
+
+The first version (9787aad0) asked about every block of a large store too, within the lost holders' ranges. Its ratio was 1.2 at 100,000 blocks, but a full disk took 17 s, and takes 2.3 s now. That would have met the mark by making real servers slower.
+
+## What it costs
+
+A loss now keeps its rings alive for an hour, and not its ranges. At most eight losses are kept apart. Beyond that the two closest are joined, and a holder that came and went between them is left to the scrub.
+
+**Not tried.** Stewards could gather the reports of wiped disks, and tell each holder once.
