@@ -111,7 +111,33 @@ fn what_a_liar_sent_ahead_is_read_again() {
 }
 
 #[test]
-fn nothing_is_read_ahead_on_a_slow_lane_or_in_a_story() {
+fn a_memo_comes_with_its_head_on_a_slow_lane_too() {
+    World::run(7, async |world| {
+        let fleet = Fleet::start(&world, SERVERS).await;
+        let content = world.random_bytes(12_000);
+        let key = fleet.publish("memo", Kind::File, &content).await;
+        fleet.go_wide();
+        for lane in [Lane::Pocket, Lane::Reader] {
+            let client = fleet.cluster.start_client(world.machine(None), lane, None);
+            let feeds = Feeds::start(&client, feeds::Settings::for_lane(lane));
+            client.ready().await;
+            let open = async |is_ahead| {
+                let opened = match is_ahead {
+                    true => client.open_to_read(&key, &feeds).await,
+                    false => client.open(&key).await,
+                };
+                let asked_by_then = fleet.take_asked_bytes();
+                assert_eq!(opened.unwrap().read_bytes(0..12_000).await.unwrap(), content);
+                assert_eq!(asked_by_then > 12_000, is_ahead, "{lane}: {asked_by_then}");
+                fleet.take_asked_bytes();
+            };
+            println!("{lane}: {:?}, then {:?}", timed(open(false)).await, timed(open(true)).await);
+        }
+    });
+}
+
+#[test]
+fn nothing_is_read_ahead_in_a_story_or_in_a_large_file_on_a_slow_lane() {
     World::run(5, async |world| {
         let fleet = Fleet::start(&world, SERVERS).await;
         // It is too large to come with its feed.

@@ -26,6 +26,8 @@ const BYTES_MAX: u64 = 2 << 20;
 const TIME_MAX: Duration = Duration::from_secs(8);
 /// Where a round trip holds less than this, a reader waits for the lane and not for round trips.
 const ROUND_TRIP_BYTES_MIN: u64 = 4 * BLOCK_BYTES as u64;
+/// Such a lane still gets all of a publication with its head, if that takes no longer than this.
+const MEMO_SECONDS: u64 = 4;
 /// How much of a generous round trip may be filled. The root must last until the head has been acted
 /// on. A guess would rather leave the lane idle than stand in a queue at the courier.
 const ROOT_PERCENT: u64 = 100;
@@ -57,8 +59,13 @@ struct Guess {
 }
 
 impl Ahead {
-    /// Starts on the root stack, which the key names.
+    /// Asks for the head, and starts on the rest of the root stack, which the key names too.
     pub(super) fn start(early: Arc<EarlyReads>, key: &FileKey) -> Self {
+        early.ask_for_head(key);
+        let memo_bytes = early.session().carrier.down_rate() * MEMO_SECONDS;
+        if !is_worth_it(&early) && u64::from(key.root_span().bytes.end) <= memo_bytes {
+            early.ask_for_root(key);
+        }
         let (guesses, inbox) = watch::channel(None);
         let host = early.session().host().clone();
         Self { guesses, _task: host.spawn_owned(Pool::Work, run(early, key.root_span(), inbox)) }

@@ -199,10 +199,7 @@ impl Publication {
 
     /// As [`Self::open`], and reads ahead into the origin's early reads, if it has any.
     pub(super) async fn open_to_read(origin: Origin, key: &FileKey) -> Result<Self, FetchError> {
-        let ahead = origin.early.clone().map(|early| {
-            early.ask_for_head(key);
-            Arc::new(Ahead::start(early, key))
-        });
+        let ahead = origin.early.clone().map(|early| Arc::new(Ahead::start(early, key)));
         let this = Self { ahead, ..Self::open(origin, key).await? };
         this.read_ahead(ahead::first_guess(this.head()));
         Ok(this)
