@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt, future::join_all};
+use shelf_format::StripeName;
 use shelf_net::{errand::Errand, roster::House};
 use shelf_sim::ClusterSpec;
 use tokio::time::{sleep, sleep_until};
@@ -72,5 +73,40 @@ fn a_courier_that_has_carried_an_idle_visit_dials_no_holder_for_the_next() {
             courier.answer(read).await.unwrap();
             assert!(began.elapsed() < seconds(0.15), "{:?}", began.elapsed());
         }
+    });
+}
+
+/// A spy can start a visit, and so choose when a courier begins to connect to all holders.
+#[test]
+fn b3360_while_a_courier_connects_to_all_a_block_that_was_just_read_comes_no_sooner() {
+    World::run(3, async |world| {
+        let spec = ClusterSpec { servers: 750, slots: 20, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, spec);
+        let [read, unread] = [(); 2].map(|()| [(); 4].map(|()| cluster.plant_random()));
+        go_wide(&world);
+        let client = visit(&cluster, Lane::Reader).await;
+        while client.carrier().visit_circuits().is_empty() {
+            sleep(seconds(0.1)).await;
+        }
+        let used = cluster.server(&client.carrier().visit_circuits()[0].courier());
+        let courier = used.with(|it| it.courier().clone()).unwrap();
+        let quick_share = async |stripes: [StripeName; 4]| {
+            let is_quick = async |(stripe, column)| {
+                let began = Instant::now();
+                let read = Errand::Read { stripes: vec![stripe], column, offset: 0, len: 9 };
+                courier.answer(read).await.unwrap();
+                began.elapsed() < seconds(0.15)
+            };
+            let blocks = stripes.into_iter().flat_map(|it| (0..24).map(move |column| (it, column)));
+            let are_quick = join_all(blocks.map(is_quick)).await;
+            are_quick.iter().filter(|it| **it).count() as f64 / are_quick.len() as f64
+        };
+        // Each read draws one of a block's three holders.
+        join_all([read; 5].map(&quick_share)).await;
+        sleep(seconds(2.5)).await;
+        let shares = join_all([read, unread].map(&quick_share)).await;
+        println!("{shares:?}");
+        assert!(shares[1] < 0.8, "it had connected to all already: {shares:?}");
+        assert!(shares[0] < shares[1] + 0.2, "{shares:?}");
     });
 }

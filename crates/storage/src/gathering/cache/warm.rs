@@ -14,7 +14,9 @@ const ROUND: Duration = Duration::from_secs(2);
 const HOLDERS_PER_CIRCUIT: usize = 4;
 /// So few cost next to nothing, and spare a fleet of under 100 servers every handshake.
 const HOLDERS_MIN: usize = 64;
-const DIALS_PER_ROUND: usize = 64;
+/// The set grows by this many in turn, connected or not. If the connections that reads have opened
+/// joined it sooner, reply times would show which those are (R10).
+const MORE_PER_ROUND: usize = 64;
 /// For this long after it has carried a visit, a courier keeps every holder connected. A visit's tail
 /// is too short to wait for that, and its two round trips to dial would be a fifth of most waits.
 /// Each connection costs about 6 bytes a second (`journal/warm-holders.md`).
@@ -22,6 +24,7 @@ const ALL_AFTER_VISIT_FOR: Duration = Duration::from_secs(1800);
 
 pub async fn keep_warm(node: Arc<Node>) {
     let mut all_until = Instant::now();
+    let mut count = 0;
     loop {
         // That counts tails, busy or idle, so it shows nothing of reads.
         if node.lane_rates.lent.get() > 0 {
@@ -29,7 +32,9 @@ pub async fn keep_warm(node: Arc<Node>) {
         }
         if node.house() == Some(House::Courier) {
             let earned = node.circuits.get() as usize * HOLDERS_PER_CIRCUIT;
-            warm(&node, if Instant::now() < all_until { CONNECTIONS_MAX } else { earned });
+            let wanted = if Instant::now() < all_until { CONNECTIONS_MAX } else { earned };
+            count = wanted.clamp(HOLDERS_MIN, CONNECTIONS_MAX).min(count + MORE_PER_ROUND);
+            first_holders(&node, count).iter().for_each(|holder| node.peers.keep_open(holder));
         }
         sleep(ROUND).await;
     }
@@ -52,16 +57,4 @@ fn first_holders(node: &Node, count: usize) -> Vec<Contact> {
     holders.sort_unstable_by_key(|it| (it.id < node.id, it.id));
     holders.truncate(count);
     holders
-}
-
-fn warm(node: &Node, count: usize) {
-    let mut dials = 0;
-    for holder in &first_holders(node, count.clamp(HOLDERS_MIN, CONNECTIONS_MAX)) {
-        // Dead holders must not use up the dials, or those after them would never get one.
-        let is_new = !node.peers.is_connected(&holder.id) && !node.peers.is_suspect(&holder.id);
-        dials += usize::from(is_new);
-        if !is_new || dials <= DIALS_PER_ROUND {
-            node.peers.keep_open(holder);
-        }
-    }
 }
