@@ -34,6 +34,8 @@ At 864 KiB/s, before the usher's cushion went, so a round trip took 0.87 s.
 With a round trip of 0.62 s, the search takes 2.8 s. So does one of 4,000 files, to which nothing was tuned (7.2 before), and listing there takes 0.69 (2.52).
 After the burst, at 300 KiB/s, it takes **4.0 s**, with a p90 of 4.4. The limit there is about 3.4: three round trips, and 1.5 s for 450 KB, since each snippet needs a whole compressed piece.
 
+A slow lane makes no guess, but gets a whole publication with its head if that takes under 4 s. That took 12 KB from 6.2 to 5.0 s on `pocket`, and from 1.7 to 1.1 on `reader`, in one try each.
+
 ## Wrong guesses
 
 - We read the root backwards, since its end matters most. But its front has the nodes above the index. Taking the first column first cut that 4.0 from 4.5 s.

@@ -22,6 +22,7 @@ A frozen holder is also given up after one round trip and a half, where a cold o
 
 **The cost** is calculated. A connection is pinged every 45 s, for about 270 bytes both ways. Among 3,000 servers a courier then sends 10 KB/s, which is 1.3% of a plan of 2 TB, and has 3,000 connections.
 With 10,000 clients online that adds 1.2 KB/s for each, to a budget of 120. Above 500 circuits a courier kept them all already. It dials 32 a second, so the first visits after a start still wait.
+Our first version let reads change the order of those dials ([B3360](bugs/b3360-warm-set-grew-by-reads.md)).
 Neither memory nor processor time was measured on real sockets.
 
 **Not tried.** A block of 32 KiB passes a new connection's first window, so the first one from each holder takes a round trip more, which the simulator does not model.

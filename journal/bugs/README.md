@@ -658,6 +658,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3261](b3261-replaced-zone-is-not-away.md): a large zone that was replaced did not become away
 - [B3262](b3262-restored-block-keeps-one-copy.md): a restored block could keep one copy
 - [B3102](b3102-last-room-after-second-seals.md): a crowd left more of the last room unused than on 0.7
+- [B3360](b3360-warm-set-grew-by-reads.md): a courier's warm set grew by what had been read
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
