@@ -130,6 +130,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [the-page-in-a-browser](the-page-in-a-browser.md): B720, B721: one set of handlers for the local page and the site, its size, and saving.
 - [trying-the-site](trying-the-site.md): B810 to B819: ways in which a reader with bridges still connected directly, and other finds.
 - [one-identity-for-entries](one-identity-for-entries.md): An entry has one identity, and stories are worked out once.
+- [films-in-a-browser](films-in-a-browser.md): Playing a film as it arrives: the library, reading ahead, and what WebKit does at a seek.
+- [saves-that-outlast-a-tab](saves-that-outlast-a-tab.md): Unfinished saves and follows under a passphrase, and what the storage shows.
 - [what-tabs-share](what-tabs-share.md): What tabs share.
 
 ## Stewards
@@ -175,6 +177,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [links-tests-made-strict](links-tests-made-strict.md): Three checks of the links that 0.6 had loosened.
 - [tests-changed-in-0.8](tests-changed-in-0.8.md): Tests, checkers and promises that changed in 0.8.
 - [outside-check-0.8-first](outside-check-0.8-first.md): The first outside check of 0.8.
+- [raid-work](raid-work.md): A raid's work follows a holder's blocks, not the fleet.
 - [quick-checks](quick-checks.md): Check one area at a time.
 - [crates-by-role](crates-by-role.md): One crate for each role, and no code for peers that run 0.6.
 

@@ -18,6 +18,8 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
     for _ in range(1500):
         desk.write(f"many/{base64.urlsafe_b64encode(os.urandom(180)).decode()}", b"")
     video, folder = desk.publish(original), desk.publish(desk.files / "many")
+    # The client has the head of what it has opened, and needs no network for that.
+    unopened = desk.publish(desk.write("unopened.txt", b"unopened"))
     desk.look_up(video)
     desk.start()
     desk.reach(1)
@@ -26,7 +28,7 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
         tab.shows("#matches", "Fetching")
         tab.shows("#connection", "Offline")
         other = Tab(tab.driver, desk.link())
-        other.paste("#key", video)
+        other.paste("#key", unopened)
         other.click("#stop-looking")
         assert other.text("#looking") == "" and other.has_focus("#key")
         other.click("#look-up")
@@ -35,7 +37,9 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
         tab.activate()
         tab.shows("#listing-error", "60 s")
         assert "offline" in tab.text("#listing-error").lower()
-        tab.shows(NEWEST, "Failed; no file was saved")
+        tab.shows(NEWEST, "goes on by itself")
+        assert "60 s" in tab.text(NEWEST)
+        reached = desk.progress()
         assert "Fetching" not in tab.text("main")
 
     tab.shows("#connection", "Connected")
@@ -45,8 +49,6 @@ def an_outage_shows_as_errors_that_can_be_retried(desk: Desk) -> None:
     tab.activate()
     tab.click("#list-again")
     tab.shows("#matches", "1,500 items")
-    reached = desk.progress()
-    desk.steer("Try again")
     desk.reach(reached + 1)
     desk.reopen("desk")
     desk.look_up(video)

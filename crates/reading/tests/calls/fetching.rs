@@ -8,7 +8,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use shelf_browse::{BrowseError, Browser, Link};
-use shelf_reading::Receiver;
+use shelf_reading::{Cause, Receiver, Refusal};
 use shelf_sim::World;
 use tokio::time::Instant;
 
@@ -29,7 +29,8 @@ impl Receiver for Unlucky<'_> {
         self.bytes.borrow_mut().extend(bytes);
     }
 
-    async fn wait_after(&self, _: &str) {
+    async fn wait_after(&self, failure: &Refusal) {
+        assert_eq!(failure.cause, Cause::Outage, "{}", failure.message);
         self.has_waited.set(true);
         self.rig.machine.heal();
     }
