@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from .browser import every, query, wait_for
-from .desk import MEGABYTE, NEWEST, Desk, Suite
+from .desk import BROWSERS, MEGABYTE, NEWEST, Desk, Suite
 
 RATE = 32 * 1024
 
@@ -153,7 +153,44 @@ def a_failed_save_tries_again_in_the_new_folder(desk: Desk) -> None:
     assert (roomy / "note (2).txt").read_bytes() == b"note"
 
 
+def a_long_save_is_offered_the_field_lane_with_its_cost(desk: Desk) -> None:
+    tab = desk.tab
+    desk.look_up(desk.publish(desk.write("short.bin", os.urandom(1000))))
+    assert not tab.sees("#item-field")
+    desk.look_up(desk.publish(desk.write("long.bin", os.urandom(9 * MEGABYTE))))
+    tab.shows("#item-field", "one hour")
+    assert "four hours" not in tab.text("#item-field")
+    tab.check_fit()
+    desk.start()
+    tab.click("#transfers-field button")
+    tab.shows("#question", "GB of data")
+    tab.shows("#question", "watches your connection")
+    tab.click("#question-no")
+    assert not desk.call("state")["field"]["held"]
+    tab.click("#item-field button")
+    tab.click("#question-yes")
+    tab.shows("#field-held", "The faster lane")
+    assert not tab.sees("#item-field") and not tab.sees("#transfers-field")
+    held = desk.call("state")["field"]["held"]
+    assert 3000 < held["endsIn"] - held["beginsIn"] <= 3601, held
+    # The network's next mark may come at any moment, and from then on it cannot be given up.
+    tab.value(f"{query('#cancel-field')}.click()")
+    tab.until(
+        f"{query('#field-held')}.hidden || /has begun/.test({query('#field-error')}.innerText)"
+    )
+    desk.steer("Cancel")
+    tab.click("#question-yes")
+    wait_for(lambda: not tab.sees("#transfers"))
+
+
 SUITES = [
+    Suite("pocket", [a_long_save_is_offered_the_field_lane_with_its_cost]),
+    Suite(
+        "pocket",
+        [a_long_save_is_offered_the_field_lane_with_its_cost],
+        is_at_site=True,
+        browsers=BROWSERS,
+    ),
     Suite(
         "reader",
         [

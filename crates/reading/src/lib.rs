@@ -12,6 +12,7 @@ mod cursor;
 mod documents;
 mod download;
 mod entries;
+mod holding;
 mod listing;
 pub mod names;
 pub mod overview;
@@ -120,6 +121,7 @@ impl Room {
             "document" => self.run(body, documents::show),
             "pdf" => self.run(body, pdf::page),
             "pdf-texts" => self.run(body, pdf::texts),
+            "hold" => self.run(body, holding::hold),
             "stories" => self.run(body, stories::list),
             "item-stories" => self.run(body, stories::of_item),
             "mark-read" => self.run(body, stories::mark_read),

@@ -4,7 +4,7 @@ use anyhow::Context;
 use serde_json::{Value, json};
 use shelf_net::{bridge::Line, lane::Lane, visit};
 
-use crate::Room;
+use crate::{Room, holding};
 
 /// A lane's speed, and what it and a whole visit on it add to a metered line's count.
 pub fn lane(lane: Lane) -> Value {
@@ -46,6 +46,7 @@ impl Room {
                 "rate": status.down_bytes_per_second,
                 "steps": Vec::from_iter(steps.iter().map(|(rate, ends_in)| [*rate, ends_in.as_secs()])),
             })),
+            "field": holding::view(self),
             "lanes": Lane::ALL.map(lane),
             "proxied": status.proxy().is_some(),
             "hasPass": status.has_pass,

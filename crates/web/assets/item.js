@@ -2,6 +2,7 @@
 
 import { call } from "./api.js";
 import { addLevel } from "./back.js";
+import { fieldOffer } from "./field.js";
 import { bytes, duration, moment } from "./format.js";
 import { copyLink } from "./links.js";
 import { offerSearch } from "./listing.js";
@@ -26,6 +27,7 @@ let item = null;
 /** The one that Back has left, which the client keeps open for Forward. */
 let left = null;
 
+const offerField = fieldOffer(byId("item-field"), "item-error");
 const nextOpening = latest();
 const inItem = (work) => attempt("item-error", work);
 
@@ -132,7 +134,10 @@ const showPosts = onChange((stories) => {
 
 function showWait() {
   const { isReady, size, storedBytes, savedShare, storyShare } = item;
-  const seconds = fetchSeconds((storedBytes ?? size) * (1 - Math.max(savedShare, storyShare))) + ADDED_SECONDS;
+  const lacking = (storedBytes ?? size) * (1 - Math.max(savedShare, storyShare));
+  const seconds = fetchSeconds(lacking) + ADDED_SECONDS;
+  // A folder is mostly opened for a few of its files. Once it is being saved, the transfers have the offer.
+  offerField(isReady || item.folder ? 0 : lacking);
   setText(byId("item-wait"), isReady ? "None: it has arrived" : `${storedBytes === null ? "at most" : "about"} ${duration(seconds)}`);
 }
 

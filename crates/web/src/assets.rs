@@ -18,7 +18,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"
         "listing.js" "lookup.js" "main.js" "pdf.js" "picker.js" "post.js" "post-form.js" "publish.js"
         "question.js" "state.js" "stop.js" "stories.js" "story.js" "summary.js" "tabs.js"
-        "transfers.js" "unfinished.js" "view.js" "viewer.js" "player.js" "links.js"
+        "transfers.js" "unfinished.js" "view.js" "viewer.js" "player.js" "links.js" "field.js"
         "film/container.js" "film/demuxer.js" "film/feeder.js" "film/mp3.js" "film/mp4.js" "film/mp4-boxes.js"
         "film/mp4-samples.js" "film/outlook.js" "film/read-ahead.js" "film/webm.js" "film/worker.js"
         "vendor/mp4box/LICENSE" "vendor/mp4box/mp4box.all.mjs" "vendor/mp4box/styp-9TIZZDLN.mjs"
