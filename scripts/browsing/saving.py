@@ -199,5 +199,5 @@ SUITES = [
             files_of_one_name_resume_in_any_order_or_are_removed,
             a_save_resumes_with_a_true_time_left,
         ],
-    )
+    ),
 ]
