@@ -659,6 +659,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3262](b3262-restored-block-keeps-one-copy.md): a restored block could keep one copy
 - [B3102](b3102-last-room-after-second-seals.md): a crowd left more of the last room unused than on 0.7
 - [B3360](b3360-warm-set-grew-by-reads.md): a courier's warm set grew by what had been read
+- [B3380](b3380-old-orphans-multiply.md): under heavy turnover, a few blocks got ever more spare copies (fixed in part)
+- [B3381](b3381-restarts-forget-small-losses.md): restarts forgot small losses of keepers
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
@@ -705,5 +707,3 @@ One file for each: who found it, its cause, the fix and its cost.
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
 - [W29](w29-hidden-text.md): an article's hidden text had no notice
-- [B3380](b3380-old-orphans-multiply.md): under heavy turnover, a few blocks got ever more spare copies (fixed in part)
-- [B3381](b3381-restarts-forget-small-losses.md): restarts forgot small losses of keepers
