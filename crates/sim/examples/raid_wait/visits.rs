@@ -6,6 +6,7 @@ use std::{cell::RefCell, collections::BTreeMap, ops::Range, time::Duration};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
 use rand::{Rng, seq::IndexedRandom};
+use shelf_circuit::BEAT;
 use shelf_client::carrier::{
     Carrier,
     paths::{self, Guard},
@@ -27,7 +28,6 @@ const VICTIMS_DOWN_FOR: Duration = Duration::from_secs(20);
 const AFTERMATH: Duration = Duration::from_secs(6);
 /// The least time between two fetches of one visitor.
 const GAP_MIN: Duration = Duration::from_secs(3);
-const FIRST_STEP: Range<u64> = 0..120;
 const NINTH_MINUTE: Range<u64> = 480..540;
 /// A fetch that takes longer counts as one that never ends.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -87,7 +87,8 @@ pub fn run(seed: u64, args: &Args) -> Vec<Sample> {
             for _ in 0..args.turns {
                 sleep(rest.mul_f64(world.rng().random())).await;
                 samples.extend(game.visit().await);
-                rest = GAP_MIN;
+                // A visit ends in step with the beat, and the next must not begin so.
+                rest = 2 * BEAT;
             }
             samples
         };
@@ -211,7 +212,8 @@ impl Game<'_> {
             }
             sleep_until(at).await;
             let mut choices = vec![(Row::Documents, DOCUMENT_KB.choose(&mut rng)? * 1000)];
-            choices.extend(FIRST_STEP.contains(&age).then_some((Row::FirstStep200Kb, 200_000)));
+            let is_first_step = carrier.visit().is_some_and(|it| it.lane == Lane::Sprint);
+            choices.extend(is_first_step.then_some((Row::FirstStep200Kb, 200_000)));
             choices.extend(NINTH_MINUTE.contains(&age).then_some((Row::NinthMinuteMegabyte, MIB)));
             if is_pocket {
                 choices = vec![(Row::Pocket50Kb, 50_000)];
