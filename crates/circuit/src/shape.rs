@@ -10,7 +10,7 @@ use crate::{
 
 /// Tails begin and end on multiples of this. It is all that a courier can learn of when a client
 /// started, and the longest that a start waits for.
-pub const BEAT: Duration = Duration::from_millis(500);
+pub const BEAT: Duration = Duration::from_secs(2);
 
 const REST: Duration = Duration::from_millis(150);
 /// Up to this size, filler cells are cheap.

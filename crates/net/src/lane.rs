@@ -204,7 +204,6 @@ impl Lane {
             Self::Pocket => (90, 124),
             Self::Stroll => (8, 12),
             Self::Amble => (24, 32),
-            Self::Jog => (12, 12),
             _ => (4, 4),
         };
         Duration::from_secs(least)..Duration::from_secs(most)
