@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import os
 
 from testnet import run
@@ -34,6 +35,26 @@ def a_summary_shows_every_detail_and_file_then_a_key(desk: Desk) -> None:
     run("fetch", "--home", desk.publisher, "--output", desk.files / "copy", stdin=key)
     assert len(os.listdir(desk.files / "copy")) == 232
     assert (desk.files / "copy/report 229.pdf").read_bytes() == report
+
+
+def a_photo_goes_out_without_its_position(desk: Desk) -> None:
+    tab = desk.tab
+    picture = b"\xff\xc0\0\x07frame\xff\xda\0\x02pixels\xff\xd9"
+    xmp = b"http://ns.adobe.com/xap/1.0/\0<rdf:RDF><GPSPosition>51 N</GPSPosition></rdf:RDF>"
+    photo = b"\xff\xd8\xff\xe1\0" + bytes([len(xmp) + 2]) + xmp + picture
+    original = desk.write("IMG_20270109.jpg", photo)
+    desk.review(original)
+    assert tab.text("#summary").startswith("Files say where they were made")
+    tab.click("#clean")
+    tab.shows("#summary", hashlib.sha256(photo).hexdigest())
+    summary = tab.text("#summary")
+    assert "photo.jpg" in summary and "51 N" not in summary and not tab.sees("#clean")
+    tab.check_fit()
+    tab.check_accessibility()
+    key = desk.confirm()
+    run("fetch", "--home", desk.publisher, "--output", desk.files / "seen", stdin=key)
+    assert (desk.files / "seen").read_bytes() == b"\xff\xd8" + picture
+    assert original.read_bytes() == photo
 
 
 def a_file_edited_after_its_summary_gets_a_new_one(desk: Desk) -> None:
@@ -146,6 +167,7 @@ SUITES = [
         "newsroom",
         [
             a_summary_shows_every_detail_and_file_then_a_key,
+            a_photo_goes_out_without_its_position,
             a_file_edited_after_its_summary_gets_a_new_one,
             a_new_edition_leaves_out_what_is_excluded,
             a_folder_holds_a_key_only_where_that_is_allowed,

@@ -5,7 +5,10 @@ use std::{
     fs::File,
     io::{self, Read},
     path::Path,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
 };
 
@@ -19,7 +22,8 @@ use shelf_runtime::disk;
 use tempfile::{NamedTempFile, TempPath};
 
 const DRAFT_PREFIX: &str = ".tmp-lanternshelf-";
-const HASH_STEP_BYTES: usize = 256 << 10;
+const HASH_STEP_BYTES: usize = 1 << 20;
+const HASH_BUFFERS: usize = 8;
 
 /// Why a file has no clean copy.
 #[derive(Debug, thiserror::Error)]
@@ -101,16 +105,33 @@ fn kinds(report: &Report) -> Vec<&'static str> {
 }
 
 /// It stops early, with a hash that means nothing, once `is_unwanted` is set.
-fn sha256(mut file: &File, is_unwanted: &AtomicBool) -> io::Result<String> {
-    let mut hash = Context::new(&SHA256);
-    let mut buffer = vec![0; HASH_STEP_BYTES];
-    while !is_unwanted.load(Relaxed) {
-        match file.read(&mut buffer) {
-            Ok(0) => break,
-            Ok(count) => hash.update(&buffer[..count]),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
+///
+/// SHA-256 can use only one core, so another does the reading (journal/cleaning.md).
+fn sha256(file: &File, is_unwanted: &AtomicBool) -> io::Result<String> {
+    let (to_hash, filled) = mpsc::channel::<Vec<u8>>();
+    let (to_fill, empty) = mpsc::channel();
+    for _ in 0..HASH_BUFFERS {
+        let _ = to_fill.send(Vec::with_capacity(HASH_STEP_BYTES));
     }
-    Ok(HEXLOWER.encode(hash.finish().as_ref()))
+    let read = move || -> io::Result<()> {
+        for mut buffer in empty {
+            buffer.clear();
+            let count = file.take(HASH_STEP_BYTES as u64).read_to_end(&mut buffer)?;
+            if count == 0 || is_unwanted.load(Relaxed) {
+                break;
+            }
+            let _ = to_hash.send(buffer);
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let reading = scope.spawn(read);
+        let mut hash = Context::new(&SHA256);
+        for buffer in filled {
+            hash.update(&buffer);
+            let _ = to_fill.send(buffer);
+        }
+        reading.join().expect("reading does not panic")?;
+        Ok(HEXLOWER.encode(hash.finish().as_ref()))
+    })
 }

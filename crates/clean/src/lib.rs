@@ -48,7 +48,13 @@ pub type Tell<'a> = &'a mut dyn FnMut(&Path, Result<Saved, Error>) -> Result<()>
 /// Cleans a file or a folder, and returns what it made. It fails if no file could be cleaned.
 ///
 /// A folder's copies are numbered in one new folder, since the names of subfolders are details too.
-pub fn clean(path: &Path, output: Output, tell: Tell) -> Result<PathBuf> {
+/// With `only`, just those of its files are copied.
+pub fn clean(
+    path: &Path,
+    only: Option<Vec<PathBuf>>,
+    output: Output,
+    tell: Tell,
+) -> Result<PathBuf> {
     let shown = printable_path(path);
     let found = path.metadata().with_context(|| format!("cannot read {shown}"))?;
     let above = output.folder()?;
@@ -57,7 +63,8 @@ pub fn clean(path: &Path, output: Output, tell: Tell) -> Result<PathBuf> {
             !above.starts_with(path.canonicalize()?),
             "the copies would be inside {shown}, which is never changed. Put them elsewhere"
         );
-        return clean_folder(path, output.path(FOLDER_NAME, ""), tell);
+        let files = only.map_or_else(|| files_in(path), Ok)?;
+        return clean_folder(path, files, output.path(FOLDER_NAME, ""), tell);
     }
     ensure!(found.is_file(), "{shown} is not cleaned: it is not a file or a folder");
     let draft = draft::clean(&mut Checker::default(), path, &above);
@@ -67,8 +74,12 @@ pub fn clean(path: &Path, output: Output, tell: Tell) -> Result<PathBuf> {
     Ok(copy)
 }
 
-fn clean_folder(folder: &Path, output: PathBuf, tell: Tell) -> Result<PathBuf> {
-    let files = files_in(folder)?;
+fn clean_folder(
+    folder: &Path,
+    files: Vec<PathBuf>,
+    output: PathBuf,
+    tell: Tell,
+) -> Result<PathBuf> {
     fs::create_dir(&output).with_context(|| cannot_create(&output))?;
     let mut checker = Checker::default();
     let mut count = 0;

@@ -13,6 +13,8 @@ pub struct Report {
     pub details: Vec<Detail>,
     /// Empty only if nothing was skipped.
     pub unread: Vec<Unread>,
+    /// If the file is an MP4 or QuickTime video that says how long it plays: its bytes a second.
+    pub video_rate: Option<u64>,
 }
 
 impl Report {

@@ -42,6 +42,8 @@ pub enum Finding {
     Format(String),
     /// A kind, a value, and the part that holds it.
     Detail(Kind, String, String),
+    /// The file is a video of so many bytes a second.
+    VideoRate(u64),
     /// A pass, or another of our own secrets.
     Secret,
 }
@@ -64,6 +66,7 @@ pub struct Scan<'a> {
     sought: Option<Sought>,
     /// Whether damage or a limit has kept a part of the current file from being read.
     has_missed: bool,
+    video_rate: Option<u64>,
 }
 
 impl<'a> Scan<'a> {
@@ -85,6 +88,7 @@ impl<'a> Scan<'a> {
             format: Some(format.name),
             details: details.collect(),
             unread: scan.unread.into_iter().collect(),
+            video_rate: scan.video_rate,
         }
     }
 
@@ -107,6 +111,7 @@ impl<'a> Scan<'a> {
             unread,
             sought,
             has_missed: false,
+            video_rate: None,
         }
     }
 
@@ -187,6 +192,14 @@ impl<'a> Scan<'a> {
             values.insert(value, part);
         } else {
             self.unread.insert(Unread { part: kind.label().into(), reason: Reason::TooMany });
+        }
+    }
+
+    /// Notes a video's bytes a second, if that is the user's own file.
+    pub fn video_rate(&mut self, rate: u64) {
+        if self.is_outermost() {
+            self.video_rate = Some(rate);
+            (self.tell)(Finding::VideoRate(rate));
         }
     }
 

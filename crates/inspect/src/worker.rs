@@ -166,6 +166,7 @@ impl Checker {
                     return ControlFlow::Break(());
                 }
                 Told::Found(Finding::Format(name)) => report.format = formats::known_name(&name),
+                Told::Found(Finding::VideoRate(rate)) => report.video_rate = Some(rate),
                 Told::Found(Finding::Detail(kind, value, part)) => {
                     held += size_of::<Detail>() + value.len() + part.len();
                     let (value, part) = (printable(value), printable(part));

@@ -11,8 +11,8 @@ use shelf_format::printable::{printable, printable_path};
 use shelf_net::lane::Lane;
 use shelf_sdk::{Cost, source::Source};
 
-use super::{Tally, names_with_keys, publish_time, tally::COVERED_NEXT_STEP, with_reports};
-use shelf_inspect::{Coverage, Detail, Kind, Report, Unread};
+use super::{Tally, names_with_keys, publish_time, tally::next_step, videos, with_reports};
+use shelf_inspect::{Coverage, Detail, Report, Unread};
 
 const VERSION: u32 = 1;
 
@@ -60,10 +60,18 @@ pub fn write_json(
     if files.unlisted.get() > 0 {
         object.serialize_entry("unlisted", &files.unlisted)?;
     }
-    let kinds = files.tally.into_inner().kinds.into_iter().map(|(kind, tally)| {
+    let tally = files.tally.into_inner();
+    if tally.fast_videos.count > 0 {
+        let videos = json!({
+            "files": tally.fast_videos.count, "visit_rate": videos::visit_rate(),
+            "warning": videos::warning(), "next_step": videos::next_step(),
+        });
+        object.serialize_entry("fast_videos", &videos)?;
+    }
+    let kinds = tally.kinds.into_iter().map(|(kind, tally)| {
         let mut row = json!({"topic": kind.topic(), "kind": kind.label(), "values": tally.values(), "files": tally.files});
-        if kind == Kind::CoveredText {
-            row["next_step"] = COVERED_NEXT_STEP.into();
+        if let Some(step) = next_step(kind) {
+            row["next_step"] = step.into();
         }
         row
     });
@@ -89,8 +97,8 @@ impl Serialize for Files<'_> {
             self.tally.borrow_mut().add(&name, &report);
             let coverage = report.as_ref().map_or(Coverage::Unreadable, Report::coverage);
             let error = report.as_ref().err().map(ToString::to_string);
-            let Report { format, details, unread } = report.unwrap_or_default();
-            File { name, coverage, format, error, details, unread }
+            let Report { format, details, unread, video_rate } = report.unwrap_or_default();
+            File { name, coverage, format, error, details, unread, video_rate }
         };
         let mut plain = 0;
         let is_listed = |file: &File| {
@@ -116,4 +124,6 @@ struct File {
     error: Option<String>,
     details: Vec<Detail>,
     unread: Vec<Unread>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    video_rate: Option<u64>,
 }

@@ -7,10 +7,12 @@
 //! ```
 
 mod json;
+mod list;
 mod secrets;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod videos;
 
 use std::{
     fs::File,
@@ -21,6 +23,7 @@ use std::{
 
 use bytesize::ByteSize;
 pub use json::write_json;
+use list::{Level, List};
 pub use secrets::{read_refusing_packed_secrets, refuse_packed_secrets};
 use shelf_format::{
     STRIPE_DATA_BYTES,
@@ -28,7 +31,7 @@ use shelf_format::{
 };
 use shelf_net::lane::{Direction, Lane};
 use shelf_sdk::source::{Source, open_surveyed};
-use tally::{List, Tally};
+use tally::Tally;
 
 use shelf_inspect::Checker;
 pub use shelf_inspect::{Coverage, Detail, Kind, Report};
@@ -42,17 +45,61 @@ pub fn serve_if_worker() {
     }
 }
 
-/// What will go, for how long, and what it may reveal.
-///
-/// Each list stops at `lines_max`, but every kind of detail is shown with its count.
+/// A screen, less the rows for the cost and the question.
+const SCREEN_ROWS: usize = 22;
+const SCREEN_COLUMNS: usize = 100;
+/// A list with more lines than this does not fit on a screen anyway.
+const SCREEN_LIST_LINES: usize = 20;
+
+/// How long a summary may be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Length {
+    /// One screen, on which every kind of detail is at least counted.
+    Screen,
+    /// That screen, and then every list in full if it had to cut any.
+    Whole,
+}
+
+/// What will go, for how long, and what it may reveal. The worst comes first.
 pub fn summarise(
     source: &Source,
     lane: Lane,
-    lines_max: usize,
+    length: Length,
     out: &mut impl Write,
 ) -> io::Result<()> {
+    let lines_max = if length == Length::Whole { usize::MAX } else { SCREEN_LIST_LINES };
     let tally = tally(source, lines_max);
-    tally.write_covered(out)?;
+    let at = |level| {
+        let mut text = Vec::new();
+        write_summary(source, lane, &tally, lines_max, level, &mut text).map(|()| text)
+    };
+    let full = at(Level::Full)?;
+    if rows(&full) <= SCREEN_ROWS {
+        return out.write_all(&full);
+    }
+    let brief = at(Level::Brief)?;
+    out.write_all(&if rows(&brief) < SCREEN_ROWS { brief } else { at(Level::Counts)? })?;
+    match length {
+        Length::Screen => writeln!(out, "--dry-run shows every list in full."),
+        Length::Whole => writeln!(out, "\nIn full:").and_then(|()| out.write_all(&full)),
+    }
+}
+
+/// How many rows of a screen `text` takes.
+fn rows(text: &[u8]) -> usize {
+    let text = String::from_utf8_lossy(text);
+    text.lines().map(|line| line.chars().count().div_ceil(SCREEN_COLUMNS)).sum()
+}
+
+fn write_summary(
+    source: &Source,
+    lane: Lane,
+    tally: &Tally,
+    lines_max: usize,
+    level: Level,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    tally.write_worst(level, out)?;
     let name = printable(&source.name);
     match (source.folder(), source.size()) {
         (None, None) => writeln!(out, "To publish: a pipe of unknown size, named \"{name}\"")?,
@@ -66,24 +113,22 @@ pub fn summarise(
             let size = ByteSize(manifest.content_bytes()).display().si();
             let (count, noun) = (files.len(), if files.len() == 1 { "file" } else { "files" });
             writeln!(out, "To publish: the folder \"{name}\", {count} {noun}, {size}")?;
-            List::of(files.iter().map(|entry| printable(manifest.path(entry))), lines_max)
-                .write(out)?;
+            if level != Level::Counts {
+                let names = files.iter().map(|entry| printable(manifest.path(entry)));
+                List::of(names, lines_max).write("  ", level, out)?;
+            }
         }
     }
-    list_skipped(source, lines_max, out)?;
-    if source.files_with_keys().next().is_some() {
-        writeln!(
-            out,
-            "Readers can open the keys in these. Make sure that none is an earlier edition's:"
-        )?;
-        List::of(names_with_keys(source), lines_max).write(out)?;
-    }
+    skipped(source, lines_max).write_under("Skipped", level, out)?;
+    let keys = "Readers can open the keys in these. Make sure that none is an earlier edition's";
+    List::of(names_with_keys(source), lines_max).write_under(keys, level, out)?;
     describe_index(source, out)?;
     match source.size() {
         Some(size) => {
             let time = humantime::format_duration(publish_time(size, lane));
             writeln!(out, "Time: about {time} on the {lane} lane")?;
-            tally.write(out)?;
+            tally.write(level, out)?;
+            tally.write_fast_videos(level, out)?;
         }
         None => {
             writeln!(
@@ -98,13 +143,10 @@ pub fn summarise(
 }
 
 /// The part of the summary that is shown even to a user who has asked for none.
-pub fn warn_of_covered_text(
-    source: &Source,
-    lines_max: usize,
-    out: &mut impl Write,
-) -> io::Result<()> {
-    let tally = tally(source, lines_max);
-    tally.write_covered(out)?;
+pub fn warn(source: &Source, out: &mut impl Write) -> io::Result<()> {
+    let tally = tally(source, SCREEN_LIST_LINES);
+    tally.write_worst(Level::Full, out)?;
+    tally.write_fast_videos(Level::Full, out)?;
     tally.write_unexamined(out)
 }
 
@@ -132,14 +174,14 @@ fn describe_index(source: &Source, out: &mut impl Write) -> io::Result<()> {
 }
 
 /// The entries of a folder that will not be published, and why.
-pub fn list_skipped(source: &Source, lines_max: usize, out: &mut impl Write) -> io::Result<()> {
-    let Some(survey) = source.folder().filter(|survey| !survey.skipped.is_empty()) else {
-        return Ok(());
-    };
-    writeln!(out, "Skipped:")?;
-    let skipped = survey.skipped.iter();
+pub fn list_skipped(source: &Source, out: &mut impl Write) -> io::Result<()> {
+    skipped(source, usize::MAX).write_under("Skipped", Level::Full, out)
+}
+
+fn skipped(source: &Source, lines_max: usize) -> List {
+    let skipped = source.folder().into_iter().flat_map(|survey| &survey.skipped);
     let lines = skipped.map(|entry| format!("{} ({})", printable_path(&entry.path), entry.reason));
-    List::of(lines, lines_max).write(out)
+    List::of(lines, lines_max)
 }
 
 /// Checks the files on all cores. `consume` gets each one's printable name with the outcome, in order.

@@ -8,52 +8,33 @@ use std::{
 
 use shelf_inspect::{Coverage, Kind, Reason, Report, Topic, Unread};
 
-/// What to do about covered text.
-pub const COVERED_NEXT_STEP: &str = "If it is meant to be secret, delete it with a tool that \
-    applies redactions, or publish pictures of the pages instead. Then check the new file.";
+use crate::{
+    list::{Level, List},
+    videos,
+};
 
-/// The first lines of a list, and a count of all of them.
-pub struct List {
-    lines: Vec<String>,
-    lines_max: usize,
-    count: usize,
-}
+/// The kinds that lead a summary, each with its warning and what to do about it.
+const WORST: [(Kind, &str, &str); 2] = [
+    (
+        Kind::CoveredText,
+        "text is covered, but not removed. Readers can copy it and search for it",
+        "If it is meant to be secret, delete it with a tool that applies redactions, or publish \
+        pictures of the pages instead. Then check the new file.",
+    ),
+    (
+        Kind::Position,
+        "files say where they were made. Readers can find the place on a map",
+        "Publish copies without it: `lanternshelf clean PATH` makes them of photos and videos. A \
+        picture inside another file must be taken out first.",
+    ),
+];
 
-impl List {
-    fn new(lines_max: usize) -> Self {
-        Self { lines: Vec::new(), lines_max, count: 0 }
-    }
+/// The shortest summary shows values of this many further kinds, and counts the others.
+const KINDS_WITH_VALUES: usize = 3;
 
-    /// Keeps the first `lines_max` of `lines`.
-    pub fn of(lines: impl Iterator<Item = String>, lines_max: usize) -> Self {
-        let mut list = Self::new(lines_max);
-        lines.for_each(|line| list.push(line));
-        list
-    }
-
-    fn push(&mut self, line: String) {
-        self.count += 1;
-        if self.lines.len() < self.lines_max {
-            self.lines.push(line);
-        }
-    }
-
-    /// One indented line each.
-    pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
-        self.lines.iter().try_for_each(|line| writeln!(out, "  {line}"))?;
-        match self.count - self.lines.len() {
-            0 => Ok(()),
-            more => writeln!(out, "  and {more} more"),
-        }
-    }
-
-    /// All on one line.
-    fn joined(&self, separator: &str) -> String {
-        match self.count - self.lines.len() {
-            0 => self.lines.join(separator),
-            more => format!("{} and {more} more", self.lines.join(separator)),
-        }
-    }
+/// What to do about details of this kind, if it is among the worst.
+pub fn next_step(kind: Kind) -> Option<&'static str> {
+    WORST.iter().find(|(worst, ..)| *worst == kind).map(|(.., step)| *step)
 }
 
 /// The details of one kind.
@@ -73,15 +54,21 @@ impl KindTally {
         self.hashes.len()
     }
 
-    fn write(&self, kind: Kind, out: &mut impl Write) -> io::Result<()> {
-        writeln!(out, "  {}: {} in {}", kind.label(), self.values(), files(self.files))?;
-        for (value, holders) in &self.shown {
-            writeln!(out, "    {value} (in {})", holders.joined(", "))?;
-        }
-        match self.values() - self.shown.len() {
-            0 => Ok(()),
-            more => writeln!(out, "    and {more} more"),
-        }
+    fn heading(&self, kind: Kind) -> String {
+        format!("  {}: {} in {}", kind.label(), self.values(), files(self.files))
+    }
+
+    /// Each value on a line of its own, with the files that hold it.
+    fn write(&self, kind: Kind, level: Level, out: &mut impl Write) -> io::Result<()> {
+        writeln!(out, "{}", self.heading(kind))?;
+        let lines =
+            self.shown.iter().map(|(value, of)| format!("{value} (in {})", of.joined(", ")));
+        List::first_of(self.values(), lines.collect()).write("    ", level, out)
+    }
+
+    fn write_on_one_line(&self, kind: Kind, out: &mut impl Write) -> io::Result<()> {
+        let values = List::first_of(self.values(), self.shown.keys().cloned().collect());
+        values.write_under(&self.heading(kind), Level::Brief, out)
     }
 }
 
@@ -96,14 +83,25 @@ pub struct Tally {
     not_checked: List,
     unreadable: List,
     unexamined: List,
+    /// The videos that need more than a visit carries.
+    pub fast_videos: List,
 }
 
 impl Tally {
     /// An empty tally whose lists stop at `lines_max`.
     pub fn new(lines_max: usize) -> Self {
-        let [partial, not_checked, unreadable, unexamined] = [lines_max; 4].map(List::new);
-        let (kinds, hasher) = Default::default();
-        Self { kinds, lines_max, hasher, checked: 0, partial, not_checked, unreadable, unexamined }
+        let list = || List::new(lines_max);
+        Self {
+            kinds: BTreeMap::new(),
+            lines_max,
+            hasher: RandomState::new(),
+            checked: 0,
+            partial: list(),
+            not_checked: list(),
+            unreadable: list(),
+            unexamined: list(),
+            fast_videos: list(),
+        }
     }
 
     /// Adds one file, whose name is already printable.
@@ -122,6 +120,9 @@ impl Tally {
         };
         if report.unread.iter().any(stops_examining) {
             self.unexamined.push(name.into());
+        }
+        if let Some(rate) = report.video_rate.filter(|rate| *rate > videos::visit_rate()) {
+            self.fast_videos.push(format!("{name} ({})", videos::megabits(rate)));
         }
         // How many files or parts one line names.
         let names_max = self.lines_max.div_ceil(7);
@@ -157,45 +158,60 @@ impl Tally {
         }
     }
 
-    /// Writes the text that is hidden but not removed, and what to do about it.
-    pub fn write_covered(&self, out: &mut impl Write) -> io::Result<()> {
-        let Some(tally) = self.kinds.get(&Kind::CoveredText) else { return Ok(()) };
-        writeln!(
-            out,
-            "WARNING: text is covered, but not removed. Readers can copy it and search for it:"
-        )?;
-        tally.write(Kind::CoveredText, out)?;
-        writeln!(out, "{COVERED_NEXT_STEP}")
+    /// Writes covered text and positions, and what to do about them.
+    pub fn write_worst(&self, level: Level, out: &mut impl Write) -> io::Result<()> {
+        for (kind, warning, next_step) in WORST {
+            if let Some(tally) = self.kinds.get(&kind) {
+                writeln!(out, "WARNING: {warning}:")?;
+                tally.write(kind, level, out)?;
+                writeln!(out, "{next_step}")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the videos that will stall for readers, and how to make smaller ones.
+    pub fn write_fast_videos(&self, level: Level, out: &mut impl Write) -> io::Result<()> {
+        if self.fast_videos.count == 0 {
+            return Ok(());
+        }
+        self.fast_videos.write_under(&videos::warning(), level, out)?;
+        writeln!(out, "{}", videos::next_step())
     }
 
     /// Writes the files whose pages were not all examined for covered text.
     pub fn write_unexamined(&self, out: &mut impl Write) -> io::Result<()> {
-        if self.unexamined.count == 0 {
-            return Ok(());
-        }
-        writeln!(out, "Not fully examined for covered text ({}):", files(self.unexamined.count))?;
-        self.unexamined.write(out)
+        let count = files(self.unexamined.count);
+        let heading = format!("Not fully examined for covered text ({count})");
+        self.unexamined.write_under(&heading, Level::Full, out)
     }
 
     /// Writes the other details, then the files that may hold more.
-    pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
-        let others = Vec::from_iter(self.kinds.iter().filter(|it| *it.0 != Kind::CoveredText));
+    pub fn write(&self, level: Level, out: &mut impl Write) -> io::Result<()> {
+        let others = Vec::from_iter(self.kinds.iter().filter(|it| next_step(*it.0).is_none()));
         if !others.is_empty() {
             let warning = "These details could identify you or a source.";
             writeln!(out, "{warning} They will be published as they are:")?;
         }
-        for (kind, tally) in others {
-            tally.write(*kind, out)?;
+        let mut counted = Vec::new();
+        for (index, (&kind, tally)) in others.into_iter().enumerate() {
+            match level {
+                Level::Full => tally.write(kind, level, out)?,
+                Level::Counts if index >= KINDS_WITH_VALUES => {
+                    counted.push(format!("{} ({})", kind.label(), tally.values()));
+                }
+                _ => tally.write_on_one_line(kind, out)?,
+            }
+        }
+        if !counted.is_empty() {
+            writeln!(out, "  Also: {}", counted.join(", "))?;
         }
         for (heading, list) in [
             ("Only partly checked, so they may hold more", &self.partial),
             ("Formats not checked", &self.not_checked),
             ("Could not be read", &self.unreadable),
         ] {
-            if list.count > 0 {
-                writeln!(out, "{heading} ({}):", files(list.count))?;
-                list.write(out)?;
-            }
+            list.write_under(&format!("{heading} ({})", files(list.count)), level, out)?;
         }
         let limits = "No check reads what a file shows or says, or finds watermarks.";
         writeln!(out, "Checked in every part: {}. {limits}", files(self.checked))

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use shelf_sdk::source::Source;
 use tempfile::TempDir;
 
-use crate::{summarise, write_json};
+use crate::{Length, summarise, write_json};
 
 /// A folder of 250 positions, one author, and files that cannot be fully checked.
 fn folder() -> (TempDir, Source) {
@@ -27,32 +27,82 @@ fn folder() -> (TempDir, Source) {
     (above, source)
 }
 
-fn text(lines_max: usize) -> String {
+fn text(length: Length) -> String {
     let mut out = Vec::new();
-    summarise(&folder().1, "reader".parse().unwrap(), lines_max, &mut out).unwrap();
+    summarise(&folder().1, "reader".parse().unwrap(), length, &mut out).unwrap();
     String::from_utf8(out).unwrap()
 }
 
 #[test]
-fn a_short_summary_still_counts_every_kind() {
-    let text = text(20);
+fn a_short_summary_leads_with_positions_and_still_counts_every_kind() {
+    let text = text(Length::Screen);
+    assert!(text.starts_with("WARNING: files say where they were made"), "{text}");
     for lines in [
         "\n  GPS position: 250 in 250 files\n",
-        "\n    and 230 more\n  author: 1 in 2 files\n    Clerk (in leak/a.pdf, leak/b.pdf)\n",
-        "(1 file):\n  leak/b.pdf: data after the end (in a format that is not checked)\n",
-        "\nFormats not checked (1 file):\n  leak/c.txt\n",
-        "\nCould not be read (1 file):\n  leak/gone: No such file",
+        "\n    and 248 more\nPublish copies without it: `lanternshelf clean PATH`",
+        "\n  author: 1 in 2 files: Clerk\n",
+        "may hold more (1 file): leak/b.pdf: data after the end",
+        "\nFormats not checked (1 file): leak/c.txt\n",
+        "\nCould not be read (1 file): leak/gone: No such file",
         "\nChecked in every part: 251 files.",
+    ] {
+        assert!(text.contains(lines), "no {lines:?} in {text}");
+    }
+    assert!(text.lines().count() <= 22, "{text}");
+}
+
+#[test]
+fn a_whole_summary_names_every_file_after_its_first_screen() {
+    let text = text(Length::Whole);
+    let (screen, text) = text.split_once("\nIn full:\n").unwrap();
+    assert!(screen.lines().count() <= 22 && screen.contains("lanternshelf clean"), "{screen}");
+    assert!((0..250).all(|number| text.contains(&format!("{number} N (in leak/{number:03}.svg)"))));
+    assert!(!text.contains(" more\n"), "{text}");
+    for lines in [
+        "\n  author: 1 in 2 files\n    Clerk (in leak/a.pdf, leak/b.pdf)\n",
+        "(1 file):\n  leak/b.pdf: data after the end (in a format that is not checked)\n",
     ] {
         assert!(text.contains(lines), "no {lines:?} in {text}");
     }
 }
 
 #[test]
-fn a_whole_summary_names_every_file() {
-    let text = text(usize::MAX);
-    assert!((0..250).all(|number| text.contains(&format!("{number} N (in leak/{number:03}.svg)"))));
-    assert!(!text.contains(" more\n"), "{text}");
+fn a_user_who_asks_for_no_summary_is_still_warned_of_positions() {
+    let mut out = Vec::new();
+    crate::warn(&folder().1, &mut out).unwrap();
+    let text = String::from_utf8(out).unwrap();
+    assert!(
+        text.contains("0 N (in leak/000.svg)") && text.contains("lanternshelf clean"),
+        "{text}"
+    );
+    assert!(!text.contains("Clerk"), "{text}");
+}
+
+#[test]
+fn a_video_is_pointed_out_only_if_it_needs_more_than_a_visit_carries() {
+    let boxed =
+        |id: &[u8], body: &[u8]| [&(body.len() as u32 + 8).to_be_bytes(), id, body].concat();
+    let folder = tempfile::tempdir().unwrap();
+    let rate = crate::videos::visit_rate() as usize;
+    for (name, kind, bytes) in [
+        ("fast", b"vide", 2 * rate),
+        ("slow", b"vide", 2 * rate - 999),
+        ("song", b"soun", 9 * rate),
+    ] {
+        // Two seconds, at 600 ticks each.
+        let header = boxed(b"mvhd", &[0, 0, 0, 600, 1200].map(u32::to_be_bytes).concat());
+        let track =
+            boxed(b"trak", &boxed(b"mdia", &boxed(b"hdlr", &[&[0; 8], &kind[..]].concat())));
+        let movie = [boxed(b"moov", &[header, track].concat()), boxed(b"mdat", &vec![0; bytes])];
+        fs::write(folder.path().join(name), movie.concat()).unwrap();
+    }
+    let source = Source::survey(folder.path(), false).unwrap();
+    let mut out = Vec::new();
+    summarise(&source, "reader".parse().unwrap(), Length::Screen, &mut out).unwrap();
+    let text = String::from_utf8(out).unwrap();
+    let lines =
+        Vec::from_iter(text.lines().skip_while(|line| !line.starts_with("Video will stall")));
+    assert!(lines[1].contains("/fast (") && lines[2].contains("ffmpeg -i"), "{text}");
 }
 
 #[test]
@@ -60,8 +110,9 @@ fn json_has_every_file_and_kind() {
     let mut out = Vec::new();
     write_json(&folder().1, "reader".parse().unwrap(), None, usize::MAX, &mut out).unwrap();
     let summary: Value = serde_json::from_slice(&out).unwrap();
+    let step = crate::tally::next_step(crate::Kind::Position).unwrap();
     let kinds = json!([
-        {"topic": "location", "kind": "GPS position", "values": 250, "files": 250},
+        {"topic": "location", "kind": "GPS position", "values": 250, "files": 250, "next_step": step},
         {"topic": "person", "kind": "author", "values": 1, "files": 2},
     ]);
     assert_eq!(summary["kinds"], kinds);
@@ -95,8 +146,8 @@ fn b3003_covered_text_comes_first_with_the_next_step() {
     let source = Source::survey(&folder, false).unwrap();
     let lane = "reader".parse().unwrap();
     let [mut summary, mut warning, mut json] = [const { Vec::new() }; 3];
-    summarise(&source, lane, 20, &mut summary).unwrap();
-    crate::warn_of_covered_text(&source, 20, &mut warning).unwrap();
+    summarise(&source, lane, Length::Screen, &mut summary).unwrap();
+    crate::warn(&source, &mut warning).unwrap();
     write_json(&source, lane, None, 0, &mut json).unwrap();
 
     let [summary, warning] = [summary, warning].map(|it| String::from_utf8(it).unwrap());

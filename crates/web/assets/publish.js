@@ -7,7 +7,7 @@ import { number, sentence } from "./format.js";
 import { pick } from "./picker.js";
 import { chosenOptions, showOptions } from "./publish-options.js";
 import { onState, refresh, state } from "./state.js";
-import { describe } from "./summary.js";
+import { canClean, describe, describeCleaning } from "./summary.js";
 import { showPanel } from "./tabs.js";
 import { announce, attempt, byId, latest, make, setText } from "./view.js";
 
@@ -33,6 +33,16 @@ async function choose() {
   if (chosen) await review({ place: chosen.place, ...chosenOptions() });
 }
 
+/** Makes clean copies of the chosen photos and videos, and a summary of those. */
+async function clean() {
+  const { id } = reviewed;
+  const signal = forget();
+  showWork("Making a clean copy…");
+  const cleaned = await call("clean", id, { signal }).finally(() => signal.aborted || showWork(""));
+  await review({ ...selection, place: cleaned.place });
+  byId("summary").prepend(...describeCleaning(cleaned));
+}
+
 async function review(wanted, notice = "") {
   const signal = forget();
   selection = wanted;
@@ -47,6 +57,7 @@ async function review(wanted, notice = "") {
   setText(byId("review-notice"), notice);
   byId("summary").append(...describe(reviewed, state));
   byId("preview-choice").hidden = !reviewed.front;
+  byId("clean-choice").hidden = !canClean(reviewed.summary);
   byId("review").hidden = false;
   byId("review-title").focus();
 }
@@ -140,5 +151,6 @@ byId("options").oninput = () => {
 };
 byId("review-again").onclick = () => inTab(() => review({ ...selection, ...chosenOptions() }));
 byId("show-preview").onclick = () => void (byId("preview").hasChildNodes() ? closePreview() : preview(reviewed.front));
+byId("clean").onclick = () => inTab(clean);
 byId("confirm").onclick = () => inTab(publish);
 byId("back").onclick = () => void forget();

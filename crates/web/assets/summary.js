@@ -7,6 +7,7 @@ import { attempt, foreign, make, quiet } from "./view.js";
 const ROWS_PER_PAGE = 200;
 /** A list this short starts open. */
 const OPEN_ROWS_MAX = 5;
+const CLEANED_FORMATS = ["JPEG", "PNG", "WebP", "HEIF", "MP4"];
 const REASONS = {
   unknown_format: "a format that is not known",
   data_track: "a track of data",
@@ -40,16 +41,18 @@ export function longList(title, values, describe, className = "") {
 export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, text);
 
 /** The summary's paragraphs and lists. */
-export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, with_keys, kinds, files, unlisted } }, { lane }) {
+export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, with_keys, kinds, files, unlisted, fast_videos } }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
   const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
   const count = counts ? `${counted(counts[0], "file")}, ` : "";
   const paths = counts && { length: counts[1], slice: (from) => attempt("publish-error", () => call("review-paths", { id, from })) };
   const hidden = kinds.find(({ topic }) => topic === "covered");
-  const others = kinds.filter((kind) => kind !== hidden);
+  const positions = kinds.find(({ kind }) => kind === "GPS position");
+  const others = kinds.filter((kind) => kind !== hidden && kind !== positions);
   return [
     ...(hidden ? coveredText(hidden, files) : []),
+    ...(positions ? [make("p", { className: "caution strong" }, "Files say where they were made. Readers can find the place on a map."), ...detailLists([positions], files)] : []),
     strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size - (index?.bytes ?? 0))}`),
     ...idleExcludes.map((pattern) => make("p", { className: "caution" }, "Nothing in the folder fits “", foreign(pattern), "”, so it leaves nothing out.")),
     base !== null && make("p", {}, "This is a new edition of “", foreign(base), "”. The old key still opens the old one, and whoever has both keys can see that they are related."),
@@ -58,6 +61,8 @@ export function describe({ id, counts, idleExcludes, base, summary: { name, byte
     cost && make("p", {}, costLine(cost)),
     others.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),
     ...detailLists(others, files),
+    fast_videos && make("p", { className: "caution" }, `${fast_videos.warning}. ${fast_videos.next_step}`),
+    fast_videos && list("Videos that will stall", files.filter(({ video_rate }) => video_rate > fast_videos.visit_rate), ({ name }) => foreign(name)),
     with_keys.length > 0 && make("p", { className: "caution" }, "Readers can open the keys in these files. Make sure that none is an earlier edition's."),
     list("Files with keys", with_keys, (path) => foreign(path)),
     list("Files only partly checked", covered("partial"), withGaps),
@@ -67,6 +72,19 @@ export function describe({ id, counts, idleExcludes, base, summary: { name, byte
     paths && list("Files and folders", paths, (path) => foreign(path)),
     make("p", {}, "No check finds everything, and none reads what the documents say or show."),
     strong("Publishing cannot be undone. Whoever has the key can read all this, names too."),
+  ].filter(Boolean);
+}
+
+/** Whether a clean copy would hold less than one of the summary's files. */
+export const canClean = ({ files }) => files.some(({ format, details, unread }) => CLEANED_FORMATS.includes(format) && details.length + unread.length > 0);
+
+/** What became of each original. */
+export function describeCleaning({ shown, caution, copies, leftOut }) {
+  const row = ({ name, note }) => [foreign(name), quiet(": ", foreign(note))];
+  return [
+    make("p", { className: "notice" }, "This summary is of a clean copy, saved as ", foreign(shown), `. The original is unchanged. ${caution}`),
+    leftOut.length > 0 && longList(`Not cleaned, and left out: ${number(leftOut.length)}`, leftOut, row, "caution"),
+    longList("SHA-256 of each original, for a court", copies, row),
   ].filter(Boolean);
 }
 

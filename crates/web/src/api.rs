@@ -44,6 +44,7 @@ pub fn routes(site: &Arc<Site>) -> Router {
         .route("/api/save-in", post(picker::save_in))
         .route("/api/review", post(publishing::review))
         .route("/api/review-paths", post(publishing::paths))
+        .route("/api/clean", post(super::cleaning::clean))
         .route("/api/publish", post(publishing::publish))
         .route("/api/qr", post(publishing::qr))
         .route("/api/keep", post(settings::keep))

@@ -4,6 +4,7 @@
 
 mod api;
 mod assets;
+mod cleaning;
 mod gate;
 mod overview;
 mod owner;

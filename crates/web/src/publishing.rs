@@ -198,12 +198,16 @@ pub async fn qr(site: Shared, Json(pasted): Json<Pasted>) -> Answer {
 /// Some of the paths that will go. The check skips empty files and subfolders, but their names are
 /// published too.
 pub async fn paths(site: Shared, Json(wanted): Json<PathsWanted>) -> Answer<Vec<String>> {
-    let source =
-        site.reviewed.lock().as_ref().filter(|it| it.id == wanted.id).map(|it| it.source.clone());
-    let source = source.ok_or(Refusal::new(Preview::OUTDATED))?;
+    let source = reviewed_source(&site, &wanted.id)?;
     let manifest = &source.folder().ok_or(Refusal::new(Preview::OUTDATED))?.manifest;
     let path = |entry: &Entry| {
         printable(manifest.path(entry)) + if entry.size().is_some() { "" } else { "/" }
     };
     Ok(Json(manifest.entries().iter().skip(wanted.from).take(PATHS_AT_ONCE).map(path).collect()))
+}
+
+/// What the summary with this `id` is of, unless a newer one has replaced it.
+pub fn reviewed_source(site: &Shared, id: &str) -> Result<Arc<Source>, Refusal> {
+    let source = site.reviewed.lock().as_ref().filter(|it| it.id == id).map(|it| it.source.clone());
+    source.ok_or(Refusal::new(Preview::OUTDATED))
 }

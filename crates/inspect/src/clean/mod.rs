@@ -105,8 +105,3 @@ fn plan_of(file: Input) -> Result<Plan> {
     };
     Plan::new(medium, pieces.into_list(), file.len())
 }
-
-/// Whether files of a [`Report`](crate::Report)'s format can be cleaned.
-pub fn can_clean(format: &str) -> bool {
-    matches!(format, "JPEG" | "PNG" | "WebP" | "HEIF" | "MP4")
-}

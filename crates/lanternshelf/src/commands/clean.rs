@@ -22,7 +22,7 @@ pub fn run(args: Args) -> Result<()> {
     let output = args.output.as_deref().map_or(Output::Inside(".".as_ref()), Output::Named);
     let mut cleaned = 0;
     let mut left_out = 0;
-    let made = shelf_clean::clean(&args.path, output, &mut |original, outcome| {
+    let made = shelf_clean::clean(&args.path, None, output, &mut |original, outcome| {
         match outcome {
             Ok(copy) => {
                 cleaned += 1;

@@ -16,7 +16,7 @@ use super::{
     plan::{Piece, Pieces},
 };
 use crate::{
-    formats::mp4::{each_box, is_among, is_cut_short, next_top_box},
+    formats::mp4::{child, each_box, is_among, is_cut_short, needed, next_top_box},
     input::Input,
 };
 
@@ -193,16 +193,6 @@ fn boxes(input: Input) -> Result<Vec<Boxed>> {
         if list.len() > BOXES_MAX { Err(crate::Reason::TooLarge) } else { Ok(()) }
     })?;
     Ok(list)
-}
-
-/// The contents of the first box of this name in `parent`.
-fn child<'a>(parent: Input<'a>, id: &[u8; 4]) -> Result<Option<Input<'a>>> {
-    Ok(boxes(parent)?.into_iter().find(|it| &it.id == id).map(|it| it.body))
-}
-
-/// The contents of the box that these names lead to, which must be there.
-fn needed<'a>(parent: Input<'a>, path: &[&[u8; 4]]) -> Result<Input<'a>> {
-    path.iter().try_fold(parent, |parent, id| child(parent, id)?.ok_or(Damaged))
 }
 
 /// The boxes of `parent` for which `clean` gives new contents.

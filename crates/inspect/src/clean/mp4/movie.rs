@@ -13,7 +13,7 @@ use crate::{
         Refusal::{Damaged, Layout},
         Result,
     },
-    formats::mp4::is_among,
+    formats::mp4::{handler_of, is_among},
     input::Input,
 };
 
@@ -78,7 +78,7 @@ fn fragment_defaults(parent: Input, tracks: &mut Tracks) -> Result<Vec<u8>> {
 }
 
 fn track(track: Input, tracks: &mut Tracks, runs: &mut Vec<Run>) -> Result<Option<Vec<u8>>> {
-    let handler = needed(track, &[b"mdia", b"hdlr"])?.after(8)?.array()?;
+    let handler = handler_of(track)?;
     if !is_among(b"vide soun pict auxv", &handler) {
         return Ok(None);
     }

@@ -1,6 +1,7 @@
 //! MP4, QuickTime, M4A, HEIC and AVIF, which are all trees of named boxes.
 
 pub mod items;
+mod playing_time;
 mod tags;
 
 use crate::{
@@ -66,6 +67,11 @@ pub fn is_cut_short(rest: Input) -> bool {
 pub fn movie(input: &mut Input, scan: &mut Scan) -> Result {
     let file = *input;
     while let Some((id, body)) = next_top_box(input) {
+        if &id == b"moov"
+            && let Ok(Some(seconds)) = playing_time::of_video(body)
+        {
+            scan.video_rate((file.len() as f64 / seconds) as u64);
+        }
         scan.part("", |scan| visit(&id, body, Place { file, parent: *b"file", depth: 0 }, scan));
     }
     Ok(())
@@ -104,6 +110,26 @@ pub fn each_box<'a>(
         visit(&id, body)?;
     }
     Ok(())
+}
+
+/// The contents of the first box of this name in `parent`.
+pub fn child<'a>(parent: Input<'a>, name: &[u8; 4]) -> Result<Option<Input<'a>>> {
+    let mut found = None;
+    each_box(parent, |id, body| {
+        found = found.or((id == name).then_some(body));
+        Ok(())
+    })?;
+    Ok(found)
+}
+
+/// The contents of the box that these names lead to, which must be there.
+pub fn needed<'a>(parent: Input<'a>, path: &[&[u8; 4]]) -> Result<Input<'a>> {
+    path.iter().try_fold(parent, |parent, id| child(parent, id)?.ok_or(Damaged))
+}
+
+/// What a track holds, such as `vide` or `soun`.
+pub fn handler_of(track: Input) -> Result<[u8; 4]> {
+    needed(track, &[b"mdia", b"hdlr"])?.after(8)?.array()
 }
 
 /// Where a box is.

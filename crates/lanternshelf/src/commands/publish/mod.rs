@@ -28,7 +28,7 @@ use shelf_sdk::{
     home::Home,
     source::{Choice, Excludes, Source, SourceError, Steps},
 };
-use shelf_summary as summary;
+use shelf_summary::{self as summary, Length};
 use zeroize::Zeroizing;
 
 use self::{
@@ -45,7 +45,6 @@ use crate::{
     control::{self, Connection, Reply, Request, UNEXPECTED},
 };
 
-const SUMMARY_LINES_MAX: usize = 20;
 const NO_TERMINAL: &str = "publishing cannot be undone, and there is no terminal to ask on. See \
     what would go with --dry-run, then add --yes";
 
@@ -53,7 +52,7 @@ const NO_TERMINAL: &str = "publishing cannot be undone, and there is no terminal
 pub struct Args {
     #[command(flatten)]
     home: HomeArg,
-    /// Publish without the summary and the question. Covered text is still warned of
+    /// Publish without the summary and the question. Covered text and positions are still warned of
     #[arg(long, short)]
     yes: bool,
     // Off, since a server could link what such tokens pay for. It saves the wait for a missing
@@ -116,7 +115,7 @@ pub fn run(args: Args) -> Result<()> {
         if args.json {
             summary::write_json(&source, lane, cost.as_ref(), usize::MAX, &mut out)?;
         } else {
-            summary::summarise(&source, lane, usize::MAX, &mut out)?;
+            summary::summarise(&source, lane, Length::Whole, &mut out)?;
             write_cost(cost.as_ref(), control::status(&home).ok().as_ref(), &mut out)?;
         }
         return Ok(out.flush()?);
@@ -134,12 +133,9 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(terminal) = terminal {
         stand_out |= caution(cost.as_ref(), &status).is_some();
         let mut text = Vec::new();
-        summary::summarise(&source, status.lane, SUMMARY_LINES_MAX, &mut text)?;
-        if source.folder().is_some() {
-            writeln!(
-                text,
-                "--dry-run shows every list in full, and --hidden takes in hidden files."
-            )?;
+        summary::summarise(&source, status.lane, Length::Screen, &mut text)?;
+        if source.folder().is_some_and(|survey| !survey.skipped.is_empty()) {
+            writeln!(text, "--hidden takes in hidden files.")?;
         }
         write_cost(cost.as_ref(), Some(&status), &mut text)?;
         if let Some(why) = cost.and_then(|cost| cost.shortfall) {
@@ -153,10 +149,10 @@ pub fn run(args: Args) -> Result<()> {
         source.ensure_unchanged()?;
     } else {
         let mut warning = Vec::new();
-        summary::warn_of_covered_text(&source, SUMMARY_LINES_MAX, &mut warning)?;
+        summary::warn(&source, &mut warning)?;
         drop(bar);
         io::stderr().write_all(&warning)?;
-        summary::list_skipped(&source, usize::MAX, &mut io::stderr())?;
+        summary::list_skipped(&source, &mut io::stderr())?;
         match (&cost, &status.allowance) {
             // The client may yet draw the rest, and otherwise says why it cannot.
             (Some(cost), Some(allowance)) if !cost.fits() => eprintln!("Allowance: {allowance}."),
