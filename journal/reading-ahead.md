@@ -32,7 +32,7 @@ At 864 KiB/s, before the usher's cushion went, so a round trip took 0.87 s.
 | Of 18 MB | 5.29 | 2.30 | 1.80 | 0.90 |
 
 With a round trip of 0.62 s, the search takes 2.8 s. So does one of 4,000 files, to which nothing was tuned (7.2 before), and listing there takes 0.69 (2.52).
-After the burst, at 300 KiB/s, it takes **4.0 s**, with a p90 of 4.4. The limit there is about 3.4: three round trips, and 1.5 s for 450 KB, since each snippet needs a whole compressed piece.
+After the burst, at 300 KiB/s, it takes **4.0 s**, with a p90 of 4.4, and 3.75 on a seed that we had not used. The limit there is about 3.4: three round trips, and 1.5 s for 450 KB, since each snippet needs a whole compressed piece.
 
 A slow lane makes no guess, but gets a whole publication with its head if that takes under 4 s. That took 12 KB from 6.2 to 5.0 s on `pocket`, and from 1.7 to 1.1 on `reader`, in one try each.
 
@@ -62,7 +62,7 @@ A story that has not arrived is not read ahead in, so its courier can tell that 
 ## A megabyte's second round trip stays
 
 The key names 480 KiB, which lasts 0.56 s at 864 KiB/s. So the lane runs dry for a round trip less that: 0.34 s before, and 0.15 s now (1 MiB takes 1.99 s, against a limit of 1.83). Real processes have longer round trips.
-At 300 KiB/s the root lasts 1.6 s, and there is no gap: at 320, 1 MiB took 4.17 s against 4.05. So only a visit's first 10 to 30 s can gain.
+At 300 KiB/s the root lasts 1.6 s, and there is no gap: 1 MiB takes 4.10 s against 4.03. So only a visit's first 10 to 30 s can gain.
 
 - A key that names two stacks has 375 characters, not 220.
 - The courier could follow a link: 100 bytes between a root's head and its pieces, which old readers would pass over, and an errand with the link's own cipher key. That costs one round trip to holders.

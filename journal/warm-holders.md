@@ -18,7 +18,8 @@ The simulator, 80 ms, 12 visitors, before the usher's cushion went (`SERVERS=750
 | 200 KB | 1.21, 1.33 | 1.05, 1.13 | 1.05, 1.14 |
 | 1 MiB | 2.65, 3.74 | 2.37, 2.54 | 2.39, 2.59 |
 
-A frozen holder is also given up after one round trip and a half, where a cold one got three times that.
+A frozen holder is also given up after one round trip and a half, where a cold one got three times that. So we left hedging alone.
+Among 750 servers at 300 KiB/s, 24 visitors asked just as a tenth of the holders froze, none of them on their paths. The median for 30 KB rose from 0.70 to 0.84 s. Those for 200 KB and 1 MiB stayed at 1.30 and 4.15, since other blocks fill the lane meanwhile.
 
 **The cost** is calculated. A connection is pinged every 45 s, for about 270 bytes both ways. Among 3,000 servers a courier then sends 10 KB/s, which is 1.3% of a plan of 2 TB, and has 3,000 connections.
 With 10,000 clients online that adds 1.2 KB/s for each, to a budget of 120. Above 500 circuits a courier kept them all already. It dials 32 a second, so the first visits after a start still wait.
