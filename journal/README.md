@@ -141,6 +141,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [stewards-follow-the-majority](stewards-follow-the-majority.md): Each steward takes over what a majority has decided.
 - [switch-over](switch-over.md): Change the rules for writing while the network runs.
 - [decisions-recorded-once](decisions-recorded-once.md): Each decision of the stewards is recorded once.
+- [purses](purses.md): A monthly plan's savings, and bursts to the port.
 - [port-in-the-roster](port-in-the-roster.md): A server's port, in records that were signed without one.
 - [standings](standings.md): New, settled and away servers.
 

@@ -5,8 +5,9 @@ Readers and a reporter ask for all they can get, and a middle and a courier are 
 again. It runs in a network namespace of its own, so it needs root, `ip` and `nft`. Exits with 1 if
 a server passes its share of the month, or a file is wrong or lost.
 
-With `--burst` the servers have a port and savings too, and another middle is lost for good. A server
-may then pass its share by what its file of savings has gone down, and some server must.
+With `--port` the servers save and burst, starting from nothing. With `--burst` they start with savings,
+and another middle is lost for good. A server may then pass its share by what its file of savings has
+gone down, and some server must.
 """
 
 from __future__ import annotations
@@ -33,7 +34,7 @@ LOST = 4
 SAVINGS, STEP_SHARE = bytes.fromhex("01020000000403b36ebd24b410852a"), 60 / 975 / 64
 
 
-def limit(net: Network, monthly_bytes: int, burst: bool) -> None:
+def limit(net: Network, monthly_bytes: int, port: bool, burst: bool) -> None:
     """Gives each server the limit, and counts the packets that it sends and receives."""
     rules = [
         "add table bill",
@@ -42,8 +43,9 @@ def limit(net: Network, monthly_bytes: int, burst: bool) -> None:
     for index in range(SERVERS):
         path = net.server_dir(index) / "server.toml"
         setting = f'bandwidth = "{monthly_bytes} B/month"'
-        if burst:
+        if port or burst:
             setting += '\nport_speed = "1 Gbit/s"'
+        if burst:
             (net.server_dir(index) / "savings").write_bytes(SAVINGS)
         path.write_text(re.sub("(?m)^# bandwidth = .*", setting, path.read_text()))
         address = tomllib.loads(path.read_text())["listen"].partition(":")[0]
@@ -59,19 +61,19 @@ def counted() -> list[int]:
 
 
 def steps_spent(net: Network, index: int) -> int:
-    path = net.server_dir(index) / "savings"
-    return sum(SAVINGS[5:7]) - sum(path.read_bytes()[5:7]) if path.exists() else 0
+    now = (net.server_dir(index) / "savings").read_bytes()
+    return sum(SAVINGS[5:7]) - sum(now[5:7])
 
 
 def measure(
-    net: Network, monthly_bytes: int, seconds: int, readers: int, burst: bool
+    net: Network, monthly_bytes: int, seconds: int, readers: int, port: bool, burst: bool
 ) -> bool:
     if burst:
         net.fill([10_000_000] * 16)
         net.documents.clear()
     net.fill([400_000] * 8)
     net.fault("kill", range(SERVERS))
-    limit(net, monthly_bytes, burst)
+    limit(net, monthly_bytes, port, burst)
     began, work = time.monotonic(), Work()
     net.fault("restart", range(SERVERS))
     reporter = net.client("reader", "--steady")
@@ -99,7 +101,7 @@ def measure(
             work.stop.set()
         own, wire = net.metrics(), counted()
         share = monthly_bytes / 2 * (time.monotonic() - began) / MONTH_SECONDS
-        steps = [steps_spent(net, it) for it in range(SERVERS)]
+        steps = [steps_spent(net, it) if burst else 0 for it in range(SERVERS)]
     for index, metrics in zip(net.running(), own, strict=True):
         figures = [
             f"{way} {moved / share:.0%} of its share"
@@ -124,6 +126,7 @@ def main() -> None:
     parser.add_argument("--terabytes", type=float, default=4)
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--readers", type=int, default=20)
+    parser.add_argument("--port", action="store_true")
     parser.add_argument("--burst", action="store_true")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -134,9 +137,11 @@ def main() -> None:
     ordinary_packets = ["mtu", "1500", "gso_max_segs", "1"]
     subprocess.run(["ip", "link", "set", "lo", "up", *ordinary_packets], check=True)
     monthly_bytes = round(args.terabytes * 1e12)
-    options = ["--capacity", "256MiB"] if args.burst else []
+    options = ["--capacity", "384MiB"] if args.burst else []
     with network(SERVERS, *options) as net:
-        passed = measure(net, monthly_bytes, args.seconds, args.readers, args.burst)
+        passed = measure(
+            net, monthly_bytes, args.seconds, args.readers, args.port, args.burst
+        )
     sys.exit(not passed)
 
 

@@ -639,6 +639,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3015](b3015-held-link-dropped.md): a tapped link was dropped in silence
 - [B3022](b3022-a-slow-guard-holds-visitors.md): a slow guard was ten times worse than a dead one
 - [B3024](b3024-webkit-articles-and-saves.md): in WebKit an article's links did nothing, and the single file could not save
+- [B3025](b3025-windows-authorities.md): on Windows, bridges depended on the clock
+- [B3026](b3026-silent-failures-of-a-server.md): a dropped server raised no alarm, and SIGHUP stopped one for good
 - [B3027](b3027-stale-free-room.md): `steward status` showed 590 MiB free when about 160 were
 - [B3100](b3100-a-room-ticket-at-two-couriers.md): two couriers were shown one publish's ticket for the last room
 - [B3120](b3120-last-writes-gather.md): a small, nearly full fleet's last writes gathered on few holders
