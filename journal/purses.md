@@ -50,7 +50,14 @@ Seeds 11 to 13 then took 90, 100 and 90 s at 14. Before that last change, a hold
 
 **A rush.** Four guards of the smallest plan, with half-full purses, took 60 visitors in a minute. All walked and had their file, at over ten times `S`.
 
-BILL
+**At the firewall,** with `scripts/bill.py`: 12 real servers for two minutes, two of them killed every 15 s. One run each, of a debug build on a busy machine. No link was ended by the limit, and every fetch was exact.
+
+| | Sent, of the plan's share for that time | Received |
+|---|---|---|
+| `--port`: 4 TB, no savings at the start, 20 readers | 30 to 57% | 19 to 50% |
+| `--burst`: 2 TB, some savings, 4 readers, a middle lost for good | 5 to 122% | 5 to 133% |
+
+In the second, all blocks had three copies again. Its bound is loose, since one 64th is 20 times that share. Five publishes found no room on its disks of 256 MiB, so the script now gives 384.
 
 ## What it does not buy
 
