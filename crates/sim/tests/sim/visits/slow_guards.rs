@@ -35,6 +35,23 @@ fn throttle(world: &World, rate: f64, is_slow: impl Fn(&Packet) -> bool + Send +
     })
 }
 
+/// The connections on which `client` still writes get equal shares of `rate`, going down.
+fn share_line(world: &World, client: MachineId, rate: f64) -> Tap {
+    let mut written_at = BTreeMap::<u64, Duration>::new();
+    let mut queues = BTreeMap::<u64, Duration>::new();
+    world.tap(move |packet| {
+        if packet.from == client {
+            written_at.insert(packet.connection, packet.at);
+        } else if packet.to == client {
+            let open = written_at.values().filter(|at| packet.at < **at + seconds(0.2)).count();
+            let free_at = queues.entry(packet.connection).or_default();
+            packet.delay = free_at.saturating_sub(packet.at);
+            packet.drip = seconds((packet.bytes.len() * open.max(1)) as f64 / rate);
+            *free_at = packet.at + packet.delay + packet.drip;
+        }
+    })
+}
+
 #[test]
 fn b3022_a_guard_that_brings_less_than_the_steady_lane_is_left_within_seconds() {
     let cases = [2_000.0, 10_000.0].into_iter().flat_map(|rate| [(rate, 0.0), (rate, 15.0)]);
@@ -56,14 +73,14 @@ fn b3022_a_guard_that_brings_less_than_the_steady_lane_is_left_within_seconds() 
 
 /// Its visit steps down, and nothing else happens (B801).
 #[test]
-fn a_line_that_carries_only_the_steady_lane_shows_a_visitor_to_no_other_guard() {
-    crate::in_parallel([36_000.0, 60_000.0, 200_000.0], |&rate| {
+fn a_line_that_is_too_slow_only_for_the_visit_shows_a_visitor_to_no_other_guard() {
+    crate::in_parallel([45_000.0, 60_000.0, 100_000.0, 400_000.0], |&rate| {
         World::run(2, async |world| {
             let cluster = start(&world);
             go_wide(&world);
             let machine = world.machine(None);
             let me = machine.id();
-            let _slow = throttle(&world, rate, move |it| it.to == me);
+            let _slow = share_line(&world, me, rate);
             let sent = world.record(move |it| it.from == me);
             let _client = cluster.visitor(machine, Lane::Reader, None, SECRET);
             sleep(seconds(60.0)).await;

@@ -227,12 +227,14 @@ impl Course {
         self.look_at_guards(turn);
     }
 
-    /// Gets ready to follow the steady link to `guard`, which that has just dialled.
-    pub fn expect_move(&self, guard: Guard, turn: &mut Turn) -> bool {
+    /// Gets ready to follow the steady link, if that has just dialled the likeliest next guard.
+    pub fn expect_move(&self, dials: &[Guard], turn: &mut Turn) {
         let has_link = matches!(self.phase, Phase::Running(_) | Phase::Resting);
-        let may_move = has_link && self.stay.as_ref().is_some_and(|stay| stay.guard != guard);
-        turn.actions.extend(may_move.then_some(Action::Connect(guard)));
-        may_move
+        let Some(stay) = self.stay.as_ref().filter(|_| has_link && !dials.is_empty()) else {
+            return;
+        };
+        let next = turn.guards.others(&stay.guard).into_iter().next();
+        turn.actions.extend(next.filter(|it| dials.contains(it)).map(Action::Connect));
     }
 
     /// Follows the steady link, if that has changed its guard.

@@ -130,8 +130,7 @@ impl Visits {
         };
         let dials = Vec::from_iter(turn.actions.iter().filter_map(dialled));
         self.drive(turn, |course, turn| {
-            // They are in the order of the list, so the first is the likeliest to take over.
-            _ = dials.into_iter().any(|guard| course.expect_move(guard, turn));
+            course.expect_move(&dials, turn);
             course.look_at_guards(turn);
         });
     }
