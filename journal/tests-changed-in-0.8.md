@@ -91,3 +91,54 @@ Each failed on its own seed once the simulator's runs had shifted, and attempts 
 |---|---|---|
 | `b825_…`, `reader` with stalls of 2 s | `known_bug_b825_…` | [0.7 fails it on 9 of 12 other seeds](bugs/b825-a-start-after-lost-middles.md) |
 | `a_mix_of_sizes_…` on 60 servers, and `a_crowd_leaves_…` | `known_bug_k1_…` | [B3102](bugs/b3102-last-room-after-second-seals.md), which may be a regression |
+
+**All three were looser, and are restored.** They are ordinary tests again, with the seeds and limits of 0.7. B825 also has to pass on eight seeds now.
+
+## From dd752e77 on
+
+Another model reader, which wrote none of these changes either, **read the diffs up to f797ec8c, and ran nothing.**
+
+### Looser
+
+| Change | Why it is looser | What would make it as strict |
+|---|---|---|
+| **NET3, R23:** a visit lasts up to 630 s, and the judge allows that | NET3 says 600 s, and was not among the promises that could be reworded. The limits in bytes are the same | End the timetable two marks sooner |
+| **R8:** other guards are asked for the roster "once a day" | The wording was allowed, but the code asks at each start, and every ten minutes while none answers ([B3521](bugs/b3521-scouts-ask-more-than-daily.md))† | Keep the day on the disk |
+| **R20:** a story that has not arrived is not read ahead in† | A courier with the key can then guess that its reader follows the feed. Only stories that have arrived had to be left out | List it as a known issue, or read ahead in those too |
+| The game for a pasted key, in `privacy::crowd` | The spies are stricter, since they now use the tail's lane. With it the short burst scores 1.5 times as high. CI plays only `pocket`, which has no burst† | Give the new figures in the threat model, and play `reader` in CI |
+| `b1113_…` wants the timetable's step, and not `sprint` | It looks after 20 s, when that is `jog` already†. So a long line that wrongly ends the burst now passes. `no_relays` and `…room_for_one_leg…` lose a little in the same way | Look during the burst too |
+| `a_rush_shortens_the_oldest_…` | It wanted each newcomer on `sprint`, and three exact steps. It now takes any grant†, and steps that are in order | Pin the grants and the steps |
+| `end_to_end visits` takes 864 or 300 KiB/s | A real client that never bursts passes | Work the rate out from the time left in the same status |
+| `scripts/observer` watches `jog` | VIS6 is no longer measured on the burst, which carries the requests at launch. It was not run | Start a client for each spell |
+| `ahead::a_search_with_snippets_…`, which is new | Its one sample failed, and became the median of five | Hold the slowest to a limit too |
+| `repair::plans`, which is new | With a port of 55 times the steady rate, as in a real plan, repair took 160 to 170 s of 120. The test has 14 ([why](purses.md#measured)). Its test of busy readers compares only repair's savings† | Keep 55 as an expected failure, and compare both levels |
+| **DIR1:** `transfer::folders` is unchanged | It opens with `Client::open`, which the commands no longer use. They may read 2.5 MB more, as R21 now allows, and no test bounds that in a large list | One case with `open_to_read` |
+| `under_steady_churn_…` runs 20 hours, not 100 | A fifth of the losses, and the first hour, which has few, weighs more. The limit is the same | 100 hours with fewer samples |
+
+### Outdated by a designed change, and as strict
+
+| Change | Why |
+|---|---|
+| R7, R14, R21, WEB6, VIS1, VIS5 | Within what was allowed: holds, savings, reading ahead, the site's passphrase and the timetable. A direct dial gets 3 s, not 7.5, before other guards are tried |
+| The simulator's check of a visit's links | A link may shrink only to the next step, within a second of its mark. Anywhere else it needs the excuse that a new link needed |
+| `scripts/history`, `control::tests`, `record::tests`, `spare::tests` | The new timetable's figures. Each doctored record is as far over its limit |
+| `b880_…`, `a_loss_takes_nothing_…`, `freeze_each_hop` | The first two still look during the burst. The third is held by its limit on the wait |
+| `a_transfer_goes_on_across_the_end_…`: 30 s, not 23 | It starts 7 s sooner on a slower step. The same bytes are left at the end, with the same 13 s |
+| `throughput::tests` became `fitness::tests` | The same guards are kept, and the slow ones are left as soon or sooner |
+| `b3012_…`, `privacy::starved`, `b743_…` | Two readings for a window; a span by the packets' times, still with exact equality; the old 15 s |
+| `a_steward_that_withdraws_learns_what_those_on_0_6_back` is gone | So is its code. A network on 0.6 now upgrades through 0.7, or all at once, as the changelog says |
+| `known_bug_b1943_…` is gone | Search still lists such a file, so the wish was given up and not met. Passing tests now require that it is always marked as a guess |
+| `b3120_…` stops filling where the product does | The same fleets and limit. All are small enough for the product to apply that rule |
+| `losses::tests`, `bookmark::tests`, `unsaved::tests`, the raider's `Emptied` | The same rules and the same attack, on new types and calls |
+| A port's listed bandwidth, `upgrade.py`, `bill.py`, `every_lane_…`, other versions, an order's layout | New exact figures and cases. `upgrade.py` was not run |
+| The summary's tests, and the format `;;;` | The new text, still exactly. The old lines are required of the whole summary |
+| The page's tests of outages, types and the ration | A save goes on with no press, the set of types is smaller, and the third tab still has no visit. The look-up uses an unopened key, since an open publication's head is in memory |
+| `.ci/javascript` skips `vendor` | It compares those files with the pinned package |
+
+### Stricter
+
+| Change | Why |
+|---|---|
+| B743, B1911, B2541 and B3120 became ordinary tests | The same limits. A calm megabyte is back to 2.3 s, and a frozen guard gets no extra beat |
+| The cushion's tests became `b2122_…` | Identical times for lags of up to 900 ms, where 2 ms were allowed for lags of 200 |
+| The judge's cost of a visit, and its least rate on `pocket` | 229 MB for 233, and the last step is counted too |

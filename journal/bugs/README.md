@@ -663,6 +663,11 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3360](b3360-warm-set-grew-by-reads.md): a courier's warm set grew by what had been read
 - [B3380](b3380-old-orphans-multiply.md): under heavy turnover, a few blocks got ever more spare copies (fixed in part)
 - [B3381](b3381-restarts-forget-small-losses.md): restarts forgot small losses of keepers
+- [B3520](b3520-a-guard-moves-the-marks.md): any of a client's guards can move the marks of its hold (open)
+- [B3521](b3521-scouts-ask-more-than-daily.md): a client asks other guards for the roster more often than once a day (open)
+- [B3522](b3522-early-reads-outside-the-pool.md): what is read ahead is not counted in the client's memory (open)
+- [B3523](b3523-a-waiting-search-forgets-a-loss.md): a search that waits its turn can forget one of its losses (open)
+- [B3524](b3524-a-tab-brings-back-a-follow.md): a tab that restarts its client brings back a follow that another tab ended (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
