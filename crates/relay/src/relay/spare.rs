@@ -218,7 +218,7 @@ impl Spare {
                 break;
             }
             self.give_notice(books, serial, lane.lower());
-            line.extend(lane.lower().map(|it| (greed, age, it)));
+            line.extend(lane.lower().map(|it| ((greed.0, rate(it)), age, it)));
             plan.rate -= rate(lane) - lane.lower().map_or(0, rate);
             plan.bar = Some(greed);
         }
@@ -278,9 +278,7 @@ fn rate(lane: Lane) -> u64 {
 }
 
 fn greed(greedy: &BTreeSet<Source>, source: Source, lane: Lane) -> Greed {
-    // By age alone, so that a newcomer has its whole share at once.
-    let _ = lane;
-    (greedy.contains(&source), 0)
+    (greedy.contains(&source), rate(lane))
 }
 
 impl Books {
