@@ -9,7 +9,7 @@ use shelf_client::feeds::Settings;
 use shelf_net::{
     host::Purpose,
     lane::Lane,
-    link::frame::{CircuitId, Deframer, Frame, Kind},
+    link::frame::{CircuitId, Deframer, Frame, Kind, NO_CIRCUIT},
     visit::LENGTH,
 };
 use shelf_sim::{Packet, World};
@@ -72,7 +72,7 @@ impl View {
         self.batches += 1;
         let mut note = |Frame { kind, circuit, body }: Frame<'_>| {
             let names = if kind == Kind::Create { body[..32].to_vec() } else { Vec::new() };
-            let at = (kind == Kind::Close).then_some(self.batches);
+            let at = matches!(kind, Kind::Close | Kind::Step).then_some(self.batches);
             let frames = self.frames.entry((links, circuit)).or_default();
             // A `Close` goes twice if a handshake is queued, which the relays' own ticks decide.
             if kind != Kind::Close || frames.last().is_none_or(|last| last.kind != Kind::Close) {
@@ -149,9 +149,12 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     let mut view = std::mem::take(&mut *view.lock());
     // The last second is not whole.
     view.bytes.retain(|at, _| at.0 < seconds.into());
-    // A guard sees no tails, so only legs count. Those of `pocket` last the whole visit.
-    let renewed = if lane == Lane::Pocket { 0 } else { seconds as usize / 40 };
-    assert!(view.settled.len() > 5 + renewed);
+    // A guard sees no tails, so only legs count. Only a visit's last step has a link of its own.
+    let links = if seconds * SECOND > LENGTH { 2 } else { 1 };
+    assert!(twin == Twin::Redials || view.fast_links.len() == links);
+    for link in 1..=links {
+        assert!(view.settled.keys().filter(|it| it.0 == link && it.1 != NO_CIRCUIT).count() > 5);
+    }
     view.stories = user.ready().len();
     // Only the whole of a visit on `pocket` has room for a story.
     assert!(
