@@ -44,7 +44,7 @@ pub struct Step {
 pub fn steps(lane: Lane) -> impl DoubleEndedIterator<Item = Step> {
     let marks: &[_] = match lane {
         Lane::Pocket => &[(Lane::Stroll, 21), (Lane::Amble, 30)],
-        _ => &[(Lane::Jog, 30), (Lane::Trot, 31), (Lane::Walk, 32)],
+        _ => &[(Lane::Sprint, 2), (Lane::Jog, 30), (Lane::Trot, 31), (Lane::Walk, 32)],
     };
     marks.iter().map(|&(lane, marks)| Step { lane, until: MARK * marks })
 }
