@@ -40,10 +40,12 @@ async function startParser({ command }, line, leash) {
   }
 }
 
-function startSaver({ name }, line, leash) {
+function startSaver({ name, size, isKept }, line, leash) {
+  // A kept save reaches the saver only seconds before its download, so memory would spare a large one no copy on the disk.
+  const memoryBytes = isKept && size > SAVE_MEMORY_BYTES ? 0 : SAVE_MEMORY_BYTES;
   const worker = leashed(saverAddress, leash);
   // Chromium gives a local file's workers origins of their own, so their addresses are of no use here.
-  worker.postMessage({ wantsBlob: isFromDisk, memoryBytes: SAVE_MEMORY_BYTES }, [line]);
+  worker.postMessage({ wantsBlob: isFromDisk, memoryBytes }, [line]);
   worker.onmessage = async ({ data }) => {
     if (isFromDisk && !(await isReadable(data))) return leash.postMessage("failed");
     const href = isFromDisk ? URL.createObjectURL(data) : data;

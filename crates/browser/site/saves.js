@@ -92,7 +92,7 @@ export class Save {
     this.#filled = this.view.done = this.view.moved = 0;
     this.#reached = { passed: 0, kept: 0 };
     this.#recalled = null;
-    const saver = new Helper(this.#client.page, { helper: "saver", name: this.about.name });
+    const saver = new Helper(this.#client.page, { helper: "saver", name: this.about.name, size: this.about.size, isKept: this.view.isKept });
     /** @type {Promise<void>} */
     const cancelled = new Promise((resolve) => (this.#cancel = resolve));
     cancelled.then(() => saver.kill());
