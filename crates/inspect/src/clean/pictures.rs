@@ -65,6 +65,8 @@ pub fn jpeg(mut input: Input, copy: &mut Pieces) -> Result<Medium> {
             START_OF_SCAN | END_OF_IMAGE => return Err(Damaged),
             // Tables, and the numbers of lines and of blocks between restarts.
             0xc4 | 0xcc | 0xdb..=0xdf => keep(body),
+            // The picture has no end, and this is another, such as a preview.
+            0xc0..=0xcf if has_frame => return Err(Damaged),
             0xc0..=0xcf if marker != 0xc8 => {
                 keep(body);
                 has_frame = true;

@@ -272,6 +272,8 @@ fn a_file_that_is_cut_short_anywhere_is_refused() {
             assert!(clean(&copy[..len]).is_err(), "{len} of {}", copy.escape_ascii());
         }
     }
+    let with_preview = join![b"\xff\xd8", jpeg_picture(), telling_jpeg()];
+    assert_eq!(clean(&with_preview), Err(Refusal::Damaged));
     let mut png = telling_png();
     let pixels = find(&png, b"pixels").unwrap();
     png[pixels] ^= 1;
