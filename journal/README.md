@@ -87,6 +87,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [cache-timing](cache-timing.md): Keep a courier's cache from showing in its reply times.
 - [own-guard](own-guard.md): Hide a publish from the publisher's own guard.
 - [bait-keys](bait-keys.md): Keep a made-up key from drawing reads to a guard.
+- [cleaning](cleaning.md): Copy only the listed parts of a photo or video, and fit the summary on one screen.
 - [identifying-details](identifying-details.md): Call a file checked only if no part was skipped.
 - [usher-on-steady-circuits](usher-on-steady-circuits.md): It costs a third more traffic (B802).
 - [twins-on-calm-and-starved-cores](twins-on-calm-and-starved-cores.md): B833 and B711 were not found, but a starved client shows when it is busy.
