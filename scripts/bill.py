@@ -66,7 +66,12 @@ def steps_spent(net: Network, index: int) -> int:
 
 
 def measure(
-    net: Network, monthly_bytes: int, seconds: int, readers: int, port: bool, burst: bool
+    net: Network,
+    monthly_bytes: int,
+    seconds: int,
+    readers: int,
+    port: bool,
+    burst: bool,
 ) -> bool:
     if burst:
         net.fill([10_000_000] * 16)
