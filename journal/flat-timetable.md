@@ -1,0 +1,89 @@
+# Give a visit a short burst and then one rate, and step it down in place
+
+**Problem.** A visit spent half of its bytes in two minutes, and ended at 48 KiB/s. So a megabyte in its ninth minute took 15 s, and that set the p99 of all documents.
+Each step was a new link, with about 3 s in which no tail ran. `pocket` had no visit for its last 200 s.
+
+## The timetable
+
+Servers send 4.44 bytes for each of a visit's lane, and the steady link adds 22 MB. With log-normal stays (median 120 s, σ 1.2), that model gives 492 MB for 0.7.
+
+| KiB/s | Servers' MB for a mean visit | Why not |
+|---|---|---|
+| 0.7: 864, 320, 96 and 48 | 492 | |
+| Flat 304 | 285 | See [what the burst costs](#what-the-burst-costs) |
+| 864 for 20 to 40 s, then 296 | 349 | Over the mark of 330 |
+| 864 for 0 to 20 s, then 320 | 320 | One launch in six would have no burst |
+| 864 for 20 to 40 s, then 256 | 321 | A megabyte takes 5 s |
+| **864 for 10 to 30 s, then 300** | **328** | |
+
+A burst must end on a mark, so a visit now counts from the last mark that is at least 10 s old. The flat step has to last 570 s, and the two low steps keep 20 s each, so that a lowered visit has a crowd.
+That crowd is now about 1% of visitors on each, where it was 7 to 9%. No game scores that. A visit lasts up to 630 s, within the same 275 MB.
+
+| Simulator, `raid_wait --visit`, 80 ms, a raid each minute, 4 seeds | 0.7's timetable | Now | Mark |
+|---|---|---|---|
+| Documents over 570 s: median / p99 | 1.76 / 16.2 | 1.24 / **4.43** (3,795 fetches) | 5.5 |
+| 1 MiB in the ninth minute: median | 14.9 | **4.18** | 4.5 |
+| 50 KB on `pocket`: median / p99 | Not run | **4.60** / 16.2 (3,830) | 5 / 12 |
+
+The later build also had the middle's tick and resumed legs, so these are not the timetable's gain by itself. By calculation it gives 10.5 of the ninth minute's 10.7 s.
+**What got worse:** from the burst's end to the second minute, a megabyte takes 4.2 s where it took 2.3, and 200 KB 1.3 s where it took 0.9.
+
+## What the burst costs
+
+A courier sees a tail's lane. In 0.7 nearly every pasted key was on `sprint`, so the lane told nothing. Now it splits those askers in half. The game `privacy::crowd` ignored lanes, and its spies now use them.
+
+| Clients online | At launch: 0.7 as published; no burst; burst | Pasted |
+|---|---|---|
+| 2 million | 0.88; 0.93; 0.97% | 0.05; 0.056; **0.080%** |
+| 100,000 | 17; 18; 19% | 0.9; 1.1; **1.6%** |
+| 5,000 | 85; 86; 87% | 16; 17; **24%** |
+| 1 MiB from the launch, median of 192 | | 7.6 s with no burst, and 5.45 with it |
+
+That is within the game's limits, and beyond its noise: a calculation gives 1.55 times. We scored it only after the timetable was in. The design with no burst is `ef874fce`, removed in `e26d505a`.
+Later fetches hide better than in 0.7, which no game scores: they are one crowd, and take steady circuits for 20 s in place of 160.
+
+**Not tried:** a burst of four more legs on `jog`. Couriers would then see one lane, but three times as many of them would see each fetch.
+
+## `pocket`
+
+Its 11.4 MB allow a flat 12.5 KiB/s, at which 50 KB takes over 5 s by calculation. So it has 15 KiB/s for about 400 s, and then `amble`. That has only 6, so that the steady link's 4 join it.
+16 KiB/s for 360 s failed B743's test, whose median then fell on `amble`.
+
+**Its p99 is missed.** Of the slowest 45 in two seeds, over a third were asked around the step to `amble`, which is a new link on a slow tick. Most others followed a lost middle or usher.
+A smaller cell cannot hold a handshake's reply, so that step cannot be in place until notes may span cells going down.
+
+## A step in place
+
+| Option | Verdict |
+|---|---|
+| Dial the next link early | Running legs send full cells, so both would have to fit the line. Reads under way would be lost |
+| The courier skips cells | A cell of 22 KB every 150 ms adds to each round trip |
+| Shrink a running tail | Its courier would see the mark on every tail, fetch or no fetch |
+| **Each tail has its own lane, and the leg follows its tails** | Chosen. Four seconds before the mark the client orders smaller tails. Hops see the smaller cells, and give back the room |
+
+The last large tail is cut short on a beat, which dates the start to 20 s for a fetch on it, as a fetch across a step always did.
+A leg keeps its tick, so `trot` now has one of 50 ms. `walk` keeps 100 ms and a link of its own: at 50 ms it would cost a rush 7% of its room, and the steady circuits carry fetches while it opens.
+In the test, no 20 KB fetch across a step takes 2 s.
+
+**What failed.**
+
+- A guard that died during the notice cost 3.2 s, not 1.5. The urgent order for a smaller tail took the cell that must start the standby.
+- A client that was frozen across the step drained 7 s of large cells at the lower rate. It now dials anew.
+
+## The rush
+
+At the target's density a guard has 60 MB to send for each newcomer. The steady link takes 23 of those. The rest makes 16.6 MB of visit, since a guard sends those bytes again as an usher.
+
+| `rush --visitors 400 --servers 12 --victims 0,1,2`, one seed | Report: median at launch | Pasted: median / p99 | All: p50 / p90 / p99 |
+|---|---|---|---|
+| [Before](a-rush-at-full-density.md) | | | 254 / 282 / 347 |
+| This timetable, shared evenly | 258 | 255 / 348 | 256 / 289 / 334 |
+| The oldest give way first, so a newcomer has its share at once (`2fa8704e`, removed in `10f0e2c2`) | 240 | 466 / 620 | 372 / 593 / 619 |
+| Shared evenly, with ports of 1.25 : 1 : 1 and the same sum (`--guards 1.25`) | 255 | 254 / 414 | 254 / 287 / 414 |
+
+The trial lent only 74% of the guards' room, so a tuned one would do better at launch: 187 s by calculation. It would still leave later askers the steady lane. With wider guards, middles are as full as guards, and nothing is gained.
+
+**The mark of 100 s is missed, and by calculation cannot be met on these ports.** It needs 20 MB within 100 s, and 20 more by 340 s for those who ask later. Both links together bring 28 MB by then.
+
+**A thinner steady link** was not built. A byte of visit costs guards twice what a steady one does, so in a rush thinning would lose 20 MB of each reader's to gain 9. In a calm it would save 6%.
+And if it followed the grant, a guard could move the fetches of a home with a pass (R23).
