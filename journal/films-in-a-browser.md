@@ -36,3 +36,16 @@ The parsers are now packed with LZMA too, and unpacked in a worker of their own:
 ## The link's timing
 
 Parsing runs in its own worker, and decoding in the browser's media threads, so neither holds the client's thread or the pacer's. They still share the processor. No game was played with a film, so [B1752](bugs/b1752-a-starved-tab.md) must be taken to hold for it on one core.
+
+## Figures
+
+`scripts/page.py watch --seconds 150`: 2 Mbit/s in a default visit, in Chromium, with servers of the `dev` profile on loopback and a load of about 70 on 32 cores. One run, with no delay, no failing servers and no limit of one core.
+
+| | |
+|---|---|
+| First frame | 1.3 and 0.8 s |
+| Five seeks, and four stalls between them | Each 0.4 to 1.6 s |
+| Played through | No stall |
+| Memory above an empty tab | 213 MB |
+
+A visit's long step is only a fifth faster than this film, so a player that starts at once after a seek can run dry. Waiting for a second or two more of film was not tried. Neither ten minutes nor 1 GB was run.

@@ -27,3 +27,15 @@ Argon2id takes 64 MiB, which a WebAssembly module never gives back, and would st
 
 Each tab stores only the follows that it has added or dropped, in one transaction. What is known of the feeds' entries is the last writer's, so another tab's stories can show as new twice. A lock for each save keeps two tabs from fetching it.
 A part is written only if the vault exists in the same transaction, so erasing wins over a running save. Cancelling did not at first: a test found noise being written after the removal.
+
+## Memory
+
+`scripts/page.py memory 200 --kept` in Chromium, one run each at a load of about 80. Both files were exact.
+
+| | MB above an empty tab |
+|---|---|
+| With the first 128 MiB in memory at the handover, as for any save | 602 |
+| With all of a large kept save spooled | **367**, against a mark of 300 |
+
+The second hides about as much, since its spool begins only seconds before the download itself. A save that is not kept still holds 128 MiB, which spares it a copy on the disk for minutes or hours (B721).
+With a file of zeros, the renderer grew by 160 MB in the first 35 MB, and then stayed level. We take that for the copies that IndexedDB makes of each part, which wait for the garbage collector, and did not trace it. 1 GB was not run.
