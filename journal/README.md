@@ -77,6 +77,9 @@ Each file records one decision: the problem, the options with their numbers, and
 - [read-cost](read-cost.md): Cut what a busy reader costs.
 - [reading-ahead](reading-ahead.md): Read ahead in place of padding, what couriers see of it, and why a megabyte keeps its second round trip.
 - [warm-holders](warm-holders.md): A courier that carries visits keeps every holder connected.
+- [the-middle-ticks-down](the-middle-ticks-down.md): Hide lost packets with the middle's tick, and no cushion (B2122, B2541).
+- [spares-and-handovers](spares-and-handovers.md): A pair of spares at each middle, and why tails stay short (B3020, B3021).
+- [the-launch-keeps-its-beat](the-launch-keeps-its-beat.md): Where a launch's time goes, and what a shorter beat would give away.
 - [carrier-one-owner](carrier-one-owner.md): The carrier has one owner.
 
 ## Privacy

@@ -553,7 +553,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2100](b2100-surplus-after-a-large-move.md): surplus copies stayed after a large move
 - [B2120](b2120-two-stranded-posts.md): after two stranded posts, a repeat moved a confirmed entry
 - [B2121](b2121-large-story-behind-fetches.md): in a visit on `pocket`, fetches kept out a story of 300 kB
-- [B2122](b2122-losses-beyond-the-cushion.md): a long loss still shows at the guard (open)
+- [B2122](b2122-losses-beyond-the-cushion.md): a long loss showed at the guard
 - [B2140](b2140-most-keepers-forget.md): a token pays again if most keepers do not know it and the rest are away (narrowed from 6 to 18)
 - [B2141](b2141-upgrade-soon-after-a-change.md): an upgrade soon after a change of stewards needs them all (open)
 - [B2142](b2142-slots-without-proof.md): a slot with no proof came back only within the allowance
@@ -603,7 +603,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B2522](b2522-post-costs-more.md): a post can cost more than its preview said (no fix)
 - [B2523](b2523-long-story-behind-fetches.md): fetches keep out a story that the lane cannot carry in 30 s (open)
 - [B2540](b2540-steady-middles-in-the-guards-zone.md): steady middles, and so a visit's fallbacks, ignored the guard's zone
-- [B2541](b2541-the-cushion-slows-a-megabyte.md): the usher's cushion takes a megabyte past 2.3 s (open)
+- [B2541](b2541-the-cushion-slows-a-megabyte.md): the usher's cushion took a megabyte past 2.3 s
 - [B2542](b2542-what-a-courier-cannot-bring.md): what is left of a guard's hold on the roster (open)
 - [B2560](b2560-cells-are-spliced.md): neighbouring cells of a PDF were spliced line by line
 - [B2561](b2561-late-word-beside-a-mark.md): B2441 still showed on a line with a footnote's mark
@@ -637,6 +637,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3013, B3221](b3013-tabs-pass-the-ration.md): tabs passed the day's ration, and a fast lane was resumed unasked
 - [B3014, B3220, B3222](b3014-tabs-do-not-hear.md): in WebKit, tabs of the single file stayed connected, and erasing erased nothing
 - [B3015](b3015-held-link-dropped.md): a tapped link was dropped in silence
+- [B3020, B3021, B3320, B3321](b3020-healthy-legs-are-abandoned.md): a visit gave up sound legs, and lacked spares for failed ones
 - [B3022](b3022-a-slow-guard-holds-visitors.md): a slow guard was ten times worse than a dead one
 - [B3024](b3024-webkit-articles-and-saves.md): in WebKit an article's links did nothing, and the single file could not save
 - [B3025](b3025-windows-authorities.md): on Windows, bridges depended on the clock

@@ -1,4 +1,4 @@
-# B2122: a long loss still shows at the guard (open)
+# B2122: a long loss showed at the guard
 
 **Found by** the model that fixed [B800](b800-lost-packets-mark-a-visit.md), by calculation.
 
@@ -14,4 +14,6 @@
 
 **Why it was not kept.** The game shows no gain beyond its noise, and all scores are under its mark of 2%. A better spy may do more, since the gap is there. The deepest breaks the limit of 2.75 s, and no depth covers every loss.
 
-**Test.** `relay::cushion::tests::known_bug_b2122_…`.
+**Fix.** [The middle ticks](../the-middle-ticks-down.md), so no loss leaves a gap.
+
+**Test.** `circuit::tests::b2122_…`.
