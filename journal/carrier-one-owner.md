@@ -57,7 +57,7 @@ None was changed or traced.
 
 ## Not done
 
-The health monitors share a `Meter`, and are not merged. `link/throughput.rs` still judges a steady guard over 8 s from its own counts, and `control/visit/line.rs` a visit over 1 s. One rule would change when guards are left, so it belongs with B3022.
+The health monitors share a `Meter`, and are not merged. `link/throughput.rs` still judges a steady guard over 8 s from its own counts, and `control/visit/line.rs` a visit over 1 s. One rule would change when guards are left, so it belongs with [B3022](bugs/b3022-a-slow-guard-holds-visitors.md), which has since replaced the first.
 
 ## Where the next changes go
 

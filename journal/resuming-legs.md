@@ -39,6 +39,31 @@ So the outage is played out a second time before a new errand's answer comes. Ta
 Dropping those cells at the middle would leave the design that won, with more parts. The client could say whether it wants them, but that would tell its middle that it was busy.
 Keeping cells also cost each usher 2 s of its rate in memory, and a copy of each. A spare leg needs four notes at most.
 
+## Noticing and dialling
+
+What a fetch pays that is asked for as the guard fails, in seconds. Other changes landed between the rows, so each gain is from its own pair of runs.
+
+| Change | Frozen | Killed | How it was had |
+|---|--:|--:|---|
+| 0.7 | 2.88 | 2.46 | The tables above |
+| Spares resume | -1.36 | -1.33 | The same |
+| They run before the usher has answered | About -0.1 | About -0.2 | Beside the removal of the usher's cushion, so not by itself |
+| The visit connects beside the steady link's dial (`early.rs`) | -0.17 | 0 at first | With and without. A later dial took the connection's place, until only the likeliest guard got one |
+| It follows the steady link at once, and not on a look every 40 ms | -0.02 | -0.02 | Calculated |
+| **Now,** on `jog`, where a lone spare no longer takes over | **0.99** | **0.50** | Eight worlds, whose worst were 1.02 and 0.51 |
+
+What is left above the floor is the moment that the old guard gets to catch up, and a round trip for the visit's own grant.
+We did not shorten the noticing. Each false alarm shows a visitor to two more guards (B843).
+
+**A first guard that never answers** was all of the slowest 1% of launches, since a visitor's first dial had 7.5 s to itself (B1113). That time was for five round trips through a bridge. A direct dial now has 3 s for the two of TCP and TLS, and then the rest.
+Such a launch fetches its megabyte in a median of 8.2 s, and the p99 of 1,200 launches went from 12.9 to 8.7 s, of which other changes gave about 0.4. The price is that a direct line with round trips of 1.5 to 2.5 s now dials other guards.
+Knowing when TCP alone has connected would find a frozen program in about half of that time. It was not built.
+
+## What it shows
+
+`privacy::collusion::moves` freezes eight visitors' guards. In each, three ushers and three middles had a leg, where new legs would have made that about six. The new guard saw no middle's id or signature, and the old one no leg's name.
+The ushers learn a second guard. A courier still sees a standby begin off the beat as the new guard gets its client (B111), and no game scores that pair, before or now.
+
 ## Choices
 
 | Question | Built | Why |

@@ -639,6 +639,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3015](b3015-held-link-dropped.md): a tapped link was dropped in silence
 - [B3020, B3021, B3320, B3321](b3020-healthy-legs-are-abandoned.md): a visit gave up sound legs, and lacked spares for failed ones
 - [B3022](b3022-a-slow-guard-holds-visitors.md): a slow guard was ten times worse than a dead one
+- [B3023](b3023-pocket-on-64-kbits.md): on 64 kbit/s, one `pocket` client failed a fetch after its visit (not shown again)
 - [B3024](b3024-webkit-articles-and-saves.md): in WebKit an article's links did nothing, and the single file could not save
 - [B3025](b3025-windows-authorities.md): on Windows, bridges depended on the clock
 - [B3026](b3026-silent-failures-of-a-server.md): a dropped server raised no alarm, and SIGHUP stopped one for good
