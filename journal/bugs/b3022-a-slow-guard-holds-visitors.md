@@ -32,3 +32,5 @@ So a guard that still brings the steady lane only lowers the visit, as a slow li
 On a simulated line of 40 KB/s with no limit on its queue, a visitor now dials two more guards, where without the verdict it does not. At 36 it does either way, and from 45 it does not. At 200 it takes a detour for lack of ushers, with the verdict or without, which we did not trace.
 
 **Tests.** `visits::slow_guards`, and those in `fitness.rs`.
+
+**A test that this broke.** A client on 150 kbit/s now tries other guards sooner, and their openings lengthen the queue of the simulated line. So it blamed that line for 95 s after it was mended, where `passes::slow_lines` allows 90. Long readings were our first guess, and wrong. A window that keeps up now counts twice if its guard has never been short.

@@ -47,7 +47,9 @@ impl NarrowLine {
             return;
         }
         if reading.keeps_up_both_ways() {
-            self.evidence = self.evidence.saturating_sub(1);
+            // A guard that has never been short over this line says more about it.
+            let weight = if self.short_with.contains(&guard) { 1 } else { 2 };
+            self.evidence = self.evidence.saturating_sub(weight);
             if self.evidence == 0 {
                 *self = Self::new(self.active_links);
             }
