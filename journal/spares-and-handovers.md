@@ -34,3 +34,18 @@ A trace of real processes showed what the simulator does not. A courier answers 
 A tail carries one feed, so by calculation catching up would take three times as long, and a courier would see more of one reader's files. No game scores that. Real links may gain more from long tails than the model does, and that was not run.
 
 **Left untried:** a courier that pads a new link before its tail runs, so that TCP's window is open. By calculation it saves 0.1 s on the top step at 80 ms, for 2% of a courier's bytes.
+
+## All together
+
+`raid_wait --visit --round-trip-ms 80 --first 100`, on seeds that nothing was tuned on. "After" also has the new timetable and legs that outlive their guard. The simulator has no slow start here, and servers' work takes no time.
+
+| Median / p99, s | Fetches after | Before (`dd752e77`) | After |
+|---|--:|---|---|
+| Documents over 570 s. "Before" had seeds 0 to 3 | 4,141 | 1.76 / 16.2 | 1.20 / 4.45 |
+| 50 KB on `pocket` | 3,832 | 4.40 / inf | 4.63 / 15.2 |
+| 200 KB in the first step | 977 | 1.11 / 2.13 | 0.92 / 1.72 |
+| The same, with 1% loss on the reader's line | 220 | 1.17 / 2.42 | 0.98 / 1.90 |
+| The same, with round trips of 80 to 200 ms | 217 | 1.44 / 3.56 | 1.25 / 2.46 |
+| 1 MiB from the launch | 480 | 5.75 / 12.8 | 5.25 / 8.5 |
+
+Five of the 4,141 documents took 8 to 16 s, three of them after a killed middle. They were not traced.

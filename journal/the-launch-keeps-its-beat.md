@@ -18,7 +18,7 @@ Any design that hides as well must spread the delay as much. The best shape, a f
 
 ## Where the time goes
 
-One launch on real processes at 80 ms, from a debug build on a busy machine. The first row and the last are from other traces.
+One launch on real processes at 80 ms, from a debug build on a busy machine. The first row and the last are from other traces, and the order takes half of the leg's round trip.
 
 | Stage | Seconds | Floor | What stands between |
 |---|---|---|---|
