@@ -42,10 +42,11 @@ A tail carries one feed, so by calculation catching up would take three times as
 | Median / p99, s | Fetches after | Before (`dd752e77`) | After |
 |---|--:|---|---|
 | Documents over 570 s. "Before" had seeds 0 to 3 | 4,141 | 1.76 / 16.2 | 1.20 / 4.45 |
-| 50 KB on `pocket` | 3,832 | 4.40 / inf | 4.63 / 15.2 |
+| 50 KB on `pocket` | 3,832 | No figure | 4.63 / 15.2 |
 | 200 KB in the first step | 977 | 1.11 / 2.13 | 0.92 / 1.72 |
 | The same, with 1% loss on the reader's line | 220 | 1.17 / 2.42 | 0.98 / 1.90 |
 | The same, with round trips of 80 to 200 ms | 217 | 1.44 / 3.56 | 1.25 / 2.46 |
 | 1 MiB from the launch | 480 | 5.75 / 12.8 | 5.25 / 8.5 |
 
 Five of the 4,141 documents took 8 to 16 s, three of them after a killed middle. They were not traced.
+On the old `pocket` over a tenth of the fetches passed the limit of 120 s. The measure probably went on asking at the rate of the visit after that had ended, so we do not count the run.
