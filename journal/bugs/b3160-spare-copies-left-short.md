@@ -8,7 +8,17 @@
   A count for each operator and round in the bookmark would close it, if there were room for one.
 - **B3162.** `b1800_unread_files_outlast_the_worst_tenth_of_3000_full_servers` fails: 20 MB did not come in 60 s. How late it was is not known.
   The same raid with 1,200 servers, 60 spies and 125 more took 49 s. Its trace shows enough copies, and that each of two wholly taken stripes stalled the fetch for 12 s, one after the other, since the reader reaches the second only after the first. A fleet of 3,000 needs one or two more waves of 3 s for each search.
-  Not tried: ask as many holders as the lacking columns need once one block has shown the stripe to be real, and let a fetch read on past a stack that has stalled.
+  Two changes narrowed it, and **it stays open**:
+
+  | Change | What it gains by itself |
+  |---|---|
+  | A visit takes reads that have stalled for a round trip out of its window, up to a stack on each tail | Two stacks that each stall for 12 s cost 6 MB at 300 KiB/s 5.8 s, not 21.1 (`visits::holders`). Our first version released a read only when it was asked again, and gained nothing |
+  | A search asks a twelfth of the holders, and at the first block as many as the missing columns need | About 3 s for a whole stripe among 3,000 servers, by calculation. It was not timed alone |
+
+  With both, a tenth of 1,200 servers left 20 MB at 42 s. Among 3,000 the test failed once more, and a traced run of a later build took 58.5 s.
+  In that one nothing came for 13 s, and then no stall stopped the fetch. But the burst ended at 30 s with 7.5 MB to go, and for 10 s it had one tail of two.
+  Since visits have a short burst, 20 MB takes up to about 55 s with no raid at all, by calculation. So this size is at the edge of what a visit can bring in a minute.
+  Not tried: start the search as soon as most of a stripe's holders are silent, without the two rounds of asking them.
 
 ## B3160: the other holders remind it
 
