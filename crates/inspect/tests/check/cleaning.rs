@@ -1,8 +1,8 @@
 //! Clean copies. All that must go holds [`SECRET`], and all that must stay is compared.
 
-use std::io::Cursor;
+use std::io::{Cursor, Read};
 
-use flate2::Crc;
+use flate2::{Crc, read::ZlibDecoder};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use shelf_inspect::{
     Coverage,
@@ -212,7 +212,11 @@ fn a_png_and_a_webp_keep_their_pixels_and_orientation() {
     assert_eq!(cleaned(&telling_png()), png_of(&png_chunk(b"eXIf", TURNED)));
     assert_eq!(cleaned(&telling_webp()), webp_of(0x0a, b"", &chunk(b"EXIF", TURNED)));
     let profile = png_chunk(b"iCCP", &join![SECRET, [0, 0], zlib(&named_profile())]);
-    assert!(find(&cleaned(&png_of(&profile)), b"iCCP").is_some());
+    let copy = cleaned(&png_of(&profile));
+    let packed = &copy[find(&copy, b"iCCPICC\0\0").unwrap() + 9..];
+    let mut profile = Vec::new();
+    ZlibDecoder::new(packed).read_to_end(&mut profile).unwrap();
+    assert!(find(&profile, b"red!").is_some() && find(&profile, SECRET).is_none());
 }
 
 #[test]
