@@ -160,7 +160,9 @@ def a_long_save_is_offered_the_field_lane_with_its_cost(desk: Desk) -> None:
     desk.look_up(desk.publish(desk.write("long.bin", os.urandom(9 * MEGABYTE))))
     tab.shows("#item-field", "one hour")
     assert "four hours" not in tab.text("#item-field")
-    tab.check_fit()
+    # WebKitGTK's window cannot be as narrow as a phone.
+    if tab.driver.name != "MiniBrowser":
+        tab.check_fit()
     desk.start()
     tab.click("#transfers-field button")
     tab.shows("#question", "GB of data")
