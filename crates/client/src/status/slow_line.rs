@@ -14,12 +14,17 @@ const WITH_HEADERS: f64 = 1.1;
 /// The cause, what `lane` needs, and the next step.
 pub fn words(lane: Lane) -> String {
     let slower = Lane::ALL.into_iter().take_while(|it| *it != lane).last();
+    let offer = |lane| format!("the {lane} lane, which needs {}", needs(lane));
     let step = match slower {
-        Some(slower) => format!(
-            "Stop the client and start it on the {slower} lane, which needs {}, or use a faster \
-             connection",
-            needs(slower)
+        // Many lines that are too slow for `desk` are too slow for `field` as well.
+        Some(Lane::Field) => format!(
+            "Stop the client and start it on {}, or on {}, or use a faster connection",
+            offer(Lane::Field),
+            offer(Lane::Reader)
         ),
+        Some(slower) => {
+            format!("Stop the client and start it on {}, or use a faster connection", offer(slower))
+        }
         None => "No lane needs less, so use a faster connection".to_owned(),
     };
     format!(
