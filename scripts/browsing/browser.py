@@ -269,6 +269,8 @@ def browser(name: str, folder: Path) -> Iterator[WebDriver]:
     with ExitStack() as cleanup:
         if name == "webkit":
             environment["DISPLAY"] = cleanup.enter_context(unseen_screen())
+            # Its threads that paint through OpenGL can crash in Mesa's software driver.
+            environment["WEBKIT_SKIA_ENABLE_CPU_RENDERING"] = "1"
         port = cleanup.enter_context(kept_port())
         driver = cleanup.enter_context(start(folder, environment, port))
         # Selenium would give up on a busy browser sooner than we do.
