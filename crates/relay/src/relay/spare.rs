@@ -159,7 +159,11 @@ impl Spare {
         began: u64,
     ) -> Option<(Lane, Loan)> {
         let books = &mut *self.books.lock();
-        let last = asked.and_below().last().filter(|it| rate(*it) <= room.most)?;
+        let is_new = Lane::SPARE.iter().all(|it| it.lower() != Some(asked));
+        // A visit that the plan has ended for lack of any room must not come back a step lower.
+        let most =
+            if is_new { room.most } else { room.most.min(room.for_a_rush.max(room.planned)) };
+        let last = asked.and_below().last().filter(|it| rate(*it) <= most)?;
         let (greedy, plan, held) = (books.greedy(room), books.plan(), books.links_rate());
         let promised: u64 = books.links.values().map(|it| rate(it.lane)).sum();
         let bar = plan.and_then(|it| it.bar);
@@ -178,7 +182,6 @@ impl Spare {
             self.revoke(books, books.first_link(&greedy)?);
         }
         let loan = self.lend(books, Use::Link, rate(lane));
-        let is_new = Lane::SPARE.iter().all(|it| it.lower() != Some(asked));
         books.links.insert(loan.key.1, Link { lane, source, began, is_new });
         Some((lane, loan))
     }
