@@ -9,8 +9,9 @@ use super::*;
 
 /// With a grace period of 20 s, times are a fifteenth of the real ones.
 const TIMES: u32 = 15;
-/// The real port is 55 times the steady rate. Here that would leave 5 KB/s, which the stewards'
-/// probes and the roster use up, since they do not shrink with the blocks.
+/// The real port is this many times the steady rate.
+const REAL_PORT_TIMES: u64 = 55;
+/// Here that leaves 5 KB/s, and repair is late (B3460). Most cases have a higher steady rate.
 const PORT_TIMES: u64 = 14;
 /// What a real holder has saved a week after it was set up: a third of a purse that is a quarter as
 /// large, for its port.
@@ -18,11 +19,15 @@ const A_WEEK: Levels = Levels { repair: STEPS / 3 / 4, links: 0 };
 
 /// Each holder's port sends its blocks in 3,200 s.
 async fn on_plans(world: &World, levels: Levels) -> Cluster {
+    on_plans_with(world, levels, PORT_TIMES).await
+}
+
+async fn on_plans_with(world: &World, levels: Levels, port_times: u64) -> Cluster {
     let plan = ClusterSpec { servers: 21, seed_stripes: 380, slots: 3782, ..Default::default() };
     let stored = (plan.seed_stripes * COLUMNS * 3 * BLOCK_BYTES / 14) as u64;
     let port = stored * u64::from(TIMES) / 3200;
     let cluster =
-        Cluster::start_with_plans(world, plan, |_| Some(port / PORT_TIMES), |_| Some(port));
+        Cluster::start_with_plans(world, plan, |_| Some(port / port_times), |_| Some(port));
     for server in &cluster.servers {
         server.restart_with_savings(levels).await;
     }
@@ -43,6 +48,16 @@ fn a_tenth_is_repaired_in_time_out_of_savings() {
         sleep(P4).await;
         let lowest = on_disks(&cluster).iter().map(|it| it.repair).min();
         assert!(lowest < Some(A_WEEK.repair / 2), "{lowest:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "blocks are short after")]
+fn known_bug_b3460_a_tenth_is_repaired_in_time_at_the_real_ratio_of_port_to_plan() {
+    World::run(1, async |world| {
+        let cluster = on_plans_with(&world, A_WEEK, REAL_PORT_TIMES).await;
+        cluster.servers[1..3].iter().for_each(SimServer::kill);
+        heals_within(&cluster, P4 / TIMES).await;
     });
 }
 
@@ -89,7 +104,5 @@ fn heals_beside_readers(are_busy: bool) -> Vec<Levels> {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
 fn busy_readers_neither_make_repair_late_nor_spend_its_savings() {
-    let repair =
-        |are_busy| Vec::from_iter(heals_beside_readers(are_busy).iter().map(|it| it.repair));
-    assert_eq!(repair(true), repair(false));
+    assert_eq!(heals_beside_readers(true), heals_beside_readers(false));
 }

@@ -103,6 +103,17 @@ impl Losses {
         self.0[later - 1].footprint.servers.extend(footprint.servers);
     }
 
+    /// Takes back what has been forgotten since these losses were the `earlier` ones. Those are
+    /// bounded apart, so that no recent loss is joined to one with a stale ring.
+    fn recall(&mut self, mut earlier: Self) {
+        let oldest = self.0.first().map(|it| it.first_at);
+        earlier.0.retain(|it| oldest.is_none_or(|oldest| it.last_at < oldest));
+        while earlier.0.len() > LOSSES_MAX {
+            earlier.join_the_closest();
+        }
+        self.0.splice(..0, earlier.0);
+    }
+
     fn all(&self) -> impl Iterator<Item = &Footprint> {
         self.0.iter().map(|it| &it.footprint)
     }
@@ -150,6 +161,7 @@ impl Danger {
         if let Some(earlier) = earlier {
             self.since = earlier.since;
             self.within.extend(earlier.within);
+            self.losses.recall(earlier.losses);
         }
         self
     }
@@ -302,11 +314,28 @@ mod tests {
         assert!(Risk::of(&losses, now, 100, 0).likely.unwrap().contains(7));
     }
 
+    #[test]
+    fn b3523_a_search_that_waits_keeps_a_loss_of_over_an_hour_ago() {
+        let roster = roster(0..180);
+        let holders = Vec::from_iter(placement::holders(roster.ring(), 7).iter().map(|it| it.id()));
+        let other = (0..60).map(|it| id(3 * it + 1)).find(|it| !holders.contains(it));
+        let start = Instant::now();
+        let mut losses = Losses::default();
+        let mut searches = Searches::default();
+        for (minute, server) in [0, 30, 59, 61].into_iter().zip(holders.into_iter().chain(other)) {
+            let now = start + MINUTE * minute;
+            losses.forget_old(now);
+            losses.add(now, footprint(&roster, &[server]));
+            searches.add(now, Risk::of(&losses, now, 100, 0));
+        }
+        assert!(searches.next(start + MINUTE * 62).unwrap().danger.contains(7));
+    }
+
     /// Each hour 0.5% of 3,000 servers go silent, as in `journal/measurements-0.3.md`. Prints the figures.
     #[test]
     fn under_steady_churn_a_full_disk_reads_a_thousandth_of_its_labels_an_hour() {
-        const HOURS: u32 = 20;
-        const SAMPLES: usize = 20_000;
+        const HOURS: u32 = 100;
+        const SAMPLES: usize = 4_000;
         let roster = roster(0..3000);
         let start = Instant::now();
         let mut rng = StdRng::seed_from_u64(1);
