@@ -8,7 +8,7 @@ A visit's tail goes to any courier and lasts seconds, so in a large fleet with f
 | Always keep all | A fleet of 3,000 with no visitor would hold two million connections, and so would its tests |
 | More holders for each circuit | The count rises only once the tail has come, which is too late for it |
 | Make a cold call cheap, with TLS's early data | Not built. TCP's round trip would stay, and a call could be replayed |
-| **Keep all for 30 minutes after carrying a visit's tail** | Kept. It follows tails, busy or idle, and never reads. Steady readers gain too |
+| **Keep all for 30 minutes after carrying a visit's tail** | Built in b7856db6, and [removed](#why-it-was-removed). It follows tails, busy or idle, and never reads. Steady readers gain too |
 
 The simulator, 80 ms, 12 visitors, before the usher's cushion went (`SERVERS=750 EARLIER=100 ONLY=fetch` with the table of [reading ahead](reading-ahead.md)). Median and worst, in seconds:
 
@@ -28,3 +28,11 @@ Neither memory nor processor time was measured on real sockets.
 
 **Not tried.** A block of 32 KiB passes a new connection's first window, so the first one from each holder takes a round trip more, which the simulator does not model.
 Pings could be 150 s apart. The hedge could follow each holder's own round trip.
+
+## Why it was removed
+
+Among [3,000 real servers](where-the-time-goes.md), 50 to a machine, it asked for two million connections. Within four minutes the machines' tunnels were full, and dials began to time out.
+Each courier dialled every missing holder again in each round. One machine then opened 11,900 connections a second, and had 5,900 established beside about 60,000 under way. We stopped the run.
+
+A courier on a machine of its own would have had room. But one whose line falters would do the same to it, since nothing backs off, and the design cannot be measured at full size. So a courier again keeps four holders for each circuit, and the test of the removed rule went with it.
+**To try:** halve the set while most of it fails to connect, and ping less often. A courier with over 500 circuits still dials all holders with no backoff, as in 0.7.

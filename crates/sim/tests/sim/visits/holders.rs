@@ -53,32 +53,7 @@ fn b3162_a_fetch_reads_on_past_stacks_that_have_stalled() {
 }
 
 #[test]
-fn a_courier_that_has_carried_an_idle_visit_dials_no_holder_for_the_next() {
-    World::run(2, async |world| {
-        let spec = ClusterSpec { servers: 210, slots: 60, ..ClusterSpec::default() };
-        let cluster = Cluster::start(&world, spec);
-        let stripe = cluster.plant_random();
-        go_wide(&world);
-        let client = visit(&cluster, Lane::Reader).await;
-        sleep(seconds(3.0)).await;
-        let used = cluster.server(&client.carrier().visit_circuits()[0].courier());
-        sleep(seconds(4.0)).await;
-        client.machine.kill();
-        sleep(seconds(120.0)).await;
-
-        let courier = used.with(|it| it.courier().clone()).unwrap();
-        for column in 0..16 {
-            let began = Instant::now();
-            let read = Errand::Read { stripes: vec![stripe], column, offset: 0, len: 9 };
-            courier.answer(read).await.unwrap();
-            assert!(began.elapsed() < seconds(0.15), "{:?}", began.elapsed());
-        }
-    });
-}
-
-/// A spy can start a visit, and so choose when a courier begins to connect to all holders.
-#[test]
-fn b3360_while_a_courier_connects_to_all_a_block_that_was_just_read_comes_no_sooner() {
+fn b3360_among_many_holders_a_block_that_was_just_read_comes_no_sooner() {
     World::run(3, async |world| {
         let spec = ClusterSpec { servers: 750, slots: 20, ..ClusterSpec::default() };
         let cluster = Cluster::start(&world, spec);

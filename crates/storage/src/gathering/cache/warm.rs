@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use shelf_net::{identity::Contact, placement::HOLDER_HOUSES, roster::House, rpc::CONNECTIONS_MAX};
 use shelf_node::Node;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const ROUND: Duration = Duration::from_secs(2);
 /// The cost follows the circuits, busy or idle, so that a large fleet with few readers stays cheap.
@@ -17,23 +17,13 @@ const HOLDERS_MIN: usize = 64;
 /// The set grows by this many in turn, connected or not. If the connections that reads have opened
 /// joined it sooner, reply times would show which those are (R10).
 const MORE_PER_ROUND: usize = 64;
-/// For this long after it has carried a visit, a courier keeps every holder connected. A visit's tail
-/// is too short to wait for that, and its two round trips to dial would be a fifth of most waits.
-/// Each connection costs about 6 bytes a second (`journal/warm-holders.md`).
-const ALL_AFTER_VISIT_FOR: Duration = Duration::from_secs(1800);
 
 pub async fn keep_warm(node: Arc<Node>) {
-    let mut all_until = Instant::now();
     let mut count = 0;
     loop {
-        // That counts tails, busy or idle, so it shows nothing of reads.
-        if node.lane_rates.lent.get() > 0 {
-            all_until = Instant::now() + ALL_AFTER_VISIT_FOR;
-        }
         if node.house() == Some(House::Courier) {
             let earned = node.circuits.get() as usize * HOLDERS_PER_CIRCUIT;
-            let wanted = if Instant::now() < all_until { CONNECTIONS_MAX } else { earned };
-            count = wanted.clamp(HOLDERS_MIN, CONNECTIONS_MAX).min(count + MORE_PER_ROUND);
+            count = earned.clamp(HOLDERS_MIN, CONNECTIONS_MAX).min(count + MORE_PER_ROUND);
             first_holders(&node, count).iter().for_each(|holder| node.peers.keep_open(holder));
         }
         sleep(ROUND).await;
