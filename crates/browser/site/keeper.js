@@ -47,7 +47,12 @@ export class Keeper {
   /** For each client that this tab starts. @param {Reader} reader */
   async attach(reader) {
     this.#name = reader.sealedName("vault");
-    if (this.#vault) await this.#restore(this.#vault, reader).catch(() => (this.#vault = null));
+    if (this.#vault) {
+      const storedBefore = this.#saved.follows;
+      await this.#restore(this.#vault, reader).catch(() => (this.#vault = null));
+      // The tab carries its follows over. One that another tab has ended must not count as new.
+      this.#saved.follows = [...new Set([...this.#saved.follows, ...storedBefore])];
+    }
     if (!this.#vault) await this.salt().catch(() => {});
     this.#reader = reader;
   }

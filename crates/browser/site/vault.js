@@ -13,6 +13,8 @@ import { keyOf, randomBytes, seal, unseal } from "./sealing.js";
  */
 /** @typedef {{follows: string[], saves: KeptSave[], snapshot: Bytes}} Contents */
 
+/** Of the JSON and of the parts that it lists. */
+const FORMAT = 1;
 const SALT_BYTES = 16;
 const LENGTH_BYTES = 4;
 /** Its length is this or a double of it, and so says little of what is kept. */
@@ -70,7 +72,7 @@ export class Vault {
 
   /** @param {Contents} contents */
   async #encode({ follows, saves, snapshot }) {
-    const text = new TextEncoder().encode(JSON.stringify({ follows, saves, snapshotBytes: snapshot.length }));
+    const text = new TextEncoder().encode(JSON.stringify({ format: FORMAT, follows, saves, snapshotBytes: snapshot.length }));
     const used = LENGTH_BYTES + text.length + snapshot.length;
     const plain = new Uint8Array(Math.max(PADDED_BYTES_MIN, 2 ** Math.ceil(Math.log2(used))));
     new DataView(plain.buffer).setUint32(0, text.length);
@@ -88,7 +90,8 @@ export class Vault {
     const plain = await unseal(this.#key, this.name, stored.slice(SALT_BYTES));
     if (!plain) return null;
     const end = LENGTH_BYTES + new DataView(plain.buffer).getUint32(0);
-    const { follows, saves, snapshotBytes } = JSON.parse(new TextDecoder().decode(plain.subarray(LENGTH_BYTES, end)));
+    const { format, follows, saves, snapshotBytes } = JSON.parse(new TextDecoder().decode(plain.subarray(LENGTH_BYTES, end)));
+    if (format !== FORMAT) throw new Error("your follows and saves were kept by a newer version of this page. Reload it");
     return { follows, saves, snapshot: plain.slice(end, end + snapshotBytes) };
   }
 }
