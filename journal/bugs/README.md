@@ -667,7 +667,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3381](b3381-restarts-forget-small-losses.md): restarts forgot small losses of keepers
 - [B3520](b3520-a-guard-moves-the-marks.md): any of a client's guards can move the marks of its hold (open)
 - [B3521](b3521-scouts-ask-more-than-daily.md): a client asks other guards for the roster more often than once a day (open)
-- [B3522](b3522-early-reads-outside-the-pool.md): what is read ahead is not counted in the client's memory (open)
+- [B3522](b3522-early-reads-outside-the-pool.md): what is read ahead was not counted in the client's memory
 - [B3523](b3523-a-waiting-search-forgets-a-loss.md): a search that waits its turn can forget one of its losses
 - [B3460](b3460-repair-on-a-real-plan.md): P4 is not shown at a real plan's ratio of port to steady rate (open)
 - [B3524](b3524-a-tab-brings-back-a-follow.md): a tab that restarts its client brings back a follow that another tab ended (changed, with no test)
@@ -717,3 +717,4 @@ One file for each: who found it, its cause, the fix and its cost.
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
 - [W29](w29-hidden-text.md): an article's hidden text had no notice
+- [B3540](b3540-a-story-is-not-read-ahead.md): not reading ahead in a story hints at a follower (open)

@@ -3,7 +3,7 @@
 //! Their bytes are unchecked. A [`Reading`](super::reading::Reading) takes them in place of its own
 //! first try, and checks them as it would any others.
 
-use std::{future::ready, num::NonZeroUsize, ops::Range};
+use std::{future::ready, num::NonZeroUsize, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
@@ -15,7 +15,10 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use shelf_format::{BLOCK_BYTES, FileKey, STRIPE_DATA_BYTES, Span, Stack, stack};
 
-use super::session::{Session, Trouble};
+use super::{
+    memory::{HeldMemory, MemoryPool},
+    session::{Session, Trouble},
+};
 use crate::carrier::Delivered;
 
 /// 4 MiB, which holds a root stack and all that is read ahead at one time.
@@ -30,6 +33,8 @@ const RACED_HEAD_ONE_IN: u32 = 32;
 /// The early reads of one publication. Dropping it cancels those that have not been sent.
 pub(super) struct EarlyReads {
     session: Session,
+    /// Where each read takes its room. `None` if the owner holds room for them all.
+    pool: Option<Arc<MemoryPool>>,
     reads: Mutex<LruCache<Column, Vec<EarlyRead>>>,
     /// What readers have asked for by themselves, which is not worth reading ahead.
     noted: Mutex<LruCache<Column, Vec<Range<u32>>>>,
@@ -48,6 +53,7 @@ struct EarlyRead {
     need: Need,
     /// `None` if it was refused.
     answer: Shared<BoxFuture<'static, Option<Delivered>>>,
+    _room: Option<Arc<HeldMemory>>,
 }
 
 /// Whether a reader will want the bytes of an early read.
@@ -71,10 +77,16 @@ impl Column {
 }
 
 impl EarlyReads {
+    /// For an open publication. A read for which `pool` has no room is left to its reader.
+    pub(super) fn in_pool(session: Session, pool: Arc<MemoryPool>) -> Self {
+        Self { pool: Some(pool), ..Self::new(session) }
+    }
+
+    /// For a fetch that holds room for all that it asks for.
     pub(super) fn new(session: Session) -> Self {
         let reads = Mutex::new(LruCache::sparse(COLUMNS_KEPT));
         let noted = Mutex::new(LruCache::sparse(COLUMNS_NOTED));
-        Self { session, reads, noted }
+        Self { session, pool: None, reads, noted }
     }
 
     pub(super) fn session(&self) -> &Session {
@@ -110,8 +122,9 @@ impl EarlyReads {
     /// Puts one read in the carrier's queue.
     pub(super) fn ask(&self, column: Column, bytes: Range<u32>, need: Need) {
         let flow = &self.session.flow;
-        let read = flow.start_read(column.stack.stripes(), column.number, bytes.clone());
-        self.add(column, EarlyRead { bytes, need, answer: read.map(Result::ok).boxed().shared() });
+        self.add(column, bytes.clone(), need, || {
+            flow.start_read(column.stack.stripes(), column.number, bytes).map(Result::ok).boxed()
+        });
     }
 
     /// Notes that a reader has asked for `span`.
@@ -127,15 +140,30 @@ impl EarlyReads {
     /// Keeps the verified bytes that a reader has fetched by itself, which fill the gap that it left.
     pub(super) fn keep(&self, span: &Span, mut stored: Bytes) {
         for (column, bytes) in Column::all_of(span) {
-            let part = Delivered { bytes: stored.split_to(bytes.len()), couriers: Vec::new() };
+            let part = stored.split_to(bytes.len());
             if self.gaps(column, bytes.clone()) == [bytes.clone()] {
-                let answer = ready(Some(part)).boxed().shared();
-                self.add(column, EarlyRead { bytes, need: Need::Sure, answer });
+                self.add(column, bytes, Need::Sure, || {
+                    // A slice would keep all of `stored` in memory, uncounted.
+                    let bytes = Bytes::copy_from_slice(&part);
+                    ready(Some(Delivered { bytes, couriers: Vec::new() })).boxed()
+                });
             }
         }
     }
 
-    fn add(&self, column: Column, read: EarlyRead) {
+    /// Starts a read, unless there is no room for its bytes.
+    fn add(
+        &self,
+        column: Column,
+        bytes: Range<u32>,
+        need: Need,
+        start: impl FnOnce() -> BoxFuture<'static, Option<Delivered>>,
+    ) {
+        let room = match self.pool.as_ref().map(|pool| pool.early_room(bytes.len() as u32)) {
+            Some(None) => return,
+            room => room.flatten().map(Arc::new),
+        };
+        let read = EarlyRead { bytes, need, answer: start().shared(), _room: room };
         let mut reads = self.reads.lock();
         let reads = reads.get_or_insert_mut(column, Vec::new);
         reads.truncate(RANGES_PER_COLUMN_MAX - 1);

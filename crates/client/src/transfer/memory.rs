@@ -9,6 +9,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Further fetches wait for one of these to end.
 const RUNNING_MAX: usize = 256;
 const SHARED_BYTES: usize = 64 << 20;
+/// For what is read ahead or kept in all open publications. They may stay open for hours, so this is
+/// apart from what fetches wait for.
+const EARLY_BYTES: usize = 16 << 20;
 /// Enough for the largest batch of pieces, and to keep the `reader` lane full.
 pub(super) const RESERVE_BYTES: usize = 128 << 10;
 
@@ -18,6 +21,7 @@ pub(super) type HeldMemory = OwnedSemaphorePermit;
 pub(super) struct MemoryPool {
     running: Arc<Semaphore>,
     shared: Arc<Semaphore>,
+    early: Arc<Semaphore>,
 }
 
 /// One running fetch's part of the pool.
@@ -30,7 +34,16 @@ pub(super) struct FetchMemory {
 impl MemoryPool {
     pub(super) fn new() -> Self {
         let semaphore = |permits| Arc::new(Semaphore::new(permits));
-        Self { running: semaphore(RUNNING_MAX), shared: semaphore(SHARED_BYTES) }
+        Self {
+            running: semaphore(RUNNING_MAX),
+            shared: semaphore(SHARED_BYTES),
+            early: semaphore(EARLY_BYTES),
+        }
+    }
+
+    /// Room for `bytes` that an open publication reads ahead or keeps, if there is any.
+    pub(super) fn early_room(&self, bytes: u32) -> Option<HeldMemory> {
+        self.early.clone().try_acquire_many_owned(bytes).ok()
     }
 
     pub(super) async fn admit(&self) -> FetchMemory {

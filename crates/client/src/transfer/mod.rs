@@ -149,7 +149,7 @@ impl Client {
 
     /// As [`Self::open`], for someone who will read in it. While a fast lane is otherwise idle, up
     /// to about 2 MB more are fetched, and kept in memory until the publication is dropped.
-    /// That is never done in a story of `feeds` (R21).
+    /// All open publications keep 16 MiB at most. Nothing is read ahead in a story of `feeds` (R21).
     pub async fn open_to_read(
         &self,
         key: &FileKey,
@@ -160,7 +160,7 @@ impl Client {
             return Publication::open(origin, key).await;
         }
         if origin.early.is_none() {
-            let early = Arc::new(EarlyReads::new(origin.session()));
+            let early = Arc::new(EarlyReads::in_pool(origin.session(), self.memory.clone()));
             let mut all = self.early.lock();
             all.retain(|_, early| early.strong_count() > 0);
             all.insert(fetch::name(key), Arc::downgrade(&early));

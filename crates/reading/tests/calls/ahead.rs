@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, mem::take, ops::Range, sync::Arc, time::Duratio
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use shelf_browse::Browser;
-use shelf_client::{Feeds, Kind, feeds};
-use shelf_format::feed::FeedSecret;
+use shelf_client::{Feeds, Folder, Kind, feeds};
+use shelf_format::{FileKey, feed::FeedSecret};
 use shelf_net::{errand::Errand, identity::ServerId, lane::Lane, roster::House};
 use shelf_sim::{World, scenario::CourierLie};
 use tokio::time::{Instant, sleep};
@@ -71,8 +71,72 @@ fn a_search_with_snippets_takes_under_five_round_trips_from_the_key_and_a_listin
         let round_trip = median(&memo, Task::Fetch).await;
         let listing = median(&key, Task::ListSubfolder).await;
         assert!(listing < round_trip * 3 / 2, "{listing:?} of {round_trip:?}");
-        let search = median(&key, Task::Search { thinks: false }).await;
-        assert!(search < round_trip * 5, "{search:?} of {round_trip:?}");
+        let searches = measure(&fleet, &key, Task::Search { thinks: false }, STARTED, 5).await;
+        assert!(searches[2] < round_trip * 5, "{searches:?} of {round_trip:?}");
+        // With no reading ahead, a search takes eight.
+        assert!(searches[4] < round_trip * 6, "the slowest of {searches:?}, of {round_trip:?}");
+    });
+}
+
+/// DIR1, as `list --in` and `fetch --only` open a folder. Without reading ahead it takes 20 KB.
+#[test]
+fn listing_a_large_folder_reads_at_most_2_5_mb_ahead() {
+    World::run(9, async |world| {
+        let fleet = Fleet::start(&world, SERVERS).await;
+        // Guesses take most of the first list, and pass over the second.
+        let mut keys = Vec::new();
+        for files in [60_000, 200_000] {
+            let stream = leak::list_of_empty_files(files, &mut world.rng());
+            keys.push(fleet.publish("list", Kind::Folder, &stream).await);
+        }
+        fleet.go_wide();
+        for key in keys {
+            let tab = fleet.tab(STARTED).await;
+            fleet.take_asked_bytes();
+            let publication = tab.client.open_to_read(&key, &tab.feeds).await.unwrap();
+            assert!(publication.about().size > 2_500_000);
+            let folder = Folder::open(&publication).await.unwrap();
+            assert_eq!(folder.children(b"box 0041", 0, 100).await.unwrap().len(), 50);
+            sleep(5 * THINKING).await;
+            let asked = fleet.take_asked_bytes();
+            assert!((20_000..2_520_000).contains(&asked), "{asked}");
+            tab.client.machine.kill();
+        }
+    });
+}
+
+#[test]
+fn b3522_all_open_publications_keep_16_mib_at_most_and_give_it_back() {
+    const SIZE: usize = 3_000_000;
+    const KEPT_MAX: u64 = 16 << 20;
+    World::run(8, async |world| {
+        let fleet = Fleet::start(&world, SERVERS).await;
+        let mut files = Vec::new();
+        for _ in 0..8 {
+            let content = world.random_bytes(SIZE).to_vec();
+            files.push((fleet.publish("file", Kind::File, &content).await, content));
+        }
+        fleet.go_wide();
+        let client = fleet.cluster.client(Lane::Newsroom).await;
+        let feeds = Feeds::start(&client, feeds::Settings::for_lane(Lane::Newsroom));
+        let kept_bytes = async |files: &[(FileKey, Vec<u8>)]| {
+            let mut open = Vec::new();
+            for (key, content) in files {
+                let publication = client.open_to_read(key, &feeds).await.unwrap();
+                assert!(publication.read_bytes(0..SIZE as u64).await.unwrap() == content);
+                open.push((publication, content));
+            }
+            sleep(3 * THINKING).await;
+            fleet.take_asked_bytes();
+            for (publication, content) in &open {
+                assert!(publication.read_bytes(0..SIZE as u64).await.unwrap() == *content);
+            }
+            ((files.len() * SIZE) as u64).saturating_sub(fleet.take_asked_bytes())
+        };
+        let kept = kept_bytes(&files).await;
+        assert!((KEPT_MAX * 3 / 4..=KEPT_MAX).contains(&kept), "{kept}");
+        sleep(THINKING).await;
+        assert_eq!(kept_bytes(&files[7..]).await, SIZE as u64, "closing frees the room");
     });
 }
 

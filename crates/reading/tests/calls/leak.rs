@@ -73,6 +73,25 @@ pub fn stream(files: usize, random: &mut StdRng) -> Vec<u8> {
     stream
 }
 
+/// The stream of a folder that is nearly all list: its names are random, and 64 letters long.
+pub fn list_of_empty_files(files: usize, random: &mut StdRng) -> Vec<u8> {
+    let folders = files / FILES_PER_FOLDER;
+    let mut manifest = Manifest::default();
+    for folder in 0..folders {
+        manifest.push_in(None, folder_name(folder).as_bytes(), None).unwrap();
+    }
+    let mut stream = Vec::new();
+    let mut units = Units::new(|part| stream.write_all(part)).unwrap();
+    for file in 0..files {
+        let folder = file / FILES_PER_FOLDER;
+        let name = format!("{file:06} {}", blake3::Hash::from(random.random::<[u8; 32]>()));
+        manifest.push_in(Some(folder), name.as_bytes(), Some(0)).unwrap();
+        units.begin_file(format!("{}/{name}", folder_name(folder)).as_bytes(), 0).unwrap();
+    }
+    units.finish(&manifest).unwrap();
+    stream
+}
+
 fn text(bytes: usize, random: &mut StdRng) -> String {
     let mut text = String::new();
     while text.len() < bytes {
