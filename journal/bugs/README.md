@@ -671,6 +671,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3523](b3523-a-waiting-search-forgets-a-loss.md): a search that waits its turn can forget one of its losses
 - [B3460](b3460-repair-on-a-real-plan.md): P4 is not shown at a real plan's ratio of port to steady rate (open)
 - [B3524](b3524-a-tab-brings-back-a-follow.md): a tab that restarts its client brings back a follow that another tab ended (changed, with no test)
+- [B3540](b3540-a-story-is-not-read-ahead.md): not reading ahead in a story hints at a follower (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
 - [K6](k06-starved-twins.md): does demand tip a step-down when processors run short?
@@ -717,4 +718,3 @@ One file for each: who found it, its cause, the fix and its cost.
 - [W27](w27-room-can-be-measured.md): anyone with a pass can measure the room below 4 TiB
 - [W28](w28-majority-runs-together.md): a decision needs a majority that run at the same time (open)
 - [W29](w29-hidden-text.md): an article's hidden text had no notice
-- [B3540](b3540-a-story-is-not-read-ahead.md): not reading ahead in a story hints at a follower (open)
