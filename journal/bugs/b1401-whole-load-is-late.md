@@ -8,4 +8,4 @@
 
 **What failed.** Giving up after two couriers' refusals, in place of twelve. That is 17 s sooner, but it then waits for the same circuit: 165 and 163 s on two seeds, where they had taken 165 and 150.
 
-**Test.** `known_bug_b1401_it_does_so_within_160_seconds`. The test beside it keeps 200 s, so that a worse result shows.
+**Test.** `known_bug_b1401_it_does_so_within_160_seconds`. A change to links later let its one seed pass by luck, with the cause untouched. It now wants that seed and seven more to pass, and the next takes 161 s. The test beside it keeps 200 s, so that a worse result shows.

@@ -117,8 +117,8 @@ fn publish_on(
 
 /// Publishes 60 KB on `reader` while `lie` may answer in a courier's place. It is told whether that
 /// is the long-lived circuit's. Gives the seconds, and how many stripes went up whole.
-fn publish_despite(lie: fn(&Errand, bool) -> Option<Answer>) -> (u64, usize) {
-    World::run(2, async |world| {
+fn publish_despite(seed: u64, lie: fn(&Errand, bool) -> Option<Answer>) -> (u64, usize) {
+    World::run(seed, async |world| {
         let cluster = start(&world, 18);
         let (client, content) = (cluster.client(Lane::Reader).await, world.random_bytes(60_000));
         let (lasting, stores) =
@@ -214,11 +214,11 @@ fn parcels_outlast_a_restart_of_every_middle_in_turn() {
 
 #[test]
 fn a_courier_that_drops_parcels_or_says_that_they_are_lost_costs_only_its_own_circuit() {
-    let (dropping, stores) = publish_despite(|errand, is_lasting| {
+    let (dropping, stores) = publish_despite(2, |errand, is_lasting| {
         (is_lasting && errand.kind() == "deposit").then(|| Ok(vec![0].into()))
     });
     assert!(dropping < 90 && stores == 0, "{dropping} s");
-    let (denying, stores) = publish_despite(|errand, is_lasting| {
+    let (denying, stores) = publish_despite(2, |errand, is_lasting| {
         (is_lasting && errand.kind() == "assemble").then(|| lacks(0..u32::MAX))
     });
     assert!(denying < 50 && stores == 0, "{denying} s");
@@ -255,16 +255,17 @@ fn a_fast_lane_cannot_flood_the_depots() {
 
 #[test]
 fn a_load_goes_up_whole_where_parcels_are_refused_or_always_lost() {
-    a_load_goes_up_whole_within(200);
+    a_load_goes_up_whole_within(2, 200);
 }
 
 #[test]
 #[should_panic(expected = " s, 1 stores")]
 fn known_bug_b1401_it_does_so_within_160_seconds() {
-    a_load_goes_up_whole_within(160);
+    // The time follows a circuit's life, which is drawn, so one seed may meet the limit by luck.
+    (2..10).for_each(|seed| a_load_goes_up_whole_within(seed, 160));
 }
 
-fn a_load_goes_up_whole_within(seconds_max: u64) {
+fn a_load_goes_up_whole_within(seed: u64, seconds_max: u64) {
     let lies: [fn(&Errand, bool) -> Option<Answer>; 4] = [
         |errand, _| (errand.kind() == "deposit").then_some(Err(Refusal::Malformed)),
         |errand, _| (errand.kind() == "assemble").then_some(Err(Refusal::Malformed)),
@@ -272,8 +273,8 @@ fn a_load_goes_up_whole_within(seconds_max: u64) {
         |errand, _| (errand.kind() == "assemble").then(|| lacks(0..1)),
     ];
     for lie in lies {
-        let (seconds, stores) = publish_despite(lie);
-        assert!(seconds < seconds_max && stores == 1, "{seconds} s, {stores} stores");
+        let (seconds, stores) = publish_despite(seed, lie);
+        assert!(seconds < seconds_max && stores == 1, "seed {seed}: {seconds} s, {stores} stores");
     }
 }
 
