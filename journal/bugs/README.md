@@ -662,6 +662,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3261](b3261-replaced-zone-is-not-away.md): a large zone that was replaced did not become away
 - [B3262](b3262-restored-block-keeps-one-copy.md): a restored block could keep one copy
 - [B3102](b3102-last-room-after-second-seals.md): a crowd left more of the last room unused than on 0.7
+- [B3340](b3340-frozen-clients-end-a-middles-link.md): frozen clients could end a middle's link, and the legs of others on it
 - [B3360](b3360-warm-set-grew-by-reads.md): a courier's warm set grew by what had been read
 - [B3380](b3380-old-orphans-multiply.md): under heavy turnover, a few blocks got ever more spare copies (fixed in part)
 - [B3381](b3381-restarts-forget-small-losses.md): restarts forgot small losses of keepers

@@ -36,6 +36,12 @@ impl Backlog {
         self.total.inc_by(change);
     }
 
+    /// What cells for a quiet client must leave free. Every busy link queues a whole batch at
+    /// once, and one that finds no room ends with all of its circuits (B3340).
+    pub fn kept_for_links(&self) -> usize {
+        self.total_max as usize / 4
+    }
+
     /// Whether a link with so many running `circuits` may queue `bytes` more.
     pub fn has_room(&self, bytes: usize, circuits: usize) -> bool {
         let left = self.total_max - self.total.get() - bytes as i64;

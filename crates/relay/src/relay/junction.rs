@@ -220,7 +220,8 @@ impl Junction {
         state.act(now, self.clock.time(now));
         let held = state.anchor.held_bytes();
         state.backlog.set(held);
-        if held > 0 && !state.backlog.has_room(held * YIELDS_BY, 1) {
+        if held > 0 && !state.backlog.has_room(held * YIELDS_BY + state.backlog.kept_for_links(), 1)
+        {
             state.anchor.shed();
         }
         let is_sooner = |at| state.wakes_at.is_none_or(|wakes_at| at < wakes_at);
