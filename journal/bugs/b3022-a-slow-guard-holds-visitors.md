@@ -29,7 +29,7 @@ In the simulator, with each of the guard's connections held to 2 or 10 KB/s, 30 
 So a guard that still brings the steady lane only lowers the visit, as a slow line does. Adding up the missing time, with one limit, was too slow for a line that is 3% short: 67 s by calculation.
 
 **Cost.** A client whose own line falls under two thirds of its lane for 3 s now tries its two warm guards, where that took 16 s or more. The visit has stepped down by the time that it leaves, and does not step up again.
-On a simulated line of 40 KB/s with no limit on its queue, a visitor now dials two more guards, where without the verdict it does not. At 36 it does either way, and from 45 it does not. At 200 it takes a detour for lack of ushers, with the verdict or without, which we did not trace.
+On a simulated line of 40 KB/s with no limit on its queue, a visitor now dials two more guards, where without the verdict it does not. At 36 it does either way, and from 45 it does not. At 200 it takes a detour for lack of ushers, with the verdict or without. Both are open, as [B3550 and B3551](b3550-narrow-lines-dial-other-guards.md).
 
 **Tests.** `visits::slow_guards`, and those in `fitness.rs`.
 

@@ -4,7 +4,11 @@ use std::collections::BTreeSet;
 
 use shelf_circuit::tether::RESUMABLE_FOR;
 use shelf_client::carrier::paths;
-use shelf_net::{identity::ServerId, roster::House, visit::MARK};
+use shelf_net::{
+    identity::ServerId,
+    roster::House,
+    visit::{MARK, NOTICE},
+};
 use shelf_sim::ClusterSpec;
 use tokio::time::sleep;
 
@@ -38,9 +42,31 @@ fn secret_with_ushers_apart(cluster: &Cluster) -> [u8; 32] {
     std::iter::repeat_with(|| cluster.world.rng().random()).find(is_apart).unwrap()
 }
 
-/// New legs would add 2.4 s after a killed guard, and 2.9 s after a frozen one.
 #[test]
 fn a_failed_guard_costs_a_fetch_no_new_handshakes() {
+    for time in [SETTLED, 2 * MARK] {
+        fail_two_guards(async |_| sleep(time).await);
+    }
+}
+
+/// Standbys are replaced with smaller ones between a step's notice and its mark.
+#[test]
+fn nor_does_a_guard_that_fails_while_a_step_is_announced() {
+    fail_two_guards(async |client| {
+        while step(client).is_none() {
+            sleep(seconds(0.1)).await;
+        }
+        let burst = steps(Lane::Reader).next().unwrap();
+        let after_burst = steps(Lane::Reader).last().unwrap().until - burst.until;
+        let burst_left = client.carrier().visit().unwrap().time_left() - after_burst;
+        sleep(burst_left - NOTICE).await;
+        assert_eq!(step(client), Some(burst.lane));
+    });
+}
+
+/// After `wait_first` and a calm fetch, two guards in turn fail as a fetch begins.
+/// New legs would add 2.4 s after a killed guard, and 2.9 s after a frozen one.
+fn fail_two_guards(wait_first: impl AsyncFn(&SimClient) + Sync) {
     crate::in_parallel([(true, 1.5), (false, 1.9)], |&(is_killed, added_max)| {
         World::run(1, async |world| {
             let cluster = start(&world, 45, None);
@@ -48,8 +74,7 @@ fn a_failed_guard_costs_a_fetch_no_new_handshakes() {
             go_wide(&world);
             let secret = secret_with_ushers_apart(&cluster);
             let client = cluster.visitor(world.machine(None), Lane::Reader, None, secret);
-            // Standbys are replaced just before a step.
-            sleep(2 * MARK).await;
+            wait_first(&client).await;
             let calm = document.wait(&client).await;
             for _ in 0..2 {
                 let guard = &cluster.server(&guard_of(&client)).machine;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shelf_client::carrier::paths;
+use shelf_net::lane::Direction;
 use shelf_sim::{
     ClusterSpec,
     world::{MachineId, Packet, Tap},
@@ -71,22 +72,44 @@ fn b3022_a_guard_that_brings_less_than_the_steady_lane_is_left_within_seconds() 
     assert!(waits.iter().all(|it| *it < seconds(12.0)), "B3022: {waits:?}");
 }
 
+/// How many guards a visitor writes to in its first minute, on a line of `rate` bytes a second.
+fn guards_dialled(seed: u64, rate: f64) -> usize {
+    World::run(seed, async |world| {
+        let cluster = start(&world);
+        go_wide(&world);
+        let machine = world.machine(None);
+        let me = machine.id();
+        let _slow = share_line(&world, me, rate);
+        let sent = world.record(move |it| it.from == me);
+        let _client = cluster.visitor(machine, Lane::Reader, None, SECRET);
+        sleep(seconds(60.0)).await;
+        BTreeSet::from_iter(sent.take().iter().map(|it| it.to)).len()
+    })
+}
+
 /// Its visit steps down, and nothing else happens (B801).
 #[test]
 fn a_line_that_is_too_slow_only_for_the_visit_shows_a_visitor_to_no_other_guard() {
     crate::in_parallel([45_000.0, 60_000.0, 100_000.0, 400_000.0], |&rate| {
-        World::run(2, async |world| {
-            let cluster = start(&world);
-            go_wide(&world);
-            let machine = world.machine(None);
-            let me = machine.id();
-            let _slow = share_line(&world, me, rate);
-            let sent = world.record(move |it| it.from == me);
-            let _client = cluster.visitor(machine, Lane::Reader, None, SECRET);
-            sleep(seconds(60.0)).await;
-            assert_eq!(BTreeSet::from_iter(sent.take().iter().map(|it| it.to)).len(), 1, "{rate}");
-        })
+        assert_eq!(guards_dialled(2, rate), 1, "{rate}");
     });
+}
+
+#[test]
+#[should_panic(expected = "B3550:")]
+fn known_bug_b3550_nor_does_a_line_with_little_to_spare_beyond_the_steady_lane() {
+    let guards = crate::in_parallel(1..=4, |&seed| guards_dialled(seed, 40_000.0));
+    assert!(guards.iter().all(|it| *it == 1), "B3550: it dialled others: {guards:?}");
+}
+
+/// The visit gets half of the line, which is 2 or 4% too little for `trot`. Only some seeds fail.
+#[test]
+#[should_panic(expected = "B3551:")]
+fn known_bug_b3551_nor_does_a_line_that_is_just_too_slow_for_a_step() {
+    let just_short = 2.0 * 0.96 * Lane::Trot.link_rate(Direction::Down) as f64;
+    let cases = (1..=10).map(|seed| (seed, just_short)).chain([(2, 200_000.0)]);
+    let guards = crate::in_parallel(cases, |&(seed, rate)| guards_dialled(seed, rate));
+    assert!(guards.iter().all(|it| *it == 1), "B3551: it dialled others: {guards:?}");
 }
 
 #[test]
