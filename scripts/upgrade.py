@@ -46,6 +46,8 @@ CAPACITY_MIB = 112
 # four fifths of what this version gives them, and the second is more than all of it.
 FULL_SHARE, OVERFULL_SHARE = 0.55, 0.8
 PORTED_GUARD, PORT_BYTES = 0, 1_250_000_000
+# The steady rate of that guard's new plan, in bytes a second.
+PLAN_RATE = 113_960_113
 STRIPE_BYTES, COLUMNS, STRIPE_COPIES = 512 << 10, 24, 72
 # Each takes one stripe and one token.
 MEMO_BYTES = 10_000
@@ -252,6 +254,7 @@ class Check:
         for row in self.decided["roster"]:
             if row[0].startswith(ported):
                 row[ROSTER_COLUMNS.index("points")] = 1
+                row[ROSTER_COLUMNS.index("bandwidth")] = PLAN_RATE
         self.copies = fleet.copies()
         self.stripes = {stripe for _, stripe, _ in self.copies}
         print(f"{fleet.used_share():.0%} full, with {len(self.stripes)} stripes")
