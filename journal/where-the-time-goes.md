@@ -3,14 +3,96 @@
 **The question for many machines.** Every wait so far was measured among 60 servers, where each courier has every holder warm and each pair of relays already has a link.
 With [3,000 on one machine](three-thousand-servers.md) its 32 cores were full, so those waits meant nothing. What does a default visitor wait among 3,000 servers that each have processor time to spare, and which part of it is ours?
 
-The smallest set that answers it has 60 machines of three cores, with 50 servers each. More servers on a machine would share one tunnel's thread, and more of a leg's hops would skip the delay.
+The smallest set that answers it has 60 machines, with 50 servers each. More servers on a machine would share one tunnel's thread, and more of a leg's hops would skip the delay.
 
-**A second question.** That run's launches took 16 s, where 60 servers take 6, and so does the simulator with 750. Is that TCP on new links, or something of the machines' tunnels? One machine was too busy to carry 450 servers behind a delay.
-Nine machines with 80 servers each leave links as cold, with no raids.
+## The run
+
+`scripts/waits.py fleet` on 71 machines: 60 with four cores and 50 servers each, ten for visitors and one for the stewards. Round trips were 80 ms, and packets held 1,500 bytes. Each minute a tenth of the servers were killed or frozen for 40 s.
+There were 120 visitors who stayed, and 1,000 who came for 20 s. That is about 55,000 fetches an hour, as in the target, but with none of its always-on readers. Every byte was checked, and no fetch failed.
+
+"Before" is 138353d5 with the benchmark's own files added. "After" is the same network, upgraded in place to a build a few commits short of a4377e0a, in which [the burst](flat-timetable.md) was 10 to 30 s and the flat step 300 KiB/s.
+
+**Limits of this run.** Each is one run. Visitors' lines were not capped, and one hop in twenty from guard to usher stayed on its machine. Hosts withheld 6 to 20% of the cores in the worst tenth of the readings.
+Before the second run, three machines could not be updated. So it had a tenth fewer visitors, and 100 of its 1,000 middles were dead throughout, which the first did not have to bear.
+
+## How long it took
+
+The limit counts ten crossings of 40 ms for a read, and for a launch 14 more: three round trips to the guard, and one onion out and back. It adds the size at 10 Mbit/s for the line, or at the lane's rate, which is what hiding allows.
+
+| Seconds | Before: p50 / p90 / p99 / last | After | Fetches | Limit of the line: p50 / p99 | Of the new lane | Mark |
+|---|---|---|---|---|---|---|
+| **Documents, evenly over 570 s** | 3.20 / 10.4 / **24.7** / 31.8 | 2.10 / 4.83 / **7.99** / 40.2 | 2,283; 2,048 | 0.51 / 1.24 | 0.84 / 3.81 | p99 5.5 |
+| 200 KB, 12 to 20 s after the launch | 1.98 / 3.76 / 8.33 / 28.8 | 1.80 / 3.34 / 7.60 / 14.5 | 2,000; 1,800 | 0.56 / 0.56 | 0.63 / 1.05 | 0.9 / 2.7 |
+| 1 MiB from the launch | 7.03 / 11.3 / 20.8 / 41.9 | 6.45 / 7.92 / 12.6 / 31.6 | 1,000; 900 | 1.80 / 1.80 | 2.14 / 2.14 | 3.5 / 7 |
+| 1 MiB in the ninth minute | 21.7 / 27.5 / 28.8 / 28.8 | 4.87 / 6.40 / 6.93 / 6.93 | 24; 23 | 1.24 / 1.24 | 3.81 / 3.81 | p50 4.5 |
+| 50 KB on `pocket` | 5.71 / 14.7 / 21.6 / 37.0 | 5.94 / 9.00 / 14.6 / 21.3 | 1,138; 1,025 | 0.44 / 0.44 | 3.66 / 5.28 | 5 / 12 |
+
+The number fell to a third, and is 2.1 times its lane's limit. **Every mark is missed at this size,** though the simulator meets three. The marks were set among 60 servers.
+
+## Each phase
+
+| Seconds from asking: p50 / p90 / p99 / last | Before | After |
+|---|---|---|
+| A launch: the first circuit | 2.75 / 3.55 / 10.1 / 11.1 | 2.57 / 3.41 / 5.95 / 7.32 |
+| Its file's head | 4.78 / 5.92 / 12.9 / 14.3 | 4.45 / 5.43 / 8.36 / 9.28 |
+| A document's head | 1.37 / 3.02 / 5.78 / 11.2 | 1.13 / 1.94 / 3.51 / 7.97 |
+| The head of 200 KB | 1.28 / 2.30 / 5.89 / 28.8 | 1.10 / 1.93 / 3.54 / 10.3 |
+
+| Mean seconds of the quickest 90%, before; after | No circuit yet | Distance | Sending, at the lane's rate | The rest |
+|---|---|---|---|---|
+| Documents | 0.01; 0.00 | 0.40 | 0.95; 0.71 | 2.15; 1.07 |
+| 200 KB | 0 | 0.40 | 0.23; 0.34 | 1.42; 1.11 |
+| 1 MiB from the launch | 2.68; 2.58 | 0.40 | 1.19 | 2.83; 2.16 |
+| `pocket` | 0.04; 0.01 | 0.40 | 5.02; 3.68 | 2.02; 2.09 |
+
+"The rest" is ticks, holders that must be dialled, TCP's slow start and reads that are asked again. This run does not separate them.
+
+## What the machines did
+
+| After, % of each 20 s: p50 / p90 / most | Computing, of one core | Waiting for a core | Sending, of 1 Gbit/s | Its machine's disk |
+|---|---|---|---|---|
+| A guard | 0.2 / 1.0 / 3.4 | 0.02 / 0.2 / 5.6 | 0 / 0.3 / 1.8 | 0 / 0.1 / 3.1 |
+| A middle | 1.0 / 1.6 / 8.5 | 0.3 / 1.4 / 18 | 0.02 / 0.3 / 1.6 | 0.4 / 1.2 / 4.2 |
+| A courier | 1.0 / 1.6 / 8.4 | 0.4 / 1.6 / 16 | 0.04 / 0.1 / 0.5 | 0.4 / 1.1 / 6.5 |
+
+So servers wait for over 97% of the time, for ticks and for each other. Machines were 20 to 33% busy at the median, most of it for their tunnels.
+A holder's mean processor time rose from 8.8 to 10.1 ms a second for middles, and from 10.1 to 10.8 for couriers, and its worst 20 s fell from 40% of a core to 8.5. Couriers and guards sent a quarter and a sixth less, with a tenth fewer visitors.
+
+## Why the last were last
+
+The report blames a failed guard, middle or courier if the fetch used it. It cannot see ushers or holders, so "in a raid" means only that one had begun within 10 s, as is true of about a quarter of all fetches.
+
+| The slowest 1%, after | Guard | Middle | Courier | Other, in a raid | A gap in the visit | No known fault |
+|---|--:|--:|--:|--:|--:|--:|
+| Documents | 1 | 3 | 1 | 9 | 0 | 7 |
+| 200 KB | 0 | 2 | 0 | 3 | 2 | 11 |
+| 1 MiB from the launch | 0 | 0 | 1 | 5 | 3 | 0 |
+| `pocket` | 1 | 6 | 0 | 3 | 1 | 0 |
+
+**Failed guards and middles no longer make the tail, except on `pocket`.** What goes with a slow fetch is the number of couriers that it meets, which is two unless a tail changes:
+
+| 200 KB in the burst, after | 2 couriers | 3 | 4 | 5 or more |
+|---|---|---|---|---|
+| Fetches | 648 | 195 | 379 | 56 |
+| Median / p90, s | 1.49 / 1.98 | 1.78 / 2.63 | 2.17 / 3.46 | 4.52 / 10.4 |
+
+A slow fetch also lasts long enough to meet more, so this does not prove the cause. But half of these fetches met a change of tail, and among 3,000 servers each tail is a new TCP connection to a courier whose holders are cold.
+
+## What stands in the way
+
+Machines mostly wait, so the next gains are in how they take turns, in this order:
+
+1. **New tails.** They last about 4 s. Longer ones gained nothing in the simulator, whose links and holders are warm, so try them here. No game scores their privacy yet.
+2. **Cold holders.** Even with no change of tail the head takes 1.06 s, of a limit of 0.4. [Keeping all connected](warm-holders.md) collapsed in this network, and needs a backoff.
+3. **The launch** has no circuit for 2.6 s, most of it the middle's beat of 2 s, which hiding needs.
+4. **A trace of each hop,** to divide "the rest".
 
 ## A first run that measured its own tunnels
 
 The machines' packets held up to 60,000 bytes, as in [the rush](a-rush-at-full-density.md). On 0.7, 1 MiB from the launch took 16.3 s at the median and 30 at p99, whether or not a raid was on. The median launch went through three middles and seven couriers.
+
+**A second question.** Sixty servers take 6 s, and so does the simulator with 750. Is that TCP on new links, or something of the machines' tunnels? One machine was too busy to carry 450 servers behind a delay.
+Nine machines with 80 servers each leave links as cold, with no raids.
 
 **Our wrong guess** was that some fixed wait is shorter than a cold path. `ss` showed the cause instead. A new connection's receive window stayed at two of those large segments, so a middle was held back for 39% of its time, and carried about 90% of the lane.
 The rush had not met this, since its thirty servers kept their connections.
