@@ -666,7 +666,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3360](b3360-warm-set-grew-by-reads.md): a courier's warm set grew by what had been read
 - [B3380](b3380-old-orphans-multiply.md): under heavy turnover, a few blocks got ever more spare copies (fixed in part)
 - [B3381](b3381-restarts-forget-small-losses.md): restarts forgot small losses of keepers
-- [B3520](b3520-a-guard-moves-the-marks.md): any of a client's guards can move the marks of its hold (open)
+- [B3520](b3520-a-guard-moves-the-marks.md): any of a client's guards can move the marks of its hold
 - [B3521](b3521-scouts-ask-more-than-daily.md): a client asks other guards for the roster more often than once a day (open)
 - [B3522](b3522-early-reads-outside-the-pool.md): what is read ahead was not counted in the client's memory
 - [B3523](b3523-a-waiting-search-forgets-a-loss.md): a search that waits its turn can forget one of its losses

@@ -1,5 +1,7 @@
 //! When a home gets a visit, and what it says about it.
 
+use shelf_net::{lane::Lane, visit::steps};
+
 use crate::support::{Home, Net, eventually};
 
 /// Returns what the start said.
@@ -16,14 +18,22 @@ fn rate_and_is_fast(home: &Home) -> (u64, bool) {
     (status["down_bytes_per_second"].as_u64().unwrap(), status["fast_seconds_left"] != 0)
 }
 
+/// Whether one status has a visit, with the timetable's rate for the time that it has left.
+fn has_the_rate_that_is_due(home: &Home) -> bool {
+    let status = home.status();
+    let left = status["fast_seconds_left"].as_u64().unwrap();
+    let age = steps(Lane::Reader).last().unwrap().until.as_secs() - left;
+    let due = steps(Lane::Reader).find(|step| age < step.until.as_secs());
+    due.is_some_and(|step| status["down_bytes_per_second"] == step.lane.down_rate())
+}
+
 #[test]
 fn every_start_of_a_new_home_is_a_visit_until_it_is_steady_or_has_had_its_ration() {
     let net = Net::up("--servers 12");
     let (home, file) = (net.newcomer("home"), net.file(1_000_000));
     let key = net.publisher("--lane desk").publish(&file);
     let steady = (32 << 10, false);
-    // The burst may be over by the first look.
-    let is_fast = || [(864 << 10, true), (300 << 10, true)].contains(&rate_and_is_fast(&home));
+    let is_fast = || has_the_rate_that_is_due(&home);
 
     let said = restart(&net, &home, "");
     assert!(said.contains("It uses up to 24") && said.contains("a request at launch"), "{said}");

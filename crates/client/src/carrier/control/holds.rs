@@ -9,6 +9,9 @@ use shelf_net::{
 
 use super::visit::{Clock, Stopwatch};
 
+/// By how much a later guard may move the marks.
+const DRIFT_MAX: Duration = Duration::from_secs(2);
+
 /// A hold that is on, or that waits for its mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Hold {
@@ -36,7 +39,7 @@ pub enum HoldError {
 pub struct Holds {
     own_lane: Lane,
     watch: Stopwatch,
-    /// The first mark, by the word of the latest active guard.
+    /// The first mark, by the word of the first active guard.
     first_mark: Option<Duration>,
     /// When the latest hold begins and ends.
     held: Option<(Duration, Duration)>,
@@ -51,9 +54,17 @@ impl Holds {
         Self { own_lane, watch, first_mark: None, held: None, rests_until: Duration::ZERO }
     }
 
-    /// Takes in a guard's word of how long ago the last mark was.
+    /// Takes in a guard's word of how long ago the last mark was. A later word may only correct a
+    /// drift, or a guard could keep the next mark a second away, and so time the user's choice.
     pub fn set_marks(&mut self, since_mark: Duration, clock: Clock) {
-        self.first_mark = Some(self.watch.read(clock).saturating_sub(since_mark));
+        let told = self.watch.read(clock).saturating_sub(since_mark);
+        let is_near = |first: Duration| {
+            let apart = (first.abs_diff(told) + DRIFT_MAX).as_millis() % MARK.as_millis();
+            apart <= 2 * DRIFT_MAX.as_millis()
+        };
+        if self.first_mark.is_none_or(is_near) {
+            self.first_mark = Some(told);
+        }
     }
 
     /// What [`Self::hold`] would make of `span` now.
@@ -117,5 +128,27 @@ impl Holds {
     fn next_mark(&self, now: Duration) -> Option<Duration> {
         let first = self.first_mark?;
         Some(first + MARK * (now.saturating_sub(first).div_duration_f64(MARK) as u32 + 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shelf_net::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn b3520_a_later_word_corrects_a_drift_and_cannot_bring_the_next_mark_near() {
+        let seconds = Duration::from_secs;
+        let start = Instant::now();
+        let at = |second| Clock { now: start + seconds(second), asleep: Duration::ZERO };
+        let mut holds = Holds::new(Lane::Reader, at(0));
+        holds.set_marks(seconds(100), at(0));
+        for (second, told, wait) in
+            [(10, 599, 490), (620, 119, 481), (630, 131, 469), (640, 0, 459)]
+        {
+            holds.set_marks(seconds(told), at(second));
+            assert_eq!(holds.offer(Span::Hour, at(second)).unwrap().begins_in, seconds(wait));
+        }
     }
 }

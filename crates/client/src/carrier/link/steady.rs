@@ -37,6 +37,8 @@ const CIRCUITS_ENOUGH: usize = 4;
 const BUILDING_MAX: usize = 2;
 
 pub struct Steady {
+    /// Whether its guard has told the time. It is heard once, and only while active (B3520).
+    has_clock: bool,
     /// How long the guard took to let the link in.
     round_trip: Duration,
     /// Since when the link waits for its guard to begin this mode's opening.
@@ -59,6 +61,7 @@ impl Link<Steady> {
         now: Instant,
     ) -> Self {
         let mut policy = Steady {
+            has_clock: false,
             round_trip,
             awaits_opening: Some(now),
             should_hurry: false,
@@ -124,7 +127,9 @@ impl Policy for Steady {
             }
             Kind::Clock => {
                 let since_mark = hold::since_mark(frame.body).ok_or(LinkError::Violation)?;
-                link.port.tell(LinkEvent::SinceMark(since_mark), now);
+                if link.is_active() && !std::mem::replace(&mut self.has_clock, true) {
+                    link.port.tell(LinkEvent::SinceMark(since_mark), now);
+                }
                 return Ok(());
             }
             Kind::Roster => return self.roster.take(frame.body),

@@ -148,6 +148,7 @@ fn a_visit_that_found_room_for_one_leg_gets_its_second_once_there_is_more() {
         let second = cluster.visitor(world.machine(None), Lane::Reader, None, secret);
         sleep(seconds(12.0)).await;
         assert_eq!([&first, &second].map(|it| it.carrier().visit_circuits().len()), [2, 1]);
+        assert_eq!(step(&second), Some(Lane::Sprint));
         first.machine.kill();
         sleep(seconds(20.0)).await;
         assert_eq!(

@@ -24,6 +24,7 @@ fn a_client_does_not_call_itself_fast_while_no_relay_takes_its_key_circuits() {
         for _ in 0..30 {
             assert!(step(&client).is_some() && carrier.visit_circuits().is_empty());
             assert_eq!(carrier.down_rate(), Lane::Reader.down_rate());
+            assert_eq!(step(&client), Some(due_step(&client)));
             assert_eq!(carrier.visit_for_fetches(), None);
             sleep(seconds(1.0)).await;
         }

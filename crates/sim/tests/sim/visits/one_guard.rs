@@ -149,7 +149,12 @@ fn b1113_a_long_line_shows_a_visitor_to_one_guard() {
                 }
             });
             let client = cluster.visitor(machine, Lane::Reader, None, [1; 32]);
-            assert_eq!(guards_in(&world, &client, MARK).await, 1, "{round_trip}");
+            let in_burst = async {
+                sleep(seconds(12.0)).await;
+                step(&client)
+            };
+            let (guards, in_burst) = tokio::join!(guards_in(&world, &client, MARK), in_burst);
+            assert_eq!((guards, in_burst), (1, Some(Lane::Sprint)), "{round_trip}");
             assert_eq!(client.carrier().down_rate(), due_step(&client).down_rate());
         })
     });
