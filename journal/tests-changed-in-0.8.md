@@ -96,7 +96,7 @@ Each failed on its own seed once the simulator's runs had shifted, and attempts 
 
 ## From dd752e77 on
 
-Another model reader, which wrote none of these changes either, **read the diffs up to f797ec8c, and ran nothing.**
+Another model reader, which wrote none of these changes either, **read the diffs up to 5fd4e24c, and ran nothing.** [The last table](#what-became-of-the-looser-ones) says which of the looser ones were restored.
 
 ### Looser
 
@@ -113,6 +113,9 @@ Another model reader, which wrote none of these changes either, **read the diffs
 | `ahead::a_search_with_snippets_…`, which is new | Its one sample failed, and became the median of five | Hold the slowest to a limit too |
 | `repair::plans`, which is new | With a port of 55 times the steady rate, as in a real plan, repair took 160 to 170 s of 120. The test has 14 ([why](purses.md#measured)). Its test of busy readers compares only repair's savings† | Keep 55 as an expected failure, and compare both levels |
 | **DIR1:** `transfer::folders` is unchanged | It opens with `Client::open`, which the commands no longer use. They may read 2.5 MB more, as R21 now allows, and no test bounds that in a large list | One case with `open_to_read` |
+| **VIS5:** `a_line_that_is_too_slow_only_for_the_visit_…`, which is new | The lines that failed, of 40 and 200 KB/s, were taken out, and the threat model excused the first. There a sound guard is now left | Keep them as expected failures, and fix them |
+| `a_failed_guard_costs_a_fetch_…`, which is new | It failed 10 s after the start, and then waited 40 | Keep both times |
+| `holders::b3360_…`, once couriers no longer kept all holders† | One visit now earns no more than the 64 that are always warm. So the set does not grow in this test, and it would pass with that bug | Give the courier over 16 circuits |
 | `under_steady_churn_…` runs 20 hours, not 100 | A fifth of the losses, and the first hour, which has few, weighs more. The limit is the same | 100 hours with fewer samples |
 
 ### Outdated by a designed change, and as strict
@@ -133,6 +136,10 @@ Another model reader, which wrote none of these changes either, **read the diffs
 | A port's listed bandwidth, `upgrade.py`, `bill.py`, `every_lane_…`, other versions, an order's layout | New exact figures and cases. `upgrade.py` was not run |
 | The summary's tests, and the format `;;;` | The new text, still exactly. The old lines are required of the whole summary |
 | The page's tests of outages, types and the ration | A save goes on with no press, the set of types is smaller, and the third tab still has no visit. The look-up uses an unopened key, since an open publication's head is in memory |
+| `feeds::twins` | It wants exactly the timetable's links, with six legs on each, and compares the batch of each step too |
+| `known_bug_b1401_…` has eight seeds | Its one seed passed by luck. The ordinary test keeps its seed and its 200 s |
+| `a_courier_that_has_carried_an_idle_visit_…` is gone | So is the design that it tested |
+| WebKit skips one check of a phone's width, and paints on the processor | Its window cannot be so narrow. The other browsers check that |
 | `.ci/javascript` skips `vendor` | It compares those files with the pinned package |
 
 ### Stricter
@@ -142,3 +149,14 @@ Another model reader, which wrote none of these changes either, **read the diffs
 | B743, B1911, B2541 and B3120 became ordinary tests | The same limits. A calm megabyte is back to 2.3 s, and a frozen guard gets no extra beat |
 | The cushion's tests became `b2122_…` | Identical times for lags of up to 900 ms, where 2 ms were allowed for lags of 200 |
 | The judge's cost of a visit, and its least rate on `pocket` | 229 MB for 233, and the last step is counted too |
+
+### What became of the looser ones
+
+| State at 5fd4e24c | Which |
+|---|---|
+| Restored | `b1113_…`, `no_relays`, `…room_for_one_leg…`, `end_to_end visits`, DIR1, `under_steady_churn_…`, `a_failed_guard_costs_…`, and both levels of the savings |
+| Still unmet, and now an expected failure and a known issue | Repair at a port of 55 times the plan (B3460). VIS5 on narrow lines (B3550, B3551) |
+| Still unmet, and a known issue with no test | R8's once a day (B3521). R20 for a story that has not arrived (B3540) |
+| Said in the threat model | The pasted key's higher scores, and that the burst's packets are not watched |
+| In part | `ahead::…`: the slowest search has a limit of six round trips, where the one sample had five. The listing is still a median |
+| Still looser | NET3's 630 s, `a_rush_shortens_the_oldest_…` and `holders::b3360_…` |
