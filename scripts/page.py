@@ -163,7 +163,7 @@ def check(arguments: argparse.Namespace) -> None:
         for is_apart in (False, True)
     ]
     with (
-        network(12, "--capacity", "652MiB", "--bridges", 3) as net,
+        network(12, "--capacity", "1100MiB", "--bridges", 3) as net,
         starting.taken_ports(),
         ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as pool,
     ):
