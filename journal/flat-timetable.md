@@ -1,9 +1,27 @@
-# Give a visit a short burst and then one rate, and step it down in place
+# Give a visit a burst and then one rate, and step it down in place
 
 **Problem.** A visit spent half of its bytes in two minutes, and ended at 48 KiB/s. So a megabyte in its ninth minute took 15 s, and that set the p99 of all documents.
 Each step was a new link, with about 3 s in which no tail ran. `pocket` had no visit for its last 200 s.
 
-## The timetable
+## The timetable that stayed
+
+**864 KiB/s for 50 to 70 s, then 276 until the age of 560 s, `trot` until 580 and `walk` until 600.** The first one, which the later sections measure, had two faults:
+
+- Its burst ended after 10 to 30 s, which [split pasted keys in half](#what-the-burst-costs). Hiding goes before speed, so the burst now outlasts most of them, and `jog` has what the same 275 MB leave.
+- It lasted up to 630 s, and NET3 promises 600. The history's judge had been raised with it, and is back at 600. A visit now lasts 570 to 590 s, since the next mark would allow 610. The low steps stay, as the crowd of a lowered visit.
+
+| `privacy::crowd` on `reader`, one run: at launch / pasted | 2 million | 100,000 | 5,000 |
+|---|---|---|---|
+| A burst of 10 to 30 s | 0.97 / 0.080% | 19 / 1.6% | 87 / 24% |
+| No burst | 0.93 / 0.056% | 18 / 1.1% | 86 / 17% |
+| **A burst of 50 to 70 s** | 0.93 / **0.050%** | 18 / **1.0%** | 86 / **19%** |
+
+`privacy::collusion` gives pasted keys 0.07, 1.3 and 20%, where 0.7 published 0.06, 1.1 and 18%.
+
+**The mark of 330 MB for a mean visit is now missed:** the model below gives about 395 MB, against 328 with the short burst and 492 in 0.7.
+The waits were not measured again. By calculation a megabyte on `jog` takes 0.3 s longer, or 4.5 s, which is on its mark. The low steps begin 40 s earlier, within the 570 s over which the p99 was taken.
+
+## The first timetable
 
 Servers send 4.44 bytes for each of a visit's lane, and the steady link adds 22 MB. With log-normal stays (median 120 s, σ 1.2), that model gives 492 MB for 0.7.
 
@@ -14,10 +32,10 @@ Servers send 4.44 bytes for each of a visit's lane, and the steady link adds 22 
 | 864 for 20 to 40 s, then 296 | 349 | Over the mark of 330 |
 | 864 for 0 to 20 s, then 320 | 320 | One launch in six would have no burst |
 | 864 for 20 to 40 s, then 256 | 321 | A megabyte takes 5 s |
-| **864 for 10 to 30 s, then 300** | **328** | |
+| 864 for 10 to 30 s, then 300 | 328 | Built, and then replaced as above |
 
 A burst must end on a mark, so a visit now counts from the last mark that is at least 10 s old. The flat step has to last 570 s, and the two low steps keep 20 s each, so that a lowered visit has a crowd.
-That crowd is now about 1% of visitors on each, where it was 7 to 9%. No game scores that. A visit lasts up to 630 s, within the same 275 MB.
+That crowd is now about 1% of visitors on each, where it was 7 to 9%. No game scores that. A visit lasted up to 630 s, within the same 275 MB.
 
 | Simulator, `raid_wait --visit`, 80 ms, a raid each minute, 4 seeds | 0.7's timetable | Now | Mark |
 |---|---|---|---|

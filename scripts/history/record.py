@@ -56,14 +56,14 @@ LANE_RATES = {
 }
 # The seconds after a visit's mark at which each step ends, and its file bytes a second.
 VISIT_STEPS = {
-    "reader": [(40, 864 << 10), (600, 300 << 10), (620, 96 << 10), (640, 48 << 10)],
+    "reader": [(80, 864 << 10), (560, 276 << 10), (580, 96 << 10), (600, 48 << 10)],
     "pocket": [(420, 15 << 10), (600, 6 << 10)],
 }
 # How long one feed's turn lasts, as docs/reference/feeds.md gives it.
 TURN_SECONDS = {"pocket": 105, "reader": 15, "desk": 30, "newsroom": 30}
 STRIPE_BYTES = 512 << 10
 # The longest visit, and the time between the marks on which visits step down.
-FAST_SECONDS, MARK_SECONDS = 630, 20
+FAST_SECONDS, MARK_SECONDS = 600, 20
 # A visit counts from the last mark that is at least so long before its start.
 AGE_SECONDS_MIN = 10
 # A test network's default.

@@ -170,12 +170,12 @@ def fast_for(seconds: int, rate: int = FAST_RATE) -> Callable[[int], int]:
 def twins(
     busy: Callable[[int], int], idle: Callable[[int], int] | None = None
 ) -> Record:
-    names: Event = {"idle": "i", "busy": "b", "lane": "reader", "until": 1645}
+    names: Event = {"idle": "i", "busy": "b", "lane": "reader", "until": 1615}
     return (
         {"twins": event("twins", 1000, 1000, **names)}
-        | visit("i", 1000, 646, idle or fast_for(630))
-        | visit("b", 1000, 646, busy)
-        | {f"work {at}": fetch(at, at + 20, client="b") for at in range(1000, 1650, 20)}
+        | visit("i", 1000, 616, idle or fast_for(600))
+        | visit("b", 1000, 616, busy)
+        | {f"work {at}": fetch(at, at + 20, client="b") for at in range(1000, 1620, 20)}
     )
 
 
@@ -195,7 +195,7 @@ def sound() -> Record:
         | feed()
         | passes()
         | folder()
-        | twins(fast_for(630))
+        | twins(fast_for(600))
         | {
             "plan": event(
                 "plan", 0, 0, servers=10, slots=30, grace=20, promises=list(PROMISES)
@@ -295,9 +295,9 @@ def with_twins(
 def held_up(first: int, second: int, *, is_lost: bool = True) -> Record:
     """The busy twin gets this much more in two seconds. Its line loses a packet in the first."""
     record = with_twins(
-        lambda at: fast_for(630)(at) + {90: first, 91: second}.get(at, 0)
+        lambda at: fast_for(600)(at) + {90: first, 91: second}.get(at, 0)
     )
-    for at in range(90, 630):
+    for at in range(90, 600):
         record[f"watch b {at}"]["links"][FAST_LINK][2] = 2 * is_lost
     return record
 
@@ -569,18 +569,18 @@ DOCTORED: dict[str, dict[str, Record]] = {
     },
     "R7": {
         "one second has more": with_twins(
-            lambda at: fast_for(630)(at) + 115_000 * (at == 90)
+            lambda at: fast_for(600)(at) + 115_000 * (at == 90)
         ),
         "one second has less": with_twins(
-            lambda at: fast_for(630)(at) - 115_000 * (at == 90)
+            lambda at: fast_for(600)(at) - 115_000 * (at == 90)
         ),
         "bytes come late with no loss": held_up(-115_000, 115_000, is_lost=False),
         "bytes come early": held_up(115_000, -115_000),
         "a loss hides more bytes": held_up(-19_000, 115_000),
         "a loss hides fewer bytes": held_up(-115_000, 19_000),
-        "every second has a little more": with_twins(fast_for(630, 335_200)),
-        "the busy one's ends later": with_twins(fast_for(632), fast_for(630)),
-        "the idle one has none": with_twins(fast_for(630), fast_for(0)),
+        "every second has a little more": with_twins(fast_for(600, 335_200)),
+        "the busy one's ends later": with_twins(fast_for(602), fast_for(600)),
+        "the idle one has none": with_twins(fast_for(600), fast_for(0)),
         "neither has one": with_twins(fast_for(0), fast_for(0)),
         "neither is busy": without("work"),
         "there are no twins": without("twins"),
@@ -667,12 +667,12 @@ DOCTORED: dict[str, dict[str, Record]] = {
         | {"theft": publish(172, client="t", error=NO_ALLOWANCE)},
     },
     "R23": {
-        "a sixth whole one comes in a day": returning(630, *[True] * 6),
+        "a sixth whole one comes in a day": returning(600, *[True] * 6),
         "one is due and does not come": returning(10, True, False),
         "a steady client has one": changed("join i", is_fast=False),
-        "one lasts too long": with_twins(fast_for(634), fast_for(634)),
-        "a pocket one lasts too long": strolling(650, 6_500),
-        "one costs too much": with_twins(*[fast_for(630, 356_000)] * 2),
+        "one lasts too long": with_twins(fast_for(604), fast_for(604)),
+        "a pocket one lasts too long": strolling(620, 6_500),
+        "one costs too much": with_twins(*[fast_for(600, 373_800)] * 2),
         "one has two links": two_fast_links(),
         "a publish is faster": fast_publish(9),
         "none was seen": without("watch"),
@@ -888,11 +888,11 @@ class JudgeTest(unittest.TestCase):
         self.assertNotIn("P6", broken(hindered()))
 
     def test_twins_may_be_a_moment_apart(self) -> None:
-        self.assertEqual(broken(with_twins(fast_for(631))), [])
+        self.assertEqual(broken(with_twins(fast_for(601))), [])
 
     def test_fast_starts_may_come_when_they_are_due(self) -> None:
         self.assertEqual(broken(returning(10, *[True] * 12)), [])
-        self.assertEqual(broken(returning(630, *[True] * 5, False)), [])
+        self.assertEqual(broken(returning(600, *[True] * 5, False)), [])
         self.assertNotIn("R23", broken(fast_publish(10)))
 
     def test_a_wipe_excuses_only_the_copies_that_it_erased(self) -> None:

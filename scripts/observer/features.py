@@ -45,7 +45,7 @@ CIRCUIT_RATE = {
     "reader": 17_000,
     "desk": 270_000,
     "newsroom": 4_300_000,
-    "jog": 156_000,
+    "jog": 144_000,
 }
 BLUR_NS = 20_000
 # Packets that are closer than this came from one write.

@@ -31,8 +31,8 @@ LEAKS = {"leaky": 8, "faint": 16}
 # Too long to fetch in a spell: on `newsroom`, and on the lanes that readers use.
 FILE_BYTES, SHORTER_FILE_BYTES = 48 << 20, 8 << 20
 # This lane stands for a `reader` client on the long step of its visit. The burst before that
-# is too short to be watched.
-FAST_START, FAST_START_SECONDS, BURST_SECONDS = "jog", 570, 30
+# is not watched.
+FAST_START, FAST_START_SECONDS, BURST_SECONDS = "jog", 530, 70
 # Short enough for `pocket` to fetch ahead, and too long for `desk` to finish in a spell.
 STORY_BYTES = 3 << 20
 # It sets the time between editions, so a run with a feed cannot have the usual hour.

@@ -38,7 +38,7 @@ const TABLE: [(&str, u64, u64, u64); 12] = [
     ("archive", 96 * MIB, 40 * MIB, 40),
     ("pocket", 4 * KIB, 320, 625),
     ("sprint", 864 * KIB, 14 * KIB, 50),
-    ("jog", 300 * KIB, 6 * KIB, 50),
+    ("jog", 276 * KIB, 6 * KIB, 50),
     ("trot", 96 * KIB, 4 * KIB, 50),
     ("walk", 48 * KIB, 2 * KIB, 100),
     ("stroll", 15 * KIB, 1700, 160),

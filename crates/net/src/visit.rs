@@ -8,18 +8,18 @@ use crate::{
     link::schedule::{Beat, Mode, Opening},
 };
 
-/// The longest that a visit lasts.
-pub const LENGTH: Duration = Duration::from_secs(630);
+/// No visit lasts longer (NET3).
+pub const LENGTH: Duration = Duration::from_secs(600);
 /// Visits step down together, on multiples of this. A fetch that spans a step shows when that
 /// was, and so dates its reader's start only to within this.
 pub const MARK: Duration = Duration::from_secs(20);
 /// A step is announced this long before its mark, so that legs have smaller tails by then.
 pub const NOTICE: Duration = Duration::from_secs(4);
 /// A visit counts from the last mark that is at least this long before its start. So its burst lasts
-/// 20 s on average, and always covers a request at launch.
+/// 50 to 70 s, and covers a request at launch and most keys that are pasted after it.
 pub const AGE_MIN: Duration = Duration::from_secs(10);
 /// When a visitor dials its warm guards, by the timetable. Its middle has seen it go by then.
-pub const WARM_FROM: Duration = Duration::from_secs(680);
+pub const WARM_FROM: Duration = Duration::from_secs(640);
 /// A day's visits may cost as much as this many whole ones.
 pub const WHOLE_VISITS_A_DAY: u64 = 5;
 
@@ -44,7 +44,7 @@ pub struct Step {
 pub fn steps(lane: Lane) -> impl DoubleEndedIterator<Item = Step> {
     let marks: &[_] = match lane {
         Lane::Pocket => &[(Lane::Stroll, 21), (Lane::Amble, 30)],
-        _ => &[(Lane::Sprint, 2), (Lane::Jog, 30), (Lane::Trot, 31), (Lane::Walk, 32)],
+        _ => &[(Lane::Sprint, 4), (Lane::Jog, 28), (Lane::Trot, 29), (Lane::Walk, 30)],
     };
     marks.iter().map(|&(lane, marks)| Step { lane, until: MARK * marks })
 }
@@ -128,7 +128,7 @@ mod tests {
         for lane in Lane::ALL {
             let lanes = Vec::from_iter(steps(lane).map(|step| step.lane));
             assert!(lanes.first().into_iter().flat_map(|it| it.and_below()).eq(lanes.clone()));
-            assert!(steps(lane).map(|step| step.until).chain([AGE_MIN + LENGTH]).is_sorted());
+            assert!(steps(lane).map(|step| step.until).chain([LENGTH]).is_sorted());
         }
     }
 

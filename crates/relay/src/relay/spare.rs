@@ -453,11 +453,11 @@ mod tests {
         [1, 2, 2, 2, 2, 2, 2, 2, 2, 2].into_iter().for_each(|it| guard.arrive(it));
         guard.pass_mark().await;
         guard.arrive(3);
-        assert_eq!(guard.lanes(), [&[Sprint][..], &[Jog; 7], &[Sprint; 3]].concat());
+        assert_eq!(guard.lanes(), [&[Sprint][..], &[Jog; 6], &[Sprint; 4]].concat());
 
         guard.room.links = 11;
         guard.arrive(2);
-        assert!(guard.visits[8].1.1.is_revoked() && guard.lanes().len() == 11);
+        assert!(guard.visits[7].1.1.is_revoked() && guard.lanes().len() == 11);
     }
 
     #[tokio::test(start_paused = true)]

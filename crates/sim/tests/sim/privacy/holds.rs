@@ -22,7 +22,7 @@ use super::{crowd::share_left, *};
 /// Changes to the lane in each second, with 500 clients on it for two hours each.
 const CHANGES: f64 = 500.0 / 7200.0;
 /// A visit keeps a fetch off the steady circuits for this long at least.
-const VISIT: f64 = 570.0;
+const VISIT: f64 = 550.0;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Way {

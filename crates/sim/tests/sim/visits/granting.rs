@@ -34,19 +34,21 @@ fn a_rush_shortens_the_oldest_and_steady_newcomers_take_the_room_back() {
     World::run(1, async |world| {
         let cluster = narrow(&world);
         let mut visitors = Vec::new();
-        for _ in 0..7 {
+        let mut grants = Vec::new();
+        // One more than fit on `jog`.
+        for _ in 0..8 {
             sleep(until_mark(&cluster) + seconds(6.5)).await;
             let before = Vec::from_iter(visitors.iter().map(step));
             visitors.push(visit(&cluster, Lane::Reader).await);
             let granted = step(visitors.last().unwrap());
+            grants.push(granted.unwrap().name());
             sleep(until_mark(&cluster) - seconds(0.1)).await;
             let expected = before.into_iter().chain([granted]);
             assert!(visitors.iter().map(step).eq(expected), "one stepped down off the marks");
         }
         let steps = || Vec::from_iter(visitors.iter().map(step));
-        let rates = Vec::from_iter(steps().iter().map(|it| it.unwrap().down_rate()));
-        assert!(rates.is_sorted() && steps()[0] == Some(Lane::Trot), "{:?}", steps());
-        assert!(rates[6] >= Lane::Jog.down_rate(), "{:?}", steps());
+        assert_eq!(grants, ["sprint", "sprint", "sprint", "jog", "sprint", "jog", "jog", "jog"]);
+        assert_eq!(steps(), [&[Some(Lane::Trot)][..], &[Some(Lane::Jog); 7]].concat());
         assert!(visitors.iter().all(|it| it.carrier().status().ready));
 
         let crowd: Vec<_> = (0..48).map(|_| cluster.reader()).collect();

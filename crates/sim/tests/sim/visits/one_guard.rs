@@ -155,7 +155,7 @@ fn b1113_a_long_line_shows_a_visitor_to_one_guard() {
             };
             let (guards, in_burst) = tokio::join!(guards_in(&world, &client, MARK), in_burst);
             assert_eq!((guards, in_burst), (1, Some(Lane::Sprint)), "{round_trip}");
-            assert_eq!(client.carrier().down_rate(), due_step(&client).down_rate());
+            assert_eq!(client.carrier().down_rate(), Lane::Sprint.down_rate());
         })
     });
 }

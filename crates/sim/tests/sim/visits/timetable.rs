@@ -76,6 +76,9 @@ fn a_step_keeps_the_link_and_its_legs_and_leaves_no_gap_and_servers_get_the_room
             let first_middle = middle();
             let lent_at_first = cluster.metric("fast_start_rate_bytes");
 
+            // The fetches span the end of the burst.
+            sleep(2 * MARK).await;
+            assert_eq!(step(&client), Some(Lane::Sprint));
             let began = Instant::now();
             let fetch = async |turn: u32| {
                 sleep(seconds(0.25) * turn).await;
