@@ -105,3 +105,17 @@ The trial lent only 74% of the guards' room, so a tuned one would do better at l
 
 **A thinner steady link** was not built. A byte of visit costs guards twice what a steady one does, so in a rush thinning would lose 20 MB of each reader's to gain 9. In a calm it would save 6%.
 And if it followed the grant, a guard could move the fetches of a home with a pass (R23).
+
+## The slow end came back
+
+The two changes above were measured only after they had landed, with `raid_wait --visit --round-trip-ms 80 --seeds 4`.
+
+| Simulator, seconds | Short burst, 630 s | Now | Mark |
+|---|---|---|---|
+| Documents over 570 s: median / p99 | 1.24 / 4.43 | 1.27 / **10.3** (3,826 fetches) | p99 5.5 |
+| 1 MiB in the ninth minute: median / p99 | 4.18 | 4.48 / 21.2 | median 4.5 |
+| 200 KB in the first step: median / p99 | 0.92 / 1.72 | 0.92 / 1.48 (373) | 0.9 / 2.7 |
+
+**So the documents' mark is missed again.** `jog` now ends 530 to 550 s after the start, so about one ask in twenty meets `trot` or `walk`, and the large ones among those are over 1% of all. That cause is calculated, and fits the ninth minute's p99.
+
+**To try first:** let `jog` run to the end, at about 260 KiB/s, and find another crowd for visits that have been lowered. A megabyte would then take about 4.7 s.

@@ -160,3 +160,11 @@ Another model reader, which wrote none of these changes either, **read the diffs
 | Said in the threat model | The pasted key's higher scores, and that the burst's packets are not watched |
 | In part | `ahead::…`: the slowest search has a limit of six round trips, where the one sample had five. The listing is still a median |
 | Still looser | NET3's 630 s, `a_rush_shortens_the_oldest_…` and `holders::b3360_…` |
+
+### The longer burst (35bf1436)
+
+Read by one who did not write it. NET3 and the judge are back at 600 s. `a_rush_shortens_the_oldest_…` again pins every grant and step. It has eight visitors for seven, since seven now fit on the lower `jog`, and the pinned grants are those that were seen.
+The other changes follow the new marks and rate exactly. `holders::b3360_…` is still looser.
+
+These three have had **no second reader:** the page's line about a visit now expects the burst, where it waited for the flat step; the browsers' network has disks of 1,100 MiB for 652, which the new films and saves had filled; and `upgrade.py` expects the exact steady rate of its guard's new plan.
+The test of alarms that share a thread now stops the clock until its first alarm is set, since it failed whenever that took 20 ms. Its assertions are the same.

@@ -80,6 +80,8 @@ A slow fetch also lasts long enough to meet more, so this does not prove the cau
 
 ## What stands in the way
 
+Since this run the timetable has changed for the sake of hiding, and [its last 40 s are slow again](flat-timetable.md#the-slow-end-came-back). That comes first.
+
 Machines mostly wait, so the next gains are in how they take turns, in this order:
 
 1. **New tails.** They last about 4 s. Longer ones gained nothing in the simulator, whose links and holders are warm, so try them here. No game scores their privacy yet.
