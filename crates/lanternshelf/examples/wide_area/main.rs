@@ -3,6 +3,8 @@
 //! It needs root, `unshare` and iproute2, but not netem: every packet goes through a TUN device and
 //! comes back late, so TCP itself sees the delay.
 
+mod probe;
+
 use std::{
     collections::{BTreeMap, HashMap},
     env,
@@ -20,6 +22,8 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::probe::Probe;
 
 const DEVICE: &str = "wide";
 const INSIDE: &str = "WIDE_AREA_INSIDE";
@@ -79,7 +83,9 @@ fn main() -> Result<()> {
          && ip rule del pref 0"
     );
     ensure!(Command::new("sh").args(["-c", &routes]).status()?.success(), "cannot set the routes");
+    let probe = Probe::start(args.distance(&probe::ADDRESS.octets()))?;
     let status = Command::new(&args.command[0]).args(&args.command[1..]).status()?;
+    eprintln!("{}", probe.lock());
     exit(status.code().unwrap_or(1))
 }
 
