@@ -22,7 +22,7 @@ use shelf_format::{FileKey, Pass, StripeName};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     lane::Lane,
-    roster::{self, House, Member, Network},
+    roster::{self, BANDWIDTH_USUAL, House, Member, Network},
 };
 use shelf_runtime::{Machine, Threads, files};
 use shelf_sdk::Entrance;
@@ -36,6 +36,8 @@ const CHI_SQUARED_MAX: f64 = 500.0;
 const STEWARDS: usize = 3;
 const FIRST_PORT: u16 = 7400;
 const DAY_SECONDS: u64 = 24 * 3600;
+/// The ports of ten volunteers.
+const PORTS_MBIT: [u64; 10] = [100, 100, 100, 300, 300, 300, 300, 1000, 1000, 1000];
 
 #[derive(Parser)]
 enum Command {
@@ -64,6 +66,9 @@ struct Founding {
     servers_each: usize,
     #[arg(long, default_value = "64MiB")]
     capacity: ByteSize,
+    /// Draw ports of 100 to 1,000 Mbit/s, and disks of a tenth to twice the capacity
+    #[arg(long)]
+    unequal: bool,
     #[arg(long, default_value_t = 20)]
     grace_seconds: u64,
     /// The reporters' passes to write in `passes/`, each with its id
@@ -159,6 +164,18 @@ impl Founding {
         blake3::hash(format!("{} {purpose} {index}", self.seed).as_bytes()).into()
     }
 
+    /// A server's port in bytes a second, if the fleet's differ.
+    fn port_of(&self, index: usize) -> Option<u64> {
+        let draw = usize::from(self.secret("port", index)[0]);
+        self.unequal.then_some(PORTS_MBIT[draw % PORTS_MBIT.len()] * 1_000_000 / 8)
+    }
+
+    fn capacity_of(&self, index: usize) -> u64 {
+        let draw = u64::from(self.secret("disk", index)[0]);
+        let tenths = if self.unequal { 1 + draw % 20 } else { 10 };
+        self.capacity.0 * tenths / 10
+    }
+
     /// Server I is on machine I / `servers_each`, in house I mod 3. Steward I is on machine I.
     fn write(&self) -> Result<()> {
         let node = |role: &str, index, machine: usize, port: usize| {
@@ -175,7 +192,11 @@ impl Founding {
             .collect();
         let member = |(index, (_, contact, _)): (usize, &(_, Contact, _))| {
             let salt = *self.secret("salt", index).first_chunk().expect("a salt is short");
-            Member::new(*contact, House::ALL[index % 3], salt)
+            Member {
+                points: Member::points_for(self.capacity_of(index), self.capacity.0),
+                bandwidth: self.port_of(index).unwrap_or(BANDWIDTH_USUAL),
+                ..Member::new(*contact, House::ALL[index % 3], salt)
+            }
         };
         let members: Vec<_> = servers.iter().enumerate().map(member).collect();
         let contacts = stewards.iter().map(|(_, contact, _)| *contact).collect();
@@ -201,8 +222,10 @@ impl Founding {
         let is_here =
             |(_, (machine, ..)): &(_, &(usize, _, _))| Some(self.machines[*machine]) == here;
         for (index, (_, contact, key)) in servers.iter().enumerate().filter(is_here) {
-            let capacity = (members[index].house != House::Guard).then_some(self.capacity.0);
+            let is_holder = members[index].house != House::Guard;
+            let capacity = is_holder.then(|| self.capacity_of(index));
             let mut settings = volunteer::Settings::new(contact.address, capacity);
+            settings.bandwidth = self.port_of(index).map(volunteer::Bandwidth::Rate);
             (settings.paced_threads, settings.work_threads) = (Some(1), Some(1));
             settings.network = "../../network.toml".into();
             Folder::new(self.dir.join(format!("servers/{index}"))).create(&settings, key)?;
