@@ -75,7 +75,7 @@ struct Founding {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "newsroom,desk,post0,post1,post2,small,crashing"
+        default_value = "newsroom,desk,post0,post1,post2,small,crashing,folders"
     )]
     passes: Vec<String>,
 }
