@@ -102,3 +102,8 @@ Handshakes were at least a quarter of a small profile of 450 servers. A raid com
 2. **Reports of wiped disks now gather** for up to 10 s in a large fleet. A hundred in 25 s bring three reviews, where each brought its own.
 3. **A steward's list that changes no majority** no longer has the roster made again. The gain of these two was not measured apart, and the machine still fills.
 4. **A wrong guess:** that gossip's handshakes feed the overload. A rest after each round changed 3,506 calls to 3,488 among 1,000 simulated servers, and was not kept.
+
+## The whole check on many machines
+
+**The question.** One machine's cores are still the limit: the check above filled them, and since then 450 servers behind a delay line could not be carried at all. Do 3,000 servers keep every promise when each has processor time to spare?
+Only several machines can also have real power cuts, and a partition that no process is told of. Sixty machines with 50 servers each are the fewest that [kept a third of their cores busy](where-the-time-goes.md).
