@@ -33,6 +33,8 @@ const OFFLOAD_HEADER_BYTES: usize = 10;
 const CLIENTS: [u8; 4] = [127, 0, 0, 1];
 /// A line drops what would wait longer, like a home router with a deep buffer.
 const LINE_QUEUE: Duration = Duration::from_millis(300);
+/// Packets come back in batches this far apart. Waking a thread for each costs more than carrying it.
+const GRAIN: Duration = Duration::from_micros(500);
 
 /// When each line is next free, by the client's port. The line that all share has none.
 type Lines = Mutex<HashMap<Option<u16>, Instant>>;
@@ -153,19 +155,16 @@ fn pass_line(lines: &Lines, port: Option<u16>, bytes: usize, mbit: f64) -> Optio
 /// Writes each packet at its time. Packets of one time keep their order.
 fn give_back(mut queue: File, taken: &mpsc::Receiver<(Instant, Vec<u8>)>) {
     let mut waiting = BTreeMap::<(Instant, u64), Vec<u8>>::new();
-    for serial in 0.. {
-        while let Some(due) = waiting.first_entry().filter(|it| it.key().0 <= Instant::now()) {
+    let mut serials = 0..;
+    loop {
+        for ((at, packet), serial) in taken.try_iter().zip(&mut serials) {
+            waiting.insert((at, serial), packet);
+        }
+        let now = Instant::now();
+        while let Some(due) = waiting.first_entry().filter(|it| it.key().0 <= now) {
             let _ = queue.write(&due.remove());
         }
-        let rest = match waiting.first_key_value() {
-            Some(((at, _), _)) => at.saturating_duration_since(Instant::now()),
-            None => Duration::MAX,
-        };
-        match taken.recv_timeout(rest) {
-            Ok((at, packet)) => drop(waiting.insert((at, serial), packet)),
-            Err(mpsc::RecvTimeoutError::Timeout) => {}
-            Err(mpsc::RecvTimeoutError::Disconnected) => return,
-        }
+        thread::sleep(GRAIN.saturating_sub(now.elapsed()));
     }
 }
 
