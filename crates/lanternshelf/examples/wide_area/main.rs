@@ -58,11 +58,15 @@ struct Args {
     /// Give each connection to a client such a line, as if each were another client's
     #[arg(long, requires = "line_mbit")]
     line_each: bool,
-    /// Pairs of threads that carry packets
-    #[arg(long, default_value_t = 4)]
+    /// Pairs of threads that carry packets. Each is enough for about twenty visitors in their burst
+    #[arg(long, default_value_t = usual_queues())]
     queues: usize,
     #[arg(required = true, last = true)]
     command: Vec<String>,
+}
+
+fn usual_queues() -> usize {
+    thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(3))
 }
 
 fn main() -> Result<()> {
