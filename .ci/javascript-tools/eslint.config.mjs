@@ -2,6 +2,7 @@
 
 import js from "@eslint/js";
 import globals from "globals";
+import texts from "./texts.mjs";
 
 const MARKUP = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
 
@@ -23,6 +24,13 @@ export default [
       "no-var": "error",
       "prefer-const": ["error", { destructuring: "all" }],
     },
+  },
+  {
+    files: ["crates/**/*.js"],
+    // No reader sees these files' errors: whoever catches them says something else.
+    ignores: ["**/film/{container,demuxer,feeder,mp3,mp4*,webm,worker}.js", "**/site/{helper,kept-parts,parser,saver}.js"],
+    plugins: { shelf: { rules: { texts } } },
+    rules: { "shelf/texts": "error" },
   },
   { files: ["**/*.mjs"], languageOptions: { globals: globals.node } },
 ];

@@ -1,5 +1,6 @@
 // Starts the client's worker and its pacer, from the page's thread.
 
+import { Failure } from "../../web/assets/failure.js";
 import { resource } from "./resources.js";
 
 export class NoWebAssembly extends Error {}
@@ -15,8 +16,8 @@ function doApart(job) {
   const worker = workerOf(program.source);
   worker.postMessage({ loader: program.loader, code: program.code, ...job });
   return new Promise((resolve, fail) => {
-    worker.onmessage = ({ data: { result, failure } }) => (result ? resolve(result) : fail(new Error(failure)));
-    worker.onerror = () => fail(new Error("the browser has too little memory. Close other tabs, and try again"));
+    worker.onmessage = ({ data: { result, failure } }) => (result ? resolve(result) : fail(new Failure(failure)));
+    worker.onerror = () => fail(new Failure("the-browser-has-too-little"));
   }).finally(() => worker.terminate());
 }
 
@@ -29,7 +30,7 @@ export const unpackModule = (code) => doApart({ job: "unpack", code });
 // Gives the port that site/calls.js serves. Nothing is connected to until a call starts the client.
 // If the client crashes later, its links are closed and `onCrash` gets the error.
 export async function launch(onCrash = reportError) {
-  if (!globalThis.WebAssembly || !globalThis.DecompressionStream) throw new NoWebAssembly();
+  if (!globalThis.WebAssembly) throw new NoWebAssembly();
   const [source, pacerSource, loader, code, network] = await Promise.all([
     ...["worker.js", "pacer.js"].map(async (name) => (await resource(name)).text()),
     ...["shelf_loader.wasm", "shelf_browser.lzma"].map(async (name) => (await resource(name)).arrayBuffer()),

@@ -1,5 +1,6 @@
 // The client's worker: runs the WebAssembly, and gives it what it imports from `lantern`.
 
+import { noticeOf } from "../../web/assets/failure.js";
 import * as wasm from "shelf_browser";
 import startLoader, { unpack } from "shelf_loader";
 import { serve } from "../site/calls.js";
@@ -34,7 +35,7 @@ const JOBS = {
 
 onmessage = ({ data, ports }) => {
   if (!data.job) return runClient(data, ports);
-  JOBS[data.job](data).then((result) => postMessage({ result }, [result.buffer]), (error) => postMessage({ failure: error.message }));
+  JOBS[data.job](data).then((result) => postMessage({ result }, [result.buffer]), (error) => postMessage({ failure: noticeOf(error) }));
 };
 
 async function runClient({ network, isLocal, ...program }, [page, pacer]) {
@@ -55,7 +56,7 @@ async function runClient({ network, isLocal, ...program }, [page, pacer]) {
     else cut(id);
   };
   globalThis.lantern = {
-    crashed: (place) => postMessage({ failure: `it crashed at ${place}` }),
+    crashed: (place) => postMessage({ failure: place }),
     networkFile: () => network,
     turnIn: turns(),
     open,

@@ -1,5 +1,6 @@
 // Answers the page's calls, in the client's worker. A reply that is a string is JSON.
 
+import { Failure, noticeOf } from "../../web/assets/failure.js";
 import { forget, hasSealed } from "../js/storage.js";
 import { Helper } from "./helper.js";
 import { Keeper } from "./keeper.js";
@@ -68,7 +69,7 @@ export function serve(page, wasm, way) {
       return lastStream;
     },
     "next-bytes"({ stream }, cancelled) {
-      if (!streams.has(stream)) throw new Error("the fetch failed part of the way");
+      if (!streams.has(stream)) throw new Failure("the-fetch-failed-part");
       return streams.get(stream).next(cancelled);
     },
     "close-stream"({ stream }) {
@@ -110,7 +111,7 @@ export function serve(page, wasm, way) {
 
   page.onmessage = async ({ data: { id, name, body } }) => {
     if (!name) return running.get(id)?.();
-    const outcome = await answer(id, name, body).catch((error) => ({ failure: error.message }));
+    const outcome = await answer(id, name, body).catch((error) => ({ failure: noticeOf(error) }));
     page.postMessage({ id, ...outcome }, outcome.reply instanceof Uint8Array ? [outcome.reply.buffer] : []);
   };
 }

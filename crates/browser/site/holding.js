@@ -2,6 +2,7 @@
 // Holds back what the page would fetch by itself at a start, unless the crowd hides that.
 // A request that follows a start at once points to whoever has just started.
 
+import { t } from "../../web/assets/language.js";
 import { announce, byId, make } from "../../web/assets/view.js";
 import { call } from "./transport.js";
 
@@ -9,7 +10,7 @@ const WAIT_MS = { least: 5000, most: 60_000 };
 const POLL_MS = 100;
 /** A locked screen's time does not count, since waking shows as a start does. */
 const STEP_MS_MAX = 1000;
-const SET_ASIDE = "A file that you asked for earlier has not been opened, since you went on to another.";
+const SET_ASIDE = t("file-was-set-aside");
 
 const notice = byId("held");
 const item = byId("item");
@@ -72,10 +73,10 @@ function setHeldAside() {
     offer.remove();
     open();
   };
-  offer.append(" ", make("button", { className: "link", onclick: accept }, "Open it"));
-  offer.append(" ", make("button", { className: "link", onclick: () => offer.remove() }, "Forget it"));
+  offer.append(" ", make("button", { className: "link", onclick: accept }, t("open-it")));
+  offer.append(" ", make("button", { className: "link", onclick: () => offer.remove() }, t("forget-it")));
   notice.after(offer);
-  announce("A file that you asked for earlier is waiting at the top of the page.");
+  announce(t("file-waits-at-the-top"));
 }
 
 byId("open-held").onclick = () => takeHeld()?.();

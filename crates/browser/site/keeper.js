@@ -1,6 +1,7 @@
 // @ts-check
 // Keeps a tab's follows and unfinished saves in the vault, once its reader has given a passphrase.
 
+import { Failure } from "../../web/assets/failure.js";
 import { holdIfFree } from "../js/locks.js";
 import { namesFrom, removeFrom } from "../js/storage.js";
 import { KeptParts, partsPrefix } from "./kept-parts.js";
@@ -21,7 +22,7 @@ import { Gone, Vault } from "./vault.js";
 /** A timer drives it, so that the disk does not show when anything was read. */
 const SAVE_MS = 5000;
 const SAVES_MAX = 100;
-const NO_STORAGE = "this browser cannot store anything now. Free some space, or try outside a private tab";
+const NO_STORAGE = new Failure("cannot-store-now");
 
 export class Keeper {
   /** @type {"no" | "locked" | "yes"} */
@@ -63,16 +64,16 @@ export class Keeper {
 
   /** What the passphrase must be stretched with. */
   async salt() {
-    const stored = await Vault.saltOf(this.#name).catch(() => Promise.reject(new Error(NO_STORAGE)));
+    const stored = await Vault.saltOf(this.#name).catch(() => Promise.reject(NO_STORAGE));
     if (!this.#vault) this.status = stored ? "locked" : "no";
     return stored ?? Vault.newSalt();
   }
 
   /** @type {(salt: Bytes, key: Bytes) => Promise<void>} */
   async unlock(salt, key) {
-    if (!crypto.subtle) throw new Error("a page on plain HTTP cannot keep anything under a passphrase");
-    const vault = await Vault.open(this.#name, salt, key).catch((error) => Promise.reject(error instanceof DOMException ? new Error(NO_STORAGE) : error));
-    if (!this.#reader) throw new Error("the client was restarted meanwhile. Try again");
+    if (!crypto.subtle) throw new Failure("a-page-on-plain-http");
+    const vault = await Vault.open(this.#name, salt, key).catch((error) => Promise.reject(error instanceof DOMException ? NO_STORAGE : error));
+    if (!this.#reader) throw new Failure("the-client-was-restarted-meanwhile");
     await this.#restore(vault, this.#reader);
     this.#vault = vault;
     this.status = "yes";
@@ -130,7 +131,7 @@ export class Keeper {
     const kept = await this.#take(vault, save);
     try {
       await vault.update(({ saves }) => {
-        if (saves.length >= SAVES_MAX) throw new Error("too many saves are kept");
+        if (saves.length >= SAVES_MAX) throw new Failure("too-many-saves-are-kept");
         return { saves: [...saves, save] };
       });
     } catch (error) {

@@ -2,18 +2,20 @@
 // The box in which a reader has follows and unfinished saves kept under a passphrase. keeper.js does the keeping.
 
 import { call } from "../../web/assets/api.js";
+import { Failure } from "../../web/assets/failure.js";
 import { onEnter } from "../../web/assets/input.js";
+import { t } from "../../web/assets/language.js";
 import { ask } from "../../web/assets/question.js";
 import { onState, refresh, state } from "../../web/assets/state.js";
 import { announce, attempt, byId, onChange, setText } from "../../web/assets/view.js";
 import { stretch } from "../js/launch.js";
 import { waitForCrowd } from "./holding.js";
 
-/** @type {Record<string, string>} */
+/** @type {Record<string, import("../../web/assets/language.js").Phrase>} */
 const TITLES = {
-  no: "Keep follows and unfinished saves under a passphrase",
-  locked: "Unlock your follows and unfinished saves",
-  yes: "Your follows and unfinished saves are kept",
+  no: t("keep-follows-and-unfinished-saves"),
+  locked: t("unlock-your-follows-and-unfinished"),
+  yes: t("vault-is-kept"),
 };
 
 const box = /** @type {HTMLDetailsElement} */ (byId("vault"));
@@ -33,16 +35,16 @@ export async function unlock(text) {
 async function keep() {
   if (submit.disabled) return;
   const isNew = state.feeds.kept === "no";
-  if (isNew && passphrase.value !== again.value) throw new Error("the two passphrases differ. Type them again");
+  if (isNew && passphrase.value !== again.value) throw new Failure("the-two-passphrases-differ-type");
   submit.disabled = true;
   await unlock(passphrase.value).finally(() => (submit.disabled = false));
   passphrase.value = again.value = "";
-  announce(isNew ? "Your follows and unfinished saves are now kept." : "Your follows and unfinished saves are unlocked.");
+  announce(isNew ? t("vault-is-made") : t("vault-is-unlocked"));
 }
 
 async function forget() {
-  const loss = "What is on this page stays until you close it. Anything that is still locked is gone for good.";
-  if (!(await ask("Delete the kept follows and saves?", { yes: "Delete them", no: "Keep them" }, loss))) return;
+  const loss = t("what-is-on-this-page");
+  if (!(await ask(t("delete-the-kept-follows-and-saves"), { yes: t("delete-them"), no: t("keep-them") }, loss))) return;
   await call("forget-kept");
   refresh();
 }
@@ -58,7 +60,7 @@ async function resumeHeldSaves() {
 
 const showKept = onChange((/** @type {string} */ kept) => {
   setText(byId("vault-title"), TITLES[kept]);
-  setText(submit, kept === "locked" ? "Unlock" : "Keep them");
+  setText(submit, kept === "locked" ? t("unlock") : t("keep-them"));
   box.dataset.kept = kept;
   box.open = kept === "locked";
   // Whoever comes back must see it first. For anyone else it would push the file off a phone's screen.

@@ -2,21 +2,20 @@
 
 import "./parts.js";
 import { Locked, useTransport } from "../../web/assets/api.js";
-import { sentence } from "../../web/assets/format.js";
+import { Failure } from "../../web/assets/failure.js";
+import { showInOwnLanguage } from "../../web/assets/language-choice.js";
+import { explain, t } from "../../web/assets/language.js";
 import { lookUpText } from "../../web/assets/lookup.js";
 import { ask } from "../../web/assets/question.js";
 import "../../web/assets/reader.js";
 import { onState, poll, state } from "../../web/assets/state.js";
 import { byId, onChange, setText } from "../../web/assets/view.js";
 import { NoWebAssembly } from "../js/launch.js";
+import { resource } from "../js/resources.js";
 import { hold, isHolding } from "./holding.js";
 import { unlock } from "./keeping.js";
 import { beginReading, erase, hasUnfinishedSaves, stop, takeNews } from "./settings.js";
 import * as transport from "./transport.js";
-
-const NO_WEB_ASSEMBLY = `This reader needs WebAssembly, which this browser lacks or has turned off.
-Update the browser, or use another. Tor Browser allows it only at the Standard level, and Lockdown Mode only for sites that you exempt.
-If you need those protections, keep them, and install the Lanternshelf program on a computer instead.`;
 
 function openAddress(isAtStart) {
   // Some chat programs encode all that follows the key once more.
@@ -27,9 +26,12 @@ function openAddress(isAtStart) {
 }
 
 async function main() {
+  // The catalogues are packed too, so scripts/site has written this in every language.
+  if (!globalThis.DecompressionStream) return byId("starting").replaceChildren(byId("too-old").content);
+  showInOwnLanguage(await (await resource("languages.json")).json());
   // In another site's frame it would lack the reader's guards and bridges, and that site could disguise its buttons.
-  if (top !== self) return setText(byId("starting"), "This reader does not run inside another page. Open it in a tab of its own.");
-  setText(byId("starting"), "Loading the reader…");
+  if (top !== self) return setText(byId("starting"), t("this-reader-does-not-run"));
+  setText(byId("starting"), t("loading-the-reader"));
   useTransport(transport);
   await transport.connect(takeNews);
   byId("starting").hidden = true;
@@ -44,12 +46,12 @@ async function main() {
 }
 
 byId("stop").onclick = async () => {
-  const losses = [hasUnfinishedSaves() && "Unfinished saves are lost.", state?.feeds.kept !== "yes" && "The feeds that you follow are forgotten."];
-  if (await ask("Stop the client?", { yes: "Stop the client", no: "Keep it running" }, ...losses)) stop(() => "the client has stopped, and uses no more data");
+  const losses = [hasUnfinishedSaves() && t("unfinished-saves-are-lost"), state?.feeds.kept !== "yes" && t("the-feeds-that-you-follow")];
+  if (await ask(t("ask-stop-the-client"), { yes: t("stop-the-client"), no: t("keep-it-running") }, ...losses)) stop(() => new Failure("tab-stopped-by-you"));
 };
 byId("erase").onclick = async () => {
-  const loss = "This stops the client, in every tab. Your next visit gets new guards, and has no bridges, follows or unfinished saves. It does not clear the browser's history or downloads.";
-  if (await ask("Erase what this page has stored?", { yes: "Erase it", no: "Keep it" }, loss)) erase();
+  const loss = t("this-stops-the-client");
+  if (await ask(t("erase-what-this-page"), { yes: t("erase-it"), no: t("keep-it") }, loss)) erase();
 };
 byId("to-trust").onclick = () => byId("trust-title").focus();
 // Loading the page again would begin a new visit, which would show when a link was opened.
@@ -59,5 +61,5 @@ addEventListener("beforeunload", (event) => byId("page") && hasUnfinishedSaves()
 main().catch((error) => {
   if (error instanceof Locked) return;
   byId("starting").hidden = false;
-  setText(byId("starting"), error instanceof NoWebAssembly ? NO_WEB_ASSEMBLY : sentence(`the reader did not load: ${error.message}. Check your connection, and load the page again`));
+  setText(byId("starting"), error instanceof NoWebAssembly ? t("needs-web-assembly") : t("the-reader-did-not-load", { reason: explain(error) }));
 });

@@ -1,6 +1,7 @@
 // @ts-check
 // A tab's saves, and the page's calls about them.
 
+import { Failure } from "../../web/assets/failure.js";
 import { Save } from "./saves.js";
 
 /** @import {Keeper} from "./keeper.js" */
@@ -41,7 +42,7 @@ export class SaveList {
   async steer({ transfer, action }) {
     const save = this.#saves.find(({ view }) => view.id === transfer);
     if (action === "pause" || action === "resume") return save?.[action]();
-    if (action === "cancel" && save?.isDone) throw new Error("it finished before it could be cancelled");
+    if (action === "cancel" && save?.isDone) throw new Failure("it-finished-before-it-could");
     this.#saves = this.#saves.filter((it) => it !== save);
     await save?.discard();
   }

@@ -1,6 +1,7 @@
 // @ts-check
 // One of the site's saves, in the client's worker. The browser is handed a file only once all of it is verified.
 
+import { Failure, noticeOf } from "../../web/assets/failure.js";
 import { Helper } from "./helper.js";
 import { free } from "./sealing.js";
 
@@ -16,7 +17,7 @@ import { free } from "./sealing.js";
 const BATCH_BYTES = 1 << 20;
 /** The client waits a minute for the network by itself, so this need not grow. */
 const RETRY_MS = 2000;
-const NO_ROOM = "the browser has no room for this file. Free some space, or try outside a private tab";
+const NO_ROOM = new Failure("no-room-for-file");
 
 let lastId = 0;
 
@@ -46,7 +47,7 @@ export class Save {
     this.about = { link, name, size, started };
     this.#client = client;
     this.#download = download;
-    this.view = { id: String(++lastId), kind: "save", name, size, started, storedBytes: null, where: "your downloads", phase: "held", done: 0, moved: 0, isKept: false };
+    this.view = { id: String(++lastId), kind: "save", name, size, started, storedBytes: null, phase: "held", done: 0, moved: 0, isKept: false };
   }
 
   get isDone() {
@@ -100,7 +101,7 @@ export class Save {
     const full = () => {
       isFull = true;
       this.#cancel?.();
-      throw new Error(NO_ROOM);
+      throw NO_ROOM;
     };
     /** @param {Uint8Array | null} bytes */
     const pass = (bytes) => saver.exchange(bytes).catch(full);
@@ -113,7 +114,7 @@ export class Save {
       await this.discard().catch(() => {});
       Object.assign(this.view, { phase: "done", isHandedOver: true, renamed });
     } catch (error) {
-      Object.assign(this.view, { phase: "failed", error: isFull ? NO_ROOM : /** @type {Error} */ (error).message });
+      Object.assign(this.view, { phase: "failed", error: noticeOf(isFull ? NO_ROOM : error) });
     }
     this.#batch = new Uint8Array();
     this.#cancel?.();
@@ -187,9 +188,9 @@ export class Save {
   }
 
   /** After an outage it goes on by itself, and after any other failure when the reader says so. @param {Error} error */
-  async #waitAfter({ name, message }) {
-    const isOutage = name === "Outage";
-    if (this.view.phase !== "paused") Object.assign(this.view, { phase: isOutage ? "waiting" : "failed", error: message });
+  async #waitAfter(error) {
+    const isOutage = error.name === "Outage";
+    if (this.view.phase !== "paused") Object.assign(this.view, { phase: isOutage ? "waiting" : "failed", error: noticeOf(error) });
     if (isOutage) await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     if (["paused", "failed"].includes(this.view.phase)) await this.#standStill();
   }

@@ -2,8 +2,10 @@
 
 import { ensureUnlocked, lock } from "../../web/assets/api.js";
 import { usePastedBridges } from "../../web/assets/bridges.js";
+import { Failure } from "../../web/assets/failure.js";
 import { bytes, duration } from "../../web/assets/format.js";
 import { takeItem } from "../../web/assets/item.js";
+import { joined, t } from "../../web/assets/language.js";
 import { lookUpText } from "../../web/assets/lookup.js";
 import { ask } from "../../web/assets/question.js";
 import { hourlyBytes } from "../../web/assets/reader.js";
@@ -18,9 +20,8 @@ const PHOTO_BYTES = 500_000;
 const LANES = { metered: "pocket", unmetered: "reader" };
 /** As src/start.rs says it. */
 const NO_BRIDGES = "no bridges are kept";
-const DIRECT = "whoever watches your connection will see you connect to Lanternshelf's public servers.";
-const UNSEALED = ["Connect without your passphrase?", { yes: "Connect directly", no: "Enter it" }, `It keeps your guards and any bridges. Without it, ${DIRECT}`];
-const NONE_SEALED = ["Connect without bridges?", { yes: "Connect directly", no: "Not now" }, `This browser has no bridges under that passphrase. Unless you paste bridges, ${DIRECT}`];
+const UNSEALED = [t("connect-without-your-passphrase"), { yes: t("connect-directly"), no: t("enter-it") }, t("it-keeps-your-guards")];
+const NONE_SEALED = [t("connect-without-bridges"), { yes: t("connect-directly"), no: t("not-now") }, t("this-browser-has-no-bridges")];
 
 /** This tab's own. Other tabs change the stored ones too, so only what the reader changes is written. */
 let settings = { lane: LANES.unmetered, steady: false, bridges: "", isAnswered: false };
@@ -66,8 +67,8 @@ async function restore() {
 function showCosts(lanes) {
   for (const [id, name] of Object.entries(LANES)) {
     const lane = lanes.find((it) => it.name === name);
-    const cost = `It uses up to ${bytes(lane.visitBytes)} in the first ten minutes, plus ${bytes(hourlyBytes(lane))} an hour.`;
-    setText(byId(id).lastElementChild, `${cost} A photo takes about ${duration(PHOTO_BYTES / lane.visitRate)}.`);
+    const cost = t("cost-of-a-choice", { visit: bytes(lane.visitBytes), hourly: bytes(hourlyBytes(lane)) });
+    setText(byId(id).lastElementChild, joined([cost, t("a-photo-takes-about", { time: duration(PHOTO_BYTES / lane.visitRate) })]));
   }
   byId("lane-choice").append(...lanes.map(({ name }) => make("option", {}, name)));
 }
@@ -78,9 +79,9 @@ function offerLastLane(lanes) {
   const lane = lanes.find(({ name }) => name === settings.lane);
   if (!lane) return;
   const choice = byId("last-lane");
-  const visit = settings.steady ? "" : `, plus up to ${bytes(lane.visitBytes)} in ten minutes`;
-  setText(choice.firstElementChild, `As last time: the ${lane.name} lane`);
-  setText(choice.lastElementChild, `${bytes(hourlyBytes(lane))} an hour${visit}.`);
+  const hourly = bytes(hourlyBytes(lane));
+  setText(choice.firstElementChild, t("as-last-time-the-lane", { lane: lane.name }));
+  setText(choice.lastElementChild, settings.steady ? t("hourly-cost", { hourly }) : t("hourly-and-visit-cost", { hourly, visit: bytes(lane.visitBytes) }));
   choice.onclick = () => attempt("welcome-error", () => answer(lane.name));
   choice.hidden = false;
 }
@@ -90,7 +91,7 @@ function show() {
   if (!isRunning) {
     byId("page").hidden = false;
     byId("connection").dataset.state = "stopped";
-    setText(byId("connection"), "Not connected");
+    setText(byId("connection"), t("not-connected"));
   }
   byId("welcome").hidden = isRunning;
   byId("sealing").hidden = !isFromDisk || isRunning;
@@ -119,7 +120,7 @@ const change = (changes) => inTurn(() => apply(changes));
 /** If the client fails to start, nothing new is remembered and nothing is connected. */
 async function apply(changes) {
   const differs = ["lane", "steady", "bridges"].some((name) => name in changes && changes[name] !== settings[name]);
-  if (isRunning && differs && hasUnfinishedSaves() && !(await ask("Connect anew?", { yes: "Connect anew", no: "Not now" }, "Unfinished saves are lost."))) {
+  if (isRunning && differs && hasUnfinishedSaves() && !(await ask(t("ask-connect-anew"), { yes: t("connect-anew"), no: t("not-now") }, t("unfinished-saves-are-lost")))) {
     show();
     throw new DOMException("", "AbortError");
   }
@@ -157,7 +158,7 @@ export function stop(last) {
   byId("question")?.close();
   return inTurn(async () => {
     await call("hang-up");
-    lock(`${await last()}. Load the page again to go on`);
+    lock(await last());
   });
 }
 
@@ -166,9 +167,9 @@ export const erase = () =>
     try {
       await call("tell-other-tabs", { reason: "erased" });
       await call("forget");
-      return "what this page had stored is erased. To remove its traces from the disk, also clear this site's data in the browser's settings";
+      return new Failure("erased");
     } catch {
-      return "the browser refused to erase it. Close any other tabs of this page, and clear this site's data in the browser's settings";
+      return new Failure("erasing-refused");
     }
   });
 
@@ -191,10 +192,10 @@ async function takeBridges(bridges) {
 /** Another tab has withdrawn this one's leave to connect, and its links are closed. */
 export async function takeNews({ reason, bridges }) {
   if (!byId("page")) return;
-  if (reason === "erased") return stop(() => "what this page had stored was erased in another tab, so this one has stopped");
+  if (reason === "erased") return stop(() => new Failure("erased-in-another-tab"));
   // The other tab tells its reader that they connect only through those bridges.
   if (isRunning) byId("question").close();
-  if (!(await inTurn(() => takeBridges(bridges)).catch(() => false))) stop(() => "you set bridges in another tab, so this one has stopped, and so have its saves");
+  if (!(await inTurn(() => takeBridges(bridges)).catch(() => false))) stop(() => new Failure("bridges-set-in-another-tab"));
 }
 
 /** On the disk, the passphrase that is given, or left out, may not bring the bridges that the reader expects. */

@@ -3,6 +3,8 @@
 import { lock } from "../../web/assets/api.js";
 import articleStyles from "../../web/assets/article.css" with { type: "text" };
 import { whileArriving } from "../../web/assets/arriving.js";
+import { Failure } from "../../web/assets/failure.js";
+import { t } from "../../web/assets/language.js";
 import { make } from "../../web/assets/view.js";
 import { launch, unpackModule } from "../js/launch.js";
 import { resource } from "../js/resources.js";
@@ -14,7 +16,6 @@ const ARTICLE_POLICY = "default-src 'none'; img-src blob:; base-uri 'none'; form
 const RETRY_MS = 10_000;
 /** As crates/browse has it. */
 const WHOLE_BYTES_MAX = 128 << 20;
-const TOO_LARGE_TO_PLAY = "this browser cannot play this file as it arrives, and it is too large to fetch first. Save it, and open it in a player";
 
 const waiting = new Map();
 const answeredHere = new Map();
@@ -23,7 +24,7 @@ let lastId = 0;
 
 /** `onNews` hears when another tab has withdrawn this one's leave to connect (js/way.js). */
 export async function connect(onNews) {
-  port = await launch((error) => lock(`the client has stopped, because ${error.message}. Load the page again`));
+  port = await launch((error) => lock(new Failure("tab-crashed", { place: error.message })));
   port.onmessage = ({ data, ports }) => {
     if (data.helper) startHelper(data, ports);
     else if (data.news) onNews(data.news);
@@ -43,7 +44,7 @@ export async function call(name, body = {}, { signal } = {}) {
   let cancel;
   try {
     return await new Promise((resolve, reject) => {
-      waiting.set(id, ({ reply, failure, isAborted }) => (isAborted ? reject(new DOMException("", "AbortError")) : failure ? reject(new Error(failure)) : resolve(reply)));
+      waiting.set(id, ({ reply, failure, isAborted }) => (isAborted ? reject(new DOMException("", "AbortError")) : failure ? reject(new Failure(failure)) : resolve(reply)));
       cancel = () => {
         port.postMessage({ id });
         reject(signal.reason);
@@ -59,7 +60,7 @@ export async function call(name, body = {}, { signal } = {}) {
 
 /** A blob has the site's origin. Its type is always one of pixels or sound, which no browser takes for a page. */
 export async function openFile(file, note, signal) {
-  if (file.viewer !== "image" && file.size > WHOLE_BYTES_MAX) throw new Error(TOO_LARGE_TO_PLAY);
+  if (file.viewer !== "image" && file.size > WHOLE_BYTES_MAX) throw new Failure("too-large-to-play");
   const [type, content] = await whileArriving(file, note, call("media", { item: file.item, entry: file.entry }, { signal }));
   const address = URL.createObjectURL(new Blob([content], { type }));
   signal.addEventListener("abort", () => URL.revokeObjectURL(address));
@@ -94,7 +95,7 @@ export async function loadFrame(frame, hasQuirks, attach) {
   });
   const { documentElement, head } = frame.contentDocument;
   Object.assign(documentElement, { translate: false, spellcheck: false });
-  head.append(make("title", {}, "Article"), make("style", {}, articleStyles));
+  head.append(make("title", {}, t("article")), make("style", {}, articleStyles));
   head.append(make("meta", { httpEquiv: "Content-Security-Policy", content: ARTICLE_POLICY }));
 }
 

@@ -3,6 +3,7 @@
 //
 // It is a salt, and then sealed: the length of some JSON, that JSON, the client's snapshot of its feeds, and zeros.
 
+import { Failure } from "../../web/assets/failure.js";
 import { recallBytes, replaceBytes } from "../js/storage.js";
 import { keyOf, randomBytes, seal, unseal } from "./sealing.js";
 
@@ -22,7 +23,7 @@ const PADDED_BYTES_MIN = 128 << 10;
 const NOTHING = new Uint8Array();
 
 /** It was erased, or deleted in another tab. */
-export class Gone extends Error {}
+export class Gone extends Failure {}
 
 export class Vault {
   #salt;
@@ -47,7 +48,7 @@ export class Vault {
   static async open(name, salt, key) {
     const vault = new Vault(name, salt, await keyOf(key));
     await replaceBytes(name, true, NOTHING, await vault.#encode({ follows: [], saves: [], snapshot: NOTHING }));
-    if (!(await vault.#decode(await recallBytes(name, true)))) throw new Error("that is not the passphrase that your follows and saves are kept under");
+    if (!(await vault.#decode(await recallBytes(name, true)))) throw new Failure("that-is-not-the-passphrase");
     return vault;
   }
 
@@ -66,7 +67,7 @@ export class Vault {
   async #load() {
     const stored = await recallBytes(this.name, true);
     const contents = await this.#decode(stored);
-    if (!contents) throw new Gone("what was kept has been deleted");
+    if (!contents) throw new Gone("kept-is-deleted");
     return { stored, contents };
   }
 
@@ -91,7 +92,7 @@ export class Vault {
     if (!plain) return null;
     const end = LENGTH_BYTES + new DataView(plain.buffer).getUint32(0);
     const { format, follows, saves, snapshotBytes } = JSON.parse(new TextDecoder().decode(plain.subarray(LENGTH_BYTES, end)));
-    if (format !== FORMAT) throw new Error("your follows and saves were kept by a newer version of this page. Reload it");
+    if (format !== FORMAT) throw new Failure("your-follows-and-saves-were");
     return { follows, saves, snapshot: plain.slice(end, end + snapshotBytes) };
   }
 }

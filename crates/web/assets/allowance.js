@@ -1,25 +1,25 @@
 // What is left of a reporter's pass. A pass with no allowance shows nothing.
 
 import { call } from "./api.js";
-import { sentence } from "./format.js";
+import { phraseOf, t, untranslated } from "./language.js";
 import { ask } from "./question.js";
 import { onState, refresh } from "./state.js";
 import { announce, attempt, byId, setText } from "./view.js";
 
 /** Asks about tokens that would stand out, if there is such a `caution`. Says whether to go on. */
 export const acceptsCaution = (caution) =>
-  !caution || ask("This allowance would stand out", { yes: "Spend it anyway", no: "Wait" }, sentence(caution));
+  !caution || ask(t("this-allowance-would-stand-out"), { yes: t("spend-it-anyway"), no: t("wait") }, phraseOf({ text: caution }));
 
 async function checkForRaise() {
-  announce("Asking the stewards…");
+  announce(t("asking-the-stewards"));
   await call("refresh-allowance");
-  announce("The allowance shown is the latest that the client has heard of.");
+  announce(t("the-allowance-shown"));
   refresh();
 }
 
 onState(({ allowance }) => {
   byId("allowance").hidden = !allowance;
   if (!allowance) return;
-  for (const line of document.querySelectorAll(".allowance")) setText(line, `Your allowance: ${allowance.text}.`);
+  for (const line of document.querySelectorAll(".allowance")) setText(line, t("your-allowance", { text: untranslated(allowance.text) }));
 });
 byId("check-allowance").onclick = () => attempt("publish-error", checkForRaise);

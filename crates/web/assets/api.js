@@ -1,7 +1,9 @@
 // Talks to the client, which is a program on this computer (http.js) or a worker in this tab (the site).
 
+import { Failure, noticeOf } from "./failure.js";
+
 /** The client stopped, or does not know this tab. */
-export class Locked extends Error {}
+export class Locked extends Failure {}
 
 let locked = null;
 let transport;
@@ -42,9 +44,9 @@ export function ensureUnlocked() {
   if (locked) throw locked;
 }
 
-/** Ends this tab's use of the client for good. */
-export function lock(reason) {
-  locked ??= new Locked(reason);
-  dispatchEvent(new CustomEvent("locked", { detail: locked.message }));
+/** Ends this tab's use of the client for good. `error` says why. */
+export function lock(error) {
+  locked ??= new Locked(noticeOf(error));
+  dispatchEvent(new CustomEvent("locked", { detail: locked }));
   return locked;
 }

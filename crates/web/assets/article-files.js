@@ -6,7 +6,9 @@
 import { Locked, call } from "./api.js";
 import { runsListeners } from "./article-presses.js";
 import { aside, marked } from "./article-links.js";
-import { bytes, counted, decoded } from "./format.js";
+import { Failure } from "./failure.js";
+import { bytes, decoded } from "./format.js";
+import { explain, joined, t } from "./language.js";
 import { make, setText } from "./view.js";
 
 /** Where no event says that a picture has loaded. */
@@ -17,7 +19,7 @@ const BYTES_MAX = 200_000_000;
 /** A small file can unpack to gigabytes. */
 const PIXELS_MAX = 50_000_000;
 const ALL_PIXELS_MAX = 500_000_000;
-const PAST_LIMIT = "Picture not shown: the article has too many, or too large";
+const PAST_LIMIT = t("picture-past-limit");
 
 /** `picture` gives the stand-in for an `img`, `sheet` asks for a sheet's text, `start` loads them all, and `imported` asks for a sheet after that. `offer` goes on the page. */
 export function supplier(place, entry, { isHere, fewFiles, isStyled }, signal) {
@@ -43,7 +45,7 @@ export function supplier(place, entry, { isHere, fewFiles, isStyled }, signal) {
     const element = marked(make("span", {}, image.alt, status), "absent");
     const obstacle = obstacleTo(target);
     const isTaken = !obstacle && use(target)?.spots.push({ element, status, image });
-    setText(status, isTaken ? "The picture is not here yet" : (obstacle ?? PAST_LIMIT));
+    setText(status, isTaken ? t("the-picture-is-not-here") : (obstacle ?? PAST_LIMIT));
     return element;
   }
 
@@ -65,10 +67,10 @@ export function supplier(place, entry, { isHere, fewFiles, isStyled }, signal) {
   async function show({ file, data, spots = [], readers = [] }) {
     const fail = (text) => spots.forEach(({ status }) => setText(status, text));
     try {
-      if (size > BYTES_MAX) throw new Error("the article has too many, or too large");
+      if (size > BYTES_MAX) throw new Failure("the-article-has-too-many");
       data ??= await call("article-file", { ...place, entry: file.entry }, { signal });
     } catch (error) {
-      if (!signal.aborted && !(error instanceof Locked)) fail(`Picture not shown: ${error.message}`);
+      if (!signal.aborted && !(error instanceof Locked)) fail(t("picture-failed", { reason: explain(error) }));
       return false;
     }
     arrivals.get(file?.entry)?.resolve(data);
@@ -77,7 +79,7 @@ export function supplier(place, entry, { isHere, fewFiles, isStyled }, signal) {
     if (spots.length === 0) return true;
     const loaded = await imageOf(data, spots[0].element.ownerDocument, signal);
     const area = loaded && loaded.naturalWidth * loaded.naturalHeight;
-    if (!loaded) fail("Picture not shown: it is damaged");
+    if (!loaded) fail(t("picture-damaged"));
     else if (area > PIXELS_MAX || (pixels += area) > ALL_PIXELS_MAX) fail(PAST_LIMIT);
     else for (const spot of spots) (isStyled ? put : putInFitted)(loaded, spot);
     return true;
@@ -101,8 +103,9 @@ export function supplier(place, entry, { isHere, fewFiles, isStyled }, signal) {
       load(wanted);
     };
     const sheets = wanted.filter(({ readers }) => readers.length > 0).length;
-    const kinds = [sheets > 0 && counted(sheets, "style sheet"), wanted.length > sheets && counted(wanted.length - sheets, "picture")];
-    offer.replaceChildren(make("button", { onclick: accept }, `Fetch ${kinds.filter(Boolean).join(" and ")}${isSized ? ` (${bytes(total)})` : ""}`));
+    const kinds = [sheets > 0 && t("style-sheets", { count: sheets }), wanted.length > sheets && t("pictures", { count: wanted.length - sheets })].filter(Boolean);
+    const label = kinds.length > 1 ? t("fetch-both", { sheets: kinds[0], pictures: kinds[1] }) : t("fetch-files", { files: kinds[0] });
+    offer.replaceChildren(make("button", { onclick: accept }, joined([label, isSized && t("in-brackets", { text: bytes(total) })])));
     offer.hidden = false;
   }
 
@@ -135,9 +138,9 @@ function putInFitted(loaded, { element, image }) {
 
 function obstacleTo({ kind, address, name, file, isPicture }) {
   if (kind === "embedded" || isPicture) return null;
-  if (kind === "outside" && !/^data:/i.test(address)) return `Outside picture, not fetched: ${address.slice(0, 200)}`;
-  if (kind === "missing") return `Picture not included: ${name}`;
-  return `Picture not shown: ${file?.name ?? "it"} is no PNG, JPEG, GIF or WebP of up to 20 MB`;
+  if (kind === "outside" && !/^data:/i.test(address)) return t("outside-picture-not-fetched", { address: address.slice(0, 200) });
+  if (kind === "missing") return t("picture-not-included", { name });
+  return file?.name ? t("picture-of-other-kind", { name: file.name }) : t("unnamed-picture-of-other-kind");
 }
 
 /** Loading reads only the picture's size. Null if it is no picture. */

@@ -1,7 +1,8 @@
 // An article's links. None has an address that the browser could follow, look up or fetch ahead.
 
 import { onPress } from "./article-presses.js";
-import { sentence } from "./format.js";
+import { explain, joined, t } from "./language.js";
+import { OUR_LANGUAGE } from "./phrases.js";
 import { ask } from "./question.js";
 import { announce, copyText, make, relabel, setText } from "./view.js";
 
@@ -10,8 +11,8 @@ const ADDRESS_CHARS_MAX = 48;
 const ENDING_CHARS = 8;
 const LABEL_CHARS_MAX = 80;
 const OUTSIDE_WARNING =
-  "Lanternshelf does not open it. A visit could show that site, and whoever watches your connection, who you are and that you read this article. If you need it, use Tor Browser, and not right away.";
-const STYLED_WARNING = "You are asked because this article's styles can hide or disguise its buttons.";
+  t("lanternshelf-does-not-open");
+const STYLED_WARNING = t("you-are-asked-because");
 
 /** Marks an element as ours, for article.css. */
 export function marked(element, kind) {
@@ -19,14 +20,14 @@ export function marked(element, kind) {
   return element;
 }
 
-export const aside = (text) => marked(make("bdi", { dir: "ltr", lang: "en" }, text), "aside");
+export const aside = (text) => marked(make("bdi", OUR_LANGUAGE, text), "aside");
 
 /** Returns a function that makes the finished `element` a link to `target`. */
 export function linker(root, actions, isStyled, signal) {
   // A press in a styled article does not show that the reader meant it.
-  async function confirms(button, verb, what) {
+  async function confirms(button, question, verb) {
     if (!isStyled) return true;
-    const agrees = await ask(`${verb} the ${what}?`, { yes: verb, no: "Back to the article" }, STYLED_WARNING);
+    const agrees = await ask(question, { yes: verb, no: t("back-to-the-article") }, STYLED_WARNING);
     button.focus({ preventScroll: true });
     return agrees;
   }
@@ -39,7 +40,7 @@ export function linker(root, actions, isStyled, signal) {
       if (!element.hasChildNodes()) element.append(file.name);
       inward(element, () => actions.show(file));
     },
-    missing: (element, { name }) => element.append(" ", aside(`(${name} is not included)`)),
+    missing: (element, { name }) => element.append(" ", aside(t("is-not-included", { name }))),
   };
   return (element, target) => kinds[target.kind]?.(element, target);
 }
@@ -61,7 +62,7 @@ function jump(root, name) {
   const headings = [...root.querySelectorAll("h1, h2, h3, h4, h5, h6")];
   const anchor = [...root.querySelectorAll("[id], a[data-name]")].find((it) => it.id === name || it.dataset.name === name);
   const place = ["", "top"].includes(name) ? root : (anchor ?? headings.find((it) => slug(it.textContent) === slug(name)));
-  if (!place) return announce("The article has no such place.");
+  if (!place) return announce(t("the-article-has-no-such"));
   if (place.tabIndex < 0) place.tabIndex = -1;
   place.focus({ preventScroll: true });
   place.scrollIntoView();
@@ -71,11 +72,11 @@ function outside(element, { address }) {
   // Where the text is the address, once is enough.
   if (element.childElementCount === 0 && element.textContent.trim() === address) element.replaceChildren();
   const short = address.length > ADDRESS_CHARS_MAX ? `${address.slice(0, ADDRESS_CHARS_MAX)}…` : address;
-  element.append(" ", aside(`(outside link: ${short})`));
+  element.append(" ", aside(t("outside-link", { address: short })));
   inward(element, async () => {
     const code = make("code", { dir: "ltr" }, address);
-    const copies = await ask("This link leads outside Lanternshelf", { yes: "Copy the address", no: "Back to the article" }, code, OUTSIDE_WARNING);
-    if (copies) announce((await copyText(address)) ? "Copied the address." : "The browser did not let the page copy it.");
+    const copies = await ask(t("this-link-leads-outside-lanternshelf"), { yes: t("copy-the-address"), no: t("back-to-the-article") }, code, OUTSIDE_WARNING);
+    if (copies) announce((await copyText(address)) ? t("copied-the-address") : t("the-browser-did-not-let"));
     element.focus({ preventScroll: true });
   });
   marked(element, "outside").role = "button";
@@ -85,10 +86,10 @@ function outside(element, { address }) {
 function control(element, identity, label, fact) {
   // A link whose text is its own key has the button already.
   if (element.querySelector("[shelf=control]")?.dataset.identity === identity) return null;
-  const about = `${element.textContent.trim().slice(0, LABEL_CHARS_MAX)} ${fact}`.trim();
+  const about = joined([element.textContent.trim().slice(0, LABEL_CHARS_MAX), fact]);
   const button = make("button");
   const status = aside();
-  const box = marked(make("span", { dir: "ltr", lang: "en" }, button, " ", status), "control");
+  const box = marked(make("span", OUR_LANGUAGE, button, " ", status), "control");
   box.dataset.identity = identity;
   element.append(" ", box);
   const show = (label, text = fact, isError = false) => {
@@ -102,36 +103,36 @@ function control(element, identity, label, fact) {
 }
 
 function opener(element, { key }, actions, confirms, closed) {
-  const what = `key …${key.slice(-ENDING_CHARS)}`;
-  const shown = control(element, key, "Open", what);
+  const ending = `…${key.slice(-ENDING_CHARS)}`;
+  const shown = control(element, key, t("open"), t("key-ending", { ending }));
   if (!shown) return;
   let looking = null;
   onPress(shown.button, async () => {
     if (looking) return looking.abort();
-    if (!(await confirms(shown.button, "Open", what))) return;
+    if (!(await confirms(shown.button, t("open-the-key", { ending }), t("open")))) return;
     looking = new AbortController();
-    shown.show("Cancel", "Looking…");
+    shown.show(t("cancel"), t("looking"));
     try {
       await actions.open(key, AbortSignal.any([looking.signal, closed]));
-      shown.show("Open");
+      shown.show(t("open"));
     } catch (error) {
-      if (error.name === "AbortError") shown.show("Open");
-      else shown.show("Open", sentence(error.message), true);
+      if (error.name === "AbortError") shown.show(t("open"));
+      else shown.show(t("open"), explain(error), true);
     }
     looking = null;
   });
 }
 
 function follower(element, { address, fingerprint, isFollowed }, actions, confirms) {
-  const shown = control(element, address, "Follow", `feed ${fingerprint}`);
+  const shown = control(element, address, t("follow"), t("feed-fingerprint", { fingerprint }));
   if (!shown) return;
   const settle = () => {
-    shown.show("Following");
+    shown.show(t("following"));
     shown.button.ariaDisabled = "true";
   };
   if (isFollowed) settle();
   onPress(shown.button, async () => {
-    if (shown.button.ariaDisabled || !(await confirms(shown.button, "Follow", `feed ${fingerprint}`))) return;
-    actions.follow(address).then(settle, (error) => shown.show("Follow", sentence(error.message), true));
+    if (shown.button.ariaDisabled || !(await confirms(shown.button, t("follow-the-feed", { fingerprint }), t("follow")))) return;
+    actions.follow(address).then(settle, (error) => shown.show(t("follow"), explain(error), true));
   });
 }

@@ -5,20 +5,25 @@ import { withImports } from "./article-imports.js";
 import { supplier } from "./article-files.js";
 import { aside, linker, marked } from "./article-links.js";
 import { catchPresses } from "./article-presses.js";
-import { counted } from "./format.js";
+import { Failure } from "./failure.js";
+import { joined, t } from "./language.js";
 import { make, setText } from "./view.js";
 
-const CAPTION = "The article in the frame is the publisher's. It runs nothing and contacts nobody.";
-const PREVIEW_CAPTION = "This is what readers will see. They also get the whole source, with any comments and hidden text.";
-const STYLED = " It has styles of its own, which can hide text and imitate buttons. Fonts and pictures that they name are not shown.";
-const HIDDEN = " They hide some of this article's text. The saved file has it.";
-const LEFT_OUT = " Scripts, controls, embedded content and notes for programs are left out of this view. The saved file has them.";
+const CAPTION = t("the-article-in-the-frame");
+const PREVIEW_CAPTION = t("this-is-what-readers");
+const STYLED = t("it-has-styles");
+const HIDDEN = t("they-hide-some");
+const LEFT_OUT = t("scripts-controls-embedded-content");
 
-const OMISSIONS = { formula: "A formula", control: "A field or button", embedded: "A drawing or frame" };
+const OMISSIONS = {
+  formula: t("formula-left-out"),
+  control: t("control-left-out"),
+  embedded: t("drawing-left-out"),
+};
 const MATHML = "http://www.w3.org/1998/Math/MathML";
 
 /** The article is past a limit. Its source can still be shown. */
-export class Refused extends Error {}
+export class Refused extends Failure {}
 
 /**
  * Puts the article `file` after the status line `note`. `place` names its item or its review.
@@ -26,12 +31,12 @@ export class Refused extends Error {}
  */
 export async function showArticle(place, file, note, actions, signal) {
   const article = await call("article", { ...place, entry: file.entry }, { signal });
-  if (article.refused) throw new Refused(article.refused);
+  if (article.refused) throw new Refused({ text: article.refused });
   const { isStyled, isPlain, hasQuirks } = article;
-  const frame = make("iframe", { title: "The article", sandbox: "allow-same-origin" });
+  const frame = make("iframe", { title: t("the-article"), sandbox: "allow-same-origin" });
   const files = supplier(place, file.entry, article, signal);
   const hidden = make("span");
-  const caption = make("p", { className: "quiet" }, place.review ? PREVIEW_CAPTION : CAPTION, isStyled && STYLED, hidden, article.leftOut && LEFT_OUT);
+  const caption = make("p", { className: "quiet" }, joined([place.review ? PREVIEW_CAPTION : CAPTION, isStyled && STYLED, hidden, article.leftOut && LEFT_OUT]));
   const box = make("div", { className: isStyled ? "article styled" : "article" }, files.offer, frame, caption);
   await loadFrame(frame, hasQuirks && !isPlain, () => note.after(box));
   signal.throwIfAborted();
@@ -52,15 +57,15 @@ export async function showArticle(place, file, note, actions, signal) {
   function warn() {
     const missing = article.targets.filter(({ kind }) => kind === "missing").length;
     const warnings = [
-      article.garbled && "This article is not in UTF-8 or the encoding that it names, so some characters are wrong.",
-      lacking.size > 0 && "Some of this article's style sheets are not here. Without them, numbers can run together or lose their signs.",
-      place.review && missing > 0 && `${counted(missing, "link or picture names a file", "links or pictures name files")} that readers will not get. Publish a folder that holds all of them, with the article as index.md or index.html.`,
+      article.garbled && t("this-article"),
+      lacking.size > 0 && t("some-of-this-articles-style"),
+      place.review && missing > 0 && t("missing-from-preview", { count: missing }),
     ].filter(Boolean);
-    setText(note, warnings.join(" "));
+    setText(note, joined(warnings));
     note.className = warnings.length > 0 ? "notice" : "quiet";
     // As with the rules in article.css, for a page that waits for a script.
     for (const it of [inside.documentElement, root]) if (getComputedStyle(it).display === "none") it.style.setProperty("display", "block", "important");
-    hidden.textContent = isStyled && hidesText(root) ? HIDDEN : "";
+    setText(hidden, isStyled && hidesText(root) ? HIDDEN : "");
   }
 }
 
@@ -105,7 +110,7 @@ function build(root, { parts, targets, isStyled }, { picture, link }) {
     } else if ("text" in part) {
       open.at(-1).element.append(part.text);
     } else if ("omission" in part) {
-      add(aside(`(${OMISSIONS[part.omission]} is left out here. The saved file has it.)`));
+      add(aside(OMISSIONS[part.omission]));
     } else if ("picture" in part) {
       add(picture(targets[part.picture[0]], dress(inside.createElement("img"), part.picture[1])));
     } else if ("link" in part) {

@@ -1,12 +1,12 @@
 // The box for bridges' lines.
 
 import { call } from "./api.js";
-import { counted } from "./format.js";
+import { t } from "./language.js";
 import { ask } from "./question.js";
 import { onState } from "./state.js";
 import { attempt, byId, onChange, setText } from "./view.js";
 
-const DIRECT = "Whoever watches your connection will see you connect to Lanternshelf's public servers.";
+const DIRECT = t("whoever-watches-your-connection-will-see");
 
 const box = byId("bridge-lines");
 
@@ -15,7 +15,7 @@ async function change(text) {
   byId("bridges-later").hidden = true;
   const count = await call("bridges", { text });
   box.value = "";
-  setText(byId("bridges-saved"), count > 0 ? `${counted(count, "bridge is", "bridges are")} set.` : "No bridge is set.");
+  setText(byId("bridges-saved"), count > 0 ? t("bridges-set", { count }) : t("no-bridge-is-set"));
   byId("bridges-later").hidden = false;
   if (count === 0) box.focus();
   byId("no-bridges").hidden = count === 0;
@@ -30,4 +30,4 @@ onState(({ bridged }) => showUse(bridged));
 // An empty box must not pass for the wish to do without.
 byId("use-bridges").onclick = () => attempt("bridges-error", () => change(box.value || " "));
 byId("no-bridges").onclick = () =>
-  attempt("bridges-error", async () => (await ask("Connect without bridges?", { yes: "Connect directly", no: "Keep the bridges" }, DIRECT)) && change(""));
+  attempt("bridges-error", async () => (await ask(t("connect-without-bridges"), { yes: t("connect-directly"), no: t("keep-the-bridges") }, DIRECT)) && change(""));

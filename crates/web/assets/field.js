@@ -3,6 +3,7 @@
 
 import { call } from "./api.js";
 import { bytes, duration } from "./format.js";
+import { t } from "./language.js";
 import { ask } from "./question.js";
 import { onState, refresh, state } from "./state.js";
 import { attempt, byId, make, onChange, setText } from "./view.js";
@@ -12,15 +13,16 @@ import { fetchSeconds, lineSteps } from "./waits.js";
 
 /** A hold lasts at least an hour, and may begin only in ten minutes. */
 const LONG_SECONDS = 30 * 60;
-const LABELS = { hour: "Go faster for one hour", "four-hours": "Go faster for four hours" };
-const SEEN = "Whoever watches your connection will see that you have chosen the faster lane, as people do who fetch or publish something large. They will not see what it is for, or when you are done.";
-const NO_END = "It does not stop when your file has come, since that would show the file's size. Stopping the client ends it early, and shows the same.";
+const LABELS = { hour: t("go-faster-for-one-hour"), "four-hours": t("go-faster-for-four-hours") };
+const QUESTIONS = { hour: t("ask-faster-for-one-hour"), "four-hours": t("ask-faster-for-four-hours") };
+const SEEN = t("faster-lane-is-seen");
+const NO_END = t("it-does-not-stop-when");
 
 /** @type {(offer: Offer, size: number, errorId: string) => Promise<void>} */
 async function choose(offer, size, errorId) {
-  const wait = `This would then take about ${duration(fetchSeconds(size, Infinity, lineSteps(offer)))}. The faster lane begins in about ${duration(offer.beginsIn)}, and needs 5 Mbit/s.`;
-  const cost = `It uses ${bytes(offer.costBytes)} of data, whether you fetch anything or not.`;
-  if (!(await ask(`${LABELS[offer.span]}?`, { yes: "Go faster", no: "Not now" }, wait, cost, SEEN, NO_END))) return;
+  const wait = t("this-would-then-take-about", { time: duration(fetchSeconds(size, Infinity, lineSteps(offer))), wait: duration(offer.beginsIn) });
+  const cost = t("it-uses-of-data-whether", { size: bytes(offer.costBytes) });
+  if (!(await ask(QUESTIONS[offer.span], { yes: t("go-faster"), no: t("not-now") }, wait, cost, SEEN, NO_END))) return;
   await attempt(errorId, () => call("hold", { span: offer.span }));
   refresh();
 }
@@ -44,7 +46,7 @@ export function fieldOffer(notice, errorId) {
     latestSize = size;
     notice.hidden = Boolean(held) || offers.length === 0 || fetchSeconds(size) < LONG_SECONDS;
     if (notice.hidden) return;
-    setText(text, `At your speed this takes about ${duration(fetchSeconds(size))}.`);
+    setText(text, t("at-your-speed-this-takes", { time: duration(fetchSeconds(size)) }));
     const enough = offers.findIndex((offer) => fetchSeconds(size, Infinity, lineSteps(offer)) <= offer.endsIn);
     showButtons(offers.slice(0, enough + 1 || offers.length).map(({ span }) => span));
   };
@@ -57,8 +59,8 @@ onState((/** @type {any} */ { field: { held }, transfers }) => {
   offerForSaves(saves.reduce((/** @type {number} */ sum, /** @type {any} */ { size, done }) => sum + size - done, 0));
   byId("field-held").hidden = !held;
   byId("cancel-field").hidden = !held?.beginsIn;
-  if (held?.beginsIn) setText(byId("field-status"), `The faster lane begins in about ${duration(held.beginsIn)}.`);
-  else if (held) setText(byId("field-status"), `The faster lane lasts for about ${duration(held.endsIn)} more.`);
+  if (held?.beginsIn) setText(byId("field-status"), t("the-faster-lane-begins", { time: duration(held.beginsIn) }));
+  else if (held) setText(byId("field-status"), t("the-faster-lane-lasts", { time: duration(held.endsIn) }));
 });
 
 byId("cancel-field").onclick = () => attempt("field-error", () => call("hold", { span: null }).then(refresh));

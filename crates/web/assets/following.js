@@ -1,9 +1,9 @@
 // The box for feeds' addresses.
 
 import { call } from "./api.js";
-import { number } from "./format.js";
 import { onEnter } from "./input.js";
 import { closeItem } from "./item.js";
+import { t } from "./language.js";
 import { refresh } from "./state.js";
 import { showPanel } from "./tabs.js";
 import { announce, attempt, byId } from "./view.js";
@@ -24,7 +24,7 @@ function follow() {
   return attempt("follow-error", async () => {
     const count = await call("follow", { text: box.value });
     box.value = "";
-    announce(count === 1 ? "Following. Its stories will arrive by themselves." : `Following ${number(count)} feeds. Their stories will arrive by themselves.`);
+    announce(count === 1 ? t("following-its-stories-will-arrive") : t("following-feeds-their-stories", { count }));
     refresh();
   });
 }

@@ -1,8 +1,9 @@
 // The way to the client on this computer. Only the token and the countersign are ever stored, and only in this tab.
 
 import { ensureUnlocked, lock } from "./api.js";
+import { Failure } from "./failure.js";
 
-const STOPPED = "the client has stopped. Run `lanternshelf open` to start it again";
+const STOPPED = new Failure("client-has-stopped");
 
 /** These may wait for the network, and are safe to repeat. So is any request that can be cancelled. */
 const SLOW = ["front", "top", "review-post"];
@@ -17,7 +18,7 @@ export async function call(name, body, options = {}) {
   while (response.status === NOT_YET);
   if (response.ok) return response.json();
   const reason = await reasonOf(response);
-  if (response.status !== 401) throw new Error(reason);
+  if (response.status !== 401) throw reason;
   sessionStorage.clear();
   throw lock(reason);
 }
@@ -50,9 +51,9 @@ async function send(name, body, options, headers, isRepeat = false) {
 }
 
 async function reasonOf(response) {
-  if (response.status === 413) return "that text is too long. Paste only the part with the key";
+  if (response.status === 413) return new Failure("that-text-is-too-long");
   const reply = await response.json().catch(() => null);
-  return reply?.error ?? "the client did not understand. Run `lanternshelf open` again";
+  return reply?.error ? new Failure({ text: reply.error }) : new Failure("the-client-did-not-understand");
 }
 
 const addressOf = ({ item, entry }) => `/file/${item}${entry === undefined ? "" : `?entry=${entry}`}`;
@@ -60,7 +61,7 @@ const addressOf = ({ item, entry }) => `/file/${item}${entry === undefined ? "" 
 async function fetchRange(file, range, signal) {
   ensureUnlocked();
   const response = await fetch(addressOf(file), { headers: { Range: `bytes=${range}` }, signal });
-  if (!response.ok) throw new Error(await reasonOf(response));
+  if (!response.ok) throw await reasonOf(response);
   return response;
 }
 
@@ -73,7 +74,7 @@ export async function* streamFile(file, from, signal) {
   // A browser may take in a response that nobody reads, so only asking for one part at a time bounds what is fetched.
   for (let start = from; start < file.size; start += PART_BYTES) {
     const reader = (await fetchRange(file, `${start}-${start + PART_BYTES - 1}`, signal)).body.getReader();
-    const next = () => reader.read().catch(() => Promise.reject(new Error("the fetch failed part of the way")));
+    const next = () => reader.read().catch(() => Promise.reject(new Failure("the-fetch-failed-part")));
     try {
       for (let part; !(part = await next()).done; ) yield part.value;
     } finally {
@@ -93,7 +94,7 @@ export async function loadFrame(frame, hasQuirks, attach) {
     frame.onload = resolve;
     attach();
   });
-  if (!frame.contentDocument?.querySelector("link")) throw new Error("the article's frame did not load. Try again");
+  if (!frame.contentDocument?.querySelector("link")) throw new Failure("the-articles-frame-did");
 }
 
 /** Trades the link's ticket for the token, and takes the ticket out of the address bar. */

@@ -2,8 +2,10 @@
 
 import { call } from "./api.js";
 import { addLevel } from "./back.js";
+import { Failure } from "./failure.js";
 import { fieldOffer } from "./field.js";
 import { bytes, duration, moment } from "./format.js";
+import { t } from "./language.js";
 import { copyLink } from "./links.js";
 import { offerSearch } from "./listing.js";
 import { pickSaveFolder } from "./picker.js";
@@ -46,7 +48,7 @@ export async function openItem(key, { into, signal, onClose, copies = [], keepsL
   closeItem();
   showItem({ ...found, savedShare, key, into, onClose, copies, stories, changes: state.feeds.changes });
   if (found.linked === null) return;
-  announce("Looking for the linked file…");
+  announce(t("looking-for-the-linked-file"));
   reach(found.linked);
 }
 
@@ -54,11 +56,11 @@ function showItem(opened) {
   const { into, copies, stories, name, size, viewer } = (item = opened);
   showStories(stories);
   // A folder's size counts its list of files until that has come.
-  setText(byId("item-size"), `${item.folder ? "at most " : ""}${bytes(item.size)}`);
-  setText(byId("save"), item.folder ? "Save the whole folder" : "Save");
+  setText(byId("item-size"), item.folder ? t("at-most", { amount: bytes(item.size) }) : bytes(item.size));
+  setText(byId("save"), item.folder ? t("save-the-whole-folder") : t("save"));
   // A film begins long before all of it has come.
   const isPlayed = viewer === "video" || viewer === "audio";
-  setText(byId("item-wait-title"), isPlayed ? "Time to save it" : "Expected wait");
+  setText(byId("item-wait-title"), isPlayed ? t("time-to-save-it") : t("expected-wait"));
   byId("save").classList.toggle("primary", !isPlayed);
   byId("view").classList.toggle("primary", isPlayed);
   offerToView(item.folder || viewer === "zip" ? item.front : { name, size, viewer });
@@ -103,7 +105,7 @@ const ACTIONS = {
   open: (key, signal) => openItem(key, { into: item.into, onClose: item.onClose, signal, keepsLast: true }),
   async follow(text) {
     await call("follow", { text });
-    announce("Following. Its stories will arrive by themselves.");
+    announce(t("following-its-stories-will-arrive"));
     refresh();
   },
 };
@@ -111,7 +113,7 @@ const ACTIONS = {
 /** Opens another publication in the place of this one. */
 function replaceItem(key, copies, { into, onClose } = item) {
   const errorId = into.querySelector(".error").id;
-  announce("Looking…");
+  announce(t("looking"));
   return attempt(errorId, () => openItem(key, { into, onClose, copies }));
 }
 
@@ -125,10 +127,10 @@ export function takeItem() {
 
 const showPosts = onChange((stories) => {
   const post = (story) => [
-    make("p", {}, "Posted by ", make("strong", {}, foreign(story.feed)), " ", fingerprint(story.fingerprint), ` as no. ${story.number} on ${moment(story.edition)}: `, foreign(story.title)),
+    make("p", {}, t("posted-by", { feed: make("strong", {}, foreign(story.feed)), fingerprint: fingerprint(story.fingerprint), number: story.number, date: moment(story.edition), title: foreign(story.title) })),
     ...cautions(story, ({ keys }) => replaceItem(keys[0], keys)),
   ];
-  const nobody = make("p", { className: "quiet" }, "No feed that you follow lists this key, so nothing here says who published it.");
+  const nobody = make("p", { className: "quiet" }, t("no-feed-that-you-follow"));
   byId("item-posts").replaceChildren(...(stories.length > 0 ? stories.flatMap(post) : [nobody]));
 });
 
@@ -138,7 +140,7 @@ function showWait() {
   const seconds = fetchSeconds(lacking) + ADDED_SECONDS;
   // A folder is mostly opened for a few of its files. Once it is being saved, the transfers have the offer.
   offerField(isReady || item.folder ? 0 : lacking);
-  setText(byId("item-wait"), isReady ? "None: it has arrived" : `${storedBytes === null ? "at most" : "about"} ${duration(seconds)}`);
+  setText(byId("item-wait"), isReady ? t("none-it-has-arrived") : storedBytes === null ? t("at-most", { amount: duration(seconds) }) : t("about-time", { time: duration(seconds) }));
 }
 
 /** What is on the disk changes as saves go on or are cancelled. */
@@ -154,7 +156,7 @@ async function updateSavedShare(transfers) {
 function showStories(stories) {
   item.stories = stories;
   // A correction may change the title while the story is open.
-  setText(byId("item-name"), (item.copies.length > 0 && stories[0]?.title) || item.name || "Untitled");
+  setText(byId("item-name"), (item.copies.length > 0 && stories[0]?.title) || item.name || t("untitled"));
   // A notice has only a story's first key. Its page, which may come later, has the others.
   const keys = stories.map((story) => story.keys).find((keys) => keys.length > item.copies.length);
   if (keys && item.copies.length > 0) item.copies = keys;
@@ -203,14 +205,14 @@ function leaveItem() {
 
 async function save({ entry, name }) {
   await call("save", { item: item.item, entry });
-  announce(`Saving ${name}. See Transfers, below.`);
+  announce(t("saving-see-transfers-below", { name }));
   refresh();
 }
 
 async function download(href) {
   const { browserDownloads, canStream } = await call("state");
-  if (browserDownloads >= BROWSER_DOWNLOADS_MAX) throw new Error(`${browserDownloads} downloads are running in the browser, and more would freeze this page. Use Save, or wait for one to end`);
-  if (!canStream) throw new Error("too many files are on their way to the browser. Use Save, or close a tab");
+  if (browserDownloads >= BROWSER_DOWNLOADS_MAX) throw new Failure("downloads-are-running", { count: browserDownloads });
+  if (!canStream) throw new Failure("too-many-files");
   make("a", { href, download: "" }).click();
 }
 

@@ -1,19 +1,21 @@
 // Keeping follows and stories past a stop, under a passphrase.
 
 import { call } from "./api.js";
+import { Failure } from "./failure.js";
 import { bytes } from "./format.js";
 import { onEnter } from "./input.js";
+import { joined, t } from "./language.js";
 import { ask } from "./question.js";
 import { onState, refresh, state } from "./state.js";
 import { attempt, byId, onChange, setText } from "./view.js";
 
 const MEGABYTE = 1_000_000;
 const TITLES = {
-  no: "Keep follows and stories: they are forgotten when the client stops",
-  locked: "Unlock your kept follows and stories",
-  yes: "Follows are kept, and so are the stories marked “Kept”",
+  no: t("keep-follows-and-stories-they"),
+  locked: t("unlock-your-kept-follows"),
+  yes: t("follows-are-kept"),
 };
-const VERBS = { no: "Keep them", locked: "Unlock", yes: "Change the size" };
+const VERBS = { no: t("keep-them"), locked: t("unlock"), yes: t("change-the-size") };
 
 const size = byId("keep-size");
 
@@ -21,15 +23,15 @@ const inBox = (work) => () => attempt("keeping-error", work);
 
 async function keep() {
   const passphrase = byId("passphrase").value;
-  if (state.feeds.kept === "no" && passphrase !== byId("passphrase-again").value) throw new Error("the two passphrases differ. Type them again");
+  if (state.feeds.kept === "no" && passphrase !== byId("passphrase-again").value) throw new Failure("the-two-passphrases-differ-type");
   const isResized = state.feeds.kept !== "locked" && size.value !== size.defaultValue;
   if (isResized && !size.reportValidity()) return;
   await change({ passphrase, storyBytes: isResized ? size.valueAsNumber * MEGABYTE : null });
 }
 
 async function forget() {
-  const loss = "The feeds on this page stay until the client stops. Any that are still locked are gone for good.";
-  if (await ask("Delete the kept follows and stories?", { yes: "Delete them", no: "Keep them" }, loss)) await change({ passphrase: null });
+  const loss = t("the-feeds-on-this-page");
+  if (await ask(t("delete-the-kept-follows"), { yes: t("delete-them"), no: t("keep-them") }, loss)) await change({ passphrase: null });
 }
 
 async function change(request) {
@@ -52,8 +54,8 @@ const showKept = onChange((kept) => {
 const showSize = onChange(({ bytes: chosen, bytesOnDisk, bytesMax }) => {
   size.value = size.defaultValue = Math.floor(chosen / MEGABYTE);
   size.max = Math.floor(bytesMax / MEGABYTE);
-  const lack = bytesOnDisk < chosen - MEGABYTE ? ` The disk has room for only ${bytes(bytesOnDisk)} of that.` : "";
-  setText(byId("kept-size"), `Stories have ${bytes(chosen)}.${lack} Changing that takes the passphrase.`);
+  const lack = bytesOnDisk < chosen - MEGABYTE ? t("the-disk-has-room", { size: bytes(bytesOnDisk) }) : "";
+  setText(byId("kept-size"), joined([t("stories-have", { size: bytes(chosen) }), lack, t("changing-that-takes-the-passphrase")]));
 });
 
 onState(({ feeds, keptStories }) => {

@@ -2,23 +2,25 @@
 // Links that a reader passes on.
 
 import { call, siteAddress } from "./api.js";
-import { sentence } from "./format.js";
+import { explain, joined, t } from "./language.js";
 import { ask } from "./question.js";
 import { announce, copyText, make } from "./view.js";
 
-const LINK_ADVICE = "The link holds the key, so it opens the whole publication.";
+/** @import {Phrase} from "./language.js" */
+
+const LINK_ADVICE = t("the-link-holds-the-key");
 
 /** Where there is a site, it is a web address, which opens from a chat. @param {{item: string, entry?: number}} file */
 export async function copyLink({ item, entry }) {
-  const key = await call("link", { item, entry }).catch((error) => announce(sentence(error.message)));
+  const key = await call("link", { item, entry }).catch((error) => announce(explain(error)));
   if (!key) return;
-  await offerCopy("The link to this file", siteAddress() ? `${siteAddress()}#${key}` : key, LINK_ADVICE);
+  await offerCopy(t("the-link-to-this-file"), siteAddress() ? `${siteAddress()}#${key}` : key, LINK_ADVICE);
 }
 
-/** Copies `text`, or shows it if the browser does not allow that. @type {(title: string, text: string, advice: string) => Promise<void>} */
+/** Copies `text`, or shows it if the browser does not allow that. @type {(title: Phrase, text: string, advice: Phrase) => Promise<void>} */
 export async function offerCopy(title, text, advice) {
   while (!(await copyText(text))) {
-    if (!(await ask(title, { yes: "Copy it", no: "Close" }, make("code", {}, text), advice))) return;
+    if (!(await ask(title, { yes: t("copy-it"), no: t("close") }, make("code", {}, text), advice))) return;
   }
-  announce(`Copied. ${advice}`);
+  announce(joined([t("copied-notice"), advice]));
 }

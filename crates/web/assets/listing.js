@@ -4,8 +4,9 @@
 // text. It also keeps what was loaded for it, so that going back to it fetches nothing.
 
 import { call } from "./api.js";
-import { bytes, counted, number } from "./format.js";
+import { bytes } from "./format.js";
 import { arrowKeys, onEnter } from "./input.js";
+import { joined, t } from "./language.js";
 import { fillSnippets, moreResults } from "./results.js";
 import { attempt, bringUp, button, byId, foreign, latest, make, quiet, setText, verbFor } from "./view.js";
 
@@ -23,7 +24,7 @@ export function openListings(opened, given) {
 export function offerSearch() {
   byId("search").hidden = false;
   byId("search-text").hidden = !item.isIndexed;
-  setText(byId("search-label"), item.isIndexed ? "Search for words, or a phrase in quotes" : "Find a file by its name. Its text was not indexed");
+  setText(byId("search-label"), item.isIndexed ? t("search-for-words") : t("find-a-file"));
 }
 
 export function showListing(listing) {
@@ -50,12 +51,12 @@ async function load() {
   const [listing, signal] = [shown, nextLoad()];
   const hadFocus = document.activeElement === more;
   if (document.activeElement === byId("list-again")) byId("matches").focus();
-  showState(listing.words ? "Searching…" : "Fetching the list of files…");
+  showState(listing.words ? t("searching") : t("fetching-the-list-of-files"));
   await attempt("listing-error", async () => {
     const step = () => (listing.words ? moreResults(item, listing, row, signal) : moreFiles(listing, signal));
     let rows;
     // A search goes on until it has found something.
-    while ((rows = await step()).length === 0 && listing.hasMore) showState(`${listing.status}…`);
+    while ((rows = await step()).length === 0 && listing.hasMore) showState(joined([listing.status, "…"], ""));
     (listing.rows ??= []).push(...rows);
     list.append(...rows);
     // Only the first results: later ones come while the reader is at the end of the list.
@@ -81,15 +82,14 @@ async function moreFiles(listing, signal) {
 
 /** What a search for names has left out. */
 function scopeOfNames({ way }) {
-  // The marks keep a name that is written from right to left from turning the sentence around.
-  const where = way.length > 1 ? `Only “\u2068${way.at(-1).name}\u2069” and its folders were searched, not the whole publication. ` : "";
-  return `${where}Names inside zips and mail were not searched.`;
+  const where = way.length > 1 && t("only-and-its-folders-were", { folder: way.at(-1).name });
+  return joined([where, t("names-inside-zips-and-mail")]);
 }
 
 function describe({ children, entries, isShort, next }, filter, count) {
-  if (!filter) return children === 0 ? "This folder is empty" : counted(children, "item") + (next === null ? "" : `, showing ${number(count)}`);
-  if (next === null) return `${counted(count, "file has", "files have")} that in the name`;
-  return isShort ? `The first ${number(count)} files with that in the name` : `${counted(count, "file")} in the first ${number(next)} of ${number(entries)} names`;
+  if (!filter) return children === 0 ? t("this-folder-is-empty") : next === null ? t("items", { count: children }) : t("items-showing", { total: children, count });
+  if (next === null) return t("files-with-name", { count });
+  return isShort ? t("the-first-files", { count }) : t("files-in-first-names", { count, next, entries });
 }
 
 /** `busy` says what is being waited for. */
@@ -98,7 +98,7 @@ function showState(busy) {
   const isSearch = Boolean(shown.words || shown.filter);
   setText(byId("matches"), busy ?? shown.status ?? "");
   setText(byId("not-indexed"), shown.notIndexed ?? "");
-  setText(more, busy && isSearch ? "Stop" : isSearch ? "Find more" : "Show more");
+  setText(more, busy && isSearch ? t("stop") : isSearch ? t("find-more") : t("show-more"));
   more.hidden = busy ? !isSearch && !shown.hasMore : hasFailed || (Boolean(shown.rows) && !shown.hasMore);
   more.onclick = busy && isSearch ? stop : load;
   byId("list-again").hidden = !hasFailed;
@@ -116,7 +116,7 @@ function showWay() {
   const step = ({ entry, name }, index) =>
     index === way.length - 1 && !filter && !words
       ? make("li", { ariaCurrent: "location" }, foreign(name))
-      : make("li", {}, make("button", { className: "link", onclick: () => actions.reach(entry) }, foreign(name || "Untitled")));
+      : make("li", {}, make("button", { className: "link", onclick: () => actions.reach(entry) }, foreign(name || t("untitled"))));
   byId("way").replaceChildren(...(way.length > 1 || words ? way.map(step) : []));
 }
 
@@ -125,8 +125,8 @@ function row(file, below) {
   const open = () => actions.choose(file);
   const name = Object.assign(foreign(file.name, isFolder ? "name folder" : "name"), { onclick: () => getSelection().isCollapsed && opener.click() });
   const opener = button(verbFor(file), file.name, () => (opener.focus(), open()));
-  const fact = isFolder ? "Folder" : file.size !== null && bytes(file.size);
-  return make("li", {}, name, make("span", { className: "controls" }, fact && quiet(fact), opener, button("Save", file.name, () => actions.save(file))), below);
+  const fact = isFolder ? t("folder") : file.size !== null && bytes(file.size);
+  return make("li", {}, name, make("span", { className: "controls" }, fact && quiet(fact), opener, button(t("save"), file.name, () => actions.save(file))), below);
 }
 
 const findNames = () => actions.list({ entry: shown.entry, filter: field.value.trim() });

@@ -1,10 +1,10 @@
 // The box for keys: finds the keys in a message, and looks one up.
 
 import { call } from "./api.js";
-import { counted } from "./format.js";
 import { arrowKeys, onEnter } from "./input.js";
 import { closeItem, focusItem, openItem } from "./item.js";
 import { offerToFollow } from "./following.js";
+import { joined, t } from "./language.js";
 import { showPanel } from "./tabs.js";
 import { attempt, button, byId, latest, make, setText } from "./view.js";
 
@@ -64,7 +64,7 @@ async function whileLooking(text, work) {
 
 function showPending(text) {
   pending = text;
-  setText(byId("looking"), text === null ? "" : "Looking…");
+  setText(byId("looking"), text === null ? "" : t("looking"));
   if (text === null && document.activeElement === byId("stop-looking")) box.focus();
   byId("stop-looking").hidden = text === null;
 }
@@ -76,12 +76,12 @@ function open(key, signal) {
 function offer(keys, damaged) {
   const row = (key, index) => {
     const look = () => inTab(() => whileLooking(key, (signal) => open(key, signal)));
-    const name = make("span", { className: "name" }, `Key ${index + 1}, ending in `, make("code", {}, key.slice(key.split("?")[0].length - ENDING_CHARS)));
-    return make("li", {}, name, button("Look up", `key ${index + 1}`, look));
+    const name = make("span", { className: "name" }, t("key-ending-in", { number: index + 1, ending: make("code", {}, key.slice(key.split("?")[0].length - ENDING_CHARS)) }));
+    return make("li", {}, name, button(t("look-up"), t("key-number", { number: index + 1 }), look));
   };
-  const [several, more] = [keys.length > 1, keys.length > 0 ? "more " : ""];
-  const counts = [several && `The message holds ${counted(keys.length, "key")}. Choose which to look up.`, damaged > 0 && `${counted(damaged, `${more}key is`, `${more}keys are`)} damaged or cut short.`];
-  setText(byId("keys-found"), counts.filter(Boolean).join(" "));
+  const several = keys.length > 1;
+  const damage = keys.length > 0 ? t("more-keys-damaged", { count: damaged }) : t("keys-damaged", { count: damaged });
+  setText(byId("keys-found"), joined([several && t("the-message-holds-keys-choose", { count: keys.length }), damaged > 0 && damage]));
   byId("keys").replaceChildren(...(several ? keys.map(row) : []));
   focusKeys();
 }

@@ -2,7 +2,8 @@
 
 import { Locked, call } from "./api.js";
 import { whileArriving } from "./arriving.js";
-import { bytes, counted, number, sentence } from "./format.js";
+import { bytes } from "./format.js";
+import { explain, joined, t } from "./language.js";
 import { latest, make, setText } from "./view.js";
 
 /** The most text of one document that is kept, in characters. */
@@ -33,12 +34,12 @@ function offsetsIn(text, words) {
 /** Gives the search's controls. `turnTo(page)` must call `drawn` once that page is shown. */
 export function finder(file, turnTo, closed) {
   const { item, entry } = file;
-  const field = make("input", { type: "search", className: "grows", autocomplete: "off", placeholder: "Find in this PDF", ariaLabel: "Find in this PDF" });
+  const field = make("input", { type: "search", className: "grows", autocomplete: "off", placeholder: t("find-in-this-pdf"), ariaLabel: t("find-in-this-pdf") });
   const status = make("p", { className: "found quiet", role: "status" });
   const control = (className, text, ariaLabel, step) => make("button", { className, ariaLabel, onclick: () => find(step) }, text);
-  const buttons = [control("find-next", "Find", "Find the next match", 1), control("find-previous", "↑", "Find the match before", -1)];
+  const buttons = [control("find-next", t("find"), t("find-the-next-match"), 1), control("find-previous", "↑", t("find-the-match-before"), -1)];
   for (const button of buttons) button.dataset.repeats = "";
-  const rest = make("button", { className: "find-all", hidden: true, onclick: findInAll }, `Fetch all ${bytes(file.size)}, and search every page`);
+  const rest = make("button", { className: "find-all", hidden: true, onclick: findInAll }, t("fetch-all-and-search-every", { size: bytes(file.size) }));
   const nextSearch = latest();
   /** Folded, by page. */
   const texts = new Map();
@@ -87,7 +88,7 @@ export function finder(file, turnTo, closed) {
 
   async function readArrived(whole, signal) {
     for (let from = 0; isStale && from !== null && keptLength <= KEPT_MAX; ) {
-      setText(status, `Searching from page ${number(from + 1)}…`);
+      setText(status, t("searching-from-page", { page: from + 1 }));
       const answer = call("pdf-texts", { item, entry, from, whole }, { signal });
       const { pages, next } = await (whole && from === 0 ? whileArriving(file, status, answer) : answer);
       for (const [index, text, more] of pages) {
@@ -115,7 +116,7 @@ export function finder(file, turnTo, closed) {
       await readArrived(whole, signal);
     } catch (error) {
       if (signal.aborted || error instanceof Locked) return;
-      trouble = ` ${sentence(`the search broke off: ${error.message}`)}`;
+      trouble = t("the-search-broke-off", { reason: explain(error) });
     }
     const pages = [...texts.keys()].sort((a, b) => a - b);
     const matches = pages.flatMap(matchesOn);
@@ -124,9 +125,9 @@ export function finder(file, turnTo, closed) {
     const ahead = Math.max(0, matches.findIndex(({ page }) => page >= shown.page));
     const index = ((current < 0 ? ahead + Math.min(step, 0) : current + step) + matches.length) % matches.length;
     chosen = matches[index] ?? null;
-    const found = chosen ? `Match ${number(index + 1)} of ${number(matches.length)}, on page ${number(chosen.page)}.` : "No match.";
-    const guess = chosen?.isGuess ? " Its lines were joined by a guess, so the document may not say this." : "";
-    setText(status, `${found}${guess}${scope()}${trouble}`);
+    const found = chosen ? t("match-on-page", { number: index + 1, count: matches.length, page: chosen.page }) : t("no-match");
+    const guess = chosen?.isGuess ? t("its-lines-were-joined") : "";
+    setText(status, joined([found, guess, scope(), trouble]));
     rest.hidden = isWhole || texts.size >= shown.count;
     if (chosen && chosen.page !== shown.page) turnTo(chosen.page);
     else mark();
@@ -135,10 +136,11 @@ export function finder(file, turnTo, closed) {
   /** Says what a search did not cover, so that "No match" misleads nobody. */
   function scope() {
     const blank = [...texts.values()].filter((text) => !text.trim()).length;
-    const partial = texts.size < shown.count ? ` Searched only what ${isWhole ? "could be read" : "has arrived"}: ${number(texts.size)} of ${counted(shown.count, "page")}.` : "";
+    const [searched, count] = [texts.size, shown.count];
+    const partial = texts.size < shown.count && (isWhole ? t("searched-only-readable", { searched, count }) : t("searched-only-arrived", { searched, count }));
     const unproven = [...texts].filter(([page, text]) => text.trim() && !extras.get(page)?.isWhole).length;
-    const doubt = unproven > 0 ? ` ${counted(unproven, "page")} may have text that cannot be searched, such as a scan.` : "";
-    return partial + doubt + (blank > 0 ? ` ${counted(blank, "page has", "pages have")} no text to search.` : "");
+    const doubt = unproven > 0 ? t("pages-maybe-unsearched", { count: unproven }) : "";
+    return joined([partial, doubt, blank > 0 && t("pages-without-text", { count: blank })]);
   }
 
   /** Marks the matches on the page in view, and says whether it has scrolled to the chosen one. */
@@ -184,5 +186,5 @@ export function finder(file, turnTo, closed) {
     mark();
   };
   field.onkeydown = ({ key, shiftKey, isComposing }) => void (key === "Enter" && !isComposing && find(shiftKey ? -1 : 1));
-  return { controls: make("p", { className: "find actions", role: "search", ariaLabel: "This PDF" }, field, ...buttons), status, rest, field, drawn };
+  return { controls: make("p", { className: "find actions", role: "search", ariaLabel: t("this-pdf") }, field, ...buttons), status, rest, field, drawn };
 }

@@ -1,10 +1,12 @@
 // A PDF, one page at a time. The client draws each page, so the browser gets only a picture and plain text.
 
 import { Locked, call } from "./api.js";
-import { bytes, decoded, number, sentence } from "./format.js";
+import { bytes, decoded } from "./format.js";
 import { onEnter } from "./input.js";
+import { explain, joined, language, t } from "./language.js";
 import { finder } from "./pdf-find.js";
 import { showText } from "./pdf-text.js";
+import { assign } from "./phrases.js";
 import { onState } from "./state.js";
 import { byId, latest, make, setText } from "./view.js";
 import { onKeys, zoomer } from "./zoom.js";
@@ -13,9 +15,8 @@ import { onKeys, zoomer } from "./zoom.js";
 const [WIDTH_MIN, WIDTH_MAX] = [1400, 5200];
 /** Stands for the number of pages until one has been drawn. */
 const PAGES_MAX = 1_000_000;
-const KEYS = "Keys: ← and → or P and N turn, Home and End jump, + and − zoom, 0 fits, / finds.";
-const INCOMPLETE = "A part of this page could not be drawn as its author meant, so something may be missing.";
-const UNCHECKED = "This page's number is not checked. In a few edited PDFs it is wrong, and a page is skipped.";
+const KEYS = t("pdf-keys");
+const UNCHECKED = t("this-pages-number");
 
 /** Shows how much of the page that is loading has arrived. */
 let showProgress = null;
@@ -26,7 +27,7 @@ export function pdfReader(file, note, closed) {
   // A screen reader gets the text in one piece, below.
   const layer = make("div", { className: "words", ariaHidden: "true" });
   const sheet = make("div", { className: "sheet" }, canvas, layer);
-  const zoom = zoomer(sheet, { label: "The page", fullWidth: () => scanWidth, onZoom: sharpen });
+  const zoom = zoomer(sheet, { label: t("the-page"), fullWidth: () => scanWidth, onZoom: sharpen });
   const search = finder(file, turnTo, closed);
   const reader = layout(zoom, search);
   const part = (name) => reader.querySelector(`.${name}`);
@@ -49,14 +50,14 @@ export function pdfReader(file, note, closed) {
     part("number").value = page ?? "";
     part("again").hidden = true;
     reader.ariaBusy = "true";
-    say(page ? `Fetching page ${number(page)}…` : "Fetching the page…");
-    const progress = (showProgress = ({ done, total }) => total > 0 && setText(part("progress"), `${bytes(done)} of ${bytes(total)} so far`));
+    say(page ? t("fetching-page", { page }) : t("fetching-the-page"));
+    const progress = (showProgress = ({ done, total }) => total > 0 && setText(part("progress"), t("so-far", { done: bytes(done), total: bytes(total) })));
     try {
       show(await draw(signal));
     } catch (error) {
       if (signal.aborted || error instanceof Locked) return;
       thorough = false;
-      say(sentence(error.message), "error");
+      say(explain(error), "error");
       if (part("drawn").contains(document.activeElement)) byId("viewer").focus();
       part("drawn").hidden = true;
       part("tools").hidden = part("again").hidden = false;
@@ -97,15 +98,15 @@ export function pdfReader(file, note, closed) {
     ({ count, scanWidth } = drawn);
     page = drawn.page + 1;
     Object.assign(part("number"), { value: page, max: count });
-    canvas.ariaLabel = `Page ${page}. Its text follows.`;
-    setText(part("count"), `of ${number(count)}`);
-    setText(part("place"), `${number(page)} of ${number(count)}`);
-    setText(part("text"), drawn.text || "This page has no text that can be read out.");
+    assign(canvas, { ariaLabel: t("page-its-text-follows", { page }) });
+    setText(part("count"), t("of-pages", { count }));
+    setText(part("place"), t("page-of", { page, count }));
+    setText(part("text"), drawn.text || t("this-page-has-no-text"));
     for (const button of reader.querySelectorAll(".previous")) button.ariaDisabled = String(page === 1);
     for (const button of reader.querySelectorAll(".next")) button.ariaDisabled = String(page === count);
     part("tools").hidden = part("drawn").hidden = part("find").hidden = false;
-    if (drawn.incomplete) say(`Page ${number(page)}: ${INCOMPLETE}${drawn.notes.length > 0 ? " Its comments and form entries are listed under it." : ""}`, "notice");
-    else say(`Page ${number(page)} of ${number(count)}`);
+    if (drawn.incomplete) say(joined([t("page-incomplete", { page }), drawn.notes.length > 0 && t("its-comments-and-form-entries")]), "notice");
+    else say(t("page-number-of", { page, count }));
     part("unchecked").hidden = drawn.isNumberChecked;
     zoom.show();
     zoom.frame.scrollTop = 0;
@@ -136,7 +137,8 @@ export function pdfReader(file, note, closed) {
   };
   part("go").onclick = () => turnTo(part("number").valueAsNumber);
   onEnter(part("number"), part("go").onclick);
-  const turns = { p: previous, P: previous, n: next, N: next, ArrowLeft: unlessPanning(previous), ArrowRight: unlessPanning(next) };
+  const towards = (direction) => unlessPanning(() => (language.direction === direction ? next() : previous()));
+  const turns = { p: previous, P: previous, n: next, N: next, ArrowLeft: towards("rtl"), ArrowRight: towards("ltr") };
   const jumps = { Home: () => turnTo(1), End: () => count < PAGES_MAX && turnTo(count), "/": () => search.field.focus() };
   onKeys(byId("viewer"), { ...zoom.keys, ...turns, ...jumps }, closed);
   turnTo(null);
@@ -145,13 +147,14 @@ export function pdfReader(file, note, closed) {
 
 function layout(zoom, search) {
   const control = (className, text, hidden = false) => make("button", { className, hidden }, text);
-  const turner = (name, text) => {
-    const button = make("button", { className: name.toLowerCase(), ariaLabel: `${name} page` }, text ?? name);
+  const turner = (className, arrow) => {
+    const [label, ariaLabel] = className === "next" ? [t("next"), t("next-page")] : [t("previous"), t("previous-page")];
+    const button = make("button", { className, ariaLabel }, arrow ? make("span", { className: "arrow" }, arrow) : label);
     button.dataset.repeats = "";
     return button;
   };
-  const field = make("input", { className: "number", type: "number", ariaLabel: "Page", min: 1, autocomplete: "off" });
-  const pager = make("p", { className: "pager actions" }, turner("Previous", "←"), turner("Next", "→"), make("label", {}, make("span", { className: "wide" }, "Page "), field, " ", make("span", { className: "count" })), control("go", "Go"));
+  const field = make("input", { className: "number", type: "number", ariaLabel: t("page"), min: 1, autocomplete: "off" });
+  const pager = make("p", { className: "pager actions" }, turner("previous", "←"), turner("next", "→"), make("label", {}, make("span", { className: "wide" }, t("page"), " "), field, " ", make("span", { className: "count" })), control("go", t("go")));
   search.controls.hidden = true;
   return make(
     "div",
@@ -160,15 +163,15 @@ function layout(zoom, search) {
     search.controls,
     make("div", { className: "state" }, search.status, make("p", { className: "progress quiet" })),
     search.rest,
-    control("again", "Try again", true),
+    control("again", t("try-again"), true),
     make(
       "div",
       { className: "drawn", hidden: true },
-      make("p", { className: "unchecked quiet" }, UNCHECKED, " ", control("check", "Check by fetching more")),
+      make("p", { className: "unchecked quiet" }, UNCHECKED, " ", control("check", t("check-by-fetching-more"))),
       zoom.frame,
       make("div", { className: "notes" }),
-      make("p", { className: "foot pager actions" }, turner("Previous"), make("span", { className: "place quiet" }), turner("Next")),
-      make("details", {}, make("summary", {}, "The text of this page"), make("pre", { className: "text", tabIndex: 0 })),
+      make("p", { className: "foot pager actions" }, turner("previous"), make("span", { className: "place quiet" }), turner("next")),
+      make("details", {}, make("summary", {}, t("the-text-of-this-page")), make("pre", { className: "text", tabIndex: 0 })),
       make("p", { className: "keys quiet" }, KEYS),
     ),
   );

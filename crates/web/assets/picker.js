@@ -1,8 +1,10 @@
 // A dialog for choosing a file or folder on this computer.
 
 import { call } from "./api.js";
-import { bytes, number } from "./format.js";
+import { Failure } from "./failure.js";
+import { bytes } from "./format.js";
 import { arrowKeys, onEnter } from "./input.js";
+import { t } from "./language.js";
 import { refresh } from "./state.js";
 import { attempt, byId, foreign, latest, make, quiet, setText } from "./view.js";
 
@@ -33,7 +35,7 @@ export function pick(title, kinds) {
 
 /** Asks where to save from now on. Resolves to whether a folder was chosen. */
 export async function pickSaveFolder() {
-  const folder = await pick("Save files in", { folders: true });
+  const folder = await pick(t("save-files-in"), { folders: true });
   if (folder) await call("save-in", folder.place);
   refresh();
   return Boolean(folder);
@@ -48,7 +50,7 @@ function visit(where, then = show) {
   return attempt("picker-error", async () => {
     const found = await call("browse", where, { signal: nextVisit() });
     if (found.folder) return then(found);
-    if (!takes.files) throw new Error("that is a file. Choose a folder");
+    if (!takes.files) throw new Failure("that-is-a-file-choose");
     choose(found);
   });
 }
@@ -61,14 +63,14 @@ function show(folder) {
   // A disabled button would drop the focus.
   byId("picker-up").ariaDisabled = String(!folder.parent);
   const rows = folder.entries.filter((entry) => entry.folder || takes.files).map(row);
-  if (folder.more > 0) rows.push(make("li", { className: "quiet" }, `And ${number(folder.more)} more. Type a path to reach them.`));
+  if (folder.more > 0) rows.push(make("li", { className: "quiet" }, t("and-more-type-a-path", { more: folder.more })));
   list.replaceChildren(...rows);
   list.scrollTop = 0;
   if (hadFocus) (list.querySelector("button") ?? byId("picker-up")).focus();
 }
 
 function row({ name, place, folder, size }) {
-  return make("li", {}, make("button", { onclick: () => visit({ place }) }, foreign(name), quiet(folder ? "Folder" : bytes(size ?? 0))));
+  return make("li", {}, make("button", { onclick: () => visit({ place }) }, foreign(name), quiet(folder ? t("folder") : bytes(size ?? 0))));
 }
 
 /** What the path box means. Left as it was, it means the folder shown, whose name may not be text. */

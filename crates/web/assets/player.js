@@ -6,21 +6,23 @@ import { Demuxer, Unstreamable } from "./film/demuxer.js";
 import { Feeder, Source } from "./film/feeder.js";
 import { advice, outlook } from "./film/outlook.js";
 import { AHEAD_BYTES, ReadAhead } from "./film/read-ahead.js";
-import { sentence } from "./format.js";
+import { Failure } from "./failure.js";
+import { explain, joined, t } from "./language.js";
 import { make, setText } from "./view.js";
 import { fetchSeconds, lineRate, lineSteps } from "./waits.js";
 
 /** @import {Track} from "./film/container.js" */
 /** @import {Film} from "./film/feeder.js" */
+/** @import {Phrase} from "./language.js" */
 /** @typedef {{item: string, entry?: number, size: number, viewer: "video" | "audio"}} File */
 
 /** MP4 and QuickTime, Matroska, Ogg, FLAC, WAV and MP3. */
 const MEDIA_START = /^(....(ftyp|moov|mdat|wide|free)|\x1aE\xdf\xa3|OggS|fLaC|RIFF|ID3|\xff[\xe0-\xfd])/s;
-const NO_PICTURE = "Only sound is played. If the file has a picture, this browser cannot decode it: save the file, and open it in a player.";
-const NO_SOUND = "No sound is played. If the file has any, this browser cannot decode it: save the file, and open it in a player.";
-const BROKEN = "This cannot be played any further: the file is damaged here, or this browser cannot decode it. Save it, and open it in a player.";
-const NOT_SHOWN = "This cannot be shown here: the fetch failed, or the browser does not know the format. Try Save.";
-const WAITING = "Nothing is arriving. This goes on by itself as soon as the network answers.";
+const NO_PICTURE = t("only-sound-is-played");
+const NO_SOUND = t("no-sound-is-played");
+const BROKEN = t("this-cannot-be-played-any");
+const NOT_SHOWN = t("this-cannot-be-shown-here");
+const WAITING = t("nothing-is-arriving-this-goes");
 const ADVICE_MS = 1000;
 
 /**
@@ -40,7 +42,7 @@ export async function play(file, note, closed) {
   }
 }
 
-/** @type {(note: HTMLElement, text: string, className?: string) => void} */
+/** @type {(note: HTMLElement, text: Phrase | string, className?: string) => void} */
 function say(note, text, className = "notice") {
   note.className = text ? className : "quiet";
   setText(note, text);
@@ -52,13 +54,14 @@ function say(note, text, className = "notice") {
  */
 async function playAsItArrives(file, note, closed, end) {
   const bytes = new ReadAhead({ size: file.size, stream: (from, signal) => streamFile(file, from, signal), rate: lineRate, closed });
+  /** @type {{warning: Phrase | string, advice: () => Phrase | string}} */
   const status = { warning: "", advice: () => "" };
   const { promise: hasBegun, resolve, reject } = Promise.withResolvers();
   let isShown = false;
   const showStatus = () => {
     // What fails before anything is shown may be for good, as with a file that is too large to take out of its zip.
     if (bytes.failure && !isShown) reject(bytes.failure);
-    if (isShown) say(note, bytes.failure ? `${WAITING}\n${sentence(bytes.failure.message)}` : [status.warning, status.advice()].filter(Boolean).join("\n"));
+    if (isShown) say(note, bytes.failure ? joined([WAITING, explain(bytes.failure)], "\n") : joined([status.warning, status.advice()], "\n"));
   };
   const timer = setInterval(showStatus, ADVICE_MS);
   closed.addEventListener("abort", () => {
@@ -92,7 +95,7 @@ async function playAsItArrives(file, note, closed, end) {
 async function openFilm(file, bytes, closed) {
   // A player obeys a playlist whatever its name, and would ask for the addresses in it.
   const start = String.fromCharCode(...(await bytes.read(0, 8)));
-  if (!MEDIA_START.test(start)) throw new Error("this cannot be shown here: it is not the kind of file that its name says");
+  if (!MEDIA_START.test(start)) throw new Failure("not-the-kind-it-says");
   if (!Source) throw new Unstreamable("the browser has no MediaSource");
   const demuxer = new Demuxer(await startFilmWorker(closed), bytes, closed);
   /** @type {Track[]} */
@@ -105,7 +108,7 @@ async function openFilm(file, bytes, closed) {
   return { film: { demuxer, bytes, tracks, seconds, byteRate: seconds ? file.size / seconds : 0 }, leftOut };
 }
 
-/** @type {(film: Film, element: HTMLMediaElement, size: number) => string} */
+/** @type {(film: Film, element: HTMLMediaElement, size: number) => Phrase | string} */
 function adviceFor({ bytes, byteRate }, { buffered, currentTime, duration }, size) {
   const bufferedSeconds = buffered.length > 0 ? Math.max(0, buffered.end(buffered.length - 1) - currentTime) : 0;
   if (bytes.hasReachedEnd) return "";
@@ -151,5 +154,5 @@ async function playNatively(file, note, closed) {
  */
 export function explainFailure(note, read) {
   say(note, NOT_SHOWN, "error");
-  read(0, 1).catch((error) => error.name === "Error" && setText(note, sentence(error.message)));
+  read(0, 1).catch((error) => error.name === "Error" && setText(note, explain(error)));
 }

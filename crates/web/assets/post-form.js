@@ -2,7 +2,8 @@
 // The fields of a post. What the page has filled in belongs to one entry or one post, and goes with
 // it. What the reporter has typed stays.
 
-import { byId, foreign } from "./view.js";
+import { t } from "./language.js";
+import { byId, fill, foreign } from "./view.js";
 
 /**
  * @typedef {"title" | "key" | "replaces" | "copies"} Name
@@ -107,5 +108,5 @@ function valuesOf(entry) {
 function showCorrected(entry) {
   corrected = entry;
   byId("correcting").hidden = !entry;
-  if (entry) byId("corrected").replaceChildren(`This corrects no. ${entry.label}, “`, foreign(entry.title), "”. Change the title, the key or both.");
+  if (entry) fill(byId("corrected"), t("this-corrects-no-change", { number: entry.label, title: foreign(entry.title) }));
 }

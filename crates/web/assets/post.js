@@ -2,9 +2,11 @@
 
 import { acceptsCaution } from "./allowance.js";
 import { call } from "./api.js";
-import { bytes, counted, moment } from "./format.js";
+import { Failure } from "./failure.js";
+import { bytes, moment } from "./format.js";
 import { arrowKeys } from "./input.js";
 import { keyBox } from "./key.js";
+import { joined, t } from "./language.js";
 import * as form from "./post-form.js";
 import { pick } from "./picker.js";
 import { ask } from "./question.js";
@@ -12,7 +14,7 @@ import { onState, refresh, state } from "./state.js";
 import { fingerprint } from "./story.js";
 import { costLine } from "./summary.js";
 import { showPanel } from "./tabs.js";
-import { attempt, button, byId, foreign, latest, make, quiet, setText } from "./view.js";
+import { attempt, button, byId, fill, foreign, latest, make, quiet, setText } from "./view.js";
 
 /** The lane with the largest crowd. */
 const CROWDED_LANE = "reader";
@@ -27,8 +29,7 @@ let entries = [];
 const nextListing = latest();
 const inTab = (work) => () => attempt("post-error", work);
 const rareLaneAdvice = (lane) =>
-  `Few clients use the ${lane} lane, and a feed links its posts, so whoever watches who is online can narrow them down to you. ` +
-  `Keep the key, stop the client, and post later with “lanternshelf open --lane ${CROWDED_LANE}”.`;
+  t("few-clients-use-the-lane", { lane, command: `lanternshelf open --lane ${CROWDED_LANE}` });
 
 /** Opens the form with a key filled in. */
 export function draftPost(key) {
@@ -38,14 +39,14 @@ export function draftPost(key) {
 }
 
 async function choose() {
-  const file = await pick("Choose the feed's secret file", { files: true });
+  const file = await pick(t("choose-the-feeds-secret-file"), { files: true });
   if (file) show(await call("feed", file.place));
 }
 
 async function create() {
   const name = byId("feed-name").value;
-  if (!name.trim()) throw new Error("give the feed a name first");
-  const folder = await pick("Keep the feed's secret in", { folders: true });
+  if (!name.trim()) throw new Failure("give-the-feed-a-name");
+  const folder = await pick(t("keep-the-feeds-secret-in"), { folders: true });
   if (!folder) return;
   show(await call("create-feed", { name, folder: folder.place }));
   byId("feed-name").value = "";
@@ -57,9 +58,9 @@ function show(chosen) {
   if (feed && feed.address !== chosen.address) form.correct(null);
   feed = chosen;
   clearEntries();
-  byId("post-feed").replaceChildren("Post to ", foreign(feed.name));
-  byId("feed-facts").replaceChildren("Fingerprint ", fingerprint(feed.fingerprint), ". Its secret is in ", foreign(feed.file), ". Whoever has that file can post, and without it you cannot.");
-  byId("feed-address").lastElementChild.replaceChildren(keyBox(feed.address, feed.name, "address", "Give this to readers. It lets them follow, and not post."));
+  fill(byId("post-feed"), t("post-to-name", { name: foreign(feed.name) }));
+  fill(byId("feed-facts"), t("fingerprint-its-secret", { fingerprint: fingerprint(feed.fingerprint), file: foreign(feed.file) }));
+  byId("feed-address").lastElementChild.replaceChildren(keyBox(feed.address, feed.name, "address", t("give-this-to-readers")));
   byId("post-form").hidden = false;
   byId("post-feed").focus();
 }
@@ -67,14 +68,14 @@ function show(chosen) {
 async function listEntries() {
   if (!(await acceptsRisks(byId("post-key").value))) return;
   const signal = clearEntries();
-  setText(byId("entries-status"), "Reading the feed…");
+  setText(byId("entries-status"), t("reading-the-feed"));
   try {
     entries = await call("feed-entries", feed.place, { signal });
   } finally {
     if (!signal.aborted) setText(byId("entries-status"), "");
   }
   const [count, last] = [entries.length, entries[0]?.number];
-  setText(byId("entries-status"), count === 0 ? "No entry was found." : counted(count, "entry", "entries") + (count < last ? ` of ${last}. Type the number of any other.` : "."));
+  setText(byId("entries-status"), count === 0 ? t("no-entry-was-found") : count < last ? t("some-entries", { count, last }) : t("all-entries", { count }));
   byId("entries").replaceChildren(...entries.map(entryRow));
 }
 
@@ -88,9 +89,9 @@ function clearEntries() {
 
 function entryRow(entry) {
   const { label, title, edition, replaces, replacedBy } = entry;
-  const facts = [`No. ${label}`, moment(edition), replaces && `corrects no. ${replaces}`, replacedBy && `corrected by no. ${replacedBy}`];
-  const name = make("div", { className: "name" }, foreign(title, "title"), quiet(facts.filter(Boolean).join(" · ")));
-  return make("li", {}, name, button("Correct", `no. ${label}, ${title}`, () => correct(entry)));
+  const facts = [t("entry-number", { number: label }), moment(edition), replaces && t("entry-corrects", { number: replaces }), replacedBy && t("entry-corrected-by", { number: replacedBy })];
+  const name = make("div", { className: "name" }, foreign(title, "title"), quiet(joined(facts, " · ")));
+  return make("li", {}, name, button(t("correct"), t("entry-number-and-title", { number: label, title }), () => correct(entry)));
 }
 
 function correct(entry) {
@@ -107,7 +108,7 @@ async function post() {
   // The review asks the feed's servers, so this comes first.
   if (!(await acceptsRisks(key))) return;
   const reviewed = await review(draft);
-  if (!form.holds(held) || feed.address !== address) throw new Error("nothing was posted, since the form was changed meanwhile. Press Post again");
+  if (!form.holds(held) || feed.address !== address) throw new Failure("nothing-was-posted-since");
   if (!(await acceptsCaution(reviewed.caution)) || !(await acceptsGap(reviewed.gap)) || !(await confirmed({ ...draft, replaces: replaces.trim() }, reviewed))) return;
   // Left in the form, it would pass into the next post.
   form.clear();
@@ -127,22 +128,22 @@ function acceptsRisks(key) {
   const risks = [
     state.lane.name !== CROWDED_LANE && rareLaneAdvice(state.lane.name),
     state.transfers.some((it) => it.key && key.includes(it.key)) &&
-      "This client published the story, and has been running since. Waiting some hours keeps the post apart from the upload.",
+      t("this-client-published-the-story"),
   ].filter(Boolean);
-  return risks.length === 0 || ask("It is safer to post later", { yes: "Go on anyway", no: "Post later" }, ...risks);
+  return risks.length === 0 || ask(t("it-is-safer-to-post"), { yes: t("go-on-anyway"), no: t("post-later") }, ...risks);
 }
 
 function acceptsGap(gap) {
-  const risk = `Entries up to no. ${gap} may be missing, so this could repeat one, or undo a correction. Go on only if you know that it is new.`;
-  return !gap || ask("Part of the feed cannot be read", { yes: "Go on anyway", no: "Post later" }, risk);
+  const risk = t("entries-may-be-missing", { gap });
+  return !gap || ask(t("part-of-the-feed-cannot"), { yes: t("go-on-anyway"), no: t("post-later") }, risk);
 }
 
 async function review(draft) {
   isReviewing = true;
-  setText(byId("post-status"), "Reading the feed and the story…");
+  setText(byId("post-status"), t("reading-the-feed-and-the-story"));
   try {
     const reviewed = await call("review-post", draft);
-    if (reviewed.cost?.fits === false) throw new Error(`nothing was posted. ${reviewed.cost.text}`);
+    if (reviewed.cost?.fits === false) throw new Failure("nothing-posted-at-that-cost", { reason: { text: reviewed.cost.text } });
     return reviewed;
   } finally {
     isReviewing = false;
@@ -151,19 +152,18 @@ async function review(draft) {
 }
 
 function confirmed({ title, replaces, copies }, { feed: name, fingerprint: print, story, size, isFolder, corrects, changesFile, cost }) {
-  const line = (...parts) => make("span", {}, ...parts);
-  const quoted = (text) => ["“", foreign(text), "”"];
   return ask(
-    "Post this?",
-    { yes: "Post for good", no: "Not yet" },
-    line("Title: ", ...quoted(title)),
-    line("Feed: ", ...quoted(name), ", fingerprint ", fingerprint(print)),
-    line("Story: ", ...quoted(story), `, ${isFolder ? "at most " : ""}${bytes(size)}, in ${counted(copies, "copy", "copies")}`),
-    replaces ? line(`Corrects no. ${replaces}`, ...(corrects === null ? [", whose title could not be read"] : [": ", ...quoted(corrects)])) : "It corrects nothing.",
-    changesFile === true && line(make("strong", {}, "It changes the file. "), "Followers will get ", ...quoted(story), ` in place of the file of no. ${replaces}.`),
-    changesFile === false && `It keeps the file of no. ${replaces}.`,
+    t("post-this"),
+    { yes: t("post-for-good"), no: t("not-yet") },
+    t("post-title-is", { title: foreign(title) }),
+    t("post-feed-is", { name: foreign(name), fingerprint: fingerprint(print) }),
+    t("post-story-is", { story: foreign(story), size: isFolder ? t("at-most", { amount: bytes(size) }) : bytes(size), count: copies }),
+    !replaces && t("it-corrects-nothing"),
+    replaces && (corrects === null ? t("corrects-unread-title", { number: replaces }) : t("corrects-title", { number: replaces, title: foreign(corrects) })),
+    changesFile === true && joined([make("strong", {}, t("it-changes-the-file")), t("followers-will-get-in-place", { story: foreign(story), number: replaces })]),
+    changesFile === false && t("it-keeps-the-file", { replaces }),
     cost && costLine(cost),
-    "A post cannot be taken back, only corrected.",
+    t("a-post-cannot-be-taken"),
   );
 }
 

@@ -3,7 +3,8 @@
 import { acceptsCaution } from "./allowance.js";
 import { call } from "./api.js";
 import { showArticle } from "./article.js";
-import { number, sentence } from "./format.js";
+import { Failure } from "./failure.js";
+import { explain, t } from "./language.js";
 import { pick } from "./picker.js";
 import { chosenOptions, showOptions } from "./publish-options.js";
 import { onState, refresh, state } from "./state.js";
@@ -29,7 +30,7 @@ export function reviewAgain(outdated) {
 }
 
 async function choose() {
-  const chosen = await pick("Choose a file or folder to publish", { files: true, folders: true });
+  const chosen = await pick(t("choose-a-file-or-folder-to-publish"), { files: true, folders: true });
   if (chosen) await review({ place: chosen.place, ...chosenOptions() });
 }
 
@@ -37,7 +38,7 @@ async function choose() {
 async function clean() {
   const { id } = reviewed;
   const signal = forget();
-  showWork("Making a clean copy…");
+  showWork(t("making-a-clean-copy"));
   const cleaned = await call("clean", id, { signal }).finally(() => signal.aborted || showWork(""));
   await review({ ...selection, place: cleaned.place });
   byId("summary").prepend(...describeCleaning(cleaned));
@@ -46,7 +47,7 @@ async function clean() {
 async function review(wanted, notice = "") {
   const signal = forget();
   selection = wanted;
-  showWork("Checking for location, author and device details…");
+  showWork(t("checking-for-location-author"));
   try {
     reviewed = await call("review", selection, { signal });
     otherTabs.postMessage(null);
@@ -73,23 +74,23 @@ function showStep({ doing, done, total }) {
   byId("step").hidden = !doing || byId("reviewing").textContent === "";
   if (total) Object.assign(bar, { max: total, value: done });
   else bar.removeAttribute("value");
-  setText(text, `${doing}: ${number(done)}${total ? ` of ${number(total)}` : ""}`);
+  setText(text, total ? t("step-done-of", { doing, done, total }) : t("step-done", { doing, done }));
 }
 
 /** Shows the article as readers will get it, from the bytes that the summary describes. */
 async function preview(file) {
   const signal = closePreview();
-  const note = make("p", { className: "quiet", role: "status" }, "Loading…");
+  const note = make("p", { className: "quiet", role: "status" }, t("loading"));
   byId("preview").append(note);
   showPreviewing(true);
-  const later = () => Promise.reject(new Error("this works once the article is published"));
-  const show = (linked) => (linked.viewer === "article" ? preview(linked) : announce(`Readers will get ${linked.name}.`));
+  const later = () => Promise.reject(new Failure("this-works-once-the-article"));
+  const show = (linked) => (linked.viewer === "article" ? preview(linked) : announce(t("readers-will-get", { name: linked.name })));
   try {
     await showArticle({ review: reviewed.id }, file, note, { show, open: later, follow: later }, signal);
   } catch (error) {
     if (signal.aborted) return;
     note.className = "error";
-    setText(note, sentence(error.message));
+    setText(note, explain(error));
   }
 }
 
@@ -102,7 +103,7 @@ function closePreview() {
 }
 
 function showPreviewing(isShown) {
-  setText(byId("show-preview"), isShown ? "Hide the preview" : "Preview the article");
+  setText(byId("show-preview"), isShown ? t("hide-the-preview") : t("preview-the-article"));
   byId("show-preview").ariaExpanded = String(isShown);
 }
 
@@ -121,9 +122,9 @@ async function publish() {
   const { id, caution } = reviewed;
   if (!(await acceptsCaution(caution))) return;
   forget();
-  showWork("Checking that nothing has changed…");
+  showWork(t("checking-that-nothing-has-changed"));
   const { changed } = await call("publish", { id, standsOut: Boolean(caution) }).finally(() => showWork(""));
-  if (changed) return review(selection, `Nothing was sent, because ${changed} changed after the summary was made. Here is a new summary.`);
+  if (changed) return review(selection, t("nothing-was-sent-because-changed", { changed }));
   // A base that stayed would tie the next publication to this one.
   selection = null;
   showOptions();
@@ -141,7 +142,7 @@ otherTabs.onmessage = () => {
   if (!reviewed) return;
   forget();
   byId("review-again").hidden = false;
-  setText(byId("publish-error"), "Another tab has made a summary, which replaces this one. Nothing was published.");
+  setText(byId("publish-error"), t("another-tab-has-made"));
 };
 byId("choose").onclick = () => inTab(choose);
 // A summary must not stay beside options that it does not follow.

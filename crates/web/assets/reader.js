@@ -2,8 +2,9 @@
 
 import "./back.js";
 import "./bridges.js";
-import { bytes, sentence } from "./format.js";
+import { bytes, minutesAndSeconds } from "./format.js";
 import "./following.js";
+import { phraseOf, t } from "./language.js";
 import "./locked.js";
 import "./lookup.js";
 import { onState, refresh } from "./state.js";
@@ -12,7 +13,7 @@ import { showPanel } from "./tabs.js";
 import "./transfers.js";
 import { byId, make, onChange, setText } from "./view.js";
 
-const STATES = { connecting: "Connecting", online: "Connected", offline: "Offline", busy: "Network busy" };
+const STATES = { connecting: t("connecting"), online: t("connected"), offline: t("offline"), busy: t("network-busy") };
 const HOURS_PER_MONTH = 30 * 24;
 
 let hasBegun = false;
@@ -22,7 +23,7 @@ export const hourlyBytes = (lane) => lane.monthlyBytes / HOURS_PER_MONTH;
 function showConnection(state) {
   byId("connection").dataset.state = state.state;
   setText(byId("connection"), STATES[state.state]);
-  const warnings = state.warnings.map(sentence);
+  const warnings = state.warnings.map((text) => phraseOf({ text }));
   if (byId("warnings").textContent !== warnings.join("")) {
     byId("warnings").replaceChildren(...warnings.map((text) => make("p", { className: "notice" }, text)));
   }
@@ -34,16 +35,16 @@ const showLane = onChange(([lane, lanes, proxied]) => {
   setText(byId("hourly"), bytes(hourlyBytes(lane)));
   byId("proxied").hidden = !proxied;
   const row = ({ name, rate, monthlyBytes }) =>
-    make("tr", {}, make("th", { scope: "row" }, name), make("td", {}, `${bytes(rate)}/s`), make("td", {}, bytes(monthlyBytes)));
+    make("tr", {}, make("th", { scope: "row" }, name), make("td", {}, t("per-second", { size: bytes(rate) })), make("td", {}, bytes(monthlyBytes)));
   byId("lanes").replaceChildren(...lanes.map(row));
 });
 
 function describeVisit({ secondsLeft, rate, steps, isRationSpent }) {
-  if (secondsLeft === 0) return isRationSpent ? "Today's fast visits are used up, so files come slowly until tomorrow." : "";
+  if (secondsLeft === 0) return isRationSpent ? t("todays-fast-visits-are-used") : "";
   const [step, next] = steps;
   const seconds = Math.min(secondsLeft, next ? step[1] : Infinity);
-  const left = `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
-  return next ? `Fast visit: ${bytes(rate)}/s for up to ${left} more, then ${bytes(next[0])}/s` : `Fast visit: ${bytes(rate)}/s for up to ${left} more`;
+  const left = minutesAndSeconds(seconds);
+  return next ? t("fast-visit-then", { rate: bytes(rate), left, next: bytes(next[0]) }) : t("fast-visit", { rate: bytes(rate), left });
 }
 
 function showFastStart({ fastStart }) {

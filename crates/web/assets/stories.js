@@ -3,19 +3,19 @@
 import { call } from "./api.js";
 import { addLevel, syncHistory } from "./back.js";
 import { ALL, NEW, countNew, feedChooser, feedNotes, nameOf, showCount, timelineNotes } from "./feeds.js";
-import { counted, number } from "./format.js";
 import { arrowKeys } from "./input.js";
+import { joined, t } from "./language.js";
 import { offerCopy } from "./links.js";
 import { ask } from "./question.js";
 import { onState, state } from "./state.js";
 import { cancelOpening, storyRow } from "./story-row.js";
-import { attempt, byId, foreign, keyedRows, latest, make, onChange, relabel, setText } from "./view.js";
+import { attempt, byId, fill, foreign, keyedRows, latest, make, onChange, relabel, setText } from "./view.js";
 
 /** By whether follows are kept. */
 const WHAT_IS_NEW = {
-  yes: "Stories that were posted after you followed their feed, and that you have not seen.",
-  no: "This page has no record of earlier visits. It lists here only what was posted since you followed the feed this time.",
-  locked: "The feeds that you keep are locked, so their stories are not listed here.",
+  yes: t("stories-that-were-posted-after"),
+  no: t("this-page-has-no-record"),
+  locked: t("the-feeds-that-you-keep"),
 };
 
 const [list, search] = [byId("timeline"), byId("story-search")];
@@ -70,7 +70,7 @@ function show({ feeds: followed, stories, matches }) {
   showRows(stories.map((story) => ({ ...story, showsFeed: !feed, hasLookalike: lookalikes.has(story.fingerprint) })));
   byId("mark-read").hidden = countNew(feed ? [feed] : feeds) === 0 || search.value.trim() !== "";
   byId("older").hidden = stories.length === matches;
-  setText(byId("older"), `Older stories (${number(matches - stories.length)})`);
+  setText(byId("older"), t("older-stories", { count: matches - stories.length }));
   setText(byId("timeline-status"), statusOf(matches));
 }
 
@@ -83,32 +83,32 @@ const offerFollowing = onChange((isEmpty) => {
 
 const showHead = onChange(() => {
   const feed = chosenFeed();
-  byId("timeline-title").replaceChildren(feed ? foreign(nameOf(feed)) : chosen === NEW ? "New stories" : "All stories");
+  fill(byId("timeline-title"), feed ? foreign(nameOf(feed)) : chosen === NEW ? t("new-stories") : t("all-stories"));
   byId("feed-notes").replaceChildren(...(feed ? feedNotes(feed) : timelineNotes(feeds)));
   if (chosen === NEW) byId("feed-notes").prepend(make("p", { className: "quiet" }, WHAT_IS_NEW[state.feeds.kept]));
   byId("unfollow").hidden = byId("copy-address").hidden = !feed;
-  if (feed) relabel(byId("unfollow"), "Unfollow", `${nameOf(feed)} ${feed.fingerprint}`);
+  if (feed) relabel(byId("unfollow"), t("unfollow"), joined([nameOf(feed), feed.fingerprint]));
 });
 
 function statusOf(matches) {
-  if (search.value.trim()) return matches > 0 ? `${counted(matches, "story", "stories")} found` : "No title has all of these words.";
+  if (search.value.trim()) return matches > 0 ? t("stories-found", { count: matches }) : t("no-title-has-all");
   if (chosenFeed() || matches > 0) return "";
-  if (state.state !== "offline" && feeds.some(({ checking }) => checking)) return "Looking for the newest stories…";
-  return chosen === NEW ? whyNoneIsNew() : "No stories yet. Choose a feed to see why.";
+  if (state.state !== "offline" && feeds.some(({ checking }) => checking)) return t("looking-for-the-newest-stories");
+  return chosen === NEW ? whyNoneIsNew() : t("no-stories-yet-choose");
 }
 
 /** "Nothing new" takes a record of earlier visits, and feeds that have been read to their end. */
 function whyNoneIsNew() {
-  if (state.state !== "online") return "New stories cannot be looked for until the client is connected.";
-  if (feeds.some(({ unconfirmed, incomplete }) => unconfirmed || incomplete)) return "None has come, but some may be missing.";
-  if (state.feeds.kept === "yes") return "Nothing new.";
-  return "None is known to be new. Look under All stories for any that you have not seen.";
+  if (state.state !== "online") return t("new-stories-cannot-be-looked");
+  if (feeds.some(({ unconfirmed, incomplete }) => unconfirmed || incomplete)) return t("none-has-come-but-some");
+  if (state.feeds.kept === "yes") return t("nothing-new");
+  return t("none-is-known");
 }
 
 async function unfollow() {
   const feed = chosenFeed();
-  const loss = "Its stories leave this page. To follow it again you will need its address.";
-  if (!(await ask("Unfollow this feed?", { yes: "Unfollow", no: "Keep following" }, foreign(feed.name ?? feed.fingerprint), loss))) return;
+  const loss = t("its-stories-leave-this-page");
+  if (!(await ask(t("unfollow-this-feed"), { yes: t("unfollow"), no: t("keep-following") }, foreign(feed.name ?? feed.fingerprint), loss))) return;
   await call("unfollow", { text: feed.id });
   byId(feeds.length > 1 ? "timeline-title" : "stories-tab").focus();
   choose(ALL);
@@ -166,7 +166,7 @@ search.onkeydown = (event) => {
   event.preventDefault();
 };
 byId("to-list").onclick = () => byId("close").click();
-byId("copy-address").onclick = () => offerCopy("This feed's address", chosenFeed().id, "Whoever has the address can follow this feed.");
+byId("copy-address").onclick = () => offerCopy(t("this-feeds-address"), chosenFeed().id, t("whoever-has-the-address"));
 byId("unfollow").onclick = inTab(unfollow);
 byId("mark-read").onclick = inTab(markRead);
 byId("older").onclick = inTab(showOlder);

@@ -1,11 +1,14 @@
 // One story in the list: its source, whether it is here, and opening it.
 
 import { Locked } from "./api.js";
-import { age, bytes, moment, sentence } from "./format.js";
+import { Failure } from "./failure.js";
+import { age, bytes, moment, percent } from "./format.js";
 import { openItem } from "./item.js";
+import { explain, t } from "./language.js";
+import { assign } from "./phrases.js";
 import { state } from "./state.js";
 import { cautions, fingerprint } from "./story.js";
-import { button, byId, foreign, latest, make, onChange, setText } from "./view.js";
+import { button, byId, fill, foreign, latest, make, onChange, setText } from "./view.js";
 
 /** Cancels the story that is being looked for, and returns the signal for the next. */
 export const cancelOpening = latest();
@@ -16,8 +19,8 @@ export function storyRow({ title }, onClose) {
   const opener = make("button", { className: "opener", onclick: () => open(story) }, foreign(title, "title"));
   const [facts, notes] = [make("p", { className: "quiet about" }), make("div")];
   const [status, error] = [make("span", { className: "quiet", role: "status" }), make("p", { className: "error", role: "alert" })];
-  const cancel = Object.assign(button("Cancel", `opening ${title}`, cancelOpening), { hidden: true });
-  const bar = make("progress", { ariaLabel: `How much has arrived of ${title}`, hidden: true });
+  const cancel = Object.assign(button(t("cancel"), t("opening-title", { title }), cancelOpening), { hidden: true });
+  const bar = make("progress", { ariaLabel: t("how-much-has-arrived-of", { title }), hidden: true });
   const element = make("li", {}, opener, facts, make("div", { className: "actions opening" }, bar, status, cancel), error, notes);
   element.onkeydown = (event) => {
     if (event.key !== "Escape" || cancel.hidden) return;
@@ -44,10 +47,10 @@ export function storyRow({ title }, onClose) {
     signal.onabort = () => showOpening("");
     setText(error, "");
     try {
-      if (ready === false && state.staysOffline) throw new Error("this story is not kept, and the client was started offline");
+      if (ready === false && state.staysOffline) throw new Failure("this-story-is-not-kept");
       await tryCopies(keys, signal, ready);
     } catch (failure) {
-      if (failure.name !== "AbortError" && !(failure instanceof Locked)) setText(error, sentence(failure.message));
+      if (failure.name !== "AbortError" && !(failure instanceof Locked)) setText(error, explain(failure));
     } finally {
       if (!signal.aborted) showOpening("");
     }
@@ -62,7 +65,7 @@ export function storyRow({ title }, onClose) {
       onClose();
     };
     for (const [index, key] of keys.entries()) {
-      if (!isReady) showOpening(index > 0 ? `Looking for copy ${index + 1} of ${keys.length}…` : state.state === "online" ? "Looking for it…" : "Waiting for the network…");
+      if (!isReady) showOpening(index > 0 ? t("looking-for-copy-of", { number: index + 1, count: keys.length }) : state.state === "online" ? t("looking-for-it") : t("waiting-for-the-network"));
       try {
         return await openItem(key, { into: byId("stories"), signal, onClose: comeBack, copies: keys });
       } catch (failure) {
@@ -75,16 +78,16 @@ export function storyRow({ title }, onClose) {
   const showFacts = onChange(({ when, readiness }) => {
     const time = make("time", { title: moment(story.edition) }, when);
     const source = story.showsFeed && make("span", {}, foreign(story.feed, "source"), story.hasLookalike && " ", story.hasLookalike && fingerprint(story.fingerprint));
-    const mark = (story.isNew || story.isRead) && make("span", { className: story.isNew ? "fresh" : "" }, story.isNew ? "New" : "Read");
+    const mark = (story.isNew || story.isRead) && make("span", { className: story.isNew ? "fresh" : "" }, story.isNew ? t("story-is-new") : t("story-is-read"));
     // An entry does not say whether it is a folder, whose size counts its list and its index.
-    const parts = [mark, source || `No. ${story.number}`, time, `at most ${bytes(story.size)}`, correctionNote(story), make("span", { className: story.ready ? "ready" : "" }, readiness), story.kept && "Kept"];
-    facts.replaceChildren(...parts.filter(Boolean).flatMap((part, index) => (index > 0 ? [" · ", part] : [part])));
+    const parts = [mark, source || t("entry-number", { number: story.number }), time, t("at-most", { amount: bytes(story.size) }), correctionNote(story), make("span", { className: story.ready ? "ready" : "" }, readiness), story.kept && t("kept")];
+    fill(facts, ...parts.filter(Boolean).flatMap((part, index) => (index > 0 ? [" · ", part] : [part])));
   });
   const showCautions = onChange(() => {
-    const lookalike = story.showsFeed && story.hasLookalike && make("p", { className: "caution" }, "Another feed that you follow has a name like this one. Check the fingerprint.");
+    const lookalike = story.showsFeed && story.hasLookalike && make("p", { className: "caution" }, t("check-the-fingerprint"));
     notes.replaceChildren(...[lookalike, ...cautions({ ...story, earlier: [] }, open)].filter(Boolean));
   });
-  opener.ariaLabel = `Open ${title}`;
+  assign(opener, { ariaLabel: t("open-title", { title }) });
   opener.ariaDescribedByElements = [facts];
   return {
     element,
@@ -100,15 +103,15 @@ export function storyRow({ title }, onClose) {
 
 function correctionNote({ replaces, earlier }) {
   if (!replaces) return null;
-  if (earlier.length === 0) return `Corrects no. ${replaces}`;
-  const what = earlier.every(({ isSameFile }) => isSameFile) ? "Title corrected" : "Corrected";
-  return make("span", { className: "corrected" }, earlier.length > 1 ? `${what} more than once` : what);
+  if (earlier.length === 0) return t("corrects-number", { number: replaces });
+  const [once, often] = earlier.every(({ isSameFile }) => isSameFile) ? [t("title-corrected"), t("title-corrected-more-than-once")] : [t("corrected"), t("corrected-more-than-once")];
+  return make("span", { className: "corrected" }, earlier.length > 1 ? often : once);
 }
 
 function readinessOf({ ready, arrived, size, isComing, isFailing }) {
-  if (ready) return "Ready";
-  if (state.state === "offline") return "Not here: it needs the network";
-  if (isFailing) return "Could not be fetched so far";
-  if (!isComing) return "Fetched when you open it";
-  return arrived > 0 ? `Arriving: ${Math.floor((100 * arrived) / size)}%` : "On its way";
+  if (ready) return t("ready");
+  if (state.state === "offline") return t("not-here-it-needs");
+  if (isFailing) return t("could-not-be-fetched");
+  if (!isComing) return t("fetched-when-you-open-it");
+  return arrived > 0 ? t("arriving", { share: percent(Math.floor((100 * arrived) / size) / 100) }) : t("on-its-way");
 }

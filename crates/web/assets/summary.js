@@ -1,21 +1,22 @@
 // What a reporter reads before a publish. Every kind of detail and every file can be reached.
 
 import { call } from "./api.js";
-import { bytes, counted, duration, number } from "./format.js";
-import { attempt, foreign, make, quiet } from "./view.js";
+import { bytes, duration } from "./format.js";
+import { joined, t, untranslated } from "./language.js";
+import { attempt, foreign, make, quiet, setText } from "./view.js";
 
 const ROWS_PER_PAGE = 200;
 /** A list this short starts open. */
 const OPEN_ROWS_MAX = 5;
 const CLEANED_FORMATS = ["JPEG", "PNG", "WebP", "HEIF", "MP4"];
 const REASONS = {
-  unknown_format: "a format that is not known",
-  data_track: "a track of data",
-  too_large: "too large",
-  too_deep: "nested too deeply",
-  too_many: "too many details",
-  broke_off: "the check broke off",
-  not_drawn: "could not be examined for covered text",
+  unknown_format: t("unread-unknown-format"),
+  data_track: t("unread-data-track"),
+  too_large: t("unread-too-large"),
+  too_deep: t("unread-too-deep"),
+  too_many: t("unread-too-many"),
+  broke_off: t("unread-broke-off"),
+  not_drawn: t("unread-not-drawn"),
 };
 
 /** A list that opens under `title`, and makes its rows a page at a time. `values` needs a `length`, and a `slice` that may be async. */
@@ -30,7 +31,7 @@ export function longList(title, values, describe, className = "") {
     const left = values.length - list.children.length;
     if (left === 0 && document.activeElement === more) list.focus();
     more.hidden = left === 0;
-    more.textContent = `Show more of the other ${number(left)}`;
+    setText(more, t("show-more-of-the-other", { count: left }));
   };
   addPage();
   const open = values.length <= OPEN_ROWS_MAX;
@@ -38,40 +39,40 @@ export function longList(title, values, describe, className = "") {
 }
 
 /** What a publish or a post will take of the allowance, and leave. */
-export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, text);
+export const costLine = ({ fits, text }) => make("span", { className: `cost ${fits ? "" : "caution"}` }, untranslated(text));
 
 /** The summary's paragraphs and lists. */
 export function describe({ id, counts, idleExcludes, base, summary: { name, bytes: size, seconds, cost, index, skipped, with_keys, kinds, files, unlisted, fast_videos } }, { lane }) {
   const strong = (...parts) => make("p", { className: "strong" }, ...parts);
-  const list = (title, values, row) => values.length > 0 && longList(`${title}: ${number(values.length)}`, values, row);
+  const list = (title, values, row) => values.length > 0 && longList(t("title-and-count", { title, count: values.length }), values, row);
   const covered = (...coverages) => files.filter(({ coverage }) => coverages.includes(coverage));
-  const count = counts ? `${counted(counts[0], "file")}, ` : "";
+  const own = bytes(size - (index?.bytes ?? 0));
   const paths = counts && { length: counts[1], slice: (from) => attempt("publish-error", () => call("review-paths", { id, from })) };
   const hidden = kinds.find(({ topic }) => topic === "covered");
   const positions = kinds.find(({ kind }) => kind === "GPS position");
   const others = kinds.filter((kind) => kind !== hidden && kind !== positions);
   return [
     ...(hidden ? coveredText(hidden, files) : []),
-    ...(positions ? [make("p", { className: "caution strong" }, "Files say where they were made. Readers can find the place on a map."), ...detailLists([positions], files)] : []),
-    strong(`To publish: ${paths ? "the folder " : ""}“`, foreign(name), `”, ${count}${bytes(size - (index?.bytes ?? 0))}`),
-    ...idleExcludes.map((pattern) => make("p", { className: "caution" }, "Nothing in the folder fits “", foreign(pattern), "”, so it leaves nothing out.")),
-    base !== null && make("p", {}, "This is a new edition of “", foreign(base), "”. The old key still opens the old one, and whoever has both keys can see that they are related."),
-    paths && make("p", {}, index ? `Its search index adds ${bytes(index.bytes)}, and does not cover ${counted(index.not_indexed, "file")}.` : "Readers will not be able to search its text."),
-    make("p", {}, `Time: about ${duration(seconds)} on the ${lane.name} lane.`),
+    ...(positions ? [make("p", { className: "caution strong" }, t("files-say-where-they-were")), ...detailLists([positions], files)] : []),
+    strong(counts ? t("to-publish-folder", { name: foreign(name), count: counts[0], size: own }) : t("to-publish-file", { name: foreign(name), size: own })),
+    ...idleExcludes.map((pattern) => make("p", { className: "caution" }, t("nothing-in-the-folder-fits", { pattern: foreign(pattern) }))),
+    base !== null && make("p", {}, t("this-is-a-new-edition", { base: foreign(base) })),
+    paths && make("p", {}, index ? t("its-search-index-adds", { size: bytes(index.bytes), count: index.not_indexed }) : t("readers-will-not-be-able")),
+    make("p", {}, t("time-about-on-the-lane", { time: duration(seconds), lane: lane.name })),
     cost && make("p", {}, costLine(cost)),
-    others.length > 0 && make("p", {}, "These details could identify you or a source. They will be published as they are."),
+    others.length > 0 && make("p", {}, t("these-details-could-identify")),
     ...detailLists(others, files),
-    fast_videos && make("p", { className: "caution" }, `${fast_videos.warning}. ${fast_videos.next_step}`),
-    fast_videos && list("Videos that will stall", files.filter(({ video_rate }) => video_rate > fast_videos.visit_rate), ({ name }) => foreign(name)),
-    with_keys.length > 0 && make("p", { className: "caution" }, "Readers can open the keys in these files. Make sure that none is an earlier edition's."),
-    list("Files with keys", with_keys, (path) => foreign(path)),
-    list("Files only partly checked", covered("partial"), withGaps),
-    list("Files not checked", covered("not_checked", "unreadable"), withGaps),
-    unlisted > 0 && make("p", {}, `More files not checked, too many to list: ${number(unlisted)}`),
-    list("Left out", skipped, ({ name, reason }) => [foreign(name), quiet(` (${reason})`)]),
-    paths && list("Files and folders", paths, (path) => foreign(path)),
-    make("p", {}, "No check finds everything, and none reads what the documents say or show."),
-    strong("Publishing cannot be undone. Whoever has the key can read all this, names too."),
+    fast_videos && make("p", { className: "caution" }, untranslated(`${fast_videos.warning}. ${fast_videos.next_step}`)),
+    fast_videos && list(t("videos-that-will-stall"), files.filter(({ video_rate }) => video_rate > fast_videos.visit_rate), ({ name }) => foreign(name)),
+    with_keys.length > 0 && make("p", { className: "caution" }, t("readers-can-open-the-keys")),
+    list(t("files-with-keys"), with_keys, (path) => foreign(path)),
+    list(t("files-only-partly-checked"), covered("partial"), withGaps),
+    list(t("files-not-checked"), covered("not_checked", "unreadable"), withGaps),
+    unlisted > 0 && make("p", {}, t("more-files-not-checked-too", { unlisted })),
+    list(t("left-out"), skipped, ({ name, reason }) => [foreign(name), quiet(` (${reason})`)]),
+    paths && list(t("files-and-folders"), paths, (path) => foreign(path)),
+    make("p", {}, t("no-check-finds-everything")),
+    strong(t("publishing-cannot-be-undone-whoever")),
   ].filter(Boolean);
 }
 
@@ -82,27 +83,27 @@ export const canClean = ({ files }) => files.some(({ format, details, unread }) 
 export function describeCleaning({ shown, caution, copies, leftOut }) {
   const row = ({ name, note }) => [foreign(name), quiet(": ", foreign(note))];
   return [
-    make("p", { className: "notice" }, "This summary is of a clean copy, saved as ", foreign(shown), `. The original is unchanged. ${caution}`),
-    leftOut.length > 0 && longList(`Not cleaned, and left out: ${number(leftOut.length)}`, leftOut, row, "caution"),
-    longList("SHA-256 of each original, for a court", copies, row),
+    make("p", { className: "notice" }, t("this-summary", { path: foreign(shown), caution: untranslated(caution) })),
+    leftOut.length > 0 && longList(t("not-cleaned-and-left-out", { count: leftOut.length }), leftOut, row, "caution"),
+    longList(t("hashes-for-a-court"), copies, row),
   ].filter(Boolean);
 }
 
 function coveredText(kind, files) {
-  const warning = make("p", { className: "caution strong" }, "Text is covered, but not removed. Readers can copy it and search for it.");
-  return [warning, ...detailLists([kind], files), make("p", {}, kind.next_step)];
+  const warning = make("p", { className: "caution strong" }, t("text-is-covered"));
+  return [warning, ...detailLists([kind], files), make("p", {}, untranslated(kind.next_step))];
 }
 
 function detailLists(kinds, files) {
   const found = Map.groupBy(files.flatMap(({ name, details }) => details.map((detail) => ({ ...detail, name }))), ({ kind }) => kind);
-  const row = ({ value, name, part }) => [foreign(value), quiet(" in ", foreign(name), part && ", ", part && foreign(part))];
+  const row = ({ value, name, part }) => [foreign(value), quiet(" ", t("in-file", { name: foreign(name) }), part && ", ", part && foreign(part))];
   return kinds.map(({ kind, values, files }) => {
-    const title = `${kind[0].toUpperCase()}${kind.slice(1)}: ${number(values)} in ${counted(files, "file")}`;
+    const title = t("details-in-files", { kind: kind[0].toUpperCase() + kind.slice(1), values, count: files });
     return longList(title, found.get(kind) ?? [], row, "reveals");
   });
 }
 
 function withGaps({ name, error, unread }) {
-  const gaps = [error, ...unread.map(({ part, reason }) => [part, REASONS[reason] ?? reason].filter(Boolean).join(": "))].filter(Boolean);
-  return [foreign(name), gaps.length > 0 && quiet(" (", foreign(gaps.join("; ")), ")")];
+  const gaps = [error, ...unread.map(({ part, reason }) => joined([part, REASONS[reason] ?? reason], ": "))].filter(Boolean);
+  return [foreign(name), gaps.length > 0 && quiet(" (", foreign(joined(gaps, "; ")), ")")];
 }

@@ -1,6 +1,7 @@
 // The sheets of a spreadsheet or a CSV file. Each cell is text, and no formula is run.
 
-import { counted, number } from "./format.js";
+import { number } from "./format.js";
+import { t } from "./language.js";
 import { prose } from "./prose.js";
 import { foreign, make, setText, withMark } from "./view.js";
 
@@ -9,7 +10,7 @@ const NUMBER = /^[-+−]?[\d\s.,]+%?$/;
 
 /** Starts at the sheet and page that hold the text `sought`. */
 export function tableReader(tables, sought) {
-  if (tables.length === 0) return make("p", { className: "quiet" }, "It has no sheets.");
+  if (tables.length === 0) return make("p", { className: "quiet" }, t("it-has-no-sheets"));
   const place = make("div");
   const has = (text) => Boolean(sought) && text.includes(sought);
   const soughtRow = ({ rows, spellings, notes }) => {
@@ -20,21 +21,21 @@ export function tableReader(tables, sought) {
     tabs.forEach((tab, index) => (tab.ariaPressed = String(index === chosen)));
     place.replaceChildren(sheet(tables[chosen], Math.max(0, soughtRow(tables[chosen])), sought));
   };
-  const tabs = tables.map(({ name, isHidden }, index) => make("button", { onclick: () => choose(index) }, foreign(name || `Sheet ${index + 1}`), isHidden && " (hidden)"));
+  const tabs = tables.map(({ name, isHidden }, index) => make("button", { onclick: () => choose(index) }, foreign(name || t("sheet-number", { number: index + 1 })), isHidden && " ", isHidden && t("sheet-is-hidden")));
   choose(Math.max(0, tables.findIndex((table) => soughtRow(table) >= 0)));
-  return make("div", {}, tables.length > 1 && make("p", { className: "sheets actions", role: "group", ariaLabel: "Sheets" }, ...tabs), place);
+  return make("div", {}, tables.length > 1 && make("p", { className: "sheets actions", role: "group", ariaLabel: t("sheets") }, ...tabs), place);
 }
 
 function sheet({ name, rows, spellings, notes }, firstRow, sought) {
   const width = rows.reduce((widest, row) => Math.max(widest, row.length), 0);
   const noted = notes.length > 0 && make("dl", { className: "sheet-notes" });
   for (const [label, text] of notes) noted.append(make("dt", { className: "quiet" }, label), make("dd", { dir: "auto" }, ...prose(text, sought)));
-  if (width === 0) return noted || make("p", { className: "quiet" }, "This sheet is empty.");
+  if (width === 0) return noted || make("p", { className: "quiet" }, t("this-sheet-is-empty"));
   const perPage = Math.min(ROWS_PER_PAGE, Math.ceil(CELLS_PER_PAGE / width));
   const [body, status] = [make("tbody"), make("span", { className: "quiet", role: "status" })];
   const columns = Array.from({ length: width }, (_, column) => make("th", { scope: "col" }, letters(column)));
   const table = make("table", {}, make("thead", {}, make("tr", {}, make("td"), ...columns)), body);
-  const frame = make("div", { className: "cells", tabIndex: 0, role: "region", ariaLabel: name || "The table" }, table);
+  const frame = make("div", { className: "cells", dir: "ltr", tabIndex: 0, role: "region", ariaLabel: name || t("the-table") }, table);
   const spelled = new Map(spellings.map(([row, column, others]) => [`${row} ${column}`, others]));
   const cell = (text = "", others = []) => {
     const found = sought && !text.includes(sought) && others.find((other) => other.includes(sought));
@@ -50,14 +51,14 @@ function sheet({ name, rows, spellings, notes }, firstRow, sought) {
     body.replaceChildren(...rows.slice(start, end).map(line));
     frame.scrollTop = 0;
     [previous.ariaDisabled, next.ariaDisabled] = [String(start === 0), String(end === rows.length)];
-    setText(status, rows.length > perPage ? `Rows ${number(start + 1)} to ${number(end)} of ${number(rows.length)}` : counted(rows.length, "row"));
+    setText(status, rows.length > perPage ? t("rows-from-to", { first: start + 1, last: end, count: rows.length }) : t("rows", { count: rows.length }));
   };
-  const turner = (text, step) => {
-    const button = make("button", { className: text.toLowerCase(), ariaLabel: `${text} rows`, hidden: rows.length <= perPage, onclick: () => turnTo(start + step) }, text);
+  const turner = (className, text, ariaLabel, step) => {
+    const button = make("button", { className, ariaLabel, hidden: rows.length <= perPage, onclick: () => turnTo(start + step) }, text);
     button.dataset.repeats = "";
     return button;
   };
-  const [previous, next] = [turner("Previous", -perPage), turner("Next", perPage)];
+  const [previous, next] = [turner("previous", t("previous"), t("previous-rows"), -perPage), turner("next", t("next"), t("next-rows"), perPage)];
   turnTo(firstRow - (firstRow % perPage));
   return make("div", {}, frame, make("p", { className: "actions" }, previous, next, status), noted);
 }

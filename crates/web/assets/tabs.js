@@ -1,5 +1,6 @@
 // The tabs of the main card.
 
+import { language } from "./language.js";
 import { byId } from "./view.js";
 
 const tabs = [...document.querySelectorAll("[role=tab]")];
@@ -29,7 +30,8 @@ function select(tab) {
 tabs.forEach((tab) => {
   tab.onclick = () => select(tab);
   tab.onkeydown = ({ key }) => {
-    const step = { ArrowLeft: -1, ArrowRight: 1 }[key];
+    const rightwards = language.direction === "rtl" ? -1 : 1;
+    const step = { ArrowLeft: -rightwards, ArrowRight: rightwards }[key];
     const shown = tabs.filter(({ hidden }) => !hidden);
     if (step) select(shown.at((shown.indexOf(tab) + step) % shown.length));
   };

@@ -1,9 +1,10 @@
 // The list of saves, publishes and posts.
 
 import { call } from "./api.js";
-import { bytes, duration, moment, sentence } from "./format.js";
+import { bytes, duration, moment } from "./format.js";
 import { arrowKeys } from "./input.js";
 import { keyBox } from "./key.js";
+import { joined, phraseOf, t, untranslated } from "./language.js";
 import { pickSaveFolder } from "./picker.js";
 import { ask } from "./question.js";
 import { isMoving, onState, refresh } from "./state.js";
@@ -16,12 +17,21 @@ import { fetchSeconds, lineRate } from "./waits.js";
 const SPEED_WINDOW_MS = 30_000;
 const SPEED_SETTLE_MS = 2000;
 
-const KEY_ADVICE = "Keep this key somewhere safe.";
-const KEY_IS_GONE = "It is not stored, and nobody can make it again.";
-const KEY_IS_LEFT = "Until you copy, post or clear it, whoever has this computer and the unchanged file can make it again.";
+const KEY_ADVICE = t("keep-this-key-somewhere-safe");
+const KEY_IS_GONE = t("it-is-not-stored");
+const KEY_IS_LEFT = t("until-you-copy-post");
 const KEY_STAYS_LEFT =
-  "The client stopped first, so copying it no longer keeps whoever has this computer and the unchanged file from making it again. To end that, run `lanternshelf open` and press “Forget it”.";
-const FAILURES = { save: "no file was saved", publish: "there is no key", post: "the post is not confirmed" };
+  t("the-client-stopped-first");
+const FAILURES = { save: t("failed-no-file-was-saved"), publish: t("failed-there-is-no-key"), post: t("failed-the-post") };
+/** The question, and the answer that agrees. */
+const CANCELLING = {
+  save: [t("cancel-this-save"), t("cancel-the-save")],
+  publish: [t("cancel-this-publish"), t("cancel-the-publish")],
+  post: [t("cancel-this-post"), t("cancel-the-post")],
+};
+
+/** A save at the site names no folder. */
+const placeOf = ({ where }) => where ?? t("your-downloads");
 
 /** A page that publishes puts `draftPost` and `reviewAgain` here. */
 export const publishing = {};
@@ -45,8 +55,8 @@ class Row {
 
   /** Tells this row from others of the same name. */
   about() {
-    const { name, where, started } = this.transfer;
-    return `${name} in ${where}, ${moment(started, "medium")}`;
+    const { name, started } = this.transfer;
+    return t("transfer-about", { name, place: placeOf(this.transfer), date: moment(started, "medium") });
   }
 
   async steer(action) {
@@ -64,47 +74,49 @@ class Row {
   async cancel() {
     const { kind, done, phase } = this.transfer;
     const loss = {
-      save: `The ${bytes(done)} fetched so far will be deleted, with anything that an earlier run left of it.`,
-      publish: "It will have no key, so nobody can read what has gone up.",
-      post: "If the servers have it already, it will still appear.",
+      save: t("the-fetched-so-far", { done: bytes(done) }),
+      publish: t("it-will-have-no-key"),
+      post: t("post-may-still-appear"),
     }[kind];
     const isHarmless = phase === "failed" && kind !== "save";
-    if (isHarmless || (await ask(`Cancel this ${kind}?`, { yes: `Cancel the ${kind}`, no: "Go on with it" }, foreign(this.about()), loss))) {
+    const [question, yes] = CANCELLING[kind];
+    if (isHarmless || (await ask(question, { yes, no: t("go-on-with-it") }, foreign(this.about()), loss))) {
       await this.steer("cancel");
     }
   }
 
   async clear() {
-    const loss = "Without a copy of it, nobody can get the file.";
-    if (!this.transfer.key || (await ask("Forget this key?", { yes: "Forget the key", no: "Keep it" }, foreign(this.about()), loss))) {
+    const loss = t("without-a-copy");
+    if (!this.transfer.key || (await ask(t("forget-this-key"), { yes: t("forget-the-key"), no: t("keep-it") }, foreign(this.about()), loss))) {
       await this.steer("clear");
     }
   }
 
   show(transfer) {
     this.transfer = transfer;
-    const { kind, name, where, size, started } = transfer;
+    const { kind, name, size, started } = transfer;
+    const place = placeOf(transfer);
     this.bar.value = transfer.done;
     setText(this.name, name);
-    const facts = [kind !== "post" && bytes(size), moment(started, "medium"), `${kind === "publish" ? "from" : "to"} ${where}`];
-    setText(this.origin, facts.filter(Boolean).join(" · "));
+    const facts = [kind !== "post" && bytes(size), moment(started, "medium"), kind === "publish" ? t("from-place", { place }) : t("to-place", { place })];
+    setText(this.origin, joined(facts, " · "));
     setText(this.detail, this.describe());
     if (transfer.phase !== this.element.dataset.phase) this.enterPhase();
     if (transfer.key) this.advise(transfer.resumable ? KEY_IS_LEFT : KEY_IS_GONE);
   }
 
   advise(text) {
-    setText(this.advice, `${KEY_ADVICE} ${text}`);
+    setText(this.advice, joined([KEY_ADVICE, text]));
   }
 
   enterPhase() {
     const { kind, name, phase, key, outdated, renamed } = this.transfer;
-    if (this.element.dataset.phase && !isMoving(this.transfer)) announce(`${name}: ${this.detail.textContent}`);
+    if (this.element.dataset.phase && !isMoving(this.transfer)) announce(t("transfer-news", { name, news: this.detail.textContent }));
     this.element.dataset.phase = phase;
     this.detail.className = `detail ${phase === "failed" ? "error" : "quiet"}`;
-    relabel(this.main, outdated ? "Review again" : ({ paused: "Resume", held: "Resume now", failed: "Try again" }[phase] ?? "Pause"), this.about());
-    relabel(this.elsewhere, "Save elsewhere", this.about());
-    relabel(this.remove, phase === "done" ? "Clear" : "Cancel", this.about());
+    relabel(this.main, outdated ? t("review-again") : ({ paused: t("resume"), held: t("resume-now"), failed: t("try-again") }[phase] ?? t("pause")), this.about());
+    relabel(this.elsewhere, t("save-elsewhere"), this.about());
+    relabel(this.remove, phase === "done" ? t("clear") : t("cancel"), this.about());
     const focused = document.activeElement;
     this.main.hidden = phase === "done" || (kind === "post" && phase !== "failed");
     this.bar.hidden = phase === "done" || kind === "post";
@@ -112,42 +124,42 @@ class Row {
     // Not the button beside it, which a key press meant for this one would then set off.
     if (focused.hidden) byId("transfers-title").focus({ preventScroll: true });
     if (key) {
-      const toFeed = Object.assign(button("Post to a feed", this.about(), () => publishing.draftPost(key)), { className: "to-feed" });
+      const toFeed = Object.assign(button(t("post-to-a-feed"), this.about(), () => publishing.draftPost(key)), { className: "to-feed" });
       this.advice = make("span");
       const box = keyBox(key, this.about(), "key", this.advice, toFeed);
       box.addEventListener("copied", act(() => this.steer("copied")));
       addEventListener("locked", () => this.transfer.resumable && this.advise(KEY_STAYS_LEFT));
       this.element.append(box);
     }
-    if (renamed?.length > 0) this.element.append(longList("Names that had to be changed", renamed, (line) => foreign(line)));
+    if (renamed?.length > 0) this.element.append(longList(t("names-that-had"), renamed, (line) => foreign(line)));
   }
 
   describe() {
-    return [this.describePhase(), this.transfer.surcharge].filter(Boolean).join("\n");
+    return joined([this.describePhase(), this.transfer.surcharge && untranslated(this.transfer.surcharge)], "\n");
   }
 
   describePhase() {
     const { kind, phase, done, size, error, posted, isHandedOver } = this.transfer;
-    const amount = `${bytes(done)} of ${bytes(size)}`;
+    const amount = t("done-of-size", { done: bytes(done), size: bytes(size) });
     if (phase !== "running") this.samples = [];
     switch (phase) {
       case "running":
-        if (kind === "post") return "Posting. On a slow lane this takes a minute or more.";
-        return `${kind === "save" ? "Fetching" : "Publishing"}: ${amount}${this.timeLeft()}`;
+        if (kind === "post") return t("posting-on-a-slow-lane");
+        return joined([kind === "save" ? t("fetching", { amount }) : t("publishing", { amount }), this.timeLeft()], t("comma"));
       case "sealing":
-        return "Collecting the servers' receipts…";
+        return t("collecting-the-servers-receipts");
       case "held":
-        return "This save goes on by itself within a minute. To start at a random time hides you better.";
+        return t("save-is-held");
       case "waiting":
-        return `Nothing is arriving, at ${amount}. This save goes on by itself as soon as the network answers.\n${sentence(error)}`;
+        return joined([t("save-is-waiting", { amount }), phraseOf(error)], "\n");
       case "paused":
-        return `Paused at ${amount}.`;
+        return t("paused-at", { amount });
       case "failed":
-        return `Failed; ${FAILURES[kind]}.\n${sentence(error)}`;
+        return joined([FAILURES[kind], phraseOf(error)], "\n");
       default:
-        if (isHandedOver) return "Verified, and handed to your browser. Look in its downloads.";
-        if (posted) return `Posted as no. ${posted.number}. Followers will see it at ${moment(posted.edition)}.`;
-        return kind === "save" ? "Verified and saved." : "Published. Every block is on three servers.";
+        if (isHandedOver) return t("verified-and-handed");
+        if (posted) return t("posted-as-no-followers", { number: posted.number, date: moment(posted.edition) });
+        return kind === "save" ? t("verified-and-saved") : t("published-every-block");
     }
   }
 
@@ -159,11 +171,11 @@ class Row {
     this.samples = moved === 0 ? [] : [...this.samples.filter(({ at }) => now.at - at < SPEED_WINDOW_MS), now];
     const [first = now] = this.samples;
     if (now.at - first.at < SPEED_SETTLE_MS) return "";
-    if (moved === first.moved) return ", waiting for the network";
+    if (moved === first.moved) return t("save-has-stalled");
     const rate = (1000 * (moved - first.moved)) / (now.at - first.at);
     // Content that comes faster than the line carries it is compressed.
     const packing = Math.min((storedBytes ?? size) / size, lineRate() / rate);
-    return `, about ${duration(kind === "save" ? fetchSeconds((size - done) * packing, rate * packing) : (size - done) / rate)} left`;
+    return t("time-left", { time: duration(kind === "save" ? fetchSeconds((size - done) * packing, rate * packing) : (size - done) / rate) });
   }
 }
 

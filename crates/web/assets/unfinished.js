@@ -1,8 +1,9 @@
 // What earlier saves and publishes have left on the disk, so that nothing stays there unseen.
 
 import { call } from "./api.js";
-import { bytes, counted, moment } from "./format.js";
+import { bytes, moment } from "./format.js";
 import { arrowKeys } from "./input.js";
+import { joined, t } from "./language.js";
 import { ask } from "./question.js";
 import { onState } from "./state.js";
 import { showCard } from "./tabs.js";
@@ -26,11 +27,11 @@ async function loadPublishing() {
   showCard(byId("unpublished-card"), left !== null);
   if (!left) return null;
   const facts = [
-    left.keys > 0 && `${counted(left.keys, "finished publish has a key that was", "finished publishes have keys that were")} not copied while the client ran.`,
-    left.hasUnfinished && "A publish or post was left unfinished.",
-    `The latest progress was at ${moment(left.written)}.`,
+    left.keys > 0 && t("keys-not-copied", { count: left.keys }),
+    left.hasUnfinished && t("a-publish-or-post-was"),
+    t("the-latest-progress-was-at", { date: moment(left.written) }),
   ];
-  setText(byId("unpublished"), facts.filter(Boolean).join(" "));
+  setText(byId("unpublished"), joined(facts));
   return left;
 }
 
@@ -39,27 +40,27 @@ async function forgetPublishing() {
   if (!left) return;
   const { keys, hasUnfinished } = left;
   const agreed = await ask(
-    keys > 0 ? `Forget ${counted(keys, "key")}${hasUnfinished ? " and all unfinished publishing" : ""}?` : "Forget all unfinished publishing?",
-    { yes: "Forget it", no: "Keep it" },
-    keys > 0 && `This destroys the way to ${counted(keys, "key")}. Without a copy of a key, nobody can get its file. To see a key again, publish the same file, unchanged, which costs nothing.`,
-    hasUnfinished && "If a publish that is counted as unfinished had just ended, or is from an older Lanternshelf, its key goes too.",
-    "Whatever allowance was used is lost, and publishing the same thing again is paid for in full.",
+    keys === 0 ? t("forget-all-unfinished-publishing") : hasUnfinished ? t("forget-keys-and-unfinished", { count: keys }) : t("forget-keys", { count: keys }),
+    { yes: t("forget-it"), no: t("keep-it") },
+    keys > 0 && t("this-destroys-the-way", { count: keys }),
+    hasUnfinished && t("its-key-goes-too"),
+    t("whatever-allowance-was-used"),
   );
   if (agreed) await call("forget-publishing", { keys }).finally(loadPublishing);
 }
 
 function row({ place, folder, size, modified }) {
-  const about = `${bytes(size)} from ${moment(modified)} in ${folder}`;
+  const about = t("unfinished-about", { size: bytes(size), date: moment(modified), folder });
   const remove = async () => {
-    if (!(await ask("Remove this unfinished save?", { yes: "Remove it", no: "Keep it" }, foreign(about)))) return;
+    if (!(await ask(t("remove-this-unfinished-save"), { yes: t("remove-it"), no: t("keep-it") }, foreign(about)))) return;
     await call("remove-unfinished", place);
     await load();
   };
   const amount = quiet();
-  const controls = make("span", { className: "controls" }, amount, button("Remove", about, () => inCard(remove)));
+  const controls = make("span", { className: "controls" }, amount, button(t("remove"), about, () => inCard(remove)));
   return {
     element: make("li", {}, foreign(folder, "name"), controls),
-    show: ({ size, modified }) => setText(amount, `${bytes(size)} · ${moment(modified)}`),
+    show: ({ size, modified }) => setText(amount, joined([bytes(size), moment(modified)], " · ")),
   };
 }
 

@@ -1,20 +1,30 @@
 // Building blocks of the page. Text only ever becomes text nodes, never markup.
 
 import { Locked } from "./api.js";
-import { sentence } from "./format.js";
+import { explain, joined, t } from "./language.js";
+import { assign, nodeOf } from "./phrases.js";
 
 const TOAST_MS = 5000;
-const VERBS = { video: "Play", audio: "Play", image: "View", text: "Read", pdf: "Read", article: "Read" };
+const VERBS = { video: t("play"), audio: t("play"), image: t("view"), text: t("read"), pdf: t("read"), article: t("read") };
 
 let toastTimer;
 
 /** For the page's own elements, which are there until it is locked. @param {string} id */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/** A property or a child may be a phrase. */
 export function make(tag, properties = {}, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.filter(Boolean));
+  const element = assign(document.createElement(tag), properties);
+  append(element, ...children);
   return element;
+}
+
+/** Leaves out the children that are empty or false. */
+export const append = (element, ...children) => element.append(...children.filter(Boolean).map(nodeOf));
+
+export function fill(element, ...children) {
+  element.replaceChildren();
+  append(element, ...children);
 }
 
 /** A stranger's text, isolated so that its direction of writing cannot reorder ours. */
@@ -29,7 +39,7 @@ export function withMark(text, sought) {
 }
 
 /** What the button that shows a file says. */
-export const verbFor = ({ viewer }) => VERBS[viewer] ?? "Open";
+export const verbFor = ({ viewer }) => VERBS[viewer] ?? t("open");
 
 /** `about` tells a screen reader which row the button belongs to. */
 export function button(label, about, onclick) {
@@ -38,20 +48,19 @@ export function button(label, about, onclick) {
 
 export function relabel(element, label, about) {
   setText(element, label);
-  element.ariaLabel = `${label} ${about}`;
-  return element;
+  return assign(element, { ariaLabel: joined([label, about]) });
 }
 
 /** Leaves equal text alone, so that a screen reader does not repeat it and a selection survives. */
 export function setText(element, text) {
-  if (element.textContent !== text) element.textContent = text;
+  if (element.textContent !== String(text)) fill(element, text);
 }
 
 /** Shows and speaks a short message, without moving anything on the page. */
 export function announce(text) {
   // The page may be locked, and the element gone from it, by the time that it is emptied.
   const toast = byId("toast");
-  toast.textContent = text;
+  fill(toast, text);
   clearTimeout(toastTimer);
   toastTimer = setTimeout(() => (toast.textContent = ""), TOAST_MS);
 }
@@ -72,7 +81,7 @@ export async function attempt(errorId, work) {
     return await work();
   } catch (error) {
     if (error instanceof Locked || error.name === "AbortError") return;
-    line.textContent = sentence(error.message);
+    setText(line, explain(error));
     // On a phone, the button that led to it may be a screen away.
     line.scrollIntoView({ block: "nearest" });
   }

@@ -5,14 +5,14 @@ import { whileArriving } from "./arriving.js";
 import { Refused, showArticle } from "./article.js";
 import { isCutShort } from "./cut-short.js";
 import { documentReader } from "./documents.js";
-import { sentence } from "./format.js";
+import { explain, t } from "./language.js";
 import { copyLink } from "./links.js";
 import { pdfReader } from "./pdf.js";
 import { explainFailure, play } from "./player.js";
 import { bringUp, button, byId, foreign, latest, make, relabel, setText } from "./view.js";
 import { onKeys, zoomer } from "./zoom.js";
 
-const CUT_PICTURE = "This file does not end as a picture does, so the picture may be cut short.";
+const CUT_PICTURE = t("this-file-does-not-end");
 
 const viewer = byId("viewer");
 const nextViewing = latest();
@@ -32,10 +32,10 @@ export function closeViewer() {
 /** `actions` has `save(file)` and `hide()`, and what links and attachments can do. */
 export async function view(file, actions) {
   const signal = closeViewer();
-  const note = make("p", { className: "quiet", role: "status" }, "Loading…");
-  const leave = button("Cancel", file.name, actions.hide);
+  const note = make("p", { className: "quiet", role: "status" }, t("loading"));
+  const leave = button(t("cancel"), file.name, actions.hide);
   // The publication has buttons of its own.
-  const own = file.entry === undefined ? [] : [button("Save", file.name, () => actions.save(file)), button("Copy link", `to ${file.name}`, () => copyLink(file))];
+  const own = file.entry === undefined ? [] : [button(t("save"), file.name, () => actions.save(file)), button(t("copy-link"), t("to-name", { name: file.name }), () => copyLink(file))];
   const bar = make("p", { className: "actions" }, foreign(file.name, "name"), make("span", { className: "controls" }, ...own, leave));
   viewer.append(bar, note);
   viewer.hidden = false;
@@ -48,9 +48,9 @@ export async function view(file, actions) {
   } catch (error) {
     if (signal.aborted || error instanceof Locked) return;
     note.className = "error";
-    setText(note, sentence(error instanceof TypeError ? "the fetch failed part of the way. Try again" : error.message));
+    setText(note, error instanceof TypeError ? t("fetch-failed-try-again") : explain(error));
   }
-  relabel(leave, "Hide", file.name);
+  relabel(leave, t("hide"), file.name);
   // On a phone, the publication's own card fills the first screen.
   const isLarge = own.length > 0 || ["video", "audio", "pdf"].includes(file.viewer);
   if (isLarge && file.viewer !== "article" && document.activeElement === viewer) bringUp(viewer);
@@ -58,7 +58,7 @@ export async function view(file, actions) {
 
 /** One that is past a limit is offered as its source, which is shown only in part. */
 async function articleReader(file, { note, bar }, actions, signal) {
-  const source = button("Show the source", `of ${file.name}`, () => actions.show({ ...file, viewer: "text" }));
+  const source = button(t("show-the-source"), t("of-name", { name: file.name }), () => actions.show({ ...file, viewer: "text" }));
   try {
     await whileArriving(file, note, showArticle({ item: file.item }, file, note, actions, signal));
     // The article's title comes first.
@@ -69,7 +69,7 @@ async function articleReader(file, { note, bar }, actions, signal) {
   } catch (error) {
     if (!(error instanceof Refused)) throw error;
     note.className = "notice";
-    setText(note, sentence(error.message));
+    setText(note, explain(error));
   }
   bar.lastChild.lastChild.before(source);
 }
@@ -80,7 +80,7 @@ async function picture(file, note, signal) {
   const shown = zoomable(element, signal);
   element.onload = () => {
     setText(note, "");
-    const warn = () => Object.assign(note, { className: "notice", textContent: CUT_PICTURE });
+    const warn = () => setText(Object.assign(note, { className: "notice" }), CUT_PICTURE);
     isCutShort(read, file.size).then((isCut) => isCut && warn(), () => {});
   };
   element.onerror = () => {
@@ -92,7 +92,7 @@ async function picture(file, note, signal) {
 }
 
 function zoomable(photo, closed) {
-  const zoom = zoomer(photo, { label: "The picture", fullWidth: () => photo.naturalWidth });
+  const zoom = zoomer(photo, { label: t("the-picture"), fullWidth: () => photo.naturalWidth });
   photo.addEventListener("load", zoom.show);
   photo.onclick = zoom.toggle;
   onKeys(viewer, zoom.keys, closed);

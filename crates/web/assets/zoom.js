@@ -1,5 +1,7 @@
 // Zooms a photo or a PDF's page, in a frame that pans.
 
+import { percent } from "./format.js";
+import { t } from "./language.js";
 import { make, setText } from "./view.js";
 
 const STEP = 1.5;
@@ -10,12 +12,12 @@ const FACTOR_MAX = 8;
  * `fullWidth()` is the width that shows each pixel, if it has any. `onZoom` runs after each change.
  */
 export function zoomer(content, { label, fullWidth, onZoom = () => {} }) {
-  const frame = make("div", { className: "frame", tabIndex: 0, role: "group", ariaLabel: label }, content);
+  const frame = make("div", { className: "frame", dir: "ltr", tabIndex: 0, role: "group", ariaLabel: label }, content);
   const control = (className, text, ariaLabel, onclick) => make("button", { className, ariaLabel, onclick }, text);
-  const out = control("zoom-out", "−", "Zoom out", () => zoomTo(factor / STEP));
-  const closer = control("zoom-in", "+", "Zoom in", () => zoomTo(factor * STEP));
+  const out = control("zoom-out", "−", t("zoom-out"), () => zoomTo(factor / STEP));
+  const closer = control("zoom-in", "+", t("zoom-in"), () => zoomTo(factor * STEP));
   const whole = control("full", "", null, () => toggle());
-  const shown = make("output", { ariaLabel: "Zoom" });
+  const shown = make("output", { ariaLabel: t("zoom") });
   out.dataset.repeats = closer.dataset.repeats = "";
   /** Counts from the size that fits. */
   let factor = 1;
@@ -51,10 +53,10 @@ export function zoomer(content, { label, fullWidth, onZoom = () => {} }) {
     measure();
     out.ariaDisabled = String(factor === 1);
     closer.ariaDisabled = String(factor >= factorMax());
-    setText(shown, `${Math.round(factor * 100)}%`);
+    setText(shown, percent(factor));
     // It stays in place when it has nothing to do, so that it keeps the focus.
     const isLarge = fullFactor() >= 1.05;
-    setText(whole, factor === 1 && isLarge ? "Full size" : "Fit");
+    setText(whole, factor === 1 && isLarge ? t("full-size") : t("fit"));
     whole.ariaDisabled = String(factor === 1 && !isLarge);
   }
 

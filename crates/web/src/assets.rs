@@ -21,6 +21,11 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "transfers.js" "unfinished.js" "view.js" "viewer.js" "player.js" "links.js" "field.js"
         "film/container.js" "film/demuxer.js" "film/feeder.js" "film/mp3.js" "film/mp4.js" "film/mp4-boxes.js"
         "film/mp4-samples.js" "film/outlook.js" "film/read-ahead.js" "film/webm.js" "film/worker.js"
+        "failure.js" "language.js" "language-choice.js" "phrases.js"
+        "languages/en.ftl"
+        "vendor/fluent/LICENSE" "vendor/fluent/builtins.js" "vendor/fluent/bundle.js" "vendor/fluent/index.js"
+        "vendor/fluent/memoizer.js" "vendor/fluent/resolver.js" "vendor/fluent/resource.js"
+        "vendor/fluent/scope.js" "vendor/fluent/types.js"
         "vendor/mp4box/LICENSE" "vendor/mp4box/mp4box.all.mjs" "vendor/mp4box/styp-9TIZZDLN.mjs"
         "vendor/mp4box/rolldown-runtime-w6R9maHv.mjs"
     );

@@ -2,6 +2,7 @@
 // Whether the line brings a film as fast as it plays, and what to tell the reader if not.
 
 import { duration } from "../format.js";
+import { t } from "../language.js";
 
 /** A stop that is shorter than this is not worth a word. */
 const WAIT_SECONDS_MIN = 5;
@@ -42,7 +43,7 @@ export function outlook({ secondsLeft, byteRate, heldBytes, heldBytesMax }, step
  * @param {number} saveSeconds
  */
 export function advice({ waitSeconds, fits }, saveSeconds) {
-  if (!fits) return `This plays faster than it can arrive, so it will stop now and then. To play it without stops, save it, which takes about ${duration(saveSeconds)}.`;
+  if (!fits) return t("film-will-stop", { time: duration(saveSeconds) });
   if (waitSeconds < WAIT_SECONDS_MIN) return "";
-  return `This plays faster than it arrives. Pause it for about ${duration(waitSeconds)}, and it will then play to its end without a stop.`;
+  return t("film-needs-pause", { time: duration(waitSeconds) });
 }

@@ -1,6 +1,8 @@
 // @ts-check
 // A film's verified bytes near where it is playing. They are fetched ahead, since a visit is fastest at its start.
 
+import { Failure } from "../failure.js";
+
 /** @typedef {(from: number, signal: AbortSignal) => AsyncIterable<Uint8Array>} Stream The file from there to its end. */
 /**
  * One fetch, in blocks. It has brought all before `next`, and its reader is at `wanted`.
@@ -179,7 +181,7 @@ export class ReadAhead {
         block = newBlock();
       }
     }
-    throw new Error("the fetch failed part of the way");
+    throw new Failure("the-fetch-failed-part");
   }
 
   /** Waits until `run` may take more. False if it has been ended. @param {Run} run */

@@ -224,13 +224,13 @@ impl Transfer {
             Phase::Running { .. }
                 if self.outage.is_some() && self.progress.done() == self.progress.reused() =>
             {
-                view["error"] = json!(self.outage);
+                view["error"] = json!({ "text": self.outage });
                 "waiting"
             }
             Phase::Running { .. } => "running",
             Phase::Paused => "paused",
             Phase::Failed { message, is_outdated } => {
-                view["error"] = json!(message);
+                view["error"] = json!({ "text": message });
                 if let (Job::Publish { selection, .. }, true) = (&self.job, is_outdated) {
                     view["outdated"] = json!(selection);
                 }
