@@ -5,10 +5,10 @@ Each step was a new link, with about 3 s in which no tail ran. `pocket` had no v
 
 ## The timetable that stayed
 
-**864 KiB/s for 50 to 70 s, then 276 until the age of 560 s, `trot` until 580 and `walk` until 600.** The first one, which the later sections measure, had two faults:
+**864 KiB/s for 50 to 70 s, then 276 until the age of 590 s, `trot` until 600 and `walk` until 610.** A visit begins at the age of 10 to 30 s. [The last section](#the-low-steps-share-the-last-20-s) has its waits. The first one, which the later sections measure, had two faults:
 
 - Its burst ended after 10 to 30 s, which [split pasted keys in half](#what-the-burst-costs). Hiding goes before speed, so the burst now outlasts most of them, and `jog` has what the same 275 MB leave.
-- It lasted up to 630 s, and NET3 promises 600. The history's judge had been raised with it, and is back at 600. A visit now lasts 570 to 590 s, since the next mark would allow 610. The low steps stay, as the crowd of a lowered visit.
+- It lasted up to 630 s, and NET3 promises 600. The history's judge had been raised with it, and is back at 600. A visit then lasted 570 to 590 s, since the next mark would allow 610. The low steps stay, as the crowd of a lowered visit.
 
 | `privacy::crowd` on `reader`, one run: at launch / pasted | 2 million | 100,000 | 5,000 |
 |---|---|---|---|
@@ -119,3 +119,27 @@ The two changes above were measured only after they had landed, with `raid_wait 
 **So the documents' mark is missed again.** `jog` now ends 530 to 550 s after the start, so about one ask in twenty meets `trot` or `walk`, and the large ones among those are over 1% of all. That cause is calculated, and fits the ninth minute's p99.
 
 **To try first:** let `jog` run to the end, at about 260 KiB/s, and find another crowd for visits that have been lowered. A megabyte would then take about 4.7 s.
+
+## The low steps share the last 20 s
+
+Asks are even, so the share of them that meets a low step is also the size of a lowered visit's crowd. Only the time after 570 s gives a crowd for nothing, and 10 s of that was unused, since steps had to end on marks.
+They need not. An end at a fixed age is the same for all who count from one mark, so it dates a start to 20 s wherever it lies.
+
+| Option | Verdict |
+|---|---|
+| `jog` to the end | A guard could put one visitor alone on `trot` |
+| Count from the last mark, as 0.7 did | The burst would last 40 to 60 s and split more pasted keys, or 60 to 80 s and cost `jog` 8 KiB/s |
+| Each visit draws one low step | Twins that start together would differ (VIS4) |
+| No burst, and 340 KiB/s | By calculation 320 MB for a mean visit, and 3.8 s in the ninth minute. But a megabyte from the launch took 7.6 s for 5.45 |
+| **`jog` until 590 s, and 10 s for each low step** | Chosen |
+
+| `raid_wait --visit --round-trip-ms 80 --seeds 4`, seconds | Before | This change alone | Mark |
+|---|---|---|---|
+| Documents over 570 s: median / p99 | 1.27 / 10.3 | 1.24 / **4.77** (3,937 fetches) | p99 5.5 |
+| 1 MiB in the ninth minute: median / p99 | 4.48 / 21.2 | **4.46** / 6.42 (224) | median 4.5 |
+| 200 KB in the first step: median / p99 | 0.92 / 1.48 | 0.92 / 1.48 (373) | 0.9 / 2.7 |
+
+The burst is as it was, so the games of pasted keys, which end by 110 s, see no change.
+
+**What got worse.** The crowd on each low step is halved, to about half a percent of visitors, which no game scores. Eight of the twelve slowest fetches are still large ones that were asked for after 560 s.
+A visit that begins at the age of 10 s has 3 MB to spare for links that open again, where it had 10, both by calculation. Warm links come 20 s later. The servers' bytes for a mean visit stay near 395 MB, so that mark is still missed.

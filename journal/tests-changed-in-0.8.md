@@ -168,3 +168,7 @@ The other changes follow the new marks and rate exactly. `holders::b3360_…` is
 
 These three have had **no second reader:** the page's line about a visit now expects the burst, where it waited for the flat step; the browsers' network has disks of 1,100 MiB for 652, which the new films and saves had filled; and `upgrade.py` expects the exact steady rate of its guard's new plan.
 The test of alarms that share a thread now stops the clock until its first alarm is set, since it failed whenever that took 20 ms. Its assertions are the same.
+
+### The low steps share the last 20 s
+
+The controller's timetable and the history's `VISIT_STEPS` have the new ends. `a_visit_steps_down_on_the_marks_…` now wants each step within 1 s of its own age, where that was a mark. The observer watches `sprint` again, as well as `jog`.

@@ -35,6 +35,7 @@ TICK_NS = {
     "reader": 100_000_000,
     "desk": 50_000_000,
     "newsroom": 40_000_000,
+    "sprint": 50_000_000,
     "jog": 50_000_000,
 }
 # Between relays, `pocket` has room and beats for six more circuits than it runs.
@@ -45,6 +46,7 @@ CIRCUIT_RATE = {
     "reader": 17_000,
     "desk": 270_000,
     "newsroom": 4_300_000,
+    "sprint": 450_000,
     "jog": 144_000,
 }
 BLUR_NS = 20_000
@@ -221,7 +223,7 @@ def relay_links(
 ) -> list[Link]:
     """The links that carry `lane` from a server of one house to a server of the other."""
     # Handshakes are larger than a reader's cells, but do not last. Nor do a visit's tails.
-    least = 3 if lane == "jog" else 10
+    least = 3 if lane in ("sprint", "jog") else 10
 
     def carries(link: Link) -> bool:
         down = ~link.up & (link.size > 0)

@@ -22,6 +22,7 @@ record() {
 for setting in calm leaky faint; do
     count=2
     if [[ $setting == calm ]]; then count=12; fi
+    record sprint "$setting" "$count" fetch ahead fail
     record jog "$setting" "$count" fetch ahead fail
     record reader "$setting" "$count" ahead
     record pocket "$setting" "$count" fetch ahead

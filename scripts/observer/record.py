@@ -30,9 +30,9 @@ SLOW_WRITES, STALL_READS, STALL_WORK = 1, 2, 4
 LEAKS = {"leaky": 8, "faint": 16}
 # Too long to fetch in a spell: on `newsroom`, and on the lanes that readers use.
 FILE_BYTES, SHORTER_FILE_BYTES = 48 << 20, 8 << 20
-# This lane stands for a `reader` client on the long step of its visit. The burst before that
-# is not watched.
-FAST_START, FAST_START_SECONDS, BURST_SECONDS = "jog", 530, 70
+# These lanes stand for a `reader` client on a step of its visit. Between these seconds after its
+# start it is surely on that step, and its tails are too.
+STEPS = {"sprint": (3, 46), "jog": (73, 556)}
 # Short enough for `pocket` to fetch ahead, and too long for `desk` to finish in a spell.
 STORY_BYTES = 3 << 20
 # It sets the time between editions, so a run with a feed cannot have the usual hour.
@@ -118,7 +118,7 @@ class Run:
 
     def join(self, net: Path, client: Client) -> None:
         words = ["--home", client.home, "--network", net / "network.toml"]
-        if client.lane == FAST_START:
+        if client.lane in STEPS:
             words += ["--no-steady"]
         else:
             words += ["--steady", "--lane", client.lane]
@@ -128,15 +128,16 @@ class Run:
         self.program("client", "start", *words, prefix=client.wrapper)
 
     def keep_fast(self, client: Client, seconds: float) -> None:
-        """Starts again with a new home, unless the fast start will last for `seconds` more."""
+        """Starts again with a new home, unless its step will last for `seconds` more."""
         status = self.program("client", "status", "--json", "--home", client.home)
         if not json.loads(status)["fast_seconds_left"]:
             sys.exit("a fast start ended early, so this run is void")
-        if time.time() + seconds > client.started_at + FAST_START_SECONDS:
+        first, last = STEPS[client.lane]
+        if time.time() + seconds > client.started_at + last:
             self.program("client", "stop", "--home", client.home)
             shutil.rmtree(client.home)
             self.join(self.net, client)
-        time.sleep(max(0, client.started_at + BURST_SECONDS + 3 - time.time()))
+        time.sleep(max(0, client.started_at + first - time.time()))
 
     def publish_on(
         self, net: Path, capacity: str, size: int, with_feed: bool = False
@@ -172,7 +173,7 @@ class Run:
         # Another network's key is sound, but no courier finds its stripes.
         self.keys["fail"] = self.publish_on(self.folder / "other", "16MiB", 400_000)
         self.program("testnet", "down", "--dir", self.folder / "other")
-        is_slow = {"pocket", "reader", FAST_START}.issuperset(self.args.clients)
+        is_slow = {"pocket", "reader", *STEPS}.issuperset(self.args.clients)
         size = self.shorter_file_bytes if is_slow else FILE_BYTES
         self.keys["fetch"] = self.publish_on(
             self.net, self.args.capacity, size, "ahead" in self.args.activities
@@ -285,7 +286,7 @@ class Run:
         time.sleep(max(STOCKING_SECONDS[c.lane] if c.publishes else 3 for c in clients))
         while time.time() < self.end:
             for client in clients:
-                if client.lane == FAST_START:
+                if client.lane in STEPS:
                     self.keep_fast(client, 2 * (lead + length * WINDOWS_PER_SPELL) + 3)
             activity = random.choice(busy + ["idle"] * len(busy))
             with self.doing(clients, activity):
@@ -377,13 +378,14 @@ class Run:
                 else {client.lane}
             )
             # A visitor's steady circuits run on the lane of `reader`.
-            alike |= {FAST_START} if "reader" in alike else set()
+            # And each visitor passes through the other steps.
+            alike |= set(STEPS) if alike & {"reader", *STEPS} else set()
             if (
                 self.watches_relays
                 and sum(other.lane in alike for other in clients) == 1
             ):
                 hops = {"guard to middle": (0, 1), "middle to courier": (1, 2)}
-                if client.lane == FAST_START:
+                if client.lane in STEPS:
                     hops["guard to usher"] = (0, 0)
                 for name, hop in hops.items():
                     views[name] = features.relay_links(links, first, hop, client.lane)
@@ -426,7 +428,7 @@ def main(kind: type[Run] = Run) -> None:
         nargs="+",
         choices=lanes,
         default=default,
-        help=f"lanes; + also publishes; {FAST_START} is a reader in its fast start",
+        help=f"lanes; + also publishes; {' and '.join(STEPS)} are steps of a visit",
     )
     parser.add_argument(
         "--activities",

@@ -58,14 +58,15 @@ class TabRun(record.Run):
         answer_if_asked(self.tab)
         open_held(self.tab)
         self.tab.shows("#item-name")
-        if client.lane != record.FAST_START:
+        if client.lane not in record.STEPS:
             choose_lane(self.tab, client.lane, starts_fast=False)
         time.sleep(10)
 
     def keep_fast(self, client: record.Client, seconds: float) -> None:
-        if time.time() + seconds > client.started_at + record.FAST_START_SECONDS:
+        first, last = record.STEPS[client.lane]
+        if time.time() + seconds > client.started_at + last:
             self.visit(client)
-        time.sleep(max(0, client.started_at + record.BURST_SECONDS + 3 - time.time()))
+        time.sleep(max(0, client.started_at + first - time.time()))
 
     @contextmanager
     def transfer(self, client: record.Client, activity: str) -> Iterator[None]:

@@ -7,7 +7,7 @@ folder=$1 seconds=${2:-300}
 here=$(dirname "$0") groups=$(($(getconf _NPROCESSORS_ONLN) / 4)) started=0
 mkdir -p "$folder"
 
-for run in jog-calm{,,,} reader-calm{,} jog-{leaky,faint}; do
+for run in {sprint,jog}-calm{,,,} reader-calm{,} {sprint,jog}-{leaky,faint}; do
     first=$((started % groups * 4))
     taskset --cpu-list "$first-$((first + 3))" "$here/record_tab.py" "$folder/$run-$$-$started.json" \
         --setting "${run#*-}" --seconds "$seconds" --capacity 64MiB --clients "${run%-*}" \

@@ -19,7 +19,7 @@ pub const NOTICE: Duration = Duration::from_secs(4);
 /// 50 to 70 s, and covers a request at launch and most keys that are pasted after it.
 pub const AGE_MIN: Duration = Duration::from_secs(10);
 /// When a visitor dials its warm guards, by the timetable. Its middle has seen it go by then.
-pub const WARM_FROM: Duration = Duration::from_secs(640);
+pub const WARM_FROM: Duration = Duration::from_secs(660);
 /// A day's visits may cost as much as this many whole ones.
 pub const WHOLE_VISITS_A_DAY: u64 = 5;
 
@@ -41,12 +41,14 @@ pub struct Step {
 /// The timetable of a client on `lane`: a burst, and then one rate (journal/flat-timetable.md).
 ///
 /// The short steps at the end give a crowd to a visit that a guard or a slow line has lowered.
+/// They share its last 20 s, and so two end between marks. Such an end is still the same for all
+/// who count from one mark, and dates a start no better than the others.
 pub fn steps(lane: Lane) -> impl DoubleEndedIterator<Item = Step> {
-    let marks: &[_] = match lane {
-        Lane::Pocket => &[(Lane::Stroll, 21), (Lane::Amble, 30)],
-        _ => &[(Lane::Sprint, 4), (Lane::Jog, 28), (Lane::Trot, 29), (Lane::Walk, 30)],
+    let ends: &[_] = match lane {
+        Lane::Pocket => &[(Lane::Stroll, 420), (Lane::Amble, 600)],
+        _ => &[(Lane::Sprint, 80), (Lane::Jog, 590), (Lane::Trot, 600), (Lane::Walk, 610)],
     };
-    marks.iter().map(|&(lane, marks)| Step { lane, until: MARK * marks })
+    ends.iter().map(|&(lane, seconds)| Step { lane, until: Duration::from_secs(seconds) })
 }
 
 /// How long ago the last mark was.
@@ -128,7 +130,7 @@ mod tests {
         for lane in Lane::ALL {
             let lanes = Vec::from_iter(steps(lane).map(|step| step.lane));
             assert!(lanes.first().into_iter().flat_map(|it| it.and_below()).eq(lanes.clone()));
-            assert!(steps(lane).map(|step| step.until).chain([LENGTH]).is_sorted());
+            assert!(steps(lane).map(|step| step.until).chain([AGE_MIN + LENGTH]).is_sorted());
         }
     }
 

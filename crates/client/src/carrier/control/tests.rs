@@ -190,18 +190,18 @@ fn a_visit_keeps_its_timetable_and_warm_links_come_only_after_it() {
         (56, Lane::Sprint, Lane::Jog),
         (59, Lane::Sprint, Lane::Jog),
         (60, Lane::Jog, Lane::Jog),
-        (539, Lane::Jog, Lane::Trot),
-        (559, Lane::Trot, Lane::Trot),
+        (569, Lane::Jog, Lane::Trot),
+        (579, Lane::Trot, Lane::Trot),
     ] {
         bench.pass(bench.start + SECOND * second + SECOND / 2 - bench.now);
         assert_eq!(bench.step(), Stepping { lane, tails }, "at {second} s");
     }
     bench.pass(bench.start + WARM_FROM - bench.now);
     assert!(!bench.is_booked);
-    let steps = [(0, Lane::Sprint), (560, Lane::Walk)];
+    let steps = [(0, Lane::Sprint), (580, Lane::Walk)];
     assert_eq!(bench.dialled(true), steps.map(|(second, lane)| (second, 0, lane)));
     let steady_dials = Vec::from_iter(bench.dialled(false).iter().map(|it| (it.0, it.1)));
-    assert_eq!(steady_dials, [(0, 0), (620, 1), (620, 2)]);
+    assert_eq!(steady_dials, [(0, 0), (640, 1), (640, 2)]);
     assert_eq!(bench.open, [0, 1, 2].map(steady));
     assert_eq!(bench.report().visit, None);
 }

@@ -41,7 +41,8 @@ fn a_visit_steps_down_on_the_marks_within_its_cost_and_is_quick_for_most_of_its_
             let watch = async {
                 while began.elapsed() < LENGTH {
                     if let Some(now) = step(&client).filter(|it| seen.last() != Some(it)) {
-                        let late = since_mark(cluster.servers[0].machine.host().unix_time());
+                        let due = steps(lane).take(seen.len()).last().map_or(MARK, |it| it.until);
+                        let late = since_mark(cluster.servers[0].machine.host().unix_time() - due);
                         assert!(seen.is_empty() || late < MARK / 20, "{now} began {late:?} late");
                         seen.push(now);
                     }

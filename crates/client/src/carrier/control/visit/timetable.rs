@@ -31,7 +31,7 @@ pub struct Timetable {
 
 /// What a running link should do.
 pub enum Outlook {
-    /// It can run until the visit has this age, which is the next mark or the notice before it.
+    /// It can run until the visit has this age, which is the next stop or the notice before it.
     RunUntil(Duration),
     StepDown,
     /// It has to pause, in order to last to its end.
@@ -110,19 +110,26 @@ impl Timetable {
         } else if self.debt(lane, 0, clock) > 0 {
             Outlook::Pause
         } else {
-            let notice = next_mark(age) - NOTICE;
-            Outlook::RunUntil(if age < notice { notice } else { next_mark(age) })
+            let stop = self.next_stop(age);
+            Outlook::RunUntil(if age < stop - NOTICE { stop - NOTICE } else { stop })
         }
     }
 
-    /// The step that a link on `lane` can take in place on the next mark, and that mark, if it is
+    /// The step that a link on `lane` can take in place at the next stop, and that stop, if it is
     /// time to announce one.
     pub fn step_ahead(&self, lane: Lane, clock: Clock) -> Option<(Lane, Duration)> {
         let age = self.age(clock);
-        let mark = next_mark(age);
-        let is_last_mark = steps(self.own_lane).any(|it| it.lane == lane && it.until == mark);
+        let stop = self.next_stop(age);
+        let is_last_stop = steps(self.own_lane).any(|it| it.lane == lane && it.until == stop);
         let lower = lane.steps_in_place().nth(1)?;
-        (is_last_mark && age + NOTICE >= mark).then_some((lower, mark))
+        (is_last_stop && age + NOTICE >= stop).then_some((lower, stop))
+    }
+
+    /// The next age at which the rate may change: a mark, or the end of a step.
+    fn next_stop(&self, age: Duration) -> Duration {
+        let next_mark = MARK * (age.div_duration_f64(MARK) as u32 + 1);
+        let ends = steps(self.own_lane).map(|step| step.until).filter(|until| *until > age);
+        ends.fold(next_mark, Duration::min)
     }
 
     /// What a new link on `lane` will probably take to open.
@@ -130,11 +137,11 @@ impl Timetable {
         opening(lane, self.wants_brief(lane, clock) && !self.was_denied_brief)
     }
 
-    /// Whether the budget covers `lane` until the next mark, and `more` bytes.
+    /// Whether the budget covers `lane` until the next stop, and `more` bytes.
     fn can_afford(&self, lane: Lane, more: u64, clock: Clock) -> bool {
         let age = self.age(clock);
-        let until_mark = steady_bytes(lane, Mode::Active, next_mark(age) - age);
-        self.cost.if_ended(age, clock.now) + until_mark + more <= bytes_max(self.own_lane)
+        let until_stop = steady_bytes(lane, Mode::Active, self.next_stop(age) - age);
+        self.cost.if_ended(age, clock.now) + until_stop + more <= bytes_max(self.own_lane)
     }
 
     /// By how much the rest of the timetable from `lane` down, and `more` bytes, pass the budget.
@@ -155,8 +162,4 @@ impl Timetable {
 
 fn opening(lane: Lane, is_brief: bool) -> u64 {
     opening_bytes(lane, Mode::Active, Opening::of_visit(lane, is_brief))
-}
-
-fn next_mark(age: Duration) -> Duration {
-    MARK * (age.div_duration_f64(MARK) as u32 + 1)
 }
