@@ -1,8 +1,9 @@
-"""What admission and a server's start cost as the fleet grows. All of it runs on one machine.
+"""What admission, a server's start and a raid cost as the fleet grows. All of it runs on one machine.
 
 `admit` founds a network and has running servers apply, a batch at a time. One steward approves
 each batch, and the others second it. `start` restarts a whole test network, and later a few of its
-holders. Set LANTERNSHELF to measure another version. 3,000 servers need 32 cores and 64 GB.
+holders. `raid` kills a tenth, and brings them back wiped. Set LANTERNSHELF to measure another
+version. 3,000 servers need 32 cores and 64 GB.
 """
 
 from __future__ import annotations
@@ -28,6 +29,8 @@ CAPACITY, GRACE = "4MiB", "5m"
 FIRST_PORT = 20_000
 RESTARTED = 12
 POLL_SECONDS = 3
+# A test network has 16 stripes. More are added, so that a holder has as much in any fleet.
+SERVERS_FOR_A_STRIPE, FIRST_STRIPES = 10, 16
 
 
 def at_once(job: Callable[[T], object], items: Iterable[T]) -> None:
@@ -204,12 +207,42 @@ def start(count: int, seconds: float) -> None:
         )
 
 
+def raid(count: int, seconds: float) -> None:
+    victims = random.sample(range(count), count // 10)
+    with network(count, "--capacity", CAPACITY, "--grace", "20s") as net:
+        files = ["--network", net.dir / "network.toml"]
+        files += ["--pass", net.dir / "publish.pass"]
+        stripes = count // SERVERS_FOR_A_STRIPE - FIRST_STRIPES
+        run("steward", "seed", "--count", stripes, *files)
+        others = [pid_in(net, it) for it in range(count) if it not in victims]
+
+        def rate_ms() -> float:
+            before, began = mean(map(cpu_s, others)), time.monotonic()
+            time.sleep(seconds)
+            used = mean(map(cpu_s, others)) - before
+            return used * 1000 / (time.monotonic() - began)
+
+        time.sleep(seconds)
+        idle = rate_ms()
+        net.fault("kill", victims)
+        lost = rate_ms()
+        net.fault("wipe", victims)
+        net.fault("restart", victims)
+        wiped = rate_ms()
+        print(
+            f"raid {count}: a server's ms of CPU a second: idle {idle:.2f}, "
+            f"a tenth killed {lost:.2f}, back wiped {wiped:.2f}; "
+            f"load {os.getloadavg()[0]:.0f}"
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     verbs = parser.add_subparsers(required=True)
     for verb, seconds, meaning in (
         (admit, 600, "give up after this long"),
         (start, 120, "how long to watch after each start"),
+        (raid, 60, "how long to watch each phase"),
     ):
         options = verbs.add_parser(verb.__name__)
         options.add_argument("servers", type=int, nargs="+")
