@@ -4,6 +4,6 @@ Both ran once, on a release build a few commits short of a4377e0a, which still h
 
 **`check_history.py raids`:** 330 keys and 13,035 fetches, of which none failed or was wrong. Every promise was kept but one.
 
-**P6 was broken once.** One `pocket` client sent 629 B/s when busy, and 586 when idle. [The first check](outside-check-0.8-first.md) flagged two clients in the same way. Neither has been traced.
+**P6 was broken once.** One `pocket` client sent 629 B/s when busy, and 586 when idle. [The first check](outside-check-0.8-first.md) flagged two clients in the same way. It was later traced to [the judge's windows](bugs/b3600-the-judge-took-a-warm-opening-for-demand.md).
 
 **`upgrade.py --order random`, from 0.7:** its one complaint was the listed bandwidth of the guard that takes a plan, which the script did not yet expect. It now does, and was not run again.

@@ -671,6 +671,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3522](b3522-early-reads-outside-the-pool.md): what is read ahead was not counted in the client's memory
 - [B3523](b3523-a-waiting-search-forgets-a-loss.md): a search that waits its turn can forget one of its losses
 - [B3550, B3551](b3550-narrow-lines-dial-other-guards.md): on some narrow lines a visitor leaves a sound guard (open)
+- [B3600](b3600-the-judge-took-a-warm-opening-for-demand.md): the judge took a warm link's opening for demand
 - [B3552](b3552-a-guard-fails-during-a-notice.md): a test of a failed guard had been moved away from a step
 - [B3460](b3460-repair-on-a-real-plan.md): P4 is not shown at a real plan's ratio of port to steady rate (open)
 - [B3524](b3524-a-tab-brings-back-a-follow.md): a tab that restarts its client brings back a follow that another tab ended (changed, with no test)

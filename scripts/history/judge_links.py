@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, permutations
 from statistics import fmean, median, pvariance
 
 from history.record import Event
@@ -28,6 +28,8 @@ OPENING_SECONDS = 2
 WARMING_SECONDS, WARMING_BATCH, WARMING_TICK = 25, 522, 0.625
 # Its bytes a second after that.
 WARM_RATE = 20.4
+# What an active link on `pocket` receives on every tick.
+ACTIVE_BATCH = 2735
 # At a change of guard both links run faster, within this time of the look that shows it.
 CHANGE_SECONDS = 3
 # One look's time holds under two of this lane's batches.
@@ -60,6 +62,15 @@ class Window:
         return [guard for guard, count in self.received.items() if not count]
 
 
+@dataclass(frozen=True)
+class Handover:
+    """Another link became active `at` that time. The one that was `left` then opens as a warm one."""
+
+    at: float
+    left: str
+    warm_at: float
+
+
 def steady(run: Timeline) -> Verdict:
     """P6: each steady client sends and receives at one rate, whether it has a transfer or not."""
     verdict, transfers = Verdict(), defaultdict(list)
@@ -73,14 +84,15 @@ def steady(run: Timeline) -> Verdict:
     all_steps: dict[str, list[int]] = defaultdict(list)
     for client, series in samples.items():
         stride = POCKET_LOOKS if series[0]["lane"] == "pocket" else 1
-        watched = list(windows(series[::stride], transfers[client]))
+        handed = handovers(run, series)
+        watched = list(windows(series[::stride], transfers[client], handed))
         # Guards' faults change the count of links too, but not whenever a transfer starts or ends.
         steps = [
             (new.links - old.links) * (new.is_busy - old.is_busy)
             for old, new in pairwise(it for it in watched if not it.silent)
             if old.is_busy != new.is_busy
         ]
-        if own := judge_rates(run, client, watched, verdict):
+        if own := judge_rates(run, client, watched, handed, verdict):
             gaps[client] = own
         elif could_be_compared(run, series[::stride], transfers[client]):
             verdict.require(False, f"{client} is never busy and idle with like links")
@@ -105,15 +117,21 @@ def steady(run: Timeline) -> Verdict:
 
 
 def judge_rates(
-    run: Timeline, client: str, watched: list[Window], verdict: Verdict
+    run: Timeline,
+    client: str,
+    watched: list[Window],
+    handed: list[Handover],
+    verdict: Verdict,
 ) -> list[float]:
     """Returns the gaps between busy and idle, up and down by turns."""
     settled = [it for it in watched if not (it.is_opening or is_hindered(run, it))]
     changes = [
         (old.span[1] - CHANGE_SECONDS, new.span[1] + CHANGE_SECONDS)
         for old, new in pairwise(watched)
-        if old.guard != new.guard and has_cause(run, old, new)
+        if old.guard != new.guard
+        and has_cause(run, new.guard, old.span[0], new.span[1])
     ]
+    changes += [(it.at - CHANGE_SECONDS, it.at + CHANGE_SECONDS) for it in handed]
     # A plain mean shows rare bursts, so it must leave out those of a change of guard.
     unchanged = [
         it
@@ -127,11 +145,10 @@ def judge_rates(
     ]
 
 
-def has_cause(run: Timeline, old: Window, new: Window) -> bool:
-    """Whether servers were at fault, or it went back to a guard that had been."""
-    start, end = old.span[0], new.span[1]
+def has_cause(run: Timeline, guard: str, start: float, end: float) -> bool:
+    """For a change to `guard`: whether servers were at fault, or that guard had been."""
     return bool(
-        run.most_down({"start": start, "end": end}) or run.faults_at(new.guard, 0, end)
+        run.most_down({"start": start, "end": end}) or run.faults_at(guard, 0, end)
     )
 
 
@@ -191,12 +208,44 @@ def is_beyond_chance(steps: list[int]) -> bool:
     return is_lopsided or len(steps) >= STEPS_MIN
 
 
-def windows(samples: list[Event], transfers: list[Event]) -> Iterator[Window]:
+def handovers(run: Timeline, looks: list[Event]) -> list[Handover]:
+    """The changes of guard on `pocket` that had a cause. They are read from every look, since a
+    window is too long to show one near its end."""
+    if looks[0]["lane"] != "pocket":
+        return []
+    active: dict[str, list[float]] = defaultdict(list)
+    for old, new in pairwise(looks):
+        for link in old["links"].keys() & new["links"].keys():
+            if new["links"][link][1] - old["links"][link][1] >= ACTIVE_BATCH:
+                active[link].append(new["start"])
+    terms = [(link, *it) for link, times in active.items() for it in unbroken(times)]
+    return [
+        Handover(start, left, end)
+        for (left, began, end), (heir, start, until) in permutations(terms, 2)
+        if began < start <= end + CHANGE_SECONDS and end <= until
+        if has_cause(run, heir.split()[1], start - CHANGE_SECONDS, start)
+    ]
+
+
+def unbroken(times: list[float]) -> list[tuple[float, float]]:
+    """The first and the last of each run of times that are near each other."""
+    gaps = pairwise([-math.inf, *times, math.inf])
+    breaks = [(old, new) for old, new in gaps if new - old > CHANGE_SECONDS]
+    return [(first, last) for (_, first), (last, _) in pairwise(breaks)]
+
+
+def windows(
+    samples: list[Event], transfers: list[Event], handed: list[Handover]
+) -> Iterator[Window]:
     """The busy and the idle ones, less those in which a link came or went."""
     opened: dict[str, float] = {}
     slowed: set[str] = set()
     for first, second in pairwise(samples):
         old, new = first["links"], second["links"]
+        for handover in handed:
+            if first["start"] < handover.warm_at <= second["start"]:
+                opened[handover.left] = second["start"]
+                slowed.discard(handover.left)
         for link in new:
             if new[link][1] and not old.get(link, (0, 0))[1]:
                 opened[link] = second["start"]

@@ -815,6 +815,34 @@ class JudgeTest(unittest.TestCase):
         for rate in [700, 970, 1200]:
             self.assertEqual(broken(record("pocket", 25, rate=rate)), ["P6"])
 
+    def test_b3600_a_link_that_is_left_opens_as_a_warm_one_if_that_had_a_cause(
+        self,
+    ) -> None:
+        def is_broken(seconds: int, rate: int = 835, *, has_cause: bool = True) -> bool:
+            # It ends before the sound record's first fault.
+            record = sound() | {"far": fetch(-100, 0, client="d", lane="pocket")}
+            if has_cause:
+                record["raid d"] = event("fault", -85, -85, servers=["59"])
+                record["mend d"] = event("mend", -75, -75, servers=["59"])
+            for at in range(700, 1001):
+                before, after = min(at, 920), max(at - 920, 0)
+                warm = 20 * after + (rate - 20) * min(after, seconds)
+                counts = {
+                    LINK: [before * 550 + warm, before * 4400 + warm],
+                    "192.0.2.1:50001 198.51.100.2:7400": [
+                        before * 20 + after * it for it in (550, 4400)
+                    ],
+                }
+                seen = look("d", at - 1000, counts)
+                record[f"links d {at}"] = seen | {"lane": "pocket"}
+            return "P6" in broken(record)
+
+        self.assertFalse(is_broken(25))
+        self.assertTrue(is_broken(25, has_cause=False))
+        self.assertTrue(is_broken(45))
+        self.assertTrue(is_broken(25, rate=700))
+        self.assertTrue(is_broken(25, rate=1200))
+
     def test_a_link_that_was_there_at_the_first_look_ends_its_opening_once(
         self,
     ) -> None:
@@ -823,7 +851,7 @@ class JudgeTest(unittest.TestCase):
                 look("d", at, {LINK: [1 + rate * at] * 2}) | {"lane": "pocket"}
                 for at in range(0, 25, 5)
             ]
-            return [round(it.rates[0]) for it in windows(looks, [])]
+            return [round(it.rates[0]) for it in windows(looks, [], [])]
 
         self.assertEqual(rates(835), [20] * 4)
         self.assertEqual(rates(400), [20, 400, 400, 400])
