@@ -667,14 +667,14 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3380](b3380-old-orphans-multiply.md): under heavy turnover, a few blocks got ever more spare copies (fixed in part)
 - [B3381](b3381-restarts-forget-small-losses.md): restarts forgot small losses of keepers
 - [B3520](b3520-a-guard-moves-the-marks.md): any of a client's guards can move the marks of its hold
-- [B3521](b3521-scouts-ask-more-than-daily.md): a client asks other guards for the roster more often than once a day (open)
+- [B3521](b3521-scouts-ask-more-than-daily.md): a client asks other guards for the roster more often than once a day
 - [B3522](b3522-early-reads-outside-the-pool.md): what is read ahead was not counted in the client's memory
 - [B3523](b3523-a-waiting-search-forgets-a-loss.md): a search that waits its turn can forget one of its losses
 - [B3550, B3551](b3550-narrow-lines-dial-other-guards.md): on some narrow lines a visitor leaves a sound guard (open)
 - [B3600](b3600-the-judge-took-a-warm-opening-for-demand.md): the judge took a warm link's opening for demand
 - [B3552](b3552-a-guard-fails-during-a-notice.md): a test of a failed guard had been moved away from a step
 - [B3460](b3460-repair-on-a-real-plan.md): P4 is not shown at a real plan's ratio of port to steady rate (open)
-- [B3524](b3524-a-tab-brings-back-a-follow.md): a tab that restarts its client brings back a follow that another tab ended (changed, with no test)
+- [B3524](b3524-a-tab-brings-back-a-follow.md): a tab that restarts its client brings back a follow that another tab ended
 - [B3540](b3540-a-story-is-not-read-ahead.md): not reading ahead in a story hints at a follower (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished

@@ -1,6 +1,6 @@
-//! Books this tab's visits in the ration that all tabs share (R23).
+//! Books this tab's visits (R23) and rounds of scouting (R8) in the rations that all tabs share.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use futures::channel::oneshot;
 use js_sys::Function;
@@ -9,7 +9,7 @@ use shelf_net::host::Booking;
 use wasm_bindgen::prelude::*;
 
 use crate::{
-    record::{KEPT, Kept},
+    record::{KEPT, Kept, SCOUTING},
     storage::Storage,
 };
 
@@ -38,4 +38,18 @@ async fn keep_booked(storage: Arc<Storage>, date: Duration, answer: oneshot::Sen
     drop(answer.send(Box::new(booking)));
     let _ = dropped.await;
     let _ = release.call0(&JsValue::NULL);
+}
+
+/// Says whether this tab is the first to want a round of scouting on `day`.
+pub(crate) async fn book_scouting(storage: Arc<Storage>, day: u64) -> bool {
+    let (answer, answered) = oneshot::channel();
+    wasm_bindgen_futures::spawn_local(async move {
+        let is_first = Cell::new(false);
+        let noted = storage.update(SCOUTING, |noted| {
+            is_first.set(noted != Some(&day));
+            is_first.get().then_some(day)
+        });
+        let _ = answer.send(noted.await.is_ok() && is_first.get());
+    });
+    answered.await.unwrap_or(false)
 }

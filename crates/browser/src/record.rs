@@ -10,6 +10,8 @@ use zeroize::Zeroizing;
 const VERSION: u8 = 1;
 /// A [`Kept`].
 pub const KEPT: &str = "guards";
+/// The day on which any tab last asked guards other than its own for the roster.
+pub const SCOUTING: &str = "scouting";
 /// The text of a network file.
 pub const ROSTER: &str = "roster";
 /// Their lines as a text, kept only under a passphrase.

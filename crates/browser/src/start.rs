@@ -21,6 +21,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     platform::Browser,
+    ration,
     record::{BRIDGES, KEPT, Kept, ROSTER},
     storage::Storage,
 };
@@ -118,14 +119,16 @@ pub async fn start(choices: Choices) -> Result<Running, StartError> {
     }
     // Bridges bring their own guards.
     let owns_guards = bridged.is_empty();
+    let storage = Arc::new(storage);
+    let ledger = storage.clone();
     let settings = Settings {
+        book_scouting: Box::new(move |day| ration::book_scouting(ledger.clone(), day).boxed()),
         guards: kept.guards.clone(),
         bridged,
         by_web: true,
         fast_record: (!steady).then_some(kept.visits),
         ..Settings::new(lane, directory.clone(), *kept.secret)
     };
-    let storage = Arc::new(storage);
     let browser = Browser {
         directory,
         bridges: bridges.into(),

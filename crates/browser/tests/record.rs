@@ -3,7 +3,7 @@
 #[path = "../src/record.rs"]
 mod record;
 
-use record::{BRIDGES, KEPT, Kept, ROSTER, SALT, Unreadable, decode, encode, full_name};
+use record::{BRIDGES, KEPT, Kept, ROSTER, SALT, SCOUTING, Unreadable, decode, encode, full_name};
 use shelf_client::carrier::FastRecord;
 use shelf_crypto::{Gcm, stretch};
 
@@ -16,6 +16,7 @@ const SEALED: &str = "561cf03bd21cfb246fb77fe8be9966811ed27df15a8bd242f2acb6cbcf
 fn the_names_are_pinned() {
     for (name, is_sealed, end) in [
         (KEPT, false, "open guards"),
+        (SCOUTING, false, "open scouting"),
         (ROSTER, true, "sealed roster"),
         (BRIDGES, true, "sealed bridges"),
         (SALT, true, "sealed salt"),

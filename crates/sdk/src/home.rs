@@ -27,6 +27,7 @@ const SECRET: &str = "secret";
 const SECRET_PREFIX: &str =
     shelf_format::secrets::prefix("lanternshelf-secret-home-1: is a prefix");
 pub(crate) const GUARDS: &str = "saved-guards.toml";
+pub(crate) const SCOUTING: &str = "saved-scouting.toml";
 pub(crate) const VISITS: &str = "saved-visits.toml";
 /// Version 0.6 kept these two beside the settings.
 pub(crate) const BRIDGES: &str = "saved-bridges.txt";
@@ -51,6 +52,7 @@ pub(crate) const OWN_FILES: &[&str] = &[
     TOKENS_ROOM,
     SECRET,
     GUARDS,
+    SCOUTING,
     BRIDGES,
     PROXY_LOGIN,
     VISITS,

@@ -18,6 +18,7 @@ pub mod proxy;
 mod publishing;
 pub mod reach;
 pub mod saving;
+mod scouting;
 mod service;
 mod settings;
 pub mod source;

@@ -17,6 +17,7 @@ use crate::{
     Error, Hold, HoldError, HoldSpan, Status, checkpoint, guard_list,
     home::{Claim, Home, HomeError, Settings},
     keeping::Vault,
+    scouting,
 };
 
 /// A large roster takes megabytes to save, and changes all day.
@@ -73,6 +74,7 @@ impl Service {
         carrier.offline = offline;
         let pass_key = pass.as_ref().map(|pass| pass.key());
         let host = machine.client_host(reach.clone());
+        carrier.book_scouting = scouting::booked_in(home.clone(), host.clone());
         let client = match pass {
             Some(pass) if pass.is_rationed() => {
                 Client::start_rationed(host, carrier, pass, home.tokens()?)

@@ -35,6 +35,7 @@ use super::{
     link::Link,
     paths,
     port::{Port, Switchboard},
+    timing::SCOUT_EVERY,
 };
 
 type Links = FuturesUnordered<BoxFuture<'static, ()>>;
@@ -49,6 +50,8 @@ pub struct Driver {
     /// The question whether the day's ration has room for a visit, and then that room.
     asking: Option<BoxFuture<'static, Option<Booking>>>,
     booking: Option<Booking>,
+    /// The question whether the day's round of scouting is still free.
+    booking_scouts: Option<BoxFuture<'static, bool>>,
     early: EarlyConnection,
     /// For hanging up any one of `steady_links`, which also has a scout's.
     handles: Vec<(LinkId, AbortHandle)>,
@@ -75,6 +78,7 @@ impl Driver {
             visit_links: Links::new(),
             asking: None,
             booking: None,
+            booking_scouts: None,
             early: EarlyConnection::default(),
             handles: Vec::new(),
             generation: 0,
@@ -93,6 +97,7 @@ impl Driver {
             self.tell(Event::Slept(self.shared.host.platform().time_asleep()));
             self.poll_wishes(cx);
             self.poll_steady(cx);
+            self.poll_scouts_booking(cx);
             self.poll_visit(cx);
             self.early.poll(cx);
             self.publish_report();
@@ -134,6 +139,16 @@ impl Driver {
                 self.renew_guards(&self.board.ask(Control::guard_ids));
             }
             self.tell(Event::Review);
+        }
+    }
+
+    fn poll_scouts_booking(&mut self, cx: &mut Context<'_>) {
+        if let Some(Poll::Ready(is_free)) = self.booking_scouts.as_mut().map(|it| it.poll_unpin(cx))
+        {
+            self.booking_scouts = None;
+            if is_free {
+                self.tell(Event::ScoutingBooked);
+            }
         }
     }
 
@@ -182,6 +197,10 @@ impl Driver {
                 Action::HangUpSteady => self.steady_links.clear(),
                 Action::Book(date) => {
                     self.asking = Some(self.shared.host.platform().book_visit(date));
+                }
+                Action::BookScouting => {
+                    let day = self.shared.host.unix_time().as_secs() / SCOUT_EVERY.as_secs();
+                    self.booking_scouts = Some((self.shared.book_scouting)(day));
                 }
                 Action::Unbook => {
                     self.publish_report();

@@ -32,6 +32,7 @@ mod weights;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use shelf_net::{
     errand::STORING_BANDWIDTH_MIN,
@@ -63,6 +64,10 @@ pub use self::{
     status::{Outage, State, Status},
 };
 
+/// Notes that a client asks guards other than its own for the roster on a day, counted from 1970.
+/// It gives `false` if that day is noted already, or cannot be. The client then asks none (R8).
+pub type BookScouting = Box<dyn Fn(u64) -> BoxFuture<'static, bool> + Send + Sync>;
+
 /// What a carrier starts with.
 pub struct Settings {
     pub lane: Lane,
@@ -82,6 +87,8 @@ pub struct Settings {
     pub publishes: bool,
     /// Whether to open no connection at all.
     pub offline: bool,
+    /// It should keep its note wherever `secret` is kept.
+    pub book_scouting: BookScouting,
 }
 
 impl Settings {
@@ -97,6 +104,7 @@ impl Settings {
             fast_record: None,
             publishes: false,
             offline: false,
+            book_scouting: Box::new(|_| async { true }.boxed()),
         }
     }
 }
@@ -120,6 +128,7 @@ struct Shared {
     offline: bool,
     bridged: Vec<ServerId>,
     by_web: bool,
+    book_scouting: BookScouting,
     /// The driver keeps these two up to date.
     report: Mutex<Report>,
     guards: Mutex<Vec<ServerId>>,
@@ -169,6 +178,7 @@ impl Carrier {
             fast_record,
             publishes,
             offline,
+            book_scouting,
         } = settings;
         let now = Instant::now();
         let asleep = host.platform().time_asleep();
@@ -188,6 +198,7 @@ impl Carrier {
             offline,
             bridged,
             by_web,
+            book_scouting,
             report: Mutex::new(control.report(now)),
             guards: Mutex::default(),
             mailbox: mailbox.clone(),

@@ -183,8 +183,8 @@ pub const RECAP_TIME: Duration = tenths(LINE_PAUSE, 200);
 pub const ROSTER_CHECK_AFTER: Range<Duration> = Duration::ZERO..tenths(LINE_PAUSE, 400);
 /// A client whose guards all fail asks others for the roster if its own is this old, and this often.
 pub const SCOUT_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
-/// If it has reached none of those either, its line may be down, and it tries again sooner.
-pub const SCOUT_AGAIN_AFTER: Duration = tenths(MEMORY, 200);
+/// While an earlier start or another tab has had the day's round, it looks this often for the next.
+pub const SCOUT_BOOKING_EVERY: Duration = tenths(MEMORY, 200);
 /// What such a guard gets to bring the roster. It is enough for 512 KiB.
 pub fn scouting_time(lane: Lane) -> Duration {
     RECAP_TIME.max(Duration::from_secs(512 * 1024 / lane.down_rate()))

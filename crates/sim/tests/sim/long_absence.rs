@@ -1,8 +1,18 @@
 //! A client that has been away for long, and whose guards all fail (K38).
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    future::ready,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use shelf_client::carrier::paths;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use shelf_client::carrier::{Carrier, Settings, paths};
 use shelf_net::{host::Purpose, identity::ServerId, lane::Lane, roster::House};
 use shelf_server::steward::Order;
 use shelf_sim::{Cluster, ClusterSpec, World};
@@ -67,4 +77,38 @@ fn whoever_only_blocks_them_moves_it_to_no_other_guard_and_shows_it_to_eight_at_
 #[test]
 fn one_whose_roster_is_recent_shows_itself_to_no_other_guard() {
     assert_eq!(come_back(false, 0, 2 * MINUTE).strangers, 0);
+}
+
+/// A blocker lets none of the others answer, and the client is started three times.
+#[test]
+fn b3521_it_dials_each_of_the_others_once_a_day_however_often_it_starts() {
+    World::run(1, async |world| {
+        let plan = ClusterSpec { servers: 54, seed_stripes: 0, slots: 4, ..ClusterSpec::default() };
+        let cluster = Cluster::start(&world, plan);
+        let own = paths::guards(&SECRET, &cluster.network.directory().current(), Lane::Reader);
+        let is_own = |id| own.iter().any(|it| it.contact.id == id);
+        cluster.house(House::Guard).filter(|it| is_own(it.id())).for_each(|it| it.kill());
+        let (noted, mut rounds) = (Arc::new(AtomicU64::new(0)), Vec::new());
+        for days in [40, 40, 41] {
+            let (machine, noted) = (world.machine(None), noted.clone());
+            machine.jump_clock(days * 24 * 3600);
+            let (me, dials) = (machine.id(), Arc::new(Mutex::new(BTreeSet::new())));
+            let seen = dials.clone();
+            let _blocker = world.tap(move |packet| {
+                if packet.from == me {
+                    seen.lock().insert(packet.connection);
+                    packet.reset = true;
+                }
+            });
+            let settings = Settings {
+                book_scouting: Box::new(move |day| ready(noted.swap(day, Relaxed) != day).boxed()),
+                ..Settings::new(Lane::Reader, cluster.network.directory(), SECRET)
+            };
+            let _carrier = Carrier::start(machine.host(), settings);
+            sleep(12 * MINUTE).await;
+            machine.kill();
+            rounds.push(dials.lock().len());
+        }
+        assert_eq!(rounds, [8, 0, 8]);
+    });
 }

@@ -39,6 +39,8 @@ pub enum Event {
     VisitAlarm,
     /// Whether the latest [`Action::Book`] has found room.
     Booked(bool),
+    /// The latest [`Action::BookScouting`] has found the day's round free.
+    ScoutingBooked,
     Link(LinkId, LinkEvent),
     /// The client is ending its links for good.
     Stop,
@@ -116,6 +118,8 @@ pub enum Action {
     Book(Duration),
     /// Gives that room back, now that the record has what the visit cost.
     Unbook,
+    /// Takes the day's one round of asking other guards for the roster, if that is still free (R8).
+    BookScouting,
 }
 
 /// A link to be made.

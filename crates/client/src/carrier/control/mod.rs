@@ -123,6 +123,7 @@ impl Control {
                 let turn = &mut Turn { clock, guards: &self.guards, actions: &mut actions };
                 self.visits.booked(has_room, turn);
             }
+            Event::ScoutingBooked => self.scouting.booked(now),
             Event::Link(LinkId::Scout(guard), event) => {
                 self.scouting.handle_link(&guard, &event, now)
             }

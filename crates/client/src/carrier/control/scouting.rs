@@ -2,7 +2,8 @@
 //!
 //! It asks the next guards in its ranking, one at a time, for the roster and nothing else. Only the
 //! guards that this shows to be revoked are replaced. A blocker cannot forge that, so it gains no
-//! way to steer the client (R9).
+//! way to steer the client (R9). Each round is first booked with whatever outlasts the client, so
+//! that no restart or other tab makes it more than one a day (R8).
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use shelf_net::{lane::Lane, time::Instant};
 use super::{Action, Dial, LinkEvent, LinkId, guards::GuardSet};
 use crate::carrier::{
     paths::Guard,
-    timing::{self, LONE_HEAD_START, SCOUT_AGAIN_AFTER, SCOUT_EVERY},
+    timing::{self, LONE_HEAD_START, SCOUT_BOOKING_EVERY, SCOUT_EVERY},
 };
 
 pub struct Scouting {
@@ -29,7 +30,6 @@ struct Round {
     /// The one that is being asked, and until when. `None` between two.
     asking: Option<(Guard, Instant)>,
     untried: std::vec::IntoIter<Guard>,
-    has_reached_any: bool,
 }
 
 impl Scouting {
@@ -50,11 +50,17 @@ impl Scouting {
         self.stale_at = now + SCOUT_EVERY.saturating_sub(age);
     }
 
+    /// The day's round is this client's. It begins at the next review.
+    pub fn booked(&mut self, now: Instant) {
+        self.round = Some(Round { asking: None, untried: self.others.clone().into_iter() });
+        self.rests_until = now + SCOUT_EVERY;
+    }
+
     pub fn review(&mut self, guards: &GuardSet, now: Instant, actions: &mut Vec<Action>) {
         let is_wanted = guards.have_all_failed() && self.stale_at <= now;
-        if self.round.is_none() && is_wanted && self.rests_until <= now {
-            let untried = self.others.clone().into_iter();
-            self.round = Some(Round { asking: None, untried, has_reached_any: false });
+        if is_wanted && !self.others.is_empty() && self.rests_until <= now {
+            self.rests_until = now + SCOUT_BOOKING_EVERY;
+            actions.push(Action::BookScouting);
         }
         let Some(round) = &mut self.round else { return };
         let is_over =
@@ -66,8 +72,6 @@ impl Scouting {
             return;
         }
         let Some(guard) = round.untried.next().filter(|_| is_wanted) else {
-            self.rests_until =
-                now + if round.has_reached_any { SCOUT_EVERY } else { SCOUT_AGAIN_AFTER };
             self.round = None;
             return;
         };
@@ -87,10 +91,8 @@ impl Scouting {
         let Some((_, until)) = round.asking.as_mut().filter(|(asked, _)| asked == guard) else {
             return;
         };
-        match event {
-            LinkEvent::Connected => round.has_reached_any = true,
-            LinkEvent::Ended(_) => *until = now,
-            _ => {}
+        if matches!(event, LinkEvent::Ended(_)) {
+            *until = now;
         }
     }
 }

@@ -108,6 +108,7 @@ impl Bench {
                 Action::Book(_) => asks_for_room = true,
                 Action::Unbook => self.is_booked = false,
                 Action::Wake(_) | Action::HoldFetches(_) | Action::Connect(_) => {}
+                Action::BookScouting => {}
             }
         }
         dials.into_iter().for_each(|dial| self.answer(dial));
