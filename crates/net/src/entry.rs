@@ -3,10 +3,12 @@
 
 use std::{io, time::Duration};
 
+use shelf_format::signing::PublicKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     host::{Host, Stream, is_other_version},
+    identity::ServerId,
     lane::Lane,
     link::LinkError,
     visit::MARK,
@@ -20,6 +22,19 @@ const FULL: u8 = 0xfd;
 pub const BRIEF: u8 = 0x80;
 /// The unit of [`Welcome::since_mark`] on the wire.
 const MARK_UNIT: Duration = Duration::from_millis(100);
+
+/// A request has room for this many ushers, so that its length shows nothing.
+const USHERS_NAMED: usize = 3;
+
+/// What a client says as it asks for a visit's link, beside the lane.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Request {
+    /// The visit's, in whole marks. The timetable would show that guard as much anyway.
+    pub age: u8,
+    pub wants_brief: bool,
+    /// Those that its first legs will ask for. The guard dials them while its welcome is on the way.
+    pub ushers: Vec<ServerId>,
+}
 
 /// What a guard grants a visit.
 #[derive(Clone, Copy)]
@@ -60,21 +75,26 @@ pub async fn enter(host: &Host, stream: &mut dyn Stream, lane: Lane) -> Result<(
     if stream.read_u8().await? == 0 { Ok(()) } else { Err(LinkError::Refused) }
 }
 
-/// The client's side of a visit's link. It gives the visit's `age` in whole marks, which the
-/// timetable would show that guard anyway.
+/// The client's side of a visit's link.
 pub async fn visit(
     stream: &mut dyn Stream,
     asked: Lane,
-    age: Duration,
-    wants_brief: bool,
+    request: &Request,
 ) -> Result<Welcome, LinkError> {
-    let flag = BRIEF * u8::from(wants_brief);
-    send(stream, &[asked as u8, age.div_duration_f32(MARK) as u8 | flag]).await?;
+    let flag = BRIEF * u8::from(request.wants_brief);
+    send(stream, &[&[asked as u8][..], &request.encode()].concat()).await?;
     let answer = stream.read_u8().await.ok();
     let lane = asked.and_below().find(|it| Some(*it as u8) == answer).ok_or(LinkError::Refused)?;
     let since_mark = MARK.min(MARK_UNIT * stream.read_u8().await?.into());
     let last = stream.read_u8().await?;
     Ok(Welcome { lane, since_mark, crowd: 1 << (last & !flag).min(63), is_brief: last & flag != 0 })
+}
+
+/// Reads what follows the lane's byte in a request for a visit.
+pub async fn request(stream: &mut dyn Stream) -> io::Result<Request> {
+    let mut bytes = [0; Request::BYTES];
+    stream.read_exact(&mut bytes).await?;
+    Ok(Request::decode(&bytes))
 }
 
 /// The guard's only word before a visit's link starts.
@@ -102,10 +122,47 @@ async fn send(stream: &mut dyn Stream, bytes: &[u8]) -> io::Result<()> {
     stream.flush().await
 }
 
+impl Request {
+    /// Its length on the wire.
+    pub const BYTES: usize = 1 + 32 * USHERS_NAMED;
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![self.age | (BRIEF * u8::from(self.wants_brief))];
+        bytes.extend(self.ushers.iter().flat_map(ServerId::as_bytes));
+        bytes.resize(Self::BYTES, 0);
+        bytes
+    }
+
+    fn decode([first, ids @ ..]: &[u8; Self::BYTES]) -> Self {
+        let ids = ids.as_chunks().0.iter().filter(|id| **id != [0; 32]);
+        let ushers = ids.map(|id| ServerId(PublicKey(*id))).collect();
+        Self { age: first & !BRIEF, wants_brief: first & BRIEF != 0, ushers }
+    }
+}
+
 impl Puzzle {
     fn is_solved_by(&self, answer: u64) -> bool {
         let hash = blake3::keyed_hash(&self.challenge, &answer.to_le_bytes());
         let start = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
         u32::from_be_bytes(*start).leading_zeros() >= self.bits.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_has_one_length_and_names_three_ushers_at_most() {
+        let request = |count| Request {
+            age: 5,
+            wants_brief: true,
+            ushers: (1..=count).map(|it| ServerId(PublicKey([it; 32]))).collect(),
+        };
+        assert_eq!(request(1).encode(), [&[0x85][..], &[1; 32], &[0; 64]].concat());
+        for count in 0..5 {
+            let bytes = request(count).encode().try_into().unwrap();
+            assert_eq!(Request::decode(&bytes), request(count.min(3)));
+        }
     }
 }

@@ -24,6 +24,7 @@ use shelf_net::{
     lane::Direction,
     link::LinkError,
     time::{Instant, sleep_until, timeout},
+    visit::MARK,
 };
 use tokio::sync::mpsc;
 
@@ -32,7 +33,7 @@ use super::{
     control::{Action, Control, Dial, Event, LinkEvent, LinkId, Loss, Report},
     early::{Connecting, EarlyConnection, connect},
     holding::Wish,
-    link::Link,
+    link::{Link, first_ushers},
     paths,
     port::{Port, Switchboard},
     timing::SCOUT_EVERY,
@@ -299,7 +300,12 @@ async fn dial_and_run(
             None => entry::enter(&shared.host, &mut *stream, dial.lane).await.map(|()| None)?,
             Some(request) => {
                 let age = board.ask(|control| control.visit_age(asked_at));
-                let welcome = entry::visit(&mut *stream, dial.lane, age, request.wants_brief);
+                let words = entry::Request {
+                    age: age.div_duration_f32(MARK) as u8,
+                    wants_brief: request.wants_brief,
+                    ushers: first_ushers(&shared, &port, &dial.guard, request.ushers),
+                };
+                let welcome = entry::visit(&mut *stream, dial.lane, &words);
                 Some((welcome.await?, request.ushers))
             }
         };

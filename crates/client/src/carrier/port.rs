@@ -122,6 +122,10 @@ impl Port {
         self.board.0.lock().handover = Some(handover);
     }
 
+    pub fn ask_handover<T>(&self, question: impl FnOnce(&Handover) -> T) -> Option<T> {
+        self.board.0.lock().handover.as_ref().map(question)
+    }
+
     pub fn take_handover(&self) -> Option<Handover> {
         self.board.0.lock().handover.take()
     }

@@ -6,7 +6,7 @@ use futures::{future::OptionFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use shelf_net::{
-    entry::{self, BRIEF, PUZZLE_BITS_MAX, Welcome},
+    entry::{self, PUZZLE_BITS_MAX, Request, Welcome},
     host::{Pool, Stream},
     lane::{Direction, Lane},
     link::{
@@ -17,10 +17,10 @@ use shelf_net::{
     source::Source,
     visit,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    GUARDS_HOLD_FROM, Relay,
+    GUARDS_HOLD_FROM, LANE_TIMEOUT, Relay,
     bandwidth::Priority,
     client_link::ClientLink,
     hold_from,
@@ -121,8 +121,8 @@ impl Relay {
         asked: Lane,
     ) -> io::Result<()> {
         let (Self { admission, node, .. }, sources) = (&**self, &self.entrance.sources);
-        let byte = read_first_byte(&mut stream).await?;
-        let (age, is_brief) = (byte & !BRIEF, byte & BRIEF != 0);
+        let Request { age, wants_brief: is_brief, ushers } =
+            timeout(LANE_TIMEOUT, entry::request(&mut *stream)).await??;
         let began = visit::marks(node.host.unix_time()).saturating_sub(age.into());
         let weight = |lane| self.weight(lane, Mode::Active);
         let fits = asked.and_below().find(|lane| sources.can_lend(source, weight(*lane)));
@@ -132,6 +132,8 @@ impl Relay {
             return entry::decide(&mut *stream, false).await;
         };
         let (place, displaced) = source.bridge().map(|_| sources.add(source, weight(lane))).unzip();
+        // A link that no leg then asks for ends by itself.
+        ushers.into_iter().for_each(|usher| drop(self.onward(usher, lane)));
         let since_mark = visit::since_mark(node.host.unix_time());
         entry::welcome(
             &mut *stream,

@@ -9,7 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shelf_net::{host::Purpose, lane::Lane, rpc::Call, wire};
+use shelf_net::{entry::Request, host::Purpose, lane::Lane, rpc::Call, wire};
 
 use super::{MachineId, World};
 
@@ -63,7 +63,7 @@ impl Packet {
     /// The lane that it asks for, if it opens a visit's link.
     pub fn visit_asked(&self) -> Option<Lane> {
         let is_up = self.purpose == Some(Purpose::ClientLink) && self.from_dialler;
-        let &[byte, _age] = &self.bytes[..] else { return None };
+        let (&byte, _) = self.bytes.split_first().filter(|it| it.1.len() == Request::BYTES)?;
         Lane::from_byte(byte).filter(|lane| is_up && lane.is_spare())
     }
 

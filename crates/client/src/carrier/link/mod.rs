@@ -38,6 +38,7 @@ use self::{lead::Lead, legs::Legs};
 pub use self::{
     legs::Handover,
     meter::{ENOUGH, Meter, RAMP, Reading},
+    visit::first_ushers,
 };
 use super::{
     Shared,

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use shelf_net::{
     entry::Welcome,
     host::Stream,
+    identity::ServerId,
     lane::CIRCUITS_PER_LINK,
     link::{
         LinkError,
@@ -18,7 +19,7 @@ use super::{Link, Parts, Policy, circuit::Circuit, legs::Legs, spares};
 use crate::carrier::{
     Shared,
     control::{LinkEvent, Ushers},
-    paths::{Guard, LEGS_PER_VISIT, PATHS_PER_GUARD},
+    paths::{self, Guard, LEGS_PER_VISIT, PATHS_PER_GUARD},
     patience::Patience,
     pipe::CircuitRole,
     port::Port,
@@ -40,6 +41,24 @@ pub struct Visit {
     unanswered_for: Option<Duration>,
     /// How long the guard took to grant it.
     round_trip: Duration,
+}
+
+/// The ushers that a new link to `guard` is about to ask for: those of the legs that it will resume,
+/// or else those of the paths that it will build.
+pub fn first_ushers(shared: &Shared, port: &Port, guard: &Guard, ushers: Ushers) -> Vec<ServerId> {
+    let Shared { secret, directory, host, .. } = shared;
+    let resumed = port.ask_handover(|it| it.paths_through(guard, Instant::now()));
+    let resumed = resumed.filter(|it| ushers == Ushers::Expected && !it.is_empty());
+    let day = paths::day(secret, host.unix_time());
+    let paths =
+        resumed.unwrap_or_else(|| paths::of_visit(secret, &directory.current(), guard, day));
+    let mut ushers = Vec::new();
+    for usher in paths.iter().filter_map(|path| path.usher) {
+        if !ushers.contains(&usher) {
+            ushers.push(usher);
+        }
+    }
+    ushers
 }
 
 impl Link<Visit> {

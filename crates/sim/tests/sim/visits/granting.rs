@@ -8,7 +8,6 @@ use shelf_client::{
     carrier::{FastRecord, Settings, paths},
 };
 use shelf_net::{
-    host::Purpose,
     roster::House,
     visit::{MARK, since_mark},
 };
@@ -168,9 +167,7 @@ fn a_guard_that_hangs_up_is_asked_once_and_the_steady_lane_is_as_without_a_visit
         let asked = Arc::new(Mutex::new(0));
         let count = asked.clone();
         let _hanging_up = world.tap(move |packet| {
-            if packet.purpose == Some(Purpose::ClientLink)
-                && packet.bytes == [Lane::Sprint as u8, 0]
-            {
+            if packet.visit_asked() == Some(Lane::Sprint) && packet.bytes[1] == 0 {
                 packet.reset = true;
                 *count.lock().unwrap() += 1;
             }

@@ -1,10 +1,12 @@
 //! Takes a visit's spare legs from a link that has ended to the next, where they can take over at once.
 
+use std::collections::BTreeSet;
+
 use shelf_circuit::tether::RESUMABLE_FOR;
-use shelf_net::{lane::Lane, link::Outbox, time::Instant};
+use shelf_net::{identity::ServerId, lane::Lane, link::Outbox, time::Instant};
 
 use super::{Circuit, Legs, Slots};
-use crate::carrier::paths::{self, Guard};
+use crate::carrier::paths::{self, Guard, Path};
 
 /// The legs that a link has left behind.
 pub struct Handover {
@@ -26,6 +28,13 @@ impl Legs {
 }
 
 impl Handover {
+    /// The paths of the legs that could still be resumed through `guard`.
+    pub fn paths_through(&self, guard: &Guard, now: Instant) -> Vec<Path> {
+        let unfit = paths::unfit_behind(&self.legs.shared.directory.current(), guard);
+        let fit = self.legs.circuits.values().filter(|it| is_fit(it, &unfit));
+        fit.filter(|_| now <= self.left_at + RESUMABLE_FOR).map(|it| it.path).collect()
+    }
+
     /// Asks the legs' ushers to go on with them through a new link to `guard`, on `lane`. A leg that
     /// `guard` would not have been given is dropped. `None` if that leaves none.
     pub fn resume(
@@ -41,8 +50,7 @@ impl Handover {
         }
         let unfit = paths::unfit_behind(&legs.shared.directory.current(), &guard);
         legs.circuits.retain(|_, circuit| {
-            let is_fit = circuit.servers().all(|id| !unfit.contains(&id));
-            is_fit && circuit.resume(guard.contact.id, outbox).is_ok()
+            is_fit(circuit, &unfit) && circuit.resume(guard.contact.id, outbox).is_ok()
         });
         legs.lane = lane;
         legs.step_down(lane, now);
@@ -53,4 +61,8 @@ impl Handover {
         legs.slots = Slots::default();
         (!legs.circuits.is_empty()).then_some(legs)
     }
+}
+
+fn is_fit(circuit: &Circuit, unfit: &BTreeSet<ServerId>) -> bool {
+    circuit.servers().all(|id| !unfit.contains(&id))
 }
