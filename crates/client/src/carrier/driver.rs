@@ -22,7 +22,7 @@ use shelf_net::{
     host::Booking,
     identity::ServerId,
     lane::Direction,
-    link::LinkError,
+    link::{LinkError, schedule::Schedule},
     time::{Instant, sleep_until, timeout},
     visit::MARK,
 };
@@ -306,7 +306,7 @@ async fn dial_and_run(
                     ushers: first_ushers(&shared, &port, &dial.guard, request.ushers),
                 };
                 let welcome = entry::visit(&mut *stream, dial.lane, &words);
-                Some((welcome.await?, request.ushers))
+                Some((welcome.await?, words.age, request.ushers))
             }
         };
         Ok::<_, LinkError>((stream, grant, asked_at.elapsed()))
@@ -323,10 +323,11 @@ async fn dial_and_run(
             port.tell(LinkEvent::Admitted, now);
             Link::steady(shared, port, dial.guard, dial.lane, round_trip, now).run(stream).await
         }
-        Some((welcome, ushers)) => {
+        Some((welcome, age, ushers)) => {
             port.tell(LinkEvent::Granted { welcome, round_trip }, now);
             stream.expect_rate(welcome.lane.link_rate(Direction::Down));
-            Link::visit(shared, port, dial.guard, welcome, ushers, round_trip, now)
+            let schedule = Schedule::of_visit(welcome.lane, welcome.is_brief, now).at_age(age);
+            Link::visit(shared, port, dial.guard, schedule, ushers, round_trip, now)
                 .run(stream)
                 .await
         }

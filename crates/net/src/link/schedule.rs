@@ -24,6 +24,12 @@ const HEADLINES_BYTES: usize = 3000;
 const AMBLE_OPENING_BYTES: usize = 400;
 /// An opening that only builds legs lasts this long.
 const BRIEF_OPENING: Duration = Duration::from_secs(4);
+/// What TCP may send in a connection's first round trip.
+const FIRST_WINDOW_BYTES: usize = 10 * 1448;
+/// The first batches of a ramp. They have room for three ushers' replies.
+const RAMP_FROM_BYTES: usize = 4096;
+/// A ramp doubles after so many batches, which TCP can follow on a line of 100 ms.
+const RAMP_DOUBLES_AFTER: u32 = 2;
 /// What TLS adds to a record, which holds 16 KiB at most.
 const RECORD_BYTES: usize = 22;
 
@@ -49,6 +55,8 @@ pub struct Schedule {
     mode: Mode,
     opening: Opening,
     opening_until: Option<Instant>,
+    /// The ticks that it has had, if it began with a [ramp](Beat::ramped).
+    ramp_ticks: Option<u32>,
 }
 
 /// The faster beat that a link begins with.
@@ -139,6 +147,18 @@ impl Beat {
         Self { bytes: self.bytes + share as usize, ..self }
     }
 
+    /// What a guard sends in place of this on a launch's link, in the batch with that `number` from 0.
+    /// No cell can come so soon, and the ushers' replies would wait in TCP's slow start behind padding.
+    pub fn ramped(self, number: u32) -> Self {
+        let most =
+            RAMP_FROM_BYTES.saturating_mul(2usize.saturating_pow(number / RAMP_DOUBLES_AFTER));
+        if self.bytes > FIRST_WINDOW_BYTES {
+            Self { bytes: self.bytes.min(most), ..self }
+        } else {
+            self
+        }
+    }
+
     /// Bytes a second, with TLS.
     pub const fn rate(self) -> u64 {
         let bytes = self.bytes + self.bytes.div_ceil(16 * 1024) * RECORD_BYTES;
@@ -150,13 +170,25 @@ impl Schedule {
     /// The schedule of a link that enters `mode` at `now`.
     pub fn new(lane: Lane, mode: Mode, now: Instant) -> Self {
         let opening = Opening { beat: Beat::opening, time: opening_time_in(lane, mode) };
-        Self { lane, mode, opening, opening_until: Some(now + opening.time) }
+        Self { lane, mode, opening, opening_until: Some(now + opening.time), ramp_ticks: None }
     }
 
     /// That of a visit's link that begins at `now`.
     pub fn of_visit(lane: Lane, is_brief: bool, now: Instant) -> Self {
         let opening = Opening::of_visit(lane, is_brief);
-        Self { lane, mode: Mode::Active, opening, opening_until: Some(now + opening.time) }
+        Self {
+            lane,
+            mode: Mode::Active,
+            opening,
+            opening_until: Some(now + opening.time),
+            ramp_ticks: None,
+        }
+    }
+
+    /// The same for a visit of this `age` in marks. A later link has no ramp, since it may take over
+    /// cells at once.
+    pub fn at_age(self, age: u8) -> Self {
+        Self { ramp_ticks: (age == 0).then_some(0), ..self }
     }
 
     /// The lane that the link is on.
@@ -192,6 +224,18 @@ impl Schedule {
     /// Goes to the steady beat if it is time. Call it on each tick.
     pub fn advance(&mut self, now: Instant) {
         self.opening_until.take_if(|until| now >= *until);
+        self.ramp_ticks = self.ramp_ticks.filter(|_| self.is_ramping()).map(|ticks| ticks + 1);
+    }
+
+    /// What the guard sends on this tick: the present beat, or less while it [ramps](Beat::ramped).
+    pub fn beat_down(&self) -> Beat {
+        let beat = self.beat(Direction::Down);
+        self.ramp_ticks.map_or(beat, |ticks| beat.ramped(ticks.saturating_sub(1)))
+    }
+
+    /// Whether the guard's batches have yet to reach their size.
+    pub fn is_ramping(&self) -> bool {
+        self.beat_down() != self.beat(Direction::Down)
     }
 
     /// The present beat.
@@ -215,5 +259,25 @@ impl Schedule {
     pub fn reply_time(&self) -> Duration {
         let ticks = HANDSHAKE_BYTES_MAX.div_ceil(self.spare_bytes(Direction::Down) - HEADER_BYTES);
         self.tick() * ticks as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_launchs_link_ramps_and_only_if_a_batch_would_overfill_tcps_first_window() {
+        let kilobytes = |lane, age| {
+            let now = Instant::now();
+            let mut schedule = Schedule::of_visit(lane, false, now).at_age(age);
+            [(); 10].map(|()| {
+                schedule.advance(now);
+                schedule.beat_down().bytes / 1000
+            })
+        };
+        assert_eq!(kilobytes(Lane::Sprint, 0), [4, 4, 8, 8, 16, 16, 32, 32, 53, 53]);
+        assert_eq!(kilobytes(Lane::Sprint, 1), [53; 10]);
+        assert_eq!(kilobytes(Lane::Stroll, 0), [7; 10]);
     }
 }

@@ -102,10 +102,9 @@ impl ClientLink {
         port: Arc<Port>,
         place: Option<Place>,
         loan: Grant,
-        is_brief: bool,
+        schedule: Schedule,
     ) -> Self {
         let active = relay.admission.fast_links.take(1).map(|share| (share, vec![loan]));
-        let schedule = Schedule::of_visit(port.lane, is_brief, Instant::now());
         Self { active, place, schedule, ..Self::in_mode(Mode::Active, relay, port) }
     }
 
@@ -380,7 +379,7 @@ impl Endpoint for ClientLink {
     }
 
     fn fill(&mut self, now: Instant, batch: &mut Vec<u8>) {
-        let size = self.schedule.beat(Direction::Down).bytes;
+        let size = self.schedule.beat_down().bytes;
         self.port.queue.lock().release(now, size);
         self.feed_roster(size);
         self.fill_padding(size, now);

@@ -11,7 +11,7 @@ use shelf_net::{
     lane::{Direction, Lane},
     link::{
         self,
-        schedule::{Beat, Mode},
+        schedule::{Beat, Mode, Schedule},
     },
     roster::House,
     source::Source,
@@ -144,7 +144,8 @@ impl Relay {
         node.host.spawn(Pool::Paced, async move {
             let Ok(()) = stream.adopt() else { return };
             let (port, waker) = (Port::new(lane, &relay.admission.backlog), AtomicWaker::new());
-            let mut end = ClientLink::of_visit(relay.clone(), port.clone(), place, loan, is_brief);
+            let schedule = Schedule::of_visit(lane, is_brief, Instant::now()).at_age(age);
+            let mut end = ClientLink::of_visit(relay.clone(), port.clone(), place, loan, schedule);
             tokio::select! {
                 biased;
                 Some(_) = OptionFuture::from(displaced) => {}

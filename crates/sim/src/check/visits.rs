@@ -37,6 +37,8 @@ struct Link {
     has_answer: bool,
     /// Whether it has asked for a brief opening, which only one that replaces another may.
     is_brief: bool,
+    /// Whether its visit is in its first mark, so that the guard's batches begin small.
+    has_ramp: bool,
     /// The times of the first and the last batch: up, and down.
     batches: [Option<(Duration, Duration)>; 2],
     /// The step that each way has come down to, if it has left `lane`.
@@ -88,6 +90,7 @@ impl Watch {
             origin,
             has_answer,
             is_brief,
+            has_ramp: packet.bytes[1] & !BRIEF == 0,
             batches,
             lowered: [None; 2],
         };
@@ -159,8 +162,11 @@ impl Link {
         let (age, tick) = (at.saturating_sub(first), self.lane.tick());
         let Opening { beat: opening_beat, time: opening } =
             Opening::of_visit(self.lane, self.is_brief);
+        let has_ramp = self.has_ramp && direction == Direction::Down;
+        let number = if has_ramp { age.div_duration_f64(tick).round() as u32 } else { u32::MAX };
         let fits = |lane| {
-            [opening_beat, Beat::steady].map(|it| it(lane, Mode::Active, direction).bytes == size)
+            [opening_beat, Beat::steady]
+                .map(|it| it(lane, Mode::Active, direction).ramped(number).bytes == size)
         };
         let lowered = &mut self.lowered[direction as usize];
         let before = lowered.unwrap_or(self.lane);

@@ -74,6 +74,11 @@ impl Meter {
         *self = Self::new(lane, self.window);
     }
 
+    /// Begins a new window, since the batches so far were not of the full size.
+    pub fn restart(&mut self) {
+        self.so_far = Reading::default();
+    }
+
     pub fn sent_batch(&mut self) {
         self.so_far.batches_sent += 1;
     }

@@ -145,7 +145,7 @@ impl Parts {
 
     /// The time that the guard's whole batches since the last call stand for, if there were any.
     fn take_batch_time(&mut self) -> Option<Duration> {
-        let beat = self.schedule.beat(Direction::Down);
+        let beat = self.schedule.beat_down();
         let batches = self.unjudged_bytes / beat.bytes;
         self.unjudged_bytes %= beat.bytes;
         (batches > 0).then(|| beat.tick * batches as u32)
@@ -190,6 +190,9 @@ impl<P: Policy> Endpoint for Link<P> {
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
         let link = &mut self.parts;
         self.policy.before_tick(link, now);
+        if link.schedule.is_ramping() {
+            link.meter.restart();
+        }
         if let Some(reading) = link.meter.tick().filter(|_| link.is_active()) {
             link.port.tell(LinkEvent::Carried(reading), now);
         }
@@ -237,7 +240,7 @@ impl<P: Policy> Endpoint for Link<P> {
     fn handle_bytes(&mut self, now: Instant, count: usize) -> Result<(), LinkError> {
         self.parts.unjudged_bytes += count;
         self.parts.meter.received(count);
-        self.parts.lead.received(count, self.parts.schedule.beat(Direction::Down));
+        self.parts.lead.received(count, self.parts.schedule.beat_down());
         let delay = self.policy.heard(now);
         self.parts.port.tell(LinkEvent::Heard { bytes: count, delay }, now);
         Ok(())

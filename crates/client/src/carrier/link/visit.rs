@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use shelf_net::{
-    entry::Welcome,
     host::Stream,
     identity::ServerId,
     lane::CIRCUITS_PER_LINK,
@@ -67,12 +66,12 @@ impl Link<Visit> {
         shared: Arc<Shared>,
         port: Port,
         guard: Guard,
-        Welcome { lane, is_brief, .. }: Welcome,
+        schedule: Schedule,
         ushers: Ushers,
         round_trip: Duration,
         now: Instant,
     ) -> Self {
-        let schedule = Schedule::of_visit(lane, is_brief, now);
+        let lane = schedule.lane();
         let window = timing::reading_window(lane, round_trip);
         let mut link = Parts::new(shared, port, guard, lane, schedule, window);
         let mut policy = Visit {
