@@ -174,6 +174,7 @@ The test of alarms that share a thread now stops the clock until its first alarm
 The controller's timetable and the history's `VISIT_STEPS` have the new ends. `a_visit_steps_down_on_the_marks_…` now wants each step within 1 s of its own age, where that was a mark. The observer watches `sprint` again, as well as `jog`.
 
 **P6's judge** now knows the warm opening of a `pocket` link that was left for a cause, as it did that of a new one ([B3600](bugs/b3600-the-judge-took-a-warm-opening-for-demand.md)). It has had no second reader.
+
 ### A quicker launch
 
 A visit's request now names ushers, so `Packet::visit_asked` and `a_guard_that_hangs_up_…` know it by its new length. P6's checker wants the exact size of each batch in a launch's ramp.

@@ -170,6 +170,11 @@ impl Circuit {
         self.pulse.is_stalled || self.is_being_built() && self.pulse.is_overdue()
     }
 
+    /// Whether not even its usher has answered.
+    pub fn awaits_usher(&self) -> bool {
+        self.approach.is_some() && self.tether.is_none()
+    }
+
     /// Whether it sends cells.
     pub fn is_sending(&self) -> bool {
         self.running.as_ref().is_some_and(|running| !running.is_draining)

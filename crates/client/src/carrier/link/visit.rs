@@ -175,7 +175,8 @@ impl Visit {
     /// The leg to run, if one is missing.
     ///
     /// At a start they go in the order of their paths. Which handshake ends first is up to the
-    /// relays' ticks, so a later path goes first only when an earlier one is well behind it.
+    /// relays' ticks, so a later path goes first only when an earlier one is well behind it:
+    /// by a whole handshake, or by [`OVERTAKE_AFTER`].
     fn next_leg(&mut self, legs: &Legs, now: Instant) -> Option<CircuitId> {
         let running = legs.count(Circuit::is_running);
         let Some(best) = legs.best_ready(now).filter(|_| running < CIRCUITS_PER_LINK) else {
@@ -190,7 +191,7 @@ impl Visit {
             legs.circuits.iter().find(|(_, it)| fits(it)).map(|(id, _)| *id)
         };
         let built = first(Circuit::is_built);
-        let is_due = built == first(|it| !it.is_draining() && !it.is_stuck())
+        let is_due = built == first(|it| !it.is_draining() && !it.is_stuck() && !it.awaits_usher())
             || now - *self.overtaken_at.get_or_insert(now) >= OVERTAKE_AFTER;
         built.filter(|_| is_due)
     }

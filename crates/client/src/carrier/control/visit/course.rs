@@ -229,7 +229,8 @@ impl Course {
 
     /// Gets ready to follow the steady link, if that has just dialled the likeliest next guard.
     pub fn expect_move(&self, dials: &[Guard], turn: &mut Turn) {
-        let has_link = matches!(self.phase, Phase::Running(_) | Phase::Resting);
+        let has_link =
+            matches!(self.phase, Phase::Dialling { .. } | Phase::Running(_) | Phase::Resting);
         let Some(stay) = self.stay.as_ref().filter(|_| has_link && !dials.is_empty()) else {
             return;
         };
