@@ -24,6 +24,8 @@ const DIAL_MAX: Duration = Duration::from_secs(5);
 const PING_AFTER: Duration = Duration::from_millis(300);
 /// How long one [`Connection::keep_open`] counts.
 const KEPT_FOR: Duration = Duration::from_secs(10);
+/// A write takes longer only on a connection that is blocked, or has ended.
+const LAST_PACKET_WAIT_MAX: Duration = Duration::from_millis(2);
 /// Room for a block in every call.
 const UNSENT_BYTES_MAX: usize = CALLS_PER_CONNECTION_MAX * (48 << 10);
 
@@ -33,8 +35,11 @@ pub type Arrival = (Frame, Option<Duration>);
 pub struct Connection {
     pub contact: Contact,
     state: Mutex<State>,
-    outbox: Outbox<()>,
+    /// A sender that comes with a frame is dropped once that has been written.
+    outbox: Outbox<Option<oneshot::Sender<()>>>,
     owed: Notify,
+    /// A reply has come, or the connection has ended.
+    heard: Notify,
     turns: Semaphore,
     /// How long dialling took, once it has ended either way.
     dial_time: SetOnce<Duration>,
@@ -48,6 +53,7 @@ struct State {
     /// The ping on this connection that nothing has followed yet.
     pinged_at: Option<Instant>,
     last_number: u32,
+    replies: u64,
     /// Abandoned calls stay until they are answered: their silence counts too.
     unanswered: BTreeMap<u32, oneshot::Sender<Arrival>>,
 }
@@ -83,6 +89,7 @@ impl Connection {
             kept: Instant::now()..Instant::now(),
             pinged_at: None,
             last_number: 0,
+            replies: 0,
             unanswered: BTreeMap::new(),
         };
         Self {
@@ -90,6 +97,7 @@ impl Connection {
             state: Mutex::new(state),
             outbox: Outbox::new(),
             owed: Notify::new(),
+            heard: Notify::new(),
             turns: Semaphore::new(CALLS_PER_CONNECTION_MAX),
             dial_time: SetOnce::new(),
         }
@@ -151,13 +159,41 @@ impl Connection {
         self.dial_time.get().copied()
     }
 
-    /// Ends when the dialling would have, had no earlier call needed this connection.
-    pub async fn mimic_dial(&self) {
-        let start = self.kept_since().unwrap_or_else(Instant::now);
+    /// Ends when dialling from `start` would have, had no earlier call needed this connection.
+    pub async fn mimic_dial(&self, start: Instant) {
+        let start = self.kept_since().map_or(start, |kept| kept.min(start));
         let end = start + *self.dial_time.wait().await;
         // Even a timer that is due can take a millisecond.
         if end > Instant::now() {
             sleep_until(end).await;
+            self.mimic_last_packet().await;
+        }
+    }
+
+    /// A handshake's last packet goes just ahead of the first call, and holds it up if it is late.
+    async fn mimic_last_packet(&self) {
+        let (until_written, written) = oneshot::channel();
+        let ping = Frame::empty(frame::PING).numbered(frame::UNANSWERED);
+        self.outbox.push(ping, Some(until_written));
+        let _ = timeout(LAST_PACKET_WAIT_MAX, written).await;
+    }
+
+    /// How many replies it has brought.
+    pub fn replies(&self) -> u64 {
+        self.state.lock().replies
+    }
+
+    /// Waits until it has brought `count` replies. False if it has ended.
+    pub async fn wait_for_replies(&self, count: u64) -> bool {
+        loop {
+            let heard = self.heard.notified();
+            if self.health().ended_at.is_some() {
+                return false;
+            }
+            if self.replies() >= count {
+                return true;
+            }
+            heard.await;
         }
     }
 
@@ -171,11 +207,11 @@ impl Connection {
             state.unanswered.retain(|_, caller| !caller.is_closed());
         }
         let (caller, reply) = oneshot::channel();
-        let number = state.last_number.wrapping_add(1);
+        let number = (state.last_number + 1) % frame::UNANSWERED;
         state.last_number = number;
         state.unanswered.insert(number, caller);
         state.health.silent_since.get_or_insert_with(Instant::now);
-        self.outbox.push(request.numbered(number), ());
+        self.outbox.push(request.numbered(number), None);
         self.owed.notify_one();
         Ok(reply)
     }
@@ -194,6 +230,7 @@ impl Connection {
         if cause != Some(io::ErrorKind::TimedOut) {
             (state.health.silent_since, state.health.deaf_since) = (None, None);
         }
+        self.heard.notify_waiters();
     }
 
     async fn carry(&self, host: &Host) -> io::Result<()> {
@@ -225,6 +262,8 @@ impl Connection {
                 let silent_since = (!state.unanswered.is_empty()).then(Instant::now);
                 state.health = Health { silent_since, proven: true, ..Health::default() };
                 state.pinged_at = None;
+                state.replies += 1;
+                self.heard.notify_waiters();
                 drop(caller.send((reply, transfer)));
             }
         }

@@ -20,6 +20,8 @@ const READ_STEP_BYTES: usize = 64 << 10;
 
 /// The request that every router answers by itself.
 pub const PING: u8 = 0;
+/// The number of a ping that wants no reply. No call has it.
+pub const UNANSWERED: u32 = u32::MAX;
 
 // The tags of replies. A request's tag is its kind.
 pub const DONE: u8 = 0;

@@ -4,12 +4,14 @@
 
 mod arrival;
 mod connection;
+mod dial;
 mod frame;
 mod peers;
 mod router;
 
 use std::time::Duration;
 
+pub use dial::{Dial, SignOfLife};
 pub use frame::BODY_BYTES_MAX;
 pub use peers::{BACKGROUND_CONNECTIONS_MAX, CONNECTIONS_MAX, Peers};
 pub use router::{Busy, Handler, Router};

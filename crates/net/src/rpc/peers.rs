@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::{
-    CALLS_PER_CONNECTION_MAX, Call, CallError, Router,
+    CALLS_PER_CONNECTION_MAX, Call, CallError, Dial, Router, SignOfLife,
     connection::{Arrival, Connection, Health},
     frame::Frame,
 };
@@ -106,13 +106,21 @@ impl Peers {
     /// that is kept open would be there anyway, and a missing one needs a real handshake.
     pub async fn mimic_dial(&self, id: &ServerId) {
         if let Some(connection) = self.open(id) {
-            connection.mimic_dial().await;
+            connection.mimic_dial(Instant::now()).await;
         }
     }
 
     /// How long the open connection to a peer took to dial.
     pub fn dial_time(&self, id: &ServerId) -> Option<Duration> {
-        self.open(id).filter(|it| it.health().proven)?.dial_time()
+        self.open(id)?.dial_time()
+    }
+
+    /// Connects ahead of a call that may follow. A warm peer needs nothing, and a full pool has no room.
+    pub fn dial_ahead(&self, to: &Contact, sign: SignOfLife) -> Option<Dial> {
+        if self.is_warm(&to.id) {
+            return None;
+        }
+        Some(Dial::begin(self.connection(to).ok()?, sign))
     }
 
     /// Whether a call would go out at once, even after [`Self::mimic_dial`].

@@ -160,6 +160,9 @@ impl Router {
             let request = Frame::read_within(&mut requests, self.bounds.request_bytes);
             let request = timeout(3 * IDLE_MAX, request).await??;
             let number = request.number();
+            if (request.tag(), number) == (frame::PING, frame::UNANSWERED) {
+                continue;
+            }
             let outbox = outbox.clone();
             self.dispatch(host, peer, &request, move |reply, share| {
                 outbox.push(reply.numbered(number), (place, share));

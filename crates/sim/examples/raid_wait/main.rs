@@ -6,7 +6,6 @@
 //! ```
 
 mod line;
-mod slow_start;
 mod steady;
 mod visit_report;
 mod visits;

@@ -16,7 +16,7 @@ use shelf_net::{identity::ServerId, lane::Lane};
 use shelf_sim::{Cluster, World};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Args, line::Lines, slow_start};
+use crate::{Args, line::Lines};
 
 const MIB: usize = 1 << 20;
 /// Log-normal, with a median of 150 KB, and cut off so that a tenth have 1 MiB.
@@ -78,7 +78,7 @@ pub fn run(seed: u64, args: &Args) -> Vec<Sample> {
         let cluster = &args.start_cluster(&world);
         let files = publish(cluster).await;
         let _loss = world.lose_packets(args.round_trip(), args.loss_percent / 100.0);
-        let _slow_start = args.slow_start.then(|| slow_start::model(&world));
+        let _slow_start = args.slow_start.then(|| world.slow_start());
         let lines = Lines::new(&world, args);
         let game = Game { seed, args, cluster, lines, files, raids: RefCell::default() };
         let seat = async |_| {

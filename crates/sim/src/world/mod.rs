@@ -6,6 +6,7 @@ mod machine;
 mod network;
 mod pipe;
 mod scheduler;
+mod slow_start;
 mod stream;
 mod tap;
 mod trace;

@@ -299,10 +299,12 @@ impl Gatherer {
     ) -> Loaded {
         self.stats.metrics.gets.inc();
         let (started, was_connected) = (Instant::now(), self.peers.is_connected(&holder.id));
+        // A first call is measured with its handshake, even if that was made ahead.
+        let ahead = self.peers.dial_time(&holder.id).filter(|_| !was_connected).unwrap_or_default();
         let block = get.await?;
         self.stats.budget.earn();
         if holder.id != self.node.id {
-            self.stats.latency.record(started.elapsed(), was_connected);
+            self.stats.latency.record(ahead + started.elapsed(), was_connected);
         }
         Ok(block)
     }

@@ -4,5 +4,6 @@ pub mod cache;
 pub mod gather;
 mod hedge;
 pub mod metrics;
+mod race;
 mod rescue;
 pub mod search;

@@ -1,6 +1,6 @@
 //! The search for one block, in ever wider waves of holders.
 
-use std::{cmp::Reverse, mem, ops::Range, sync::Arc, time::Duration};
+use std::{cmp::Reverse, mem, ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::FuturesUnordered};
 use shelf_format::{BlockAddress, CheckedBlock};
@@ -8,13 +8,15 @@ use shelf_net::{
     identity::{Contact, ServerId},
     placement::{self, COPIES, Placement},
     roster::Roster,
+    rpc::{Dial, SignOfLife},
 };
 use shelf_node::displaced;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::{
     cache::Cache,
     gather::{Gatherer, Lack, Loaded},
+    race::Race,
 };
 
 /// A write that met silent or full holders nearly always landed above this rank.
@@ -49,6 +51,8 @@ pub struct Search<'a> {
     put_off: Vec<Holder>,
     /// The holders of displaced copies that have been asked or put off.
     displaced: Vec<ServerId>,
+    /// Once a client's read has had to dial the rightful holders.
+    race: Option<Race>,
     awaited: Vec<Holder>,
     replies: FuturesUnordered<BoxFuture<'a, (Holder, Loaded)>>,
     /// Rightful holders that say they lack the block.
@@ -80,6 +84,7 @@ impl<'a> Search<'a> {
             depth: 0,
             put_off: Vec::new(),
             displaced: Vec::new(),
+            race: None,
             awaited: Vec::new(),
             replies: FuturesUnordered::new(),
             lacking: Vec::new(),
@@ -99,15 +104,8 @@ impl<'a> Search<'a> {
         let began = Instant::now();
         let end = began + if stats.is_crowded() { INSIST_IN_A_CROWD_FOR } else { INSIST_FOR };
         loop {
-            for holder in holders {
-                if stats.is_crowded()
-                    && let Some(block) = self.wait_for_the_living().await
-                {
-                    return Some(block);
-                }
-                if let Some(block) = self.wave(vec![holder]).await {
-                    return Some(block);
-                }
+            if let Some(block) = self.ask_in_turn(holders).await {
+                return Some(block);
             }
             if self.busy.is_empty() || Instant::now() >= end || self.doubts_refusals(began) {
                 break;
@@ -129,6 +127,57 @@ impl<'a> Search<'a> {
         }
         let holders = self.add_displaced();
         self.wave(holders).await
+    }
+
+    async fn ask_in_turn(&mut self, mut holders: Vec<Holder>) -> Option<CheckedBlock> {
+        while !holders.is_empty() {
+            let found = match self.gatherer.stats.is_crowded() {
+                true => self.wait_for_the_living().await,
+                false => self.put_quickest_first(&mut holders).await,
+            };
+            if found.is_some() || holders.is_empty() {
+                return found;
+            }
+            if let Some(block) = self.wave(vec![holders.remove(0)]).await {
+                return Some(block);
+            }
+        }
+        None
+    }
+
+    /// Unless the first of `holders` is warm, finds the one that a client's read can ask soonest.
+    /// Those that refuse a connection are put off. An earlier request may bring the block meanwhile.
+    async fn put_quickest_first(&mut self, holders: &mut Vec<Holder>) -> Option<CheckedBlock> {
+        let (cache, Gatherer { peers, stats, .. }) = (self.cache?, self.gatherer);
+        let drawn = holders[0];
+        // Speed must not move much load to a holder that can bear it less.
+        let is_favoured = |it: &Holder| {
+            *it == drawn || it.ease >= drawn.ease / 2 && !stats.is_late(&it.contact.id)
+        };
+        if let Some(at) =
+            holders.iter().position(|it| is_favoured(it) && peers.is_warm(&it.contact.id))
+        {
+            holders[..=at].rotate_right(1);
+            return None;
+        }
+        let race = self.race.get_or_insert_with(|| {
+            let sign =
+                if cache.is_popular(self.address) { SignOfLife::Assumed } else { SignOfLife::Ping };
+            let contacts = holders.iter().map(|it| &it.contact);
+            Race::begin(peers, contacts, sign, stats.latency.patience(false))
+        });
+        let runners = Vec::from_iter(holders.iter().map(|it| (it.contact.id, is_favoured(it))));
+        let mut finish = pin!(race.finish(&runners));
+        let awaited = self.awaited.clone();
+        let finish = tokio::select! {
+            biased;
+            Some(block) = self.wait(&awaited, UNHURRIED) => return Some(block),
+            finish = &mut finish => finish,
+        };
+        self.put_off.extend(holders.extract_if(.., |it| finish.refused.contains(&it.contact.id)));
+        self.race.iter_mut().for_each(|race| finish.refused.iter().for_each(|id| race.forget(id)));
+        holders.sort_by_key(|it| Some(it.contact.id) != finish.winner);
+        None
     }
 
     /// Whether a client's read should stop asking busy holders, since they may be hiding the block.
@@ -251,7 +300,8 @@ impl<'a> Search<'a> {
         if let Some(block) = self.hedge(holders.len()).await {
             return Some(block);
         }
-        let patience = self.patience(&holders);
+        let have_had_it = holders.iter().all(|it| self.is_overdue(it));
+        let patience = if have_had_it { Duration::ZERO } else { self.patience(&holders) };
         holders.iter().for_each(|holder| self.ask(*holder));
         self.wait(&holders, patience).await
     }
@@ -276,22 +326,44 @@ impl<'a> Search<'a> {
         let peers = &self.gatherer.peers;
         let handshake = || holders.iter().filter_map(|it| peers.dial_time(&it.contact.id)).max();
         self.gatherer.stats.latency.guess(handshake);
+        let latency = &self.gatherer.stats.latency;
+        if let [holder] = holders
+            && let Some(handshake) = self.dial(holder).and_then(Dial::took)
+        {
+            // A block passes a new connection's first window, which takes further round trips.
+            return (latency.patience(true) + handshake).min(latency.patience(false));
+        }
         // A client gains nothing from a connection that another's read has opened.
         let are_ready = holders.iter().all(|it| match self.cache {
             Some(_) => peers.is_warm(&it.contact.id),
             None => peers.is_connected(&it.contact.id),
         });
-        self.gatherer.stats.latency.patience(are_ready)
+        latency.patience(are_ready)
     }
 
     fn is_deaf(&self, holder: &Holder) -> bool {
         self.gatherer.peers.is_deaf(&holder.contact.id, self.patience(&[*holder]))
+            || self.is_overdue(holder)
+    }
+
+    fn is_overdue(&self, holder: &Holder) -> bool {
+        self.race.as_ref().is_some_and(|race| race.is_overdue(&holder.contact.id))
+    }
+
+    fn dial(&self, holder: &Holder) -> Option<&Dial> {
+        self.race.as_ref()?.dial(&holder.contact.id)
     }
 
     fn ask(&mut self, holder: Holder) {
         let (gatherer, cache, address, to) =
             (self.gatherer, self.cache, self.address, holder.contact);
+        let must_mimic_dial = cache.is_some() && self.dial(&holder).is_none();
         let get = async move {
+            if must_mimic_dial {
+                // One slow handshake must not spoil a connection for life. A search moves on by then.
+                let longest = gatherer.stats.latency.patience(false);
+                let _ = timeout(longest, gatherer.peers.mimic_dial(&to.id)).await;
+            }
             match cache {
                 Some(cache) => cache.get(gatherer, &to, address).await,
                 None => gatherer.timed(&to, gatherer.load(&to, address).map_ok(|it| it.0)).await,

@@ -136,6 +136,11 @@ impl Fleet {
         (0..3).any(|rank| self.holder(address, rank).member == self.seats.last().unwrap().member)
     }
 
+    /// Whether the courier keeps a connection to the seat.
+    pub fn is_warm(&self, seat: &Seat) -> bool {
+        self.seats.last().unwrap().node.peers.is_warm(&seat.node.id)
+    }
+
     pub fn copies(&self, address: BlockAddress) -> usize {
         self.seats.iter().filter(|seat| seat.store.contains(&address)).count()
     }

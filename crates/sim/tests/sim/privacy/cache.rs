@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::{Rng, seq::IndexedRandom};
-use shelf_format::{DATA_COLUMNS, StripeName};
+use shelf_format::{BLOCK_BYTES, DATA_COLUMNS, StripeName};
 use shelf_net::{errand::Errand, roster::House, rpc::Router};
 use shelf_server::{Limits, Node, courier::Courier, holder::Holder};
 use shelf_sim::{
@@ -45,6 +45,8 @@ struct Setting {
     loss: f64,
     /// Each connection's bytes a second. Without it, a block travels as fast as a ping.
     rate: Option<f64>,
+    /// Whether connections begin in TCP's slow start.
+    slow_start: bool,
     /// What each server may send.
     bandwidth: Option<u64>,
     /// Whether other reads have just used the courier's connections.
@@ -72,6 +74,7 @@ fn settings() -> Vec<Setting> {
         columns: DATA_COLUMNS,
         loss: 0.0,
         rate: None,
+        slow_start: false,
         bandwidth: None,
         busy: true,
         overlaps: false,
@@ -96,6 +99,7 @@ fn settings() -> Vec<Setting> {
             gap: at_once.clone(),
             ..lone.clone()
         },
+        Setting { name: "one circuit, slow start", slow_start: true, ..lone.clone() },
         Setting { name: "one circuit, frozen", meddling: freeze, columns: DATA_COLUMNS, ..lone },
         meddles("slows a disk", Meddling::SlowsDisk),
         Setting { name: "at once", overlaps: true, gap: at_once, ..soon.clone() },
@@ -182,6 +186,17 @@ fn narrow(world: &World, rate: f64) -> Tap {
     })
 }
 
+/// Slow start, in which a block's first bytes come at once and only its last are late.
+fn start_slowly(world: &World) -> [Tap; 2] {
+    let late = world.slow_start();
+    let drawn_out = world.tap(|packet| {
+        if packet.bytes.len() > BLOCK_BYTES {
+            packet.drip = std::mem::take(&mut packet.delay);
+        }
+    });
+    [late, drawn_out]
+}
+
 fn trials(setting: &Setting, seed: u64, count: usize, plain_cache: bool) -> Vec<Sample> {
     World::run(seed, async |world| {
         // The pieces of one write share their jitter.
@@ -189,6 +204,7 @@ fn trials(setting: &Setting, seed: u64, count: usize, plain_cache: bool) -> Vec<
         let far = Conditions { delay: 10 * MS, spread: 40 * MS, ..Conditions::default() };
         world.set_conditions(Conditions { jitter, loss: setting.loss, ..far });
         let _tap = setting.rate.map(|rate| narrow(&world, rate));
+        let _slow_start = setting.slow_start.then(|| start_slowly(&world));
         let servers = setting.servers;
         // Among 30 servers, the fullest holder can have twice its share.
         let slots = if servers == 30 { 100 } else { 10 + 1080 / servers };

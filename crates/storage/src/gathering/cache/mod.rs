@@ -19,7 +19,7 @@ use shelf_net::{
     identity::Contact,
 };
 use shelf_node::{Node, expiring::Expiring};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::warm::always_warm;
 use self::{
@@ -70,16 +70,13 @@ impl Cache {
         })
     }
 
-    /// Gets a block from `holder`, or ends as and when that would have.
+    /// Gets a block from `holder`, or ends as and when that would have, once it is dialled.
     pub async fn get(
         self: &Arc<Self>,
         from: &Gatherer,
         holder: &Contact,
         at: BlockAddress,
     ) -> Loaded {
-        // One slow handshake must not spoil a connection for life. A search moves on by then.
-        let longest = from.stats.latency.patience(false);
-        let _ = timeout(longest, from.peers.mimic_dial(&holder.id)).await;
         let load = || self.clone().load(from.clone(), *holder, at);
         let get = async {
             match self.blocks.look_up(at, holder.id, load) {
@@ -162,7 +159,7 @@ impl Cache {
         at: BlockAddress,
     ) -> Result<(), Lack> {
         let call = LagKind::Call(holder.id);
-        match self.is_popular(at).then(|| self.lags.sample(call)).flatten() {
+        match self.count_hit(at).then(|| self.lags.sample(call)).flatten() {
             Some(took) => lag::wait_for(Instant::now() + took).await,
             None => {
                 let (started, was_connected) =
@@ -183,13 +180,20 @@ impl Cache {
         Ok(())
     }
 
+    /// Whether the next hit may leave the block's holders alone.
+    pub(super) fn is_popular(&self, address: BlockAddress) -> bool {
+        self.hits.lock().get(&address).is_some_and(|(count, asked_at)| {
+            *count >= POPULAR_AFTER && asked_at.elapsed() < POPULAR_ASK_EVERY
+        })
+    }
+
     /// Counts a hit, and says whether it may skip its call.
-    fn is_popular(&self, address: BlockAddress) -> bool {
-        let (mut hits, now) = (self.hits.lock(), Instant::now());
-        let (count, asked_at) = hits.get(&address).copied().unwrap_or((0, now));
-        let skips = count >= POPULAR_AFTER && now < asked_at + POPULAR_ASK_EVERY;
+    fn count_hit(&self, address: BlockAddress) -> bool {
+        let skips = self.is_popular(address);
         if !skips {
-            hits.insert(address, (count.saturating_add(1), now));
+            let mut hits = self.hits.lock();
+            let count = hits.get(&address).map_or(0, |(count, _)| *count);
+            hits.insert(address, (count.saturating_add(1), Instant::now()));
         }
         skips
     }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use shelf_sim::{World, world::Tap};
+use super::{Tap, World};
 
 /// Ten segments, as on Linux.
 const FIRST_WINDOW_BYTES: usize = 14_480;
@@ -20,15 +20,18 @@ struct Sender {
     last_left_at: Duration,
 }
 
-pub fn model(world: &World) -> Tap {
-    let mut senders = BTreeMap::new();
-    let distances = world.clone();
-    world.tap(move |packet| {
-        let round_trip = 2 * distances.delay(packet.from, packet.to);
-        let key = (packet.connection, packet.from_dialler);
-        let sender = senders.entry(key).or_insert_with(Sender::new);
-        packet.delay += sender.send(packet.at, packet.bytes.len(), round_trip) - packet.at;
-    })
+impl World {
+    /// Has every connection begin in slow start, from its next write.
+    pub fn slow_start(&self) -> Tap {
+        let mut senders = BTreeMap::new();
+        let distances = self.clone();
+        self.tap(move |packet| {
+            let round_trip = 2 * distances.delay(packet.from, packet.to);
+            let key = (packet.connection, packet.from_dialler);
+            let sender = senders.entry(key).or_insert_with(Sender::new);
+            packet.delay += sender.send(packet.at, packet.bytes.len(), round_trip) - packet.at;
+        })
+    }
 }
 
 impl Sender {

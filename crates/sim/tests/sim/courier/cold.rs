@@ -1,0 +1,96 @@
+//! Reads in a fleet so large that the courier is connected to few of its holders.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use shelf_format::{DATA_COLUMNS, Stripe};
+use shelf_net::placement::COPIES;
+use shelf_sim::{Conditions, World, world::Tap};
+use tokio::time::sleep;
+
+use super::fleet::{Fleet, MS, addresses};
+
+const ROUND_TRIP: Duration = Duration::from_millis(80);
+/// Long enough for the connections that earlier work opened to close.
+const REST: Duration = Duration::from_secs(70);
+
+/// A fleet whose courier has learnt how long reads take, and stripes that it has not read.
+async fn cold_fleet(world: &World, servers: usize, stripes: usize) -> (Fleet, Vec<Stripe>, Tap) {
+    let fleet = Fleet::new(world, servers, ROUND_TRIP);
+    let mut stripes = fleet.publish(stripes + 1).await;
+    sleep(REST).await;
+    let slow_start = world.slow_start();
+    read_data(&fleet, &stripes.pop().unwrap()).await;
+    (fleet, stripes, slow_start)
+}
+
+async fn read_data(fleet: &Fleet, stripe: &Stripe) -> Vec<Duration> {
+    let reads = (0..DATA_COLUMNS as u8).map(|column| fleet.read(stripe, column));
+    join_all(reads).await.into_iter().map(Result::unwrap).collect()
+}
+
+#[test]
+fn frozen_and_dead_holders_cost_a_cold_read_no_time_and_no_second_request() {
+    World::run(1, async |world| {
+        let (fleet, stripes, _tap) = cold_fleet(&world, 600, 1).await;
+        let is_cold = |at| (0..COPIES).all(|it| !fleet.is_warm(fleet.holder(at, it)));
+        let mut tried = 0;
+        for address in addresses(&stripes[0]).filter(|at| is_cold(*at)) {
+            let [frozen, dead] =
+                [0, 1].map(|it| &fleet.holder(address, (tried + it) % COPIES).machine);
+            frozen.pause();
+            dead.isolate();
+            let gets = fleet.metric("gets");
+            let took = fleet.read(&stripes[0], address.column).await.unwrap();
+            assert!(took <= 4 * ROUND_TRIP + 20 * MS, "{took:?}");
+            assert_eq!(fleet.metric("gets"), gets + 1);
+            frozen.resume();
+            dead.heal();
+            sleep(REST).await;
+            tried += 1;
+        }
+        assert!(tried >= 9, "{tried}");
+    });
+}
+
+#[test]
+fn a_block_whose_holders_all_froze_is_rebuilt_after_one_wait_and_not_three() {
+    World::run(2, async |world| {
+        let (fleet, stripes, _tap) = cold_fleet(&world, 600, 1).await;
+        let is_cold = |at| (0..COPIES).all(|it| !fleet.is_warm(fleet.holder(at, it)));
+        let address = addresses(&stripes[0]).find(|at| is_cold(*at)).unwrap();
+        (0..COPIES).for_each(|rank| fleet.holder(address, rank).machine.pause());
+        let took = fleet.read(&stripes[0], address.column).await.unwrap();
+        assert!(took <= 22 * ROUND_TRIP, "{took:?}");
+    });
+}
+
+/// For `journal/cold-holders.md`. Each sample is the slowest of 16 blocks that are read at once.
+#[test]
+#[ignore = "a measurement"]
+fn cold_reads_among_3000_servers() {
+    for (name, spread, victims) in
+        [("calm", 0, 0), ("raid", 0, 300), ("uneven", 70, 0), ("uneven, raid", 70, 300)]
+    {
+        let runs = crate::in_parallel(1..4, |&seed| {
+            World::run(seed, async |world| {
+                let (fleet, stripes, _tap) = cold_fleet(&world, 3000, 40).await;
+                let (delay, spread) = ((40 - spread / 2) * MS, spread * MS);
+                world.set_conditions(Conditions { delay, spread, ..Conditions::default() });
+                let (killed, frozen) = fleet.seats[..victims].split_at(victims / 2);
+                killed.iter().for_each(|it| it.machine.kill());
+                frozen.iter().for_each(|it| it.machine.pause());
+                let mut slowest = Vec::new();
+                for stripe in &stripes {
+                    slowest.extend(read_data(&fleet, stripe).await.into_iter().max());
+                    sleep(Duration::from_secs(2)).await;
+                }
+                slowest
+            })
+        });
+        let mut times = runs.concat();
+        times.sort();
+        let at = [50, 90, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+        println!("{name}: p50, p90 and worst {at:?}");
+    }
+}
