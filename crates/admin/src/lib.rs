@@ -4,6 +4,7 @@
 extern crate shelf_runtime;
 
 pub mod bridge;
+mod metrics;
 mod roster;
 pub mod steward;
 mod unit;

@@ -40,6 +40,9 @@ pub struct Settings {
     pub network: PathBuf,
     #[serde(default = "default_log_level")]
     pub log_level: LevelFilter,
+    // Off, so that no port is open unless it is asked for. Turn it on to be told of trouble. There is
+    // no gain to measure (journal/package-and-alerts.md).
+    pub metrics: Option<SocketAddr>,
 }
 
 /// `records.json`.
@@ -90,7 +93,7 @@ pub struct Folder(PathBuf);
 
 impl Settings {
     pub fn new(listen: SocketAddr) -> Self {
-        Self { listen, network: default_network(), log_level: default_log_level() }
+        Self { listen, network: default_network(), log_level: default_log_level(), metrics: None }
     }
 
     fn to_toml(&self) -> Result<String> {
@@ -101,10 +104,16 @@ impl Settings {
              # The network file, relative to this folder.\n\
              network = {}\n\n\
              # error, warn, info or debug\n\
-             log_level = \"{}\"\n",
+             log_level = \"{}\"\n\n\
+             # Serves Prometheus metrics at /metrics. It must be a loopback address.\n\
+             {}\n",
             self.listen,
             toml::Value::from(network),
             self.log_level.as_str().to_lowercase(),
+            match self.metrics {
+                Some(address) => format!("metrics = \"{address}\""),
+                None => "# metrics = \"127.0.0.1:9741\"".to_owned(),
+            },
         ))
     }
 }

@@ -3,6 +3,7 @@
 mod advice;
 mod folder;
 mod founding;
+mod gauges;
 mod health;
 mod houses;
 mod orders;
@@ -14,21 +15,20 @@ mod repair_time;
 mod safety;
 mod second;
 mod seeding;
+mod serve;
 mod status;
 mod succession;
 mod unpaid;
 mod zones;
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::Subcommand;
 pub use folder::{Folder, Settings};
 use shelf_net::identity::{Contact, ServerId};
-use shelf_runtime::{Reach, Threads, logging, process};
-use shelf_server::steward::{Config, Steward};
 
-pub use self::{passes::write_pass, remote::Remote};
+pub use self::{houses::Houses, passes::write_pass, remote::Remote};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -139,7 +139,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Found { cards, grace, private, usual_capacity } => {
             founding::found(&folder, cards, grace, private, usual_capacity)
         }
-        Command::Run => serve(folder),
+        Command::Run => serve::run(folder),
         Command::Unit => folder
             .settings()
             .and_then(|_| crate::unit::text("steward", folder.path()))
@@ -164,44 +164,4 @@ pub fn run(args: Args) -> Result<()> {
 
 fn parse_id(text: &str) -> Result<ServerId> {
     Ok(text.split_once('@').map_or(text, |(id, _)| id).parse()?)
-}
-
-fn serve(folder: Folder) -> Result<()> {
-    let settings = folder.settings()?;
-    let _claim = process::PidFile::claim(folder.path())?;
-    logging::use_file(&folder.log_path(), settings.log_level)?;
-    let (identity, directory) = (Arc::new(folder.identity()?), folder.directory()?);
-    let (id, ledger) = (ServerId::of(&identity), folder.ledger()?);
-    let (journal, unordered) = (folder.journal()?, folder.unordered());
-    let (mut queue, old_queue) = folder.queue()?;
-    if directory.network().steward(&id).is_none() {
-        eprintln!("The network does not name {id} as a steward. It waits to be added.");
-    }
-    shelf_runtime::run(Threads::ONE, async |machine| {
-        let reach = Reach::direct(directory.network().private);
-        let host = machine.server_host(&identity, settings.listen, reach)?;
-        eprintln!("Listening on {}. The log is {}.", settings.listen, folder.log_path().display());
-        let (records, for_records) = (folder.records(), folder.clone());
-        if !old_queue.is_empty() {
-            queue.add(&host, old_queue).await?;
-        }
-        let is_blank = folder.is_blank();
-        let failed = |error| io::Error::other(format!("{error:#}"));
-        let save = Arc::new(move |file: &_| folder.save(file).map_err(failed));
-        let save_records = Arc::new(move |it: &_| for_records.save_records(it).map_err(failed));
-        let config = Config {
-            identity,
-            directory,
-            is_blank,
-            save,
-            records,
-            save_records,
-            journal,
-            unordered,
-            queue,
-            ledger,
-        };
-        let _steward = Steward::start(host, config);
-        process::service_stopped().await
-    })
 }

@@ -41,12 +41,18 @@ pub struct Remote {
 
 impl Remote {
     pub fn of(folder: &Folder) -> Result<Self> {
-        let mut address = folder.settings()?.listen;
+        folder.settings()?;
         ensure!(
             process::running(folder.path()).is_some(),
             "the steward is not running. Start it with `lanternshelf steward run --dir {}`",
             folder.path().display()
         );
+        Self::unchecked(folder)
+    }
+
+    /// The same without checking that it runs, which the steward's own process cannot do.
+    pub(super) fn unchecked(folder: &Folder) -> Result<Self> {
+        let mut address = folder.settings()?.listen;
         match address {
             _ if !address.ip().is_unspecified() => {}
             SocketAddr::V4(_) => address.set_ip(Ipv4Addr::LOCALHOST.into()),

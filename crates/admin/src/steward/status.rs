@@ -37,33 +37,36 @@ use crate::{volunteer::rough_rate, worth::FleetWorth};
 const SERVERS_SHOWN_MAX: usize = 20;
 
 #[derive(Serialize)]
-struct Status {
+pub struct Status {
     fingerprint: String,
-    stewards: usize,
-    stewards_heard: usize,
+    pub stewards: usize,
+    pub stewards_heard: usize,
     /// Whether the chain names this steward.
     is_steward: bool,
-    caught_up: bool,
-    doubt: Option<Distrust>,
+    pub caught_up: bool,
+    pub doubt: Option<Distrust>,
     /// How many present servers are overdue.
     missing: usize,
-    applications: usize,
+    pub applications: usize,
     /// Always true. It stays for scripts that were written for 0.4.
     switched_over: bool,
     /// How many servers last ran each version.
     versions: BTreeMap<String, usize>,
     /// Why the command fails.
-    problems: Vec<String>,
+    pub problems: Vec<String>,
+    /// Whether one of them is that losing a tenth of the servers could destroy files.
+    #[serde(skip)]
+    pub is_unsafe: bool,
     front_page: Option<String>,
     /// In bytes.
-    room: Option<Outlook>,
+    pub room: Option<Outlook>,
     /// The bytes of files that fit in the free room, after parity and copies.
     room_for_files: Option<u64>,
     /// How long ago the steward added up the room.
     room_age_seconds: Option<u64>,
     /// By house, in bytes a second.
-    bandwidth: BTreeMap<House, Outlook>,
-    worth: FleetWorth,
+    pub bandwidth: BTreeMap<House, Outlook>,
+    pub worth: FleetWorth,
     unpaid: Vec<UnpaidStatus>,
     zones: Vec<ZoneStatus>,
     /// What to do.
@@ -111,6 +114,15 @@ struct ServerStatus {
 type Versions = BTreeMap<ServerId, Version>;
 
 pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
+    let status = gather(remote)?;
+    let text = if json { serde_json::to_string(&status)? + "\n" } else { status.to_text(all)? };
+    std::io::stdout().write_all(text.as_bytes())?;
+    ensure!(status.problems.is_empty(), "{}", status.problems.join(".\n"));
+    Ok(())
+}
+
+/// Asks this steward, the others, and some of the holders.
+pub fn gather(remote: &Remote) -> Result<Status> {
     let (agenda, directory, me) = (remote.agenda()?, remote.directory()?, remote.id());
     let troubles = match directory.network().steward(&me) {
         Some(_) => health::troubles(remote, &directory)?,
@@ -130,14 +142,12 @@ pub fn show(remote: &Remote, all: bool, json: bool) -> Result<()> {
     if status.is_steward {
         let problems =
             [safety::problem(remote, &directory)?, repair_time::problem(remote, &directory)?];
+        status.is_unsafe = problems[0].is_some();
         status.next.splice(..0, problems.iter().flatten().cloned());
         status.next.extend(safety::advice(&directory));
         status.problems.extend(problems.into_iter().flatten());
     }
-    let text = if json { serde_json::to_string(&status)? + "\n" } else { status.to_text(all)? };
-    std::io::stdout().write_all(text.as_bytes())?;
-    ensure!(status.problems.is_empty(), "{}", status.problems.join(".\n"));
-    Ok(())
+    Ok(status)
 }
 
 impl Status {
@@ -191,6 +201,7 @@ impl Status {
             switched_over: true,
             versions: counts,
             problems: troubles.iter().map(|(id, trouble)| trouble.explain(id)).collect(),
+            is_unsafe: false,
             front_page: roster.front_page().map(front_page_name),
             room: Outlook::of_room(report),
             room_for_files: Outlook::of_room(report).map(|it| files_in(it.free)),
@@ -212,7 +223,7 @@ impl Status {
         status
     }
 
-    fn count(&self, house: House, standing: &str) -> usize {
+    pub fn count(&self, house: House, standing: &str) -> usize {
         self.servers.iter().filter(|it| it.house == house && it.standing == standing).count()
     }
 

@@ -8,7 +8,6 @@ mod bandwidth;
 mod check;
 mod folder;
 mod init;
-mod metrics;
 mod records;
 mod resize;
 mod serve;

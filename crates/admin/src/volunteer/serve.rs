@@ -25,8 +25,9 @@ use super::{
     Folder, Settings,
     bandwidth::with_headers,
     folder::{RETIRING, SAVINGS},
-    metrics, records, resize, upgrade,
+    records, resize, upgrade,
 };
+use crate::metrics;
 
 /// The names of gauges, which `server status` reads.
 pub const OVER_CAPACITY: &str = "capacity_alarm";
@@ -141,11 +142,12 @@ pub fn run(folder: &Folder) -> Result<()> {
             }
             watch_store(&host, &blocks).await
         };
+        let measured = server.clone();
         tokio::select! {
             biased;
             stopped = process::service_stopped() => stopped.inspect(|()| log::info!("stopped")),
             lost = watch => lost,
-            failed = metrics::serve(metrics_listener, server.clone()) => failed,
+            failed = metrics::serve(metrics_listener, move || measured.metrics_text()) => failed,
             never = records::watch(files, &records_failing) => never,
             never = end_capacity_alarm(&host, folder, &settings, &over_capacity) => never,
             never = keep_roster_saved(&host, folder, &settings, &directory, &roster_unsaved) => never,

@@ -119,10 +119,7 @@ impl Settings {
             exact_rate(self.offered_bandwidth())
         );
         ensure!(self.repair_rate != Some(0), "the repair rate must be more than 0");
-        ensure!(
-            self.metrics.is_none_or(|address| address.ip().is_loopback()),
-            "metrics must listen on a loopback address, since they show when the server is busy"
-        );
+        crate::metrics::check(self.metrics)?;
         ensure!(
             self.paced_threads.max(self.work_threads) <= Some(THREADS_MAX),
             "a pool may have at most {THREADS_MAX} threads"

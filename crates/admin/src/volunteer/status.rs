@@ -31,9 +31,9 @@ use tokio::time::{Instant, sleep};
 use super::{
     Folder,
     folder::RETIRING,
-    metrics,
     serve::{OVER_CAPACITY, RECORDS_FAILING, ROSTER_UNSAVED, STORE_FREED},
 };
+use crate::metrics;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETIRE_POLL: Duration = Duration::from_secs(1);

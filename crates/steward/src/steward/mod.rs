@@ -162,22 +162,11 @@ struct Shared {
 
 impl Steward {
     pub fn start(host: Host, config: Config) -> Self {
-        let Config {
-            identity,
-            directory,
-            is_blank,
-            save,
-            records,
-            save_records,
-            journal,
-            unordered,
-            queue,
-            ledger,
-        } = config;
+        let Config { identity, directory, is_blank, journal, ledger, .. } = config;
         let legacy = Legacy {
             known: Some(directory.known()).filter(|it| !is_blank && it.old_lists().count() > 0),
             grants: ledger.state().old_grants().collect(),
-            unordered,
+            unordered: config.unordered,
         };
         let needs_old_files = legacy.known.is_some() && !journal.state().has_carried;
         let desk = Desk::new(host.clone(), identity.clone(), directory.clone(), journal);
@@ -196,12 +185,12 @@ impl Steward {
             has_news: Notify::new(),
             leaving: Mutex::default(),
             own_keys: Mutex::default(),
-            queue: tokio::sync::Mutex::new(queue),
+            queue: tokio::sync::Mutex::new(config.queue),
             granted: Mutex::default(),
             started_blank: is_blank,
             memories: Mutex::default(),
-            records: Mutex::new(records),
-            save_records: tokio::sync::Mutex::new(save_records),
+            records: Mutex::new(config.records),
+            save_records: tokio::sync::Mutex::new(config.save_records),
             usage: Mutex::default(),
             unpaid: Mutex::default(),
             charges: Mutex::default(),
@@ -220,7 +209,7 @@ impl Steward {
             identity,
             directory,
         });
-        shared.keep_directory(save);
+        shared.keep_directory(config.save);
         let _tasks = vec![
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_watch()),
             shared.host.spawn_owned(Pool::Work, shared.clone().keep_list()),

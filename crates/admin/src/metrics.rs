@@ -1,23 +1,30 @@
-//! The Prometheus endpoint.
+//! The Prometheus endpoint of a server or steward.
 
 use std::{
     collections::BTreeMap,
     future::pending,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::{
     Router,
     http::{HeaderMap, StatusCode, header, uri::Authority},
     routing::get,
 };
-use shelf_server::Server;
 use tokio::net::TcpListener;
 
 pub const PREFIX: &str = "lanternshelf";
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Whether metrics may be served at `address`.
+pub fn check(address: Option<SocketAddr>) -> Result<()> {
+    ensure!(
+        address.is_none_or(|address| address.ip().is_loopback()),
+        "metrics must listen on a loopback address, since they show when the server is busy"
+    );
+    Ok(())
+}
 
 pub async fn listen(address: Option<SocketAddr>) -> Result<Option<TcpListener>> {
     let Some(address) = address else { return Ok(None) };
@@ -25,10 +32,14 @@ pub async fn listen(address: Option<SocketAddr>) -> Result<Option<TcpListener>> 
     TcpListener::bind(address).await.map(Some).with_context(failed)
 }
 
-pub async fn serve(listener: Option<TcpListener>, server: Arc<Server>) -> Result<()> {
+/// Answers each request with `text`. With no listener it only waits.
+pub async fn serve(
+    listener: Option<TcpListener>,
+    text: impl Fn() -> String + Clone + Send + Sync + 'static,
+) -> Result<()> {
     let Some(listener) = listener else { return pending().await };
     let answer = async move |headers: HeaderMap| {
-        let text = names_this_machine(&headers).then(|| server.metrics_text());
+        let text = names_this_machine(&headers).then(&text);
         text.map(|text| ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)).ok_or(StatusCode::FORBIDDEN)
     };
     Ok(axum::serve(listener, Router::new().route("/metrics", get(answer))).await?)

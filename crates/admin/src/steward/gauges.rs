@@ -1,0 +1,116 @@
+//! A steward's metrics: what `steward status` finds, as counts and whole percents.
+//!
+//! Whoever collects them keeps their history. So they name no server, operator or pass, and the room
+//! is too coarse to date a publish. None follows reads. `packaging/alerts.yml` has rules for them.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
+
+use prometheus_client::{
+    encoding::text,
+    metrics::{family::Family, gauge::Gauge},
+    registry::Registry,
+};
+use shelf_net::roster::House;
+
+use super::{
+    Folder,
+    remote::Remote,
+    status::{self, Status},
+};
+use crate::metrics::PREFIX;
+
+/// They are gathered this often in a grace period, so usually once a minute.
+const ROUNDS_PER_GRACE: u32 = 5;
+
+type Labels = Vec<(&'static str, String)>;
+
+/// The latest status, if the last try gave one. A clone is a handle to the same.
+#[derive(Clone, Default)]
+pub struct Gauges(Arc<Mutex<Option<Status>>>);
+
+/// One answer to a scrape.
+struct Page(Registry);
+
+impl Gauges {
+    /// Gathers on a beat of its own. It waits for stewards that hang, which a scrape could not.
+    pub fn keep_fresh(&self, folder: Folder, grace: Duration) -> io::Result<()> {
+        let latest = self.0.clone();
+        let gather = move || {
+            loop {
+                let status = Remote::unchecked(&folder).and_then(|remote| status::gather(&remote));
+                *latest.lock().expect("no holder panics") = status.ok();
+                thread::sleep((grace / ROUNDS_PER_GRACE).max(Duration::from_secs(1)));
+            }
+        };
+        thread::Builder::new().name("metrics".into()).spawn(gather).map(drop)
+    }
+
+    /// As OpenMetrics text.
+    pub fn text(&self) -> String {
+        let mut page = Page(Registry::with_prefix(format!("{PREFIX}_steward")));
+        let latest = self.0.lock().expect("no holder panics");
+        let is_ready = latest.as_ref().is_some_and(|it| it.caught_up);
+        page.one("ready", "1 while it has caught up and can tell its status", is_ready.into());
+        if let Some(status) = &*latest {
+            page.add_stewards(status);
+            page.add_fleet(status);
+        }
+        let mut metrics = String::new();
+        text::encode(&mut metrics, &page.0).expect("a string takes any text");
+        metrics
+    }
+}
+
+impl Page {
+    fn add_stewards(&mut self, status: &Status) {
+        self.one("stewards", "Stewards of the network", status.stewards as u64);
+        let help = "Stewards that answer, this one included";
+        self.one("stewards_answering", help, status.stewards_heard as u64 + 1);
+        self.one("problems", "Reasons why `steward status` fails", status.problems.len() as u64);
+        let help = "1 while it drops nobody, because it doubts its own connection";
+        self.one("doubting", help, status.doubt.is_some().into());
+        self.one("applications", "Applications that wait", status.applications as u64);
+    }
+
+    fn add_fleet(&mut self, status: &Status) {
+        let of = |house: House| vec![("house", house.to_string())];
+        let servers = House::ALL.into_iter().flat_map(|house| {
+            ["present", "overdue", "silent"].map(|standing| {
+                let labels = [of(house), vec![("standing", standing.to_owned())]].concat();
+                (labels, status.count(house, standing) as u64)
+            })
+        });
+        self.many("servers", "Admitted servers", servers);
+        let help = "1 while losing a tenth of the servers could destroy files";
+        self.one("files_at_risk", help, status.is_unsafe.into());
+        if let Some(room) = status.room {
+            self.one("room_used_percent", "Of what publishes may fill", room.percent_used());
+            self.one("room_short", "1 when it is time to find disks", room.is_short().into());
+        }
+
+        let lanes = || status.bandwidth.iter().map(|(house, lanes)| (of(*house), lanes));
+        let used = lanes().map(|(house, it)| (house, it.percent_used()));
+        self.many("bandwidth_used_percent", "At the peak of today and yesterday", used);
+        let short = lanes().map(|(house, it)| (house, it.is_short().into()));
+        self.many("bandwidth_short", "1 when it is time to admit more", short);
+        let visits = status.worth.visits_an_hour.iter().map(|(house, it)| (of(*house), *it));
+        self.many("whole_visits_an_hour", "What the listed rates can carry", visits);
+    }
+
+    fn one(&mut self, name: &str, help: &str, value: u64) {
+        let gauge: Gauge = Gauge::default();
+        gauge.set(value as i64);
+        self.0.register(name, help, gauge);
+    }
+
+    fn many(&mut self, name: &str, help: &str, values: impl Iterator<Item = (Labels, u64)>) {
+        let family = Family::<Labels, Gauge>::default();
+        values.for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value as i64));
+        self.0.register(name, help, family);
+    }
+}
