@@ -77,6 +77,11 @@ pub fn describe(limits: &Limits, grace: Duration, block_bytes: Option<u64>) -> V
     lines
 }
 
+/// The whole visits that a server can carry in `house`, over a time in which the slowest has some.
+pub fn visits_a_month(limits: &Limits, house: House) -> u64 {
+    (visits_an_hour(limits, house) * 31.0 * 24.0) as u64
+}
+
 fn visits_an_hour(limits: &Limits, house: House) -> f64 {
     limits.lane_budget(house).unwrap_or(0) as f64 * 3600.0 / visit_bytes(house) as f64
 }

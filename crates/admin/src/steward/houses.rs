@@ -6,6 +6,9 @@ use shelf_net::{
     placement::HOLDER_HOUSES,
     roster::{House, Member, Operator},
 };
+use shelf_server::Limits;
+
+use crate::worth::visits_a_month;
 
 /// With fewer servers in a house, circuits and copies have too few places to go.
 pub const HOUSE_SERVERS_MIN: usize = 4;
@@ -21,7 +24,8 @@ pub struct Houses {
 #[derive(Clone, Copy, Default)]
 struct Totals {
     servers: usize,
-    bandwidth: u64,
+    /// The whole visits that it could carry in a month.
+    visits: u64,
     points: u64,
 }
 
@@ -37,7 +41,7 @@ impl Houses {
         if is_present {
             let totals = &mut self.totals[member.house.index()];
             totals.servers += 1;
-            totals.bandwidth += member.bandwidth;
+            totals.visits += visits_a_month(&Limits::listed(member), member.house);
             totals.points += u64::from(member.points);
         }
     }
@@ -61,17 +65,17 @@ impl Houses {
         House::ALL.into_iter().filter(can_join).min_by_key(rank).unwrap_or(House::Guard)
     }
 
-    /// A house's bandwidth, or its disk if that lags more, in thousandths of the houses' mean.
-    /// Every circuit crosses all three houses, and the two that hold blocks share them equally.
+    /// The visits that a house can carry, or its disk if that lags more, in thousandths of the houses'
+    /// mean. Every visit crosses all three houses, and the two that hold blocks share them equally.
     fn supply(&self, house: House) -> u64 {
         let share = |houses: &[House], amount: fn(&Totals) -> u64| {
             let all: u64 = houses.iter().map(|it| amount(&self.totals[it.index()])).sum();
             1000 * houses.len() as u64 * amount(&self.totals[house.index()]) / all.max(1)
         };
-        let bandwidth = share(&House::ALL, |it| it.bandwidth);
+        let visits = share(&House::ALL, |it| it.visits);
         match HOLDER_HOUSES.contains(&house) {
-            true => bandwidth.min(share(&HOLDER_HOUSES, |it| it.points)),
-            false => bandwidth,
+            true => visits.min(share(&HOLDER_HOUSES, |it| it.points)),
+            false => visits,
         }
     }
 }
@@ -81,6 +85,18 @@ mod tests {
     use shelf_net::identity::{Contact, Identity, ServerId};
 
     use super::*;
+
+    #[test]
+    fn guards_get_the_most_servers_since_a_visit_costs_them_the_most() {
+        let mut houses = Houses::new(false);
+        for seed in 0..100 {
+            let id = ServerId::of(&Identity::from_seed([seed; 32]));
+            let contact = Contact { id, address: ([127, 0, 0, 1], 1).into() };
+            houses.add(&Member::new(contact, houses.neediest(true), [0; 8]), true);
+        }
+        let guards = houses.totals[House::Guard.index()].servers;
+        assert!((39..=45).contains(&guards), "{guards}");
+    }
 
     #[test]
     fn uneven_servers_leave_the_houses_even() {
@@ -97,7 +113,7 @@ mod tests {
         }
         assert!(House::ALL.iter().all(|house| (950..=1050).contains(&houses.supply(*house))));
         houses.is_short_of_disk = true;
-        houses.totals[House::Guard.index()].bandwidth = 1;
+        houses.totals[House::Guard.index()].visits = 1;
         assert_ne!(houses.neediest(true), House::Guard);
     }
 }
