@@ -150,6 +150,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [decisions-recorded-once](decisions-recorded-once.md): Each decision of the stewards is recorded once.
 - [purses](purses.md): A monthly plan's savings, and bursts to the port.
 - [port-in-the-roster](port-in-the-roster.md): A server's port, in records that were signed without one.
+- [a-month-of-volunteers](a-month-of-volunteers.md): The second fleet for a simulated month, and what binds it.
+- [package-and-alerts](package-and-alerts.md): A Debian package, and a steward's metrics.
 - [standings](standings.md): New, settled and away servers.
 
 ## Testing and measurements

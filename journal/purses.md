@@ -70,4 +70,4 @@ A whole visit costs a guard about 430 MB, since guards are ushers too. So 20 TB 
 - Repair books its 25 minutes even if it ends sooner, and has only its steady rate after them. Moves after growth do not burst.
 - A holder that restarts while dead servers are still listed, and then has any block to move, books a burst for them again.
 - Guards assume that other houses' savings are like their own. In a fleet of very unequal plans, small relays refuse first.
-- `steward queue` still evens the houses' bandwidth out, though a visit costs guards the most.
+- [A month of volunteers](a-month-of-volunteers.md) has since been simulated.

@@ -19,8 +19,10 @@ use shelf_net::{
 };
 use tokio::time::{Instant, sleep};
 
-pub use self::purses::{ADVANCE, Allowance, Levels, PURSE_TIME, REPAIR_INCOME_PARTS, STEPS};
-use self::purses::{Demand, Purses};
+use self::purses::Demand;
+pub use self::purses::{
+    ADVANCE, Allowance, Levels, PURSE_TIME, Purses, REPAIR_INCOME_PARTS, STEPS,
+};
 use crate::{Limits, Node};
 
 /// The name of the gauge that is 1 while the file cannot be written.
@@ -90,6 +92,19 @@ impl Savings {
     pub fn set_surcharge(&self, bytes_per_second: u64) {
         self.0.demand.lock().surcharge = bytes_per_second;
     }
+
+    /// Has `purses` earn for the `time` that has passed, and pay for what `node` has booked and for
+    /// the `call_bytes` that it has sent. What they allow next becomes the allowance.
+    pub fn settle(&self, node: &Node, purses: &mut Purses, time: Duration, call_bytes: u64) {
+        let shared = &self.0;
+        let lane_rate = node.lane_rates.total();
+        let demand = Demand { lane_rate, call_bytes, ..*shared.demand.lock() };
+        let house = node.directory.current().admitted(&node.id).map(|it| it.house);
+        *shared.allowance.lock() = purses.settle(time, house.unwrap_or(House::Middle), demand);
+        let percent = |step| 100 * i64::from(step) / i64::from(STEPS);
+        shared.repair_percent.set(percent(purses.levels().repair));
+        shared.links_percent.set(percent(purses.levels().links));
+    }
 }
 
 impl SavingsFile {
@@ -122,7 +137,7 @@ pub fn start(node: &Arc<Node>, file: SavingsFile, release: impl Fn(i64) + Send +
 
 async fn keep_settled(
     node: Arc<Node>,
-    Savings(shared): Savings,
+    savings: Savings,
     purses: Arc<Mutex<Purses>>,
     release: impl Fn(i64),
 ) {
@@ -134,20 +149,10 @@ async fn keep_settled(
             let now = Instant::now();
             let time = (now - std::mem::replace(&mut settled_at, now)).min(TICK_MAX);
             let sent_before = std::mem::replace(&mut sent_bytes, node.throttle.sent_bytes());
-            let demand = Demand {
-                lane_rate: node.lane_rates.total(),
-                call_bytes: sent_bytes - sent_before,
-                ..*shared.demand.lock()
-            };
-            let house = node.directory.current().admitted(&node.id).map(|it| it.house);
             let mut purses = purses.lock();
-            let allowance = purses.settle(time, house.unwrap_or(House::Middle), demand);
+            savings.settle(&node, &mut purses, time, sent_bytes - sent_before);
             let held_before = std::mem::replace(&mut held_back, purses.held_back());
             release(held_before as i64 - held_back as i64);
-            *shared.allowance.lock() = allowance;
-            let percent = |step| 100 * i64::from(step) / i64::from(STEPS);
-            shared.repair_percent.set(percent(purses.levels().repair));
-            shared.links_percent.set(percent(purses.levels().links));
         }
         sleep(TICK).await;
     }

@@ -62,6 +62,7 @@ pub struct Allowance {
     pub is_overflowing: bool,
 }
 
+/// One server's three purses.
 pub struct Purses {
     limits: Limits,
     repair: Purse,
@@ -95,7 +96,7 @@ impl Purses {
     }
 
     /// Earns and pays for the `time` that has passed, and says what may be sent next.
-    pub fn settle(&mut self, time: Duration, house: House, demand: Demand) -> Allowance {
+    pub(super) fn settle(&mut self, time: Duration, house: House, demand: Demand) -> Allowance {
         let steady = self.limits.bandwidth.unwrap_or(0);
         let lane_income = self.limits.lane_budget(house).unwrap_or(0);
         let call_income = self.limits.call_rate(lane_income).unwrap_or(0);

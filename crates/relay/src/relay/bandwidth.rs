@@ -125,16 +125,23 @@ impl Bandwidth {
 
     /// Has a server with savings give room back as they run down, for as long as its host runs.
     pub fn follow_savings(&self, node: &Arc<Node>) {
-        let Some(savings) = node.savings.clone() else { return };
+        if node.savings.is_none() {
+            return;
+        }
         let (bandwidth, own) = (self.clone(), node.clone());
         node.host.spawn(Pool::Work, async move {
             loop {
-                let surcharge = bandwidth.range(&own).surcharge_on(own.lane_rates.total());
-                savings.set_surcharge(surcharge);
-                bandwidth.shrink_to(bandwidth.limits(&own));
+                bandwidth.keep_within_savings(&own);
                 sleep(savings::TICK).await;
             }
         });
+    }
+
+    /// Tells the savings what links cost, and gives back the room that they no longer pay for.
+    pub fn keep_within_savings(&self, node: &Node) {
+        let Some(savings) = &node.savings else { return };
+        savings.set_surcharge(self.range(node).surcharge_on(node.lane_rates.total()));
+        self.shrink_to(self.limits(node));
     }
 
     /// Ends the weakest and newest allotments, and then loans, until the rest are within `limits`.

@@ -45,7 +45,6 @@ use tokio::{
 
 use self::{
     admission::Admission,
-    bandwidth::{Grant, Priority},
     courier_link::CourierLink,
     entrance::Entrance,
     junction::Clock,
@@ -56,7 +55,12 @@ use self::{
     second_legs::SecondLegs,
     tethers::Tethers,
 };
-pub use self::{errands::Answers, rate_limits::booked_for};
+pub use self::{
+    bandwidth::{Bandwidth, Grant, Priority},
+    errands::Answers,
+    rate_limits::booked_for,
+    spare::Notice,
+};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const LANE_TIMEOUT: Duration = Duration::from_secs(10);
