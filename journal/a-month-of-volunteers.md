@@ -45,7 +45,7 @@ The price is a third of the room: there are fewer holders, and so a tighter boun
 
 ## The rush: missed
 
-At 3,000 servers, everyone of 200,000 had a link. But 95% lost their visit before its end, 13% fell to `pocket`, and 31% could not have fetched 20 MB in their ten minutes. Of 50,000, 24% lost their visit, and all could fetch it.
+At 3,000 servers, everyone of 200,000 had a link. But 95% lost their visit before its end, 13% fell to `pocket`, and 31% could not have fetched 20 MB in their ten minutes. Of 50,000, 24% lost their visit, and of 25,000, 1.3%. All of those could fetch it. If 70% of the servers had no plan, 7% of the 200,000 would lose it.
 
 By calculation, 200,000 walking visitors need 29 GB/s of the guards. Clients follow steady rates, so nine tenths go to the unmetered fifth, whose guards have about 12. The other ports stand idle: no plan was 4% used.
 
