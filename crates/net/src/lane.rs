@@ -48,7 +48,7 @@ const TABLE: [(&str, u64, u64, u64); 12] = [
 
 /// A fixed rate in each direction, chosen before a client starts.
 ///
-/// The variants are in the order of their bytes on the wire, which is not that of their rates.
+/// Its number is its byte on the wire. Their order is not that of the rates.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -60,9 +60,11 @@ pub enum Lane {
     Newsroom,
     Archive,
     Pocket,
+    // It must stand before the skipped ones. Serde counts those when it writes, but not when it reads.
+    Field = 11,
     /// No client is started on this lane or the five after it. They are the steps of a visit.
     #[serde(skip)]
-    Sprint,
+    Sprint = 5,
     #[serde(skip)]
     Jog,
     #[serde(skip)]
@@ -73,7 +75,6 @@ pub enum Lane {
     Stroll,
     #[serde(skip)]
     Amble,
-    Field,
 }
 
 /// A name that is no lane's.
@@ -305,6 +306,13 @@ mod tests {
 
     use super::*;
     use crate::{errand::Errand, wire};
+
+    #[test]
+    fn every_lane_that_a_client_runs_on_is_read_back_as_itself() {
+        for lane in Lane::ALL {
+            assert_eq!(wire::decode(&wire::encode(&lane)).ok(), Some(lane));
+        }
+    }
 
     #[test]
     fn the_longest_read_fits_one_cell() {

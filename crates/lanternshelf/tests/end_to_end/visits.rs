@@ -85,6 +85,12 @@ fn a_hold_is_for_one_hour_or_four_and_shows_in_the_status() {
 }
 
 #[test]
+fn a_client_starts_on_field_and_answers_its_commands() {
+    let net = Net::up("--servers 12");
+    assert_eq!(net.reader("--lane field --steady").status()["lane"], "field");
+}
+
+#[test]
 fn an_older_home_stays_steady_and_is_told_so_once() {
     let net = Net::up("--servers 12");
     let home = net.newcomer("home");
