@@ -4,6 +4,7 @@
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use shelf_format::{FileKey, KeyError};
+use shelf_net::roster::WebAddress;
 use zeroize::Zeroizing;
 
 const START: &str = "?path=(";
@@ -67,6 +68,12 @@ impl Link {
         }
         let path = percent_encode(&self.path, ENCODED).to_string();
         Zeroizing::new([&key, START, &path, ")"].concat())
+    }
+
+    /// The same, as a web address if there is a `site`. A browser sends no server the part after the `#`.
+    pub fn expose_at(&self, site: Option<&WebAddress>) -> Zeroizing<String> {
+        let text = self.expose_text();
+        site.map_or(text.clone(), |site| Zeroizing::new([&site.page(), "#", &text].concat()))
     }
 
     /// `text` without its paths, which could pass for damaged keys.

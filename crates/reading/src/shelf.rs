@@ -156,10 +156,11 @@ pub async fn open(room: Arc<Room>, opening: Opening) -> Answer {
     Ok(reply)
 }
 
-/// The key, with the path of one file or subfolder.
+/// The key, with the path of one file or subfolder, and at the network's site if it names one.
 pub async fn link(room: Arc<Room>, choice: Choice) -> Answer<Zeroizing<String>> {
     let (item, path) = room.chosen(&choice)?;
-    Ok(Link { key: item.key.clone(), path }.expose_text())
+    let network = room.owner.client().carrier().directory().network();
+    Ok(Link { key: item.key.clone(), path }.expose_at(network.site.as_ref()))
 }
 
 pub async fn arrived(room: Arc<Room>, choice: Choice) -> Answer<f64> {

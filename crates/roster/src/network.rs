@@ -32,6 +32,8 @@ pub struct Network {
     /// The bytes of disk that earn the usual number of ring points. A fleet whose servers all had
     /// only a few points would fill unevenly, and refuse files while mostly empty.
     pub usual_capacity: u64,
+    /// Where the reader in a browser is served. Links for chats lead there.
+    pub site: Option<WebAddress>,
     pub chain: Chain,
 }
 
@@ -51,6 +53,8 @@ pub enum BadNetwork {
     Grace,
     #[error("{0} is not a public address, and the network is not marked private")]
     Address(SocketAddr),
+    #[error("the site must be a public address that begins with https://")]
+    Site,
     #[error("its {0} is damaged; get a fresh copy of the file")]
     Damaged(&'static str),
     #[error("its roster snapshot cannot be used, since {0}; get a fresh copy of the file")]
@@ -68,15 +72,17 @@ impl Network {
             grace,
             private,
             usual_capacity: CAPACITY_USUAL,
+            site: None,
             chain: Chain::default(),
         }
     }
 
     /// For people to compare. It covers all that no signature does, and outlasts amendments.
     pub fn fingerprint(&self) -> String {
-        let Self { id, grace, private, usual_capacity, chain: _, stewards: _ } = self;
+        let Self { id, grace, private, usual_capacity, site, chain: _, stewards: _ } = self;
         let founders = self.founders();
-        let facts = wire::encode(&(id, founders, grace.as_secs(), private, usual_capacity));
+        let mut facts = wire::encode(&(id, founders, grace.as_secs(), private, usual_capacity));
+        facts.extend(site.iter().flat_map(|it| it.page().into_bytes()));
         let hash = blake3::derive_key("lanternshelf 1 network fingerprint", &facts);
         hash[..16]
             .chunks(2)
@@ -121,6 +127,9 @@ impl Network {
     pub fn check(&self) -> Result<(), BadNetwork> {
         if !(Duration::from_secs(1)..=GRACE_MAX).contains(&self.grace) {
             return Err(BadNetwork::Grace);
+        }
+        if self.site.as_ref().is_some_and(|it| !self.may_open(it)) {
+            return Err(BadNetwork::Site);
         }
         self.check_stewards(&self.stewards)
     }

@@ -37,6 +37,11 @@ impl WebAddress {
         format!("http{}", self.origin_without_its_start())
     }
 
+    /// A page at this address, as `https://example.org/read/`.
+    pub fn page(&self) -> String {
+        self.site() + &self.path
+    }
+
     /// Whether it names a host on the internet. Only DNS can tell where a name really leads.
     pub fn is_public(&self) -> bool {
         // Browsers read a name that ends in a number, such as 0x7f.1, as an address.

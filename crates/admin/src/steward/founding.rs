@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
-    roster::{House, Network, NetworkFile, PassState},
+    roster::{House, Network, NetworkFile, PassState, WebAddress},
 };
 use shelf_runtime::files;
 
@@ -65,7 +65,7 @@ pub fn found(
     Ok(())
 }
 
-pub fn export(folder: &Folder, output: &Path) -> Result<()> {
+pub fn export(folder: &Folder, output: &Path, site: Option<WebAddress>) -> Result<()> {
     let directory = match Remote::of(folder) {
         Ok(remote) => remote.agenda().and_then(|_| remote.directory())?,
         Err(_) => folder.directory()?,
@@ -75,7 +75,9 @@ pub fn export(folder: &Folder, output: &Path) -> Result<()> {
             files::read_network(output).is_ok_and(|old| old.network.id == directory.network().id);
         ensure!(same, "{} exists and is not this network's file. Choose another", output.display());
     }
-    let (roster, file) = (directory.current(), directory.to_file());
+    let (roster, mut file) = (directory.current(), directory.to_file());
+    file.network.site = site;
+    file.network.check()?;
     for house in House::ALL.into_iter().filter(|house| roster.house(*house).is_empty()) {
         eprintln!("warning: the {house} house has no server yet, so clients cannot use this file.");
     }
@@ -87,5 +89,8 @@ pub fn export(folder: &Folder, output: &Path) -> Result<()> {
     }
     files::write_public(output, file.to_toml())?;
     eprintln!("Wrote {} with {} servers.", output.display(), roster.len());
+    if file.network.site.is_some() {
+        eprintln!("With its site, its fingerprint is {}.", file.network.fingerprint());
+    }
     Ok(())
 }

@@ -118,6 +118,9 @@ enum Command {
     Export {
         #[arg(long, default_value = "network.toml")]
         output: PathBuf,
+        /// Name the network's site, so that clients can give links to it
+        #[arg(long, value_name = "URL")]
+        site: Option<shelf_net::roster::WebAddress>,
     },
     /// Store the random stripes that a new network's first files are stacked on
     Seed(seeding::Args),
@@ -156,7 +159,7 @@ pub fn run(args: Args) -> Result<()> {
             orders::front_page(&Remote::of(&folder)?, address.as_deref())
         }
         Command::Pass(command) => passes::run(&Remote::of(&folder)?, command),
-        Command::Export { output } => founding::export(&folder, &output),
+        Command::Export { output, site } => founding::export(&folder, &output, site),
         Command::Seed(args) => seeding::run(&args),
         Command::Status { all, json } => status::show(&Remote::of(&folder)?, all, json),
     }

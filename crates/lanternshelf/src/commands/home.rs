@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use shelf_net::roster::WebAddress;
 use shelf_runtime::disk;
 use shelf_sdk::home::Home;
 
@@ -19,6 +20,14 @@ impl HomeArg {
         let path = self.home.clone().map_or_else(usual_path, Ok)?;
         Home::at(&path).context("--home needs a folder")
     }
+}
+
+/// The site that the home's network names.
+pub fn site_of(home: &Home) -> Result<WebAddress> {
+    home.network()?.and_then(|it| it.network.site).context(
+        "this home's network names no site, so there is no link. Leave out --link, or start the \
+         client with a network.toml that names one",
+    )
 }
 
 fn usual_path() -> Result<PathBuf> {

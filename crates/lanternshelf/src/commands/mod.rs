@@ -13,6 +13,7 @@ mod lifecycle;
 mod list;
 pub mod open;
 mod publish;
+mod qr;
 mod search;
 pub mod start;
 mod terminal;
@@ -39,7 +40,7 @@ pub enum Command {
     /// Report how well the network holds each file. The keys are read from standard input
     Check(check::Args),
     /// Show a key as a QR code. The key is read from standard input
-    Qr,
+    Qr(qr::Args),
     #[command(flatten)]
     Feeds(feeds::Command),
 }
@@ -54,8 +55,6 @@ pub fn run(command: Command) -> Result<()> {
         Command::Search(args) => search::run(args),
         Command::Check(args) => check::run(args),
         Command::Feeds(command) => feeds::run(command),
-        Command::Qr => {
-            terminal::write_qr(&keys::read_link()?.expose_text(), &mut std::io::stdout())
-        }
+        Command::Qr(args) => qr::run(&args),
     }
 }

@@ -124,6 +124,11 @@ pub fn start_until(args: &StartArgs, will_do: fn(&Status) -> bool) -> Result<Sta
     let child = Launched::default();
     if is_running {
         ensure!(settings == old && same_network && same_pass && way.is_remembered, OTHER_SETTINGS);
+        // A running client would save its own site over the new one.
+        ensure!(
+            old_network.iter().all(|it| it.network.site == network.network.site),
+            OTHER_SETTINGS
+        );
     } else {
         if !args.offline && !same_pass && pass.as_ref().is_some_and(Pass::is_rationed) {
             eprintln!("Drawing the pass's allowance, if that is due. This start can take 40 s.");

@@ -1,24 +1,11 @@
-//! Questions and QR codes on the terminal.
+//! Questions on the terminal.
 
 use std::{
     fs::File,
-    io::{BufRead, BufReader, IsTerminal, Write},
+    io::{BufRead, BufReader},
 };
 
 use anyhow::{Context, Result};
-use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
-use zeroize::Zeroizing;
-
-/// Capitals make a smaller code, and a key means the same in either case.
-pub fn write_qr(key: &str, out: &mut (impl Write + IsTerminal)) -> Result<()> {
-    let code = QrCode::with_error_correction_level(Zeroizing::new(key.to_uppercase()), EcLevel::L)?;
-    // Black on white whatever the terminal's theme, since many scanners need that.
-    let (colours, reset) = if out.is_terminal() { ("\x1b[30;107m", "\x1b[0m") } else { ("", "") };
-    for line in Zeroizing::new(code.render::<Dense1x2>().build()).lines() {
-        writeln!(out, "{colours}{line}{reset}")?;
-    }
-    Ok(())
-}
 
 /// The user's terminal itself. Standard input may be a pipe, and standard error a file.
 pub struct Terminal {

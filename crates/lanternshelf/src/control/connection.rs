@@ -27,6 +27,16 @@ const REPLY_BYTES_MAX: usize = 1 << 30;
 /// A working client reports several times a second.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
+/// What [`Reply::Outage`] says.
+#[derive(Debug)]
+pub struct Outage(String);
+
+impl std::fmt::Display for Outage {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(&self.0)
+    }
+}
+
 /// A command's end of one request.
 pub struct Connection {
     replies: ReadHalf<local::Connected>,
@@ -86,6 +96,7 @@ impl Connection {
             match body.and_then(|body| decode(&body.ok()?).ok()) {
                 Some(Reply::Progress(step)) => progress(step),
                 Some(Reply::Failed(reason)) => bail!(reason),
+                Some(Reply::Outage(reason)) => bail!(Outage(reason)),
                 Some(reply) => return Ok(reply),
                 None => bail!(
                     "the client stopped or does not answer. Run `lanternshelf client stop`, then \

@@ -21,7 +21,7 @@ use shelf_sdk::{
 use tokio::io::{AsyncRead, AsyncReadExt};
 use zeroize::Zeroizing;
 
-pub use self::connection::{Connection, UNEXPECTED, Uploader, status, stop};
+pub use self::connection::{Connection, Outage, UNEXPECTED, Uploader, status, stop};
 use self::feeds::{FeedReply, FeedRequest};
 
 /// Sent first, so that a client left running across an upgrade says so.
@@ -140,6 +140,8 @@ pub enum Reply {
     },
     Searched(Searched),
     Stripes(Vec<StripeName>),
+    /// As [`Self::Failed`], for a publish that a repeat may finish once the network answers.
+    Outage(String),
 }
 
 /// How a [`Search`](shelf_sdk::browse::search::Search) stood at its end.

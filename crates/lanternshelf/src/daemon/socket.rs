@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use shelf_client::{Draft, Kind, Plan, Progress, Ticket};
+use shelf_client::{Draft, Kind, Plan, Progress, PublishError, Ticket};
 use shelf_format::FileKey;
 use shelf_net::{awake, host::Pool, roster::NetworkFile};
 use shelf_runtime::{
@@ -89,9 +89,13 @@ async fn answer(socket: Accepted, daemon: Arc<Daemon>) -> io::Result<()> {
     let (reply, mut replies) = mpsc::channel(1);
     let work = async {
         let result = perform(reader, &daemon, &mut stopping, &progress, &reply).await;
-        let _ = reply
-            .send(result.unwrap_or_else(|error| Reply::Failed(service.explain(&*error))))
-            .await;
+        let failure = |error: anyhow::Error| match error.downcast_ref() {
+            Some(PublishError::Offline | PublishError::Busy | PublishError::Unreachable) => {
+                Reply::Outage(service.explain(&*error))
+            }
+            _ => Reply::Failed(service.explain(&*error)),
+        };
+        let _ = reply.send(result.unwrap_or_else(failure)).await;
         Ok(())
     };
     let report = async {

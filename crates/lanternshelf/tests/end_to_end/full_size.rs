@@ -95,6 +95,29 @@ fn every_fetch_finishes_with_a_tenth_of_60_servers_down() {
 
 #[test]
 #[ignore = "waits out the 60 s limit"]
+fn a_publish_that_keeps_trying_outlasts_an_outage_and_pays_once() {
+    let net = Net::up("--servers 12 --capacity 48MiB --grace 1h");
+    let (home, pass) = (net.newcomer("home"), net.fresh_path());
+    net.testnet("pass --allowance 20MiB").flag("--output", &pass).ok();
+    home.start("--lane desk --steady").flag("--pass", &pass).ok();
+    home.run("publish --yes --keep-trying -").input("memo").fails_with(&["a pipe"]);
+    let left = || home.status()["allowance"]["left_bytes"].as_u64().unwrap();
+    let file = net.file(6_000_000);
+    let publish = home.run("publish --yes --keep-trying").arg(&file).begin();
+    crate::support::eventually("a part is paid for", || left() < 19 << 20);
+    net.fault("pause", (0..12).step_by(3));
+    thread::sleep(Duration::from_secs(70));
+    net.fault("resume", (0..12).step_by(3));
+
+    let output = publish.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("Still trying"), "{said}");
+    home.assert_fetches(&String::from_utf8_lossy(&output.stdout), &file);
+    assert_eq!(left(), 14 << 20);
+}
+
+#[test]
+#[ignore = "waits out the 60 s limit"]
 fn hopeless_transfers_fail_with_a_reason_and_leave_nothing() {
     thread::scope(|scope| {
         scope.spawn(|| {

@@ -15,6 +15,7 @@ mod guards;
 mod homes;
 mod interruptions;
 mod keeping;
+mod links;
 mod mail;
 mod mailboxes;
 mod messages;

@@ -15,8 +15,8 @@ use crate::{
     wire,
 };
 
-/// A file in which no server has a port is written in this format, which 0.6 and 0.7 read too.
-const VERSION_WITHOUT_PORTS: u32 = 3;
+/// A file with no site and no port is written in this format, which 0.6 and 0.7 read too.
+const VERSION_OF_0_7: u32 = 3;
 const LINE_CHARS: usize = 96;
 const DAMAGED: BadNetwork = BadNetwork::Snapshot(BadUpdate::Damaged);
 
@@ -40,6 +40,7 @@ struct Text {
     grace_seconds: u64,
     private: bool,
     usual_capacity_bytes: Option<u64>,
+    site: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     amendments: Vec<String>,
     table: Option<String>,
@@ -96,6 +97,7 @@ impl NetworkFile {
             grace: Duration::from_secs(text.grace_seconds),
             private: text.private,
             usual_capacity: text.usual_capacity_bytes.unwrap_or(CAPACITY_USUAL),
+            site: text.site.map(|it| it.parse()).transpose().map_err(|_| BadNetwork::Site)?,
             chain: Chain::default(),
         };
         network.check()?;
@@ -120,18 +122,20 @@ impl NetworkFile {
 
     /// The file's text.
     pub fn to_toml(&self) -> String {
-        let Network { id, stewards, grace, private, usual_capacity, chain: _ } = &self.network;
+        let Network { id, stewards, grace, private, usual_capacity, site, chain: _ } =
+            &self.network;
         let steward = |steward: &Contact| StewardText {
             id: steward.id.to_string(),
             address: steward.address,
         };
         let has_ports = self.known.table().listings().any(|it| it.member.port.is_some());
         let text = Text {
-            version: if has_ports { FILE_VERSION } else { VERSION_WITHOUT_PORTS },
+            version: if has_ports || site.is_some() { FILE_VERSION } else { VERSION_OF_0_7 },
             id: HEXLOWER_PERMISSIVE.encode(id),
             grace_seconds: grace.as_secs(),
             private: *private,
             usual_capacity_bytes: Some(*usual_capacity),
+            site: site.as_ref().map(|it| it.page()),
             amendments: self.network.amendments_since(0).map(|it| wrap(it.1)).collect(),
             table: self.known.snapshot().map(|it| wrap(&it.since(0))),
             lists: self.known.lists().map(wrap).collect(),

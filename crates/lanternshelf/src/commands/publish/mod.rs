@@ -25,6 +25,7 @@ use shelf_runtime::{
 };
 use shelf_sdk::{
     Allowance,
+    browse::Link,
     home::Home,
     source::{Choice, Excludes, Source, SourceError, Steps},
 };
@@ -33,13 +34,9 @@ use zeroize::Zeroizing;
 
 use self::{
     cost::{caution, cost_if_running, cost_of, tokens_max, write_cost},
-    upload::{Upload, hold, publish},
+    upload::{Upload, hold, publish, publish_through_outages},
 };
-use super::{
-    bar::StepsBar,
-    keys,
-    terminal::{self, Terminal},
-};
+use super::{bar::StepsBar, home::site_of, keys, qr, terminal::Terminal};
 use crate::{
     commands::HomeArg,
     control::{self, Connection, Reply, Request, UNEXPECTED},
@@ -61,6 +58,11 @@ pub struct Args {
     /// Spend allowance even if a server could tell it from other reporters'
     #[arg(long)]
     stand_out: bool,
+    // Off, since a script must learn within a minute that a transfer has failed. It saves repeating
+    // the command after a long dropout: turn it on for a long upload (journal/uploads-on-field.md).
+    /// After an outage of over a minute, wait for the network and go on. Nothing is paid twice
+    #[arg(long, conflicts_with = "exec")]
+    keep_trying: bool,
     /// Print the whole summary, and publish nothing
     #[arg(long, conflicts_with = "yes")]
     dry_run: bool,
@@ -91,6 +93,11 @@ pub struct Args {
     /// Let the files that fit this pattern hold other stories' keys. For a pipe, give '*'
     #[arg(long, value_name = "GLOB")]
     allow_keys_in: Vec<String>,
+    // Off, since scripts expect a key, and whoever serves the site can learn what its visitors read.
+    // Turn it on for a chat. There is no gain to measure (journal/links-for-chats.md).
+    /// Give the key as a link to the network's site
+    #[arg(long)]
+    link: bool,
     /// Also show the key as a QR code, on standard error
     #[arg(long)]
     qr: bool,
@@ -120,11 +127,16 @@ pub fn run(args: Args) -> Result<()> {
         }
         return Ok(out.flush()?);
     }
+    let site = args.link.then(|| site_of(&home)).transpose()?;
     let terminal = (!args.yes).then(|| Terminal::open().context(NO_TERMINAL)).transpose()?;
     let status = control::status(&home)?;
     ensure!(status.has_pass, "publishing needs a pass. Start the client with --pass FILE");
     let source = survey(&args, base.as_ref(), status.allowance.as_ref(), &steps)?;
     let mut draft = source.draft(&home, status.allowance.is_some())?;
+    ensure!(
+        !args.keep_trying || draft.ticket.is_some(),
+        "a pipe cannot be read again, so --keep-trying needs a file or a folder"
+    );
     let cost = status.allowance.is_some().then(|| cost_of(&home, &source, draft.reuse, began));
     let cost = cost.transpose()?.flatten();
     ensure!(!cost.as_ref().is_some_and(Cost::is_under_way), PublishError::UnderWay);
@@ -168,6 +180,7 @@ pub fn run(args: Args) -> Result<()> {
         None => draft,
     };
     let upload = Arc::new(Upload { source, held, base });
+    let publish = if args.keep_trying { publish_through_outages } else { publish };
     let key = publish(&home, &upload, draft, stand_out).map_err(|error| {
         upload.source.end_program();
         match error.downcast() {
@@ -175,14 +188,15 @@ pub fn run(args: Args) -> Result<()> {
             Err(error) => error,
         }
     })?;
-    print_key(&key)?;
+    let link = Link::find(&key)?;
+    print_key(&link.expose_at(site.as_ref()))?;
     // Only now, or a command that is killed at the very end would pay for the file again.
     // If the client has just stopped, the checkpoint expires like any other.
     if let Some(ticket) = ticket {
         let told = Connection::open(&home, &Request::KeyPrinted { ticket });
         let _ = told.and_then(|connection| connection.finish(drop));
     }
-    if args.qr { terminal::write_qr(&key, &mut io::stderr()) } else { Ok(()) }
+    if args.qr { qr::draw(&link, site.as_ref(), &mut io::stderr()) } else { Ok(()) }
 }
 
 /// Says what a publish whose source has failed has spent, and keeps that for a repeat.

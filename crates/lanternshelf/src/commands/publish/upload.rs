@@ -3,6 +3,7 @@
 use std::{
     sync::{Arc, mpsc},
     thread,
+    time::Duration,
 };
 
 use anyhow::{Result, bail};
@@ -19,8 +20,10 @@ use zeroize::Zeroizing;
 use super::cost::tokens_max;
 use crate::{
     commands::bar::{Bar, StepsBar},
-    control::{Connection, Reply, Request, UNEXPECTED, Uploader},
+    control::{self, Connection, Outage, Reply, Request, UNEXPECTED, Uploader},
 };
+
+const READY_CHECK: Duration = Duration::from_millis(500);
 
 /// A source, and all that it gave if it is a pipe that must be paid for.
 pub(super) struct Upload {
@@ -39,6 +42,28 @@ pub(super) fn hold(
     HeldPipe::fill(home.path(), &source.name, stripes_max, |keep| {
         summary::read_refusing_packed_secrets(source, home, keep)
     })
+}
+
+/// After each outage it waits for the client to be ready, and goes on as a repeated command would.
+pub(super) fn publish_through_outages(
+    home: &Home,
+    upload: &Arc<Upload>,
+    mut draft: Draft,
+    stand_out: bool,
+) -> Result<Zeroizing<String>> {
+    let (due_max, is_rationed) = (draft.due_max, control::status(home)?.allowance.is_some());
+    loop {
+        match publish(home, upload, draft, stand_out) {
+            Err(error) if error.is::<Outage>() => eprintln!("warning: {error}\nStill trying."),
+            outcome => return outcome,
+        }
+        thread::sleep(READY_CHECK);
+        while !control::status(home)?.ready {
+            thread::sleep(READY_CHECK);
+        }
+        upload.source.ensure_unchanged()?;
+        draft = Draft { due_max, ..upload.source.draft(home, is_rationed)? };
+    }
 }
 
 /// Sends the source to the running client, as often as it asks, and waits for the key.

@@ -208,6 +208,10 @@ fn a_network_file_survives_editors_and_shows_damage() {
     let saved_on_windows = format!("\u{feff}{}", text.replace('\n', " \r\n"));
     assert_eq!(NetworkFile::parse(&saved_on_windows).unwrap(), file);
     let line = text.lines().find(|line| line.len() == 96 && !line.contains(' ')).unwrap();
+    let mut named = file.clone();
+    named.network.site = Some("https://example.org/Read/".parse().unwrap());
+    assert_eq!(NetworkFile::parse(&named.to_toml()).unwrap().network, named.network);
+    assert_ne!(named.network.fingerprint(), file.network.fingerprint());
     let mistake = NetworkFile::parse("version = 2\n\nid = = 1").unwrap_err().to_string();
     assert!(mistake.contains("line 3"), "{mistake}");
     let damaged = NetworkFile::parse(&text.replacen(line, "", 1));
