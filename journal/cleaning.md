@@ -51,6 +51,16 @@ A 1.05 GB iPhone video, made by repeating a clip, in the page cache. A developme
 
 The mark was 2, and is missed. The floor is the original's SHA-256, which takes one core 0.63 s even with the processor's instructions for it, or 1.7 times the copy. The second row's gain is within the noise. BLAKE3 would be faster, but a court knows SHA-256.
 
+A release build on eight calm cores, with 1.05 GB of H.264, seven runs alternately:
+
+| | Median (range) | Memory |
+|---|---|---|
+| `cp` | 0.46 s (0.43 to 0.48) | |
+| `clean` | 1.08 s (1.01 to 1.12), or **2.35 times** | 28 MB |
+| SHA-256 alone, from `openssl speed`'s rate | 1.03 s | |
+
+So the load was not the cause, and `clean` is within 5% of its floor. Nothing was changed. Only another hash would meet the mark here, or a disk that copies under about 2 GB a second (calculated).
+
 ## The summary
 
 36 photos and videos gave 458 lines, with the positions in the middle. The summary now tries three levels, and takes the first that fits 22 rows of 100 columns: every list, two items of each, or values of only the worst kinds. These files take 19 lines. `--dry-run` prints that screen and then every list, since it is documented to show all.

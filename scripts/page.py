@@ -15,7 +15,7 @@ import threading
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -34,6 +34,7 @@ from browsing import (
     paying,
     publishing,
     reading,
+    resuming,
     saving,
     searching,
     starting,
@@ -51,8 +52,10 @@ from browsing.desk import BROWSERS, MEGABYTE, USUAL_BROWSERS, Case, Desk, Suite
 from browsing.line import line
 from browsing.samples import page_saying, pdf
 from browsing.visitor import Visitor, serving, site_of
+from publishing import capacity_for
 from selenium.common.exceptions import WebDriverException
-from testnet import CommandError, Network, in_parallel, network
+from testnet import Client, CommandError, Network, in_parallel, network
+from waits import raids
 
 PLACES = ["local", "site"]
 # The longest come first.
@@ -201,30 +204,57 @@ def time_all(arguments: argparse.Namespace) -> None:
         waits.of_folder(desk, 100_000)
 
 
-def save_large(arguments: argparse.Namespace) -> None:
-    with (
-        network(12, "--capacity", f"{(arguments.megabytes + 64) * 3 // 2}MiB") as net,
-        desks(
-            net, net.client("archive").home, arguments.browser or "chromium"
-        ) as new_desk,
-    ):
-        desk = new_desk("newsroom", is_at_site=True)
+@contextmanager
+def at_site(
+    arguments: argparse.Namespace, megabytes: int, lane: str
+) -> Iterator[Visitor]:
+    """One visitor, on a network with room for a file of this size. Only `reader` has a visit."""
+    servers = 30 if arguments.raids else 12
+    capacity = capacity_for((megabytes * 11 // 10 + 20) * MEGABYTE, servers)
+    with ExitStack() as cleanup:
+        net = cleanup.enter_context(
+            network(servers, "--capacity", capacity, "--grace", "5m")
+        )
+        site_of(net)
+        publisher = net.client("newsroom").home
+        name = arguments.browser or "chromium"
+        new_desk = cleanup.enter_context(desks(net, publisher, name))
+        desk = new_desk(lane, starts_fast=lane == "reader", is_at_site=True)
         assert isinstance(desk, Visitor)
-        memory.of_save(desk, arguments.megabytes * MEGABYTE, arguments.kept)
+        if arguments.core is not None:
+            memory.hold_to(desk.driver_pid(), arguments.core)
+        yield desk
+
+
+@contextmanager
+def timed_part(arguments: argparse.Namespace, desk: Visitor) -> Iterator[None]:
+    """It follows the publish, whose lane would only load the machine."""
+    Client(desk.publisher).run("client", "stop")
+    with raids(desk.net) if arguments.raids else nullcontext():
+        yield
+
+
+def save_large(arguments: argparse.Namespace) -> None:
+    stored = arguments.megabytes * arguments.noise // 100
+    with at_site(arguments, stored, arguments.lane) as desk:
+        document = memory.publish(desk, arguments.megabytes, arguments.noise)
+        with timed_part(arguments, desk):
+            memory.of_save(desk, document, arguments.kept)
+
+
+def resume(arguments: argparse.Namespace) -> None:
+    with at_site(arguments, arguments.megabytes, arguments.lane) as desk:
+        document = Client(desk.publisher).publish(arguments.megabytes * MEGABYTE)
+        with timed_part(arguments, desk):
+            resuming.of_save(desk, document)
 
 
 def watch(arguments: argparse.Namespace) -> None:
     size = arguments.kilobits * 125 * arguments.seconds
-    with (
-        network(12, "--capacity", f"{(size // MEGABYTE + 64) * 2}MiB") as net,
-        desks(
-            net, net.client("archive").home, arguments.browser or "chromium"
-        ) as new_desk,
-    ):
-        is_visit = arguments.lane == "reader"
-        desk = new_desk(arguments.lane, starts_fast=is_visit, is_at_site=True)
-        assert isinstance(desk, Visitor)
-        watching.of_film(desk, arguments.seconds, arguments.kilobits, arguments.speed)
+    with at_site(arguments, size // MEGABYTE, arguments.lane) as desk:
+        key = watching.publish_film(desk, arguments.seconds, arguments.kilobits)
+        with timed_part(arguments, desk):
+            watching.of_film(desk, key, arguments.seconds, arguments.speed)
 
 
 def shoot(arguments: argparse.Namespace) -> None:
@@ -274,6 +304,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--browser", choices=BROWSERS)
     parser.add_argument("--at", choices=PLACES, help="check only this one")
+    parser.add_argument("--core", type=int, help="the only one for a timed browser")
+    parser.add_argument(
+        "--raids", action="store_true", help="a tenth fail each minute of a timing"
+    )
     tasks = parser.add_subparsers(required=True)
 
     def task(
@@ -293,6 +327,13 @@ def main() -> None:
     large = task("memory", save_large, "a large save at the site")
     large.add_argument("megabytes", type=int)
     large.add_argument("--kept", action="store_true", help="under a passphrase")
+    large.add_argument(
+        "--noise", type=int, default=100, help="percent. Less takes a smaller network"
+    )
+    large.add_argument("--lane", default="newsroom")
+    kept = task("resume", resume, "a kept save across faults, inside `wide_area`")
+    kept.add_argument("megabytes", type=int)
+    kept.add_argument("--lane", default="desk")
     film = task("watch", watch, "a film's waits, stalls and memory at the site")
     film.add_argument("--seconds", type=int, default=600)
     film.add_argument("--kilobits", type=int, default=2000, help="a second")

@@ -88,12 +88,12 @@ class Client:
     def run(self, *arguments: object, stdin: str = "") -> str:
         return run(*arguments, "--home", self.home, stdin=stdin, program=self.program)
 
-    def publish(self, size: int) -> Document:
+    def publish(self, size: int, *flags: str) -> Document:
         data = os.urandom(size)
         with tempfile.TemporaryDirectory(dir=self.home.parent) as folder:
             path = Path(folder) / "document"
             path.write_bytes(data)
-            key = self.run("publish", "--yes", path).strip()
+            key = self.run("publish", "--yes", *flags, path).strip()
         return Document(key, size, hashlib.sha256(data).hexdigest())
 
     def fetch(self, document: Document) -> str:

@@ -11,17 +11,19 @@ from __future__ import annotations
 
 import argparse
 import gzip
+import itertools
 import json
 import os
 import random
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -187,6 +189,27 @@ def raid_here(net: Network, plan: Plan) -> list[Json]:
             victim(net.server_dir(it), at, is_frozen=it in frozen) for it in chosen
         ]
     return victims
+
+
+@contextmanager
+def raids(net: Network) -> Iterator[None]:
+    """The same raids, for as long as the block runs."""
+    is_over = threading.Event()
+
+    def raid_on() -> None:
+        first = int(time.time()) - RAID_EVERY_S // 2
+        for start in itertools.count(first, RAID_EVERY_S):
+            if is_over.is_set():
+                return
+            raid_here(net, Plan(start, seconds=0))
+
+    with ThreadPoolExecutor(1) as pool:
+        raiding = pool.submit(raid_on)
+        try:
+            yield
+        finally:
+            is_over.set()
+        raiding.result()
 
 
 def victim(home: Path, at: int, is_frozen: bool) -> Json:

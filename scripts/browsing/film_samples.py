@@ -10,6 +10,7 @@ from .browser import program
 
 SECONDS = 620
 SECONDS_A_LEVEL = 3
+CLIP_SECONDS = 10
 H264 = "-c:v libx264 -preset veryfast -g 30 -sc_threshold 0 -b_strategy 0 -c:a aac -b:a 16k"
 VP8 = "-c:v libvpx -deadline realtime -cpu-used 8 -g 30 -c:a libopus -b:a 16k -compression_level 0"
 
@@ -35,6 +36,16 @@ def write_film(
     sources = ["-f", "lavfi", "-i", picture, "-f", "lavfi", "-i", "sine=r=16000"]
     rate = ["-b:v", bits_a_second, "-maxrate", bits_a_second, "-bufsize", bits_a_second]
     ffmpeg(*sources, "-t", seconds, "-threads", 1, *rate, *coding.split(), path)
+    return path
+
+
+def write_long_film(path: Path, seconds: int, kilobits: int) -> Path:
+    """A clip of a phone's size, repeated. It has a key frame every five seconds, and its header last."""
+    coding = H264.replace("-g 30", "-g 150")
+    picture_bits = (kilobits - 16) * 1000
+    clip = path.with_stem("clip")
+    write_film(clip, coding, CLIP_SECONDS, picture_bits, "854x480", 30)
+    ffmpeg("-stream_loop", -1, "-i", clip, "-t", seconds, "-c", "copy", path)
     return path
 
 

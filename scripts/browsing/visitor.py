@@ -163,6 +163,11 @@ class Visitor(Desk):
         self.tab = Tab(driver, site.url)
         answer_if_asked(self.tab)
 
+    def driver_pid(self) -> int:
+        """All of the browser's processes are below it."""
+        driver: Any = self.tab.driver
+        return int(driver.service.process.pid)
+
     def choose(self, lane: str, starts_fast: bool) -> None:
         self.tab.shows("#connection", "Connected")
         choose_lane(self.tab, lane, starts_fast)

@@ -29,15 +29,17 @@ const DEVICE: &str = "wide";
 const INSIDE: &str = "WIDE_AREA_INSIDE";
 /// What the device puts before each packet, so that it can pass many segments as one.
 const OFFLOAD_HEADER_BYTES: usize = 10;
-/// A test network's servers have addresses of their own, so this one is its clients'.
-const CLIENTS: [u8; 4] = [127, 0, 0, 1];
+/// A test network's servers have addresses of their own, so those that start so are its clients'.
+const CLIENTS: [u8; 3] = [127, 0, 0];
 /// A line drops what would wait longer, like a home router with a deep buffer.
 const LINE_QUEUE: Duration = Duration::from_millis(300);
 /// Packets come back in batches this far apart. Waking a thread for each costs more than carrying it.
 const GRAIN: Duration = Duration::from_micros(500);
 
-/// When each line is next free, by the client's port. The line that all share has none.
-type Lines = Mutex<HashMap<Option<u16>, Instant>>;
+/// One way of a line: whether it is up, and the client's port. The line that all share has none.
+type Way = (bool, Option<u16>);
+/// When each is next free.
+type Lines = Mutex<HashMap<Way, Instant>>;
 
 #[derive(Clone, Parser)]
 struct Args {
@@ -55,6 +57,9 @@ struct Args {
     /// What all clients together can receive
     #[arg(long)]
     line_mbit: Option<f64>,
+    /// What they can send
+    #[arg(long)]
+    line_up_mbit: Option<f64>,
     /// Give each connection to a client such a line, as if each were another client's
     #[arg(long, requires = "line_mbit")]
     line_each: bool,
@@ -108,19 +113,24 @@ fn carry(mut queue: File, args: Args, lines: Arc<Lines>) -> Result<()> {
             let ip_header = &packet[OFFLOAD_HEADER_BYTES..];
             let source = &ip_header[12..16];
             let target = &ip_header[16..20];
+            let (is_up, is_down) = (source.starts_with(&CLIENTS), target.starts_with(&CLIENTS));
             // A browser and the client's page are on one machine.
-            if source == CLIENTS && target == CLIENTS {
+            if is_up && is_down {
                 let _ = queue.write(packet);
                 continue;
             }
-            let leaves_at = match args.line_mbit.filter(|_| target == CLIENTS) {
+            let (mbit, port) = match is_up {
+                true => (args.line_up_mbit, [ip_header[20], ip_header[21]]),
+                false => (args.line_mbit, [ip_header[22], ip_header[23]]),
+            };
+            let is_on_line = is_up || is_down;
+            let leaves_at = match mbit.filter(|_| is_on_line) {
                 None => Some(Instant::now()),
                 Some(mbit) => {
-                    let port = u16::from_be_bytes([ip_header[22], ip_header[23]]);
-                    pass_line(&lines, args.line_each.then_some(port), length, mbit)
+                    let port = args.line_each.then_some(u16::from_be_bytes(port));
+                    pass_line(&lines, (is_up, port), length, mbit)
                 }
             };
-            let is_on_line = source == CLIENTS || target == CLIENTS;
             let may_be_lost = is_on_line || !args.loss_on_line_only;
             let is_lost = may_be_lost && rng.random_bool(args.loss_percent / 100.0);
             if let Some(leaves_at) = leaves_at.filter(|_| !is_lost) {
@@ -136,7 +146,7 @@ impl Args {
     /// An address's share of every round trip that it is in. Its last byte stands for a draw.
     fn distance(&self, address: &[u8]) -> Duration {
         let usual = Duration::from_millis(self.round_trip_ms) / 2;
-        if !self.unequal || address == CLIENTS {
+        if !self.unequal || address.starts_with(&CLIENTS) {
             return usual;
         }
         let place = (f64::from(address[3]) * GOLDEN_RATIO).fract();
@@ -145,10 +155,10 @@ impl Args {
 }
 
 /// When a packet has come over its line, unless the line's queue is full.
-fn pass_line(lines: &Lines, port: Option<u16>, bytes: usize, mbit: f64) -> Option<Instant> {
+fn pass_line(lines: &Lines, way: Way, bytes: usize, mbit: f64) -> Option<Instant> {
     let now = Instant::now();
     let mut lines = lines.lock();
-    let free_at = lines.entry(port).or_insert(now);
+    let free_at = lines.entry(way).or_insert(now);
     if *free_at > now + LINE_QUEUE {
         return None;
     }
