@@ -1,4 +1,4 @@
-# B3740: a guard's purses earn more than its plan (open)
+# B3740: a guard's purses earn more than its plan
 
 **Found by** `fleet_month`, in which calls send all that they may: the fullest plan was 101% used.
 
@@ -6,4 +6,6 @@
 
 **Harm.** The count of packets still holds the plan. A guard whose calls stayed that busy would reach that count, and go quiet. Guards make few calls.
 
-**A likely fix,** not tried: in `Purses::settle`, give calls only what the links' income leaves.
+**Fix.** Calls earn only what the links' income leaves.
+
+**Test.** `savings::tests::b3740_no_house_earns_more_than_its_plan`. Before, a guard earned 117.5% of its steady rate.

@@ -99,7 +99,8 @@ impl Purses {
     pub(super) fn settle(&mut self, time: Duration, house: House, demand: Demand) -> Allowance {
         let steady = self.limits.bandwidth.unwrap_or(0);
         let lane_income = self.limits.lane_budget(house).unwrap_or(0);
-        let call_income = self.limits.call_rate(lane_income).unwrap_or(0);
+        // Calls earn only what links leave, which is less at a guard than at a holder.
+        let call_income = self.limits.call_rate(0).unwrap_or(0).saturating_sub(lane_income);
 
         self.repair.level += bytes_in(time, steady / REPAIR_INCOME_PARTS);
         let for_repair = self.repair.spend(bytes_in(time, self.repair_rate));

@@ -183,3 +183,13 @@ fn a_damaged_file_holds_no_savings() {
     let file = Arc::new(Mutex::new(b"\x09 not ours".to_vec()));
     assert_eq!(SavingsFile::open(file).levels(), Levels::default());
 }
+
+#[test]
+fn b3740_no_house_earns_more_than_its_plan() {
+    for house in House::ALL {
+        let mut empty = Purses::new(limits(), Levels::default());
+        let income = empty.settle(Duration::ZERO, house, Demand::default());
+        assert!(income.lanes + income.calls <= STEADY, "{house:?}: {income:?}");
+        assert!(income.calls >= STEADY / 20, "{house:?}: {income:?}");
+    }
+}
