@@ -107,3 +107,28 @@ Handshakes were at least a quarter of a small profile of 450 servers. A raid com
 
 **The question.** One machine's cores are still the limit: the check above filled them, and since then 450 servers behind a delay line could not be carried at all. Do 3,000 servers keep every promise when each has processor time to spare?
 Only several machines can also have real power cuts, and a partition that no process is told of. Sixty machines with 50 servers each are the fewest that [kept a third of their cores busy](where-the-time-goes.md).
+
+**The run,** once, on 6b4baa2a. Each machine had four cores, and one more with eight had all the clients. Round trips were 80 ms, and packets held up to 9,000 bytes, so that a tunnel could carry `newsroom`.
+Servers allowed themselves 100, 300 or 1,000 Mbit/s, and disks differed twentyfold (`evidence found --unequal`). None had a monthly plan.
+
+Under the whole load came eight raids of a tenth, which killed, froze, slowed, wiped or rolled back. Then six machines were cut off for 90 s, six others lost power for 70 s, and then all sixty did. A power cut drops what was not flushed.
+Last, after the load, six machines were lost for good.
+
+**Sixteen of nineteen checks held, so the mark of all is missed.** Nothing was lost or wrong, and no fetch failed. Machines were full for 0.5% of the time.
+
+| Check | One machine, 0.6 | Sixty machines |
+|---|---|---|
+| P1, P2, P5, P7, R10, R15, R16, R21 to R23 | Kept | Kept, over 542 keys and 21,166 fetches, of which 14,991 opened a story |
+| P3 | Broken 29 times | Kept |
+| A steady reader's added wait: median / p99 | 0.5 / 131 s | 0.85 / 2.9 s; 3.2 at p99 with servers down |
+| The same with default settings: median / p99 / worst | | 1.0 / 9.7 / 15.8 s, of 980 |
+| P4 | Kept | Kept: three copies 79 s after 300 servers were lost |
+| R8, R18, R24, folders | Broken | Kept. None of 1,471 tokens was lost, and the slowest search took 3.8 s |
+| P6 | Broken on `newsroom` | **Broken once,** on `pocket`, which sent 5.3% *less* when busy |
+| R7 | Not run | **Broken 13 times,** in single seconds. The twins' sums agreed to 0.02% |
+| R19 | Broken 10 times | **Broken 10 times.** Titles reached `pocket` up to 441 s late, as in [B890](bugs/b890-stalled-broadcast.md) |
+
+So a lack of processors was the cause of five of the seven earlier failures, and is not B890's. A steady `pocket` link has under 100 bytes a second beside its cells, for handshakes, rosters and news together.
+More would pass its 13 GB a month, or take from its 4 KiB/s. K8, K9 and K13 did not show.
+
+**Limits.** The disks were read some minutes after some keys, so P1 says less here than on one machine, except after the power cuts. Each machine's raids were noted by that machine, so the judge counts 627 losses and wipes.

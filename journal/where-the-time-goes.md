@@ -108,3 +108,19 @@ A third of those hops stayed on one machine, which may be why fewer launches wer
 
 - A link that carries nine tenths of its lane makes a client give up one leg after another.
 - Each new tail is a new TCP connection in slow start, which the simulator lacks. Fetches of 200 KB that met three or more couriers mostly took 2 to 3.9 s, and the others 1.4 to 1.7.
+
+## A comparison that measured its own delay line
+
+`waits.py --seconds 120 --share 0.5 here` was to compare 0.7 and 0.8 among 60 servers on one machine. In five of six runs some fetches failed or passed 120 s, on both versions, with the cores only 40% busy.
+
+**The cause was `wide_area`.** We had reckoned its load in bytes, as if the system joined segments. Paced connections gave it packets of 1 KB on average, and one queue's thread was 70% busy at 86,000 a second, which is about 25 visitors in their burst.
+Those runs had about 280 on four queues.
+
+The line now times probes of its own, and says at its end how late they were. It has a queue for every three cores.
+
+| One queue, on a busy machine | Probes late: p99 | Documents: median / p99 | Failed, of 408 |
+|---|---|---|---|
+| First run | 207 ms | 1.35 / 11.6 s | 0 |
+| With a profiler on it, and packets in batches | 814 ms | 3.7 s / endless | 10 |
+
+That is also a limit of the product. When *every* link's round trip passes a second, legs are given up faster than they are built, and fetches fail.
