@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 const CATALOGUE = "crates/web/assets/languages/en.ftl";
 /** A capitalised word, or three small ones. */
 const PROSE = /^\W*[A-Z][a-z]+(?![\w-])|\b[a-z]{2,} [a-z]{2,} [a-z]{2,}\b/;
-const NOT_PROSE = /^(Enter|Escape|Outage|Error|Bearer |in the bucket|no bridges are kept|lanternshelf open .*)$/;
+const NOT_PROSE = /^(Enter|Escape|Outage|Error|Bearer |in the bucket|lanternshelf open .*)$/;
 /** Functions that show text, and the first of their arguments that is shown. */
 const SHOWING = { announce: 0, append: 1, aside: 0, ask: 0, button: 0, fill: 1, foreign: 0, joined: 0, make: 2, quiet: 0, relabel: 1, setText: 1 };
 const SHOWN_PROPERTIES = ["ariaLabel", "placeholder", "textContent", "title", "yes", "no"];

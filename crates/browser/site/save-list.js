@@ -42,7 +42,7 @@ export class SaveList {
   async steer({ transfer, action }) {
     const save = this.#saves.find(({ view }) => view.id === transfer);
     if (action === "pause" || action === "resume") return save?.[action]();
-    if (action === "cancel" && save?.isDone) throw new Failure("it-finished-before-it-could");
+    if (action === "cancel" && save?.isDone) throw new Failure("error-finished-first");
     this.#saves = this.#saves.filter((it) => it !== save);
     await save?.discard();
   }

@@ -18,8 +18,8 @@ import { answerHere, call } from "./transport.js";
 
 const PHOTO_BYTES = 500_000;
 const LANES = { metered: "pocket", unmetered: "reader" };
-/** As src/start.rs says it. */
-const NO_BRIDGES = "no bridges are kept";
+/** As src/failure.rs calls it. */
+const NO_BRIDGES = "error-no-bridges";
 const UNSEALED = [t("connect-without-your-passphrase"), { yes: t("connect-directly"), no: t("enter-it") }, t("it-keeps-your-guards")];
 const NONE_SEALED = [t("connect-without-bridges"), { yes: t("connect-directly"), no: t("not-now") }, t("this-browser-has-no-bridges")];
 
@@ -209,7 +209,7 @@ async function answer(lane) {
       return apply({ lane, ...answered() }).finally(() => (needsBridges = false));
     });
   await connect(hasNone && isGiven).catch(async (error) => {
-    if (error.message !== NO_BRIDGES) throw error;
+    if (error.notice?.code !== NO_BRIDGES) throw error;
     if (await ask(...NONE_SEALED)) await connect(false);
   });
 }

@@ -4,6 +4,7 @@
 //! builds both.
 #![cfg(target_family = "wasm")]
 
+mod failure;
 mod page;
 mod platform;
 mod ration;

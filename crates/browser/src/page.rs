@@ -25,11 +25,15 @@ use shelf_net::{
     time::Instant,
     wire,
 };
-use shelf_reading::{Cause, Choice, Owner, Receiver, Refusal, Room, overview};
+use shelf_reading::{Choice, Owner, Receiver, Refusal, Room, overview};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::{JsFuture, future_to_promise};
 
-use crate::{Choices, Running, record, storage};
+use crate::{
+    Choices, Running,
+    failure::{Failure, error_of},
+    record, storage,
+};
 
 /// Stories that arrive unasked may fill this much of a phone's memory.
 const STORY_BYTES_MAX: u64 = 32 << 20;
@@ -89,7 +93,7 @@ pub fn lanes() -> String {
 
 /// The key of a passphrase. It takes a second and 64 MiB, so a worker of its own calls this.
 #[wasm_bindgen]
-pub fn stretch(passphrase: String, salt: &[u8]) -> Result<Vec<u8>, JsError> {
+pub fn stretch(passphrase: String, salt: &[u8]) -> Result<Vec<u8>, Failure> {
     let passphrase = zeroize::Zeroizing::new(passphrase);
     storage::check_length(&passphrase)?;
     Ok(shelf_crypto::stretch(&passphrase, salt).map_err(|_| crate::StartError::Damaged)?.to_vec())
@@ -102,8 +106,8 @@ pub fn kept_part_bytes() -> f64 {
 
 /// The bridges' lines in a message, without its other words.
 #[wasm_bindgen(js_name = bridgeLines)]
-pub fn bridge_lines(text: &str) -> Result<Vec<String>, JsError> {
-    let lines = overview::bridges_in(text).map_err(|error| JsError::new(&format!("{error:#}")))?;
+pub fn bridge_lines(text: &str) -> Result<Vec<String>, Failure> {
+    let lines = overview::bridges_in(text)?;
     Ok(lines.iter().map(ToString::to_string).collect())
 }
 
@@ -118,10 +122,9 @@ impl Reader {
         needs_bridges: bool,
         passphrase: Option<String>,
         follows: String,
-    ) -> Result<Reader, JsError> {
+    ) -> Result<Reader, Failure> {
         let (lane, passphrase) = (lane.parse()?, passphrase.map(Into::into));
-        let bridges = overview::bridges_in(&bridges);
-        let bridges = bridges.map_err(|error| JsError::new(&format!("{error:#}")))?;
+        let bridges = overview::bridges_in(&bridges)?;
         let running = crate::start(Choices {
             lane,
             steady,
@@ -300,14 +303,6 @@ impl Owner for Tab {
         let setup = Setup::reader(self.lane, self.steady, self.bridged, &self.obstacles);
         Status::of(&self.client, setup, self.settled_at.get().map(Instant::elapsed))
     }
-}
-
-fn error_of(refusal: &Refusal) -> JsValue {
-    let error = js_sys::Error::new(&refusal.message);
-    if refusal.cause == Cause::Outage {
-        error.set_name("Outage");
-    }
-    error.into()
 }
 
 /// Drops `work` once `cancelled` settles.

@@ -114,7 +114,7 @@ impl Cursor {
                     self.unread = bytes;
                     continue;
                 }
-                Ok(None) => Refusal::new("the publication is shorter than its list of files says"),
+                Ok(None) => Refusal::new("error-shorter-than-listed"),
                 Err(error) => room.refusal(error),
             };
             self.stream = None;

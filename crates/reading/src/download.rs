@@ -112,9 +112,7 @@ impl Download {
             Node::File(file) => send_file(file, room, receiver).await.map(|()| Vec::new()),
         };
         sent.map_err(|error| match error.downcast_ref() {
-            Some(BrowseError::TooLarge(_)) => Refusal::new(
-                "a file of over 128 MiB cannot be taken out of its zip here. Save the whole zip",
-            ),
+            Some(BrowseError::TooLarge(_)) => Refusal::new("error-too-large-in-zip"),
             _ => room.refusal(error),
         })
     }

@@ -6,7 +6,7 @@ use serde::Serialize;
 use shelf_format::printable::printable;
 
 use super::{
-    Refusal,
+    Cause, Refusal,
     names::{self, Viewer},
 };
 
@@ -34,7 +34,7 @@ impl Entries {
     pub fn path(&self, entry: Option<usize>) -> Result<Vec<u8>, Refusal> {
         let Some(number) = entry else { return Ok(Vec::new()) };
         let path = self.0.lock().get_index(number).map(|path| path.to_vec());
-        path.ok_or_else(|| Refusal::not_found("the folder has no such file"))
+        path.ok_or_else(|| Refusal::because(Cause::NotFound, "error-no-such-file"))
     }
 
     /// `name` is the part of `path` that is shown.

@@ -17,6 +17,7 @@ mod listing;
 pub mod names;
 pub mod overview;
 mod pdf;
+mod refusal;
 mod search;
 mod shelf;
 #[allow(clippy::indexing_slicing, clippy::arithmetic_side_effects, reason = "of its own lists")]
@@ -32,7 +33,7 @@ use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
-use shelf_client::{Client, Feeds, FetchError, status::Status};
+use shelf_client::{Client, Feeds, status::Status};
 use shelf_format::feed::Address;
 use shelf_net::host::Host;
 
@@ -40,6 +41,7 @@ pub use self::{
     article::{Draft, Preview},
     cursor::KEPT_PART_BYTES,
     download::{Download, Parts, Receiver, shortened},
+    refusal::{Cause, Refusal, notice_of},
     shelf::{Choice, Item, Pasted},
 };
 use self::{pdf::Drawing, shelf::Shelf, timeline::ReadMarks};
@@ -77,24 +79,6 @@ pub struct Room {
     preview: Mutex<Weak<Preview>>,
 }
 
-/// A message for the user, with a next step.
-#[derive(Debug)]
-pub struct Refusal {
-    pub cause: Cause,
-    pub message: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
-    Failed,
-    /// The network does not answer for now, so the same call may work later.
-    Outage,
-    /// The page named a call, an item or an entry that does not exist.
-    NotFound,
-    /// The call's fields are wrong.
-    Malformed,
-}
-
 impl Room {
     pub fn new(owner: impl Owner + 'static) -> Arc<Self> {
         let (shelf, read, drawing, parsing, preview) = Default::default();
@@ -127,7 +111,7 @@ impl Room {
             "mark-read" => self.run(body, stories::mark_read),
             "follow" => self.run(body, stories::follow),
             "unfollow" => self.run(body, stories::unfollow),
-            _ => async { Err(Refusal::not_found(NOT_UNDERSTOOD)) }.boxed(),
+            _ => async { Err(Refusal::because(Cause::NotFound, NOT_UNDERSTOOD)) }.boxed(),
         }
     }
 
@@ -141,21 +125,10 @@ impl Room {
         Reply: Serialize,
         Work: Future<Output = Answer<Reply>> + Send + 'static,
     {
-        let malformed = |_| Refusal { cause: Cause::Malformed, message: NOT_UNDERSTOOD.into() };
+        let malformed = |_| Refusal::because(Cause::Malformed, NOT_UNDERSTOOD);
         let work = serde_json::from_str(body).map(|request| handler(self, request));
         async move { serde_json::to_string(&work.map_err(malformed)?.await?).map_err(malformed) }
             .boxed()
-    }
-
-    /// A failure of the client, in the words that the commands use too.
-    pub fn refusal(&self, error: impl Into<anyhow::Error>) -> Refusal {
-        let error = error.into();
-        // By their words, since a transparent wrapper hides an error's type.
-        let outages = [FetchError::Offline, FetchError::Busy, FetchError::Unreachable]
-            .map(|it| it.to_string());
-        let is_outage = error.chain().any(|cause| outages.contains(&cause.to_string()));
-        let cause = if is_outage { Cause::Outage } else { Cause::Failed };
-        Refusal { cause, message: self.owner.status().explain(&*error) }
     }
 
     fn host(&self) -> &Host {
@@ -163,17 +136,7 @@ impl Room {
     }
 }
 
-const NOT_UNDERSTOOD: &str = "the client did not understand. Open the page again";
-
-impl Refusal {
-    pub fn new(message: impl Into<String>) -> Self {
-        Self { cause: Cause::Failed, message: message.into() }
-    }
-
-    fn not_found(message: &str) -> Self {
-        Self { cause: Cause::NotFound, message: message.into() }
-    }
-}
+const NOT_UNDERSTOOD: &str = "error-not-understood";
 
 /// 128 random bits, for anything that the page names in a URL or a request.
 pub fn random_id() -> String {

@@ -1,8 +1,11 @@
 //! The connection and its cost, which the page asks for again and again.
 
-use anyhow::Context;
 use serde_json::{Value, json};
-use shelf_net::{bridge::Line, lane::Lane, visit};
+use shelf_net::{
+    bridge::{Line, LineError},
+    lane::Lane,
+    visit,
+};
 
 use crate::{Room, holding};
 
@@ -16,12 +19,8 @@ pub fn lane(lane: Lane) -> Value {
 }
 
 /// The bridges in what was pasted into the page. An empty text means none.
-pub fn bridges_in(text: &str) -> anyhow::Result<Vec<Line>> {
-    if text.is_empty() {
-        Ok(Vec::new())
-    } else {
-        Line::find_all(text).context("cannot use this text")
-    }
+pub fn bridges_in(text: &str) -> Result<Vec<Line>, LineError> {
+    if text.is_empty() { Ok(Vec::new()) } else { Line::find_all(text) }
 }
 
 impl Room {
@@ -36,7 +35,7 @@ impl Room {
             "feeds": { "changes": changes, "count": feeds.feeds().len(), "kept": kept },
             "staysOffline": status.offline,
             "state": status.state,
-            "warnings": status.warnings(),
+            "warnings": status.notices(),
             "launchIsHidden": status.fast_seconds_left > 0 && !status.launch_stands_out,
             "lane": lane(status.lane),
             "fastStart": (!status.steady && !status.offline).then(|| json!({

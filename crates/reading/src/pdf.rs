@@ -174,7 +174,7 @@ impl Drawing {
 
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
-        Self::new(error.to_string())
+        crate::notice_of(&error).into()
     }
 }
 

@@ -11,7 +11,9 @@ use shelf_client::{Kind, Publication};
 use shelf_format::{FileKey, feed::Address, printable::printable};
 use zeroize::Zeroizing;
 
-use super::{Answer, Refusal, Room, entries::Entries, names, random_id, search::Searching};
+use super::{
+    Answer, Cause, Refusal, Room, entries::Entries, names, notice_of, random_id, search::Searching,
+};
 
 const ITEMS_MAX: usize = 16;
 /// So many of them, the last used, may keep files and zips in memory.
@@ -58,7 +60,7 @@ impl Shelf {
         let index = items.iter().position(|it| blake3::hash(it.id.as_bytes()) == wanted);
         let found = index
             .and_then(|index| items.remove(index))
-            .ok_or_else(|| Refusal::not_found("this was closed. Paste its key again"))?;
+            .ok_or_else(|| Refusal::because(Cause::NotFound, "error-item-closed"))?;
         items.push_front(found.clone());
         items.iter().skip(KEEPING_MAX).for_each(|item| item.browser.forget());
         Ok(found)
@@ -119,7 +121,7 @@ pub async fn find(room: Arc<Room>, pasted: Pasted) -> Answer {
             match found.map(|key| key.expose_text()) {
                 Ok(key) if keys.contains(&key) => {}
                 Ok(key) if keys.len() < KEYS_MAX => keys.push(key),
-                Ok(_) => return Err(Refusal::new("that is over 1,000 keys. Paste fewer")),
+                Ok(_) => return Err(Refusal::new("error-too-many-keys")),
                 Err(_) => damaged = damaged.saturating_add(1),
             }
         }
@@ -127,7 +129,7 @@ pub async fn find(room: Arc<Room>, pasted: Pasted) -> Answer {
             if let Ok(address) = Address::find(&pasted.text) {
                 return Ok(json!({ "address": address.expose_text(), "damaged": damaged }));
             }
-            Link::find(&pasted.text).map_err(|error| Refusal::new(error.to_string()))?;
+            Link::find(&pasted.text).map_err(|error| Refusal::from(notice_of(&error)))?;
         }
         Ok(json!({ "keys": keys, "damaged": damaged }))
     };

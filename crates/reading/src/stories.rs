@@ -104,10 +104,15 @@ pub async fn of_item(room: Arc<Room>, asked: OfItem) -> Answer {
 pub async fn follow(room: Arc<Room>, pasted: Pasted) -> Answer<usize> {
     let found: Vec<_> = Address::find_all(&pasted.text).collect();
     let (count, mut addresses) = (found.len(), Vec::new());
-    for (place, address) in (1..).zip(found) {
+    for (place, address) in (1usize..).zip(found) {
         addresses.push(address.map_err(|error| match count {
             1 => room.refusal(error),
-            _ => Refusal::new(format!("none was followed. Address {place} of {count}: {error}")),
+            _ => {
+                let mut refusal = Refusal::new("error-none-followed");
+                let counted = refusal.notice.with("place", place).with("count", count);
+                refusal.notice = counted.with("reason", crate::notice_of(&error));
+                refusal
+            }
         })?);
     }
     if addresses.is_empty() {

@@ -31,7 +31,7 @@ export class Refused extends Failure {}
  */
 export async function showArticle(place, file, note, actions, signal) {
   const article = await call("article", { ...place, entry: file.entry }, { signal });
-  if (article.refused) throw new Refused({ text: article.refused });
+  if (article.refused) throw new Refused(article.refused);
   const { isStyled, isPlain, hasQuirks } = article;
   const frame = make("iframe", { title: t("the-article"), sandbox: "allow-same-origin" });
   const files = supplier(place, file.entry, article, signal);

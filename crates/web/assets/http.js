@@ -53,7 +53,7 @@ async function send(name, body, options, headers, isRepeat = false) {
 async function reasonOf(response) {
   if (response.status === 413) return new Failure("that-text-is-too-long");
   const reply = await response.json().catch(() => null);
-  return reply?.error ? new Failure({ text: reply.error }) : new Failure("the-client-did-not-understand");
+  return reply?.error ? new Failure({ ...reply, text: reply.error }) : new Failure("the-client-did-not-understand");
 }
 
 const addressOf = ({ item, entry }) => `/file/${item}${entry === undefined ? "" : `?entry=${entry}`}`;

@@ -212,7 +212,7 @@ async function save({ entry, name }) {
 async function download(href) {
   const { browserDownloads, canStream } = await call("state");
   if (browserDownloads >= BROWSER_DOWNLOADS_MAX) throw new Failure("downloads-are-running", { count: browserDownloads });
-  if (!canStream) throw new Failure("too-many-files");
+  if (!canStream) throw new Failure("error-too-many-streams");
   make("a", { href, download: "" }).click();
 }
 

@@ -23,7 +23,7 @@ export const hourlyBytes = (lane) => lane.monthlyBytes / HOURS_PER_MONTH;
 function showConnection(state) {
   byId("connection").dataset.state = state.state;
   setText(byId("connection"), STATES[state.state]);
-  const warnings = state.warnings.map((text) => phraseOf({ text }));
+  const warnings = state.warnings.map(phraseOf);
   if (byId("warnings").textContent !== warnings.join("")) {
     byId("warnings").replaceChildren(...warnings.map((text) => make("p", { className: "notice" }, text)));
   }

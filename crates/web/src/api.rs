@@ -12,7 +12,9 @@ use axum::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
+use shelf_client::status::Notice;
 use shelf_reading::Cause;
+use shelf_sdk::KeepError;
 
 use super::{
     Site, assets, gate, overview, peer::Caller, picker, posting, publishing, settings, stream,
@@ -26,7 +28,7 @@ pub type Shared = State<Arc<Site>>;
 pub type Answer<T = Value> = Result<Json<T>, Refusal>;
 
 /// A message for the user, with a next step.
-pub struct Refusal(pub StatusCode, pub String);
+pub struct Refusal(pub StatusCode, pub Notice);
 
 pub fn routes(site: &Arc<Site>) -> Router {
     Router::new()
@@ -95,13 +97,18 @@ async fn enter(
 }
 
 impl Refusal {
-    pub fn new(message: impl Into<String>) -> Self {
-        Self(StatusCode::BAD_REQUEST, message.into())
+    /// `code` names a message of the page's catalogue.
+    pub fn new(code: &'static str) -> Self {
+        shelf_reading::Refusal::new(code).into()
+    }
+
+    pub fn with(self, name: &'static str, value: String) -> Self {
+        Self(self.0, self.1.with(name, value))
     }
 
     pub fn locked() -> Self {
         let advice = "this link has been used or is too old. Run `lanternshelf open` for a new one";
-        Self(StatusCode::UNAUTHORIZED, advice.into())
+        Self(StatusCode::UNAUTHORIZED, Notice::new("error-link-used", advice))
     }
 }
 
@@ -112,19 +119,36 @@ impl From<shelf_reading::Refusal> for Refusal {
             Cause::NotFound => StatusCode::NOT_FOUND,
             Cause::Malformed => StatusCode::UNPROCESSABLE_ENTITY,
         };
-        Self(status, refusal.message)
+        Self(status, refusal.notice)
     }
 }
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        (self.0, Json(json!({ "error": self.1 }))).into_response()
+        let Self(status, Notice { code, args, text }) = self;
+        (status, Json(json!({ "error": text, "code": code, "args": args }))).into_response()
     }
 }
 
 impl Site {
     /// A failure of the client, in the words that the commands use too.
     pub fn refusal(&self, error: impl Into<anyhow::Error>) -> Refusal {
-        self.room.refusal(error).into()
+        let mut refusal = Refusal::from(self.room.refusal(error));
+        refusal.1 = with_keeping_code(refusal.1);
+        refusal
+    }
+}
+
+/// Only the program keeps follows in this way, so `shelf_reading` does not know these errors.
+fn with_keeping_code(notice: Notice) -> Notice {
+    let is = |error: KeepError| error.to_string() == notice.text;
+    if is(KeepError::Short) {
+        Notice::new("error-kept-short-passphrase", notice.text)
+    } else if is(KeepError::Wrong) {
+        Notice::new("error-kept-wrong-passphrase", notice.text)
+    } else if is(KeepError::Locked) {
+        Notice::new("error-kept-locked", notice.text)
+    } else {
+        notice
     }
 }

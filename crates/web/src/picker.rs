@@ -52,13 +52,15 @@ pub async fn browse(site: Shared, Json(visit): Json<Visit>) -> Answer {
     let path: PathBuf = path.components().collect();
     let shown = printable_path(&path);
     let listing = site.service.host().blocking(move || describe(&path)).await;
-    listing.map(Json).map_err(|error| Refusal::new(format!("cannot open {shown}: {error}")))
+    listing.map(Json).map_err(|error| {
+        Refusal::new("error-cannot-open").with("path", shown).with("reason", error.to_string())
+    })
 }
 
 pub async fn save_in(site: Shared, Json(place): Json<Place>) -> Answer<()> {
     let folder = place.into_path();
     if !folder.is_absolute() || !folder.is_dir() {
-        return Err(Refusal::new("that is not a folder. Choose another"));
+        return Err(Refusal::new("error-choose-a-folder"));
     }
     site.save_in(folder).await;
     Ok(Json(()))

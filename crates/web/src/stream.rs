@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use shelf_browse::BrowseError;
+use shelf_client::status::Notice;
 use shelf_reading::Choice;
 
 use super::{
@@ -63,7 +64,10 @@ pub async fn send(
 
     let counted = (site.streams.clone(), which.download.then(|| site.browser_downloads.clone()));
     if Arc::strong_count(&site.streams) - 1 > STREAMS_MAX {
-        return Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, CROWDED.into()));
+        return Err(Refusal(
+            StatusCode::SERVICE_UNAVAILABLE,
+            Notice::new("error-too-many-streams", CROWDED),
+        ));
     }
     let failure = |error: BrowseError| Refusal(StatusCode::BAD_GATEWAY, site.refusal(error).1);
     let mut pieces = item.content(&file).await.map_err(failure)?.part(range.clone()).stream();

@@ -48,7 +48,7 @@ pub async fn forget_publishing(site: Shared, Json(agreed): Json<Agreed>) -> Answ
     let listed = site.transfers.checkpoints();
     let left = site.service.unfinished_publishing(listed.clone()).await;
     if left.is_some_and(|left| left.keys > agreed.keys) {
-        return Err(Refusal::new("nothing was forgotten, since one more key would go by now"));
+        return Err(Refusal::new("error-one-more-key"));
     }
     let forgotten = site.service.forget_unfinished_publishing(listed).await;
     forgotten.map(Json).map_err(|error| site.refusal(error))

@@ -1,6 +1,7 @@
 //! What a running client says about itself.
 
 mod allowance;
+mod notice;
 mod slow_line;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -12,7 +13,10 @@ use shelf_net::{
     roster::PassState,
 };
 
-pub use self::allowance::Allowance;
+pub use self::{
+    allowance::Allowance,
+    notice::{Argument, Notice},
+};
 use crate::{
     Client, FetchError, PublishError,
     carrier::{self, GuardChanges, Hold, Outage},
@@ -190,32 +194,43 @@ impl Status {
 
     /// What the user should know, each with a next step. The page shows them too, so no flags.
     pub fn warnings(&self) -> Vec<String> {
+        self.notices().into_iter().map(|it| it.text).collect()
+    }
+
+    /// The [warnings](Self::warnings), with their codes.
+    pub fn notices(&self) -> Vec<Notice> {
         let small = format!(
             "this network of {} servers is too small or too private to hide in. Do not rely on it \
              for anonymity",
             self.servers
         );
-        let few = if self.fast_seconds_left > 0 { "use this network" } else { "share your paths" };
-        let launch = format!("too few people {few} {TO_HIDE_A_LAUNCH}");
+        let (code, few) = match self.fast_seconds_left {
+            0 => ("warning-few-on-paths", "share your paths"),
+            _ => ("warning-few-in-network", "use this network"),
+        };
+        let launch = Notice::new(code, format!("too few people {few} {TO_HIDE_A_LAUNCH}"));
         let stale_pass = "the network does not accept this pass. Ask a steward for the current one";
-        let trouble = self.trouble();
+        let has_stale_pass = self.has_pass && !self.can_publish && self.allowance.is_none();
+        let has_few_bridges = self.bridged_guards.is_some_and(|it| it <= WARM_LINKS);
+        let obstacles = self.obstacles.iter().filter(|_| self.ready).map(Obstacle::to_string);
         let has_trouble =
             self.has_slow_line() || self.outage.is_some() && self.state != State::Connecting;
         [
-            (has_trouble, trouble.as_str()),
-            (self.too_small_to_hide_in, small.as_str()),
-            (self.bridged_guards.is_some_and(|it| it <= WARM_LINKS), FEW_BRIDGES),
-            (self.launch_stands_out, launch.as_str()),
-            (self.clock_wrong, CLOCK_WRONG),
-            (self.needs_bbr, NO_BBR),
-            (self.has_pass && !self.can_publish && self.allowance.is_none(), stale_pass),
+            (has_trouble, self.trouble_notice()),
+            (
+                self.too_small_to_hide_in,
+                Notice::new("warning-small-network", small).with("count", self.servers),
+            ),
+            (has_few_bridges, Notice::new("warning-few-bridges", FEW_BRIDGES)),
+            (self.launch_stands_out, launch),
+            (self.clock_wrong, Notice::new("warning-clock", CLOCK_WRONG)),
+            (self.needs_bbr, Notice::new("warning-no-bbr", NO_BBR)),
+            (has_stale_pass, Notice::new("warning-stale-pass", stale_pass)),
         ]
         .into_iter()
         .filter(|(applies, _)| *applies)
         .map(|(_, warning)| warning)
-        .map(str::to_owned)
-        .chain(self.obstacles.iter().filter(|_| self.ready).map(Obstacle::to_string))
-        .chain(self.allowance_warnings())
+        .chain(obstacles.chain(self.allowance_warnings()).map(Notice::uncoded))
         .collect()
     }
 
@@ -235,85 +250,129 @@ impl Status {
 
     /// An operation's error as one message for the user.
     pub fn explain(&self, error: &(dyn std::error::Error + 'static)) -> String {
-        let causes = std::iter::successors(Some(error), |error| error.source());
-        let causes = Vec::from_iter(causes.map(ToString::to_string));
+        self.blame(error).map_or_else(|| causes_of(error).join(": "), |it| it.text)
+    }
+
+    /// What is wrong with the connection, if that is why an operation failed.
+    pub fn blame(&self, error: &(dyn std::error::Error + 'static)) -> Option<Notice> {
+        let causes = causes_of(error);
         // By their words, since a transparent wrapper hides an error's type.
         let offline = [FetchError::Offline.to_string(), PublishError::Offline.to_string()];
         let is_offline = offline.iter().any(|it| causes.contains(it));
         match self.outage {
-            _ if self.offline && is_offline => self.trouble(),
-            Some(Outage::SlowLine) if slow_line::explains(&causes) => self.trouble(),
+            _ if self.offline && is_offline => Some(self.trouble_notice()),
+            Some(Outage::SlowLine) if slow_line::explains(&causes) => Some(self.trouble_notice()),
             // The transfer knows only that nothing came, and the links know why.
             Some(_) if !self.ready && is_offline => {
-                format!("nothing has come for 60 s; {}", self.trouble())
+                let trouble = self.trouble_notice();
+                let text = format!("nothing has come for 60 s; {trouble}");
+                Some(Notice::new("warning-nothing-has-come", text).with("reason", trouble))
             }
-            _ => causes.join(": "),
+            _ => None,
         }
     }
 
     /// Why a client lacks its lane, with a next step.
     pub fn trouble(&self) -> String {
+        self.trouble_notice().text
+    }
+
+    fn trouble_notice(&self) -> Notice {
+        let trouble = self.connection_trouble();
+        if !self.clock_wrong {
+            return trouble;
+        }
+        // Lanternshelf does not mind a wrong clock, but Tor does.
+        let clock = Notice::new("warning-clock", CLOCK_WRONG);
+        let both = Notice::new("warning-both", format!("{trouble}\n{clock}"));
+        both.with("first", trouble).with("second", clock)
+    }
+
+    fn connection_trouble(&self) -> Notice {
         let obstacles = Vec::from_iter(self.obstacles.iter().map(|it| &*it.text)).join("; ");
-        let obstructed = format!("offline: {obstacles}");
-        let too_slow = slow_line::words(self.lane);
-        let trouble = match self.outage {
-            _ if self.offline => {
+        match self.outage {
+            _ if self.offline => Notice::new(
+                "warning-started-offline",
                 "offline: the client was started without the network, so only kept stories can be \
-                 read. To go online, stop it and start it again"
-            }
-            Some(Outage::SlowLine) => &too_slow,
+                 read. To go online, stop it and start it again",
+            ),
+            Some(Outage::SlowLine) => slow_line::notice(self.lane),
             Some(Outage::Full)
                 if self.ready && self.hold.is_some_and(|it| it.begins_in.is_zero()) =>
             {
-                "the servers or your connection lack the room for the field lane, so transfers are \
-                 slower for now. The client tries again within ten minutes"
+                Notice::new(
+                    "warning-no-room-for-field",
+                    "the servers or your connection lack the room for the field lane, so transfers are \
+                 slower for now. The client tries again within ten minutes",
+                )
             }
-            Some(Outage::Full) if self.lane.is_fast() => {
+            Some(Outage::Full) if self.lane.is_fast() => Notice::new(
+                "warning-no-room-for-lane",
                 "network busy: servers have no room for this lane, and fast lanes give way to \
-                 readers. Try later, or use a slower lane"
-            }
+                 readers. Try later, or use a slower lane",
+            ),
             Some(Outage::Full) if self.lane == Lane::Pocket || self.state == State::Busy => {
-                "network busy: servers have no room for more clients. Try later"
+                Notice::new(
+                    "warning-no-room",
+                    "network busy: servers have no room for more clients. Try later",
+                )
             }
-            Some(Outage::Full) => {
+            Some(Outage::Full) => Notice::new(
+                "warning-lowered",
                 "servers are short of room, so this client runs at a lower rate for now. It goes back \
-                 to its own by itself"
-            }
-            Some(Outage::NoPath) => {
+                 to its own by itself",
+            ),
+            Some(Outage::NoPath) => Notice::new(
+                "warning-no-path",
                 "offline: your connection works and a guard answers, but no server behind it does. \
-                 Try later; if it lasts, tell a steward"
-            }
+                 Try later; if it lasts, tell a steward",
+            ),
             // A tab has no home, proxy or network file of its own.
-            Some(Outage::GuardsGone) if cfg!(target_family = "wasm") => UNANSWERED_IN_A_TAB,
-            Some(Outage::GuardsGone) => {
+            Some(Outage::GuardsGone) if cfg!(target_family = "wasm") => {
+                Notice::new("warning-tab-unanswered", UNANSWERED_IN_A_TAB)
+            }
+            Some(Outage::GuardsGone) => Notice::new(
+                "warning-guards-gone",
                 "offline: the guards in your network file have gone or changed, or something turns \
                  connections to them away. Try later, or get a newer network file. Bridges, a \
-                 proxy or a new home also give this client other guards"
-            }
-            Some(Outage::OtherVersion) => {
+                 proxy or a new home also give this client other guards",
+            ),
+            Some(Outage::OtherVersion) => Notice::new(
+                "warning-other-version",
                 "offline: the network's servers run another version of Lanternshelf, which this \
-                 one cannot talk to. Try later if they are being upgraded, or get their version"
+                 one cannot talk to. Try later if they are being upgraded, or get their version",
+            ),
+            _ if !obstacles.is_empty() => {
+                Notice::new("warning-obstructed", format!("offline: {obstacles}"))
+                    .with("obstacles", obstacles)
             }
-            _ if !obstacles.is_empty() => &obstructed,
-            _ if self.bridged_guards.is_some() => {
+            _ if self.bridged_guards.is_some() => Notice::new(
+                "warning-no-bridge-answers",
                 "offline: no bridge answers. If your connection works, they may be blocked here, so \
-                 get others"
-            }
-            _ if self.proxy().is_some() => {
+                 get others",
+            ),
+            _ if self.proxy().is_some() => Notice::new(
+                "warning-proxy-unanswered",
                 "offline: no guard answers through the proxy. Check that the proxy works; if it \
-                 does, get a newer network file"
+                 does, get a newer network file",
+            ),
+            _ if cfg!(target_family = "wasm") => {
+                Notice::new("warning-tab-unanswered", UNANSWERED_IN_A_TAB)
             }
-            _ if cfg!(target_family = "wasm") => UNANSWERED_IN_A_TAB,
-            _ => {
+            _ => Notice::new(
+                "warning-no-guard-answers",
                 "offline: no guard answers. If your connection works, the network may be blocked \
                  here (use bridges, or a proxy such as Tor) or your network file may be too old. \
                  If all of this client's own guards are down, bridges, a proxy or a new home give \
-                 it others"
-            }
-        };
-        // Lanternshelf does not mind a wrong clock, but Tor does.
-        if self.clock_wrong { format!("{trouble}\n{CLOCK_WRONG}") } else { trouble.to_owned() }
+                 it others",
+            ),
+        }
     }
+}
+
+/// An error's words, and then those of each of its causes.
+pub fn causes_of(error: &(dyn std::error::Error + 'static)) -> Vec<String> {
+    std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect()
 }
 
 const FEW_BRIDGES: &str = "few bridges: yours lead to fewer than three guards, so one block or \

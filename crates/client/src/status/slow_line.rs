@@ -2,6 +2,7 @@
 
 use shelf_net::lane::{Direction, Lane};
 
+use super::Notice;
 use crate::{
     FetchError, PublishError,
     feeds::PostError,
@@ -12,26 +13,44 @@ use crate::{
 const WITH_HEADERS: f64 = 1.1;
 
 /// The cause, what `lane` needs, and the next step.
-pub fn words(lane: Lane) -> String {
+pub fn notice(lane: Lane) -> Notice {
     let slower = Lane::ALL.into_iter().take_while(|it| *it != lane).last();
-    let offer = |lane| format!("the {lane} lane, which needs {}", needs(lane));
     let step = match slower {
         // Many lines that are too slow for `desk` are too slow for `field` as well.
-        Some(Lane::Field) => format!(
-            "Stop the client and start it on {}, or on {}, or use a faster connection",
-            offer(Lane::Field),
-            offer(Lane::Reader)
-        ),
-        Some(slower) => {
-            format!("Stop the client and start it on {}, or use a faster connection", offer(slower))
+        Some(Lane::Field) => {
+            let (first, second) = (offer(Lane::Field), offer(Lane::Reader));
+            let text = format!(
+                "Stop the client and start it on {first}, or on {second}, or use a faster connection"
+            );
+            Notice::new("warning-two-slower-lanes", text)
+                .with("first", first)
+                .with("second", second)
         }
-        None => "No lane needs less, so use a faster connection".to_owned(),
+        Some(slower) => {
+            let offer = offer(slower);
+            let text =
+                format!("Stop the client and start it on {offer}, or use a faster connection");
+            Notice::new("warning-slower-lane", text).with("offer", offer)
+        }
+        None => {
+            Notice::new("warning-no-slower-lane", "No lane needs less, so use a faster connection")
+        }
     };
-    format!(
+    let text = format!(
         "connection too slow: the {lane} lane needs {} all the time, and this connection carries \
          less, so transfers stall or fail. {step}",
         needs(lane)
-    )
+    );
+    about(lane, Notice::new("warning-slow-line", text)).with("step", step)
+}
+
+fn offer(lane: Lane) -> Notice {
+    let text = format!("the {lane} lane, which needs {}", needs(lane));
+    about(lane, Notice::new("warning-lane-offer", text))
+}
+
+fn about(lane: Lane, notice: Notice) -> Notice {
+    notice.with("lane", lane.to_string()).with("needs", needs(lane))
 }
 
 /// Whether one of an error's `causes` is only that answers did not come in time. It goes by their
@@ -56,8 +75,10 @@ pub fn explains(causes: &[String]) -> bool {
     unanswered.iter().any(|words| said.contains(&words.to_lowercase()))
 }
 
-fn needs(lane: Lane) -> String {
-    format!("{} down and {} up", rate(lane, Direction::Down), rate(lane, Direction::Up))
+fn needs(lane: Lane) -> Notice {
+    let (down, up) = (rate(lane, Direction::Down), rate(lane, Direction::Up));
+    let needs = Notice::new("warning-lane-needs", format!("{down} down and {up} up"));
+    needs.with("down", down).with("up", up)
 }
 
 fn rate(lane: Lane, direction: Direction) -> String {

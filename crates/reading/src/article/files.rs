@@ -52,7 +52,7 @@ impl Room {
 }
 
 impl Preview {
-    pub const OUTDATED: &str = "this summary is old. Choose the file again";
+    pub const OUTDATED: &str = "error-summary-outdated";
 }
 
 pub enum Files {

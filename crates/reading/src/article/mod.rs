@@ -39,7 +39,7 @@ pub async fn article(room: Arc<Room>, wanted: Wanted) -> Answer {
     let files = Files::at(&room, &wanted.place)?;
     let path = files.entries().path(wanted.entry)?;
     let file = files.file(&path).await.map_err(|error| room.refusal(error))?;
-    let format = names::article_format(&file.name).ok_or(Refusal::new("that is no article"))?;
+    let format = names::article_format(&file.name).ok_or(Refusal::new("error-no-article"))?;
     if file.size > Some(SOURCE_BYTES_MAX) {
         return Ok(refused(Error::TooLong));
     }
@@ -97,7 +97,7 @@ pub async fn used_file(room: Arc<Room>, wanted: Wanted) -> Answer<String> {
     let path = files.entries().path(wanted.entry)?;
     let file = files.file(&path).await.map_err(|error| room.refusal(error))?;
     if !is_picture(&file) && !is_sheet(&file) {
-        return Err(Refusal::new("that is no picture or style sheet that an article can use"));
+        return Err(Refusal::new("error-no-article-file"));
     }
     let content = files.read(&room, &path).await.map_err(|error| room.refusal(error))?;
     Ok(room.host().blocking(move || BASE64.encode(&content)).await)
@@ -113,5 +113,5 @@ fn is_sheet(file: &Entry) -> bool {
 
 /// Not a failure: the page can still show the source.
 fn refused(error: Error) -> Value {
-    json!({ "refused": error.to_string() })
+    json!({ "refused": crate::notice_of(&error) })
 }

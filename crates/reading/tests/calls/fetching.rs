@@ -30,7 +30,7 @@ impl Receiver for Unlucky<'_> {
     }
 
     async fn wait_after(&self, failure: &Refusal) {
-        assert_eq!(failure.cause, Cause::Outage, "{}", failure.message);
+        assert_eq!(failure.cause, Cause::Outage, "{}", failure.notice);
         self.has_waited.set(true);
         self.rig.machine.heal();
     }

@@ -32,7 +32,7 @@ impl Receiver for Keeper {
     }
 
     async fn wait_after(&self, failure: &Refusal) {
-        panic!("{}", failure.message);
+        panic!("{}", failure.notice);
     }
 
     fn is_keeping(&self) -> bool {

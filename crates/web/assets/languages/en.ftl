@@ -502,7 +502,7 @@ downloads-are-running =
         [one] { $count } download is
        *[other] { $count } downloads are
     } running in the browser, and more would freeze this page. Use Save, or wait for one to end.
-too-many-files = Too many files are on their way to the browser. Use Save, or close a tab.
+error-too-many-streams = Too many files are on their way to the browser. Use Save, or close a tab.
 
 ## keeping.js
 
@@ -949,7 +949,7 @@ the-reader-did-not-load = The reader did not load. { $reason } Check your connec
 
 ## site/save-list.js
 
-it-finished-before-it-could = It finished before it could be cancelled.
+error-finished-first = It finished before it could be cancelled.
 
 ## site/saves.js
 
@@ -982,3 +982,152 @@ article = Article
 ## js/launch.js
 
 the-browser-has-too-little = The browser has too little memory. Close other tabs, and try again.
+
+## reading/src/refusal.rs
+
+error-key-does-not-open = The key is damaged: it does not open the data that it names. Ask for the key again.
+error-file-newer = This file needs a newer Lanternshelf. Update the program.
+error-file-malformed = The file does not match its own checksums. Ask its publisher to publish it again.
+error-offline = Offline: no server has answered for 60 s. Check your connection and try again.
+error-busy = The network is busy: it has sent nothing useful for 60 s. Try again later.
+error-not-found = The file cannot be found on this network. Check that it was published here, or try later.
+error-unreachable = The network does not answer: too few of the file's servers were reached. Try again later.
+error-key-is-for-a-file = This key is for one file, not a folder.
+error-no-such-folder = The folder has no such subfolder. Look at its list of files.
+error-no-base = Only a folder that version 0.6 or later has published can be the base of an edition. Publish this one without a base.
+error-no-key = No key found: a key starts with "shelf1". Paste the whole key.
+error-key-damaged = The key is damaged: a character is wrong, missing or extra. Copy the key again, and paste it alone.
+error-key-newer = The key was made by a newer Lanternshelf. Update the program.
+error-several-keys = The text holds more than one key. Paste one key at a time.
+error-link-damaged = The path after the key is damaged or cut short. Copy the link again, up to its ")".
+error-several-links = The text holds links to several files. Paste one key or link at a time.
+error-no-address = No address found: a feed's address starts with "shelffeed1". Paste all of it.
+error-address-damaged = The address is damaged: a character is wrong, missing or extra. Copy it again.
+error-address-newer = The address was made by a newer Lanternshelf. Update the program.
+error-several-addresses = The text holds more than one address. Paste one address at a time.
+error-too-many-follows = A client can follow 256 feeds. Unfollow one first.
+error-no-bridge-line = Cannot use this text: it has no bridge's line. One begins with lanternshelf-bridge-1:.
+error-too-many-bridges = Cannot use this text: it has over 64 bridge lines. Three are enough.
+error-bridges-lead-nowhere = None of these bridges leads to a guard in your network file. Get other bridges, or a newer network file.
+error-no-faster = This client's own lane is at least as fast as field.
+error-not-connected = The client is not connected. Try again once it is.
+error-hold-has-begun = The hold has begun, and an early end would show when you were done. To end it all the same, stop the client.
+error-not-a-file = That is a folder, and not a file.
+error-not-a-folder = That is a file, and neither a folder nor a zip.
+error-no-zip = This is no zip, or its end is missing.
+error-zip-cut = The zip is cut short, or joined to another: it has files that its end does not list. Save it whole.
+error-zip-damaged = The zip is damaged, or is cut short, or is one part of a split zip.
+error-zip-overlaps = The zip is refused: its files overlap, as those of a zip bomb do.
+error-zip-too-large = The zip has over 500,000 entries or over 64 MiB of names. Save it whole.
+error-zip-too-deep = This lies inside more than 4 zips. Save the innermost one whole.
+error-no-index = This publication has no search index. Only folders published by 0.6 or later have one.
+error-too-many-unchecked = Over 1000 files could not be read for this phrase. Search for its words.
+error-query-empty = Give a word or a number to search for. Signs and punctuation are not searched.
+error-query-too-long = A search may have 64 words and 1000 bytes at most.
+error-query-wildcard = *, ? and ~ are not supported, since only whole words are found. Give each spelling, as in: Orlov OR Orlova.
+error-query-exclusion = NOT and a minus sign cannot leave words out of a search. To search for them as they stand, use quotes.
+error-query-nearness = A search for words near each other is not supported. Give the words alone, or a phrase in quotes.
+error-query-brackets = Brackets are not supported. OR joins the words or phrases beside it, as in: bribe Orlov OR Berg.
+error-index-malformed = The search index was published in a broken form.
+error-index-newer = The search index needs a newer Lanternshelf.
+error-words-too-common = These words are in too many files to be searched for together. Leave some out.
+error-unknown-kind = This kind of file cannot be shown here. Save it, and open it offline.
+error-document-damaged = This cannot be shown: it is damaged, needs a password, or is not what its name says.
+error-document-too-much = This cannot be shown: it is too large or too complex. Save it, and open it offline.
+error-no-such-attachment = The mail has no such attachment.
+error-no-document-worker = Documents cannot be shown safely on this computer. Restart the client.
+error-article-too-long = This is too long to show as an article: the limit is 4 MB.
+error-article-too-deep = This cannot be shown as an article: it is nested more than 100 deep.
+error-article-parts = This cannot be shown as an article: it has over 200,000 parts.
+error-article-links = This cannot be shown as an article: it has over 5,000 links and pictures.
+error-article-cells = This cannot be shown as an article: its tables span over a million cells.
+error-article-too-complex = This is too complex to show as an article.
+error-no-article-worker = Articles cannot be shown safely on this computer. Restart the client.
+error-pdf-damaged = This cannot be shown here: it is damaged, or is not a PDF.
+error-pdf-locked = This PDF needs a password. Save it, and open it offline in another program.
+error-no-such-page = The PDF has no such page.
+error-page-too-much = This page is too large or too complex to show here. Try another page, or save the file.
+error-pdf-not-arrived = This part of the PDF has not arrived yet.
+error-no-pdf-worker = PDFs cannot be shown safely on this computer. Restart the client, or save the file.
+error-bridge-damaged = Cannot use this text: its bridge line number { $number } is cut short or altered. Copy it again.
+error-bridge-version = Cannot use this text: its bridge line number { $number } is for another version of Lanternshelf.
+error-no-such-path = The publication has no file or folder "{ $name }".
+error-too-large-to-read = "{ $name }" must be read whole, and has over 128 MiB. Save it, and open it in another program.
+error-zip-encrypted = "{ $name }" needs a password. Save the zip whole, and open it in another program.
+error-zip-mismatch = "{ $name }" is damaged: it does not match the zip's checksum or size.
+
+## reading/src
+
+error-not-understood = The client did not understand. Open the page again.
+error-too-large-in-zip = A file of over 128 MiB cannot be taken out of its zip here. Save the whole zip.
+error-no-such-file = The folder has no such file.
+error-item-closed = This was closed. Paste its key again.
+error-too-many-keys = That is over 1,000 keys. Paste fewer.
+error-no-article = That is no article.
+error-no-article-file = That is no picture or style sheet that an article can use.
+error-none-followed = None was followed. Address { $place } of { $count }: { $reason }
+error-shorter-than-listed = The publication is shorter than its list of files says.
+error-summary-outdated = This summary is old. Choose the file again.
+
+## web/src
+
+error-link-used = This link has been used or is too old. Run `lanternshelf open` for a new one.
+error-one-more-key = Nothing was forgotten, since one more key would go by now.
+error-cannot-open = Cannot open { $path }: { $reason }.
+error-choose-a-folder = That is not a folder. Choose another.
+error-key-can-be-made = This computer can still make that key again, since its notes of the publish are in use or cannot be deleted. Try again later.
+error-transfers-full = The list of transfers is full. Clear some.
+error-name-is-taken = Too many files have this name. Save in another folder.
+error-transfer-gone = This transfer is no longer listed.
+error-overtaken = This has been published or forgotten since it stopped, so going on would pay for all of it again. Review it again if you want that.
+error-kept-short-passphrase = A passphrase needs 8 characters or more. Use several words.
+error-kept-wrong-passphrase = The passphrase is wrong, or the file of kept follows is damaged.
+error-kept-locked = The kept follows are locked. Give their passphrase first.
+
+## src/failure.rs
+
+error-network-file = This copy of the reader has a damaged network file: { $reason }.
+error-no-web-address = No guard of this network has a web address. Use a bridge, or the installed program.
+error-foreign-bridges = None of these bridges leads to a guard of this network.
+error-no-bridges = No bridges are kept.
+error-short-passphrase = The passphrase needs at least { $count } characters.
+error-wrong-passphrase = That is not the passphrase that this browser's guards are kept under.
+error-storage-damaged = What this browser has kept is damaged. Clear this page's data to get new guards.
+error-no-storage = This browser cannot store anything now. Go on without a passphrase, and paste any bridges.
+
+## client/src/status
+
+warning-small-network =
+    This network of { $count ->
+        [one] { $count } server
+       *[other] { $count } servers
+    } is too small or too private to hide in. Do not rely on it for anonymity.
+warning-few-in-network = Too few people use this network to hide a request at launch: someone who watches your line and runs a server could match it to your start. Wait a few minutes before you open anything sensitive.
+warning-few-on-paths = Too few people share your paths to hide a request at launch: someone who watches your line and runs a server could match it to your start. Wait a few minutes before you open anything sensitive.
+warning-few-bridges = Few bridges: yours lead to fewer than three guards, so one block or fault can cut you off. Get more, from other volunteers.
+warning-clock = Clock wrong: this computer's date disagrees with the stewards'. Set the date and time; if they are right, your server list is old, so get a new network file.
+warning-no-bbr = TCP BBR is not allowed here, so fast links can fail on paths that lose packets. On Linux, set net.ipv4.tcp_congestion_control=bbr with sysctl.
+warning-stale-pass = The network does not accept this pass. Ask a steward for the current one.
+warning-nothing-has-come = Nothing has come for 60 s. { $reason }
+warning-both =
+    { $first }
+    { $second }
+warning-started-offline = Offline: the client was started without the network, so only kept stories can be read. To go online, stop it and start it again.
+warning-no-room-for-field = The servers or your connection lack the room for the field lane, so transfers are slower for now. The client tries again within ten minutes.
+warning-no-room-for-lane = Network busy: servers have no room for this lane, and fast lanes give way to readers. Try later, or use a slower lane.
+warning-no-room = Network busy: servers have no room for more clients. Try later.
+warning-lowered = Servers are short of room, so this client runs at a lower rate for now. It goes back to its own by itself.
+warning-no-path = Offline: your connection works and a guard answers, but no server behind it does. Try later; if it lasts, tell a steward.
+warning-tab-unanswered = Offline: none of the network's servers answers. If other websites work, Lanternshelf may be blocked here: use bridges. Otherwise try later, or get a newer copy of this page.
+warning-guards-gone = Offline: the guards in your network file have gone or changed, or something turns connections to them away. Try later, or get a newer network file. Bridges, a proxy or a new home also give this client other guards.
+warning-other-version = Offline: the network's servers run another version of Lanternshelf, which this one cannot talk to. Try later if they are being upgraded, or get their version.
+warning-obstructed = Offline: { $obstacles }.
+warning-no-bridge-answers = Offline: no bridge answers. If your connection works, they may be blocked here, so get others.
+warning-proxy-unanswered = Offline: no guard answers through the proxy. Check that the proxy works; if it does, get a newer network file.
+warning-no-guard-answers = Offline: no guard answers. If your connection works, the network may be blocked here (use bridges, or a proxy such as Tor) or your network file may be too old. If all of this client's own guards are down, bridges, a proxy or a new home give it others.
+warning-slow-line = Connection too slow: the { $lane } lane needs { $needs } all the time, and this connection carries less, so transfers stall or fail. { $step }
+warning-lane-needs = { $down } down and { $up } up
+warning-lane-offer = the { $lane } lane, which needs { $needs }
+warning-two-slower-lanes = Stop the client and start it on { $first }, or on { $second }, or use a faster connection.
+warning-slower-lane = Stop the client and start it on { $offer }, or use a faster connection.
+warning-no-slower-lane = No lane needs less, so use a faster connection.

@@ -78,10 +78,7 @@ impl Transfers {
             service.remove_checkpoint(&ticket).await;
             self.disown_if_gone(ticket, service).await;
         }
-        tickets().is_empty().then_some(()).ok_or(Refusal::new(
-            "this computer can still make that key again, since its notes of the publish are in \
-             use or cannot be deleted. Try again later",
-        ))
+        tickets().is_empty().then_some(()).ok_or(Refusal::new("error-key-can-be-made"))
     }
 
     /// Parts finished publishes from `ticket`, if the checkpoint under it is no longer theirs.
@@ -138,7 +135,7 @@ impl Transfers {
         if list.len() >= TRANSFERS_MAX {
             // Never a publish, whose key may be nowhere else.
             let saved = list.iter().position(|it| matches!(it.phase, Phase::Saved { .. }));
-            list.remove(saved.ok_or(Refusal::new("the list of transfers is full. Clear some"))?);
+            list.remove(saved.ok_or(Refusal::new("error-transfers-full"))?);
         }
         let mut transfer = Transfer::new(job, size);
         transfer.resume(site);
@@ -176,7 +173,7 @@ impl Transfers {
         let mut list = self.list.lock();
         let index = list.iter().position(|it| it.id == id).ok_or_else(not_listed)?;
         if list[index].is_finished() != is_finished {
-            return Err(Refusal::new("it finished before it could be cancelled"));
+            return Err(Refusal::new("error-finished-first"));
         }
         Ok(list.remove(index))
     }
@@ -277,9 +274,9 @@ async fn free_path(site: &Site, name: String, owner: Option<&str>) -> Result<Pat
     };
     let is_free = move |path: &PathBuf| !taken.contains(path) && path.symlink_metadata().is_err();
     let path = site.service.host().blocking(move || names::numbered(&folder, &name).find(is_free));
-    path.await.ok_or(Refusal::new("too many files have this name. Save in another folder"))
+    path.await.ok_or(Refusal::new("error-name-is-taken"))
 }
 
 fn not_listed() -> Refusal {
-    Refusal::new("this transfer is no longer listed")
+    Refusal::new("error-transfer-gone")
 }

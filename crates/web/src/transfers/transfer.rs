@@ -8,6 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use shelf_client::status::Notice;
 use shelf_client::{
     Progress, Ticket,
     feeds::{Post, Posted, Surcharge},
@@ -30,8 +31,6 @@ use crate::{Site, familiar, publishing::Selection, random_id, unix_seconds};
 
 /// A run waits a minute for the network by itself, so this need not grow.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
-const OVERTAKEN: &str = "This has been published or forgotten since it stopped, so going on would \
-    pay for all of it again. Review it again if you want that.";
 
 #[derive(Clone)]
 pub enum Job {
@@ -81,7 +80,7 @@ pub struct Transfer {
     /// How far earlier runs got. A resumed run counts from zero again, quickly.
     reached: u64,
     /// Why the last run of a save ended, if that was an outage. The next has then begun by itself.
-    outage: Option<String>,
+    outage: Option<Notice>,
 }
 
 pub enum Phase {
@@ -90,7 +89,7 @@ pub enum Phase {
     },
     Paused,
     Failed {
-        message: String,
+        notice: Notice,
         /// The source has changed, so trying again needs a new summary.
         is_outdated: bool,
     },
@@ -171,9 +170,9 @@ impl Transfer {
             let mut outage = None;
             let phase = outcome.unwrap_or_else(|error| {
                 let is_outdated = error.downcast_ref().is_some_and(Error::is_outdated);
-                let Refusal { cause, message } = site.room.refusal(error);
-                outage = (is_save && cause == Cause::Outage).then(|| message.clone());
-                Phase::Failed { is_outdated, message }
+                let Refusal { cause, notice } = site.room.refusal(error);
+                outage = (is_save && cause == Cause::Outage).then(|| notice.clone());
+                Phase::Failed { is_outdated, notice }
             });
             if outage.is_some() {
                 sleep(RETRY_PAUSE).await;
@@ -224,13 +223,13 @@ impl Transfer {
             Phase::Running { .. }
                 if self.outage.is_some() && self.progress.done() == self.progress.reused() =>
             {
-                view["error"] = json!({ "text": self.outage });
+                view["error"] = json!(self.outage);
                 "waiting"
             }
             Phase::Running { .. } => "running",
             Phase::Paused => "paused",
-            Phase::Failed { message, is_outdated } => {
-                view["error"] = json!({ "text": message });
+            Phase::Failed { notice, is_outdated } => {
+                view["error"] = json!(notice);
                 if let (Job::Publish { selection, .. }, true) = (&self.job, is_outdated) {
                     view["outdated"] = json!(selection);
                 }
@@ -287,7 +286,10 @@ impl Job {
                 if let Some(ticket) = ticket.filter(|_| has_begun && client.wallet().is_some())
                     && client.checkpoint_id(ticket).await?.is_none()
                 {
-                    return Ok(Phase::Failed { message: OVERTAKEN.into(), is_outdated: true });
+                    return Ok(Phase::Failed {
+                        notice: Refusal::new("error-overtaken").notice,
+                        is_outdated: true,
+                    });
                 }
                 let key =
                     site.service.publish_source_keeping_checkpoint(source, stand_out, progress);
