@@ -41,6 +41,7 @@ SAMPLES: dict[str, Callable[[Path], Path]] = {
     "fragments.mp4": of_usual("-movflags frag_keyframe"),
     "indexed.mp4": of_usual("-movflags frag_keyframe+empty_moov+dash+global_sidx"),
     "open.webm": lambda it: write_film(it, VP8),
+    "clip.mp4": lambda it: write_film(it, seconds=20),
     "hearing.mp3": write_sound,
     "dense.mp4": lambda it: write_film(it, seconds=40, bits_a_second=500_000),
     "endless.mp4": lambda it: with_endless_table(sample(it.parent, "large.mp4"), it),

@@ -208,7 +208,9 @@ class Visitor(Desk):
         self.start(button)
         self.await_download(before)
 
-    def await_download(self, before: set[Path]) -> None:
+    def await_download(
+        self, before: set[Path], news: str = "handed to your browser"
+    ) -> None:
         """Firefox holds the name with an empty file until the download has ended."""
 
         def has_ended() -> bool:
@@ -225,7 +227,7 @@ class Visitor(Desk):
             except FileNotFoundError:
                 return False
 
-        self.tab.shows(NEWEST, "handed to your browser")
+        self.tab.shows(NEWEST, news)
         wait_for(has_ended, "the download has ended")
 
 

@@ -11,11 +11,17 @@ import "../../web/assets/reader.js";
 import { onState, poll, state } from "../../web/assets/state.js";
 import { byId, onChange, setText } from "../../web/assets/view.js";
 import { NoWebAssembly } from "../js/launch.js";
-import { resource } from "../js/resources.js";
 import { hold, isHolding } from "./holding.js";
 import { unlock } from "./keeping.js";
 import { beginReading, erase, hasUnfinishedSaves, stop, takeNews } from "./settings.js";
 import * as transport from "./transport.js";
+
+/** scripts/site puts them before this script, with each message's id only once. */
+function catalogues() {
+  const { ids, messages } = globalThis.packedCatalogues;
+  const whole = (texts) => texts.map((text, index) => `${ids[index]} =${text}`).join("\n");
+  return Object.fromEntries(Object.entries(messages).map(([code, texts]) => [code, whole(texts)]));
+}
 
 function openAddress(isAtStart) {
   // Some chat programs encode all that follows the key once more.
@@ -26,9 +32,7 @@ function openAddress(isAtStart) {
 }
 
 async function main() {
-  // The catalogues are packed too, so scripts/site has written this in every language.
-  if (!globalThis.DecompressionStream) return byId("starting").replaceChildren(byId("too-old").content);
-  showInOwnLanguage(await (await resource("languages.json")).json());
+  showInOwnLanguage(catalogues());
   // In another site's frame it would lack the reader's guards and bridges, and that site could disguise its buttons.
   if (top !== self) return setText(byId("starting"), t("this-reader-does-not-run"));
   setText(byId("starting"), t("loading-the-reader"));

@@ -11,7 +11,7 @@ import { FluentBundle, FluentResource } from "./vendor/fluent/index.js";
 
 /** Each catalogue's language, with its own name for itself. */
 // eslint-disable-next-line shelf/texts
-export const LANGUAGES = { en: "English" };
+export const LANGUAGES = { en: "English", ar: "العربية", es: "Español", fa: "فارسی", ru: "Русский", zh: "中文" };
 const WRITTEN_LEFTWARDS = ["ar", "fa"];
 /** Letters and marks that can turn a line around. */
 const TURNS_A_LINE = /[\u0590-\u08ff\u200f\u202a-\u202e\u2066-\u2069\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;

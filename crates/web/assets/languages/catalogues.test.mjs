@@ -83,18 +83,32 @@ test("English has its plurals, sizes and times", () => {
   assert.deepEqual(phrases.map(String), ["1 row", "1,200 rows", "1 byte", "1 MB", "2 hours", "1 day ago", "?"]);
 });
 
+test("a phrase follows a change of language", () => {
+  const rows = [1, 2, 5, 21].map((count) => t("rows", { count }));
+  useLanguage("ru", catalogue("ru"));
+  assert.deepEqual(rows.map(String), ["1 строка", "2 строки", "5 строк", "21 строка"]);
+  useLanguage("fa", catalogue("fa"));
+  assert.equal(String(rows[3]), "۲۱ سطر");
+  assert.equal(String(t("open-title", { title: "a.txt" })), "باز کردن \u2068a.txt\u2069");
+});
+
 test("a stranger's text stays text, and cannot turn the line around", () => {
   useLanguage("en", catalogue("en"));
   assert.equal(String(t("open-title", { title: "{ $title } \ue000title\ue000" })), "Open { $title } \ue000title\ue000");
   assert.equal(String(t("open-title", { title: "گزارش" })), "Open \u2068گزارش\u2069");
 });
 
-test("a notice without a code keeps its words", () => {
+test("a notice may hold another, and one without a code keeps its words", () => {
   useLanguage("en", catalogue("en"));
+  const reason = { code: "error-address-newer", args: {}, text: "not these words" };
+  const nested = phraseOf({ code: "error-none-followed", args: { place: 2, count: 3, reason } });
+  assert.equal(String(nested), "None was followed. Address 2 of 3: The address was made by a newer Lanternshelf. Update the program.");
   assert.equal(String(phraseOf({ text: "the disk is full" })), "The disk is full.");
 });
 
 test("the browser's first language that has a catalogue is chosen", () => {
   assert.equal(preferred(["de", "constructor", "en-GB"]), "en");
+  assert.equal(preferred(["de", "fa-IR", "en"]), "fa");
+  assert.equal(preferred(["zh-Hant-TW"]), "zh");
   assert.equal(preferred([]), "en");
 });

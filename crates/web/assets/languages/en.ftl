@@ -169,6 +169,7 @@ erase-that = Erase that
 can-you-trust-this-copy = Can you trust this copy?
 whoever-serves-this-site-sees = Whoever serves this site sees that you came. They could also alter it, for you alone, and then learn all that you read. No page can check itself.
 no-website-can-alter = No website can alter this file. Whoever gave it to you could have, so check its signature as the readers' guide says.
+page-did-not-load = The reader did not load. Check your connection, and load the page again.
 
 ## language.js
 
