@@ -123,8 +123,8 @@ async function publish() {
   if (!(await acceptsCaution(caution))) return;
   forget();
   showWork(t("checking-that-nothing-has-changed"));
-  const { changed } = await call("publish", { id, standsOut: Boolean(caution) }).finally(() => showWork(""));
-  if (changed) return review(selection, t("nothing-was-sent-because-changed", { changed }));
+  const { changed, isDearer } = await call("publish", { id, standsOut: Boolean(caution) }).finally(() => showWork(""));
+  if (changed) return review(selection, t("nothing-was-sent-because-changed", { changed: isDearer ? t("its-cost") : changed }));
   // A base that stayed would tie the next publication to this one.
   selection = null;
   showOptions();

@@ -1,6 +1,7 @@
 // What a reporter reads before a publish. Every kind of detail and every file can be reached.
 
 import { call } from "./api.js";
+import { DETAIL_KINDS } from "./detail-kinds.js";
 import { bytes, duration } from "./format.js";
 import { joined, t, untranslated } from "./language.js";
 import { attempt, foreign, make, quiet, setText } from "./view.js";
@@ -12,6 +13,8 @@ const CLEANED_FORMATS = ["JPEG", "PNG", "WebP", "HEIF", "MP4"];
 const REASONS = {
   unknown_format: t("unread-unknown-format"),
   data_track: t("unread-data-track"),
+  damaged: t("unread-damaged"),
+  encrypted: t("unread-encrypted"),
   too_large: t("unread-too-large"),
   too_deep: t("unread-too-deep"),
   too_many: t("unread-too-many"),
@@ -80,10 +83,10 @@ export function describe({ id, counts, idleExcludes, base, summary: { name, byte
 export const canClean = ({ files }) => files.some(({ format, details, unread }) => CLEANED_FORMATS.includes(format) && details.length + unread.length > 0);
 
 /** What became of each original. */
-export function describeCleaning({ shown, caution, copies, leftOut }) {
+export function describeCleaning({ shown, copies, leftOut }) {
   const row = ({ name, note }) => [foreign(name), quiet(": ", foreign(note))];
   return [
-    make("p", { className: "notice" }, t("this-summary", { path: foreign(shown), caution: untranslated(caution) })),
+    make("p", { className: "notice" }, t("this-summary", { path: foreign(shown), caution: t("clean-copy-can-identify") })),
     leftOut.length > 0 && longList(t("not-cleaned-and-left-out", { count: leftOut.length }), leftOut, row, "caution"),
     longList(t("hashes-for-a-court"), copies, row),
   ].filter(Boolean);
@@ -91,14 +94,14 @@ export function describeCleaning({ shown, caution, copies, leftOut }) {
 
 function coveredText(kind, files) {
   const warning = make("p", { className: "caution strong" }, t("text-is-covered"));
-  return [warning, ...detailLists([kind], files), make("p", {}, untranslated(kind.next_step))];
+  return [warning, ...detailLists([kind], files), make("p", {}, t("how-to-remove-covered-text"))];
 }
 
 function detailLists(kinds, files) {
   const found = Map.groupBy(files.flatMap(({ name, details }) => details.map((detail) => ({ ...detail, name }))), ({ kind }) => kind);
   const row = ({ value, name, part }) => [foreign(value), quiet(" ", t("in-file", { name: foreign(name) }), part && ", ", part && foreign(part))];
   return kinds.map(({ kind, values, files }) => {
-    const title = t("details-in-files", { kind: kind[0].toUpperCase() + kind.slice(1), values, count: files });
+    const title = t("details-in-files", { kind: DETAIL_KINDS[kind], values, count: files });
     return longList(title, found.get(kind) ?? [], row, "reveals");
   });
 }

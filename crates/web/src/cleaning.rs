@@ -2,7 +2,7 @@
 
 use axum::Json;
 use serde::Serialize;
-use shelf_clean::{CAUTION, Output};
+use shelf_clean::Output;
 use shelf_format::printable::printable_path;
 
 use super::{
@@ -17,7 +17,6 @@ pub struct Cleaned {
     /// The copy, or the folder of copies.
     place: Place,
     shown: String,
-    caution: &'static str,
     copies: Vec<Original>,
     left_out: Vec<Original>,
 }
@@ -47,7 +46,7 @@ pub async fn clean(site: Shared, Json(review): Json<String>) -> Answer<Cleaned> 
             Ok(())
         })?;
         let shown = printable_path(&made);
-        Ok(Cleaned { place: Place::of(&made), shown, caution: CAUTION, copies, left_out })
+        Ok(Cleaned { place: Place::of(&made), shown, copies, left_out })
     };
     site.service.host().blocking(clean).await.map(Json).map_err(|error| site.refusal(error))
 }

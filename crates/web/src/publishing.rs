@@ -172,7 +172,7 @@ pub async fn publish(site: Shared, Json(named): Json<Named>) -> Answer {
     // An earlier try may have been finished or forgotten meanwhile.
     let cost = site.service.cost_of(&source).await.map_err(|error| site.refusal(error))?;
     if cost.map(|cost| cost.due) > due {
-        return Ok(Json(json!({ "changed": "its cost" })));
+        return Ok(Json(json!({ "changed": "its cost", "isDearer": true })));
     }
     let content = source.size().unwrap_or_default();
     let files = source.folder().map_or(content, |survey| survey.manifest.content_bytes());

@@ -279,6 +279,33 @@ text-is-covered = النص مغطّى لكنه غير محذوف. يستطيع �
 in-file = في { $name }
 details-in-files = { $kind }: { $values }، عدد الملفات: { $count }
 hashes-for-a-court = بصمة SHA-256 لكل أصل، للمحكمة
+detail-covered-text = نص مغطّى
+detail-gps-position = موقع GPS
+detail-place = مكان
+detail-network-address = عنوان شبكي
+detail-author = المؤلف
+detail-last-handled-by = آخر من عدّله
+detail-comment-or-change-by = تعليق أو تعديل من
+detail-owner = المالك
+detail-sender-or-recipient = المرسل أو المستلم
+detail-person-named = شخص مذكور
+detail-mail-address = عنوان بريد
+detail-account = حساب
+detail-folder-path = موضع مجلد
+detail-organisation = المؤسسة
+detail-copyright = حقوق النشر
+detail-serial-number = الرقم التسلسلي
+detail-computer-or-printer = حاسوب أو طابعة
+detail-make-or-model = الشركة أو الطراز
+detail-software = البرمجيات
+detail-time-zone = المنطقة الزمنية
+detail-time = الوقت
+detail-document-id = معرّف المستند
+detail-other-text = نص آخر
+unread-damaged = تالف
+unread-encrypted = مشفّر
+how-to-remove-covered-text = إن كان يجب أن يبقى سريًا فاحذفه بأداة تطبّق الحجب فعليًا، أو انشر صورًا للصفحات بدلًا منه. ثم افحص الملف الجديد.
+clean-copy-can-identify = ما زالت الصورة نفسها قادرة على كشف الكاميرا، من ضجيج مستشعرها وطريقة ترميزها. وما تُظهره وصوتها قد يكشفان مكانًا أو شخصًا.
 
 ## site/vault.js
 
@@ -608,6 +635,7 @@ preview-the-article = معاينة المقالة
 checking-that-nothing-has-changed = جارٍ التحقق من أن شيئًا لم يتغيّر…
 nothing-was-sent-because-changed = لم يُرسل شيء لأن { $changed } تغيّر بعد إعداد الملخص. هذا ملخص جديد.
 another-tab-has-made = أعدّ تبويب آخر ملخصًا يحل محل هذا. لم يُنشر شيء.
+its-cost = سعره
 
 ## reader.js
 

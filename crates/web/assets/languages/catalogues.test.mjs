@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync, readdirSync } from "node:fs";
 import { test } from "node:test";
+import { DETAIL_KINDS } from "../detail-kinds.js";
 import { age, bytes, duration, moment } from "../format.js";
 import { LANGUAGES, phraseOf, preferred, t, useLanguage } from "../language.js";
 import { FluentBundle, FluentResource } from "../vendor/fluent/index.js";
@@ -41,6 +42,10 @@ test("no message is missing or unused", () => {
     ...all(/"((?:error|warning)-[a-z-]+)"/g, sources(["client/src/status", "reading/src", "web/src", "browser/src"], ".rs")),
   ]);
   assert.deepEqual({ missing: without(used, [...english.keys()]), unused: without([...english.keys()], used) }, { missing: [], unused: [] });
+});
+
+test("each kind of identifying detail has a message", () => {
+  assert.deepEqual(Object.keys(DETAIL_KINDS), all(/^ +\w+: \w+, "(.*)";$/gm, read("inspect/src/report.rs")));
 });
 
 test("the pages have no text of their own", () => {

@@ -309,6 +309,33 @@ details-in-files =
        *[other] { $count } files
     }
 hashes-for-a-court = SHA-256 of each original, for a court
+detail-covered-text = Covered text
+detail-gps-position = GPS position
+detail-place = Place
+detail-network-address = Network address
+detail-author = Author
+detail-last-handled-by = Last handled by
+detail-comment-or-change-by = Comment or change by
+detail-owner = Owner
+detail-sender-or-recipient = Sender or recipient
+detail-person-named = Person named
+detail-mail-address = Mail address
+detail-account = Account
+detail-folder-path = Folder path
+detail-organisation = Organisation
+detail-copyright = Copyright
+detail-serial-number = Serial number
+detail-computer-or-printer = Computer or printer
+detail-make-or-model = Make or model
+detail-software = Software
+detail-time-zone = Time zone
+detail-time = Time
+detail-document-id = Document id
+detail-other-text = Other text
+unread-damaged = damaged
+unread-encrypted = encrypted
+how-to-remove-covered-text = If it is meant to be secret, delete it with a tool that applies redactions, or publish pictures of the pages instead. Then check the new file.
+clean-copy-can-identify = The picture itself can still identify the camera, by its sensor's noise and its way of coding. What it shows and its sound can identify a place or a person.
 
 ## site/vault.js
 
@@ -710,6 +737,7 @@ preview-the-article = Preview the article
 checking-that-nothing-has-changed = Checking that nothing has changed…
 nothing-was-sent-because-changed = Nothing was sent, because { $changed } changed after the summary was made. Here is a new summary.
 another-tab-has-made = Another tab has made a summary, which replaces this one. Nothing was published.
+its-cost = its cost
 
 ## reader.js
 

@@ -307,6 +307,33 @@ details-in-files =
        *[other] { $count } archivos
     }
 hashes-for-a-court = SHA-256 de cada original, para un tribunal
+detail-covered-text = Texto tapado
+detail-gps-position = Posición GPS
+detail-place = Lugar
+detail-network-address = Dirección de red
+detail-author = Autor
+detail-last-handled-by = Última edición por
+detail-comment-or-change-by = Comentario o cambio de
+detail-owner = Propietario
+detail-sender-or-recipient = Remitente o destinatario
+detail-person-named = Persona nombrada
+detail-mail-address = Dirección de correo
+detail-account = Cuenta
+detail-folder-path = Ruta de carpeta
+detail-organisation = Organización
+detail-copyright = Derechos de autor
+detail-serial-number = Número de serie
+detail-computer-or-printer = Computadora o impresora
+detail-make-or-model = Marca o modelo
+detail-software = Software
+detail-time-zone = Zona horaria
+detail-time = Fecha y hora
+detail-document-id = Identificador del documento
+detail-other-text = Otro texto
+unread-damaged = dañado
+unread-encrypted = cifrado
+how-to-remove-covered-text = Si debe ser secreto, bórralo con una herramienta que elimine de verdad lo tachado, o publica imágenes de las páginas. Después comprueba el archivo nuevo.
+clean-copy-can-identify = La propia imagen aún puede identificar la cámara, por el ruido de su sensor y su forma de codificar. Lo que muestra y su sonido pueden identificar un lugar o a una persona.
 
 ## site/vault.js
 
@@ -708,6 +735,7 @@ preview-the-article = Vista previa del artículo
 checking-that-nothing-has-changed = Comprobando que nada ha cambiado…
 nothing-was-sent-because-changed = No se envió nada, porque { $changed } cambió después de hacerse el resumen. Aquí tienes uno nuevo.
 another-tab-has-made = Otra pestaña ha hecho un resumen, que sustituye a este. No se publicó nada.
+its-cost = su costo
 
 ## reader.js
 

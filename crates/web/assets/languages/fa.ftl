@@ -279,6 +279,33 @@ text-is-covered = متن پوشانده شده، اما حذف نشده است. 
 in-file = در { $name }
 details-in-files = { $kind }: { $values } مورد در { $count } فایل
 hashes-for-a-court = چکیدهٔ SHA-256 هر فایل اصلی، برای دادگاه
+detail-covered-text = متن پوشانده‌شده
+detail-gps-position = موقعیت GPS
+detail-place = مکان
+detail-network-address = نشانی شبکه
+detail-author = نویسنده
+detail-last-handled-by = آخرین ویرایشگر
+detail-comment-or-change-by = یادداشت یا تغییر از
+detail-owner = مالک
+detail-sender-or-recipient = فرستنده یا گیرنده
+detail-person-named = شخص نام‌برده
+detail-mail-address = نشانی ایمیل
+detail-account = حساب کاربری
+detail-folder-path = مسیر پوشه
+detail-organisation = سازمان
+detail-copyright = حق نشر
+detail-serial-number = شمارهٔ سریال
+detail-computer-or-printer = رایانه یا چاپگر
+detail-make-or-model = سازنده یا مدل
+detail-software = نرم‌افزار
+detail-time-zone = منطقهٔ زمانی
+detail-time = زمان
+detail-document-id = شناسهٔ سند
+detail-other-text = متن دیگر
+unread-damaged = خراب
+unread-encrypted = رمزگذاری‌شده
+how-to-remove-covered-text = اگر باید محرمانه بماند، آن را با ابزاری که متن را واقعاً حذف می‌کند پاک کنید، یا به‌جایش تصویر صفحه‌ها را منتشر کنید. سپس فایل تازه را بررسی کنید.
+clean-copy-can-identify = خود تصویر هنوز می‌تواند از روی نویز حسگر و شیوهٔ کدگذاری، دوربین را لو بدهد. آنچه نشان می‌دهد و صدایش می‌تواند یک مکان یا شخص را لو بدهد.
 
 ## site/vault.js
 
@@ -608,6 +635,7 @@ preview-the-article = پیش‌نمایش مقاله
 checking-that-nothing-has-changed = در حال بررسی اینکه چیزی تغییر نکرده باشد…
 nothing-was-sent-because-changed = چیزی فرستاده نشد، چون { $changed } پس از ساخته شدن خلاصه تغییر کرد. این خلاصهٔ تازه است.
 another-tab-has-made = زبانهٔ دیگری خلاصه‌ای ساخته که جای این یکی را می‌گیرد. چیزی منتشر نشد.
+its-cost = هزینهٔ آن
 
 ## reader.js
 

@@ -288,6 +288,33 @@ details-in-files =
        *[other] { $count } файлах
     }
 hashes-for-a-court = SHA-256 каждого оригинала, для суда
+detail-covered-text = Закрытый текст
+detail-gps-position = Координаты GPS
+detail-place = Место
+detail-network-address = Сетевой адрес
+detail-author = Автор
+detail-last-handled-by = Кто менял последним
+detail-comment-or-change-by = Автор комментария или правки
+detail-owner = Владелец
+detail-sender-or-recipient = Отправитель или получатель
+detail-person-named = Названный человек
+detail-mail-address = Адрес почты
+detail-account = Учётная запись
+detail-folder-path = Путь к папке
+detail-organisation = Организация
+detail-copyright = Авторские права
+detail-serial-number = Серийный номер
+detail-computer-or-printer = Компьютер или принтер
+detail-make-or-model = Марка или модель
+detail-software = Программа
+detail-time-zone = Часовой пояс
+detail-time = Время
+detail-document-id = Идентификатор документа
+detail-other-text = Другой текст
+unread-damaged = повреждено
+unread-encrypted = зашифровано
+how-to-remove-covered-text = Если он должен остаться тайной, удалите его инструментом, который действительно вымарывает текст, или опубликуйте вместо файла изображения страниц. Затем проверьте новый файл.
+clean-copy-can-identify = Само изображение всё ещё может выдать камеру — по шуму матрицы и способу кодирования. То, что на нём видно, и его звук могут выдать место или человека.
 
 ## site/vault.js
 
@@ -667,6 +694,7 @@ preview-the-article = Предпросмотр статьи
 checking-that-nothing-has-changed = Проверка, что ничего не изменилось…
 nothing-was-sent-because-changed = Ничего не отправлено, потому что после составления сводки изменилось: { $changed }. Вот новая сводка.
 another-tab-has-made = Другая вкладка составила сводку, которая заменяет эту. Ничего не опубликовано.
+its-cost = стоимость
 
 ## reader.js
 

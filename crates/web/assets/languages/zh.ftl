@@ -279,6 +279,33 @@ text-is-covered = 文字被遮盖，但并未删除。读者可以复制和搜�
 in-file = 位于 { $name }
 details-in-files = { $kind }：{ $count } 个文件中有 { $values } 处
 hashes-for-a-court = 每份原件的 SHA-256，供法庭使用
+detail-covered-text = 被遮盖的文字
+detail-gps-position = GPS 位置
+detail-place = 地点
+detail-network-address = 网络地址
+detail-author = 作者
+detail-last-handled-by = 最后处理人
+detail-comment-or-change-by = 批注或修改人
+detail-owner = 所有者
+detail-sender-or-recipient = 发件人或收件人
+detail-person-named = 提到的人
+detail-mail-address = 邮箱地址
+detail-account = 账号
+detail-folder-path = 文件夹路径
+detail-organisation = 机构
+detail-copyright = 版权
+detail-serial-number = 序列号
+detail-computer-or-printer = 电脑或打印机
+detail-make-or-model = 品牌或型号
+detail-software = 软件
+detail-time-zone = 时区
+detail-time = 时间
+detail-document-id = 文档 ID
+detail-other-text = 其他文字
+unread-damaged = 已损坏
+unread-encrypted = 已加密
+how-to-remove-covered-text = 如果它应当保密，请用能真正删除内容的涂黑工具删掉它，或改为发布页面的图片。然后检查新文件。
+clean-copy-can-identify = 画面本身仍可能通过传感器噪点和编码方式暴露相机。其内容和声音也可能暴露地点或人物。
 
 ## site/vault.js
 
@@ -608,6 +635,7 @@ preview-the-article = 预览文章
 checking-that-nothing-has-changed = 正在确认没有任何改动…
 nothing-was-sent-because-changed = 未发送任何内容，因为 { $changed } 在摘要生成后发生了变化。以下是新的摘要。
 another-tab-has-made = 另一个标签页生成了摘要，取代了这一份。未发布任何内容。
+its-cost = 其费用
 
 ## reader.js
 
