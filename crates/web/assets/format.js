@@ -23,7 +23,9 @@ export function bytes(count) {
   if (count < 1000) return amount(count, "byte");
   const rounded = Number(count.toPrecision(3));
   const power = Math.min(Math.floor(Math.log10(rounded) / 3), 4);
-  return amount(rounded / 1000 ** power, SIZE_UNITS[power], "short");
+  const [short, long] = ["short", "long"].map((display) => amount(rounded / 1000 ** power, SIZE_UNITS[power], display));
+  // The short units are Latin letters, which would swap places with the numbers around them.
+  return new Phrase(() => (language.direction === "rtl" ? long : short).parts());
 }
 
 export function duration(seconds) {

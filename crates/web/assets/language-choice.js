@@ -25,7 +25,7 @@ export function showInOwnLanguage(catalogues) {
   choose();
   assign(document.documentElement, OUR_LANGUAGE);
   fillFixedTexts();
-  choice.hidden = false;
+  byId("language-menu").hidden = false;
 }
 
 /** A child with `data-slot` is an argument of its parent's message. */
