@@ -5,6 +5,8 @@ from __future__ import annotations
 import re
 from pathlib import Path
 
+from selenium import webdriver
+
 from .browser import Tab, every, query
 from .desk import BROWSERS, NEWEST, Desk, Suite
 from .films import PLAYER, key_of, plays_at, sample
@@ -43,7 +45,9 @@ def is_all_in(tab: Tab, language: str) -> None:
         labels = tab.value(f"{every('[aria-label]')}.map((it) => it.ariaLabel)")
         latin = re.findall(r"[A-Za-zñ]{3,}", " ".join([tab.text(), *labels]))
         assert set(latin) <= set(NAMES.split()), latin
-    tab.check_fit()
+    # WebKit's window cannot be as narrow as a phone.
+    if not isinstance(tab.driver, webdriver.WebKitGTK):
+        tab.check_fit()
 
 
 def arrive_watch_and_save(desk: Visitor, language: str, wishes: list[str]) -> None:
