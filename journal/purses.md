@@ -44,7 +44,7 @@ In the simulator: 21 servers, 2 of 14 holders lost, disks and ports as 400 GB to
 
 Seeds 11 to 13 then took 90, 100 and 90 s at 14. Before that last change, a holder turned offers down while its rate rose, and they went to fallbacks and were moved again.
 
-**The real ratio is 55, and there the small model misses.** Its `S` is then 5 KB/s, a 23rd of the least that a server may have. Repair began 20 to 50 s late. The likely cause is that handshakes, probes and the roster do not shrink with the blocks, but that was not traced. So 400 GB is shown for the port and the savings, and not with the true `S` beside them.
+**The real ratio is 55, and there the small model misses.** Its `S` is then 5 KB/s, a 23rd of the least that a server may have. Repair began 20 to 50 s late. The likely cause is that handshakes, probes and the roster do not shrink with the blocks, but that was not traced. [It has been since](bugs/b3460-repair-on-a-real-plan.md), and now takes 95 s.
 
 **A wrong guess:** that the miss came from debts booked at the steady rate. Paying them off at the burst's rate gave 190 s for 160. It is in 4fd1ca8b, and 5f0bccf9 removes it.
 

@@ -178,3 +178,7 @@ The controller's timetable and the history's `VISIT_STEPS` have the new ends. `a
 ### A quicker launch
 
 A visit's request now names ushers, so `Packet::visit_asked` and `a_guard_that_hangs_up_…` know it by its new length. P6's checker wants the exact size of each batch in a launch's ramp.
+
+### Repair on a real plan
+
+`known_bug_b3460_…` became an ordinary test, with the same scene and limit.

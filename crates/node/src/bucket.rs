@@ -27,6 +27,21 @@ impl TokenBucket {
         self.per_second = per_second.max(1);
     }
 
+    /// Like [`Self::set_rate`], but a higher rate also pays off the debt sooner.
+    pub fn follow_rate(&mut self, now: Instant, per_second: u64) {
+        let is_sooner = per_second > self.per_second && self.paid_at > now;
+        let debt = is_sooner.then(|| self.tokens_in(self.paid_at - now));
+        self.set_rate(per_second);
+        if let Some(debt) = debt {
+            self.paid_at = now + self.time_for(debt);
+        }
+    }
+
+    /// Changes for how long unused tokens are kept.
+    pub fn set_burst(&mut self, burst: Duration) {
+        self.burst = burst;
+    }
+
     /// How long it takes to gain this many tokens.
     pub fn time_for(&self, tokens: usize) -> Duration {
         let nanos = (tokens as u128 * 1_000_000_000).div_ceil(self.per_second.into());

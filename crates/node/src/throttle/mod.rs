@@ -119,7 +119,8 @@ impl Throttle {
 impl RateCap {
     fn bucket(&self) -> MutexGuard<'_, TokenBucket> {
         let mut bucket = self.bucket.lock();
-        bucket.set_rate((self.rate)());
+        // Or a burst would begin only once the steady rate had paid for the calls before it.
+        bucket.follow_rate(Instant::now(), (self.rate)());
         bucket
     }
 

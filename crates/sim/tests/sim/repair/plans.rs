@@ -11,7 +11,7 @@ use super::*;
 const TIMES: u32 = 15;
 /// The real port is this many times the steady rate.
 const REAL_PORT_TIMES: u64 = 55;
-/// Here that leaves 5 KB/s, and repair is late (B3460). Most cases have a higher steady rate.
+/// Here that leaves 5 KB/s, which carries no reader. So most cases have a higher steady rate.
 const PORT_TIMES: u64 = 14;
 /// What a real holder has saved a week after it was set up: a third of a purse that is a quarter as
 /// large, for its port.
@@ -52,8 +52,7 @@ fn a_tenth_is_repaired_in_time_out_of_savings() {
 }
 
 #[test]
-#[should_panic(expected = "blocks are short after")]
-fn known_bug_b3460_a_tenth_is_repaired_in_time_at_the_real_ratio_of_port_to_plan() {
+fn b3460_a_tenth_is_repaired_in_time_at_the_real_ratio_of_port_to_plan() {
     World::run(1, async |world| {
         let cluster = on_plans_with(&world, A_WEEK, REAL_PORT_TIMES).await;
         cluster.servers[1..3].iter().for_each(SimServer::kill);

@@ -29,12 +29,16 @@ pub struct SendCap {
 impl Cap {
     /// `None` is no cap.
     pub fn new(now: Instant, bytes_per_second: Option<u64>) -> Self {
-        let bucket = |burst| TokenBucket::new(bytes_per_second.unwrap_or(NO_CAP), burst, now);
-        Self(bucket(BURST.max(bucket(BURST).time_for(2 * BLOCK_BYTES))))
+        let rate = bytes_per_second.unwrap_or(NO_CAP);
+        let mut cap = Self(TokenBucket::new(rate, BURST, now));
+        cap.set_rate(rate);
+        cap
     }
 
+    /// The credit follows the rate, or a slow cap that becomes fast would flood the port.
     pub fn set_rate(&mut self, bytes_per_second: u64) {
         self.0.set_rate(bytes_per_second);
+        self.0.set_burst(BURST.max(self.0.time_for(2 * BLOCK_BYTES)));
     }
 
     /// How many blocks it allows in `time`.

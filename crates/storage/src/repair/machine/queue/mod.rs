@@ -44,10 +44,12 @@ pub struct FetchQueue {
     /// When each source's block was last rejected.
     rejected: BTreeMap<(u16, u64), Instant>,
     cap: Cap,
-    /// The time that a block is expected to take.
+    /// The time that a block is expected to take, at the present cap.
     block_time: Duration,
     /// The most blocks that it accepts.
     limit: usize,
+    /// The same while no large loss is under repair.
+    usual_limit: usize,
     fetch_within: Duration,
     pace: Pace,
     turned_away_at: Option<Instant>,
@@ -100,14 +102,15 @@ pub enum Delivery {
 impl FetchQueue {
     /// `fetch_within` is the time within which accepted blocks should be fetched.
     pub fn new(now: Instant, bytes_per_second: Option<u64>, fetch_within: Duration) -> Self {
-        let expected = bytes_per_second.unwrap_or(u64::MAX).clamp(1, USUAL_BYTES_PER_SECOND);
-        let block_time = Duration::from_secs_f64(BLOCK_BYTES as f64 / expected as f64);
+        let block_time = block_time(bytes_per_second.unwrap_or(u64::MAX));
+        let usual_limit = fetch_within.div_duration_f64(block_time).ceil() as usize;
         Self {
             offers: Offers::default(),
             rejected: BTreeMap::new(),
             cap: Cap::new(now, bytes_per_second),
             block_time,
-            limit: fetch_within.div_duration_f64(block_time).ceil() as usize,
+            limit: usual_limit,
+            usual_limit,
             fetch_within,
             pace: Pace::new(now),
             turned_away_at: None,
@@ -121,8 +124,8 @@ impl FetchQueue {
     /// Third copies that are well past it are given back, so that holders with time to spare get them.
     pub fn set_rate(&mut self, now: Instant, bytes_per_second: u64, limit: Option<usize>) {
         self.cap.set_rate(bytes_per_second);
-        let usual = self.fetch_within.div_duration_f64(self.block_time).ceil() as usize;
-        self.limit = limit.unwrap_or(usual);
+        self.block_time = block_time(bytes_per_second);
+        self.limit = limit.unwrap_or(self.usual_limit);
         let excess = limit.map_or(0, |it| self.offers.load.missing().saturating_sub(it + it / 8));
         if excess > 0 {
             self.give_up_third_copies(excess, 0);
@@ -461,6 +464,11 @@ impl Fetch {
     fn cost(&self) -> usize {
         if self.address.is_some() { DATA_COLUMNS } else { self.positions.len() }
     }
+}
+
+/// The time that a block takes under a cap of so many bytes a second.
+fn block_time(cap: u64) -> Duration {
+    Duration::from_secs_f64(BLOCK_BYTES as f64 / cap.clamp(1, USUAL_BYTES_PER_SECOND) as f64)
 }
 
 #[cfg(test)]
