@@ -19,3 +19,15 @@ Each row is one seed. No stripe was lost, and nobody acted but to admit.
 **Left.** The third holder's leaving still triples a block's copies, even if the other two left weeks before. Leaving that out would trust that repair had followed, which a capped one may not have.
 
 **Test.** `orphans::tests::a_restart_does_not_make_orphans_…`.
+
+## Why five blocks had no spare copy
+
+At the end of the same month, blocks had 0, 1, 2, 3 and more copies 5, 27, 117, 105 and 82 times. Old keepers were full, and the last eight newcomers had filled a third of their room.
+Givers had long been three rounds ahead, so copies came at the timetable's pace of one in nine days. Keepers left at 1.8% a day, and repair evicted more.
+
+**A wrong guess:** that rounds passed blocks before repair had brought them. They did, and now wait (`restarts::the_round_after_a_loss_…`). But that month then left six such blocks.
+
+**No faster timetable can be paid for.** A round sends a third of all blocks. One for each 4% that leaves is twelve a month here, or four times a holder's blocks, and the purse of calls has 1.75 for everything.
+Exact mending would cost only what was lost, and needs [the keepers' tags](../spare-copies-by-timetable.md#after-a-loss), which are not built.
+
+**What it risks.** With those counts, a raider who takes a column's holders and each keeper with a chance of 21% kills it with 5.0%. With the two sure copies of a full fleet it is 4.4% (calculated).

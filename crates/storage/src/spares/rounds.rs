@@ -65,14 +65,24 @@ impl Spares {
     }
 
     async fn give_what_is_due(&self) {
-        self.bookmark.lock().follow(self.date(), Duration::ZERO);
-        let target = self.bookmark.lock().target(self.date());
-        while let Some(copies) = self.next_step(target) {
-            let copies = self.own_copies(copies).await;
-            let Some(&last) = copies.last() else { continue };
-            while last > Due::at(self.date()) && self.repair.is_busy() {
+        let date = self.date();
+        self.bookmark.lock().follow(date, Duration::ZERO);
+        let (now, target) = (Due::at(date), self.bookmark.lock().target(date));
+        while let Some(copies) = self.next_step(now) {
+            self.give_step(copies).await;
+        }
+        while self.bookmark.lock().given_to < target {
+            // A block that repair brought after the bookmark had passed it would miss its copy.
+            while self.repair.is_busy() {
                 sleep(REPAIR_PAUSE).await;
             }
+            self.give_step(self.next_step(target).unwrap_or_default()).await;
+        }
+    }
+
+    async fn give_step(&self, copies: Vec<Due>) {
+        let copies = self.own_copies(copies).await;
+        if !copies.is_empty() {
             self.until_most_keepers_answer().await;
             self.give_all(copies).await;
             self.save_bookmark().await;

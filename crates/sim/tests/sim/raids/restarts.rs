@@ -1,5 +1,6 @@
 //! What spare copies need outlasts the restarts of givers and keepers.
 
+use shelf_format::BLOCK_BYTES;
 use shelf_server::spares::calls::Remind;
 
 use super::*;
@@ -116,5 +117,23 @@ fn small_losses_add_up_across_restarts() {
             given.push(gifts(&cluster));
         }
         assert!(given[0] == 0 && given[1] >= blocks, "{given:?} of {blocks}");
+    });
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn the_round_after_a_loss_leaves_out_no_block_that_is_repaired_late() {
+    World::run(6, async |world| {
+        let mut plan = ClusterSpec { grace: MINUTE / 6, ..spec(60) };
+        plan.limits.repair_rate = Some(BLOCK_BYTES as u64 / 20);
+        let cluster = Cluster::start(&world, plan);
+        sleep(MINUTE).await;
+        let given = world.record(|it| it.call_kind() == Some(Give::KIND));
+        working(&cluster).take(4).for_each(SimServer::kill);
+        sleep(8 * MINUTE).await;
+        let packets = given.take();
+        let gifts = packets.iter().flat_map(|it| it.calls::<Give>());
+        let renewed = BTreeSet::from_iter(gifts.map(|it| it.block.address));
+        assert_eq!(renewed.len(), cluster.seed_stripes.len() * COLUMNS);
     });
 }
