@@ -275,6 +275,10 @@ impl Gatherer {
                 running.push(advance(search, SearchPhase::First));
             }
             if running.is_empty() {
+                // Waiting out the silent holders takes seconds, so the search begins meanwhile.
+                if cache.is_some() && !settled && self.looks_raided(&failed, found.len()) {
+                    drop(self.rescue(stripe, found.clone()));
+                }
                 // Deep searches are many calls, so they wait for a sign that the stripe exists.
                 let step = if found.is_empty() { SearchPhase::Settle } else { SearchPhase::Far };
                 let go_on =
@@ -289,6 +293,12 @@ impl Gatherer {
             }
         }
         failed
+    }
+
+    /// Whether the holders of the `failed` columns are silent, and neither slow nor denying.
+    fn looks_raided(&self, failed: &[Search], found: usize) -> bool {
+        let denials = Vec::from_iter(failed.iter().map(|search| search.lacking.len()));
+        self.stats.is_calm() && !failed.iter().any(Search::met_busy) && !is_denied(&denials, found)
     }
 
     /// Runs a request for a block, and learns from the time that it takes.

@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use shelf_format::{BlockAddress, COLUMNS, CheckedBlock, DATA_COLUMNS, StripeName};
 use shelf_net::{
     host::Pool,
-    placement::{COPIES, HOLDER_HOUSES, Placement},
+    placement::{self, COPIES, HOLDER_HOUSES, Placement},
 };
 use shelf_node::expiring::Expiring;
 use tokio::{
@@ -201,8 +201,13 @@ impl Gatherer {
         let (sample, mut answers) = (holders.len() / SAMPLE_ONE_IN, 0);
         let (mut asked, mut count, mut replies) = (0, 0, FuturesUnordered::new());
         let mut began = Instant::now();
+        let is_raided = self.are_nearly_all_silent(&hidden);
         while found.len() < DATA_COLUMNS {
-            let wanted = holders_needed(holders.len(), found.len()).min(holders.len());
+            let wanted = match is_raided || !found.is_empty() {
+                true => holders_needed(holders.len(), found.len()),
+                false => holders.len() / SCOUT_ONE_IN,
+            };
+            let wanted = wanted.max(WAVE_MIN).min(holders.len());
             // It changes when the first block proves the stripe. Later ones only lower it.
             count = count.max(wanted);
             let call = Arc::new(Seek(lacking(found)));
@@ -230,14 +235,19 @@ impl Gatherer {
         }
         hidden
     }
+
+    /// Whether three quarters of these blocks' public holders are silent. Nobody can make up a name
+    /// that is so unlucky, even with a third of the fleet down.
+    fn are_nearly_all_silent(&self, blocks: &[BlockAddress]) -> bool {
+        let roster = self.node.directory.current();
+        let holders = blocks.iter().flat_map(|it| placement::holders(roster.ring(), it.position()));
+        let silent = holders.filter(|it| self.peers.is_suspect(&it.id()));
+        4 * silent.count() >= 3 * COPIES * blocks.len()
+    }
 }
 
 /// How many of all `holders` are likely to have the rest of a stripe, once so many columns are `found`.
 /// Each block has two or three spare copies, and any eight columns can stay missing.
 fn holders_needed(holders: usize, found: usize) -> usize {
-    let count = match found {
-        0 => holders / SCOUT_ONE_IN,
-        _ => holders * 2 * (DATA_COLUMNS + 1 - found) / (3 * (COLUMNS - found)),
-    };
-    count.max(WAVE_MIN)
+    holders * 2 * (DATA_COLUMNS + 1 - found) / (3 * (COLUMNS - found))
 }

@@ -1,6 +1,7 @@
 //! Someone with the key takes the public holders of one stripe.
 
 use shelf_server::{holder::calls::Get, steward::Order};
+use shelf_sim::world::Conditions;
 
 use super::*;
 
@@ -192,4 +193,33 @@ fn b2202_every_block_keeps_three_spare_copies_through_losses() {
             assert_eq!(cluster.metric("spare_given_blocks"), given);
         });
     });
+}
+
+/// How long a courier takes to read a stripe once the holders of so many `columns` are frozen.
+fn time_to_find(seed: u64, servers: usize, columns: usize) -> Duration {
+    World::run(seed, async |world| {
+        world.set_conditions(Conditions { delay: Duration::from_millis(36), ..Default::default() });
+        let plan = ClusterSpec { slots: 8, seed_stripes: 0, ..spec(servers) };
+        let cluster = Cluster::start(&world, plan);
+        sleep(MOMENT).await;
+        let stripe = cluster.plant_random();
+        give_spare_copies(&cluster, &[stripe]).await;
+        let blocks = Vec::from_iter(addresses(stripe).take(columns));
+        freeze(&cluster, &public_holders(&cluster, &blocks));
+        let server = working(&cluster).find(|it| it.member.house == House::Courier).unwrap();
+        let courier = server.with(|it| it.courier().clone()).unwrap();
+        let read = Errand::Read { stripes: vec![stripe], column: 0, offset: 0, len: 9 };
+        let began = world.elapsed();
+        while courier.answer(read.clone()).await.is_err() {
+            assert!(world.elapsed() < began + MINUTE);
+        }
+        world.elapsed() - began
+    })
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn b3162_a_stripe_whose_holders_are_all_silent_is_sought_early_and_widely() {
+    let time = time_to_find(2, 450, COLUMNS);
+    assert!(time < Duration::from_secs(10), "{time:?}");
 }
