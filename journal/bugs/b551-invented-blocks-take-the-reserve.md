@@ -66,3 +66,10 @@ After a flood and four restarts of all other holders, the fullest kept 35 of 200
 - A holder forgets if most stewards restart while it is down.
 - An honest operator that has used its part of the reserve now needs more room, and not a restart.
 - The fleet that 0.7 filled to 72% (`known_bug_b551_…`). Keeping the last slots for first and second copies was not tried.
+
+## Why the last slots are not kept for first and second copies
+
+By reasoning, not by a trial. An invented block's third copy and a real one's look alike, as above. The old test asks for all 40 slots of the reserve. To pass it, no third copy could use the reserve.
+But a tenth's repair takes a holder from 72% to 85%, and most of that is third copies. They would stay missing, which breaks P4 with no attacker. Any smaller line leaves the test failing, and no saved block is short in it today.
+
+So what is left loses no block. It is room: a flood can take 6 of the 40 slots in a fleet that 0.7 filled, and can use up the room for publishes after restarts. The second has a fix, which is an order by which stewards forgive an operator. It is not built.

@@ -66,3 +66,19 @@ A noisy "I may keep some of it" would need nearly every holder to be asked, and 
 
 Two more ideas for B684 were only calculated. A key could carry a proof that its stripes were sealed, which no old key has. Or keepers could check their own copies: at one question a second, one of a stripe's 72 keepers meets it in about 27 hours.
 But each question shows the keeper, so each would first pass the block on twice, and a keeper would send 2 blocks a second for ever. It would also not help the first day's readers.
+
+## B684: what a fix would take
+
+Written by a model, for a second reader to judge. **No cheap fix exists, and two costly ones are not built,** so it stays a known issue.
+
+If the raider runs all 72 holders, every honest server but the keepers has the same state as if the stripe had never been. So a courier must ask keepers, which costs about 12,000 calls among 3,000 servers: 167 holders each ask all 72 (C5).
+Readers are anonymous and keys cost nothing. Any ration for such searches is thus used up by made-up keys, at a few reads a second for each courier, and a raider with 66 servers can do that. A ration would stop only a careless raider, and let anyone load the fleet.
+
+What would work is evidence that the raider can neither forge nor erase:
+
+| Evidence | Cost |
+|---|---|
+| The reader brings a proof of the seal | Every stripe's name in a key or index needs one. Old files have none, and a key would no longer fit a line |
+| A third of the holders keep a filter of all stripes' names | 140 MB each at full size, and every seal is told to 667 servers. The filter must be rebuilt after a wipe, and defended against invented names |
+
+A half measure is that a client insists once another stripe of the same stack has come. A small file then takes 198 servers to hide, not 66, which is still within a tenth of 3,000.
