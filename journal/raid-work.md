@@ -12,7 +12,7 @@
 | Finding where three were lost | The tenth | It asks that of each block's next column. If it has over 2,048 blocks for each lost holder, listing is cheaper, and it does that first |
 | Adding up an operator's share, at each offer of a spare copy | The fleet | Once for each roster |
 | Asking each wiped holder whether it was emptied | The tenth | That one says so, on the connection that it has just opened |
-| Being told by each wiped holder | The tenth | The same. With real disks every pair shares blocks, and must talk anyway |
+| Being told by each wiped holder | The tenth | The stewards pass the reports on: see the end |
 
 ## Figures
 
@@ -38,4 +38,18 @@ The first version (9787aad0) asked about every block of a large store too, withi
 
 A loss now keeps its rings alive for an hour, and not its ranges. At most eight losses are kept apart. Beyond that the two closest are joined, and a holder that came and went between them is left to the scrub.
 
-**Not tried.** Stewards could gather the reports of wiped disks, and tell each holder once.
+## Wiped holders tell the stewards
+
+Each wiped holder still dialled every other: 2,000 handshakes for it, and 200 for each survivor of a tenth.
+
+| Option | Verdict |
+|---|---|
+| Tell only co-holders | A block with no copy has none, and givers must count the lost keepers |
+| Signed notices that holders gossip | Each round of news is three more handshakes, and a twentieth of the holders miss it |
+| **Stewards pass the reports on with their next probe** | Chosen (`repair/announcing.rs`). They have the connections already |
+
+A holder believes a majority, so one steward can neither start surveys nor have givers run ahead. The wiped holder dials everyone as before unless every steward takes its report, and in a fleet of up to 100.
+Among 120 simulated servers, six wiped holders now make no such call, and their blocks are back in under 2 s either way (`refilling::in_a_large_fleet_…`).
+
+**Cost.** The news waits for a probe, up to 30 s among 3,000. If most stewards restart in that time it is lost. The wiped holder's first sweep then finds its co-holders in 16 minutes, and a block with no copy waits for the scrub.
+With real disks every pair shares blocks, so those handshakes are only put off until the first offer.

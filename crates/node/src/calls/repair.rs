@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use shelf_net::{
+    identity::ServerId,
     roster::{Operator, Tag},
     rpc::Call,
     safety::Exposed,
@@ -11,6 +12,8 @@ use shelf_net::{
 
 /// How often a steward says again who is [`Missing`].
 pub const MISSING_REPEATED: Duration = Duration::from_secs(60);
+/// For how long a steward tries to pass on a [`ReportLoss`], and a holder waits for a majority to.
+pub const REPORT_KEPT_FOR: Duration = Duration::from_secs(300);
 
 /// In a small network a quarter is so few servers that they may well have failed together.
 const MISSING_ALLOWED_MIN: usize = 3;
@@ -18,6 +21,17 @@ const MISSING_ALLOWED_MIN: usize = 3;
 /// From a steward: "These have been gone for the grace period, and are too many to drop yet."
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Missing(pub BTreeSet<Tag>);
+
+/// To a steward: "I have lost blocks, and cannot tell which. Tell the other holders."
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReportLoss {
+    /// Whether the caller has started on an empty disk, and so has lost its spare copies too.
+    pub was_emptied: bool,
+}
+
+/// From a steward: "These holders have made a [`ReportLoss`] since I last told you."
+#[derive(Serialize, Deserialize)]
+pub struct Reported(pub Vec<(ServerId, ReportLoss)>);
 
 /// Asks what a holder has charged to each operator. It tells only a steward.
 #[derive(Serialize, Deserialize)]
@@ -66,5 +80,16 @@ impl Call for AskExposure {
 
 impl Call for Missing {
     const KIND: u8 = 205;
+    type Reply = ();
+}
+
+impl Call for ReportLoss {
+    const KIND: u8 = 206;
+    /// Whether it will be passed on.
+    type Reply = bool;
+}
+
+impl Call for Reported {
+    const KIND: u8 = 207;
     type Reply = ();
 }

@@ -91,6 +91,7 @@ impl Shared {
         self.farewell_route(&mut router);
         self.backing_route(&mut router);
         self.recall_route(&mut router);
+        self.loss_route(&mut router);
         let shared = self.clone();
         // A call proves nothing about the listed address, so we go and look there.
         gossip::routes(&self.directory, &mut router, move |peer, _| {

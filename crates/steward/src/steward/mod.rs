@@ -15,6 +15,7 @@ mod fleet;
 mod grants;
 mod lapses;
 mod leavers;
+mod lost_blocks;
 mod observing;
 mod orders;
 mod oversight;
@@ -136,6 +137,7 @@ struct Shared {
     standings: Mutex<Standings>,
     probes: Mutex<Probes>,
     missing: Mutex<Arc<Missing>>,
+    loss_reports: Mutex<lost_blocks::LossReports>,
     /// The revisions of the directory and the desk that the detector has followed.
     followed: Mutex<Option<(u64, u64)>>,
     /// Our list has changed.
@@ -181,6 +183,7 @@ impl Steward {
             standings: Mutex::new(Standings::new(directory.network().grace)),
             probes: Mutex::default(),
             missing: Mutex::default(),
+            loss_reports: Mutex::default(),
             followed: Mutex::default(),
             has_news: Notify::new(),
             leaving: Mutex::default(),

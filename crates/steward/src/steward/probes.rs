@@ -31,7 +31,7 @@ const BEAT_MAX: Duration = Duration::from_secs(30);
 const GAP_MIN: Duration = Duration::from_millis(100);
 /// News goes to about a thousand servers a second, and what comes meanwhile goes together.
 const NEWS_GAP_PER_SERVER: Duration = Duration::from_millis(1);
-const TELL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const TELL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Probes(BTreeMap<ServerId, Probe>);
@@ -168,7 +168,7 @@ impl Shared {
     }
 }
 
-fn is_holder(roster: &Roster, id: &ServerId) -> bool {
+pub(super) fn is_holder(roster: &Roster, id: &ServerId) -> bool {
     roster.member(id).is_some_and(|it| it.house != House::Guard)
 }
 
@@ -176,6 +176,7 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
     let mut rng = shared.host.rng();
     let grace = shared.directory.network().grace;
     let mut told = (Arc::default(), Instant::now());
+    let mut losses_told = 0;
     loop {
         let started = Instant::now();
         shared.detector.lock().asked(&contact.id, started);
@@ -218,6 +219,7 @@ async fn run(shared: Arc<Shared>, contact: Contact, wake: Arc<Notify>) {
         if has_answered && !is_deaf {
             shared.detector.lock().answered(&contact.id);
             shared.tell_missing(&contact, &mut told).await;
+            shared.tell_losses(&contact, &mut losses_told).await;
         } else if is_unknown {
             shared.detector.lock().forgive(&contact.id);
         }

@@ -6,6 +6,7 @@
 
 mod absent;
 pub mod alarm;
+mod announcing;
 mod budget;
 pub mod calls;
 pub mod drain;
@@ -49,6 +50,7 @@ use tokio::{
 use self::{
     absent::{Calls, Outcome, Reports},
     alarm::Alarm,
+    announcing::Hearsay,
     budget::Budget,
     calls::{Intake, LIST_MAX, Need, Possession},
     exposure::Exposure,
@@ -98,6 +100,7 @@ pub struct Repair {
     keeper_searches: Mutex<jobs::Ration>,
     exposure: Exposure,
     reports: Reports,
+    hearsay: Mutex<Hearsay>,
     calls: Mutex<Calls>,
     refusing: Alarm,
     refused: Alarm,
@@ -140,6 +143,7 @@ impl Repair {
             keeper_searches: Mutex::default(),
             exposure: Exposure::default(),
             reports: Reports::default(),
+            hearsay: Mutex::default(),
             calls: Mutex::default(),
             refusing: Alarm::start(&node, registry, alarm::REFUSING),
             refused: Alarm::start(&node, registry, alarm::REFUSED),
@@ -150,6 +154,7 @@ impl Repair {
         });
         serve::add_routes(&repair, router);
         repair.route_missing(router);
+        repair.route_reported(router);
         repair.node.host.spawn(Pool::Work, repair.clone().recall_charges());
         repair.node.host.spawn(Pool::Work, repair.clone().follow_reports());
         repair.node.host.spawn(Pool::Work, repair.clone().follow_the_port());

@@ -90,7 +90,7 @@ impl Losses {
 
 impl Spares {
     /// Notes that a holder has lost the copies that it kept. A new one had none.
-    pub(super) fn note_emptied(&self, keeper: ServerId) {
+    pub(crate) fn note_emptied(&self, keeper: ServerId) {
         let roster = self.node.directory.current();
         if roster.member(&keeper).is_some() && !roster.is_new(&keeper) {
             self.emptied.lock().insert(keeper);

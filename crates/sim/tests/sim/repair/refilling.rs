@@ -1,5 +1,8 @@
 //! Repair asks whether others know a stripe before it stores a block, which must not keep wiped disks empty.
 
+use shelf_net::rpc::Call;
+use shelf_server::repair::calls::Refill;
+
 use super::*;
 
 #[test]
@@ -12,4 +15,31 @@ fn a_whole_house_or_all_but_one_of_three_holders_is_refilled() {
             heals_within(&cluster, PROMPT).await;
         });
     }
+}
+
+/// Wipes all three holders of one block among 120 servers. Returns how many holders they tell themselves.
+fn told_by_wiped_holders(stewards_down: usize) -> usize {
+    World::run(21, async |world| {
+        let plan = ClusterSpec { servers: 120, slots: 58, ..ClusterSpec::default() };
+        let cluster = settled(&world, plan).await;
+        let gifts = cluster.metric("spare_given_blocks");
+        cluster.stewards[..stewards_down].iter().for_each(|it| it.machine.kill());
+        let refills = world.record(|it| it.call_kind() == Some(Refill::KIND));
+        let stripe = cluster.seed_stripes[0];
+        let wiped = Vec::from_iter(addresses(stripe).take(2).flat_map(|it| holders(&cluster, &it)));
+        wiped.iter().for_each(|it| it.wipe());
+        wiped.iter().for_each(|it| it.restart());
+        heals_within(&cluster, PROMPT).await;
+        sleep(4 * plan.grace).await;
+        let given = cluster.metric("spare_given_blocks") - gifts;
+        assert!(given > 0.0, "the lost spare copies were not replaced");
+        refills.take().len()
+    })
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "slow, so .ci/run runs it")]
+fn in_a_large_fleet_wiped_holders_dial_the_others_only_if_a_steward_is_down() {
+    let told = crate::in_parallel([0, 1], |down| told_by_wiped_holders(*down));
+    assert!(told[0] == 0 && told[1] >= 79, "{told:?}");
 }

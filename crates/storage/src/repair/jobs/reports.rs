@@ -6,22 +6,20 @@ use rand::seq::IndexedRandom;
 use shelf_net::{
     host::Pool,
     identity::ServerId,
-    placement::{self, HOLDER_HOUSES, Placement},
+    placement::{self, Placement},
     roster::{House, Member},
 };
 use tokio::time::sleep;
 
 use crate::repair::{
     Repair,
-    calls::{Intake, IsDraining, Nudge, Possession, Refill},
+    calls::{Intake, IsDraining, Nudge, Possession},
     each,
-    machine::{Event, back_off},
+    machine::Event,
 };
-use crate::spares::{Spares, calls::Emptied};
 
 /// How long co-holders get to offer a block that rotted here.
 const OFFER_WAIT: Duration = Duration::from_secs(3);
-const ANNOUNCE_TRIES: u32 = 5;
 const GUARDS_ASKED: usize = 5;
 /// By then the sweep has had every fallback ask this server again.
 const FULL_BELIEVED_FOR: Duration = Duration::from_secs(3600);
@@ -29,31 +27,6 @@ const FULL_BELIEVED_FOR: Duration = Duration::from_secs(3600);
 const MOVE_WAIT: Duration = Duration::from_secs(1);
 
 impl Repair {
-    /// Tells every holder, since a block that lost all its copies has no co-holder to tell.
-    pub(super) async fn announce_loss(&self) -> Event {
-        log::info!("blocks are missing here; asking the other servers for them");
-        let (roster, grace) = (self.node.directory.current(), self.node.directory.network().grace);
-        let holders = HOLDER_HOUSES.iter().flat_map(|house| roster.house(*house));
-        let mut untold: Vec<_> = holders.map(Member::id).collect();
-        for tries in 1..=ANNOUNCE_TRIES {
-            let tell =
-                |peer| async move { self.tell_of_loss(peer).await.is_none().then_some(peer) };
-            untold = each(untold, tell).await.into_iter().flatten().collect();
-            sleep(back_off(grace, tries + 1)).await;
-        }
-        sleep(grace / 2).await;
-        Event::Announced
-    }
-
-    async fn tell_of_loss(&self, peer: ServerId) -> Option<()> {
-        self.call(peer, &Refill).await?;
-        // A holder also lacks blocks when it has missed some publishes.
-        if Spares::of(&self.holder).is_some_and(|it| it.was_emptied()) {
-            self.call(peer, &Emptied).await;
-        }
-        Some(())
-    }
-
     pub(super) async fn report_damage(&self, mut positions: Vec<u64>) -> Event {
         let (roster, mut nudges) = (self.node.directory.current(), BTreeMap::<_, Vec<_>>::new());
         for position in &positions {
