@@ -116,7 +116,7 @@ Last, after the load, six machines were lost for good.
 
 **Sixteen of nineteen checks held, so the mark of all is missed.** Nothing was lost or wrong, and no fetch failed. Machines were full for 0.5% of the time.
 
-| Check | One machine, 0.6 | Sixty machines |
+| Check | One machine, above | Sixty machines |
 |---|---|---|
 | P1, P2, P5, P7, R10, R15, R16, R21 to R23 | Kept | Kept, over 542 keys and 21,166 fetches, of which 14,991 opened a story |
 | P3 | Broken 29 times | Kept |
@@ -128,7 +128,7 @@ Last, after the load, six machines were lost for good.
 | R7 | Not run | **Broken 13 times,** in single seconds. The twins' sums agreed to 0.02% |
 | R19 | Broken 10 times | **Broken 10 times.** Titles reached `pocket` up to 441 s late, as in [B890](bugs/b890-stalled-broadcast.md) |
 
-So a lack of processors was the cause of five of the seven earlier failures, and is not B890's. A steady `pocket` link has under 100 bytes a second beside its cells, for handshakes, rosters and news together.
-More would pass its 13 GB a month, or take from its 4 KiB/s. K8, K9 and K13 did not show.
+So five of the seven that failed on one machine held. That fits a lack of processors, though the code has changed too. B890 has another cause. A steady `pocket` link has under 100 bytes a second beside its cells, for handshakes, rosters and news together.
+Much more would pass its 13 GB a month, or take from its 4 KiB/s. K8, K9 and K13 did not show.
 
 **Limits.** The disks were read some minutes after some keys, so P1 says less here than on one machine, except after the power cuts. Each machine's raids were noted by that machine, so the judge counts 627 losses and wipes.
