@@ -30,7 +30,7 @@ An exact seek must fetch from the key frame before it, which can be 2.5 MB at 2 
 
 ## The download
 
-Since 0.6 the client's module has grown from 934 to 1,227 kB, before this work. `regex` has come back into it, by `File::readable` and `MailboxSplitter`: about 345 kB of code before packing, and its tables. Moving those calls to the parsers' worker was not tried.
+Since 0.6 the client's module has grown from 934 to 1,227 kB, before this work. `regex` has come back into it, by `File::readable` and `MailboxSplitter`: about 345 kB of code before packing, and its tables. Those calls now run in the parsers' worker, as jobs, which also takes the tables of charsets out: **1,227 to 1,034 kB**. Splitting a mailbox now costs a worker for each 8 MiB, which was not timed.
 The parsers are now packed with LZMA too, and unpacked in a worker of their own: 2,974 to 2,465 kB.
 
 ## The link's timing

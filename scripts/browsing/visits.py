@@ -335,6 +335,7 @@ SUITES = [
         "reader",
         [
             leaks.a_mail_is_read_with_its_attachments,
+            leaks.a_message_is_found_in_a_mailbox,
             leaks.a_search_shows_snippets_and_what_it_lacks,
             office.an_office_table_has_each_figure_under_its_heading,
             office.an_office_sheet_shows_each_value_at_its_address,

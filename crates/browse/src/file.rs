@@ -1,6 +1,6 @@
 //! One file, wherever it lies.
 
-use std::{borrow::Cow, ops::Range, slice, sync::Arc};
+use std::{ops::Range, slice, sync::Arc};
 
 use bytes::Bytes;
 use shelf_document::{Detached, Doubt, Error, FILE_BYTES_MAX, Kind, message_number};
@@ -25,9 +25,9 @@ pub struct File {
     /// The length of [`Self::folder_path`].
     folder_len: usize,
     /// What its mail says of an attached text.
-    charset: Option<String>,
+    pub(crate) charset: Option<String>,
     /// See [`Detached::envelope`].
-    envelope: Bytes,
+    pub(crate) envelope: Bytes,
     /// With one, only a parser gets its bytes.
     doubt: Option<Doubt>,
 }
@@ -137,19 +137,6 @@ impl File {
 
     pub(crate) async fn read_to_parse(&self, progress: impl Fn(f64)) -> Result<Bytes, BrowseError> {
         self.browser.0.files.get_or(&self.path, self.read_up_to(WHOLE_BYTES_MAX, progress)).await
-    }
-
-    /// Its `bytes` as a parser of text needs them. They differ for an attachment in another charset
-    /// than UTF-8, and for some messages, and must never be saved.
-    pub fn readable(&self, bytes: Bytes) -> Bytes {
-        if !self.envelope.is_empty() {
-            return [&self.envelope[..], &bytes].concat().into();
-        }
-        let name = String::from_utf8_lossy(self.name());
-        match shelf_document::readable(&name, self.charset.as_deref(), &bytes) {
-            Cow::Owned(converted) => converted.into(),
-            Cow::Borrowed(_) => bytes,
-        }
     }
 
     /// Its verified bytes, if they were read whole and are still in memory.

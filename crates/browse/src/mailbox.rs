@@ -73,7 +73,7 @@ impl Mailbox {
     /// that have come but are `unused`.
     async fn read_on(&mut self, file: &File, unused: Bytes) -> Result<Bytes, BrowseError> {
         let (start, size) = (self.known_bytes(), file.size());
-        let (mut unpacker, mut splitter) = (self.unpacker_for(file).await?, self.splitter.clone());
+        let mut unpacker = self.unpacker_for(file).await?;
         let from = unpacker.as_ref().map_or(start, |it| it.packed().start);
         let lacking = from.saturating_add(unused.len() as u64)..from.saturating_add(STRETCH_BYTES);
         let fetched = file.source().part(lacking).read(drop).await?;
@@ -93,19 +93,18 @@ impl Mailbox {
             if range.is_empty() {
                 return Err(Error::Damaged.into());
             }
-            let starts = splitter.push(&bytes, range.end == size)?;
-            let more =
-                Self { splitter, starts, stretches: vec![Stretch { range, packed }], unpacker };
-            Ok::<_, BrowseError>((more, bytes, unused))
+            Ok::<_, BrowseError>((Stretch { range, packed }, unpacker, bytes, unused))
         };
-        let (more, bytes, unused) = file.browser.0.host.blocking(work).await?;
+        let (stretch, unpacker, bytes, unused) = file.browser.0.host.blocking(work).await?;
+        let is_last = stretch.range.end == size;
+        let (splitter, starts) = file.split(self.splitter.clone(), bytes.clone(), is_last).await?;
         if self.starts.len() > MESSAGES_MAX {
             return Err(Error::TooMuch.into());
         }
         file.browser.0.containers.put(&key_of(file, start), bytes);
-        (self.splitter, self.unpacker) = (more.splitter, more.unpacker);
-        self.starts.extend(more.starts);
-        self.stretches.extend(more.stretches);
+        (self.splitter, self.unpacker) = (splitter, unpacker);
+        self.starts.extend(starts);
+        self.stretches.push(stretch);
         Ok(unused)
     }
 

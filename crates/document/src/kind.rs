@@ -39,7 +39,8 @@ impl Kind {
         })
     }
 
-    pub(crate) fn of_file(name: &str, bytes: &[u8]) -> crate::Result<Self> {
+    /// By its name, or else by its first bytes.
+    pub fn of_file(name: &str, bytes: &[u8]) -> crate::Result<Self> {
         Self::of(name)
             .or_else(|| Self::of_start(&bytes[..bytes.len().min(START_BYTES)]))
             .ok_or(crate::Error::UnknownKind)

@@ -18,6 +18,8 @@ pub struct Snippet {
     pub text: String,
     /// In bytes of `text`.
     pub matched: Range<usize>,
+    /// The subject, sender and date of a mail, whose name seldom says what it is.
+    pub about: Vec<String>,
 }
 
 pub(crate) type Remark = Option<&'static str>;
@@ -47,7 +49,7 @@ impl Snippet {
         writer.turn_to(None);
         // A remark may have closed before the gap in front of the match.
         let start = end - writer.text[start..end].trim_start().len();
-        Self { text: writer.text, matched: start..end }
+        Self { text: writer.text, matched: start..end, about: Vec::new() }
     }
 }
 

@@ -90,7 +90,8 @@ fn describe(item: &Item, path: &[u8]) -> Entry {
     Entry { viewer: names::presentation(&entry.name).0, ..entry }
 }
 
-/// Before, at and after the match.
-fn parts(Snippet { text, matched }: &Snippet) -> Option<[&str; 3]> {
-    Some([text.get(..matched.start)?, text.get(matched.clone())?, text.get(matched.end..)?])
+/// Before, at and after the match, and then what a mail's headers say.
+fn parts(Snippet { text, matched, about }: &Snippet) -> Option<Vec<&str>> {
+    let around = [text.get(..matched.start)?, text.get(matched.clone())?, text.get(matched.end..)?];
+    Some(around.into_iter().chain(about.iter().map(String::as_str)).collect())
 }

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { joined, t } from "./language.js";
-import { append, fill, make } from "./view.js";
+import { append, fill, foreign, make } from "./view.js";
 import { lineRate } from "./waits.js";
 
 /** More would leave the browser no connection for a file. */
@@ -39,9 +39,10 @@ export async function moreResults({ item }, listing, row, signal) {
   });
 }
 
-function showSnippet({ file, line }, [before, match, after]) {
+function showSnippet({ file, line }, [before, match, after, ...aboutMail]) {
   file.sought = match;
   fill(line, before, ...(match ? [make("mark", {}, match), after] : []));
+  if (aboutMail.length > 0) line.prepend(make("strong", {}, ...aboutMail.flatMap((it) => [" · ", foreign(it)]).slice(1)), make("br"));
 }
 
 /** Fetches the snippets that `listing` still lacks, in order. */

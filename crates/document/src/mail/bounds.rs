@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::LazyLock};
 
 use regex::bytes::Regex;
+use serde::{Deserialize, Serialize};
 
 use super::{
     BYTE_ORDER_MARK,
@@ -18,7 +19,7 @@ const LINE_BYTES_MAX: usize = 4096;
 
 /// A line that looks like the start of a message. Each has a number, from 1 on. Indexes and links
 /// hold these numbers, so what counts as such a line cannot change.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct MessageStart {
     pub offset: u64,
     /// If not, the message before goes on. Its stated length says so, or this line lacks the date
@@ -49,7 +50,7 @@ impl MessageBounds {
 }
 
 /// Finds where messages start. It takes a mailbox in pieces, and parses no mail.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct MailboxSplitter {
     offset: u64,
     line_offset: u64,
@@ -66,7 +67,7 @@ pub struct MailboxSplitter {
 }
 
 /// What a start's own lines say of it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Candidate {
     offset: u64,
     may_start: bool,

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use mail_parser::HeaderName;
 use regex::bytes::Regex;
+use serde::{Deserialize, Serialize};
 
 use super::{parts::Part, pattern, transfer::End};
 
@@ -11,7 +12,7 @@ const DATE: &str = r"(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun),? +\w+ +\w+,? [\d ]*\d:\d\d
 const SECONDS_TO_YEAR: &str = r"[\d:]*(?: +(?:[+-]?\d{4}|[A-Z]{3,4}))*";
 
 /// How a `From ` line goes on. One program writes them all alike.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Style {
     /// A commit, and a date that never changes.
     Git,

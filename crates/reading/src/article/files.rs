@@ -147,7 +147,7 @@ impl Files {
         match self {
             Self::Published(item) => {
                 let file = item.browser.file(path).await?;
-                Ok(file.readable(item.read(&file).await?))
+                Ok(file.readable(item.read(&file).await?).await?)
             }
             Self::Draft(preview) => {
                 let (preview, (entry, _)) = (preview.clone(), in_draft(&*preview.draft, path)?);
