@@ -52,13 +52,6 @@ def of_film(desk: Visitor, key: str, seconds: int, speed: float) -> None:
     empty = peak = used_by(desk.driver_pid())
 
     begin(desk, key)
-    for count, share in enumerate(SEEKS, 2):
-        time.sleep(8)
-        tab.value(f"{PLAYER}.currentTime = {share * seconds}")
-        tab.until(f"waits.length >= {count} && !{PLAYER}.seeking")
-    print("The first frame, and then each seek or stall, in s:", tab.value("waits"))
-
-    begin(desk, key)
     tab.value(f"{PLAYER}.playbackRate = {speed}")
     while not tab.value(f"{PLAYER}.ended"):
         assert "cannot" not in tab.text("#viewer"), tab.text("#viewer")
@@ -72,3 +65,11 @@ def of_film(desk: Visitor, key: str, seconds: int, speed: float) -> None:
     print(
         f"It used {empty // MEGABYTE} MB with an empty tab, and at most {(peak - empty) // MEGABYTE} MB more"
     )
+
+    # These come last, since what a page leaves in memory would count against the next.
+    begin(desk, key)
+    for count, share in enumerate(SEEKS, 2):
+        time.sleep(8)
+        tab.value(f"{PLAYER}.currentTime = {share * seconds}")
+        tab.until(f"waits.length >= {count} && !{PLAYER}.seeking")
+    print("The first frame, and then each seek or stall, in s:", tab.value("waits"))
