@@ -21,6 +21,9 @@ pub const WARM_TICK: Duration = Duration::from_secs(1);
 /// The size of its batches.
 pub const WARM_BATCH_BYTES: usize = 200;
 
+/// How far ahead of a circuit's uplink errands are given to it.
+pub const UPLOAD_LEAD: Duration = Duration::from_secs(3);
+
 /// The longest read request with its flow tag. It must fit in one cell on every lane.
 const READ_REQUEST_BYTES: usize = 106;
 /// Room on a client link beyond its cells, without which one stall would delay it for ever.
@@ -279,9 +282,12 @@ impl Lane {
         }
     }
 
-    /// The most bytes that unanswered errands may add up to.
+    /// The most bytes that unanswered errands may add up to. On a fast lane the next stripe goes up
+    /// while the last is being stored.
     pub const fn errand_bytes_max(self) -> usize {
-        STRIPE_DATA_BYTES + 32 * 1024 + self.circuit_bytes_in(Direction::Up, Duration::from_secs(3))
+        let next = self.circuit_bytes_in(Direction::Up, UPLOAD_LEAD);
+        let is_too_little = self.is_fast() && !self.is_spare() && next < STRIPE_DATA_BYTES;
+        STRIPE_DATA_BYTES + 32 * 1024 + if is_too_little { STRIPE_DATA_BYTES } else { next }
     }
 }
 

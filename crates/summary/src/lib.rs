@@ -204,9 +204,15 @@ fn check(checker: &mut Checker, file: File) -> io::Result<Report> {
 
 /// A publish downloads two randomizer bytes for each byte that it uploads.
 fn publish_rate(lane: Lane) -> u64 {
-    // On a slow lane a short-lived circuit ends before a stripe has gone up, which leaves one of two.
-    let is_slow = lane.circuit_bytes_in(Direction::Up, Duration::from_secs(30)) < STRIPE_DATA_BYTES;
-    (lane.up_rate() / if is_slow { 2 } else { 1 }).min(lane.down_rate() / 2)
+    let percent =
+        match STRIPE_DATA_BYTES / lane.circuit_bytes_in(Direction::Up, Duration::from_secs(1)) {
+            // A short-lived circuit ends before a stripe has gone up, which leaves one of two.
+            30.. => 50,
+            // Its last seconds are too few for another (journal/uploads-on-field.md).
+            4.. => 80,
+            _ => 100,
+        };
+    (lane.up_rate() * percent / 100).min(lane.down_rate() / 2)
 }
 
 /// The first stack's randomizers must arrive whole before anything can go up.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use shelf_circuit::mux::{HEADER_BYTES, MessageId, REFUSED};
 use shelf_format::{BLOCK_BYTES, STRIPE_DATA_BYTES};
 use shelf_net::{
-    lane::{Direction, Lane},
+    lane::{Direction, Lane, UPLOAD_LEAD},
     time::Instant,
 };
 
@@ -285,14 +285,22 @@ impl Load {
     }
 
     pub fn has_room_for_call(&self, bytes: usize) -> bool {
-        self.sent.len() < self.lane.errands_max() * 3 / 4
+        // A whole stripe waits until it could soon leave. Another circuit may be free sooner.
+        let is_early = bytes > STRIPE_DATA_BYTES / 2
+            && self.queued_bytes
+                > self.lane.circuit_bytes_in(Direction::Up, UPLOAD_LEAD) + READS_ROOM_BYTES;
+        !is_early
+            && self.sent.len() < self.lane.errands_max() * 3 / 4
             && self.message_bytes + bytes + READS_ROOM_BYTES <= self.lane.errand_bytes_max()
     }
 
     /// Whether an upload of `bytes` would be through before the circuit is replaced.
     pub fn outlasts(&self, bytes: usize, now: Instant) -> bool {
         let cells = (self.queued_bytes + bytes) / self.lane.payload_bytes(Direction::Up);
-        now + self.lane.tick() * cells as u32 * 5 / 4 + STORE_TIME < self.pipe.retire_at
+        let time = self.lane.tick() * cells as u32;
+        // Requests for reads share the cells, but take next to nothing of a fast lane's.
+        let slack = if self.lane.is_fast() { (time / 4).min(STORE_TIME) } else { time / 4 };
+        now + time + slack + STORE_TIME < self.pipe.retire_at
     }
 
     /// Whether a short store should wait for the next tail. This one would end before the answer,

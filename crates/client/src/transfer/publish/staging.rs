@@ -6,6 +6,7 @@
 use std::{
     pin::pin,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -16,7 +17,10 @@ use futures::{
     stream,
 };
 use shelf_format::{FileKey, STRIPE_DATA_BYTES, Stack, Stripe, StripeName, xor_into};
-use shelf_net::{lane::Lane, time::timeout};
+use shelf_net::{
+    lane::{CIRCUITS_PER_LINK, Direction, Lane},
+    time::timeout,
+};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
@@ -100,7 +104,7 @@ impl Staging<'_> {
         // Uploads get a flow of their own, so that requests for randomizers do not queue behind them.
         let session = Session::new(&self.publisher.carrier);
         let (uploads, queue) = mpsc::channel(0);
-        let window = window(self.publisher.carrier.lane(), Lane::up_rate);
+        let window = upload_window(self.publisher.carrier.lane());
         let upload = queue
             .map(Ok)
             .try_for_each_concurrent(window, |made| self.upload(&session, made))
@@ -391,6 +395,12 @@ async fn send(uploads: &mut Uploads, made: Box<Made>) -> Stack {
     // The queue closes only when an upload has failed, and that error ends the publish.
     let _ = uploads.feed(made).await;
     stack
+}
+
+/// Where one stripe outlasts the window, each circuit also needs one that waits for its turn.
+fn upload_window(lane: Lane) -> usize {
+    let ahead = lane.circuit_bytes_in(Direction::Up, Duration::from_secs(WINDOW_SECONDS));
+    window(lane, Lane::up_rate) + if ahead < STRIPE_DATA_BYTES { CIRCUITS_PER_LINK } else { 0 }
 }
 
 /// How many stacks to have on their way, when their loads move at `rate` bytes a second.

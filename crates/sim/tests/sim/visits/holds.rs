@@ -93,6 +93,23 @@ fn a_publish_goes_on_across_both_ends_of_a_hold_which_a_sleep_does_not_lengthen(
     });
 }
 
+/// The next stripe goes up while the last is being stored (journal/uploads-on-field.md).
+#[test]
+fn a_publish_on_field_keeps_both_circuits_busy() {
+    World::run(4, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec { slots: 2000, ..ClusterSpec::default() });
+        go_wide(&world);
+        let client = cluster.client(Lane::Field).await;
+        let content = world.random_bytes(16 * MIB);
+        let began = Instant::now();
+        let key = client.publish_bytes("film", content.clone()).await.unwrap();
+        let floor = content.len() as f64 / Lane::Field.up_rate() as f64;
+        let share = floor / began.elapsed().as_secs_f64();
+        assert!(share > 0.73, "{share}");
+        assert!(cluster.fetch(&key).await.unwrap() == content);
+    });
+}
+
 #[test]
 fn a_hold_ends_the_visit_and_one_that_is_given_up_in_time_changes_nothing() {
     World::run(3, async |world| {
