@@ -96,23 +96,19 @@ def a_mail_is_read_with_its_attachments(desk: Desk) -> None:
     tab.click("#way li:nth-child(2) button")
     tab.shows("#viewer", "3 attachments")
 
-    tab.click("#way li:first-child button")
-    tab.fill("#filter", "пятницу")
-    tab.press(Keys.ENTER)
-    tab.shows(".snippet strong", f"Счёт {MARKUP} · ann@port.example")
-    assert not tab.value(f"{every('#item img')}.length")
-
 
 def a_message_is_found_in_a_mailbox(desk: Desk) -> None:
     envelope = b"From ann@port.example Mon Jan  4 09:00:00 2027\n"
     messages = (
-        envelope + f"From: ann@port.example\nSubject: {it}\n\nPay {it}.\n\n".encode()
+        envelope
+        + f"From: ann@port.example\nSubject: {MARKUP}\n\nPay {it}.\n\n".encode()
         for it in ("Berg", "Orlov")
     )
     desk.look_up(desk.publish(desk.write("post/all.mbox", b"".join(messages)).parent))
     desk.tab.fill("#filter", "Orlov")
     desk.tab.press(Keys.ENTER)
-    desk.tab.shows(".snippet strong", "Orlov · ann@port.example")
+    desk.tab.shows(".snippet strong", f"{MARKUP} · ann@port.example")
+    assert not desk.tab.value(f"{every('#item img')}.length")
     desk.tab.shows("#matches", "1 file")
 
 

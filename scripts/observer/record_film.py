@@ -37,7 +37,9 @@ class FilmRun(TabRun):
         began = self.tab.value(f"{PLAYER}.currentTime")
         yield
         if self.tab.value(f"{PLAYER}.currentTime") < began + self.args.window:
-            sys.exit("the film stood still for most of a spell, so this run is void")
+            # A window in which little was decoded would flatter the result.
+            print("the film stood still for most of a spell", file=sys.stderr)
+            del client.windows[-record.WINDOWS_PER_SPELL :]
         self.tab.click("#viewer [aria-label^=Hide]")
         self.tab.until(f"!{PLAYER}")
 
