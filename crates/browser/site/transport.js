@@ -1,6 +1,5 @@
 // The way to the client in this tab's worker. calls.js is its other end.
 
-import { free } from "../../web/assets/free.js";
 import { lock } from "../../web/assets/api.js";
 import articleStyles from "../../web/assets/article.css" with { type: "text" };
 import { whileArriving } from "../../web/assets/arriving.js";
@@ -73,7 +72,7 @@ export async function* streamFile({ item, entry }, from, signal) {
   const close = () => call("close-stream", { stream }).catch(() => {});
   signal.addEventListener("abort", close);
   try {
-    for (let bytes; (bytes = await call("next-bytes", { stream }, { signal })); free(bytes)) yield bytes;
+    for (let bytes; (bytes = await call("next-bytes", { stream }, { signal })); ) yield bytes;
   } finally {
     signal.removeEventListener("abort", close);
     close();

@@ -12,7 +12,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "index.html" "page.css" "lantern.svg"
         "article.css" "article.html" "article.js" "article-files.js" "article-links.js"
         "article-presses.js" "article-quirks.html" "bridges.js" "http.js" "locked.js" "reader.js"
-        "cut-short.js" "free.js" "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
+        "cut-short.js" "documents.css" "pdf-find.js" "pdf-text.js" "zoom.js"
         "arriving.js" "publish-options.js" "documents.js" "tables.js" "prose.js" "article-imports.js" "folders.css" "places.js" "results.js"
         "back.js" "feeds.js" "following.js" "stories.css" "story-row.js" "waits.js"
         "allowance.js" "api.js" "format.js" "input.js" "item.js" "keeping.js" "key.js"

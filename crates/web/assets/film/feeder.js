@@ -1,7 +1,6 @@
 // @ts-check
 // Keeps a player supplied through MediaSource, with the few seconds around where it is.
 
-import { free } from "../free.js";
 import { Unstreamable } from "./demuxer.js";
 
 /** @import {Landmark, Segment, Track} from "./container.js" */
@@ -143,7 +142,6 @@ export class Feeder {
       const segment = await demuxer.next();
       if (!segment) break;
       await this.#append(segment, signal);
-      free(segment.bytes);
       while (this.#hasEnough()) await tick(signal);
       await this.#dropPlayed(signal);
     }

@@ -1,7 +1,6 @@
 // @ts-check
 // Finds an MP4's boxes, and has mp4box parse and write them.
 
-import { free } from "../free.js";
 import { BoxParser, DataStream, ISOFile, Log, MP4BoxBuffer, createFile } from "../vendor/mp4box/mp4box.all.mjs";
 import { ascii, joined, readExactly, viewOf } from "./container.js";
 
@@ -127,8 +126,5 @@ export function fragmentOf(movie, id, samples, data) {
   const stream = new DataStream();
   moof.write(stream);
   stream.adjustUint32(run.data_offset_position, moof.size + 8);
-  const mdat = boxed("mdat", data);
-  const fragment = joined([bytesOf(stream.buffer), mdat]);
-  free(mdat, ...data);
-  return fragment;
+  return joined([bytesOf(stream.buffer), boxed("mdat", data)]);
 }

@@ -3,9 +3,7 @@
 
 import { Failure } from "../failure.js";
 
-import { free } from "../free.js";
-
-/** @typedef {(from: number, signal: AbortSignal) => AsyncIterable<Uint8Array>} Stream The file from there to its end. A part lasts until the next is asked for. */
+/** @typedef {(from: number, signal: AbortSignal) => AsyncIterable<Uint8Array>} Stream The file from there to its end. */
 /**
  * One fetch, in blocks. It has brought all before `next`, and its reader is at `wanted`.
  * @typedef {{next: number, wanted: number, isFetching: boolean, stop: AbortController}} Run
@@ -205,7 +203,6 @@ export class ReadAhead {
       const distance = Math.min(...distances);
       if (distance > worst.distance) worst = { index: held, distance };
     }
-    free(this.#blocks.get(worst.index));
     this.#blocks.delete(worst.index);
   }
 
