@@ -138,6 +138,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [trying-the-site](trying-the-site.md): B810 to B819: ways in which a reader with bridges still connected directly, and other finds.
 - [one-identity-for-entries](one-identity-for-entries.md): An entry has one identity, and stories are worked out once.
 - [films-in-a-browser](films-in-a-browser.md): Playing a film as it arrives: the library, reading ahead, and what WebKit does at a seek.
+- [languages](languages.md): Six languages that change without a reload, errors as codes, and the bytes that paid for them.
 - [links-for-chats](links-for-chats.md): Name the site in `network.toml`, and give links to it only when asked.
 - [saves-that-outlast-a-tab](saves-that-outlast-a-tab.md): Unfinished saves and follows under a passphrase, and what the storage shows.
 - [what-tabs-share](what-tabs-share.md): What tabs share.

@@ -50,7 +50,7 @@ const incompleteNote = (feed) => t("feed-incomplete", { feed });
 export function feedNotes(feed) {
   const progress = progressOf(feed);
   return [
-    make("p", { className: "quiet" }, joined([feed.frontPage && t("the-networks-front-page"), t("fingerprint", { fingerprint: fingerprint(feed.fingerprint) }), progress], " · ")),
+    make("p", { className: "quiet" }, joined([feed.frontPage && t("the-networks-front-page"), t("fingerprint", { fingerprint: fingerprint(feed.fingerprint) }), progress], t("between-facts"))),
     feed.hasLookalike && caution(t("compare-the-fingerprint")),
     feed.forked && caution(forkedNote(t("this-feed"))),
     feed.unconfirmed && caution(unconfirmedNote(t("this-feed"))),

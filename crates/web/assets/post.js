@@ -90,7 +90,7 @@ function clearEntries() {
 function entryRow(entry) {
   const { label, title, edition, replaces, replacedBy } = entry;
   const facts = [t("entry-number", { number: label }), moment(edition), replaces && t("entry-corrects", { number: replaces }), replacedBy && t("entry-corrected-by", { number: replacedBy })];
-  const name = make("div", { className: "name" }, foreign(title, "title"), quiet(joined(facts, " · ")));
+  const name = make("div", { className: "name" }, foreign(title, "title"), quiet(joined(facts, t("between-facts"))));
   return make("li", {}, name, button(t("correct"), t("entry-number-and-title", { number: label, title }), () => correct(entry)));
 }
 

@@ -81,7 +81,7 @@ export function storyRow({ title }, onClose) {
     const mark = (story.isNew || story.isRead) && make("span", { className: story.isNew ? "fresh" : "" }, story.isNew ? t("story-is-new") : t("story-is-read"));
     // An entry does not say whether it is a folder, whose size counts its list and its index.
     const parts = [mark, source || t("entry-number", { number: story.number }), time, t("at-most", { amount: bytes(story.size) }), correctionNote(story), make("span", { className: story.ready ? "ready" : "" }, readiness), story.kept && t("kept")];
-    fill(facts, ...parts.filter(Boolean).flatMap((part, index) => (index > 0 ? [" · ", part] : [part])));
+    fill(facts, ...parts.filter(Boolean).flatMap((part, index) => (index > 0 ? [t("between-facts"), part] : [part])));
   });
   const showCautions = onChange(() => {
     const lookalike = story.showsFeed && story.hasLookalike && make("p", { className: "caution" }, t("check-the-fingerprint"));

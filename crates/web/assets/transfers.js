@@ -99,7 +99,7 @@ class Row {
     this.bar.value = transfer.done;
     setText(this.name, name);
     const facts = [kind !== "post" && bytes(size), moment(started, "medium"), kind === "publish" ? t("from-place", { place }) : t("to-place", { place })];
-    setText(this.origin, joined(facts, " · "));
+    setText(this.origin, joined(facts, t("between-facts")));
     setText(this.detail, this.describe());
     if (transfer.phase !== this.element.dataset.phase) this.enterPhase();
     if (transfer.key) this.advise(transfer.resumable ? KEY_IS_LEFT : KEY_IS_GONE);

@@ -60,7 +60,7 @@ function row({ place, folder, size, modified }) {
   const controls = make("span", { className: "controls" }, amount, button(t("remove"), about, () => inCard(remove)));
   return {
     element: make("li", {}, foreign(folder, "name"), controls),
-    show: ({ size, modified }) => setText(amount, joined([bytes(size), moment(modified)], " · ")),
+    show: ({ size, modified }) => setText(amount, joined([bytes(size), moment(modified)], t("between-facts"))),
   };
 }
 

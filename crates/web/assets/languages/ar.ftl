@@ -177,6 +177,7 @@ untranslated = بالإنجليزية: { $text }
 ## transfers.js
 
 comma = { "، " }
+between-facts = { " | " }
 keep-this-key-somewhere-safe = احتفظ بهذا المفتاح في مكان آمن.
 it-is-not-stored = إنه غير مخزَّن، ولا يستطيع أحد إنشاءه من جديد.
 until-you-copy-post = إلى أن تنسخه أو ترسله إلى قناة أو تمسحه، يستطيع من يملك هذا الحاسوب والملف دون تغيير أن ينشئه من جديد.

@@ -179,6 +179,8 @@ untranslated = { $text }
 ## transfers.js
 
 comma = { ", " }
+# In Arabic script a raised dot would pass for a zero.
+between-facts = { " · " }
 keep-this-key-somewhere-safe = Keep this key somewhere safe.
 it-is-not-stored = It is not stored, and nobody can make it again.
 until-you-copy-post = Until you copy, post or clear it, whoever has this computer and the unchanged file can make it again.

@@ -177,6 +177,7 @@ untranslated = En inglés: { $text }
 ## transfers.js
 
 comma = { ", " }
+between-facts = { " · " }
 keep-this-key-somewhere-safe = Guarda esta clave en un lugar seguro.
 it-is-not-stored = No está almacenada, y nadie puede volver a generarla.
 until-you-copy-post = Hasta que la copies, la envíes a un canal o la quites, quien tenga esta computadora y el archivo sin cambios puede volver a generarla.

@@ -177,6 +177,7 @@ untranslated = به انگلیسی: { $text }
 ## transfers.js
 
 comma = { "، " }
+between-facts = { " | " }
 keep-this-key-somewhere-safe = این کلید را جای امنی نگه دارید.
 it-is-not-stored = جایی ذخیره نشده و هیچ‌کس نمی‌تواند دوباره آن را بسازد.
 until-you-copy-post = تا وقتی آن را کپی، پست یا پاک نکرده‌اید، هر کس این رایانه و فایل تغییرنکرده را داشته باشد می‌تواند دوباره آن را بسازد.

@@ -177,6 +177,7 @@ untranslated = 英文原文：{ $text }
 ## transfers.js
 
 comma = ，
+between-facts = { " · " }
 keep-this-key-somewhere-safe = 请把此密钥保存在安全的地方。
 it-is-not-stored = 它没有被存储，任何人都无法再次生成它。
 until-you-copy-post = 在你复制、发帖或清除它之前，任何拿到这台电脑和未改动文件的人都能再次生成它。
