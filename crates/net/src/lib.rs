@@ -17,6 +17,7 @@ pub mod roster;
 pub mod rpc;
 pub mod tls;
 pub mod token;
+pub mod trace;
 pub mod visit;
 
 pub use shelf_host::{awake, host, records, source, time, wander};

@@ -199,10 +199,13 @@ impl PipeEnd {
         self.shared.pipes_for(self.pipe.role).change(|pipes| drop(pipes.remove(&self.pipe.serial)));
     }
 
-    pub fn fill(&self, cell: &mut Vec<u8>, size: usize) {
+    /// Adds errands to `cell`, and says whether there were any.
+    pub fn fill(&self, cell: &mut Vec<u8>, size: usize) -> bool {
+        let empty = cell.len();
         if let Some(mut outgoing) = self.pipe.outgoing.try_lock() {
             outgoing.fill(cell, size);
         }
+        cell.len() > empty
     }
 
     /// `after_gap` says that cells before this one were dropped on the way.

@@ -40,6 +40,7 @@ mod stored;
 #[path = "../support/mod.rs"]
 mod support;
 mod testnet;
+mod tracing;
 mod visits;
 mod volunteer;
 mod zips;

@@ -20,6 +20,7 @@ use super::{
 use crate::{
     host::Stream,
     time::{Instant, sleep_until},
+    trace,
 };
 
 /// A server sleeps for up to this long, and then serves all links. A wake-up costs more than several
@@ -109,6 +110,7 @@ pub async fn run<E: Endpoint>(
     let mut timer = pin!(sleep_until(Instant::now()));
     let (mut last_tick, mut tick) = (timer.deadline(), timer.deadline());
     let (mut silence, mut has_yielded) = (Duration::ZERO, false);
+    let mut departures = trace::Departures::new();
     let mut step = |cx: &mut Context<'_>| -> Result<(), LinkError> {
         prefetch(&*wire.stream);
         prefetch(endpoint);
@@ -136,6 +138,7 @@ pub async fn run<E: Endpoint>(
             wire.write(cx)?;
             if wire.written.is_none() {
                 endpoint.fill(now, &mut wire.batch);
+                departures.note(&wire.batch);
                 wire.stream.begin_batch(tick, endpoint.interval(), wire.batch.len())?;
                 wire.written = Some(0);
             }
@@ -249,7 +252,12 @@ impl<E: Endpoint> Sink for Arrival<'_, E> {
     }
 
     fn take(&mut self, frame: Frame<'_>) -> Result<(), LinkError> {
-        if frame.kind != Kind::Bulk {
+        if trace::IS_BUILT && frame.kind == Kind::Cell {
+            let name = trace::name(frame.body);
+            let outcome = self.endpoint.handle_frame(self.now, Frame { body: frame.body, ..frame });
+            trace!("came {name} {}", trace::inner_name(frame.body));
+            return outcome;
+        } else if frame.kind != Kind::Bulk {
             return self.endpoint.handle_frame(self.now, frame);
         }
         self.bulk.extend(frame.body);

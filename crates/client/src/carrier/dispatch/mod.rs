@@ -180,6 +180,7 @@ impl Dispatcher {
         parts.sort_by_key(|part| (part.job, part.range.start));
         for part in parts.into_iter().rev() {
             let Some(pending) = self.jobs.get(&part.job) else { continue };
+            shelf_net::trace!("again {}", part.range.len());
             queue_of(&mut self.queues, &pending.job.flow, &part, self.turns).push_front(part);
         }
     }

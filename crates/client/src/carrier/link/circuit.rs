@@ -24,6 +24,7 @@ use shelf_net::{
         schedule::relief_time,
     },
     time::Instant,
+    trace,
 };
 
 use super::pulse::Pulse;
@@ -302,6 +303,7 @@ impl Circuit {
             is_draining: false,
             is_cut: false,
         });
+        trace!("leg {} runs on standby {tail:?}", self.id);
         self.standby = None;
         self.pulse.restart();
         self.leg.run(tail);
@@ -455,6 +457,7 @@ impl Circuit {
 
     fn lose(&mut self, id: TailId, loss: Loss) {
         let Some(tail) = self.tails.remove(&id) else { return };
+        trace!("leg {} gives up tail {id}", self.id);
         self.losses.push((tail.courier, loss));
         (self.losses_in_a_row, self.last_loss) = (self.losses_in_a_row + 1, Some(loss));
         self.standby.take_if(|(standby, _)| *standby == id);
@@ -562,8 +565,12 @@ impl Circuit {
 
     fn make_cell(&mut self, urgent: bool, outbox: &mut Outbox, now: Instant) {
         let pipe = self.current_id().and_then(|id| self.tails.get(&id)?.pipe.as_ref());
-        let fill = |cell: &mut _, size| pipe.iter().for_each(|pipe| pipe.fill(cell, size));
+        let mut has_errands = false;
+        let fill = |cell: &mut _, size| has_errands = pipe.is_some_and(|it| it.fill(cell, size));
         if self.leg.make_cell(now - self.made_at, urgent, &mut self.cell, fill) {
+            if let Some(tail) = self.current_id().filter(|_| has_errands) {
+                trace!("asks {}.{tail} {}", self.id, trace::name(&self.cell));
+            }
             outbox.push(Kind::Cell, self.id, &[&self.cell]);
         }
     }
@@ -602,7 +609,9 @@ impl Circuit {
                 event.into_iter().for_each(|event| self.handle_event(event, outbox, now));
             }
             Kind::Cell => {
+                let name = trace::name(frame.body);
                 for event in self.leg.handle_cell(now - self.made_at, frame.body)? {
+                    self.trace_event(name, &event);
                     is_from_courier |= matches!(event, Event::Cell { .. });
                     self.handle_event(event, outbox, now);
                 }
@@ -650,6 +659,16 @@ impl Circuit {
                 self.running.iter_mut().for_each(|running| running.is_cut = false);
                 self.begin(id, now);
             }
+        }
+    }
+
+    /// Notes what the cell of this `name` has brought a visit, unless that is only cover.
+    fn trace_event(&self, name: u64, event: &Event<'_>) {
+        match event {
+            _ if !self.lane.is_spare() => {}
+            Event::Cell { fragments: [0, 0, ..], .. } => {}
+            Event::Cell { tail, .. } => trace!("answers {}.{tail} {name}", self.id),
+            _ => trace!("leg {} {event:?}", self.id),
         }
     }
 }

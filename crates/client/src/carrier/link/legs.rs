@@ -366,6 +366,9 @@ impl Legs {
 
     fn close(&mut self, id: CircuitId, outbox: &mut Outbox, now: Instant, blame: bool) {
         let Some(mut circuit) = self.circuits.remove(&id) else { return };
+        if circuit.is_running() {
+            shelf_net::trace!("leg {id} is closed");
+        }
         outbox.push_by_kind(Kind::Close, id, &[&[0]]);
         self.couriers.learn(&mut circuit, now);
         self.slots.closed(&circuit, blame, now);
