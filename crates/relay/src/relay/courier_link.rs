@@ -26,6 +26,7 @@ use super::{
     headroom::Headroom,
     pace::{Load, Pace, Stretch},
     port::End,
+    run_up::RunUp,
 };
 
 const PHASE_MAX: Duration = Duration::from_millis(150);
@@ -40,6 +41,8 @@ pub struct CourierLink {
     relay: Arc<Relay>,
     lane: Lane,
     pace: Pace,
+    /// Until it is over, or a tail runs.
+    run_up: Option<RunUp>,
     outbox: Outbox,
     circuits: CircuitMap<CircuitEnd>,
     /// The running circuits, in the order that their next cells are due.
@@ -61,6 +64,7 @@ impl CourierLink {
     pub fn new(relay: Arc<Relay>, lane: Lane) -> Self {
         Self {
             pace: Pace::new(lane, Direction::Down, Stretch::Tail, Headroom::new(&relay.node)),
+            run_up: RunUp::new(lane, Headroom::new(&relay.node)),
             relay,
             lane,
             outbox: Outbox::default(),
@@ -89,6 +93,7 @@ impl CourierLink {
             (Kind::Run, Some(CircuitEnd { rate: rate @ None, .. })) => {
                 let grant = relay.grant(lane, lane.relay_rate(Direction::Down), Priority::Admitted);
                 *rate = Some(grant.ok_or(End::NoRoom)?);
+                self.run_up = None;
                 self.schedule(frame.circuit, first_due);
             }
             (Kind::Cell, Some(CircuitEnd { tip, errands, rate, .. })) => {
@@ -155,7 +160,7 @@ impl Endpoint for CourierLink {
     }
 
     fn interval(&self) -> Duration {
-        self.pace.interval()
+        self.run_up.as_ref().map_or_else(|| self.pace.interval(), RunUp::interval)
     }
 
     fn rephase(&mut self, _now: Instant) -> Option<Duration> {
@@ -196,7 +201,10 @@ impl Endpoint for CourierLink {
             // A circuit that fell behind may catch up by two cells, out of the link's slack.
             self.schedule(circuit, (due + tick).max(now - tick));
         }
+        // The reply to a handshake goes first, and alone.
+        let awaits_tail = !self.circuits.is_empty() && self.outbox.is_empty();
         self.pace.fill(&mut self.outbox, batch);
+        self.run_up.take_if(|it| awaits_tail && !it.pad(batch));
     }
 
     fn expect(&self, circuits: impl Iterator<Item = CircuitId>) {

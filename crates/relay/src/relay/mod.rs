@@ -18,6 +18,7 @@ mod queue;
 mod rate_limits;
 mod relay_link;
 mod roster_feed;
+mod run_up;
 mod second_legs;
 mod sources;
 mod spare;
