@@ -79,6 +79,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [cold-holders](cold-holders.md): A courier dials a block's three holders at once and asks the first to answer, so frozen ones cost no wait.
 - [warm-holders](warm-holders.md): Keeping every holder connected gained 0.3 s, collapsed among 3,000 real servers, and was removed.
 - [the-middle-ticks-down](the-middle-ticks-down.md): Hide lost packets with the middle's tick, and no cushion (B2122, B2541).
+- [a-fetch-hop-by-hop](a-fetch-hop-by-hop.md): A trace that releases leave out, and where a read's round trip goes.
+- [changes-of-tail](changes-of-tail.md): Make a change of tail cheap, and keep tails short (B3620 to B3622).
 - [spares-and-handovers](spares-and-handovers.md): A pair of spares at each middle, and why tails stay short (B3020, B3021).
 - [the-launch-keeps-its-beat](the-launch-keeps-its-beat.md): Where a launch's time goes, and what a shorter beat would give away.
 - [carrier-one-owner](carrier-one-owner.md): The carrier has one owner.

@@ -182,3 +182,6 @@ A visit's request now names ushers, so `Packet::visit_asked` and `a_guard_that_h
 ### Repair on a real plan
 
 `known_bug_b3460_…` became an ordinary test, with the same scene and limit.
+### Changes of tail
+
+`dispatch::tests::b3321_…` gives its tail a wait of 500 ms, not 600, so that an answer still takes 14 cells now that cold holders are allowed for. Its assertions are the same. `.ci/run` names the slow tests' features, so that it tests a program that cannot trace.

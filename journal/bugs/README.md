@@ -673,6 +673,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3550, B3551](b3550-narrow-lines-dial-other-guards.md): on some narrow lines a visitor leaves a sound guard (open)
 - [B3600](b3600-the-judge-took-a-warm-opening-for-demand.md): the judge took a warm link's opening for demand
 - [B3552](b3552-a-guard-fails-during-a-notice.md): a test of a failed guard had been moved away from a step
+- [B3620 to B3622](b3620-late-answers-were-thrown-away.md): a slow read was asked again too late, and its first answer thrown away
+- [B3460](b3460-repair-on-a-real-plan.md): P4 is not shown at a real plan's ratio of port to steady rate (open)
 - [B3524](b3524-a-tab-brings-back-a-follow.md): a tab that restarts its client brings back a follow that another tab ended
 - [B3700](b3700-a-client-on-field-never-answers.md): a client that was started on `field` never answered a command
 - [B3701](b3701-qr-changed-a-links-path.md): `qr` put a link's path into capitals

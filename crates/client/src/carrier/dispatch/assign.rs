@@ -164,6 +164,12 @@ impl Dispatcher {
                 queue.reads.remove(index);
                 continue;
             };
+            // The circuit that was asked first may have answered after all.
+            let Some(start) = pending.first_missing(&part.range) else {
+                queue.reads.remove(index);
+                continue;
+            };
+            part.range.start = start;
             let Question::Read { stripes, column, .. } = &pending.job.question else { return };
             let route = &pending.job.route;
             let is_free = *route == Route::Any && part.slow.is_none();

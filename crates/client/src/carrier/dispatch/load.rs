@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -32,8 +33,8 @@ const SMALL_BYTES_MAX: usize = 128;
 const FEW_FLOWS: usize = 3;
 /// A fetch shares a circuit with news for this much. On one circuit, a megabyte takes a minute (P3).
 const BESIDE_NEWS_BYTES: u64 = 256 * 1024;
-/// What a read takes beyond the wait for a tail's first cell.
-const HOLDERS_TIME: Duration = Duration::from_millis(100);
+/// A read takes so many eighths of the wait for a tail's first cell, if its holders must be dialled.
+const ANSWER_EIGHTHS: u32 = 11;
 const DOUBLINGS_MAX: u32 = 5;
 
 pub struct Load {
@@ -97,10 +98,11 @@ pub enum Filling {
 
 /// An errand that the courier has yet to answer.
 pub struct Sent {
-    /// `None` once the answer is no longer wanted.
+    /// What this circuit is still relied on for. Others have been asked for the rest of a read.
     pub part: Option<Part>,
-    /// Bytes at the end of the answer that another circuit has been asked for.
-    pub surplus: usize,
+    /// The job that a read is for, and all that it has yet to bring. Whichever circuit brings a byte
+    /// first counts, relied on or not.
+    pub read: Option<(Serial, Range<u32>)>,
     /// What has come of an answer that is no read's.
     pub answer: Vec<u8>,
     /// The next tail has been asked too. Whichever answers first counts.
@@ -341,8 +343,8 @@ impl Load {
         }
         let sent = Sent {
             overdue_at: may_move.then_some(self.cover[class] + part.patience),
+            read: (asked > 0).then(|| (part.job, part.range.clone())),
             part: Some(part),
-            surplus: 0,
             answer: Vec::new(),
             is_repeated: false,
             sent_at: self.age,
@@ -520,7 +522,7 @@ impl Load {
     /// fewer left when it is handed over, since the next one's courier had to be dialled (B3321).
     fn answer_cells(&self) -> u32 {
         let wait = self.pipe.flows_at.saturating_duration_since(self.opened_at);
-        if self.lane.is_spare() { self.lane.ticks_in(wait + HOLDERS_TIME) } else { 0 }
+        if self.lane.is_spare() { self.lane.ticks_in(wait * ANSWER_EIGHTHS / 8) } else { 0 }
     }
 
     /// Returns all that is wanted but the start of each flow's reads, which `cells` will bring.
@@ -555,13 +557,27 @@ impl Load {
             } else if kept < part.range.len() {
                 let cut = part.range.start + kept as u32;
                 moved.push(Part { range: cut..part.range.end, ..part.clone() });
-                (sent.surplus, part.range.end) = (part.range.len() - kept, cut);
+                part.range.end = cut;
             }
         }
         // While holders are slow, it is worth waiting for the courier that has the blocks.
         let warm = self.are_holders_slow().then(|| self.pipe.courier());
         moved.iter_mut().for_each(|part| part.warm = warm);
         moved
+    }
+
+    /// Counts a cell of a tail that has been handed over. If that is cover where a read's answer
+    /// was due, its holders are late, and it is returned so that the next tail is asked too (B3620).
+    pub fn count_last_cell(&mut self, filling: Filling) -> Vec<Part> {
+        self.age += self.lane.tick();
+        if filling != Filling::Cover || !self.lane.is_spare() || self.are_holders_slow() {
+            return Vec::new();
+        }
+        let Some(due) = self.age.checked_sub(self.lane.tick() * self.answer_cells()) else {
+            return Vec::new();
+        };
+        let late = self.sent.values_mut().filter(|it| it.overdue_at.is_some() && it.sent_at < due);
+        late.filter_map(|sent| sent.part.take()).collect()
     }
 
     /// Returns what is still to come of the reads that a key circuit could answer.

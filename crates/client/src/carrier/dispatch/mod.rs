@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use rangemap::RangeSet;
 use shelf_circuit::mux::{self, Fragment, REFUSED};
 use shelf_net::{errand::Refusal, identity::ServerId, lane::Lane, time::Instant, wire};
 use tokio::sync::{mpsc, oneshot};
@@ -50,7 +51,7 @@ struct Pending {
     job: Request,
     bytes: Vec<u8>,
     /// Of a read.
-    missing: usize,
+    missing: RangeSet<u32>,
     couriers: Vec<ServerId>,
 }
 
@@ -150,7 +151,8 @@ impl Dispatcher {
                         self.credit_waiting(now, serial, served);
                     }
                 } else if let Some(mut load) = self.draining.remove(&serial) {
-                    self.handle_cell(now, &mut load, &fragments, after_gap);
+                    let filling = self.handle_cell(now, &mut load, &fragments, after_gap);
+                    self.requeue(load.count_last_cell(filling));
                     self.draining.insert(serial, load);
                 }
             }
@@ -162,7 +164,8 @@ impl Dispatcher {
             Question::Read { range, .. } => range.clone(),
             Question::Whole { .. } => 0..0,
         };
-        let (serial, missing) = (self.mailbox.serial(), range.len());
+        let serial = self.mailbox.serial();
+        let missing = RangeSet::from_iter((!range.is_empty()).then(|| range.clone()));
         let part = Part {
             job: serial,
             range,
@@ -218,6 +221,7 @@ impl Dispatcher {
             let bytes = fragment.bytes.len() + usize::from(fragment.last) * mux::HEADER_BYTES;
             *if sent.is_idle { &mut idle_bytes } else { &mut wanted_bytes } += bytes;
             let outcome = self.collect(now, sent, courier, &fragment);
+            sent.read.take_if(|_| outcome.is_err());
             if let Err(refusal) = outcome
                 && let Some(part) = sent.part.take()
             {
@@ -249,31 +253,36 @@ impl Dispatcher {
         courier: ServerId,
         fragment: &Fragment<'_>,
     ) -> Result<(), Refusal> {
-        let Some(part) = &mut sent.part else { return Ok(()) };
-        let Some(pending) = self.jobs.get_mut(&part.job) else { return Ok(()) };
+        let job = sent.read.as_ref().map(|(job, _)| *job).or(sent.part.as_ref().map(|it| it.job));
+        let Some((job, pending)) = job.and_then(|it| Some((it, self.jobs.get_mut(&it)?))) else {
+            return Ok(());
+        };
         if fragment.id & REFUSED != 0 {
             return Err(wire::decode(fragment.bytes).unwrap_or(Refusal::Malformed));
         }
         let count = fragment.bytes.len();
-        let complete = match &pending.job.question {
-            Question::Read { range, .. } => {
-                let owed = part.range.len() + sent.surplus;
-                if count > owed || fragment.last != (count == owed) {
+        // A courier that has been given up must not keep a fetch from failing, byte by byte.
+        if count > 0 && sent.part.is_some() {
+            pending.job.flow.progressed(now);
+        }
+        let is_complete = match &mut sent.read {
+            Some((_, owed)) => {
+                if count > owed.len() || fragment.last != (count == owed.len()) {
                     return Err(Refusal::Malformed);
                 }
-                let count = count.min(part.range.len());
-                pending.bytes.resize(range.len(), 0);
-                let at = (part.range.start - range.start) as usize;
-                pending.bytes[at..at + count].copy_from_slice(&fragment.bytes[..count]);
-                part.range.start += count as u32;
-                pending.missing -= count;
-                pending.job.flow.bytes_read.fetch_add(count as u64, Relaxed);
-                pending.missing == 0
+                let new_bytes = pending.fill_in(owed.start, fragment.bytes);
+                owed.start += count as u32;
+                sent.part.take_if(|part| {
+                    part.range.start = owed.start;
+                    part.range.is_empty()
+                });
+                if new_bytes == 0 {
+                    return Ok(());
+                }
+                pending.missing.is_empty()
             }
-            Question::Whole { .. } if sent.answer.len() + count > ANSWER_BYTES_MAX => {
-                return Err(Refusal::Malformed);
-            }
-            Question::Whole { .. } => {
+            None if sent.answer.len() + count > ANSWER_BYTES_MAX => return Err(Refusal::Malformed),
+            None => {
                 sent.answer.extend(fragment.bytes);
                 pending.couriers.clear();
                 if fragment.last {
@@ -282,16 +291,12 @@ impl Dispatcher {
                 fragment.last
             }
         };
-        if count > 0 {
-            pending.job.flow.progressed(now);
-        }
         if !pending.couriers.contains(&courier) {
             pending.couriers.push(courier);
         }
-        if complete {
-            self.finish(part.job, None);
+        if is_complete {
+            self.finish(job, None);
         }
-        sent.part.take_if(|part| sent.surplus > 0 && part.range.is_empty());
         Ok(())
     }
 
@@ -310,6 +315,31 @@ impl Part {
 }
 
 impl Pending {
+    /// Takes those of a read's `bytes`, from `offset` on, that it still lacks. Returns how many.
+    fn fill_in(&mut self, offset: u32, bytes: &[u8]) -> usize {
+        let Question::Read { range, .. } = &self.job.question else { return 0 };
+        let brought = offset..offset + bytes.len() as u32;
+        if brought.is_empty() {
+            return 0;
+        }
+        self.bytes.resize(range.len(), 0);
+        let mut count = 0;
+        for gap in self.missing.overlapping(&brought) {
+            let new = gap.start.max(brought.start)..gap.end.min(brought.end);
+            let source = &bytes[(new.start - offset) as usize..][..new.len()];
+            self.bytes[(new.start - range.start) as usize..][..new.len()].copy_from_slice(source);
+            count += new.len();
+        }
+        self.missing.remove(brought);
+        self.job.flow.bytes_read.fetch_add(count as u64, Relaxed);
+        count
+    }
+
+    /// Where the first byte of `range` is that no circuit has brought.
+    fn first_missing(&self, range: &Range<u32>) -> Option<u32> {
+        Some(self.missing.overlapping(range).next()?.start.max(range.start))
+    }
+
     fn finish(self, failure: Option<Failure>) {
         let delivered = Delivered { bytes: self.bytes.into(), couriers: self.couriers };
         // The caller may have given up.

@@ -284,7 +284,7 @@ async fn b3321_a_late_handover_leaves_fewer_cells_for_reads_that_have_not_begun(
     for (cells_left, cells_kept) in [(14, 5), (10, 1)] {
         let mut rig = Rig::new();
         let now = Instant::now();
-        let span = now + Duration::from_millis(600)..now + Duration::from_secs(4);
+        let span = now + Duration::from_millis(500)..now + Duration::from_secs(4);
         let serial = rig.dispatcher.mailbox.serial();
         let pipe = Pipe::new(serial, [courier(0); 3], Lane::Jog, CircuitRole::Keys, span, true);
         let mut load = Load::new(pipe);
@@ -298,6 +298,67 @@ async fn b3321_a_late_handover_leaves_fewer_cells_for_reads_that_have_not_begun(
         let per_cell = Lane::Jog.payload_bytes(Direction::Down) - 3 * mux::HEADER_BYTES;
         assert_eq!(kept, cells_kept * per_cell);
     }
+}
+
+#[test]
+fn b3621_a_late_answer_counts_although_its_read_was_asked_again() {
+    let mut rig = Rig::new();
+    let mut outcome = rig.read(0..100, Route::Any);
+    let (late, _) = rig.asked(0)[0];
+    (0..LANE.ticks_in(timing::read_patience(LANE))).for_each(|_| rig.cell(0, Vec::new()));
+    assert_eq!(rig.asked(1).len(), 1);
+    rig.answer(0, late, content(0..100), 1);
+    let Delivered { bytes, couriers } = outcome.try_recv().expect("B3621").unwrap();
+    assert_eq!((bytes.to_vec(), couriers), (content(0..100), vec![courier(0)]));
+}
+
+#[test]
+fn a_courier_that_is_no_longer_relied_on_spoils_no_byte_that_has_come_and_fails_no_read() {
+    for late_answer in [vec![7; 5000], vec![7; 10]] {
+        let mut rig = Rig::new();
+        let mut outcome = rig.read(0..5000, Route::Avoid(vec![courier(1)]));
+        let (late, _) = rig.asked(0)[0];
+        rig.handle(Event::Draining(rig.pipes[0].serial, 0));
+        let (again, _) = rig.asked(1)[0];
+        let (mut answer, mut first_cell) = (Sender::default(), Vec::new());
+        answer.push(1, again, content(0..5000).into());
+        answer.fill(&mut first_cell, CELL_BYTES);
+        rig.cell(1, first_cell);
+        rig.answer(0, late, late_answer, 1);
+        while answer.queued_bytes() > 0 {
+            let mut cell = Vec::new();
+            answer.fill(&mut cell, CELL_BYTES);
+            rig.cell(1, cell);
+        }
+        let Delivered { bytes, couriers } = outcome.try_recv().unwrap().unwrap();
+        assert_eq!((bytes.to_vec(), couriers), (content(0..5000), vec![courier(1)]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn b3620_an_ending_tails_read_goes_to_the_next_too_once_cover_comes_in_its_place() {
+    let mut rig = Rig::new();
+    let (mailbox, now) = (rig.dispatcher.mailbox.clone(), Instant::now());
+    // An answer takes 14 cells.
+    let span = now + Duration::from_millis(500)..now + Duration::from_secs(4);
+    mailbox.await_visit(Some(span.end));
+    rig.flow = FlowState::new(mailbox.serial(), false, Reach::Fastest);
+    rig.pipes = [0, 1].map(|side| {
+        let hops = [courier(side); 3];
+        Pipe::new(mailbox.serial(), hops, Lane::Jog, CircuitRole::Keys, span.clone(), true)
+    });
+    rig.handle(Event::Opened(rig.pipes[0].clone()));
+    let _outcome = rig.read(0..100, Route::Any);
+    assert_eq!(rig.asked(0).len(), 1);
+    (0..10).for_each(|_| rig.cell(0, Vec::new()));
+    rig.handle(Event::Draining(rig.pipes[0].serial, 14));
+    rig.handle(Event::Opened(rig.pipes[1].clone()));
+    (0..4).for_each(|_| rig.cell(0, Vec::new()));
+    assert!(rig.asked(1).is_empty());
+    rig.cell(0, Vec::new());
+    assert_eq!(rig.asked(1).len(), 1, "B3620");
+    rig.handle(Event::Closed(rig.pipes[0].serial));
+    assert!(rig.asked(1).is_empty());
 }
 
 #[tokio::test(start_paused = true)]

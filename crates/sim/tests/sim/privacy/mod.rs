@@ -9,6 +9,7 @@ mod crowd;
 mod faults;
 mod holds;
 mod last_visit;
+mod linking;
 mod own_guard;
 mod passes;
 mod paths;

@@ -8,6 +8,7 @@ mod one_guard;
 mod path_order;
 mod plans;
 mod resuming;
+mod run_up;
 mod slow_guards;
 mod spares;
 mod starved;
