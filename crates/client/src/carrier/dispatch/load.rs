@@ -33,8 +33,8 @@ const SMALL_BYTES_MAX: usize = 128;
 const FEW_FLOWS: usize = 3;
 /// A fetch shares a circuit with news for this much. On one circuit, a megabyte takes a minute (P3).
 const BESIDE_NEWS_BYTES: u64 = 256 * 1024;
-/// A read takes so many eighths of the wait for a tail's first cell, if its holders must be dialled.
-const ANSWER_EIGHTHS: u32 = 11;
+/// What a read takes beyond the wait for a tail's first cell, if its holders must be dialled.
+const HOLDERS_TIME: Duration = Duration::from_millis(300);
 const DOUBLINGS_MAX: u32 = 5;
 
 pub struct Load {
@@ -522,7 +522,9 @@ impl Load {
     /// fewer left when it is handed over, since the next one's courier had to be dialled (B3321).
     fn answer_cells(&self) -> u32 {
         let wait = self.pipe.flows_at.saturating_duration_since(self.opened_at);
-        if self.lane.is_spare() { self.lane.ticks_in(wait * ANSWER_EIGHTHS / 8) } else { 0 }
+        // Where the leg is short, holders are near too.
+        let holders_time = HOLDERS_TIME.min(wait * 3 / 8);
+        if self.lane.is_spare() { self.lane.ticks_in(wait + holders_time) } else { 0 }
     }
 
     /// Returns all that is wanted but the start of each flow's reads, which `cells` will bring.

@@ -73,6 +73,8 @@ struct Tail {
     is_built: bool,
     /// From when errands go to it.
     pipe: Option<PipeEnd>,
+    /// About how many cells it will still bring, from when it is ending until its pipe is told.
+    cells_left: Option<u32>,
     /// Cells that its successor has brought since its own last.
     overtaken_by: u32,
 }
@@ -422,6 +424,7 @@ impl Circuit {
                 start,
                 is_built: false,
                 pipe: None,
+                cells_left: None,
                 overtaken_by: 0,
             },
         );
@@ -453,6 +456,16 @@ impl Circuit {
         running.courier_before = running.courier.replace(tail.courier);
         running.leaves_at = None;
         self.pulse.await_tail(wait);
+    }
+
+    /// Has the dispatcher move an ending tail's reads. The next tail's pipe must be open by then, or
+    /// the other leg may get them all (B3622).
+    fn hand_over(&mut self) {
+        for tail in self.tails.values_mut() {
+            if let Some((cells, pipe)) = tail.cells_left.take().zip(tail.pipe.as_ref()) {
+                pipe.drain(cells);
+            }
+        }
     }
 
     fn lose(&mut self, id: TailId, loss: Loss) {
@@ -615,6 +628,7 @@ impl Circuit {
                     is_from_courier |= matches!(event, Event::Cell { .. });
                     self.handle_event(event, outbox, now);
                 }
+                self.hand_over();
                 self.pulse.count_cell(is_from_courier);
             }
             _ => return Err(Broken),
@@ -652,8 +666,9 @@ impl Circuit {
                 self.pulse.ordered(true);
                 let current =
                     self.running.as_mut().and_then(|it| it.current.take_if(|it| it.0 == id));
-                let pipe = self.tails.get(&id).and_then(|tail| tail.pipe.as_ref());
-                pipe.filter(|_| current.is_some()).inspect(|pipe| pipe.drain(cells));
+                if let Some(tail) = self.tails.get_mut(&id).filter(|_| current.is_some()) {
+                    tail.cells_left = Some(cells);
+                }
             }
             Event::Began(id) => {
                 self.running.iter_mut().for_each(|running| running.is_cut = false);
