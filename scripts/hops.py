@@ -11,7 +11,6 @@ from __future__ import annotations
 import argparse
 import json
 import os
-import random
 import statistics
 import subprocess
 import sys
@@ -188,7 +187,7 @@ def far(folder: Path) -> None:
     with continued(folder) as net:
         time.sleep(LEAD_S)
         if args.raid:
-            victims = random.sample(range(net.size), net.size // 10)
+            victims = range(0, net.size, 10)
             net.fault("pause", victims[::2])
             net.fault("kill", victims[1::2])
         for _ in range(args.rounds):
