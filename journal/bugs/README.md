@@ -647,7 +647,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3100](b3100-a-room-ticket-at-two-couriers.md): two couriers were shown one publish's ticket for the last room
 - [B3120](b3120-last-writes-gather.md): a small, nearly full fleet's last writes gathered on few holders
 - [B3140](b3140-moves-charged-after-admission.md): an ordinary move was charged as an unpaid copy
-- [B3160 to B3162](b3160-spare-copies-left-short.md): spare copies that are left short, or found late (open)
+- [B3160 to B3162](b3160-spare-copies-left-short.md): spare copies that are left short, or found late (B3162 is fixed)
 - [B3280](b3280-spare-copies-show-dates.md): spare copies by timetable show a little of ages and dates (open)
 - [B3004](b3004-previews-change-the-text.md): previews changed what a document says
 - [B3004](b3004-sheets-and-mail.md): previews of sheets and HTML mail changed what they say

@@ -1,4 +1,4 @@
-# B3160 to B3162: spare copies that are left short, or found late (open)
+# B3160 to B3162: spare copies that are left short, or found late (B3162 is fixed)
 
 **Found by** their author, a model, by reading and by the full-size test. The first two came with [the timetable](../spare-copies-by-timetable.md), and have no test.
 
@@ -55,6 +55,9 @@ One courier's read among 450 simulated servers, 72 ms round trips, seeds 1 to 3:
 | **And skips the scouts** | The same | 9.8, 8.9, 8.9 s |
 
 `aimed::b3162_…` holds the last row's second seed.
+
+**At full size it passes.** On 524657ab, which has the longer burst and neither of these changes, `b1800_unread_files_…_3000_full_servers` gave 19 s for 100 KB and 38 s for 20 MB. That is its one seed, and it was not run again with them.
+With that commit's release build, `scripts/aimed_raid.py` on 300 real servers gave 15 s and 30 s, in one run on a loaded machine. Blocks filled 54% of the slots, and had 2.45 spare copies.
 
 ## Why the rests of B3160 and B3161 stay
 
