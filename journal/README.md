@@ -95,6 +95,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [cache-timing](cache-timing.md): Keep a courier's cache from showing in its reply times.
 - [own-guard](own-guard.md): Hide a publish from the publisher's own guard.
 - [bait-keys](bait-keys.md): Keep a made-up key from drawing reads to a guard.
+- [uploads-on-field](uploads-on-field.md): Keep both circuits busy on a home line, and outlast its dropouts.
 - [cleaning](cleaning.md): Copy only the listed parts of a photo or video, and fit the summary on one screen.
 - [identifying-details](identifying-details.md): Call a file checked only if no part was skipped.
 - [usher-on-steady-circuits](usher-on-steady-circuits.md): It costs a third more traffic (B802).

@@ -35,7 +35,7 @@ The parsers are now packed with LZMA too, and unpacked in a worker of their own:
 
 ## The link's timing
 
-Parsing runs in its own worker, and decoding in the browser's media threads, so neither holds the client's thread or the pacer's. They still share the processor. No game was played with a film, so [B1752](bugs/b1752-a-starved-tab.md) must be taken to hold for it on one core.
+Parsing runs in its own worker, and decoding in the browser's media threads, so neither holds the client's thread or the pacer's. They still share the processor. On one core a playing film scores 0.83 ([B3702](bugs/b3702-a-playing-film-shows-on-one-core.md)).
 
 ## Figures
 
@@ -48,4 +48,16 @@ Parsing runs in its own worker, and decoding in the browser's media threads, so 
 | Played through | No stall |
 | Memory above an empty tab | 213 MB |
 
-A visit's long step is only a fifth faster than this film, so a player that starts at once after a seek can run dry. Waiting for a second or two more of film was not tried. Neither ten minutes nor 1 GB was run.
+A visit's long step is only a fifth faster than this film, so a player that starts at once after a seek can run dry. Waiting for a second or two more of film was not tried. 
+Ten minutes, by `wide_area -- scripts/page.py --core N --raids watch`: 30 servers, 80 ms, a tenth failing, and the browser on one core. The servers' cores had a load of 100 to 190, and other timings at times shared the browser's.
+
+| Run | First frames | Slowest seek | Stalls when played through | Memory |
+|---|---|---|---|---|
+| Seeks first | **5.9** and 1.5 s | 4.1 s | 5, of 4.4 s in all | 333 MB |
+| The same, freeing buffers at once | 1.7 and 1.3 s | 3.8 s | 3, of 2.7 s | 378 MB |
+| Playing first | 1.5 and 1.7 s | 3.8 s | 2, of 1.4 s | **262 MB** |
+| The same, freeing buffers at once | 1.5 and 1.6 s | 3.8 s | 2, of 1.2 s | 356 MB |
+
+- The first two rows count what the page of the seeks had left in memory, so the script now plays first. The third also had the saves' freeing off, which a film does not use.
+- **Freeing buffers at once took more memory,** against our guess. It is in b8146ec0, and c4633366 removes it. The likely cause is that large garbage is what brings on a collection of the rest.
+- The stalls that were placed came 100 to 220 s into the film, when minutes of it should be in hand. The last two rows ran together, and had theirs in like pairs. So we suspect the processor, but the mark of none is missed. A film of 1 GB was not run.

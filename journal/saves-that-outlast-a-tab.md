@@ -38,4 +38,20 @@ A part is written only if the vault exists in the same transaction, so erasing w
 | With all of a large kept save spooled | **367**, against a mark of 300 |
 
 The second hides about as much, since its spool begins only seconds before the download itself. A save that is not kept still holds 128 MiB, which spares it a copy on the disk for minutes or hours (B721).
-With a file of zeros, the renderer grew by 160 MB in the first 35 MB, and then stayed level. We take that for the copies that IndexedDB makes of each part, which wait for the garbage collector, and did not trace it. 1 GB was not run.
+With a file of zeros, the renderer grew by 160 MB in the first 35 MB, and then stayed level. We take that for the copies that IndexedDB makes of each part, which wait for the garbage collector, and did not trace it.
+
+Later runs had one core, and files that are partly zeros, to fit a small network. That makes them arrive faster than their lane.
+
+| `scripts/page.py memory` | MB above an empty tab |
+|---|---|
+| `200 --noise 30 --kept --lane desk` | 284 |
+| `1000 --noise 15 --kept` | **515** |
+| `600 --noise 15 --lane desk` | **459** |
+| `1000 --noise 15` | **643** |
+
+In the third, the browser's process grew by the 128 MiB that stay in memory. The renderer grew by 220 MB meanwhile, and then fell by 160 at once, so the peak is garbage. A film took less when its buffers were [not freed by hand](films-in-a-browser.md#figures). Two tries of the same for a save were lost when the machine ran out of memory.
+The kept gigabyte went at only 0.6 MB/s, on a busy disk.
+
+## Reloads and an outage
+
+`scripts/page.py --core N --raids resume 200`, on `desk` at 80 ms: two reloads, and a minute offline that ends with a new address. The file was exact after 490 s, against a floor of 441, and the save was given 0.84% twice. That leaves out what the client had read ahead at each reload.

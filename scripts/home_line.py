@@ -120,7 +120,7 @@ def far(folder: Path) -> None:
 
 
 def with_room_for(megabytes: int) -> AbstractContextManager[Network]:
-    capacity = capacity_for((megabytes * 11 // 10 + 20) * MB, SERVERS)
+    capacity = capacity_for((megabytes * 3 // 2 + 20) * MB, SERVERS)
     return network(SERVERS, "--capacity", capacity, "--grace", "5m")
 
 

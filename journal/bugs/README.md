@@ -679,6 +679,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3700](b3700-a-client-on-field-never-answers.md): a client that was started on `field` never answered a command
 - [B3701](b3701-qr-changed-a-links-path.md): `qr` put a link's path into capitals
 - [B3460](b3460-repair-on-a-real-plan.md): repair was late at a real plan's ratio of port to steady rate
+- [B3702](b3702-a-playing-film-shows-on-one-core.md): on one core, a playing film shows in the link's timing (open)
 - [B3540](b3540-a-story-is-not-read-ahead.md): not reading ahead in a story hints at a follower (open)
 - [K1 to K3](k01-last-room.md): crowds at the last room
 - [K5](k05-full-paths-stop-feeds.md): `uneven.py` left a story unfinished
