@@ -173,7 +173,9 @@ The test of alarms that share a thread now stops the clock until its first alarm
 
 The controller's timetable and the history's `VISIT_STEPS` have the new ends. `a_visit_steps_down_on_the_marks_…` now wants each step within 1 s of its own age, where that was a mark. The observer watches `sprint` again, as well as `jog`.
 
-**P6's judge** now knows the warm opening of a `pocket` link that was left for a cause, as it did that of a new one ([B3600](bugs/b3600-the-judge-took-a-warm-opening-for-demand.md)). It has had no second reader.
+**P6's judge** now knows the warm opening of a `pocket` link that was left for a cause, as it did that of a new one ([B3600](bugs/b3600-the-judge-took-a-warm-opening-for-demand.md)). A second reader found its reason true, but the judge less strict, and mended that ([B3800](bugs/b3800-the-judge-missed-changes-of-guard-on-demand.md)).
+
+**P5's judge** lets a server that was given a monthly plan have `savings`, of at most 15 bytes, as R14 says. `test_judge.py` leaves the five new promises to `test_judge_calm.py`. These have had no second reader.
 
 ### A quicker launch
 

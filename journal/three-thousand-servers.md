@@ -132,3 +132,32 @@ So five of the seven that failed on one machine held. That fits a lack of proces
 Much more would pass its 13 GB a month, or take from its 4 KiB/s. K8, K9 and K13 did not show.
 
 **Limits.** The disks were read some minutes after some keys, so P1 says less here than on one machine, except after the power cuts. Each machine's raids were noted by that machine, so the judge counts 627 losses and wipes.
+
+## Twins and P6, traced
+
+A reader who wrote neither the product nor the judge traced the 14 breaches of R7 and P6 in the run on sixty machines. **None follows demand.** The judge got no new excuse, so the same record still breaks R7 13 times.
+
+**Nine are three pauses between two machines,** 151, 215 and 277 s into the visits. Each time some links from the twins' guard came 0.30 to 0.35 s late, and had caught up by the next look.
+
+| Pair | The idle twin's late links | The busy twin's | Breaches |
+|---|---|---|---|
+| `reader` | The visit's | Both | None, since both visits were late |
+| `reader`, the busy one with a pass | The steady one | The visit's | 6 |
+| `pocket` | The visit's | Not the visit's | 3 |
+
+- **The same links were late every time,** five of the readers' eight, and so they were in two of three smaller pauses of 0.15 s. The third struck two of them. The `reader` twin that fetched and the idle one of its pair had the same bytes on their visits in each of those seconds. In the breaches the late twin was once idle, and once a twin whose visit carries only cover.
+- **No packet was lost.** `unordered` is 0 on every link of every twin for the whole run, and no machine dropped a packet at those times.
+- **Neither machine stalled.** The guard's was at most 10 ms late, and 37 to 90% idle. The clients' was 1 ms late.
+- **Nor did the guard.** It had one thread for all its links, and the other links kept time, even where one client had one of each kind.
+
+A fixed set of connections that pauses together points at one queue of the tunnel between the two machines. That is inferred, since only the clients' end was recorded. Links from other sound guards were never 0.14 s late, in 38,599 looks, so it was this one path.
+A next run should record the guard's end as well.
+
+**Four are the judge's own error on `pocket`,** in the step `amble`. The twins' steady links tick a moment apart, so a look fell between their batches: 5,470 and then 2,735 bytes for one, and the reverse for the other.
+That one batch is 26% of a second on `amble`, and the judge allows 20% and 250 bytes. The idle twin was ahead twice, and the busy one twice. In 595 looks the two links' totals were never more than one batch apart ([B3801](bugs/b3801-one-batch-breaks-r7-on-amble.md)).
+
+**P6's one breach is [B3600](bugs/b3600-the-judge-took-a-warm-opening-for-demand.md).** A `pocket` client sent 594 B/s when busy and 628 when idle. It left its guard as a raid began, and changed again 60.9 s later, to a guard that had been at fault.
+Both times the link that it left sent 522 bytes on each tick for 25 s, and only 32 and 44% of that time was busy. A client that was idle throughout did exactly the same. With B3600's change the largest gap of all 18 clients falls from 5.3 to 0.4%.
+
+**That change's reason is true, but it was less strict.** Nothing checked any longer when a change of guard came, and any server at fault counts as its cause. A client that changed guard whenever a fetch began was caught before, and passed afterwards.
+The judge now checks those times too ([B3800](bugs/b3800-the-judge-missed-changes-of-guard-on-demand.md)), and this record still keeps P6.

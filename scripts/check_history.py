@@ -19,7 +19,7 @@ from history.nodes import Nodes
 from history.record import Recorder
 
 LANES = ["pocket"] + ["reader"] * 5 + ["desk"] * 3 + ["newsroom"]
-CASES = ("raids", "ambush", "siege", "crowd", "returns")
+CASES = ("raids", "ambush", "siege", "crowd", "returns", "holds", "quiet", "plans")
 BREACHES_SHOWN = 8
 
 
@@ -59,6 +59,10 @@ def parse() -> argparse.Namespace:
     it = command("crowd", "record and judge ten times more clients than fit")
     it.add_argument("--clients-max", type=int, default=5)
     command("returns", "record and judge homes that come back again and again")
+    it = command("holds", "record and judge clients that hold the field lane")
+    it.add_argument("--whole", action="store_true", help="wait an hour, for its end")
+    command("quiet", "record and judge cleaning, opened stories and spare copies")
+    command("plans", "record and judge servers on monthly plans")
     it = command("judge", "judge one record, or several machines' together")
     it.add_argument("more", nargs="*", type=Path)
     command("plant", "doctor a real record, to see that the judge catches each error")
@@ -125,6 +129,12 @@ def main() -> None:
             cases.crowd(recorder, args.clients_max)
         case "returns":
             cases.returns(recorder)
+        case "holds":
+            cases.held(recorder, is_whole=args.whole)
+        case "quiet":
+            cases.quiet(recorder)
+        case "plans":
+            cases.plans(recorder)
         case "watch":
             stalls.watch(args.record)
         case "load":

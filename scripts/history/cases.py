@@ -6,7 +6,7 @@ import os
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -16,7 +16,7 @@ from statistics import fmean
 
 from testnet import Network, in_parallel, network, run
 
-from history import evidence, stalls
+from history import calm, evidence, holds, stalls
 from history.ambush import AMBUSHES, Ambusher
 from history.judge import HEALING_SECONDS_MAX, SIEGE_ONLY, all_but, repaired
 from history.load import PASSES, Job, Load, pass_path, running
@@ -35,6 +35,9 @@ EASY_SERVERS_MAX = 1000
 SETTLING_SECONDS_MAX, QUIET_SECONDS, RUNNABLE_MAX = 240, 6, 100
 CROWD_SERVERS, CROWD_GUARDS, CROWD_FACTOR = 12, 4, 10
 SIEGE_CAPACITY, SIEGE_REST_SECONDS, SIEGE_BYTES = "70MiB", 30, 20_000_000
+# Spare copies need over 27 holders.
+SPARES_SERVERS, SPARES_CAPACITY = 60, "16MiB"
+PLAN_BYTES, PLAN_VISITORS, PLAN_KILLS, PLAN_KILL_SECONDS = 4 * 10**12, 20, 8, 15
 RETURNS_GRACE_SECONDS, RETURNS_STAY_SECONDS = 6, 4
 # Before each visit.
 RETURNS_AWAY_SECONDS = [0, 1, 7.5, 16, *[1] * 9]
@@ -100,7 +103,7 @@ def favour_all_but_servers(nodes: TestNodes, load: Load, stop: threading.Event) 
                 favour(pid())
 
 
-def issue_passes(net: Network) -> None:
+def issue_passes(net: Network, names: Iterable[str] = PASSES) -> None:
     def issue(name: str, stripes: int) -> None:
         terms = [
             "--allowance",
@@ -111,8 +114,8 @@ def issue_passes(net: Network) -> None:
         run("testnet", "pass", "--dir", net.dir, *terms)
 
     (net.dir / "passes").mkdir()
-    for name, stripes in PASSES.items():
-        issue(name, stripes)
+    for name in names:
+        issue(name, PASSES[name])
     # At a network's first pass all holders take their seats.
     await_idle_processors()
 
@@ -282,3 +285,47 @@ def returns(record: Recorder) -> None:
         with running(Tap(load).watch):
             homes = product(["reader", "pocket"], [False, True])
             in_parallel(lambda it: visit(*it), homes)
+
+
+def held(record: Recorder, *, is_whole: bool) -> None:
+    """Clients hold `field`, with fetches and publishes that meet its marks."""
+    promises = ["P1", "P2", "R15", "R21", "R24", "HOLDS"]
+    with stage(record, promises, CROWD_SERVERS) as (net, load):
+        issue_passes(net, ["small"])
+        holds.hold(load, is_whole=is_whole)
+
+
+def quiet(record: Recorder) -> None:
+    """Pictures are cleaned and stories opened. Then the disks fill, and every server restarts."""
+    promises = ["P1", "P2", "P5", "R15", "R21", "R20", "CLEAN", "SPARES"]
+    options = "--capacity", SPARES_CAPACITY
+    with stage(record, promises, SPARES_SERVERS, *options) as (net, load):
+        author = load.join_unlimited()
+        calm.publish_cleaned(load, author)
+        calm.open_stories(net, load, author)
+        calm.read_spares(record, net, "a few files")
+        calm.fill(load)
+        calm.read_spares(record, net, "full")
+        net.restart_all()
+        calm.read_spares(record, net, "restarted")
+
+
+def plans(record: Recorder) -> None:
+    """Visitors ask servers on monthly plans for all they can get. Two servers are killed again and again."""
+    calm.enter_own_network()
+    promises = ["P1", "P2", "P5", "R15", "PLANS"]
+    with stage(record, promises, CROWD_SERVERS) as (net, load):
+        author = load.join_unlimited()
+        in_parallel(lambda _: load.publish(author, 400_000), range(8))
+        load.dismiss()
+        calm.give_plans(record, net, PLAN_BYTES)
+        with running(partial(calm.read_bills, record)):
+            lanes = ["reader"] * PLAN_VISITORS
+            joined = in_parallel(partial(load.join, is_fast=True), lanes)
+            with running(*(load.reader(it) for it in joined if it)):
+                for _ in range(PLAN_KILLS):
+                    time.sleep(PLAN_KILL_SECONDS)
+                    net.fault("kill", [1, 2])
+                    net.fault("restart", [1, 2])
+        load.dismiss()
+        calm.end_plans(net)

@@ -8,10 +8,12 @@ from collections.abc import Callable, Iterable
 from itertools import pairwise
 
 from history import (
+    judge_calm,
     judge_fast,
     judge_feeds,
     judge_folders,
     judge_guards,
+    judge_holds,
     judge_links,
     judge_passes,
 )
@@ -45,6 +47,8 @@ SERVER_FILES = {
     "server.toml",
     "spent",
 }
+# A server with a monthly plan also has `savings`: two counts of 64ths, a header and a checksum.
+SAVINGS_BYTES = 15
 # A log with a line for each request would have thousands.
 LOG_LINES_MAX = 100
 FULL_RATE, LONG_FETCH_SECONDS = 0.9, 10
@@ -279,6 +283,8 @@ def noise(run: Timeline) -> Verdict:
         server, log = f"server {seizure['server']}", seizure["log"].lower()
         drafts = {name for name in seizure["files"] if name.startswith(".tmp")}
         strange = seizure["files"].keys() - SERVER_FILES - drafts
+        if run.events["tariff"] and seizure["files"].get("savings", 0) <= SAVINGS_BYTES:
+            strange.discard("savings")
         verdict.require(not strange, f"{server} has other files: {strange}")
         leaks = [secret for secret in secrets if secret in log]
         leaks += re.findall(r"[0-9a-z+/_=]{32,}", log)
@@ -416,12 +422,20 @@ PROMISES: dict[str, Callable[[Timeline], Verdict]] = {
     "FOLDERS": judge_folders.truthful,
     "AIMED": unhidden,
     "CHORES": tended,
+    "HOLDS": judge_holds.held,
+    "R20": judge_calm.silent,
+    "CLEAN": judge_calm.cleaned,
+    "SPARES": judge_calm.spared,
+    "PLANS": judge_calm.billed,
 }
+# These need a network with no faults, and so have runs of their own.
+CALM_ONLY = {"HOLDS", "R20", "CLEAN", "SPARES", "PLANS"}
 SIEGE_ONLY = {"AIMED", "CHORES"}
 
 
 def all_but(*names: str) -> list[str]:
-    return [it for it in PROMISES if it not in names]
+    """Of those that a run under faults can test."""
+    return [it for it in PROMISES if it not in {*names, *CALM_ONLY}]
 
 
 def judge(events: Iterable[Event]) -> dict[str, Verdict]:

@@ -85,6 +85,7 @@ def steady(run: Timeline) -> Verdict:
     for client, series in samples.items():
         stride = POCKET_LOOKS if series[0]["lane"] == "pocket" else 1
         handed = handovers(run, series)
+        judge_handovers(client, handed, transfers[client], verdict)
         watched = list(windows(series[::stride], transfers[client], handed))
         # Guards' faults change the count of links too, but not whenever a transfer starts or ends.
         steps = [
@@ -225,6 +226,19 @@ def handovers(run: Timeline, looks: list[Event]) -> list[Handover]:
         if began < start <= end + CHANGE_SECONDS and end <= until
         if has_cause(run, heir.split()[1], start - CHANGE_SECONDS, start)
     ]
+
+
+def judge_handovers(
+    client: str, handed: list[Handover], transfers: list[Event], verdict: Verdict
+) -> None:
+    """Their bytes are left out of the rates, so their times must not follow demand either."""
+
+    def is_busy(at: float) -> bool:
+        return busy_share(at - 1, at, transfers) > 0
+
+    met = sum(is_busy(it.at - CHANGE_SECONDS) != is_busy(it.at + 1) for it in handed)
+    if met >= max(AGREEING_MIN, AGREEING_SHARE * len(handed)):
+        verdict.require(False, f"{client} changed guard {met} times as demand changed")
 
 
 def unbroken(times: list[float]) -> list[tuple[float, float]]:

@@ -227,6 +227,46 @@ def a_new_server_is_never_listed(run: Timeline) -> None:
     one(run, "chore")["error"] = "it is not on the roster"
 
 
+@breaks("HOLDS")
+def a_hold_begins_before_its_mark(run: Timeline) -> None:
+    for look in run.looks[one(run, "hold")["client"]]:
+        look.update(start=look["start"] - 3, end=look["end"] - 3)
+
+
+@breaks("HOLDS")
+def a_busy_holder_sends_a_twentieth_more(run: Timeline) -> None:
+    inflate(run.looks[run.events["hold"][0]["client"]], 0, lambda _: 0.05)
+
+
+@breaks("HOLDS")
+def a_fetch_begins_again_at_the_mark(run: Timeline) -> None:
+    first = next(it for it in run.events["fetch"] if it["lane"] == "reader")
+    # It takes as long after the mark as it did, although most of it had come before.
+    first["start"] -= 100
+
+
+@breaks("R20")
+def an_opened_story_is_read_again(run: Timeline) -> None:
+    one(run, "reads", what="open")["count"] = 1
+
+
+@breaks("CLEAN")
+def a_cleaned_file_is_its_original(run: Timeline) -> None:
+    it = one(run, "clean")
+    it["copy"] = it["before"]
+
+
+@breaks("SPARES")
+def a_block_has_one_spare_copy(run: Timeline) -> None:
+    thin(run, [{"disks": run.events["spares"][-1]["spares"]}], lambda it: it[:1])
+
+
+@breaks("PLANS")
+def a_server_sends_twice_as_much(run: Timeline) -> None:
+    for bill in run.events["bill"]:
+        bill["sent"][0] = 2 * max(bill["sent"] + bill["received"])
+
+
 def are_caught(path: Path) -> bool:
     sound, missed = Timeline(read([path])), 0
     for promise, plant in PLANTS:

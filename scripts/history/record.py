@@ -4,6 +4,7 @@ kind      other fields
 plan      servers, slots: of the mean disk, slots_of: each holder's, grace, zones, promises: what the run is meant to test
 join      client, lane, error, has_room, is_fast: it has --no-steady, owner: the same for all visits of one home
 twins     lane, idle, busy, until: two clients that started together, and are watched until then
+hold      client, lane: its own. It asked to hold `field` for an hour
 draw      client, pass, granted, left: its allowance in stripes, and is_thief if another home has the pass
 publish   client, name, size, sha256, key, error, quoted and charged: stripes of allowance, is_interrupted
 folder    key, texts: of each file in it
@@ -26,6 +27,11 @@ aimed     key, taken: so many of this file's public holders were down meanwhile
 chore     client: what was restored or added, error: of its status in the end
 erased    disks: what servers held just before a wipe or a rollback
 reading   round, disks: each server's mask of columns for each stripe
+spares    round, disks, spares: the same masks of its spare copies
+reads     what: open or fetch, key, count: the blocks that all couriers were asked for, then and just after
+clean     client: the file's name, error, and before, after and copy: each with sha256, pixels and is_marked
+tariff    monthly_bytes: from `end` every server has this plan, a fast port and no savings
+bill      sent, received: each server's bytes since then, by the firewall's count
 stripes   key, stripes
 seizure   server, address, machine, files: their sizes, capacity, log, status: null if it is down, store: what a search found
 steward   steward, log
@@ -50,6 +56,7 @@ MARKER = "history-canary"
 LANE_RATES = {
     "pocket": 4 << 10,
     "reader": 32 << 10,
+    "field": 320 << 10,
     "desk": 512 << 10,
     "newsroom": 8 << 20,
     "archive": 96 << 20,
@@ -66,6 +73,8 @@ STRIPE_BYTES = 512 << 10
 FAST_SECONDS, MARK_SECONDS = 600, 20
 # A visit counts from the last mark that is at least so long before its start.
 AGE_SECONDS_MIN = 10
+# Holds begin on multiples of the first, and the shorter of them lasts the second.
+HOLD_MARK_SECONDS, HOLD_SECONDS = 600, 3600
 # A test network's default.
 GRACE_SECONDS = 20
 

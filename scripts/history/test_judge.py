@@ -8,7 +8,7 @@ import unittest
 from collections.abc import Callable
 from typing import Any
 
-from history.judge import PROMISES, judge
+from history.judge import all_but, judge
 from history.judge_links import windows
 from history.record import MARKER, Event
 from history.timeline import stacks
@@ -198,7 +198,7 @@ def sound() -> Record:
         | twins(fast_for(600))
         | {
             "plan": event(
-                "plan", 0, 0, servers=10, slots=30, grace=20, promises=list(PROMISES)
+                "plan", 0, 0, servers=10, slots=30, grace=20, promises=all_but()
             ),
             "memory before": event("memory", 0, 0, servers={"0": [7, 10 << 20]}),
             "publish": publish(1, key=KEY, error=None, charged=2),
@@ -733,7 +733,7 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(broken(sound()), [])
 
     def test_each_doctored_record_is_caught(self) -> None:
-        self.assertEqual(DOCTORED.keys(), PROMISES.keys())
+        self.assertEqual(DOCTORED.keys(), set(all_but()))
         for promise, records in DOCTORED.items():
             for name, record in records.items():
                 with self.subTest(name):
@@ -842,6 +842,29 @@ class JudgeTest(unittest.TestCase):
         self.assertTrue(is_broken(45))
         self.assertTrue(is_broken(25, rate=700))
         self.assertTrue(is_broken(25, rate=1200))
+
+    def test_b3800_changes_of_guard_may_not_follow_demand(self) -> None:
+        def is_broken(lag: int) -> bool:
+            """It is busy every other 100 s, and changes guard `lag` after each start."""
+            record, counts = sound(), [[1, 1], [1, 1]]
+            for at in range(2000, 2800):
+                turn, age = divmod(at - lag, 200)
+                warm = [835 if age < 25 else 20] * 2
+                for place, count in enumerate(counts):
+                    rates = [550, 4400] if place == turn % 2 else warm
+                    counts[place] = [count[way] + rates[way] for way in (0, 1)]
+                links = {
+                    LINK: counts[0],
+                    "192.0.2.1:50001 198.51.100.2:7400": counts[1],
+                }
+                record[f"links d {at}"] = look("d", at, links) | {"lane": "pocket"}
+            for at in range(2000, 2800, 200):
+                record[f"far {at}"] = fetch(at, at + 100, client="d", lane="pocket")
+            return "P6" in broken(record)
+
+        self.assertFalse(is_broken(40))
+        self.assertTrue(is_broken(0))
+        self.assertTrue(is_broken(100))
 
     def test_a_link_that_was_there_at_the_first_look_ends_its_opening_once(
         self,

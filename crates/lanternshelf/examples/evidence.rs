@@ -5,6 +5,7 @@ use std::{
     fs, io,
     net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -18,7 +19,7 @@ use shelf_admin::{
     steward,
     volunteer::{self, Folder},
 };
-use shelf_format::{FileKey, Pass, StripeName};
+use shelf_format::{CheckedBlock, FileKey, Pass, StripeName};
 use shelf_net::{
     identity::{Contact, Identity, ServerId},
     lane::Lane,
@@ -26,6 +27,7 @@ use shelf_net::{
 };
 use shelf_runtime::{Machine, Threads, files};
 use shelf_sdk::Entrance;
+use shelf_store::{FileDisk, Store, StoreKey};
 
 /// Enough of a stripe's name to tell it from the others, and to know it on a disk.
 type Tag = [u8; 8];
@@ -43,6 +45,8 @@ const PORTS_MBIT: [u64; 10] = [100, 100, 100, 300, 300, 300, 300, 1000, 1000, 10
 enum Command {
     /// Print each server's intact blocks, as a mask of columns for each stripe
     Blocks { folders: Vec<PathBuf> },
+    /// Print the same of its spare copies
+    Spares { folders: Vec<PathBuf> },
     /// Search each server's store for patterns, a marker and the names of its stripes
     Search { marker: String, folders: Vec<PathBuf> },
     /// Print the stripes of each key on standard input, or null
@@ -83,6 +87,7 @@ struct Founding {
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Blocks { folders } => folders.iter().try_for_each(|folder| blocks(folder)),
+        Command::Spares { folders } => folders.iter().try_for_each(|folder| spares(folder)),
         Command::Search { marker, folders } => {
             folders.iter().try_for_each(|folder| search(folder, marker.as_bytes()))
         }
@@ -98,12 +103,30 @@ fn tag(name: &StripeName) -> Tag {
     *name.0.first_chunk().expect("a name is longer than a tag")
 }
 
+/// For each stripe, a bit for each of its columns.
+type Masks = BTreeMap<String, u32>;
+
+fn add(masks: &mut Masks, block: &CheckedBlock) {
+    let stripe = HEXLOWER.encode(&tag(&block.address.stripe));
+    *masks.entry(stripe).or_default() |= 1 << block.address.column;
+}
+
 fn blocks(folder: &Path) -> Result<()> {
-    let mut masks = BTreeMap::<_, u32>::new();
-    Folder::new(folder).scan(|_, block| {
-        let stripe = HEXLOWER.encode(&tag(&block.address.stripe));
-        *masks.entry(stripe).or_default() |= 1 << block.address.column;
-    })?;
+    let mut masks = Masks::new();
+    Folder::new(folder).scan(|_, block| add(&mut masks, &block))?;
+    println!("{}", json!(masks));
+    Ok(())
+}
+
+/// Only an open store finds its spare copies. Opening may write, so this opens a copy.
+fn spares(folder: &Path) -> Result<()> {
+    let copy = tempfile::NamedTempFile::new()?;
+    fs::copy(folder.join("blocks"), &copy)?;
+    let key = StoreKey::derive(&Folder::new(folder).identity()?);
+    let store = Store::open(Arc::new(FileDisk::open(copy.path())?), &key, shelf_runtime::random())?;
+    let found = (0..store.slots() as u32).filter_map(|slot| store.recover_spare(slot));
+    let mut masks = Masks::new();
+    found.filter_map(|it| store.get_spare(it.position)).for_each(|it| add(&mut masks, &it));
     println!("{}", json!(masks));
     Ok(())
 }
