@@ -35,7 +35,7 @@ fn reading(batches_sent: u32, batches_received: u32, bytes_received: usize) -> L
         batches_sent,
         batches_received,
         bytes_received,
-        cells: 0,
+        ..Reading::default()
     })
 }
 

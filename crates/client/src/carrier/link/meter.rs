@@ -22,6 +22,8 @@ pub struct Reading {
     pub batches_sent: u32,
     pub batches_received: u32,
     pub bytes_received: usize,
+    /// What the guard's batches on those ticks add up to, which is more while the link opens.
+    pub bytes_due: usize,
     /// From couriers.
     pub cells: u32,
 }
@@ -59,6 +61,7 @@ impl AddAssign for Reading {
         self.batches_sent += later.batches_sent;
         self.batches_received += later.batches_received;
         self.bytes_received += later.bytes_received;
+        self.bytes_due += later.bytes_due;
         self.cells += later.cells;
     }
 }
@@ -92,11 +95,13 @@ impl Meter {
         self.so_far.batches_received = (self.so_far.bytes_received / self.beat.bytes) as u32;
     }
 
-    /// Call it on each tick, before that tick's batch. Returns the window that has just ended.
-    pub fn tick(&mut self) -> Option<Reading> {
+    /// Call it on each tick, before that tick's batch, with the guard's `present` beat. Returns the
+    /// window that has just ended.
+    pub fn tick(&mut self, present: Beat) -> Option<Reading> {
         let is_over = self.beat.tick * self.so_far.ticks >= self.window;
         let reading = is_over.then(|| std::mem::take(&mut self.so_far));
         self.so_far.ticks += 1;
+        self.so_far.bytes_due += present.bytes;
         reading
     }
 }

@@ -193,7 +193,8 @@ impl<P: Policy> Endpoint for Link<P> {
         if link.schedule.is_ramping() {
             link.meter.restart();
         }
-        if let Some(reading) = link.meter.tick().filter(|_| link.is_active()) {
+        let reading = link.meter.tick(link.schedule.beat(Direction::Down));
+        if let Some(reading) = reading.filter(|_| link.is_active()) {
             link.port.tell(LinkEvent::Carried(reading), now);
         }
         if link.port.orders(now).role == LinkRole::Unneeded {

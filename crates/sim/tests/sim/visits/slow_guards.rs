@@ -96,16 +96,21 @@ fn a_line_that_is_too_slow_only_for_the_visit_shows_a_visitor_to_no_other_guard(
 }
 
 #[test]
-#[should_panic(expected = "B3550:")]
-fn known_bug_b3550_nor_does_a_line_with_little_to_spare_beyond_the_steady_lane() {
+fn b3550_nor_does_a_line_with_little_to_spare_beyond_the_steady_lane() {
     let guards = crate::in_parallel(1..=4, |&seed| guards_dialled(seed, 40_000.0));
     assert!(guards.iter().all(|it| *it == 1), "B3550: it dialled others: {guards:?}");
 }
 
-/// The visit gets half of the line, which is 2 or 4% too little for `trot`. Only some seeds fail.
+/// The queue that the visit has left takes a minute to drain, and the steady legs do not survive it.
 #[test]
-#[should_panic(expected = "B3551:")]
-fn known_bug_b3551_nor_does_a_line_that_is_just_too_slow_for_a_step() {
+#[should_panic(expected = "B3602:")]
+fn known_bug_b3602_nor_does_a_line_with_next_to_nothing_to_spare() {
+    assert!(guards_dialled(11, 36_000.0) == 1, "B3602: it dialled others");
+}
+
+/// The visit gets half of the line, which is 2 or 4% too little for `trot`.
+#[test]
+fn b3551_nor_does_a_line_that_is_just_too_slow_for_a_step() {
     let just_short = 2.0 * 0.96 * Lane::Trot.link_rate(Direction::Down) as f64;
     let cases = (1..=10).map(|seed| (seed, just_short)).chain([(2, 200_000.0)]);
     let guards = crate::in_parallel(cases, |&(seed, rate)| guards_dialled(seed, rate));

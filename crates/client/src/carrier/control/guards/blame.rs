@@ -27,12 +27,32 @@ pub struct OwnLine {
     crowded_until: Option<Instant>,
     /// What it has brought meanwhile, since the steady link last reported.
     crowding_bytes: usize,
+    /// What the steady link has fallen behind by for that. Those bytes are queued among the visit's,
+    /// and so come slowly even after that link has ended (B3550).
+    held_up_bytes: usize,
     narrow: NarrowLine,
 }
 
 impl OwnLine {
     pub fn new(active_links: usize) -> Self {
-        Self { crowded_until: None, crowding_bytes: 0, narrow: NarrowLine::new(active_links) }
+        let narrow = NarrowLine::new(active_links);
+        Self { crowded_until: None, crowding_bytes: 0, held_up_bytes: 0, narrow }
+    }
+
+    /// Takes in a steady link's `reading`, beside which a visit's link has brought `crowding_bytes`.
+    /// Returns whether it is explained by what a link that has ended left in the line's queue.
+    fn is_draining(&mut self, reading: Reading, crowding_bytes: usize) -> bool {
+        let Reading { bytes_due, bytes_received, .. } = reading;
+        let held_up = self.held_up_bytes;
+        self.held_up_bytes = if crowding_bytes == 0 {
+            // So a guard that now begins to crawl is not excused for long.
+            held_up.saturating_sub(bytes_received.max(bytes_due / 2))
+        } else {
+            // Only as far as the visit's bytes have taken the place of its own.
+            let owed = held_up + bytes_due.min(bytes_received + crowding_bytes);
+            owed.saturating_sub(bytes_received)
+        };
+        crowding_bytes == 0 && held_up > 0
     }
 }
 
@@ -50,7 +70,8 @@ impl GuardSet {
     /// visit is not the cause.
     pub fn carried(&mut self, guard: &Guard, reading: Reading, now: Instant) {
         let crowding_bytes = std::mem::take(&mut self.line.crowding_bytes);
-        if !self.is_line_crowded(now) {
+        let is_draining = self.line.is_draining(reading, crowding_bytes);
+        if !self.is_line_crowded(now) && !is_draining {
             self.judge_line(guard, reading);
         } else if crowding_bytes == 0 {
             // That link has ended. Nobody counts what it had queued on the line.

@@ -12,6 +12,8 @@ use crate::carrier::{
 
 /// Short windows in a row that end a step: before the line has once kept up, and after.
 const SHORT_WINDOWS_MAX: [u32; 2] = [2, 4];
+/// A link's own slack makes up for a share of its rate that is this small.
+const FORGIVEN: f64 = 0.01;
 
 /// Judges the readings of one link.
 pub struct LineMonitor {
@@ -20,17 +22,51 @@ pub struct LineMonitor {
     last_bytes: usize,
     has_kept_up: bool,
     short_windows: u32,
+    arrears: Arrears,
+}
+
+/// The windows that have nearly kept up, since the link last lacked nothing. A line that is a few
+/// percent too slow has no short window, but its queue grows until sound legs look dead (B3551).
+#[derive(Default)]
+struct Arrears {
+    windows: u32,
+    sum: Reading,
+}
+
+impl Arrears {
+    fn observe(&mut self, reading: Reading) {
+        self.windows += 1;
+        self.sum += reading;
+        if self.bytes() <= 0.0 {
+            *self = Self::default();
+        }
+    }
+
+    fn bytes(&self) -> f64 {
+        self.sum.bytes_due as f64 * (1.0 - FORGIVEN) - self.sum.bytes_received as f64
+    }
+
+    /// Whether the queue is longer than an ordinary pause, and will not drain. One that only the
+    /// link's opening has caused does.
+    fn are_hopeless(&self, lane: Lane) -> bool {
+        let batch = lane.batch_bytes(Direction::Down);
+        self.windows >= SHORT_WINDOWS_MAX[1]
+            && self.bytes() >= (batch * lane.ticks_in(timing::LINE_PAUSE) as usize) as f64
+            && self.sum.bytes_received < batch * self.sum.ticks as usize
+    }
 }
 
 impl LineMonitor {
     pub fn new(lane: Lane, round_trip: Duration) -> Self {
         let window = timing::reading_window(lane, round_trip);
-        Self { lane, window, last_bytes: 0, has_kept_up: false, short_windows: 0 }
+        let arrears = Arrears::default();
+        Self { lane, window, last_bytes: 0, has_kept_up: false, short_windows: 0, arrears }
     }
 
     /// The link goes on with less. What the line has shown so far still holds.
     pub fn step_down(&mut self, lane: Lane) {
         self.lane = lane;
+        self.arrears = Arrears::default();
         self.short_windows = 0;
     }
 
@@ -38,6 +74,7 @@ impl LineMonitor {
         let bytes = reading.bytes_received;
         let is_ramping = self.last_bytes > 0 && bytes as f64 > self.last_bytes as f64 * RAMP;
         if reading.keeps_up_both_ways() {
+            self.arrears.observe(reading);
             self.has_kept_up = true;
             self.short_windows = 0;
         } else if !reading.is_outage() && !is_ramping {
@@ -53,6 +90,7 @@ impl LineMonitor {
 
     pub fn is_too_slow(&self) -> bool {
         self.short_windows >= SHORT_WINDOWS_MAX[usize::from(self.has_kept_up)]
+            || self.arrears.are_hopeless(self.lane)
     }
 
     /// The link's own lane while the line keeps up. Otherwise the best lower one that fits what the
@@ -70,6 +108,8 @@ impl LineMonitor {
 
 #[cfg(test)]
 mod tests {
+    use shelf_net::link::schedule::{Beat, Mode};
+
     use super::*;
     use crate::carrier::link::Meter;
 
@@ -84,12 +124,13 @@ mod tests {
         let mut line = LineMonitor::new(lane, round_trip);
         let mut meter = Meter::new(lane, line.window);
         let ticks = lane.ticks_in(WINDOW) as usize;
+        let beat = Beat::steady(lane, Mode::Active, Direction::Down);
         for kilobytes in seconds.iter().flat_map(|second| vec![second; ticks]) {
-            meter.tick().into_iter().for_each(|reading| line.observe(reading));
+            meter.tick(beat).into_iter().for_each(|reading| line.observe(reading));
             meter.sent_batch();
             meter.received(kilobytes * 1000 / ticks);
         }
-        meter.tick().into_iter().for_each(|reading| line.observe(reading));
+        meter.tick(beat).into_iter().for_each(|reading| line.observe(reading));
         line.lane_that_fits()
     }
 
@@ -100,6 +141,16 @@ mod tests {
             assert_eq!(on_line(Lane::Sprint, WINDOW, &doubling[..seconds]), Some(Lane::Sprint));
         }
         assert_eq!(on_line(Lane::Sprint, WINDOW, &[430; 6]), Some(Lane::Jog));
+    }
+
+    /// `trot` needs 102.4 KB a second.
+    #[test]
+    fn b3551_a_line_that_keeps_falling_behind_steps_down_and_one_that_catches_up_does_not() {
+        assert_eq!(after(Lane::Trot, &[92; 20]), Some(Lane::Trot));
+        assert_eq!(after(Lane::Trot, &[92; 25]), Some(Lane::Walk));
+        assert_eq!(after(Lane::Trot, &[98; 70]), Some(Lane::Walk));
+        assert_eq!(after(Lane::Trot, &[102; 600]), Some(Lane::Trot));
+        assert_eq!(after(Lane::Trot, &[92, 92, 123].repeat(200)), Some(Lane::Trot));
     }
 
     #[test]
