@@ -143,3 +143,16 @@ The burst is as it was, so the games of pasted keys, which end by 110 s, see no 
 
 **What got worse.** The crowd on each low step is halved, to about half a percent of visitors, which no game scores. Eight of the twelve slowest fetches are still large ones that were asked for after 560 s.
 A visit that begins at the age of 10 s has 3 MB to spare for links that open again, where it had 10, both by calculation. Warm links come 20 s later. The servers' bytes for a mean visit stay near 395 MB, so that mark is still missed.
+
+## Is the pasted key's higher score noise?
+
+Partly. We ran `privacy::collusion` on three sets of seeds, and scored each set of visits twice: as it is, and with the tails' lanes hidden from the spies.
+
+| Pasted, %, with lanes / without | 2 million | 100,000 | 5,000 |
+|---|---|---|---|
+| Seeds 1 to 4, as published | 0.067 / 0.053 | 1.30 / 1.04 | 20.1 / 15.5 |
+| 11 to 14 | 0.086 / 0.075 | 1.67 / 1.46 | 21.8 / 18.5 |
+| 21 to 24 | 0.100 / 0.087 | 1.90 / 1.66 | 23.0 / 19.4 |
+
+Seeds move the score by more than it rose since 0.7, and the published set was the luckiest, so the threat model now gives the mean. But **the lane costs 15 to 30% on every set,** since about one pasted key in nine comes after the burst.
+The game gives those askers no rivals among visitors who are over two minutes old, who are on `jog` too, so it overstates that. A burst that outlasted them all would leave `jog` about 215 KiB/s.
