@@ -53,6 +53,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [visits-waits](visits-waits.md): Where a visit's waits go, and why no errand orders a whole range (B741).
 - [a-visit-traced](a-visit-traced.md): A visit's megabyte hop by hop, and the usher's price (B743, B830 to B833).
 - [one-visit-for-everyone](one-visit-for-everyone.md): Give every start one visit, and lower rates instead of refusing (K19, K23).
+- [pocket-tail](pocket-tail.md): Why the slowest fetches on `pocket` were slow, and the step that still is.
 - [flat-timetable](flat-timetable.md): A minute's burst and then one rate, steps in place, and what a shorter burst cost in hiding.
 - [holding-field](holding-field.md): Hold `field` between shared marks, with middles from the whole house.
 - [fast-start](fast-start.md): Start on a second, faster link, with two fat circuits and ten thin ones.

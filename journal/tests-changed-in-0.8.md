@@ -187,3 +187,8 @@ A visit's request now names ushers, so `Packet::visit_asked` and `a_guard_that_h
 ### Changes of tail
 
 `dispatch::tests::b3321_…` gives its tail a wait of 500 ms, not 600, so that an answer still takes 14 cells now that cold holders are allowed for. Its assertions are the same. `.ci/run` names the slow tests' features, so that it tests a program that cannot trace.
+
+### Narrow lines and `pocket`
+
+B3550's and B3551's expected failures are now plain tests, and a narrower line has a new one (B3602).
+The simulator's checker of visits now requires a brief opening at the step to `amble`, where it required a whole one.

@@ -672,9 +672,9 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3523](b3523-a-waiting-search-forgets-a-loss.md): a search that waits its turn can forget one of its losses
 - [B3550, B3551](b3550-narrow-lines-dial-other-guards.md): on some narrow lines a visitor left a sound guard. B3602 is the rest of it (open)
 - [B3600](b3600-the-judge-took-a-warm-opening-for-demand.md): the judge took a warm link's opening for demand
+- [B3601](b3601-a-left-guard-goes-on-sending.md): a guard that a `pocket` client has left may go on sending for 20 s (open)
 - [B3800](b3800-the-judge-missed-changes-of-guard-on-demand.md): the judge missed changes of guard that follow demand
 - [B3801](b3801-one-batch-breaks-r7-on-amble.md): on `amble`, one batch breaks R7 (open)
-- [B3601](b3601-a-left-guard-goes-on-sending.md): a guard that a `pocket` client has left may go on sending for 20 s (open)
 - [B3552](b3552-a-guard-fails-during-a-notice.md): a test of a failed guard had been moved away from a step
 - [B3620 to B3622](b3620-late-answers-were-thrown-away.md): a slow read was asked again too late, and its first answer thrown away
 - [B3460](b3460-repair-on-a-real-plan.md): P4 is not shown at a real plan's ratio of port to steady rate (open)

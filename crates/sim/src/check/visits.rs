@@ -81,7 +81,9 @@ impl Watch {
             link.last_step().lower() == Some(lane) && link.ends_at().abs_diff(asked_at) < DIAL_TIME
         });
         let (has_answer, batches) = (false, [None; 2]);
-        let is_brief = packet.bytes[1] & BRIEF != 0 && earlier.is_some() && !is_next_step;
+        // The step to `amble` is always brief, and that to `walk` never.
+        let asks_brief = packet.bytes[1] & BRIEF != 0 && earlier.is_some();
+        let is_brief = if is_next_step { lane == Lane::Amble } else { asks_brief };
         let link = Link {
             client,
             client_lane,

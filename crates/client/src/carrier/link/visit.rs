@@ -154,6 +154,7 @@ impl Visit {
             link.legs.close_where(&mut link.outbox, now, false, |it| it.path == path);
         }
         while link.legs.circuits.len() < LEGS_PER_VISIT
+            && !would_hold_up_others(link)
             && self.builds_at <= now + BUILD_INTERVAL * BUILDS_AHEAD
             && let Some(path) = spares::next_path(&link.legs, now)
         {
@@ -203,6 +204,16 @@ impl Visit {
             && (self.ushers != Ushers::Expected
                 || failed >= legs.slots.iter().count().min(PATHS_PER_GUARD))
     }
+}
+
+/// Whether a new leg should wait, on a link where a handshake takes seconds. Tries at dead paths
+/// would keep the one that works from getting its tail. And spares that were all built at once would
+/// all be ready last, so they come a pair at a time.
+fn would_hold_up_others(link: &Parts) -> bool {
+    let Parts { legs, schedule, outbox, .. } = link;
+    let building = legs.count(|it| it.is_being_built() && it.pulse.is_in_time(schedule));
+    let has_pair_under_way = legs.count(Circuit::is_serving) > 0 && building >= CIRCUITS_PER_LINK;
+    schedule.reply_time() > LINE_PAUSE && (outbox.bulk_bytes() > 0 || has_pair_under_way)
 }
 
 /// Takes the tails down to the step that is announced, and on its mark the link too.

@@ -1,8 +1,9 @@
 //! A visit whose usher or middle fails goes on at once, on spares that share neither (B3021).
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
+use shelf_client::carrier::paths::{self, Path};
 use shelf_net::{host::Purpose, lane::Direction, roster::House};
 use shelf_sim::{
     ClusterSpec,
@@ -128,4 +129,36 @@ fn b3021_before_it_has_standbys_a_failure_costs_one_handshake_more() {
     });
     println!("{waits:.2?}");
     assert!(waits.iter().all(|it| *it < seconds(2.5)), "{waits:.2?}");
+}
+
+/// Each of its ushers and middles in turn is the last. A handshake takes half a second to go up.
+#[test]
+fn a_pocket_visit_with_one_path_left_builds_that_before_it_tries_dead_ones_again() {
+    let gaps = crate::in_parallel(0..9, |&survivor| {
+        World::run(1, async |world| {
+            let cluster =
+                Cluster::start(&world, ClusterSpec { servers: 30, ..ClusterSpec::default() });
+            go_wide(&world);
+            let secret = [4; 32];
+            let client = cluster.visitor(world.machine(None), Lane::Pocket, None, secret);
+            sleep(seconds(20.0)).await;
+            let roster = client.carrier().directory().current();
+            let guard = paths::guards(&secret, &roster, Lane::Pocket)[0];
+            let day = paths::day(&secret, client.carrier().host().unix_time());
+            let all = paths::of_visit(&secret, &roster, &guard, day);
+            let relays_of = |path: &Path| [path.usher.unwrap(), path.middle];
+            let pairs = BTreeSet::from_iter(all.iter().map(relays_of));
+            let kept = pairs.iter().cycle().nth(survivor).unwrap();
+            let relays = BTreeSet::from_iter(pairs.iter().flatten());
+            let doomed = relays.into_iter().filter(|id| !kept.contains(id));
+            doomed.for_each(|id| cluster.server(id).kill());
+            let began = Instant::now();
+            sleep(seconds(1.0)).await;
+            while client.carrier().visit_circuits().is_empty() {
+                sleep(seconds(0.1)).await;
+            }
+            began.elapsed()
+        })
+    });
+    assert!(gaps.iter().all(|it| *it < seconds(10.0)), "{gaps:.1?}");
 }

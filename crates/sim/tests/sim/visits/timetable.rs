@@ -240,3 +240,18 @@ fn fetch_through_raids(rounds: &[usize]) {
         assert!(waits[waits.len() / 2] < seconds(5.0), "B743: {waits:.1?}");
     });
 }
+
+#[test]
+fn the_step_to_amble_leaves_a_pocket_visit_without_tails_for_under_five_seconds() {
+    World::run(5, async |world| {
+        let cluster = Cluster::start(&world, ClusterSpec::default());
+        go_wide(&world);
+        let client = visit(&cluster, Lane::Pocket).await;
+        while step(&client) != Some(Lane::Amble) {
+            sleep(seconds(0.1)).await;
+        }
+        assert!(client.carrier().visit_circuits().is_empty());
+        sleep(seconds(5.0)).await;
+        assert_eq!(client.carrier().visit_circuits().len(), 2);
+    });
+}

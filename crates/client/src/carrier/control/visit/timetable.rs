@@ -86,9 +86,10 @@ impl Timetable {
     }
 
     /// Whether a new link can do without headlines. On `stroll` they cost half a minute of the visit.
+    /// On `amble` a brief opening costs the same as a whole one, and builds its legs sooner.
     pub fn wants_brief(&self, lane: Lane, clock: Clock) -> bool {
         let has_had_them = self.origin.is_some_and(|it| it.awake_for(clock) >= opening_time(lane));
-        lane == Lane::Stroll && has_had_them
+        self.own_lane == Lane::Pocket && has_had_them
     }
 
     /// For how long to go without a link, to save what a new one on `lane` needs.
