@@ -77,7 +77,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [relay-cpu](relay-cpu.md): The floor under a relay's processor time, and how near it came.
 - [read-cost](read-cost.md): Cut what a busy reader costs.
 - [reading-ahead](reading-ahead.md): Read ahead in place of padding, what couriers see of it, and why a megabyte keeps its second round trip.
-- [cold-holders](cold-holders.md): A courier dials a block's three holders at once and asks the first to answer, so frozen ones cost no wait.
+- [cold-holders](cold-holders.md): A courier dials a block's three holders at once so a frozen one costs a short wait. Asking the quickest leaked.
 - [warm-holders](warm-holders.md): Keeping every holder connected gained 0.3 s, collapsed among 3,000 real servers, and was removed.
 - [the-middle-ticks-down](the-middle-ticks-down.md): Hide lost packets with the middle's tick, and no cushion (B2122, B2541).
 - [a-fetch-hop-by-hop](a-fetch-hop-by-hop.md): A trace that releases leave out, and where a read's round trip goes.

@@ -35,4 +35,4 @@ Among [3,000 real servers](where-the-time-goes.md), 50 to a machine, it asked fo
 Each courier dialled every missing holder again in each round. One machine then opened 11,900 connections a second, and had 5,900 established beside about 60,000 under way. We stopped the run.
 
 A courier on a machine of its own would have had room. But one whose line falters would do the same to it, since nothing backs off, and the design cannot be measured at full size. So a courier again keeps four holders for each circuit, and the test of the removed rule went with it.
-**To try:** halve the set while most of it fails to connect, and ping less often. A courier with over 500 circuits still dials all holders with no backoff, as in 0.7.
+**To try:** halve the set while most of it fails to connect, and ping less often. Dials now [back off](cold-holders.md).

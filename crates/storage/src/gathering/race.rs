@@ -1,7 +1,8 @@
-//! Dials all holders of a block at once, so that the first to answer can be asked for it.
+//! Dials all holders of a block at once, so that another is ready if the drawn one is silent.
 //!
-//! A handshake costs far less than a block. It finds a near holder, and passes a frozen or dead one
-//! with no wait. See `journal/cold-holders.md`.
+//! A handshake costs far less than a block. Asking the quickest would be faster still, but every
+//! reader would then ask the same holder, whose grown TCP window shows that (R10).
+//! See `journal/cold-holders.md`.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// The handshakes that one search has begun.
 pub struct Race {
     dials: Vec<(ServerId, Dial)>,
-    /// A holder that is not favoured wins no sooner, which leaves it the reads that need it.
+    /// Until then only the first in line can win.
     open_to_all_at: Instant,
     overdue_at: Instant,
 }
@@ -40,24 +41,23 @@ impl Race {
         Self { dials, open_to_all_at: now + patience / 2, overdue_at: now + patience }
     }
 
-    /// Waits for the first of `runners` that can be asked. Each comes with whether it is favoured.
-    /// One that needed no dial is ready from the start.
-    pub fn finish(&self, runners: &[(ServerId, bool)]) -> impl Future<Output = Finish> + use<> {
+    /// Waits for the first of `runners` that can be asked. One that needed no dial is ready.
+    pub fn finish(&self, runners: &[ServerId]) -> impl Future<Output = Finish> + use<> {
         let Self { open_to_all_at, overdue_at, .. } = *self;
-        let run = |&(id, is_favoured): &(ServerId, bool)| {
+        let run = |(place, &id): (usize, &ServerId)| {
             let outcome = self.dial(&id).map(Dial::outcome);
             async move {
                 let is_ready = match outcome {
                     Some(outcome) => outcome.await,
                     None => true,
                 };
-                if is_ready && !is_favoured {
+                if is_ready && place > 0 {
                     sleep_until(open_to_all_at).await;
                 }
                 (id, is_ready)
             }
         };
-        let mut running: FuturesUnordered<_> = runners.iter().map(run).collect();
+        let mut running: FuturesUnordered<_> = runners.iter().enumerate().map(run).collect();
         async move {
             let mut finish = Finish::default();
             while finish.winner.is_none()

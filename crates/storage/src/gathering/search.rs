@@ -133,7 +133,7 @@ impl<'a> Search<'a> {
         while !holders.is_empty() {
             let found = match self.gatherer.stats.is_crowded() {
                 true => self.wait_for_the_living().await,
-                false => self.put_quickest_first(&mut holders).await,
+                false => self.put_living_first(&mut holders).await,
             };
             if found.is_some() || holders.is_empty() {
                 return found;
@@ -145,19 +145,11 @@ impl<'a> Search<'a> {
         None
     }
 
-    /// Unless the first of `holders` is warm, finds the one that a client's read can ask soonest.
+    /// Unless the first of `holders` is warm, dials all, and has another go first if it is late.
     /// Those that refuse a connection are put off. An earlier request may bring the block meanwhile.
-    async fn put_quickest_first(&mut self, holders: &mut Vec<Holder>) -> Option<CheckedBlock> {
+    async fn put_living_first(&mut self, holders: &mut Vec<Holder>) -> Option<CheckedBlock> {
         let (cache, Gatherer { peers, stats, .. }) = (self.cache?, self.gatherer);
-        let drawn = holders[0];
-        // Speed must not move much load to a holder that can bear it less.
-        let is_favoured = |it: &Holder| {
-            *it == drawn || it.ease >= drawn.ease / 2 && !stats.is_late(&it.contact.id)
-        };
-        if let Some(at) =
-            holders.iter().position(|it| is_favoured(it) && peers.is_warm(&it.contact.id))
-        {
-            holders[..=at].rotate_right(1);
+        if peers.is_warm(&holders[0].contact.id) {
             return None;
         }
         let race = self.race.get_or_insert_with(|| {
@@ -166,7 +158,7 @@ impl<'a> Search<'a> {
             let contacts = holders.iter().map(|it| &it.contact);
             Race::begin(peers, contacts, sign, stats.latency.patience(false))
         });
-        let runners = Vec::from_iter(holders.iter().map(|it| (it.contact.id, is_favoured(it))));
+        let runners = Vec::from_iter(holders.iter().map(|it| it.contact.id));
         let mut finish = pin!(race.finish(&runners));
         let awaited = self.awaited.clone();
         let finish = tokio::select! {

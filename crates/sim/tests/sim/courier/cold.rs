@@ -30,7 +30,7 @@ async fn read_data(fleet: &Fleet, stripe: &Stripe) -> Vec<Duration> {
 }
 
 #[test]
-fn frozen_and_dead_holders_cost_a_cold_read_no_time_and_no_second_request() {
+fn frozen_and_dead_holders_cost_a_cold_read_one_short_wait_and_no_second_request() {
     World::run(1, async |world| {
         let (fleet, stripes, _tap) = cold_fleet(&world, 600, 1).await;
         let is_cold = |at| (0..COPIES).all(|it| !fleet.is_warm(fleet.holder(at, it)));
@@ -42,7 +42,7 @@ fn frozen_and_dead_holders_cost_a_cold_read_no_time_and_no_second_request() {
             dead.isolate();
             let gets = fleet.metric("gets");
             let took = fleet.read(&stripes[0], address.column).await.unwrap();
-            assert!(took <= 4 * ROUND_TRIP + 20 * MS, "{took:?}");
+            assert!(took <= 7 * ROUND_TRIP, "{took:?}");
             assert_eq!(fleet.metric("gets"), gets + 1);
             frozen.resume();
             dead.heal();
