@@ -3,10 +3,9 @@
 //! rustls asks for 4 KiB at a time, which would be nine system calls for one block.
 
 use std::{
-    cell::Cell,
-    io, mem,
+    io,
     pin::{Pin, pin},
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
 };
 
 use bytes::{Buf, BytesMut};
@@ -19,15 +18,12 @@ use tokio_util::io::poll_read_buf;
 
 const GULP_BYTES: usize = 64 * 1024;
 
-thread_local! {
-    /// The buffer that was last emptied, which is still in the processor's cache.
-    static SPARE: Cell<BytesMut> = Cell::default();
-}
-
 /// Holds memory only while it holds unread bytes, since a guard has thousands of quiet sockets.
 #[derive(Default)]
 pub(super) struct ReadAhead {
     unread: BytesMut,
+    /// The last read filled its buffer, so more is probably waiting.
+    is_busy: bool,
 }
 
 impl ReadAhead {
@@ -49,19 +45,23 @@ impl ReadAhead {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut outcome = Poll::Ready(Ok(0));
         if self.unread.is_empty() {
-            self.unread = SPARE.take();
-            self.unread.reserve(GULP_BYTES);
-            outcome = poll_read_buf(source, cx, &mut self.unread);
+            if !std::mem::take(&mut self.is_busy) {
+                ready!(source.poll_read(cx, buf))?;
+                self.is_busy = buf.remaining() == 0;
+                return Poll::Ready(Ok(()));
+            }
+            let mut gulp = BytesMut::with_capacity(GULP_BYTES);
+            self.is_busy = ready!(poll_read_buf(source, cx, &mut gulp))? == GULP_BYTES;
+            self.unread = gulp;
         }
         let count = self.unread.len().min(buf.remaining());
         buf.put_slice(&self.unread[..count]);
         self.unread.advance(count);
         if self.unread.is_empty() {
-            SPARE.set(mem::take(&mut self.unread));
+            self.unread = BytesMut::new();
         }
-        outcome.map_ok(drop)
+        Poll::Ready(Ok(()))
     }
 }
 

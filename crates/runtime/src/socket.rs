@@ -189,8 +189,6 @@ impl AsyncWrite for Socket {
             tab.audit(tcp);
         }
         let written = match held.as_deref_mut() {
-            // A plain send skips the system's layer for files, which a vectored write passes.
-            None if bufs.len() == 1 => Pin::new(tcp).poll_write(cx, &bufs[0]),
             None => Pin::new(tcp).poll_write_vectored(cx, bufs),
             Some(Held { gate, intake, .. }) => gate.poll_write(cx, bufs, |cx, piece| {
                 let write = |tcp: &mut TcpStream| Pin::new(tcp).poll_write_vectored(cx, piece);
