@@ -192,3 +192,7 @@ A visit's request now names ushers, so `Packet::visit_asked` and `a_guard_that_h
 
 B3550's and B3551's expected failures are now plain tests, and a narrower line has a new one (B3602).
 The simulator's checker of visits now requires a brief opening at the step to `amble`, where it required a whole one.
+
+### Cold holders
+
+`courier::cold::frozen_and_dead_holders_…` allows seven round trips, not four and a quarter, since [asking the quickest holder leaked](cold-holders.md). Asking one at a time took 13. The test of B790 no longer expects to fail.

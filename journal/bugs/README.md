@@ -332,7 +332,8 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B781](b781-old-key-goes-unasked.md): `--yes` published an earlier edition's key
 - [B782](b782-deleted-word-in-doc.md): a deleted word in a .doc runs into its replacement
 - [B784](b784-renamed-folder-shifts-numbers.md): a renamed folder pays for most of the index, if files also come or go
-- [B790](b790-lending-ignores-processor-time.md): servers lend to visits by bandwidth alone (open)
+- [B3660](b3660-grown-window.md): TCP's window hints at which holders a courier has read from (open)
+- [B790](b790-lending-ignores-processor-time.md): servers lend more to visits than their processors carry (open)
 - [B800](b800-lost-packets-mark-a-visit.md): lost packets mark a visit for its guard and courier
 - [B820 to B826](b820-hints-and-bills.md): a review of hints, monthly limits, editions and search
 - [B825](b825-a-start-after-lost-middles.md): a start just after half of the middles are lost took a minute

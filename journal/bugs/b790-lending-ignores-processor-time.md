@@ -1,4 +1,4 @@
-# B790: servers lend to visits by bandwidth alone (open)
+# B790: servers lend more to visits than their processors carry (open)
 
 **Found by** [a rush on a debug build](../sharing-a-rush.md).
 
@@ -16,4 +16,15 @@
 
 **Tried and failed.** A server whose timers were 40 ms late three times in ten cut its planned room for visits' links by a twentieth each second. The stall stayed, so this was not kept. It ends loans only on marks, which is probably too late.
 
-**Test.** `visits::starved::known_bug_b790_…`.
+**Eased.** A guard whose visits' links miss a quarter of their ticks for 3 s now plans for no more than they carried (`relay/strain.rs`). Newcomers get a lower step at once, and the others on the next mark. Nobody is refused for it.
+
+| Twelve servers on one core, about 250 visitors, one raid; one run each | Failed fetches | A summary from the launch: median, worst, s | Steady readers' p99, s |
+|---|---|---|---|
+| Before | 71 of 464 | 48, 78 | 36 |
+| After | 44 of 518 | 41, 62 | 21 |
+
+That is `bench --mode rush --servers 12 --bandwidth 125MB --visitors 250 --report-size 1MB --duration 30s --patience 70s`. The runs were side by side on a busy machine, and their noise is unknown.
+
+**Still open.** The three highest steps share one tick, and [a link's cost is mostly its ticks](../relay-cpu.md), so stepping down frees little. Ushers, middles and couriers still lend circuits by bandwidth alone.
+
+**Test.** `visits::starved::b790_…`, for the guard's lending.

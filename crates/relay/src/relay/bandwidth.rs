@@ -161,7 +161,7 @@ impl Bandwidth {
         };
         let limits = self.limits(node);
         Room {
-            planned: planned(self.range(node).usual(node.allowance())),
+            planned: planned(self.range(node).usual(node.allowance())).min(self.spare.ceiling()),
             for_a_rush: planned(limits),
             most: self.left_of(limits.total),
             links: node.limits.clients_max.div_ceil(CLIENTS_PER_FAST_LINK),

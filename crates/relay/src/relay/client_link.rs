@@ -56,6 +56,7 @@ pub struct ClientLink {
     /// A visit has one only behind a bridge. Otherwise its loan is what addresses share.
     place: Option<Place>,
     made_at: Instant,
+    ticked_at: Instant,
     schedule: Schedule,
     active: Option<(Share, Vec<Grant>)>,
     warm_rate: Option<Grant>,
@@ -121,6 +122,7 @@ impl ClientLink {
             port,
             place: None,
             made_at: now,
+            ticked_at: now,
             schedule: Schedule::new(lane, mode, now),
             active: None,
             warm_rate: None,
@@ -333,6 +335,8 @@ impl Endpoint for ClientLink {
     }
 
     fn handle_tick(&mut self, now: Instant, silence: Duration) -> Result<(), LinkError> {
+        let taken = now - std::mem::replace(&mut self.ticked_at, now);
+        self.loan().inspect(|loan| loan.note_tick(now, self.interval(), taken));
         prefetch(&*self.port);
         self.give_notice(now);
         let is_over = self.port.lane.is_spare() && now - self.made_at > visit::LENGTH

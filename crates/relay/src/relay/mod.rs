@@ -22,6 +22,7 @@ mod run_up;
 mod second_legs;
 mod sources;
 mod spare;
+mod strain;
 mod tethers;
 mod usher;
 

@@ -12,6 +12,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU8, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ use shelf_net::{
     visit::MARK,
 };
 use tokio::time::Instant;
+
+use super::strain::Strain;
 
 /// A source that holds more than this part of the room, in at least so many links, gives way first.
 /// A small guard has room for about ten, of which a few often share an address by chance.
@@ -59,6 +62,7 @@ struct Books {
     links: BTreeMap<u64, Link>,
     serials: u64,
     plan: Option<Plan>,
+    strain: Strain,
 }
 
 /// A loan's use and serial.
@@ -136,6 +140,11 @@ impl Spare {
 
     pub fn lent(&self) -> u64 {
         self.lent.get() as u64
+    }
+
+    /// The most that links should come to, for lack of processor time.
+    pub fn ceiling(&self) -> u64 {
+        self.books.lock().strain.ceiling(Instant::now())
     }
 
     /// Lends `rate` to a circuit, if all loans then come to `ceiling` or less.
@@ -333,6 +342,12 @@ impl Loan {
             ENDS => Some(Notice::End),
             byte => Lane::from_byte(byte).map(Notice::StepTo),
         }
+    }
+
+    /// Its link has ticked `taken` after its last tick, where `planned` was due.
+    pub fn note_tick(&self, now: Instant, planned: Duration, taken: Duration) {
+        let Books { strain, links, .. } = &mut *self.spare.books.lock();
+        strain.note_tick(now, planned, taken, || links.values().map(|it| rate(it.lane)).sum());
     }
 
     /// Gives back all but `rate`.

@@ -77,8 +77,7 @@ fn b825_so_does_a_readers_on_any_seed_while_servers_stall_for_two_seconds() {
 
 /// The simulator's work takes no time, so this shows the lending and not the waits that follow.
 #[test]
-#[should_panic(expected = "B790:")]
-fn known_bug_b790_a_guard_that_cannot_keep_up_with_its_visits_lends_no_newcomer_the_top_step() {
+fn b790_a_guard_that_cannot_keep_up_with_its_visits_lends_no_newcomer_the_top_step() {
     World::run(1, async |world| {
         let cluster = Cluster::start(
             &world,
