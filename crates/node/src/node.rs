@@ -238,10 +238,10 @@ impl Limits {
         Some(rate.min(self.at_port().repair_rate_max()?))
     }
 
-    /// What visits leave of a holder's lane budget, so that repair has its `need`. Two thirds more
-    /// are for the reads, which repair's own quarter usually carries (journal/bugs/k16-capped-repair.md).
+    /// What visits leave of a holder's lane budget, so that repair has its `need`. A third more is
+    /// for the reads, which repair's own quarter usually carries.
     pub fn kept_for_repair(&self, need: u64) -> u64 {
-        self.share(REPAIR_PERCENT).map_or(0, |own| (need.saturating_sub(own) / 3).saturating_mul(5))
+        self.share(REPAIR_PERCENT).map_or(0, |own| (need.saturating_sub(own) / 3).saturating_mul(4))
     }
 
     /// The part of [`Self::call_budget`] that repair leaves, and spare copies may take.
