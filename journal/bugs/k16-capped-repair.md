@@ -94,3 +94,21 @@ The last two rows are test builds, and the one above them is a release.
 The stewards' verdict also comes about 12 s after the grace period, which this scale counts as a minute.
 
 **Test.** `third_copies_that_would_come_too_late_are_given_back`, which fails without the fix. Only the script shows the miss beside visitors.
+
+## Six runs with the longer burst (still a miss)
+
+**The floor** is about 280 s of the 360: the verdict takes 62, and each survivor must send 46 MB in the 211 KB/s that lanes and reads leave of its 390.
+**Trace.** Ports are 90% full, and repair gets 190 KB/s. It takes 40 to 60 s to get there, since loans end only at a mark and their reads after it. The last 15 to 25 s are the queues of the slowest holders.
+Guards with few steady lanes still lend one step, though the others' steady lanes already fill the holders. That costs a holder about 15 KB/s, and the reads on top.
+
+All ran beside other work on 24 cores. Every fetch was exact.
+
+| Build | Load | Repair, in minutes at full size | Visitors' 300 KB: median, worst |
+|---|---|---|---|
+| 524657ab, release | 90 to 140 | 29.0 | 17 s, 39 s |
+| With [B3460's fix](b3460-repair-on-a-real-plan.md), test build | 100 to 140 | 29.7 and **30.6** | 15 and 13 s, 35 and 27 s |
+| Later, and visits leave 5/3 of repair's extra need, not 4/3 | 100 to 280 | **34.5, 32.2 and 34.4** | 13 s, 27 s |
+
+**What failed.** The last row (ca875f18, removed in 3440643e) should have ended nearly all loans. Holders still lent 17 to 20 KB/s, and why was not traced. Its times are probably the load's, or those of other changes since the row above.
+
+**To try.** Trace what a guard takes the need to be. Then have it go by the holders' own steady lanes, and not by its share of them. And run it on calm cores.
