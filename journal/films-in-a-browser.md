@@ -48,7 +48,8 @@ Parsing runs in its own worker, and decoding in the browser's media threads, so 
 | Played through | No stall |
 | Memory above an empty tab | 213 MB |
 
-A visit's long step is only a fifth faster than this film, so a player that starts at once after a seek can run dry. Waiting for a second or two more of film was not tried. 
+A visit's long step is only a fifth faster than this film, so a player that starts at once after a seek can run dry. Waiting for a second or two more of film was not tried.
+
 Ten minutes, by `wide_area -- scripts/page.py --core N --raids watch`: 30 servers, 80 ms, a tenth failing, and the browser on one core. The servers' cores had a load of 100 to 190, and other timings at times shared the browser's.
 
 | Run | First frames | Slowest seek | Stalls when played through | Memory |

@@ -49,7 +49,7 @@ Later runs had one core, and files that are partly zeros, to fit a small network
 | `600 --noise 15 --lane desk` | **459** |
 | `1000 --noise 15` | **643** |
 
-In the third, the browser's process grew by the 128 MiB that stay in memory. The renderer grew by 220 MB meanwhile, and then fell by 160 at once, so the peak is garbage. A film took less when its buffers were [not freed by hand](films-in-a-browser.md#figures). Two tries of the same for a save were lost when the machine ran out of memory.
+In the third, the browser's process grew by the 128 MiB that stay in memory. The renderer grew by 220 MB meanwhile, and then fell by 160 at once, so the peak is garbage. A film took less when its buffers were [not freed by hand](films-in-a-browser.md#figures). The same for this save gave 446 MB, which is no gain.
 The kept gigabyte went at only 0.6 MB/s, on a busy disk.
 
 ## Reloads and an outage

@@ -10,7 +10,7 @@ Each figure is of one run, on 24 cores with a load of 80 to 280. "Before" is a r
 | Twenty photos of 2 MB: median, 18th and worst | 25 s | 16 | 26.8, 35.9, 56.8 | **26.2**, 28.1, 43.5 |
 | 100 MB down | 4 GB in 4 h | 320 KiB/s | 306, or 3.55 h by calculation | |
 
-The long run paid 191.5 MiB for 190.7, so nothing was paid twice. At its very end it was told that the network was full. That had room for only a fifth more than the file, and the machine had just run out of memory. We did not trace which it was. The script now leaves half as much again.
+The long run paid 191.5 MiB for 190.7, so nothing was paid twice. At its very end it was told that the network was full. That had room for only a fifth more than the file, and the machine had just run out of memory. We did not trace which it was. The script now leaves half as much again. With that, 30 MB went through the same dropout to an exact file in 6.6 minutes, and paid 29 MiB for 28.6.
 
 ## What was changed
 
