@@ -10,7 +10,7 @@ The price is two more handshakes for each cold read, of about 3 KB and 0.26 ms e
 
 All are simulated, with slow start and round trips of 80 ms. Nothing here ran on real sockets. `courier::cold::cold_reads_among_3000_servers` reads 16 blocks at once, 120 times. A raid kills a twentieth and freezes a twentieth.
 
-| The slowest of the 16, ms: median / p90 / worst | One dial at a time | Ask the quickest (4802933e) | **Ask the drawn one unless it is late** |
+| The slowest of the 16, ms: median / p90 / worst | One dial at a time | Ask the quickest (4802933e) | **Ask the drawn one unless it is late (59886d23)** |
 |---|---|---|---|
 | Calm | 340 / 340 / 420 | 340 / 400 / 420 | 340 / 340 / 420 |
 | In a raid | 740 / 820 / 1,760 | 340 / 400 / 1,420 | 540 / 540 / 1,560 |
@@ -29,7 +29,8 @@ The [cache's game](cache-timing.md) among 300 servers, with 400 trials for each 
 | One circuit | Not run again | 0.47; 0.46 | Not run |
 | A holder is frozen | Not run again | 0.54; 0.55 | Not run |
 | Slow start, seeds 1 to 4 | 0.54; 0.42 | **0.62**; 0.44 | Not run |
-| Slow start, seeds 5 to 8 | 0.57; 0.43 | **0.64; 0.25** | Not run |
+| Slow start, seeds 5 to 8 | 0.57; 0.43 | **0.64; 0.25** | See below |
+| The same, with 200 trials (± 0.08) | 0.66; 0.41 | Not run | 0.63; 0.39 |
 
 - **Asking the quickest lost.** Every reader then asks the same holder for a block, and a warm one if there is any. We take the leak to be TCP's window: a connection that has carried a block brings the next a round trip sooner. A random draw thins that out, but [does not end it](bugs/b3660-grown-window.md). We had pushed that design before this setting was scored.
 - **An open connection is pinged** while its handshake is replayed. Otherwise a spy could freeze a holder, and see whether the courier still took it for alive. Popular blocks skip the ping.

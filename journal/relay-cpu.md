@@ -86,6 +86,15 @@ Those were six runs of 400 s of 002f6adb, at a load of about 100, which may hide
 | Keys inside their circuits, not behind a pointer | About 3%, by the profile | Moves would leave copies that are not wiped |
 | A tail's slots two at a time | About a tenth, by calculation | It adds 25 ms to each request |
 
+## In 0.8
+
+A visit's MB costs 15.0 ms (`bench --mode cover --clients 200 --duration 25s`, one run under `perf`), so **the mark of 8 is missed.**
+The kernel has 36% of the profile, `memmove` 12%, AES about 11% and the allocator 4%. The copies are spread over the outbox, both ways of TLS, and the middle. With no copy and no allocation, 12.6 ms would remain.
+
+- **One spare read buffer for each thread, and `send` for a lone record** (9dcfd4d2, removed in c01a2650) gained nothing: 13.7 and 14.0 ms, against 13.6 and 13.7, in alternating runs of 15 s. They were measured only together.
+- **Our own TLS records** were again not built, for about a tenth.
+- **The rest follows the batches,** about 160 a second for each visitor. Half are small ones going up. Sending half as many of those would add up to 50 ms at each hop, and was not tried.
+
 ## A question for separate machines
 
 [A later run](a-rush-at-full-density.md) filled a port, but without a policer or small packets.

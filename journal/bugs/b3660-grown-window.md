@@ -3,7 +3,7 @@
 **Found by** adding slow start to [the cache's game](../cold-holders.md#what-reply-times-show).
 
 A block passes a new connection's first window, so the first from each holder takes a round trip more than later ones. A courier replays the handshake, but not that round trip.
-With 0.7's way of reading, among 300 servers and just after a courier's start, single scores reached 0.58 and 0.42 (± 0.06). The cause is inferred from which scores lean.
+Among 300 servers, just after a courier's start, a trained spy scores 0.63 (± 0.08). Dialling one holder at a time, as 0.7 does, gave 0.54 to 0.66. The cause is inferred from which scores lean.
 
 **To try.** Have each read on a connection that is not kept take as long as its first block did, and open a kept connection's window with padding.
 
