@@ -84,6 +84,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [changes-of-tail](changes-of-tail.md): Make a change of tail cheap, and keep tails short (B3620 to B3622).
 - [spares-and-handovers](spares-and-handovers.md): A pair of spares at each middle, and why tails stay short (B3020, B3021).
 - [the-launch-keeps-its-beat](the-launch-keeps-its-beat.md): Where a launch's time goes, and what a shorter beat would give away.
+- [a-launch-traced](a-launch-traced.md): Small gains in a launch, and why the wait for the beat overlaps nothing.
 - [carrier-one-owner](carrier-one-owner.md): The carrier has one owner.
 
 ## Privacy

@@ -156,7 +156,7 @@ Another model reader, which wrote none of these changes either, **read the diffs
 |---|---|
 | Restored | `b1113_…`, `no_relays`, `…room_for_one_leg…`, `end_to_end visits`, DIR1, `under_steady_churn_…`, `a_failed_guard_costs_…`, and both levels of the savings |
 | Still unmet, and now an expected failure and a known issue | Repair at a port of 55 times the plan (B3460). VIS5 on narrow lines (B3550, B3551) |
-| Still unmet, and a known issue with no test | R8's once a day (B3521). R20 for a story that has not arrived (B3540) |
+| Still unmet, and a known issue with no test | R8's once a day (B3521, since fixed). R20 for a story that has not arrived (B3540) |
 | Said in the threat model | The pasted key's higher scores, and that the burst's packets are not watched |
 | In part | `ahead::…`: the slowest search has a limit of six round trips, where the one sample had five. The listing is still a median |
 | Still looser | NET3's 630 s, `a_rush_shortens_the_oldest_…` and `holders::b3360_…` |

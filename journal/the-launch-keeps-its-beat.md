@@ -42,3 +42,4 @@ The floors and the beat add up to 4.0 s. So on cold links these exchanges cannot
 
 **Left untried:** couriers' signed one-time keys, which a middle keeps in stock. The first errands could then wait at the middle with the order, and reach the courier with its handshake. That saves about 0.6 s by calculation, and hides as much as now.
 The first `Create` could also go with the request for the visit, which saves a round trip to the guard.
+[A later trace](a-launch-traced.md) took up both.

@@ -3,6 +3,7 @@
 mod granting;
 mod holders;
 mod holds;
+mod launch;
 mod no_relays;
 mod one_guard;
 mod path_order;
