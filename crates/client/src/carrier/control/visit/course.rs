@@ -132,12 +132,16 @@ impl Course {
     /// Does what is due.
     pub fn ring(&mut self, turn: &mut Turn) {
         let now = turn.clock.now;
-        if self.alarm_at.take_if(|at| *at <= now).is_none() {
-            return;
-        }
+        let Some(due) = self.alarm_at.take_if(|at| *at <= now) else { return };
         let age = self.timetable.age(turn.clock);
         match self.phase {
             Phase::Seeking { spent } => self.seek(spent, turn),
+            // The process was frozen during a step's notice, and the guard's queue has no time to drain.
+            Phase::Running(RunningLink { step, steps_at: Some(_), .. })
+                if now > due + NOTICE / 4 =>
+            {
+                self.step_down(Some(step.tails), turn);
+            }
             Phase::Paused { until } | Phase::Running(RunningLink { until, .. }) if age < until => {
                 self.wake_at_age(until, turn);
             }
