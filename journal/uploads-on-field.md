@@ -19,7 +19,7 @@ The long run paid 191.5 MiB for 190.7, so nothing was paid twice. At its very en
 - **Too few stripes were ready:** three, for two that go up and two that are being stored. There are now five.
 - **A tail was passed over 2 s too soon.** A quarter was added to a stripe's time for read requests, which take that much only on slow lanes.
 
-The last three were measured only together. In the simulator 16 MiB now use 78% of the uplink, from the start to the key. Its test was not run on the old code.
+The last three were measured only together. In the simulator 16 MiB now use 78% of the uplink, from the start to the key. Its test asks for 73%: a first guess of 80, made before any measurement, failed. It was not run on the old code.
 
 ## The dropout
 
