@@ -178,7 +178,8 @@ def a_post_reaches_nobody(run: Timeline) -> None:
 
 @breaks("R21")
 def a_kept_entry_is_gone(run: Timeline) -> None:
-    max(run.events["offline"], key=lambda it: len(it["entries"]))["entries"].pop()
+    kept = [it["entries"] for it in run.events["offline"] if it["entries"]]
+    kept[-1].pop()
 
 
 @breaks("R22")
