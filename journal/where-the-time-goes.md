@@ -124,3 +124,8 @@ The line now times probes of its own, and says at its end how late they were. It
 | With a profiler on it, and packets in batches | 814 ms | 3.7 s / endless | 10 |
 
 That is also a limit of the product. When *every* link's round trip passes a second, legs are given up faster than they are built, and fetches fail.
+
+## The second run among 3,000
+
+**The question.** The flat step now runs to the last 20 s, a late read moves to the next tail, a new link to a courier is padded through its slow start, and a cold read dials all three holders.
+Those last three matter only where links are cold, and one machine's delay line cannot carry such a fleet. What do they gain at full size, on the same 71 machines?
