@@ -166,7 +166,7 @@ Another model reader, which wrote none of these changes either, **read the diffs
 Read by one who did not write it. NET3 and the judge are back at 600 s. `a_rush_shortens_the_oldest_…` again pins every grant and step. It has eight visitors for seven, since seven now fit on the lower `jog`, and the pinned grants are those that were seen.
 The other changes follow the new marks and rate exactly. `holders::b3360_…` is still looser.
 
-These three have had **no second reader:** the page's line about a visit now expects the burst, where it waited for the flat step; the browsers' network has disks of 1,100 MiB for 652, which the new films and saves had filled; and `upgrade.py` expects the exact steady rate of its guard's new plan.
+These are [judged below](#from-524657ab-on): the page's line about a visit now expects the burst, where it waited for the flat step; the browsers' network has disks of 1,100 MiB for 652, which the new films and saves had filled; and `upgrade.py` expects the exact steady rate of its guard's new plan.
 The test of alarms that share a thread now stops the clock until its first alarm is set, since it failed whenever that took 20 ms. Its assertions are the same.
 
 ### The low steps share the last 20 s
@@ -175,7 +175,7 @@ The controller's timetable and the history's `VISIT_STEPS` have the new ends. `a
 
 **P6's judge** now knows the warm opening of a `pocket` link that was left for a cause, as it did that of a new one ([B3600](bugs/b3600-the-judge-took-a-warm-opening-for-demand.md)). A second reader found its reason true, but the judge less strict, and mended that ([B3800](bugs/b3800-the-judge-missed-changes-of-guard-on-demand.md)).
 
-**P5's judge** lets a server that was given a monthly plan have `savings`, of at most 15 bytes, as R14 says. `test_judge.py` leaves the five new promises to `test_judge_calm.py`. These have had no second reader.
+**P5's judge** lets a server that was given a monthly plan have `savings`, of at most 15 bytes, as R14 says. `test_judge.py` leaves the five new promises to `test_judge_calm.py`. These are [judged below](#from-524657ab-on).
 
 ### A quicker launch
 
@@ -184,6 +184,7 @@ A visit's request now names ushers, so `Packet::visit_asked` and `a_guard_that_h
 ### Repair on a real plan
 
 `known_bug_b3460_…` became an ordinary test, with the same scene and limit.
+
 ### Changes of tail
 
 `dispatch::tests::b3321_…` gives its tail a wait of 500 ms, not 600, so that an answer still takes 14 cells now that cold holders are allowed for. Its assertions are the same. `.ci/run` names the slow tests' features, so that it tests a program that cannot trace.
@@ -196,3 +197,48 @@ The simulator's checker of visits now requires a brief opening at the step to `a
 ### Cold holders
 
 `courier::cold::frozen_and_dead_holders_…` allows seven round trips, not four and a quarter, since [asking the quickest holder leaked](cold-holders.md). Asking one at a time took 13. The test of B790 no longer expects to fail.
+
+## From 524657ab on
+
+A model reader that wrote none of these **read the diffs up to 20e8174e, and ran nothing.** No seed changed, and no older test lost a case or had its limit raised.
+
+### Looser
+
+| Change | Why it is looser | What would make it as strict |
+|---|---|---|
+| **P6's judge** excuses a `pocket` link that was left for a cause | It is one more excuse, and any earlier fault of the new guard is a cause. Its reason is true, and B3800's check of when such changes come closes the gap that was found | Nothing more |
+| **B3162** left the known issues† | That rests on one run of its ignored test, on one seed, before the search and cold reads were changed | Run that test on the release |
+| **R10:** B3660 joins K20 as a known issue | The gap is old, and newly measured. But its setting is in no test of CI, and makes `reply_times_over_many_trials` fail under an ordinary name† | Give it a `known_bug_b3660_…` of its own, as K20 has. Until then the README owes it a †, as it does B790 |
+| `frozen_and_dead_holders_…`, which is new: seven round trips, not four and a quarter | The quicker design leaked, and was removed. The limit is just above the 540 ms that were measured | Nothing |
+| `a_publish_on_field_…`, which is new: 73%, after 80% failed | It has not been seen to fail without its change | Run it once on 524657ab |
+| **K15, K38** stayed as they were† | Since R8's fix, a start with no line uses up the day's round, and such a client can stay offline for a day longer | Say so in that known issue |
+
+### As strict
+
+| Change | Why |
+|---|---|
+| The page's line about a visit (818750e2) | The burst's line must match whole. The last step's line is still checked, with a doctored state |
+| The browsers' disks of 1,100 MiB (b1beb9f6) | No check of that network depends on its being full |
+| `upgrade.py`'s `PLAN_RATE` (d204c994) | The script itself gives that guard a plan, so its old rate was wrong. The new one is exact |
+| The alarms' stopped clock (73088dfc) | Time runs again before the alarms that are judged |
+| P5's `savings` | Only in a run with a plan, and at most 15 bytes. Both edges have a test |
+| `test_judge.py` and `all_but` | `test_judge_calm.py` requires doctored records for exactly the promises that are left out |
+| The steps' new ends, in `visit::tests`, `control::tests`, `a_visit_steps_down_…` and `VISIT_STEPS` | A visit starts at an age of 10 s or more, so 610 is still 600 s. The limits in bytes are the same |
+| Warm links at 640 s, not 620 | Exact, and later |
+| The simulator's checker: the ramp, and a brief opening on `amble` | Every batch still has one exact size. It takes the request's age on trust† |
+| `Packet::visit_asked`, `a_guard_that_hangs_up_…` | The same packet, by its new length |
+| `dispatch::tests::b3321_…` | The same 14 cells and answers |
+| `line::tests`, `reading`'s tests, `record::tests`, `memory.py`, `watching.py` | New types and names. `watching.py` now measures memory before the seeks, so its figure is not comparable with older ones† |
+| R21's plant | It is skipped, and says so, where it crashed |
+| `.ci/run` names its features | They are all but `trace`. The README's `--all-features` still builds a program that can trace† |
+| `.ci/javascript` | It pins Fluent's copy too, and adds a rule |
+
+### Stricter
+
+| Change | Why |
+|---|---|
+| B790, B3460, B3550 and B3551 became ordinary tests | The same scenes, seeds and limits. B3602 is a new, narrower case |
+| R8 lost its exception, and `scripts/observer` watches `sprint` again | Both restore what was looser above |
+| The judge's five new promises | SPARES is reported as broken (B3802), and has no excuse |
+
+Fifteen of the page's warnings were also compared with the English, in all five translations, by the same model. None had lost or changed its meaning.
