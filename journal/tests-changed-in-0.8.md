@@ -242,3 +242,7 @@ A model reader that wrote none of these **read the diffs up to 20e8174e, and ran
 | The judge's five new promises | SPARES is reported as broken (B3802), and has no excuse |
 
 Fifteen of the page's warnings were also compared with the English, in all five translations, by the same model. None had lost or changed its meaning.
+
+## After that reading
+
+The end-to-end test in `links` gives `--link` its address, which it now needs (B3820). It also requires a refusal of any other, and a bare key from the local page.

@@ -158,11 +158,10 @@ pub async fn open(room: Arc<Room>, opening: Opening) -> Answer {
     Ok(reply)
 }
 
-/// The key, with the path of one file or subfolder, and at the network's site if it names one.
+/// The key, with the path of one file or subfolder.
 pub async fn link(room: Arc<Room>, choice: Choice) -> Answer<Zeroizing<String>> {
     let (item, path) = room.chosen(&choice)?;
-    let network = room.owner.client().carrier().directory().network();
-    Ok(Link { key: item.key.clone(), path }.expose_at(network.site.as_ref()))
+    Ok(Link { key: item.key.clone(), path }.expose_text())
 }
 
 pub async fn arrived(room: Arc<Room>, choice: Choice) -> Answer<f64> {

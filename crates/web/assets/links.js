@@ -14,7 +14,7 @@ const LINK_ADVICE = t("the-link-holds-the-key");
 export async function copyLink({ item, entry }) {
   const key = await call("link", { item, entry }).catch((error) => announce(explain(error)));
   if (!key) return;
-  await offerCopy(t("the-link-to-this-file"), siteAddress() ? `${siteAddress()}#${key.split("#").pop()}` : key, LINK_ADVICE);
+  await offerCopy(t("the-link-to-this-file"), siteAddress() ? `${siteAddress()}#${key}` : key, LINK_ADVICE);
 }
 
 /** Copies `text`, or shows it if the browser does not allow that. @type {(title: Phrase, text: string, advice: Phrase) => Promise<void>} */

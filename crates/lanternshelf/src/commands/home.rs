@@ -22,12 +22,21 @@ impl HomeArg {
     }
 }
 
-/// The site that the home's network names.
-pub fn site_of(home: &Home) -> Result<WebAddress> {
-    home.network()?.and_then(|it| it.network.site).context(
+/// Refuses a link to any site but the one that the home's network names, since a slip would send
+/// readers to a stranger. That name is not signed, so it never stands in for the user's own (B3820).
+pub fn check_site(home: &Home, chosen: &WebAddress) -> Result<()> {
+    let named = home.network()?.and_then(|it| it.network.site).context(
         "this home's network names no site, so there is no link. Leave out --link, or start the \
          client with a network.toml that names one",
-    )
+    )?;
+    ensure!(
+        named == *chosen,
+        "this home's network.toml names the site {}, and not {}. A site can read the key in a link, \
+         and a stranger's file can name any site. Ask someone you trust which is right",
+        named.page(),
+        chosen.page()
+    );
+    Ok(())
 }
 
 fn usual_path() -> Result<PathBuf> {

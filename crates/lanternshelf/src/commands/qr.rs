@@ -8,7 +8,7 @@ use shelf_net::roster::WebAddress;
 use shelf_sdk::browse::Link;
 use zeroize::Zeroizing;
 
-use super::{HomeArg, home::site_of, keys};
+use super::{HomeArg, home::check_site, keys};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,14 +16,16 @@ pub struct Args {
     home: HomeArg,
     // Off, since whoever serves the site can learn what its visitors read. Turn it on for readers
     // who have no program. There is no gain to measure (journal/links-for-chats.md).
-    /// Draw a link to the network's site, which a phone opens by itself
-    #[arg(long)]
-    link: bool,
+    /// Draw a link to the network's site, which has this address. A phone opens it by itself
+    #[arg(long, value_name = "URL")]
+    link: Option<WebAddress>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let site = args.link.then(|| site_of(&args.home.locate()?)).transpose()?;
-    draw(&keys::read_link()?, site.as_ref(), &mut io::stdout())
+    if let Some(site) = &args.link {
+        check_site(&args.home.locate()?, site)?;
+    }
+    draw(&keys::read_link()?, args.link.as_ref(), &mut io::stdout())
 }
 
 pub fn draw(

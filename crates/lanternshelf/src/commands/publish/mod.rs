@@ -36,7 +36,7 @@ use self::{
     cost::{caution, cost_if_running, cost_of, tokens_max, write_cost},
     upload::{Upload, hold, publish, publish_through_outages},
 };
-use super::{bar::StepsBar, home::site_of, keys, qr, terminal::Terminal};
+use super::{bar::StepsBar, home::check_site, keys, qr, terminal::Terminal};
 use crate::{
     commands::HomeArg,
     control::{self, Connection, Reply, Request, UNEXPECTED},
@@ -95,9 +95,9 @@ pub struct Args {
     allow_keys_in: Vec<String>,
     // Off, since scripts expect a key, and whoever serves the site can learn what its visitors read.
     // Turn it on for a chat. There is no gain to measure (journal/links-for-chats.md).
-    /// Give the key as a link to the network's site
-    #[arg(long)]
-    link: bool,
+    /// Give the key as a link to the network's site, which has this address
+    #[arg(long, value_name = "URL")]
+    link: Option<shelf_net::roster::WebAddress>,
     /// Also show the key as a QR code, on standard error
     #[arg(long)]
     qr: bool,
@@ -127,7 +127,8 @@ pub fn run(args: Args) -> Result<()> {
         }
         return Ok(out.flush()?);
     }
-    let site = args.link.then(|| site_of(&home)).transpose()?;
+    let site = args.link.clone();
+    site.iter().try_for_each(|site| check_site(&home, site))?;
     let terminal = (!args.yes).then(|| Terminal::open().context(NO_TERMINAL)).transpose()?;
     let status = control::status(&home)?;
     ensure!(status.has_pass, "publishing needs a pass. Start the client with --pass FILE");
