@@ -6,7 +6,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Due, Spares, calls::HowFarAhead, giving::BATCH_MAX, losses::Losses};
 
@@ -67,16 +67,26 @@ impl Spares {
     async fn give_what_is_due(&self) {
         let date = self.date();
         self.bookmark.lock().follow(date, Duration::ZERO);
-        let (now, target) = (Due::at(date), self.bookmark.lock().target(date));
-        while let Some(copies) = self.next_step(now) {
-            self.give_step(copies).await;
-        }
-        while self.bookmark.lock().given_to < target {
-            // A block that repair brought after the bookmark had passed it would miss its copy.
-            while self.repair.is_busy() {
-                sleep(REPAIR_PAUSE).await;
+        let target = self.bookmark.lock().target(date);
+        loop {
+            // However long repair takes, the timetable itself goes on (B3821).
+            let now = Due::at(self.date()).min(target);
+            while let Some(copies) = self.next_step(now) {
+                self.give_step(copies).await;
             }
-            self.give_step(self.next_step(target).unwrap_or_default()).await;
+            if self.bookmark.lock().given_to >= target {
+                return;
+            }
+            // A block that repair brought after the bookmark had passed it would miss its copy.
+            if timeout(SAVE_EVERY, self.until_repair_rests()).await.is_ok() {
+                self.give_step(self.next_step(target).unwrap_or_default()).await;
+            }
+        }
+    }
+
+    async fn until_repair_rests(&self) {
+        while self.repair.is_busy() {
+            sleep(REPAIR_PAUSE).await;
         }
     }
 

@@ -152,3 +152,34 @@ fn neither_one_loss_nor_the_same_servers_again_make_givers_run_ahead() {
         assert_eq!(gifts_after_an_outage(&flappers).await, 0);
     });
 }
+
+#[test]
+fn b3821_a_copy_is_given_when_it_is_due_even_if_repair_stays_busy_after_a_loss() {
+    World::run(7, async |world| {
+        let mut plan = ClusterSpec { grace: MINUTE, seed_stripes: 0, ..spec(60) };
+        plan.limits.repair_rate = Some(16);
+        let cluster = Cluster::start(&world, plan);
+        let date = cluster.servers[0].machine.host().unix_time();
+        let soon = Due::at(date + 8 * MINUTE)..Due::at(date + 12 * MINUTE);
+        let is_soon = |at: &BlockAddress| soon.start < soon.end.last_for(at.position());
+        let (stripe, block) = loop {
+            let stripe = Stripe::padded(&[], &world.rng().random());
+            if let Some(address) = addresses(stripe.name()).find(is_soon) {
+                break (stripe, address);
+            }
+        };
+        cluster.plant(&stripe);
+        plant(&cluster, PUBLISH_FILL_PERCENT);
+        sleep(MINUTE).await;
+        let givers = public_holders(&cluster, &[block]);
+        let others = working(&cluster).filter(|it| !givers.contains(&it.id()));
+        Vec::from_iter(others.step_by(6)).iter().for_each(|it| it.kill());
+
+        let round = soon.end.last_for(block.position()).round;
+        let is_given = || rounds_of(&cluster, block.position()).contains(&round);
+        sleep(6 * MINUTE).await;
+        assert!(!is_given(), "the giver has run ahead, so its repair is not busy");
+        sleep(10 * MINUTE).await;
+        assert!(is_given());
+    });
+}
