@@ -8,7 +8,7 @@
 | 120 | 269 | 12 of 768 (1.6%) | 71 of 5,808 (1.2%) |
 | 120 | 810 | 37 of 768 (4.8%) | 117 of 17,520 (0.7%) |
 
-No block had none, and a restart of every server changed little. The first row leaves out four more whose second keeper also held the block for a while. The other two are the same case with 180 servers.
+No block had none in these runs (see also [a later one](../outside-check-0.8-third.md)), and a restart of every server changed little. The first row leaves out four more whose second keeper also held the block for a while. The other two are the same case with 180 servers.
 
 **Cause, from reading.** Each giver draws its keeper alone, and a keeper takes a second claim to a block without saying so, which keeps it secret (C4). So two copies can be one.
 Among *n* holders that strikes about 3/*n* of the blocks in an empty network: 8% and 2.5% here, and 0.15% among 2,000. At 55% it explains 1.6% and 0.5%.
