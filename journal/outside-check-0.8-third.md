@@ -7,7 +7,13 @@ There is one fault of the product, [B3802](bugs/b3802-some-blocks-are-a-spare-co
 
 `check_history.py raids --servers 150`. That is too small for this load: the network filled, and most later publishes were rightly told so.
 
-**On 3fafa2de,** with the cores full 28% of the time: 186 keys and 11,187 fetches, of which none failed. Three copies were back within 26 s, and busy and idle differed by at most 0.8%. 18 of 19 promises were kept.
+**On 2db8b19d,** with the cores full 33% of the time: 167 keys and 10,023 fetches, of which none failed. Three copies were back within 37 s, busy and idle differed by at most 0.6%, and none of 444 tokens was lost.
+The slowest 1% of fetches had 6.5 s added on steady lanes, and 9.6 s with default settings. **18 of 19 promises were kept. R7 was broken 7 times,** all on `pocket`:
+
+- Six are B3801, one batch on `amble`. The idle twin was ahead in three, and the busy one in three.
+- In one, a look fell between the twins' changes from `stroll` to `amble`. The busy one had its new link already. At the next look both new links had brought the same 24,973 bytes. One such case cannot show whether a busy twin tends to change first.
+
+**On the earlier 3fafa2de,** with the cores full 28% of the time: 186 keys and 11,187 fetches, of which none failed. Three copies were back within 26 s, and busy and idle differed by at most 0.8%. 18 of 19 promises were kept.
 R7 was broken 13 times, all by B3801: each is one batch on `amble`. The idle twin was ahead in seven, and the busy one in six. In that step each link's total was its twin's, or one batch more.
 
 ## What the judge has learnt
