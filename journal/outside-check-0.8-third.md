@@ -26,7 +26,13 @@ Each has doctored records in `test_judge_calm.py`, and a plant for real ones. Th
 | `clean` removes the name and keeps the pixels | The same | Kept for JPEG, PNG, MP4 and MOV, by ffmpeg and through a fetch |
 | Every block has two spare copies, or three | The same | **Broken** (B3802). Among 40 holders, 8% had under three at 13% full, and 2.2% had one at 54%. Two blocks briefly had none, while their keepers were among six or seven holders |
 | A plan with a port is kept | `plans`, on 2db8b19d | Kept: at most 84% of the share, with 20 visitors and two servers killed eight times |
-| Holds | `holds --whole`, on an earlier build of 0.8 | Still running |
+| Holds | `holds --whole`, on an earlier build of 0.8 | **Broken 15 times** by the end of the hour, while the machine stalled. See below |
+
+**The hold** ran for a whole hour, with the date of every process shifted so that a mark came sooner. Four clients asked 3 s apart. All began within a second of the mark, and ended within 1.5 s of the last, busy or idle.
+Both fetches and the publish that met the first mark went on across it, and the publish paid once. A fetch of 4 MB took a median of 12.5 s, where the lane needs 12.2.
+
+Other work stalled the machine for up to 2.7 s in the second minute, and 14 s in the fifteenth. After the latter, two clients went back to `reader` until the next mark, as the manual says of a line that cannot carry the lane.
+One was busy and one idle, and over the hour they received 91.3 and 91.2% of the lane. The other two got 98%. The judge has no excuse for stalls, so the run should be repeated on a calm machine.
 
 ## Promises, and what nothing checks
 
