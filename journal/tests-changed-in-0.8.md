@@ -246,3 +246,10 @@ Fifteen of the page's warnings were also compared with the English, in all five 
 ## After that reading
 
 The end-to-end test in `links` gives `--link` its address, which it now needs (B3820). It also requires a refusal of any other, and a bare key from the local page.
+
+### After the merge of the quicker launch
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `feeds::twins` | One `pocket` twin renewed a standby in its link's last tick, and the other's link ended first. The twins shared random numbers with the relays, so only `Close` and `Step` had been compared by their time | The simulator no longer passes work on, as in `privacy::faults`. Every frame must be in the same batch |
+| `fleet_month`'s calls | It wanted 80 to 100% of half a month's share. Only the guards that earned too much (B3740) reached 80 | 74 to 77%: all that is earned in 405 of 525 hours' worth, and none of the savings |

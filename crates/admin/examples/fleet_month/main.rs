@@ -169,7 +169,8 @@ mod tests {
     fn calls_that_take_all_they_may_stay_within_half_a_months_share_of_a_plan() {
         let outcome =
             run_with("--servers 15 --unmetered-percent 0 --visits 0 --rush 0 --hours 360");
-        assert!((0.8..=1.0).contains(&outcome.plan_share_max));
+        // They get only what is earned. The purses' savings, which are 23% of the share, stay.
+        assert!((0.74..=0.77).contains(&outcome.plan_share_max));
     }
 
     #[test]

@@ -54,8 +54,7 @@ struct Seen {
     bytes: usize,
     /// The middle that a `Create` names.
     names: Vec<u8>,
-    /// Its batch, for what the timetable sets. The rest wait for the relays' own ticks.
-    at: Option<u32>,
+    batch: u32,
 }
 
 impl View {
@@ -72,11 +71,10 @@ impl View {
         self.batches += 1;
         let mut note = |Frame { kind, circuit, body }: Frame<'_>| {
             let names = if kind == Kind::Create { body[..32].to_vec() } else { Vec::new() };
-            let at = matches!(kind, Kind::Close | Kind::Step).then_some(self.batches);
             let frames = self.frames.entry((links, circuit)).or_default();
             // A `Close` goes twice if a handshake is queued, which the relays' own ticks decide.
             if kind != Kind::Close || frames.last().is_none_or(|last| last.kind != Kind::Close) {
-                frames.push(Seen { kind, bytes: body.len(), names, at });
+                frames.push(Seen { kind, bytes: body.len(), names, batch: self.batches });
             }
         };
         outer.extend(&packet.bytes);
@@ -107,7 +105,14 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
 
     let secret = [1 + u8::from(twin == Twin::PathsFollowFeeds); 32];
     let pass = (twin == Twin::Reporter).then(|| cluster.pass.clone());
-    let client = cluster.visitor(world.machine(None), lane, pass, secret);
+    // Shared random numbers or shuffled tasks would pass the client's work on to the relays' ticks.
+    let machine = world.machine(None);
+    world.keep_tasks_in_order();
+    machine.separate_random_numbers(0);
+    for (server, place) in cluster.servers.iter().zip(1..) {
+        server.machine.separate_random_numbers(place << 48);
+    }
+    let client = cluster.visitor(machine, lane, pass, secret);
     let user = User::of(client, Settings::for_lane(lane));
     let (machine, began) = (user.client.machine.id(), world.elapsed());
     let (view, mut redials) = (Arc::new(Mutex::new(View::default())), twin == Twin::Redials);
