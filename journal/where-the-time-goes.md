@@ -129,3 +129,28 @@ That is also a limit of the product. When *every* link's round trip passes a sec
 
 **The question.** The flat step now runs to the last 20 s, a late read moves to the next tail, a new link to a courier is padded through its slow start, and a cold read dials all three holders.
 Those last three matter only where links are cold, and one machine's delay line cannot carry such a fleet. What do they gain at full size, on the same 71 machines?
+
+**This run does not answer that, since its hosts were overloaded.** They withheld a median of 12% of the machines' cores, about 42% in the worst tenth of the readings, and over half throughout on four machines. The first run had 6 to 20% in its worst tenth.
+It was 2db8b19d, once, and no fetch of 6,413 failed. Houses shared the machines, since the network came from `evidence found`.
+
+| Seconds, on starved machines | Fetches | p50 / p90 / p99 / last | The first run's "after" | Mark |
+|---|--:|---|---|---|
+| Documents, evenly over 570 s | 2,273 | 2.20 / 5.54 / **9.30** / 31.1 | 2.10 / 4.83 / 7.99 | p99 5.5 |
+| 200 KB, 12 to 20 s after the launch | 2,000 | 1.54 / 2.56 / **4.85** / 8.66 | 1.80 / 3.34 / 7.60 | 0.9 / 2.7 |
+| 1 MiB from the launch | 1,000 | 6.44 / 8.99 / **16.7** / 23.7 | 6.45 / 7.92 / 12.6 | 3.5 / 7 |
+| 1 MiB in the ninth minute | 25 | **6.04** / 8.33 / 15.8 | 4.87 / 6.40 / 6.93 | p50 4.5 |
+| 50 KB on `pocket` | 1,140 | 6.33 / 9.08 / **13.1** / 20.8 | 5.94 / 9.00 / 14.6 | 5 / 12 |
+
+No mark was met, and three rows have a worse p99 or median than before. The flat step is also 8% slower than that run's, and the burst longer. 200 KB gained in spite of the hosts, but was now always in the burst.
+
+| Seconds from asking: p50 / p90 / p99 | A circuit | The head | Mean of the quickest 90%: distance; sending; the rest |
+|---|---|---|---|
+| Documents | | 1.28 / 2.03 / 3.43 | 0.40; 0.73; 1.24 |
+| 200 KB | | 1.16 / 1.87 / 3.78 | 0.40; 0.23; 0.97 |
+| 1 MiB from the launch | 2.67 / 3.56 / 5.82 | 4.57 / 5.97 / 8.84 | 0.40; 1.19; 2.16 |
+| `pocket` | | 5.15 / 8.36 / 11.6 | 0.40; 3.67; 2.31 |
+
+**A lowered visit makes the tail.** Of the 23 slowest documents, ten were asked for by about four visitors of 80 whose visits had been lowered to `trot`, and five more met the last low steps. Without the lowered ones the p99 is 8.5 s.
+The record does not say who lowered them. A guard that misses ticks now lends less (B790), and a client steps down if its line seems slow. A visit never rises again (R8), so one bad moment costs the rest of it.
+
+**Admission one by one did not finish.** `fleet.py up` had admitted 2,069 servers after ten minutes, with three stewards filling six cores, where it had taken about five for all. Whether the hosts or the code are the cause was not traced.
