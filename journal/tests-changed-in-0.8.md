@@ -253,3 +253,18 @@ The end-to-end test in `links` gives `--link` its address, which it now needs (B
 |---|---|---|
 | `feeds::twins` | One `pocket` twin renewed a standby in its link's last tick, and the other's link ended first. The twins shared random numbers with the relays, so only `Close` and `Step` had been compared by their time | The simulator no longer passes work on, as in `privacy::faults`. Every frame must be in the same batch |
 | `fleet_month`'s calls | It wanted 80 to 100% of half a month's share. Only the guards that earned too much (B3740) reached 80 | 74 to 77%: all that is earned in 405 of 525 hours' worth, and none of the savings |
+
+### A second reading of those
+
+A model reader that wrote none of these **read the diffs and the code around them, and ran nothing.**
+
+| Change | Verdict | Is the reason true? |
+|---|---|---|
+| `feeds::twins` (cf28b78f) | **Stricter in what it compares, and looser in what it samples†.** Every frame's batch must match, and the bytes of each second still must. But tasks now run in one order, and the machines' numbers have fixed seeds, which the world's seed reaches only through the tasks' numbers. So the 32 seeds of `…on_every_seed` may vary less. Mixing that seed in, as `privacy::faults` does, would mend this | The numbers were shared and the tasks shuffled. That this moved the standby is likely, but reading cannot show it. The change also redraws the run that failed, so the evidence is the exact match of batches, and not the pass alone |
+| `fleet_month`'s calls (cf28b78f) | **Stricter above, and rightly lower below.** The range is 3 points wide, not 20. Calls that spent a purse would reach 87%, which used to pass and now fails | Yes, but calls earn 396 of those 405 hours' worth, since only 97.5% of the steady rate is shared out. That is 75.4% of 525. A guard with B3740 earned 89% |
+| P5's `savings` | **As strict in a run with no plan.** In one with a plan it allows one more file, on every server, and judges only its size. The file's date and contents are not judged | Yes. R14 already named the savings at 524657ab, and that run gives every server the plan |
+| `test_judge.py` and the five new promises | **As strict.** Each older promise still needs doctored records. Each of the five has them in `test_judge_calm.py`, which CI finds, and they must break that promise alone | Yes |
+| The end-to-end test in `links` (cf2b5a78) | **Stricter.** Every old assertion stays. Both commands must refuse another host and another path, and the local page must give a bare key | Yes |
+| `raids::timetable::b3821_…` (0f0f4122) | **New, and no older test changed.** It checks that the giver has not run ahead only before the copy is due. A repair that came to rest after that would let the old code pass, and no failure without the fix is recorded. It should assert that repair is still busy at the end | Yes. The old wait had no end |
+
+B3800's change to P6's judge already has [a verdict](#from-524657ab-on).
