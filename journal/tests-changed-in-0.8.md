@@ -252,7 +252,7 @@ The end-to-end test in `links` gives `--link` its address, which it now needs (B
 | Test | Why it failed | Now |
 |---|---|---|
 | `feeds::twins` | One `pocket` twin renewed a standby in its link's last tick, and the other's link ended first. The twins shared random numbers with the relays, so only `Close` and `Step` had been compared by their time | The simulator no longer passes work on, as in `privacy::faults`. Every frame must be in the same batch |
-| `fleet_month`'s calls | It wanted 80 to 100% of half a month's share. Only the guards that earned too much (B3740) reached 80 | 74 to 77%: all that is earned in 405 of 525 hours' worth, and none of the savings |
+| `fleet_month`'s calls | It wanted 80 to 100% of half a month's share. Only the guards that earned too much (B3740) reached 80 | 74 to 77%: all that is earned, which is 396 of 525 hours' worth, and none of the savings |
 
 ### A second reading of those
 
@@ -268,3 +268,5 @@ A model reader that wrote none of these **read the diffs and the code around the
 | `raids::timetable::b3821_…` (0f0f4122) | **New, and no older test changed.** It checks that the giver has not run ahead only before the copy is due. A repair that came to rest after that would let the old code pass, and no failure without the fix is recorded. It should assert that repair is still busy at the end | Yes. The old wait had no end |
 
 B3800's change to P6's judge already has [a verdict](#from-524657ab-on).
+
+As that verdict asks, the twins' machines now mix the world's seed into their own.

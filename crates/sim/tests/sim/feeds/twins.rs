@@ -92,7 +92,7 @@ impl View {
 }
 
 /// What its guards see of a client's first seconds.
-async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
+async fn watch(world: World, seed: u64, lane: Lane, seconds: u32, twin: Twin) -> View {
     let cluster = start(&world, 12);
     let reporter = User::reporter(&cluster, Lane::Newsroom).await;
     let feeds: Vec<_> = (0..FEEDS).map(|_| new_feed(&world, "Feed")).collect();
@@ -108,9 +108,9 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
     // Shared random numbers or shuffled tasks would pass the client's work on to the relays' ticks.
     let machine = world.machine(None);
     world.keep_tasks_in_order();
-    machine.separate_random_numbers(0);
+    machine.separate_random_numbers(seed << 32);
     for (server, place) in cluster.servers.iter().zip(1..) {
-        server.machine.separate_random_numbers(place << 48);
+        server.machine.separate_random_numbers((seed << 32) + (place << 48));
     }
     let client = cluster.visitor(machine, lane, pass, secret);
     let user = User::of(client, Settings::for_lane(lane));
@@ -170,7 +170,7 @@ async fn watch(world: World, lane: Lane, seconds: u32, twin: Twin) -> View {
 
 /// Whether `twin` and an idle client had the same bytes in every second, and the same frames.
 fn compare(seed: u64, lane: Lane, seconds: u32, twin: Twin) -> [bool; 2] {
-    let run = |twin| World::run(seed, |world| watch(world, lane, seconds, twin));
+    let run = |twin| World::run(seed, |world| watch(world, seed, lane, seconds, twin));
     let (idle, busy) = thread::scope(|scope| {
         let idle = scope.spawn(|| run(Twin::Idle));
         let busy = run(twin);
