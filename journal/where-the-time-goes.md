@@ -154,3 +154,18 @@ No mark was met, and three rows have a worse p99 or median than before. The flat
 The record does not say who lowered them. A guard that misses ticks now lends less (B790), and a client steps down if its line seems slow. A visit never rises again (R8), so one bad moment costs the rest of it.
 
 **Admission one by one did not finish.** `fleet.py up` had admitted 2,069 servers after ten minutes, with three stewards filling six cores, where it had taken about five for all. Whether the hosts or the code are the cause was not traced.
+
+## Old and new in turn, among 60 servers
+
+`waits.py --seconds 280 --share 0.5 here`, on a calm machine of 32 cores, about a quarter busy. 0.7 is 138353d5 with the benchmark added, and 0.8 is 20e8174e. They took turns, with 80 ms round trips, 10 Mbit/s and a raid each minute.
+No fetch failed, and the delay line was at most 2 ms late at p99.
+
+| Median / p99, s | Fetches a run | 0.7, three runs | 0.8, three runs | Mark |
+|---|--:|---|---|---|
+| Documents, over the first 280 s | 1,120 | 1.37 / 6.39; 1.30 / 5.27; 1.31 / 5.36 | 1.27 / 4.93; 1.31 / 5.13; 1.23 / 4.87 | p99 5.5, over 570 s |
+| 200 KB in the first step | 1,000 | 1.20 / 3.69; 1.20 / 2.47; 1.20 / 2.34 | 1.01 / 1.66; 1.02 / 1.66; 1.00 / 1.66 | 0.9: **missed** / 2.7: met |
+| 1 MiB from the launch | 500 | 6.24 / 14.6; 6.22 / 13.8; 6.17 / 10.9 | 5.63 / 10.2; 5.65 / 9.16; 5.57 / 9.48 | 3.5 / 7: **missed** |
+| 50 KB on `pocket`, over 280 s | 560 | 4.25 / 10.5; 4.32 / 9.41; 4.30 / 8.65 | 4.77 / 8.40; 4.77 / 8.65; 4.75 / 10.3 | 5 / 12, over 570 s |
+
+Six whole visits did not fit in the hour that the machine could be had for. So the first and last rows leave out both versions' slow ends, where 0.7 loses most, and do not show their marks.
+**In a visit's first half 0.8 gains little:** the documents' p90 is worse, at 3.9 to 4.2 s against 3.1 to 3.7, and so is `pocket`'s median. The launch's p99 has only 500 fetches behind it.

@@ -20,9 +20,20 @@ use crate::{
 
 /// Calls are counted from this long before the edition.
 const LEAD_SECONDS: f64 = 1.0;
+const TRIES: usize = 3;
 
 /// Posts the story, and counts calls from its edition until every reader has it.
 pub async fn headline(setup: &Setup<'_>, net: &Testnet, record: &Record) -> Result<Findings> {
+    for _ in 0..TRIES {
+        if let Some(findings) = count_one(setup, net, record).await? {
+            return Ok(findings);
+        }
+    }
+    anyhow::bail!("the holders' counts came only after the edition, {TRIES} times in a row")
+}
+
+/// `None` if the count began after the edition, and so would miss the readers' calls.
+async fn count_one(setup: &Setup<'_>, net: &Testnet, record: &Record) -> Result<Option<Findings>> {
     let (feed, reporter) = (new_feed()?, setup.reporter().await?);
     setup.readers.iter().try_for_each(|reader| reader.feeds.follow(&feed.address()))?;
     let story = Document::publish(&reporter.client, setup.args.size_max.0).await?;
@@ -32,6 +43,9 @@ pub async fn headline(setup: &Setup<'_>, net: &Testnet, record: &Record) -> Resu
 
     sleep(Duration::from_secs_f64((edition as f64 - LEAD_SECONDS - record.now()).max(0.0))).await;
     let before = holders_calls(setup.machine, net).await?;
+    if record.now() >= edition as f64 {
+        return Ok(None);
+    }
     let receive = setup.readers.iter().map(|reader| reader.receive(record, &story, edition));
     let samples = try_join_all(receive).await?;
     let after = holders_calls(setup.machine, net).await?;
@@ -40,7 +54,7 @@ pub async fn headline(setup: &Setup<'_>, net: &Testnet, record: &Record) -> Resu
         let grown = before.iter().zip(&after).map(|(old, new)| count(new) - count(old));
         grown.max().unwrap_or(0)
     };
-    Ok(Findings {
+    Ok(Some(Findings {
         classes: Class::of("edition to ready", &samples, setup.half_rate()).into_iter().collect(),
         failures: failures(&samples),
         busiest_holder: Some(Calls {
@@ -48,7 +62,7 @@ pub async fn headline(setup: &Setup<'_>, net: &Testnet, record: &Record) -> Resu
             about_blocks: most(|calls| calls.about_blocks),
         }),
         ..Findings::default()
-    })
+    }))
 }
 
 /// Each holder's calls since it started.
