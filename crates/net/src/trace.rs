@@ -3,13 +3,7 @@
 //! It links a reader to its reads, so only a build with the `trace` feature has it (R15). Each
 //! process of such a build adds its lines to the file that `LANTERNSHELF_TRACE` names.
 
-use std::{
-    fmt,
-    fs::File,
-    io::Write,
-    sync::LazyLock,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::fmt;
 
 use shelf_circuit::onion::TAG_BYTES;
 
@@ -29,9 +23,17 @@ macro_rules! trace {
 }
 
 /// Use [`trace!`](crate::trace!). A line begins with the Unix time and the process's id.
+#[cfg(feature = "trace")]
 pub fn write(words: fmt::Arguments<'_>) {
+    use std::{
+        fs::File,
+        io::Write,
+        sync::LazyLock,
+        time::{SystemTime, UNIX_EPOCH},
+    };
+
     static FILE: LazyLock<Option<File>> = LazyLock::new(|| {
-        let path = IS_BUILT.then(|| std::env::var_os("LANTERNSHELF_TRACE"))??;
+        let path = std::env::var_os("LANTERNSHELF_TRACE")?;
         File::options().append(true).create(true).open(path).ok()
     });
     if let Some(mut file) = FILE.as_ref() {
@@ -40,6 +42,10 @@ pub fn write(words: fmt::Arguments<'_>) {
         let _ = file.write_all(format!("{time:.4} {} {words}\n", std::process::id()).as_bytes());
     }
 }
+
+/// Other builds have no file and no clock here, as a browser has neither.
+#[cfg(not(feature = "trace"))]
+pub fn write(_: fmt::Arguments<'_>) {}
 
 /// Names a cell by the end of its tag, which stays the same until a layer is added or taken off.
 pub fn name(cell: &[u8]) -> u64 {
