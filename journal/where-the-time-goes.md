@@ -169,3 +169,8 @@ No fetch failed, and the delay line was at most 2 ms late at p99.
 
 Six whole visits did not fit in the hour that the machine could be had for. So the first and last rows leave out both versions' slow ends, where 0.7 loses most, and do not show their marks.
 **In a visit's first half 0.8 gains little:** the documents' p90 is worse, at 3.9 to 4.2 s against 3.1 to 3.7, and so is `pocket`'s median. The launch's p99 has only 500 fetches behind it.
+
+## The third run among 3,000
+
+**The question.** The second run's hosts were overloaded, and the timetable has changed since, for the sake of hiding. What does a visitor wait among 3,000 servers on the code that is released, and do lowered visits still make the tail?
+One machine cannot carry that fleet behind a delay, so it needs the same 71 machines, for one visit's length.

@@ -23,6 +23,7 @@ DOCUMENTS = [
     min(MIB, max(10_000, round(math.exp(SIZES.inv_cdf((it + 0.5) / 20)))))
     for it in range(20)
 ]
+CURVE_KB = (30, 100, 300, 1000, 1049)
 HOPS = ("guard", "middle", "courier")
 ONE_WAY_S = 0.04
 # A read crosses four links to its courier and one to a holder, and comes back.
@@ -181,6 +182,21 @@ def show_slowest(rows: dict[str, list[Json]], victims: dict[str, list[Json]]) ->
     )
 
 
+def show_curves(documents: list[Json]) -> None:
+    """The numbers behind the manual's plot."""
+
+    def curve(title: str, group_of: Callable[[Json], int]) -> None:
+        groups = defaultdict(list)
+        for fetch in documents:
+            groups[group_of(fetch)].append(wait(fetch))
+        names = sorted(groups)
+        waits = [spread(groups[it], 0.5, 0.9) for it in names]
+        table([title, *map(str, names)], [["p50 / p90", *waits]])
+
+    curve("Minute of the visit", lambda it: int(it["age"] // 60) + 1)
+    curve("KB, up to", lambda it: min(kb for kb in CURVE_KB if it["size"] <= kb * 1000))
+
+
 def show_waits(rows: dict[str, list[Json]]) -> None:
     head = ["Seconds", "Fetches", "Failed", "p50 / p90 / p99 / last"]
     table(
@@ -211,6 +227,7 @@ def show(paths: list[Path]) -> None:
     show_servers(records)
     show_steps(rows)
     show_slowest(rows, victims)
+    show_curves([it for it in fetches if it["crowd"] == "documents"])
     show_waits(rows)
 
 
