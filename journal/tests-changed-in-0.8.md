@@ -270,3 +270,7 @@ A model reader that wrote none of these **read the diffs and the code around the
 B3800's change to P6's judge already has [a verdict](#from-524657ab-on).
 
 As that verdict asks, the twins' machines now mix the world's seed into their own.
+
+### R7 on `amble`
+
+The history judge compared twins second by second there, and raised false alarms. It now holds each link's running total to within one batch of its twin's ([B3801](bugs/b3801-one-batch-breaks-r7-on-amble.md)). Every earlier plant is still caught, and four new ones.

@@ -675,7 +675,7 @@ One file for each: who found it, its cause, the fix and its cost.
 - [B3600](b3600-the-judge-took-a-warm-opening-for-demand.md): the judge took a warm link's opening for demand
 - [B3601](b3601-a-left-guard-goes-on-sending.md): a guard that a `pocket` client has left may go on sending for 20 s (open)
 - [B3800](b3800-the-judge-missed-changes-of-guard-on-demand.md): the judge missed changes of guard that follow demand
-- [B3801](b3801-one-batch-breaks-r7-on-amble.md): on `amble`, one batch breaks R7 (open)
+- [B3801](b3801-one-batch-breaks-r7-on-amble.md): on `amble`, one batch breaks R7
 - [B3820](b3820-a-newer-network-file-redirects-links.md): a stranger's network file can lead links to the stranger's site
 - [B3821](b3821-a-busy-repair-stops-the-timetable.md): a repair that stays busy stops the timetable of spare copies
 - [B3822](b3822-holders-on-0-7-miss-a-report-of-loss.md): holders on 0.7 miss a wiped holder's report

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import groupby, pairwise
 
 from history.judge_links import is_quick
@@ -24,6 +24,10 @@ from history.verdict import Verdict, describe
 SECOND_TOLERANCE, TOTAL_TOLERANCE = 0.2, 0.01
 # A warm link's batch may also fall on either side of a look.
 WARM_BYTES = 250
+# The largest batch up and down on `pocket` and on `amble`, with TLS. A second has five at most.
+SLOW_BATCH_BYTES, SLOW_BATCHES = (411, 2735), 5
+# Fewer such seconds in a row may be the gap between two steps.
+SLOW_SECONDS_MIN = 10
 BUSY_SHARE_MIN = 0.9
 # A guard is left within this time of falling silent, and that is noted a second later.
 CAUSE_SECONDS = 4
@@ -56,6 +60,8 @@ class Second:
     largest: tuple[int, int]
     # Packets that came while the line had lost an earlier one, and so had to wait for it.
     unordered: int
+    # All that each link had moved by its end, up and down, from the least to the most.
+    totals: tuple[tuple[int, int], ...] = field(repr=False)
 
 
 def seconds_of(looks: list[Event]) -> list[Second]:
@@ -68,7 +74,9 @@ def seconds_of(looks: list[Event]) -> list[Second]:
         up, down, unordered = (sum(it[at] for it in counts) for at in range(3))
         most = max(counts, key=lambda it: it[1], default=(0, 0))
         span, largest = (old["start"], new["start"]), (most[0], most[1])
-        seconds.append(Second(*span, len(counts), (up, down), largest, unordered))
+        totals = tuple(sorted((it[0], it[1]) for it in new["links"].values()))
+        moved = (up, down)
+        seconds.append(Second(*span, len(counts), moved, largest, unordered, totals))
     return seconds
 
 
@@ -97,8 +105,17 @@ def alike(run: Timeline) -> Verdict:
                 False, f"the {lane} twins show no whole, busy fast start: {seen}"
             )
             continue
+        places = set(range(1, len(idle) - 1))
+        for row in rows_on_amble(idle, busy):
+            places -= set(row[1:])
+            spread = drift([(idle[at], busy[at]) for at in row])
+            verdict.require(
+                all(it <= most for it, most in zip(spread, SLOW_BATCH_BYTES)),
+                f"{lane} twins drift by {spread} B after {idle[row[0]].start:.1f}",
+            )
         for one, other in [(idle, busy), (busy, idle)]:
-            for place, second in list(enumerate(one))[1:-1]:
+            for place in sorted(places):
+                second = one[place]
                 where = f"{lane} twins differ at {second.start:.1f}"
                 near = other[place - 1 : place + 2]
                 is_fine = is_among(second, near) or any(
@@ -154,6 +171,36 @@ def busy_share(run: Timeline, twins: Event) -> float:
     times = range(math.ceil(twins["end"]), int(twins["until"]))
     busy = (any(it["start"] <= at <= it["end"] for it in fetches) for at in times)
     return sum(busy) / len(times)
+
+
+def rows_on_amble(idle: list[Second], busy: list[Second]) -> list[list[int]]:
+    """The places of the seconds that have too few batches to be compared one by one (B3801)."""
+
+    def is_slow(at: int) -> bool:
+        moved = zip(idle[at].moved, SLOW_BATCH_BYTES)
+        has_few = all(it <= SLOW_BATCHES * batch for it, batch in moved)
+        return has_few and idle[at].links == busy[at].links == 2
+
+    rows = (list(row) for slow, row in groupby(range(len(idle)), is_slow) if slow)
+    return [it for it in rows if len(it) >= SLOW_SECONDS_MIN]
+
+
+def drift(pairs: list[tuple[Second, Second]]) -> list[int]:
+    """By how much any link's lead over its twin's varies, up and down.
+
+    Links that keep one beat vary by one batch at most, since a look can fall between their ticks.
+    """
+
+    def spread(link: int, way: int) -> int:
+        leads = [
+            one.totals[link][way] - other.totals[link][way]
+            for one, other in pairs
+            # What comes down may be waiting for a lost packet. The next look must show it.
+            if way == 0 or not (one.unordered or other.unordered)
+        ]
+        return max(leads, default=0) - min(leads, default=0)
+
+    return [max(spread(link, way) for link in (0, 1)) for way in (0, 1)]
 
 
 def is_among(second: Second, near: list[Second], ways: Iterable[int] = (0, 1)) -> bool:

@@ -292,6 +292,23 @@ def with_twins(
     return sound() | twins(busy, idle)
 
 
+def on_amble(extra: Callable[[int], tuple[int, int]] = lambda _: (0, 0)) -> Record:
+    """Twins on the beats of `pocket` and `amble`, the busy one's ticks 60 ms after the other's.
+
+    `extra` gives how many batches its visit has had beyond those, up and down.
+    """
+    record = sound()
+    for client, late_ms in [("i", 0), ("b", 60)]:
+        for at in range(616):
+            steady, visit = ((at * 1020 + 9000 - late_ms) // it for it in (625, 400))
+            up, down = extra(at) if client == "b" else (0, 0)
+            links = record[f"watch {client} {at}"]["links"]
+            links[LINK][:2] = [900_000 + 343 * steady, 9_000_000 + 2735 * steady]
+            if FAST_LINK in links:
+                links[FAST_LINK][:2] = [411 * (visit + up), 2631 * (visit + down)]
+    return record
+
+
 def held_up(first: int, second: int, *, is_lost: bool = True) -> Record:
     """The busy twin gets this much more in two seconds. Its line loses a packet in the first."""
     record = with_twins(
@@ -574,6 +591,10 @@ DOCTORED: dict[str, dict[str, Record]] = {
         "one second has less": with_twins(
             lambda at: fast_for(600)(at) - 115_000 * (at == 90)
         ),
+        "on amble it gets one more batch": on_amble(lambda at: (0, at >= 90)),
+        "on amble it sends one more": on_amble(lambda at: (at >= 90, 0)),
+        "on amble it gets one less": on_amble(lambda at: (0, -(at >= 90))),
+        "on amble two come early": on_amble(lambda at: (0, 2 * (at == 90))),
         "bytes come late with no loss": held_up(-115_000, 115_000, is_lost=False),
         "bytes come early": held_up(115_000, -115_000),
         "a loss hides more bytes": held_up(-19_000, 115_000),
@@ -937,6 +958,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_slowed_guard_may_send_less(self) -> None:
         self.assertNotIn("P6", broken(hindered()))
+
+    def test_b3801_a_look_may_fall_between_the_twins_batches_on_amble(self) -> None:
+        self.assertNotIn("R7", broken(on_amble()))
 
     def test_twins_may_be_a_moment_apart(self) -> None:
         self.assertEqual(broken(with_twins(fast_for(601))), [])
