@@ -32,7 +32,7 @@ A bare size of 100 GB or more is refused. `12 MB`, and the `16000000 Mbit/s` tha
 
 ## Left
 
-B823, B825 and B826 are in the [known issues](../../docs/known-issues.md). B823 is from reading the code.
+B823, B825 and B826 are in the [known issues](../../README.md#known-issues). B823 is from reading the code.
 
 B825 began with a run of B365's reproduction, in which all 576 copies came back but no file could be fetched. It kept no reason, and eight more runs passed.
 Its last step kills two of four middles and starts a reader. That step alone took up to 67 s under the same overload, beside at most 17 s on 0.5. As the load fell, it took 4 s against 2.
